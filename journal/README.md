@@ -97,7 +97,7 @@ A new entry starts with a title and a date, and gets a line here.
 
 ## Bugs
 
-Each entry says how one bug showed, what caused it, how it was fixed and which test shows it. The IDs are those of the review that found the bug.
+Each entry says who found one bug, how it showed, what caused it, how it was fixed and which test shows it. The IDs are those of the review that found the bug.
 
 ### Endings of connections
 

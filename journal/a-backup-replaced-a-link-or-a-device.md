@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** `backup` exited 0 and had put a regular file in the place of a link, a pipe or, as root, a device such as `/dev/stdout`. What lay behind the name got no backup.
 
 **Cause.** It renamed its draft over whatever had the name, as `recv` once did.

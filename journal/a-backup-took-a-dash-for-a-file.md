@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** `shufflefair backup - | gzip` exited 0. The archive held one line of text, and the backup was in a file named `-`.
 
 **Cause.** For `send` and `recv` a dash is a standard stream, and `backup` knew nothing of that.

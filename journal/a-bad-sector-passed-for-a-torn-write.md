@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** With 512 bytes zeroed in the middle of its log, a lone member served 146 of 300 acknowledged registrations and said nothing. `recover` reported success.
 
 **Cause.** After a bad frame the reader looked only for the very next one, and a sector holds several. It then erased the rest. Damage to the last frames could not be told from a torn write at all.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A pooled connection was parked, or its server read the last byte, while the link between its agents was cut. Both programs had read everything. The exit's agent was killed before the link came back, and the coflow failed.
 
 **Cause.** As in [A70](a-park-died-with-its-agent.md), each agent knew half of the proof. The exit's half died with it.

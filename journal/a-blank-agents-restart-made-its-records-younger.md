@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** A host came back with an empty disk, and its agent restarted before any leader had heard it. Coflows that had been registered between the reboot and that restart failed for the host's lost record.
 
 **Cause.** A blank agent wrote no ledger, since the next would have taken that for a past, and accepted connections before any leader had heard the host. So each successor's records began anew.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A Python block wrote to a socket's `makefile("wb")` and succeeded, while its server read a clean end after no bytes. It also succeeded when the server closed without reading.
 
 **Cause.** The block half-closed the socket and flushed none of its files. The agent confirmed a direction once it had written to the server's socket.

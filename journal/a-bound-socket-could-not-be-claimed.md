@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A program bound its socket to its interface, as `curl --interface` does, and connected. Its claim was refused, with the advice to connect first.
 
 **Cause.** The agent looked for the socket's owner among unbound sockets and those of the loopback interface.

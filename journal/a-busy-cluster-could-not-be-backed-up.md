@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** From about 250,000 ended coflows, `backup` always failed with "too many of your requests, or too large ones". The defaults keep 400,000 for 40 tenants.
 
 **Cause.** The backup was one response, and a caller's responses are bounded at 24 MiB.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** 1,024 calls with a header of 1 MB each made a coordinator hold 1.5 GB.
 
 **Cause.** The Go client's framing bounded the number of headers, and only after decoding them. Only the body was charged.

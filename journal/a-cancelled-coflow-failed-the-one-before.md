@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** A pooled connection was moved from one coflow to the next, and the server read the first one's last byte. The next coflow was cancelled just then, and the first failed.
 
 **Cause.** The failure of any binding ended all of its connection's bindings at once, before the exit had looked again at what its program had read.

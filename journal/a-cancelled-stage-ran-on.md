@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Someone who read the code; the record does not say who.
+
 **How it showed.** By reading. Cancelling a coflow should cancel its stage, but a stage whose tasks had all their blocks ran to its end.
 
 **Cause.** Only a fetch could notice the cancellation.

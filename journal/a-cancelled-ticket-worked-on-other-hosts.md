@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** Seconds or days after `cancel`, the ticket still moved a few MB through each host that had never had the coflow, or whose agent had restarted.
 
 **Cause.** The leader tells a host of an ending only in answer to a report that names the coflow, and flows do not wait for that.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** asyncio's `sendfile` was cancelled half way, or its `sock_sendall` on a socket that had been made non-blocking outside a task. The job went on, the server read a clean end, and the coflow completed.
 
 **Cause.** The first writes to the bare descriptor. The second was taken for the program's own `send`, which may be short.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** `member add` went on waiting for a newcomer that had been removed, and could still have given it a vote. A `member remove` that was cancelled midway left the member's address in the agents' directory.
 
 **Cause.** Both calls have several steps. Neither allowed for what could happen between them.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** `shufflefair settings --policy aalo` made busy agents panic with an index out of range.
 
 **Cause.** Aalo has fewer queues than the default policy. Two things kept a queue's number from the old policy: a coflow that had no flow at the gate during the change, and a tenant that was over its allowance.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** `tenant set --weight` had no effect on a tenant's standing coflow, nor on flows that opened while there was no leader.
 
 **Cause.** Gates learned weights only from leases, and only for the coflows that the leader named. All other flows used the weight in their ticket, which can be two weeks old.

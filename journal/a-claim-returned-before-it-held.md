@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** Of 200 warm connections, ten sent over 100 kB just after their claim, and one sent 1 MB.
 
 **Cause.** The ACK that takes back a warm connection's wide window waited in a queue, while the claim was answered.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A write timed out, in Python or Go. The job noted that, closed the socket, and failed later or tried again. The server read a part, and then a clean end.
 
 **Cause.** No error was in flight at the close.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader added `defer conn.Close()` to [K64's case](a-copy-outlasted-its-go-job.md). The server saw a clean end after one byte of an endless source, and the coflow was complete.
 
 **Cause.** A block waited for the writes only of connections that were still open. A copy that was between two writes had not yet noticed the `Close`.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader started all coordinators once without their data directories, as when volumes fail to mount, and then put the directories back. The cluster served, but no agent reported to it, so no coflow completed.
 
 **Cause.** It came with [lives](a-new-cluster-trusted-old-acknowledgements.md). The life in between took its epoch from the clock, and agents follow no leader of a lower one.

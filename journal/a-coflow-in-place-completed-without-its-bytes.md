@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A client wrote 50 kB and closed. Its server closed without reading, and the coflow was `complete`. A later version left such a coflow active until `abandon_after`, and still completed it after a reset or a reboot of the server's host.
 
 **Cause.** A claim whose connection broke simply stopped holding its coflow. Nor could the receiver tell where a claim's bytes ended, so it could not tell a loss from a harmless reset.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A `wait` that began before a replacement of the authority failed at its next connection.
 
 **Cause.** Commands read `ca.pem` once.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A coflow whose receiver was cut off completed with 0 bytes after a failover, and with too few if an aborted attempt had gone elsewhere.
 
 **Cause.** Checkpoints had the names of finished flows and not their sizes. And the final count was the larger of two totals, the receivers' and the sizes', when each lacked something else.

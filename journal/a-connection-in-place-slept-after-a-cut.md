@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** After a cut had healed, a connection in place stood still for up to 5 s.
 
 **Cause.** TCP had backed off during the cut, and nothing undid that.

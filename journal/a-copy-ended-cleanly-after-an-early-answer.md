@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader of K81's fix.
+
 **How it showed.** A server answers, ends its own direction, and reads on. A Go job reads that answer, and closes the connection while its `io.Copy` is still sending. The server then read a clean end in the middle of the upload, even if the job failed.
 
 **Cause.** `awaitVerdict` ended a closed connection cleanly at once if the server had answered the last write and hung up. A copy counts as one write, at its beginning, so any answer passed for the answer to all of it. The wait that [K81](a-close-hid-a-copy-that-outlasted-its-job.md) added was never reached.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A Go job took `conn.File()`, as for a command's output, and closed the connection. If the copy stayed open, `Coflow` never returned. If the copy was to read the answer, it lost a byte and was reset.
 If the server had half-closed and the job then failed, the server read a clean end after a part of the bytes.
 

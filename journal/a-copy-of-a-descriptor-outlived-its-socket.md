@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A Python program took `os.dup(s.fileno())`, closed the socket, and left the copy open. The block waited for ever. If the program wrote a part through the copy, closed it and then failed, its server read a clean end.
 
 **Cause.** `close` knew only of `s.dup()` and of children. Seeing no other holder, it made the socket's end a clean one and let go of it. The copy then decided when the stream ended.

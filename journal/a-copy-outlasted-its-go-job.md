@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A goroutine was blocked in `io.Copy` from a section of a file when its job returned. The server read a clean end after a part, and the coflow completed.
 
 **Cause.** [K43's fix](a-write-outlasted-its-block.md) saw only `Write`, and a copy from a whole regular file.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** A review suspected it, and a test showed it: after one lost segment and one ACK with a wrong number and a wrong checksum, none of 100 kB ever arrived.
 
 **Cause.** The kernel's program sees a segment before TCP has checked it, and noted its ACK. The agent repeats the newest ACK to open a window, so TCP discarded bytes that its peer never had.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A reader's task died before the writer had come, and its agent then restarted. The writer waited until its coflow ended.
 
 **Cause.** Only the client [repeated an abort](a-restart-forgot-that-a-flow-was-doomed.md) to a new agent, and the client was gone.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A writer's task died before it had met its reader, and its agent restarted before the reader had been told. The reader waited until its coflow ended. Within one host, one restart was enough.
 
 **Cause.** Only the agent's memory and the dead client held the abort.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** One tenant held 9,300 slots of the kernel's table, where its limit is 8,192.
 
 **Cause.** The agent ends a connection by handing it a reset. A socket filter, which any user may attach, dropped that.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Someone who read the code; the record does not say who.
+
 **How it showed.** It was found by reading, as a relative of [N88](a-paused-leader-dated-a-ledger-by-its-start.md), and has the same effect.
 
 **Cause.** The message that deposes a leader can bring its successor's entries, which are applied while the old planner may still run. That took each registration for one of that moment.

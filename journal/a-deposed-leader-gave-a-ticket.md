@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A leader was paused and replaced, and a token was revoked. The old leader woke, and gave that token a provisional ticket that worked.
 
 **Cause.** A provisional answer needed no sign that the member still led.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** `host drain --wait` exited 0 for a host that was cut off from the coordinators, or that had a flow on a standing ticket. The guide's next command then broke the flow.
 
 **Cause.** The command took silence for idleness, and the leader counted only the flows of registered coflows that it had heard of.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A Python job wrote through `s.dup()`. After a write had timed out there, or when the job shut the duplicate down in `finally`, the server read a clean end after a part.
 
 **Cause.** The duplicate knew nothing of its connection.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A program's disk was full once. It made room and copied again, and got a clean end with 74 kB missing.
 
 **Cause.** `Reader.WriteTo` took a batch of bytes, and dropped what its destination had not taken.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** The outside audit found a failed coflow whose programs had read everything. The link between their agents was down, and a dial failed between the client's last read and its `park`.
 
 **Cause.** A failed dial [resets a pooled connection](a-failed-dial-reset-a-finished-connection.md) whose client has nothing left to read, since that client may be waiting. It did so at once, so an owner could not park in time.

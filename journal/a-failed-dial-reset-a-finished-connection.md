@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The black-box audit.
+
 **How it showed.** Once [a broken connection failed its coflow](a-lost-upload-made-a-complete-coflow.md), the black-box audit found a coflow that had failed although both its programs succeeded.
 The link between their agents had been refused for a second, while the last byte lay in the reader's socket.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A Go job failed, and closed its `tls.Conn` on the way out. The server read a part, and then a clean end.
 
 **Cause.** TCP's end was kept back, but not TLS's closing message.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A Python or Go block failed half way through an upload, or was killed. Its server read a part and then a clean end, and could take the part for the whole.
 
 **Cause.** The block reset only the sockets that were still open when it heard of the failure. The socket's own `with`, a `defer conn.Close()` or the kernel had closed them before that.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A Python job failed, called `shutdown` in `finally` to wake its reading or writing thread, and waited for that thread. It hung until the coflow was abandoned.
 
 **Cause.** [Such a `shutdown` closes the descriptors](a-failed-job-ended-its-streams-cleanly.md), to reset the socket. But a thread that waits in a socket keeps it open, and no close wakes it.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A task of asyncio failed, and closed its TLS writer on the way out. The server read TLS's clean end after a part.
 So it did when the garbage collector closed that writer, and when a failing job called `unwrap` or `shutdown` on a TLS socket.
 

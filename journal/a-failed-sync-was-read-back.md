@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A disk refused one write, and the member was restarted. It looked healthy and acknowledged more. After the next reboot its log was damaged, and `recover` refused it.
 
 **Cause.** After a failed sync Linux keeps the pages as clean. The new process read the frame from the cache, and its own sync wrote nothing.

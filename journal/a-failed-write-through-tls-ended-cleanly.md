@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A TLS socket's `sendall` timed out, and the program went on. The server read a clean end after a part, and the coflow completed.
 
 **Cause.** Only the plain socket noted a failed `sendall`. See [K25](a-failed-python-job-ended-its-tls-stream.md).

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A seal of tunnels named a host that had nothing left. The host said so, and was shut down. Then the leader changed while another host's connection was still open.
 Every byte arrived, and the coflow failed as abandoned: "host h2 took part, and has been silent".
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** A coflow failed for a host's lost record, although it was registered after that host's reboot. Its leader was replaced before it had heard the new agent, or before it had [saved what it heard](a-failover-forgot-how-old-a-ledger-was.md).
 In the outside audit's run 629, twelve coflows failed so, under a leader that lasted a quarter of a second.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The simulator's `torture`.
+
 **How it showed.** A coflow failed for a host's lost record, although it was registered after that host's reboot, or although the host was new.
 In seed 840029 of `torture --scale 250` a host rebooted, and then heard no lease for a minute, while leaders came and went.
 

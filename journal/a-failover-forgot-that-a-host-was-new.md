@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A coflow failed for the lost record of a host that had never had a connection. The leader that added the host was replaced before the host's first agent started.
 
 **Cause.** [A blank agent](a-lost-disk-hid-a-lost-connection.md) has no past only if no agent of its host has ever had a lease. Only the leader that added the host knew that.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** With its wall clock 15 days ahead, a host refused all tickets as expired. A running flow failed once its agent had restarted.
 
 **Cause.** The leader's clock set a ticket's expiry, and the host's judged it.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader drew live changes of weights, slices and capacities in the simulator, to try [G51's fix](a-collapsed-share-was-paid-late.md). In one run of 230, a tenant with 400 flows got next to nothing for 1.5 s, and was 1.05 s of its share short.
 
 **Cause.** Most of its flows had been paid far ahead. A gate forgives that only while none of the tenant's flows is due or has a turn, and those to a host that was cut off kept their turns.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A write to a file of `makefile`, or a `sendfile`, timed out, and the program went on. The server read a clean end after a part, and the coflow completed.
 
 **Cause.** Only `sendall` was watched ([K31](a-failed-write-through-tls-ended-cleanly.md)).

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A coflow completed with a count of 0. Its tunnel had ended well while no leader ran, its entrance had then lost its disk, and its exit was down.
 
 **Cause.** The entrance's tally completes a coflow, and lives in the ledger, in memory. The marks live on the disk. So the proof that a tunnel had ended could outlive its size.

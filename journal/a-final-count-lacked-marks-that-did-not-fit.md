@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** A sender had over 32,768 marks of aborted attempts to repeat to a new leader. The coflow completed with 32,813,000 of its 33,200,000 bytes. An independent reader found this beside [the fix of N72](a-final-count-lacked-marks-that-waited.md).
 
 **Cause.** A coflow waited for marks only if their tenant was at its rate. A host did not name a tenant whose marks had merely found the report full.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** A receiver lost its disk with 2,000 flows open, and the job sent others. The coflow completed with 1,114,000 bytes of the 2,040,000 that had been read. An independent reader found this in [the fix of N71](one-tenant-could-flood-the-leader-with-marks.md).
 
 **Cause.** A report used to have its marks together with its acknowledgements. Now marks may wait for their tenant's rate, and acknowledgements overtake them. Nothing stands in for the mark of an aborted attempt whose receiver has died or restarted.

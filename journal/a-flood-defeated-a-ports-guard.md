@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** Another user of the host wrote to a tunnel's port and reset the connection, and the coflow failed. [A program in the kernel](a-reset-writer-was-taken-for-a-stranger.md) was meant to prevent that.
 
 **Cause.** The program noted every SYN on the loopback interface in one table, so a flood pushed out the note that mattered.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader of [T118's fix](a-seal-overtook-a-move-to-a-new-tenant.md) gave one tenant many pools, each with 2 MB of unread moves with forged tickets.
 On three busy cores, another tenant's seal took 0.7 s beside one pool, 10 s beside 20, and 55 s beside 100. A tenant may have 8,192, and a seal that names no hosts needs every host.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader repeated [G37's case](coflows-stalled-while-they-opened-again.md) in the simulator, with 500 coflows on a port of 1 Mbps that had several flows each.
 They stalled for 1.9 s if some of their readers rested, and for 1.7 s if some of their flows went to a dead host.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** One task read a flow by name, and another listened. The agent restarted, the first task was slow to return, and the listener read the same bytes to a clean end.
 
 **Cause.** The new agent offered every flow that had no reader at that moment. If the sending agent restarted too, nobody knew that the flow had ever had one.

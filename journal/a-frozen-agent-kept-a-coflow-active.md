@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** An agent froze in the middle of a flow. The coflow never ended, and the flow's healthy end never got an error.
 
 **Cause.** The frozen host's kernel keeps the link up, so its peer went on reporting a backlog. The leader took any backlog for a sign of life.

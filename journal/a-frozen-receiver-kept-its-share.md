@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** While one host's agent was stopped, a tenant between two healthy hosts got half of its share: 23.5 s short in a simulated minute.
 
 **Cause.** A frozen agent keeps its links up. A silent peer was graded faulty only if it owed an answer, and a receiver owes none for an ask. Its flows went on counting when the slice was divided.

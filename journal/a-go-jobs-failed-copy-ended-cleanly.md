@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** An `io.Copy` from a file or from `net.Buffers` to a `Conn` timed out, and the job went on. Its server read a clean end after a part, and the coflow completed.
 
 **Cause.** Both found the socket within the `Conn`, and wrote to it behind [the watch on failed writes](a-close-after-a-failed-write-ended-a-stream-cleanly.md).

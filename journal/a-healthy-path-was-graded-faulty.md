@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** In seed 1465 of `torture` a tenant was 1.9 s of its share short, with a slice of 40% at 100 Mbps.
 
 **Cause.** The port's own queue lifted the round trip over the limit for a healthy path. The slice served faulty flows last, and on a full port that meant not at all.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** With the leader's disk hung and its credentials out of the page cache, nothing registered and it did not hand over. On a host, no new flow opened.
 
 **Cause.** `trust.Node` reread its files under a lock that every ticket and handshake needs.

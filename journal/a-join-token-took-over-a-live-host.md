@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** The holder of a token for new hosts got other tenants' tunnels in three ways: by repeating a live host's join with its public key, by taking its machine's DNS name, and by reporting its address while its agent restarted.
 
 **Cause.** Each time the cluster believed what a joiner said. A known public key made a join a retry, which could change the address. A stated address excused a name. A reported address expired the other host after 2 s, which freed its name.

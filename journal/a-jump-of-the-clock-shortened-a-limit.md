@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** A review found it by reading. After a forward jump, ended coflows could be forgotten, or queued ones failed, before their time.
 
 **Cause.** Expiry paused for the shorter of `retain-for` and `queue-for`, and then applied both.

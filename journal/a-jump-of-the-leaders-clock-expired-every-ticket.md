@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** All wall clocks jumped forward by 15 days, and the tickets of running coflows were refused as expired.
 
 **Cause.** [A ticket has expired if its host's clock and the leader's both say so](a-fast-clock-expired-every-ticket.md), and both had jumped.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A token was revoked, the clocks jumped forward, and another token was revoked. The first one's standing ticket then worked again. The ticket of a token that had expired outlived it too, by the length of the jump.
 
 **Cause.** [A47's fix](a-jump-of-the-leaders-clock-expired-every-ticket.md) held back the clock for all tickets. But tokens expire, and revocations are forgotten, by the leader's wall clock.

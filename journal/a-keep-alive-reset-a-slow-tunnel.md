@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A tunnel was reset about a minute after its server had answered and closed, with no fault, while the answer still waited for its turn.
 
 **Cause.** The kernel forgets a closed socket after a minute. The agent's next keep-alive then got a reset.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A job ran both tasks of a delivered flow again and forgot to raise the attempt. If the first reader had exited and its agent had been killed, the second pair was not refused.
 
 **Cause.** An agent refuses what its saved acknowledgements show as delivered, but it saved them only when it stopped or had no leader.

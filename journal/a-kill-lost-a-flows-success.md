@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A flow succeeded, its tasks exited, and its agents were killed before their next report. The coflow then failed with "1 of the flows in its seal did not arrive". For a flow within one host, one kill was enough.
 The outside audit called it A6.
 

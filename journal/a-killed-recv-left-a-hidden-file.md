@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** After `SIGKILL` or `SIGHUP` a partial `.draft-*` stayed in the destination's directory for ever.
 
 **Cause.** The draft had a name from the start, and only `recv` itself removed it.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 An independent reader found this in [the survivor](a-move-died-with-its-agent.md).
 
 A survivor that was killed alone was not replaced while any pool was open, so on a host with Spark hardly ever. Now another starts after 250 ms and is given the pools.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 A reboot takes [the ledger](a-lost-disk-hid-a-lost-connection.md) with it, and so fails the strict coflows that depend on the host, even if its agent was stopped gracefully. This is a design for that case. It is not built.
 
 **The idea.** An agent that stops closes its ports, and writes its ledger to disk with a random word. The leader commits the word. A successor that shows the same word, which the log confirms as the host's latest, has lost nothing.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A proxy held a call that set the mode. Its repeat and a later change were acknowledged, and then the held copy arrived and undid that change.
 
 **Cause.** Nothing told a late copy from a new call.

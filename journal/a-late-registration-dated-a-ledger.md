@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Someone who read the code; the record does not say who.
+
 **How it showed.** By reading, and then in a test of one term. A leader was paused just before it applied a registration that had no provisional ticket. Its successor gave out higher IDs, and a host rebooted.
 The old leader woke, and could tell that host's new agent that its ledger covered them all, if the agent had yet to hear the successor. Such a coflow could complete with a lost connection. Stopping the process was enough.
 

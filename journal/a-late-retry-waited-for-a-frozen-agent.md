@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The simulator's `torture`.
+
 **How it showed.** Seed 800305 of `torture --scale 250`, once that drew agents which freeze for good. A coflow completed while a retry of its flow went on. The retry's sending agent froze, and its reader was never told.
 
 **Cause.** A frozen agent keeps its links up, so its flows end only when the leader abandons their coflow. No leader abandons a coflow that is complete.

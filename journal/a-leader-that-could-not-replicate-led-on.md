@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** The leader's path dropped large packets. Nothing committed, although the other two members were healthy.
 
 **Cause.** The leader counted answers to heartbeats, which are small and have a connection of their own.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** A run of the tests.
+
 **How it showed.** `TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts` passed or failed with changes that hardly touch the scheduler. It takes the geometric mean of small p99 slowdown over 16 simulated seeds, and allowed 17.
 
 **Cause.** The limit had been fitted to those 16 seeds, which are luckier than most. Any change deals them anew. Over 64 seeds the mean was 17.0 already at commit `089a240`.

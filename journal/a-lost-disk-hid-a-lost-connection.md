@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A coflow completed although an upload was lost. No leader had heard of the connection, its entrance came back with an old or empty disk, and its exit had never seen it, was the same host, or had lost its disk too.
 About 1 seed in 300 of `torture --scale 250` showed it, such as 700432 and 700678.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** Both agents of a flow came back with empty or old disks before a leader had heard them. The coflow's count stayed short (N30), or it failed as abandoned although all had arrived (A73). For a flow within a host, one such fault was enough.
 
 **Cause.** Only the file `acks` had the marks and acknowledgements. An independent reader saw that the machine had not rebooted in most such runs, and that the ledger had lived through them.

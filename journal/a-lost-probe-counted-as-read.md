@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader dropped the packets of 40 connections of a starved coflow. Its one sound connection then stood still for over 3 s.
 
 **Cause.** [T93](a-probe-counted-as-read-before-it-came.md) looked for unread bytes, and [T94](a-late-probe-counted-as-read.md) for missing ones only where they wait for TCP's timer. Any other empty socket passed for a program that reads.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A pool's owner sent `move` and wrote, and the agent was killed before it had read the order. The coflow completed without those bytes.
 
 **Cause.** A pool's socket, like [a tunnel's port](an-idle-port-failed-its-coflow.md), takes a program's word while the agent stands still, and its contents died with the agent. The system had to guess. It guessed well of pools, and ill of ports.

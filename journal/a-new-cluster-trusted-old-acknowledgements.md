@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** All coordinators lost their disks and formed a new cluster. A coflow that had opened no flow was shown complete, with another tenant's bytes. Agents that had seen a higher term ignored the new leader.
 
 **Cause.** IDs, terms and the epoch all began again, and nothing told one life of the cluster from the next.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** An interface that was deleted and made again had no programs until the agent restarted, so its connections ran unscheduled.
 
 **Cause.** The agent attached to each interface once.

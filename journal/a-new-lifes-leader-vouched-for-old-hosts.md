@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader attacked [the ledger in memory](a-lost-disk-hid-a-lost-connection.md). On real processes, a coflow completed with a loss.
 
 **Cause.** The first leader of a cluster that had been formed anew vouched for blank agents. But a host of the earlier life takes connections before any leader of the new one has heard it.

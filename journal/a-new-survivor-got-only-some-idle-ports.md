@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** With 400 idle ports, a survivor was killed and replaced. A kill of its agent a second later failed their coflow, although nobody had connected.
 
 **Cause.** [Each port was offered once](a-new-survivor-lacked-the-idle-ports.md), and the survivor's socket holds only a few hundred messages.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** A pooled connection was parked while the link between its agents was cut. Both programs had read everything. The entrance's agent was killed before the link came back, and the coflow failed.
 
 **Cause.** Each agent knew half of the proof. The entrance knew where the binding had ended, and how much the client had read. The exit knew how much the server had read and written. Only the link could bring the halves together.

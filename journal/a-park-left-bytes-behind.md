@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A program wrote 2 MB and parked. Its coflow completed with 132,880 bytes delivered. After a `move`, 4 of 300 counts were off by up to 70 KB.
 
 **Cause.** An order stopped the reading of the socket at once. Orders and bytes travel on different sockets, so either could overtake the other. The exit ended its direction whenever it heard of the move.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** After a pool had closed, its servers kept their connections for five minutes.
 
 **Cause.** A parked connection has no flow, so nothing told the exit.

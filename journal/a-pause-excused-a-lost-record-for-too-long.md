@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The simulator's `torture`.
+
 **How it showed.** A coflow may fail for a host's lost record only if it is older than that host's next agent. The audit inferred that agent's start from the faults, and raised a false alarm in seed 803366 of `torture --scale 250`, where the agent was late.
 A first mend put the start off until the end of any pause. But a simulated agent starts within 0.7 s, even in a pause of minutes, so all that was registered in the rest of the pause could fail unnoticed.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Someone who read the code; the record does not say who.
+
 **How it showed.** It was found by reading. A leader is paused just after its election. Its successor registers a coflow, and that coflow's entrance reboots. The first leader resumes, hears that host,
 and tells it that its ledger is older than the coflow. The coflow could then complete with a lost connection.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** In a test of the planner, a coflow completed although its entrance had rebooted since its registration. The leader's clock had stood still, as a paused virtual machine's does,
 and it still led afterwards, as a lone member does. `a4e0ee0` had this too. A stopped process never did, since its clocks run on.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** A coflow completed although its entrance had rebooted since its registration. A follower's virtual machine had been paused across that reboot, and later led. An independent reader showed it with time namespaces.
 
 **Cause.** [N60's fix](a-failover-forgot-how-old-a-coflow-was.md) took a coflow's age from the new leader's two clocks alone. But one pause, or one return to a saved state, stops or rewinds both.

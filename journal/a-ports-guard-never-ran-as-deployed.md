@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** Another user of the host wrote to a tunnel's port and reset the connection, and the coflow failed. [A program in the kernel](a-reset-writer-was-taken-for-a-stranger.md) was meant to prevent that.
 
 **Cause.** The files in `deploy/` granted no capability. Nor did the two that the documents named suffice: without `CAP_PERFMON` the kernel refused the program, which read stack that only a helper had written. Its test ran as root, with all of them.

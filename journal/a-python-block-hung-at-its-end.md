@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** With a socket that TLS had taken over, or that a forked process had inherited, the block waited until its coflow was abandoned.
 
 **Cause.** The block half-closed the program's socket object, which did nothing once that was detached or closed. A close sends no end while another process holds the socket.

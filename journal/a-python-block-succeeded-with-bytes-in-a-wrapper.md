@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A Python block succeeded with bytes in the file of a TLS socket, or in an asyncio writer. The server read a part, and then a clean end.
 
 **Cause.** It could not see those buffers.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** With an agent that was 100 ms late, none of 50 messages arrived. The sender saw no error, and the coflow was complete. Root lost 30 of 50 with no fault.
 
 **Cause.** The agent asks the kernel who owns a connection. Once a closed socket's FIN has been acknowledged, the kernel shows it as root's, and the agent refused all such sockets.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A reader asked for a retry that no sender ever opened, and exited while its agent restarted. The coflow, whose flows had all arrived, failed with "readers still wait for 1 retries".
 
 **Cause.** The new agent told the leader again that the retry had begun, and nobody was left to say that it was over.

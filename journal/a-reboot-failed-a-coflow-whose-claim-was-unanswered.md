@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed, and its cause.** A reboot failed a coflow whose claim was still waiting for the other agent.
 
 **Fix.** The judge counts a claim as begun only when it says yes.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** On crowded cores `TestRestingReadersInPlaceHideNoStall` had gaps of up to 0.98 s. A trace showed one probe granted and returned for over 300 ms.
 
 **Cause.** Each grant to a coflow in the top queue recalls large coflows' unused credit, and that included their probes. A sender that read both messages together gave the probe back, and asked again.

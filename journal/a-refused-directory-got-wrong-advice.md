@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A coordinator that found a data directory of commit `089a240` refused it untouched, as it should. But it told the operator to run the release before,
 and then `shufflefair upgrade finish`. No build before 0.2.0 has that command.
 

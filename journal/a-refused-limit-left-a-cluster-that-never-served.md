@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** With `keep_ended = '48h'`, calls timed out and `member list` showed no problem.
 
 **Cause.** The configuration lacked the registry's bounds, so the cluster's first command was refused again and again.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** As in [T134](an-exit-did-not-show-that-a-connection-had-begun.md), but only the server wrote. The entrance died with a byte unread and was removed, and the coflow completed. This was older than A70's fix.
 
 **Cause.** The exit cannot tell whether a client that writes nothing has connected. The leader knew of a connection that was opened, and took it for one that never began.

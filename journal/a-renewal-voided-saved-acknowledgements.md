@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** Both agents of a finished flow stopped while there was no leader, and `certs renew` ran before they started again. The coflow failed as abandoned. The review of disks found it too, as D10.
 
 **Cause.** The file's checksum was keyed with the host's private key.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** The client repeats a call whose answer is lost, as at a failover. Each changing call was tried so, or read.
 
 | call | its repeat used to |

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The simulator's `torture`.
+
 **How it showed.** Seed 803024 of `torture --scale 250` left a tenant 2.7 s of its share short. One of its flows stood still for 7 s between two healthy hosts, with bytes reserved on both ports.
 
 **Cause.** A gate asked for the other end to be told of a reservation only in the review that made it. A receiver leaves that news to the credit which is about to follow.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A program connected to a port, wrote, and reset the connection before the agent had accepted it. The coflow completed. At a port with `once`, or in a pool, it did so only if a second connection followed.
 
 **Cause.** A socket that is reset vanishes, and its owner's name with it. The agent guessed that it was another user's, so that no such user could fail the coflow.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** Half a second without an agent cancelled a job, if one of its fetches had had no whole block for `maxWait`.
 
 **Cause.** All the time since the last block counted against `maxWait`, also that in the queue for admission or behind other coflows.

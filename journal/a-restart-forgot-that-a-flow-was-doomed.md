@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** One end waited for ever if the other had aborted before an agent's restart, or had died with its host before the first byte. Each restart also began the minute's wait for a missing host again.
 
 **Cause.** Only agents knew of aborts and of that minute, and a client learned that the other end existed only from payload.

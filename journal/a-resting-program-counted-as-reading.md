@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** Once probes were large enough for TCP, those of 250 coflows from one host kept another host's coflows still for over 3 s.
 
 **Cause.** The agent answered for every reader in place that it had read all that would ever come. The core never asked again, never saw the coflow move, and probed all its flows at each review.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** A coflow lost an upload and failed. The cluster was then recovered from a log, or restored from a backup, in which that coflow was still active. Under a strict seal it now completed.
 An independent reader found this while attacking [the log's datings](a-failover-forgot-how-old-a-ledger-was.md).
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** On overloaded cores, `TestADeposedLeaderGivesNoTicketForARevokedToken` failed once in twelve runs: revoking a token just after a leader was paused gave "no token has that id".
 
 **Cause.** By reading: the client repeats a call whose answer is lost, as it is at a change of leader. If the first copy has taken effect, the second finds no such token.

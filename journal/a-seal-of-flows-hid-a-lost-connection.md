@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A program wrote to a tunnel and closed, and its server read nothing. The job then sealed with `--flows 0` and without `--tunnels`. The connection was reset, and the coflow was complete. So was one whose connection had broken long before.
 
 **Cause.** The leader looked at a coflow's tallies only if its seal said `tunnels`.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A move waited for over 0.4 s behind its pool's other orders, as when the owner reads no events. The coflow completed without its bytes.
 
 **Cause.** [The first fix](a-seal-overtook-a-move.md) held up the host's lease for the orders. That wait had to be short, or one tenant could stall the host.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A pool's owner read no events, moved a connection to a coflow of a tenant for which it had opened none, and wrote a byte. The coflow was sealed and completed without it.
 
 **Cause.** [Only a pool's own tenants waited](a-seal-overtook-a-move-that-waited.md) for its orders. The agent refuses such a move and records a loss, but only when it reads it.

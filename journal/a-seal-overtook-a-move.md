@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A program moved a connection, wrote, parked and sealed while its agent was stalled. The coflow completed with none of those bytes sent.
 
 **Cause.** A move has no answer. When the agent woke, it told the leader that it had nothing of the coflow open before it had read the order.

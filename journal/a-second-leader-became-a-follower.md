@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader tried what [the fix for old disks](an-old-disk-made-a-second-leader.md) cannot cover: a founder that is rolled back whole, and starts alone while it is cut off.
 When the network healed, it followed the real leader and showed no problem. But it kept the entries that it had committed alone, and lacked the cluster's, for good.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** A sealed coflow whose flows had all arrived failed as abandoned. Both hosts of one flow had lost their disks, and its programs had exited.
 
 **Cause.** No leader had saved the flow's end. The sender could have told one, but kept each acknowledgement for half a second, to spare the leader those of coflows that end sooner.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Someone who read the code; the record does not say who.
+
 This was first seen by reading.
 
 **How it showed.** In place, a client wrote, closed and sealed. The coflow completed. Its server, which cannot tell that from a half-close, then wrote an answer with no error, and nobody got it.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader attacked [the ledger in memory](a-lost-disk-hid-a-lost-connection.md). Each restart of the agent lost its ledger.
 
 **Cause.** The agent's directory inherited the setgid bit of the socket's directory, and the next agent did not take it for its own.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** With no fault, a tenant was up to 20 s of its share short while other flows on its port sent in bursts.
 
 **Cause.** A gate bounds each deficit to one second of the share, so that a mended path cannot swamp the port. It took the share at the instant of the review. A review during a burst erased what had been earned between bursts.

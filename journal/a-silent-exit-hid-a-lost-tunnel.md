@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The simulator's `torture`.
+
 **How it showed.** Seeds 700093 and 700241 of `torture --scale 250` showed a coflow complete, although its tunnel had delivered only a part.
 
 **Cause.** Both ends of the tunnel were cut off from the coordinators for over five minutes, and the entrance lost its disk meanwhile. So only the exit knew of the connection.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** In place, a host that lost its power or its link stalled a job for 632 s, where stock Spark took 38 s. A frozen shuffle service could do the same on each of Spark's tries, also with tunnels.
 
 **Cause.** The plugin pings a slow connection so that Spark does not time it out, and so held Spark's timer off a dead one too. No agent breaks a claimed connection, or one whose server is merely frozen.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** On crowded cores `TestTheTurnsOfManyCoflowsKeepToThePort` failed with stalls of up to 4 s. The longest were [T90](large-probes-starved-other-tenants.md)'s fixed order. Some of just over a second remained.
 
 **Cause.** A sender that is late gives a probe's credit back, and asks again. The probe kept its place only for 50 ms after its grant, and so waited for all other coflows a second time.

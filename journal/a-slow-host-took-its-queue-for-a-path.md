@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** In `peak` on 100 simulated hosts, of which ten could carry 40% of their ports, coflows stalled for up to 1.9 s, and a tenant was 18 s of its share short. Messages waited for 0.6 s in a slow host.
 
 **Cause.** Such a host has only a few round trips a second with each of its many peers, and all of them queued. Their least became the base RTT, so the host saw no queue and opened its windows, which also grew by that RTT.

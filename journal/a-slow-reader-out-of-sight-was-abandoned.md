@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A [slow reader's](a-slow-reader-was-abandoned.md) coflow was abandoned, in place or behind a tunnel in another namespace.
 
 **Cause.** No agent told of its reads.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** With an idle time-out of 8 s, a program that read a steady 20 kB/s had its coflow failed as abandoned, and its flow cut off. With the default of ten minutes it takes a reader that is 75 times slower.
 
 **Cause.** The leader saw only bytes that crossed a port. A stream's reader makes room for more after each 256 kB or so, and a tunnel's sockets after a megabyte or more. A flow that had arrived whole never moved again.

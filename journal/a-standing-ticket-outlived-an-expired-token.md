@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A token that was valid for an hour got a standing ticket for 14 days. An expired token is not listed, and is soon forgotten, so that ticket could not be voided.
 
 **Cause.** The ticket's life did not depend on the token's.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** After an agent's restart, a coflow that waited on a full port counted about 35 kB too few for seconds, in 2 of about 45 runs.
 
 **Cause.** Only the receiver counted, and only as far as the sender had announced grants. Bytes that had left at the floor were announced once they had been granted after all, and a starved coflow waits for that.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 An independent reader found this in [the survivor](a-move-died-with-its-agent.md).
 
 A survivor that had been stopped kept a dead agent's sockets open for ever, so clients and owners never learned of the death. The kernel now wakes it when its agent dies.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** 43 kB from a stranger left 150 MB in a coordinator's log.
 
 **Cause.** A refusal quoted the name in the caller's certificate, and only the number of lines was bounded.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** While a stranger held 4,096 `WatchLeader` calls, a join waited for 29 s.
 
 **Cause.** All callers without a tenant's token shared one bound.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader attacked [X86's fix](replayed-hellos-took-a-nodes-time.md), on nodes with one thread. With 600 replayed hellos at a time on each members' port, a failover took 8 s. With 3,000 at an agent, a new link to it took 3.2 s.
 
 **Cause.** Handshakes were paced in the order of their arrival, so a node waited behind the stranger's whole queue. A member gives a dial up after half a second, and then starts again at the back.

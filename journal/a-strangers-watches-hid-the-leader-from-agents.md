@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A stranger left 4,200 `WatchLeader` calls waiting at each of three members. No program could then register, seal or wait through its agent.
 
 **Cause.** An agent has no token, so its own watches counted among the strangers'. A client takes a member that refuses its watch for unreachable. Only an empty watch had another bound, and a watch with a proof of growth is not empty.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A cluster formed anew by mistake, and got its disks back without its notes. One ticket of the life in between then made an agent forget its coflows and refuse valid tickets, if the agent had restarted twice or had never seen that life.
 
 **Cause.** A ticket of a later life counted as news, unless the agent remembered that a leader had overruled that life. It kept that only in memory, and nothing but an election led it back.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A member whose stderr blocked came to lead. Hosts got no leases and abandoned coflows never ended, while `/readyz` said `ready`.
 
 **Cause.** Logging blocked, and a term logs before it starts its planner.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A task that read over 48 MB of its input on a thread of its own waited for 10 minutes, with "a fetch belongs to no task", and then failed.
 
 **Cause.** The plugin asked the current thread for its task, and Spark makes later fetches on whichever thread reads.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A tenant sent `GetStandingTicket` or `Wait` without a pause, in the Go client's framing. With 50 connections, a leader with one or two threads lost its term within a second, and one with four in 2.2 s. With 1,000 connections it took 0.2 to 0.4 s.
 
 **Cause.** A reader that always has another frame may keep its thread for the Go scheduler's whole slice of 10 ms. Each step of a heartbeat waited behind all such readers, and a leader may be silent for only 250 ms.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Someone who read the code; the record does not say who.
+
 **How it showed.** By reading. On a shared SQL server, a tenant from `tokenDir` whose first stage came while no coordinator answered had to wait, or went direct if the driver's agent was down. The guide says that new stages go on at the floor.
 
 **Cause.** The driver asked for a tenant's standing ticket only when a session first named that tenant.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader took out [G62's fix](a-reservation-came-before-its-reader.md), and its test still passed.
 
 **Cause.** The test shut a port by keeping room in it. A later fix made sure that kept room shuts out no overdue flow, so the flow's bytes brought the news along.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** `TestWhatMayNotBeClaimed` failed once under load. Its output was not kept, and 72 runs under load did not show it again.
 
 **Cause.** The test killed an agent, and demanded `peer_unreachable` of the next claim. But an agent dials its idle peers every half second, and once such a dial has failed, the right answer is `peer_down`.

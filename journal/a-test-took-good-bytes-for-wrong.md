@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** A run of the tests.
+
 **How it showed.** `TestTenantThatSpoilsItsBytesHarmsOnlyItsOwnFlow` failed in about one run of ten on a crowded core, with "the reader got wrong bytes".
 
 **Cause.** The test was wrong. It wrote zeros, but compared what arrived with other content. A receiver may probe a flow at any time, and the probe's 32 good bytes then counted as wrong.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** In 8 of 12 runs, the agent had read every order after the tunnel tests' `stall`. Tests of unread orders then passed without reaching their case.
 
 **Cause.** It sent 1,500 orders whose refusals nobody read. The kernel most often made the agent's socket large enough for all of those.

@@ -2,6 +2,8 @@
 
 2027-01-05. A review had once seen a stall of 1.47 s at 1,000 agents, in a run that was void. It was real.
 
+**Found by.** The outside review of `089a240` suspected it, and an independent reader showed it.
+
 **How it showed.** An agent with one thread and no links, as just after its start, opened 2,500 flows to 1,000 hosts. On a core of its own it was busy for 6 to 11 s, and no coflow that needed a new link moved meanwhile.
 In one run most links never opened, and their flows failed after a minute.
 

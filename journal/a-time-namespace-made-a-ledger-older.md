@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A coflow completed although its entrance had rebooted. Before any leader heard that host again, its agent was restarted in a time namespace whose clock was ahead.
 
 **Cause.** The ledger has the monotonic time at which its records begin, and the next agent read that as a time on its own clock.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** `context.wrap_socket(s).sendall(part)` raised `AttributeError`.
 
 **Cause.** [The fix of K31](a-failed-write-through-tls-ended-cleanly.md) replaced the method with one that did not keep its socket alive.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A coflow was complete while its reader had read nothing. After a rest of seven minutes that reader got 122,048 of 1,000,000 bytes, and a reset.
 
 **Cause.** The agent confirmed a flow once the kernel had the bytes. A first fix waited for the program's socket to empty, but took every socket that it could not find for an empty one.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** A client wrote and closed. The link between the agents was cut, and the server read everything and closed too. The exit's agent was killed before the link came back, and the coflow failed.
 
 **Cause.** Only the dead exit had seen the server read and close. Its successor was offered the flow again, and took its refusal for a loss.

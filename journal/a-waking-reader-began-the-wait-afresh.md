@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** Seed 1714 of `torture` stalled a coflow for 1.07 s. It had waited at one receiver, which died just as its reader at another woke.
 
 **Cause.** The second receiver did not take the end of a rest for a new backlog, and so waited its full time before it probed.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** With a million moving flows, saved counts were up to 14 s old and leases expired. A tenant's second shuffle of 2,000 hosts by 2,000 failed for memory.
 
 **Cause.** [Marks](counts-stayed-short-after-reboots.md) cost the leader a row for each moving flow in each heartbeat, from both ends, and 100 bytes for each open one.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader captured the payload on a port of 20 Mbps, with jumbo frames, a slice of 40%, 500 starved coflows in place and another tenant that lived on the slice.
 One run carried 131% of the port in 100 ms, and one at 8 Mbps 105.5%, out of about 65 of this kind. None did at a slice of 10% or 25%, or at an MTU of 1,500.
 

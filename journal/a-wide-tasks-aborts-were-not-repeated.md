@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A task gave up 20,000 flows while a link was down. Only 4,096 of their readers were ever told.
 
 **Cause.** An agent kept no more of a tenant's aborts [to send them again](an-abort-was-lost-with-its-link.md), whichever hosts they were for.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A leader stopped gracefully and was wiped, while another member was absent. It then waited until that member returned.
 
 **Cause.** Its notice of stopping named the end of its log, with entries that only it had held.

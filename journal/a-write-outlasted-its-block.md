@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A Python block or a Go job returned while another thread was still in a write. The server read a clean end after a part, and the coflow completed.
 
 **Cause.** The block half-closed the socket under that write.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** With a wrong wall clock, a coflow failed for a host's lost record, although that record went back far enough.
 
 **Cause.** The leader compared a ledger's age with a coflow's by wall clocks, and so took the ledger for the younger.

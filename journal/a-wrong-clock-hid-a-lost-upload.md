@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** With a wrong wall clock, a coflow completed although a host had lost an upload together with its record of it.
 
 **Cause.** The leader compared a ledger's age with a coflow's by wall clocks, and so took a new ledger for the older.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** Beside 10,000 aborts a second with long reasons, another tenant had 1.8% of a port of 100 Mbps.
 
 **Cause.** Gates grant only payload. Opens, aborts and headers queued ahead of everybody's payload on the link, without any limit.

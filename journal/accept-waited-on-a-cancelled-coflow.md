@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A listener never heard that its coflow had ended, if no flow had come to its host or if it came after the end.
 
 **Cause.** The leader tells a host only of the coflows that it has reported, and a listener did not make its coflow one of those.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A lone coordinator's machine was put back from a copy, with its note `formed`. It looked healthy, no agent followed it, and nothing said that `recover` was needed.
 
 **Cause.** Agents follow no leader whose term they have seen end, and did so in silence.

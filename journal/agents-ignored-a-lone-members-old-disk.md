@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** The only member had restarted twice since its data directory was copied, and the copy was put back. It registered coflows, but none completed.
 
 **Cause.** Its term was lower than one that the agents had followed, so they took it for a deposed leader. No other member could tell it.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A writer gave up while the receiving agent restarted. Its reader, which had no byte yet, never got an error.
 
 **Cause.** The abort was sent once. A reader that has not met its writer does not know whom to ask.

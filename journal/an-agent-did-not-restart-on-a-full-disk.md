@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** The agent stopped with "tunnel API: no space left on device". On a read-only disk it said "address already in use".
 
 **Cause.** It truncated and rewrote the file with the tunnel API's address at each start, and a failure was fatal.

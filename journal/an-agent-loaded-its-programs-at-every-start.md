@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** In the outside audit an agent that schedules in place took up to 1.4 s to start on crowded cores, and any other at most 0.24 s. Its host's streams stood still meanwhile.
 
 **Cause.** Each start read the kernel's types, fitted nine programs to them, had those verified, and replaced the links to the tracepoints. Loading alone takes 130 ms of a core, before the agent listens.

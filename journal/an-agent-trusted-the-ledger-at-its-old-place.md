@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader attacked [the ledger in memory](a-lost-disk-hid-a-lost-connection.md). An agent vouched for a ledger with a gap.
 
 **Cause.** A ledger's path depends on the socket and on the credentials. An agent that ran from a copy of its directory, and then from the original again, found an old ledger that suited its old disk.

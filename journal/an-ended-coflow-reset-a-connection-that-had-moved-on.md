@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** In the outside audit, a pooled connection was moved from one coflow to the next while its server rested. The first coflow failed because of another connection.
 The server then read every byte of both, and neither program saw an error. But the second coflow failed, with a reason that read as if it had ended itself.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** After an agent's restart in an outage, all flows of a client stood still for 3 s if one of its tickets had expired. The outside audit counted 338 such stalls in one run.
 
 **Cause.** [A new agent waits for the leader's clock](a-fast-clock-expired-every-ticket.md) before it calls a ticket expired, and it read nothing else from that client meanwhile.

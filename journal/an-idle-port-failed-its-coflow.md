@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** An agent was killed with a tunnel's port open that no program had used, and the coflow failed although nothing was lost.
 
 **Cause.** The kernel accepts connections while the agent stands still, and the port's backlog died with the agent. Nobody could tell whether a program had written to it.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** After Ctrl-C on `producer | shufflefair send`, `recv` kept a part as the whole and exited 0. That happened once in 110 tries.
 
 **Cause.** The signal also killed the producer, and the end of the input overtook the signal on its way through Go's runtime.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A sender died with its agent, and was run again with another file. With a client of 0.1.0, the reader got the start of one file and the rest of the other, and every command exited 0.
 
 **Cause.** Messages had gained a writer's ID, and their version was still 4. So the old client was accepted, and all its writers looked like one.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** No clock had jumped, yet every tenant's expired tickets worked again once the coordinators' machines had rebooted.
 
 **Cause.** In [A47's fix](a-jump-of-the-leaders-clock-expired-every-ticket.md), a leader with no time for a coflow on its own monotonic clock counted from the start of its term.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** One member of three came back with a disk from when it had been alone, or with an empty disk and a configuration that listed only itself. It led beside the real leader, denied
 acknowledged coflows, and acknowledged others that the majority never saw.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** The coordinators lost their disks and the note `formed`. A job that waited for its old coflow was told that a new one's completion was its own.
 
 **Cause.** IDs were counted on from the log, and no member can know that its log is all that there has been.

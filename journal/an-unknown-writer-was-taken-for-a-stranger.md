@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A program wrote and closed while its agent was stalled, and its kernel gave up on the socket. The agent then refused the connection as another user's, and the coflow completed.
 The same happened to a program that reset its connection, and by reading to any connection while the agent was out of files.
 

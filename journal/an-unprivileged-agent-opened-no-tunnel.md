@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader ran the tests as an ordinary user on Linux 7.3. Every tunnel and pooled connection was refused as `agent_full`, with "operation not permitted". The systemd unit and the Kubernetes manifests give the agent no capability either.
 
 **Cause.** [The fix of T6](a-quick-writer-was-refused.md) puts a filter on each port. That kernel refuses one on a TCP socket to an unprivileged process, and the fix had been run only as root.

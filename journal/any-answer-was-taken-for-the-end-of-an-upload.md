@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A Go job failed and closed a connection from `DialContext`, whose server had acknowledged a piece, or had greeted and half-closed. The server read a part, and then a clean end.
 
 **Cause.** Any answer was taken to mean that the upload was whole.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader attacked [the ledger in memory](a-lost-disk-hid-a-lost-connection.md). Each restart of the agent lost its ledger.
 
 **Cause.** Any user could take the name of the agent's directory in `/dev/shm`. Each restart then failed every tenant's coflows on that host.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** Attempts 0 and 256 of one flow went to two hosts, and the coflow failed with "attempt 256 of flow 0 was received by both".
 
 **Cause.** To save memory, the leader kept only the lowest 8 bits of each flow's attempt.

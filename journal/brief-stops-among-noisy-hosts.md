@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** The black-box `TestSlowHosts/nudge-agent,excused` stops one agent for 30 ms in every 800, and calls that a fault. On overloaded cores, a tenant fell short of its share in four runs of six.
 
 **Cause.** We ran it again with a slice of 25% and four clusters on five cores, and had each agent log its grade. Agents that nobody stopped were suspect for about 40% of the time, and all four runs passed.

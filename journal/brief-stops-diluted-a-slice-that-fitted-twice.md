@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** At the floor with a slice of 23 to 25%, a tenant between healthy hosts was 3 s of its share short while another host kept stopping for 30 ms.
 
 **Cause.** A gate cannot know whether such stops are a fault, so it serves the shares of both readings, which may take twice the slice. It gave that up as soon as its margin of 20% no longer fitted too.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A stranger wrote calls in the Go client's framing on 300 connections, as fast as he could. The coordinator passed 1,500 MB within seconds, and answered nobody for minutes. Eight connections cost a leader on one core its term.
 
 **Cause.** The reader started a goroutine for each call, and read on. The bound on requests applied only once that goroutine ran.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader of R33's fix closed 5,000 sockets of a Python block that asyncio had used. That took 198 s.
 
 **Cause.** Closing a socket whose descriptor has been asked for looks for copies among all of the process's descriptors. asyncio asks for every socket's.

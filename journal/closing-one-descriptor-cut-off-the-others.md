@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A Python program gave its socket to a command, a forked process or a duplicate, and closed its own copy. The other writer got a broken pipe. `multiprocessing` could not pass a socket at all. The server read a part, and then a clean end.
 
 **Cause.** The fix of K10 shut the socket down at `close`, and the socket's class was new to `multiprocessing`.

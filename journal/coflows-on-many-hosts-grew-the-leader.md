@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** In making the list of bounds. 8,500 coflows that had touched 2,000 hosts took 3 GB of the leader.
 
 **Cause.** A coflow's state on each host was in no bound, and nor were the ranges of acknowledged flows. And the bound was for each tenant, so forty had forty times as much.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** After a broken link, a thousand coflows on a port of 1 Mbps took over 3 s to open again, which broke `progress`.
 
 **Cause.** Opens may take only a quarter of a port, so that a flood of them holds up nobody else.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** Against coordinators of 0.1.0, `token create --valid-for` made a token that never expired, and `host drain`, `host remove` and `settings --mode` did part of their work or none. With old agents, Spark's executors died again and again.
 
 **Cause.** Old coordinators skip fields that they do not know, and nobody compared releases.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** `token create > file` on a full disk left no token, and exited 0. `forward --ticket-file` exited 0 when its coflow was cancelled.
 
 **Cause.** The output for people dropped its write errors, and `forward` took every end of its port for a good one.

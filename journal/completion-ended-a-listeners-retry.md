@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** In one random run a retry failed because its coflow had just completed, although completion is promised to interrupt no retry.
 
 **Cause.** Completion closed the listener at once, so a retry that reached the host a moment later found no reader.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A port carried 245% for 100 ms when 1,000 idle connections started at once, and 180% when 16 unclaimed ones sent short messages together.
 
 **Cause.** Four kinds of bytes left without a grant, and nothing bounded their sum at the receiver: each connection's standing window, its trickle, its overdraft, and loans.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** While an agent was down, connections on its `unclaimed_ports` were held to the floor although they went to no host of the cluster.
 
 **Cause.** The kernel knew only the listed ports, and it was the agent that let such connections go.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A coflow counted 65,160 bytes when TCP had sent 15,680. Another counted none of the 2 MB that had moved at the kernel's floor.
 
 **Cause.** Grants were counted. TCP may leave them unused, and the floor needs none.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A count lacked up to a heartbeat for good whenever a receiving host went down with its reader and the sender could not stand in: its agent had died too, or the flow began on that same host.
 The outside audit found that in six random runs of nine.
 

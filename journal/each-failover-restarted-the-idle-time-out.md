@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** While leaders changed more often than a coflow's idle time-out, which may be a day, the coflow was never abandoned.
 
 **Cause.** A new leader started every coflow's idle time from zero. Being told of an old seal, and hearing the agents repeat their flows and acknowledgements, started it again too.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A stranger's 120 unfinished requests of 12 kB got a tenant's seal of 4,096 ranges refused.
 
 **Cause.** It came with [charging requests before they are decoded](requests-were-decoded-before-they-were-charged.md). The estimate may be 81 times a request's size, so a tenant's guaranteed minimum no longer held its largest request.

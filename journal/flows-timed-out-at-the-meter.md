@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** After one broken link or restart, flows failed with "the host at the flow's other end is gone", though both hosts were well. It took 19,000 flows for each Mbps of the port, or fewer beside another tenant's flood.
 
 **Cause.** [The meter](aborts-starved-other-tenants.md) gives opens a quarter of the port. Both ends' time-outs ran on while a flow waited there to be opened again.

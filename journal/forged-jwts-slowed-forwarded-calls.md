@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** Beside 100 calls with forged JWTs and bodies of 30 kB, a tenant's calls through the same follower took 1.8 s, and not 1 ms.
 
 **Cause.** The leader reads such a call only after it has refreshed the issuer's keys. The unread bodies used up the HTTP/2 window of the connection on which the follower forwarded everybody's calls.

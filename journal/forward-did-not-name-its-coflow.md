@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** `forward` exits 0 once it has sealed, and leaves the outcome to `shufflefair wait`. Without `--name` it never said which coflow to wait for, so a lost upload was easy to miss.
 
 **Cause.** It printed only its port.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The simulator's `torture`.
+
 **How it showed.** In seed 803413 of `torture --scale 250`, a coflow whose only flow had arrived was shown with a count of 0, and failed as abandoned.
 Its receiver had rebooted, and its sender kept the acknowledgement to itself for seconds on end while a leader was in reach. Then that host rebooted too.
 

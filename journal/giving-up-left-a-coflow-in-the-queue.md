@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A block timed out while it waited for admission. Its coflow was admitted later, and held one of the tenant's places until it was abandoned.
 
 **Cause.** Both clients registered before their clean-up began, and Python never learnt the ID of a queued coflow.

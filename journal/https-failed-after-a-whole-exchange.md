@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** With `CloseIdleConnections` or `DisableKeepAlives`, every call of `Coflow` that spoke HTTPS failed and cancelled its coflow, though the job had its answer.
 
 **Cause.** TLS writes a closing message, often to a peer that has already closed. An agent sees bytes that no program read, just as with a lost upload.

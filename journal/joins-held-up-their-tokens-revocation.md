@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** The holder of a leaked join token kept 1,000 joins under way, and `token revoke` waited for all of them. The bound on his calls grows with each host that he adds, and so does the cost of each, so that wait can outlast the command's time-out.
 
 **Cause.** Joins and administrators' changes stood in one queue for the setup.

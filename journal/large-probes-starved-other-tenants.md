@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader gave one tenant 200 coflows in place on a port of 4 Mbps. Another tenant got a sixth of its share, and stood still for 2.8 s. Some coflows of the crowd never moved at all.
 
 **Cause.** [The fix of T10](connections-in-place-overfilled-their-ports.md) made a connection's probe 2 KB. Probes went before all else, in the fixed order of peers and coflows, which is harmless only while they cannot fill a port.

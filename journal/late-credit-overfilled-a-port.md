@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** The audit had excused all late credit of a slow host or a long path, though the promise excuses only that of a sender which stalls. Without the excuse, senders released up to 119% of a port in 100 ms.
 
 **Cause.** A receiver stopped counting credit that was 20 ms late, and gave the room to others. A slow sender then used its credit after all.

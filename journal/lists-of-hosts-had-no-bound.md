@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** In making the list of bounds. A coflow can name every host three times: as stated hosts, as entrances and in its seal. At 2,000 hosts that is 24 kB on every member.
 Within its limits one tenant could hold 350 MB that way, and 80 MB more in the entrances of ended coflows. Forty tenants could hold 9 GB.
 

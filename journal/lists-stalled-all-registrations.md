@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** While 2,000 callers listed one tenant's coflows, registrations waited for 10 s, and saved counts grew older than 1 s.
 
 **Cause.** Each list scanned under the registry's read lock, and each batch of the log waited for all the readers that had gathered.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A flow within one host lost its reader and its last marks to one loss of power, and its count stayed short.
 
 **Cause.** Marks and acknowledgements were appended to the file `acks`, which was synced only when it was written anew.

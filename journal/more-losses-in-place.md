@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 An independent reader attacked [the fix of T2](a-coflow-in-place-completed-without-its-bytes.md) with real processes. In T50 to T53 a coflow completed although bytes were lost and their writer saw no error.
 
 - [T50: A repeated claim was granted by one agent alone](a-repeated-claim-was-granted-by-one-agent-alone.md)

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 An independent reader attacked [the fix of K1](a-failed-job-ended-its-streams-cleanly.md). In each case below a server read a part and then a clean end.
 
 - [K20: Any answer was taken for the end of an upload](any-answer-was-taken-for-the-end-of-an-upload.md)

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** In the simulator a tenant was 11 s of its share short beside a heavy tenant whose reader napped for 100 ms between reads, and 3 s short when its own flows were given up after 280 ms.
 
 **Cause.** The gates counted a reader as backlogged unless it rested for 150 ms. And a reservation took a review at each port, so a flow's last 100 to 200 ms went unpaid.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader drew random readers that nap, to try [G25's fix](one-short-nap-cost-a-share.md) in the simulator. At the floor with a slice of 30 or 40%, a tenant was short in 14 runs of 50, by up to 44 s of its share.
 
 **Cause.** A flow is suspect for as long as its reader naps. A port that cannot carry the slice twice counts suspect flows as healthy, which was meant for noisy hosts. So a heavy tenant diluted the others while it slept.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** A review found it by reading. A loss of power soon after `init`, `certs issue`, `certs new-authority` or `certs admin-token` could leave empty files, although the command had succeeded.
 
 **Fix.** Each syncs its files and their directories before it exits.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A speculative reader left, and its agent lost its disk. The coflow failed although nothing was lost.
 
 **Cause.** Only that agent could have said that [the retry was over](a-reader-that-left-in-a-restart-failed-its-coflow.md).

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Someone who read the code; the record does not say who.
+
 This was first seen by reading.
 
 **How it showed.** Two hosts registered one name. The first caller sealed with `accept_broken`, and the coflow completed although an upload of the second was lost, who had said no such thing.

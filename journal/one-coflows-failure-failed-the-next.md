@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** In a run of the outside audit, a coflow failed as `stale` with no fault near it. Its pooled connection had last been in a coflow that failed.
 
 **Cause.** A coflow can end after a client's last read, and before the exit has heard of it. The exit then resets the connection, while the entrance parks it. The next move lost its request.

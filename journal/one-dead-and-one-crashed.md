@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 Of three members, C is dead and B's process crashes and restarts. A and B wait for C. The rule for any fix was that no case which is safe today may become unsafe, also for a machine that is rewound with its memory. These were worked through on paper, and none was built.
 
 | idea | the history that breaks it |

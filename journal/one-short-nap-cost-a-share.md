@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader repeated [G8's case](naps-and-short-flows-cost-a-share.md) in the simulator, with a victim whose own reader paused for 20 ms in each second. It was 27 s of its share short.
 Some naps of the neighbour also went unseen, which cost a steady victim up to 8 s.
 

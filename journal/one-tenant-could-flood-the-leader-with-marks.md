@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A host with a budget of 65 marks told 3,000 in every heartbeat. A few dozen hosts with more flows would have overloaded the leader again, [as a wide shuffle once did](a-wide-shuffle-overloaded-the-leader.md).
 
 **Cause.** The budget holds only for marks that a sum can stand in for. A tenant could make others at will: of flows within one host, of flows that it aborts, and of coflows older than their receiving agents. Acknowledgements had a rate, and marks had none.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** In a review of [their pacing](acknowledgements-could-swamp-the-leader.md), and then in tests of one host. While one tenant kept a backlog on all of 2,000 hosts, every tenant got 500 a second on each.
 Another's 20,000 small flows between two hosts would then take 38 s to complete, and their count would lag as long.
 

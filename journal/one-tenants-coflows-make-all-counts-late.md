@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it shows.** Marks and acknowledgements keep to a rate, but a host reports a row, and if it is crowded a sum, for each coflow that has moved. The leader reads all tenants' rows in one queue, and saves all sums through one log.
 
 We gave `bench control --agents 200 --coflows 0` long-lived coflows of one tenant, each with a flow from every host to the next. That lifts the limits of admission, to stand for the pairs that a larger cluster allows.

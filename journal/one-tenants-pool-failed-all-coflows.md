@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 An independent reader found this in [the survivor](a-move-died-with-its-agent.md).
 
 A pool's owner left junk unread, or thousands of made-up tickets, and the agent crashed. Every tenant's older coflows then failed. So they did if the survivor died with the agent, as in a container, while anyone had a pool.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** On a host with 200,000 coflows, a refused move to a further one left no loss, so that coflow could complete.
 
 **Cause.** [The fix of T116](a-refused-move-made-a-complete-coflow.md) had one bound for all tenants, which one of them could reach with its old tickets.

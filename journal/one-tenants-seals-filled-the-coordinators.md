@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** 4,600 coflows with seals of 4,096 ranges made each coordinator hold 3 GB.
 
 **Cause.** Only a single seal was bounded.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A host with a backlog of acknowledgements reported every 20 ms, with ten each time. That is 100,000 reports a second from 2,000 hosts, or twenty times the usual number.
 
 **Cause.** A report that [the rate](acknowledgements-could-swamp-the-leader.md) had cut short was followed as soon as one that was full.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** On a full port, waiting coflows stood still for up to 32 s with no fault.
 
 **Cause.** Each tiny grant repeated an ACK, which restarted the timer that sends the trickle.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A tenant with a limit of 2 got 300 active coflows, and another tenant's first was queued.
 
 **Cause.** It sent each provisional registration just behind a fence. The log turned the entry down, no limit counted the ticket, and it could be redeemed later whatever the limits said.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Someone who read the code; the record does not say who.
+
 **How it showed.** By reading, and then in a test. A tenant sealed its queued coflows until its part of the pool of ranges was full. The seal of its active coflow was then refused again and again.
 That coflow could not complete, so none of the queued ones was admitted, until a time-out failed them after ten minutes.
 

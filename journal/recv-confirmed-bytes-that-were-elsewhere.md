@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** `recv link` replaced the link and left its file alone. As root, `recv /dev/stdout` replaced `/dev/stdout`. A block device was not synced, and a new file ignored the umask. Both ends reported success.
 
 **Cause.** `recv` followed links to decide what the destination was, and then renamed its draft over the link itself.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A stranger sent the same first message of TLS on 3,000 connections at a time. A flow into an agent with one core fell to 3% of its rate, and stalled for 0.7 s. A leader on one core lost its term, through either the API's or the members' port.
 
 **Cause.** Up to 1,024 handshakes were ready to run, at half a millisecond each, and all other work queued behind them.

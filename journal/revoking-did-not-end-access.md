@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A revoked token's standing ticket still opened tunnels, a removed tenant's tunnel went on, and a cancelled coflow's ticket delivered whole flows.
 
 **Cause.** A standing ticket did not say who had asked for it. Tickets were checked only at an opening. An agent forgot a coflow 5 s after its end.

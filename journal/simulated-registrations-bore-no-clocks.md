@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The simulator's `torture`.
+
 **How it showed.** In seed 804811 of `torture --scale 250`, ten coflows failed for a host's lost record, although they were registered a second or more after its new agent had started.
 
 **Cause.** They had queued through one failover, and a second came just after their admission. A leader dates a record only by a coflow that it admits in order, so none could.

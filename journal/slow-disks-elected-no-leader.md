@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** With 1.2 s for each sync, the cluster worked until it lost its leader, and then found none.
 
 **Cause.** A candidate counted votes for 1 s from its request, and a vote must be synced first. The guard waits that window out, so a longer one would delay every restart beside a dead member.

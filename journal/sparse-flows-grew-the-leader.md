@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** Two million flows with IDs far apart took the leader to 800 MB in 20 s, and one tenant could reach over 3 GB.
 
 **Cause.** The bound counted blocks of 16 flows at the cost of a dense block. A lone flow had a whole block too.

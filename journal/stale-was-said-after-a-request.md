@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** The far agent restarted after it had delivered a request. The owner was told `stale`, which asks it to send the request again.
 
 **Cause.** A restarted exit gave one answer for every connection that it did not know.

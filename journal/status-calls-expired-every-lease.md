@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** 2,000 calls of `GetStatus` at once dropped 2,000 hosts to the floor.
 
 **Cause.** Each call copied every host under the planner's lock, and the thread that sends leases queued behind them all.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** On a crowded machine `TestPollingKeepsThePromises` still failed after [the fix of L1](status-calls-expired-every-lease.md). 4,000 callers got about 100 answers in 20 s, another tenant's registration took 20 s, a lease expired, and the saved count was over 1 s old.
 
 **Cause.** Before it waited for its turn, each call asked every member how it was. A leader that was short of CPU spent all of it on 8,000 such questions, which timed out and were asked again.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** Text stayed in a file from `open(s.fileno(), ...)` or `os.fdopen(os.dup(s.fileno()))`. The server read a clean end after a part, and the coflow completed.
 
 **Cause.** The block looked only for files that write through a socket object. See [K24](text-stayed-in-a-python-file.md).

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A program wrote to a TLS socket's `makefile("rw")` and left the block. The server read a clean end after no bytes, and the coflow completed.
 So it went with a `TextIOWrapper` that the program had put around a socket's file, and with the file of a duplicate.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** A review listed time and bytes that the audit left out in silence, and known bugs that no seed of `torture` could have met.
 
 **Fix.**

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader planted a coflow that was shown complete 10 ms before a real program read its tunnel's last bytes, and the audit passed it.
 
 **Cause.** The audit allowed a second for that. It covered for the benchmark's reader, which noted bytes only after it had read them, when an agent may rightly have acknowledged them.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader planted a port that granted 120% of its capacity in 100 ms, with a change of the slice in between, and the audit passed it.
 
 **Cause.** The audit began its windows afresh at each change of a capacity or the slice, though `port_capacity` has no exception.

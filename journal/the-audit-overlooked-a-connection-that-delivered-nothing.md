@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** By reading, in a review of the mend of A19.
 
 **Cause.** `complete_after_ack` looked only at connections whose first byte had been read before the seal. So it could not see a coflow that completed although a program had written, left with no error, and its peer had got nothing.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** An independent reader.
+
 **How it showed.** An independent reader planted an agent that ignored a lower slice, and the audit passed it.
 
 **Cause.** The audit held a host to a lower slice or capacity only once the host itself said that it had taken that up.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 **How it showed.** In the outside audit's run 610, a sealed coflow of tunnels was still active after 100 s.
 
 **Cause.** The harness was wrong. A tunnel's opening was held up by lost packets while its exit's host rebooted, and so it reached the new server. That read the request's key, and kept the connection for a task that had died in the reboot.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** Once its certificate had expired, `restore`, `certs` and the daemon all refused a coordinator's directory, although it held the authority.
 
 **Cause.** Loading credentials refused any expired certificate.

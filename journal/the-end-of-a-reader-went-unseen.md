@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 In each of these a coflow failed although nothing was lost.
 
 | ID | how it showed, and its cause | fix | tests |

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** An agent's restart completed a coflow whose reader had not read, and a connection that ended while its agent was dead left its coflow active. [A first fix](promises-in-place.md#completion) kept closed claims in the kernel, and delayed the segment that would end a socket.
 That left a new hang (T30): a half-closed reader that read its last byte and closed at once, without waiting for the end of the stream, never completed its coflow. It also kept the port from being used again.
 

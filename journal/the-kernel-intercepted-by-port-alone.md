@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** If `unclaimed_ports` covered the agents' own port, a tunnel moved 100 kB in 10 s.
 
 **Cause.** The kernel knew only the listed ports, and left all other decisions to the agent.

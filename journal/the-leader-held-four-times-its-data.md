@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A leader of 2,000 busy hosts grew to 1.7 GB in three minutes, and to 2.1 GB after a failover. The Kubernetes manifests request 2 GiB.
 
 **Cause.** Not the ended coflows, as we had guessed. At 1,000 hosts the leader had 880 MB resident and 174 MB live. Of that, 62 MB were the backlog's spare bundles, each of which kept the size of its largest burst,

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** A coflow in place stood still for 1 to 4 s beside one with 320 starved connections, whose windows counted in units of 16 KB. With twelve copies of its test on four cores, 29 of 36 runs failed.
 
 **Cause.** Large probes waited for the overdue slice. The room for the crowd's unused grants, and a slow agent, left the port no more than that slice, so they waited for ever.

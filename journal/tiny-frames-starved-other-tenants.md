@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
+
 **How it showed.** One tenant wrote a byte at a time on 20,000 flows, and left another almost nothing of a slow port.
 
 **Cause.** Gates grant only payload, and the frames' headers queued ahead of everybody's payload without any limit.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A tenant opened a flow at offset 2^60-1 and wrote two bytes. Every tenant's flows between the two hosts then stood still, and failed after a minute.
 
 **Cause.** An agent took any offset below 2^60 from a client, and its peer refused any frame at or above that. The peer broke the link, and the same `Open` broke each new one.

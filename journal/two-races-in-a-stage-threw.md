@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** In a tight loop, `Stage.ticket` and `Stage.refuse` threw. The first would end the executor, and the second leave fetches unanswered for ever.
 
 **Cause.** Each looked twice at the question for a ticket, which could fail between the looks.

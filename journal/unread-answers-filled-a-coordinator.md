@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A stranger set its HTTP/2 window to 0 and sent 1.3 MB of requests. The coordinator grew to 1.6 GB.
 
 **Cause.** An answer waited for the window after its request had given up its place. In the Go client's framing, answers of under 16 KB were never charged.

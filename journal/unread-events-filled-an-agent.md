@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** One connection with a ticket took an agent from 25 to 1,500 MB in 12 s. A thousand pools with no ticket did the same.
 
 **Cause.** Each event that waited for its owner kept a goroutine, which no quota counted. A claim started its goroutine before its ticket was checked.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A coflow had thirty tunnels whose programs rested, and one whose program read. That reader stood still for 1.0 to 1.3 s if the programs were in another network namespace, and for 0.2 s if not.
 
 **Cause.** The agent cannot see such a program's socket, and took whatever it had passed on for read. So each probe of a resting flow passed for the coflow's progress.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** After a missed replacement of the authority, `join` said that the host had joined already. With an expired certificate, or files torn by a power cut, it failed every time.
 
 **Cause.** `join` took any `node.pem` for membership, unless a leader refused it.

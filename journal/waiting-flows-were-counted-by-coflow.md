@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside review of `089a240`.
+
 **How it showed.** A tenant had 200,000 flows without readers, in 400 coflows. Most of another tenant's 1,500 flows were then aborted before their readers came.
 
 **Cause.** A receiving agent sees no ticket before the reader comes, so it counted such flows by coflow. One tenant was 400 callers, and emptied the pool.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Found by.** The outside audit.
+
 A18 is in the [README](../README.md#limits). Coflows that are younger than the reboot [are spared](a-failover-forgot-how-old-a-coflow-was.md), and so are those whose seal the host [had answered](a-quick-reboot-undid-an-answer.md).
 Planned reboots have [a design](a-last-word-before-a-reboot.md).
 
