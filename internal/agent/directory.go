@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
@@ -21,16 +22,21 @@ type directory struct {
 	hosts    []wire.HostEntry
 	byName   map[string]wire.HostEntry
 	byNumber map[coflow.Host]wire.HostEntry
+	tenants  map[coflow.Tenant]bool
 	members  []coflow.Host // the hosts that take flows, sorted
 }
 
 func newDirectory(received wire.Directory, configured []config.Host) directory {
 	d := directory{Directory: received, byName: map[string]wire.HostEntry{}, byNumber: map[coflow.Host]wire.HostEntry{}}
+	d.tenants = make(map[coflow.Tenant]bool, len(received.Tenants))
+	for _, t := range received.Tenants {
+		d.tenants[t.Tenant] = true
+	}
 	entries := received.Hosts
 	addresses := map[coflow.Host]string{}
 	for _, h := range configured {
 		addresses[h.Number] = h.Address
-		if len(received.Hosts) == 0 {
+		if len(received.Hosts) == 0 && received.NextHost == 0 {
 			entries = append(entries, wire.HostEntry{Host: h.Number, Name: h.Name})
 		}
 	}
@@ -67,9 +73,15 @@ func (d *directory) checkDrained(hosts ...coflow.Host) error {
 	return nil
 }
 
+// isRevoked reports whether a host has been removed, or undone by a restore.
+func (d *directory) isRevoked(h coflow.Host) bool {
+	e, listed := d.byNumber[h]
+	return e.Revoked || !listed && h < d.NextHost
+}
+
 func (d *directory) checkRevoked(peer trust.Identity) error {
 	switch e, known := d.byNumber[peer.Host]; {
-	case e.Revoked:
+	case d.isRevoked(peer.Host):
 		return fmt.Errorf("%w: the certificate of %v has been revoked", trust.ErrImpostor, peer)
 	case known && e.Name != peer.Name:
 		return fmt.Errorf("%w: number %d belongs to host %s, and not to %s", trust.ErrImpostor, peer.Host, e.Name, peer.Name)
@@ -77,12 +89,12 @@ func (d *directory) checkRevoked(peer trust.Identity) error {
 	return nil
 }
 
-// checkAccess refuses the tickets of a removed tenant, and the standing tickets of a revoked token.
+// checkAccess refuses the tickets of a tenant that was removed or undone, and the standing tickets of a revoked token.
 func (d *directory) checkAccess(t coflow.Ticket) error {
 	switch {
-	case slices.Contains(d.RevokedTenants, t.Tenant):
+	case !d.tenants[t.Tenant] && t.Tenant < d.NextTenant, slices.Contains(d.RevokedTenants, t.Tenant):
 		return fmt.Errorf("%w: its tenant has been revoked", wire.Denied)
-	case t.Token != 0 && slices.Contains(d.RevokedTokens, t.Token):
+	case t.Token != 0 && (slices.Contains(d.RevokedTokens, t.Token) || slices.Contains(d.RevokedTokens, trust.ShortMark(t.Token))):
 		return fmt.Errorf("%w: the token that asked for it has been revoked; get another standing ticket", wire.Denied)
 	}
 	return nil
@@ -105,14 +117,15 @@ func (a *Agent) takeDirectory(received wire.Directory) {
 	a.directory = d
 	a.enterLife(d.Life, d.Version.Epoch)
 	a.learnSetup(a.now)
-	if !slices.Equal(d.RevokedTenants, old.RevokedTenants) || !slices.Equal(d.RevokedTokens, old.RevokedTokens) {
+	sameTenants := d.NextTenant == old.NextTenant && maps.Equal(d.tenants, old.tenants) && slices.Equal(d.RevokedTenants, old.RevokedTenants)
+	if !sameTenants || !slices.Equal(d.RevokedTokens, old.RevokedTokens) {
 		a.core.Revoke(a.now, func(t coflow.Ticket) bool { return d.checkAccess(t) != nil })
 	}
 	for _, links := range a.links {
 		for peer, l := range links {
 			was, knew := old.byNumber[peer]
 			impostor := l.conn != nil && d.checkRevoked(l.certified) != nil
-			if is := d.byNumber[peer]; is.Revoked || impostor || knew && is.Address != was.Address {
+			if d.isRevoked(peer) || impostor || knew && d.byNumber[peer].Address != was.Address {
 				a.dropLink(l, errMoved)
 			}
 		}

@@ -240,6 +240,26 @@ func TestRevokedHostsAndTenantsAreRefused(t *testing.T) {
 	}
 }
 
+// X94 and X95. The directory has no entry for a host that was removed or undone, nor for one that has only just joined.
+func TestAnUnlistedHostIsRefusedUnlessItMayBeNewerThanTheDirectory(t *testing.T) {
+	b := newTestbed(t, 2)
+	acceptor := b.agents[0]
+	acceptor.mu.Lock()
+	d := acceptor.directory.Directory
+	acceptor.mu.Unlock()
+	d.Hosts = []wire.HostEntry{{Host: 0, Name: "h0", Address: b.nodes[0].Self.Address}}
+	for _, d.NextHost = range []coflow.Host{1, 2} {
+		acceptor.takeDirectory(d)
+		m, err := b.agents[1].dialAndGreet(b.ctx, 0, nil)
+		if err == nil {
+			m.Close()
+		}
+		if mayBeNewer := d.NextHost == 1; (err == nil) != mayBeNewer {
+			t.Errorf("with %d as the next number, the handshake of host 1 ends with %v", d.NextHost, err)
+		}
+	}
+}
+
 func TestLinkReachesOnlyTheHostThatWasMeant(t *testing.T) {
 	b := newTestbed(t, 3)
 	b.mu.Lock()

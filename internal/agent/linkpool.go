@@ -59,7 +59,7 @@ func (a *Agent) maintainLinks() {
 			}
 			warm[peer] = w
 		}
-		maps.DeleteFunc(warm, func(peer coflow.Host, _ warmBackoff) bool { return a.directory.byNumber[peer].Revoked })
+		maps.DeleteFunc(warm, func(peer coflow.Host, _ warmBackoff) bool { return a.directory.isRevoked(peer) })
 		a.closeIdleLinks()
 		a.stepAndUnlock()
 		for _, peer := range cold {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -208,7 +209,8 @@ func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeToke
 		rest = slices.DeleteFunc(slices.Clone(tokens), func(t registry.TokenHash) bool { return trust.TokenHash(t).ID() == request.Id })
 		return rest, len(rest) < len(tokens)
 	}
-	_, err := s.applyChange(ctx, "revoked token "+request.Id, func(old *registry.Setup, change *registry.Configure) error {
+	standIn, wellFormed := trust.HashOfID(request.Id)
+	setup, err := s.applyChange(ctx, "revoked token "+request.Id, func(old *registry.Setup, change *registry.Configure) error {
 		if rest, found := without(old.Admins); found && len(rest) == 0 {
 			return fmt.Errorf("%w: that is the last administrator's token: create another first", registry.ErrConflict)
 		} else if found {
@@ -232,9 +234,25 @@ func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeToke
 		if slices.ContainsFunc(old.Revoked, func(e registry.Expiry) bool { return trust.TokenHash(e.Token).ID() == request.Id }) {
 			return nil // It has been revoked already.
 		}
+		if wellFormed && mayHaveLostTokens(old, replica.Era()) {
+			change.Revoked = withRevoked(old, []registry.TokenHash{standIn}, nil)
+			return nil
+		}
 		return fmt.Errorf("%w: no token has that id; `shufflefair token list` shows them", registry.ErrNotFound)
 	})
-	return &apiv1.RevokeTokenResponse{}, err
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.RevokeTokenResponse{Unknown: slices.ContainsFunc(setup.Revoked, func(e registry.Expiry) bool { return e.Token == standIn })}, nil
+}
+
+// revokedFor is how long a token's standing tickets may outlast it.
+const revokedFor = trust.TicketLifetime + time.Hour
+
+// mayHaveLostTokens reports whether the cluster lost history so lately that agents may still take the standing tickets of
+// tokens which it does not know. Eras count seconds.
+func mayHaveLostTokens(s *registry.Setup, era uint64) bool {
+	return s.Era != 0 && era <= s.Era+uint64(revokedFor/time.Second)
 }
 
 // withRevoked adds the tokens that are no longer kept to those whose standing tickets agents must refuse. It drops the ones
@@ -244,7 +262,7 @@ func withRevoked(s *registry.Setup, before, kept []registry.TokenHash) *[]regist
 	revoked := slices.DeleteFunc(slices.Clone(s.Revoked), func(e registry.Expiry) bool { return e.At < now.Unix() })
 	for _, token := range before {
 		if !slices.Contains(kept, token) {
-			revoked = append(revoked, registry.Expiry{Token: token, At: now.Add(trust.TicketLifetime + time.Hour).Unix()})
+			revoked = append(revoked, registry.Expiry{Token: token, At: now.Add(revokedFor).Unix()})
 		}
 	}
 	return &revoked

@@ -159,7 +159,7 @@ func versionOf(s *registry.Setup) wire.SetupVersion {
 
 func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
-	d := wire.Directory{RevokedTenants: s.FormerTenants, Version: versionOf(s), Settings: s.Settings}
+	d := wire.Directory{Version: versionOf(s), Settings: s.Settings, NextHost: s.NextHost(), NextTenant: s.NextTenant()}
 	d.Life = s.Life()
 	d.Growth = c.proveGrowth(s)
 	for _, e := range s.Revoked {
@@ -182,10 +182,6 @@ func (c *Coordinator) directory() wire.Directory {
 	for _, t := range s.Tenants {
 		d.Tenants = append(d.Tenants, wire.TenantEntry{Tenant: t.ID, Name: t.Name, Weight: t.Weight})
 	}
-	for _, id := range s.FormerHosts {
-		d.Hosts = append(d.Hosts, wire.HostEntry{Host: id, Revoked: true})
-	}
-	slices.SortFunc(d.Hosts, func(a, b wire.HostEntry) int { return int(a.Host) - int(b.Host) })
 	var err error
 	d.Signature, err = c.node.Trust.SignDirectory(d.Signed())
 	if err != nil {

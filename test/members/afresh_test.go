@@ -14,7 +14,6 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -190,11 +189,9 @@ func TestARestoreGivesNoTenantsNumberTwice(t *testing.T) {
 	}
 }
 
-// A token that was made after a backup has leaked. The restored cluster refuses it, but agents take its standing tickets.
+// X95. A token that was made after a backup has leaked. The restored cluster refuses it, but agents take its standing tickets.
 func TestATokenThatARestoreHasUndoneCanBeRevoked(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X95", Symptom: "cannot be revoked: .*no token has that id", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	s := newSite(t, 1, 0)
 	s.start("c0")
 	s.awaitHealth(1)

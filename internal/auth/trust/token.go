@@ -38,11 +38,25 @@ type TokenHash [sha256.Size]byte
 // HashToken hashes a token, for storing or for looking up.
 func HashToken(token string) TokenHash { return sha256.Sum256([]byte(token)) }
 
+// idSize is how many of a hash's bytes its ID shows.
+const idSize = 6
+
 // ID is a short public name for the token, by which it is listed and revoked.
-func (h TokenHash) ID() string { return hex.EncodeToString(h[:6]) }
+func (h TokenHash) ID() string { return hex.EncodeToString(h[:idSize]) }
 
 // Mark is what stands for the token in a ticket, so that revoking the token can void the ticket.
 func (h TokenHash) Mark() uint64 { return binary.BigEndian.Uint64(h[:]) }
+
+// HashOfID returns a stand-in for the hash of a token that is known only by its ID. It has that ID, and its mark is the
+// token's ShortMark.
+func HashOfID(id string) (h TokenHash, ok bool) {
+	raw, _ := hex.DecodeString(id) // What cannot be decoded fails the comparison.
+	copy(h[:idSize], raw)
+	return h, h.ID() == id
+}
+
+// ShortMark is the part of a token's mark that its ID shows.
+func ShortMark(mark uint64) uint64 { return mark &^ (1<<(64-8*idSize) - 1) }
 
 // MarshalText writes the hash in hexadecimal.
 func (h TokenHash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }

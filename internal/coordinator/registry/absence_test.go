@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func TestASilentHostExpiresReturnsAndIsRemovedOnlyMuchLater(t *testing.T) {
@@ -78,11 +77,20 @@ func TestADisplacedHostKeepsItsNameUntilItHasBeenSilentForLong(t *testing.T) {
 	}
 }
 
-// Each day a hundred hosts replace those of the day before. Every agent's directory has an entry for each former host.
-func TestRemovedHostsAreForgottenInTheEnd(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X94", Symptom: "removed hosts are still listed"}) {
-		return
+// X94. What is forgotten of removed hosts must not free their numbers, in whichever order they go.
+func TestNoRemovedHostsNumberIsGivenAgain(t *testing.T) {
+	r := New()
+	apply(t, r, 0, Configure{Hosts: []Host{{ID: 0, Name: "a"}, {ID: 1, Name: "b"}, {ID: 2, Name: "c"}}})
+	for _, id := range []coflow.Host{2, 0, 1} {
+		apply(t, r, 0, Configure{Revision: r.Setup().Revision, RemoveHosts: []coflow.Host{id}})
+		if next := r.Setup().NextHost(); next != 3 {
+			t.Errorf("after the removal of host %d the next number is %d", id, next)
+		}
 	}
+}
+
+// X94. Each day a hundred hosts replace those of the day before.
+func TestRemovedHostsAreForgottenInTheEnd(t *testing.T) {
 	const day, daily, year = 24 * time.Hour, 100, 365
 	r := New()
 	for days := range 2 * year {

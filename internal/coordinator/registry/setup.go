@@ -83,7 +83,8 @@ type Setup struct {
 	// FormedAlone says that one member formed the cluster unasked, and has added none. It may have lost its disk in a larger one.
 	FormedAlone bool
 
-	// These are the IDs of removed tenants and hosts. They are never used again, since tickets and certificates still name them.
+	// These keep the IDs of removed tenants and hosts from being used again, since tickets and certificates still name them.
+	// The highest is enough for that, but an earlier build's snapshot lists them all.
 	FormerTenants []coflow.Tenant
 	FormerHosts   []coflow.Host
 
@@ -281,9 +282,9 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 		next.Admins = c.Admins
 	}
 	next.Tenants = amend(s.Tenants, c.Tenants, c.RemoveTenants)
-	next.FormerTenants = slices.Concat(s.FormerTenants, c.RemoveTenants)
+	next.FormerTenants = highest(s.FormerTenants, c.RemoveTenants)
 	next.Hosts = amend(s.Hosts, c.Hosts, c.RemoveHosts)
-	next.FormerHosts = slices.Concat(s.FormerHosts, c.RemoveHosts)
+	next.FormerHosts = highest(s.FormerHosts, c.RemoveHosts)
 	return &next, next.index()
 }
 
@@ -420,6 +421,14 @@ func unused[ID ~uint32, E entry[ID]](sorted []E, former []ID) (next ID) {
 		next = max(next, id+1)
 	}
 	return next
+}
+
+// highest returns a list of only the highest ID, if there is any.
+func highest[ID ~uint32](former, removed []ID) []ID {
+	if all := slices.Concat(former, removed); len(all) > 0 {
+		return []ID{slices.Max(all)}
+	}
+	return nil
 }
 
 // amend returns a changed copy of a sorted table.

@@ -29,7 +29,7 @@ const (
 	connectionsPerHost = 3
 )
 
-var errRevoked = errors.New("its certificate has been revoked")
+var errRevoked = errors.New("its certificate has been revoked, by a removal or a restore: have it join again")
 
 // ServerConfig sets up a coordinator's end.
 type ServerConfig struct {
@@ -77,9 +77,10 @@ type Server struct {
 
 	announcing sync.Mutex
 
-	mu     sync.RWMutex
-	agents map[coflow.Host][]*agentConn   // A host's leases go to its last connection.
-	listed map[coflow.Host]wire.HostEntry // as the directory has them
+	mu       sync.RWMutex
+	agents   map[coflow.Host][]*agentConn   // A host's leases go to its last connection.
+	listed   map[coflow.Host]wire.HostEntry // as the directory has them
+	nextHost coflow.Host                    // likewise
 
 	reports, reportBytes, leases, leasesDropped, busy atomic.Uint64
 }
@@ -232,7 +233,7 @@ func (s *Server) publish() {
 		}
 		leadership := s.leadership.Load() // Reading this first keeps a follower's directory from passing for the leader's.
 		directory := s.config.Directory()
-		s.revoke(directory.Hosts)
+		s.revoke(directory)
 		s.limiter.Expect(len(directory.Hosts)) // After a restart they all dial at once.
 		e := paginate(directory)
 		e.leadership = leadership
@@ -243,13 +244,16 @@ func (s *Server) publish() {
 }
 
 // revoke hangs up on the agents that a new directory does not allow.
-func (s *Server) revoke(hosts []wire.HostEntry) {
+func (s *Server) revoke(d wire.Directory) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.listed = make(map[coflow.Host]wire.HostEntry, len(hosts))
-	for _, h := range hosts {
+	s.nextHost = d.NextHost
+	s.listed = make(map[coflow.Host]wire.HostEntry, len(d.Hosts))
+	for _, h := range d.Hosts {
 		s.listed[h.Host] = h
-		for _, a := range s.agents[h.Host] {
+	}
+	for _, connections := range s.agents {
+		for _, a := range connections {
 			if s.checkListed(a) != nil {
 				a.socket.hangUp()
 			}
@@ -259,7 +263,7 @@ func (s *Server) revoke(hosts []wire.HostEntry) {
 
 // checkListed refuses an agent whose host has been removed, or whose number has gone to another host.
 func (s *Server) checkListed(a *agentConn) error {
-	if h, listed := s.listed[a.host]; h.Revoked || listed && h.Name != a.name {
+	if h, listed := s.listed[a.host]; h.Revoked || !listed && a.host < s.nextHost || listed && h.Name != a.name {
 		return fmt.Errorf("host %s: %w", a.name, errRevoked)
 	}
 	return nil

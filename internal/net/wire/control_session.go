@@ -105,14 +105,18 @@ func (v *SetupVersion) walk(f *fields) {
 
 // A Directory is what every agent needs to know of the cluster. Once shared, it is never written to.
 type Directory struct {
-	Members        []string // where agents reach the coordinators
-	RevokedTenants []coflow.Tenant
-	RevokedTokens  []uint64    // by their marks; see coflow.Ticket
-	Hosts          []HostEntry // sorted by number
+	Members        []string        // where agents reach the coordinators
+	RevokedTenants []coflow.Tenant // only in a directory that an earlier build made; see NextTenant
+	RevokedTokens  []uint64        // by their marks, as in coflow.Ticket, or by their short marks; see trust.ShortMark
+	Hosts          []HostEntry     // sorted by number
 	Version        SetupVersion
 	Settings       coflow.Settings
 	Tenants        []TenantEntry
 	Life           coflow.Life
+	// Numbers are given out in rising order, and never twice. So a host or tenant that is not listed is revoked if its number
+	// is below these: it was removed, or a restore has undone it. With a higher number it may be newer than this directory.
+	NextHost   coflow.Host
+	NextTenant coflow.Tenant
 	// Growth is a coordinator's proof that the cluster has more than one member at this version, if it has.
 	Growth string
 	// Signature is a coordinator's, and covers the other fields. It lets agents pass a directory on without having to trust each other.
@@ -132,7 +136,7 @@ type HostEntry struct {
 	Address string // of its data port
 	Drained bool   // the host takes no new coflows
 	Expired bool   // the host has been silent for so long that its address may be another's
-	Revoked bool   // the host's certificate is no longer accepted
+	Revoked bool   // only in a directory that an earlier build made; see Directory.NextHost
 	// Capacity is that of each port, or 0 if the operator has left it to the agent's configuration.
 	Capacity coflow.Rate
 	Mode     coflow.Mode // the host's own mode, or 0 if it follows the cluster's
@@ -156,6 +160,8 @@ func (d *Directory) walk(f *fields) {
 	list(f, 7, &d.Tenants, (*TenantEntry).walk)
 	integer(f, 8, &d.Life)
 	list(f, 9, &d.RevokedTokens, func(mark *uint64, f *fields) { integer(f, 1, mark) })
+	integer(f, 10, &d.NextHost)
+	integer(f, 11, &d.NextTenant)
 	text(f, 20, &d.Growth)
 }
 

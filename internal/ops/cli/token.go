@@ -99,11 +99,19 @@ func newTokenRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke ID",
 		Short: "Revoke a token at once",
-		Long:  "Revoke stops a token from working. Coflows that were registered with it go on until they are cancelled.",
-		Args:  cobra.ExactArgs(1),
+		Long: `Revoke stops a token from working. Coflows that were registered with it go on until they are cancelled.
+For 14 days after a restore it also takes the id of a token that the restore has undone, and voids its standing tickets.`,
+		Args: cobra.ExactArgs(1),
 	}
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (proto.Message, func(io.Writer), error) {
 		answer, err := c.Admin().RevokeToken(ctx, &apiv1.RevokeTokenRequest{Id: args[0]})
-		return answer, func(w io.Writer) { fmt.Fprintf(w, "Revoked token %s.\n", args[0]) }, err
+		return answer, func(w io.Writer) {
+			if answer.Unknown {
+				fmt.Fprintf(w, "The cluster knows no token %s. If a restore has undone it, its standing tickets are void now.\n", args[0])
+				fmt.Fprintln(w, "If not, compare the id with 'shufflefair token list'.")
+				return
+			}
+			fmt.Fprintf(w, "Revoked token %s.\n", args[0])
+		}, err
 	})
 }

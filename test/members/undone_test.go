@@ -1,0 +1,88 @@
+//go:build linux
+
+package members
+
+import (
+	"bufio"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// X95. Two tokens, a tenant and a host are made after a backup. The agents run on through the restore.
+func TestAgentsRefuseWhatARestoreHasUndone(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.allowTunnels()
+	s.start("c0", "h0", "h1")
+	s.run("doctor", "--wait", "20s")
+	backup := filepath.Join(s.dir, "backup")
+	s.run("backup", backup)
+	if out, err := s.try("token", "revoke", "0123456789ab"); err == nil {
+		t.Errorf("a cluster that has lost nothing took a mistyped id: %s", out)
+	}
+	admin := s.connect("admin")
+	newTicket := func(tenant string) (ticket, tokenID string) {
+		token, err := admin.Admin().CreateToken(s.within(10*time.Second), &apiv1.CreateTokenRequest{Tenant: tenant})
+		s.must(err)
+		ticket, err = admin.As(token.Token).StandingTicket(s.within(10 * time.Second))
+		s.must(err)
+		return ticket, token.Id
+	}
+	s.run("tenant", "set", "undone")
+	ofUndoneTenant, _ := newTicket("undone")
+	leaked, leakedID := newTicket("ads")
+	honest, _ := newTicket("search")
+	invitation := filepath.Join(s.dir, "join.token")
+	s.must(os.WriteFile(invitation, []byte(strings.Fields(s.run("token", "invite"))[0]), 0o600))
+	s.run("join", "--token-file", invitation, "--dir", s.home("h2"), "--name", "h2", "--address", s.address("h2", peersPort), "--capacity", "1Gbps")
+
+	s.kill("c0")
+	s.must(os.RemoveAll(s.disk("c0")))
+	s.run("restore", backup, "--yes", "--config", s.config("c0"))
+	s.start("c0")
+	s.run("doctor", "--wait", "20s")
+	if out := s.run("token", "revoke", leakedID); !strings.Contains(out, "knows no token") {
+		t.Errorf("nothing says that the id may be mistyped: %s", out)
+	}
+	for what, ticket := range map[string]string{"token": leaked, "tenant": ofUndoneTenant} {
+		var answer string
+		if !eventually(20*time.Second, func() bool { answer = s.askForTunnel(ticket); return strings.Contains(answer, "has been revoked") }) {
+			t.Errorf("the ticket of an undone %s is answered with %s", what, answer)
+		}
+	}
+	if answer := s.askForTunnel(honest); !strings.Contains(answer, `"listening"`) {
+		t.Errorf("the ticket of a token that nobody has revoked is answered with %s", answer)
+	}
+
+	s.start("h2")
+	if !eventually(20*time.Second, func() bool { return strings.Contains(s.log("c0"), "host h2: its certificate has been revoked") }) {
+		t.Error("the coordinator takes the certificate of an undone host")
+	}
+}
+
+const tunnelAPIPort = peersPort + 1
+
+// allowTunnels changes the configuration of h0.
+func (s *site) allowTunnels() {
+	text := regexp.MustCompile(`(?m)^tunnel_ports = .*`).ReplaceAllString(string(s.read(s.config("h0"))), "tunnel_ports = ['7337']")
+	text = regexp.MustCompile(`(?m)^name = .h0.`).ReplaceAllString(text, fmt.Sprintf("$0\nlisten_tunnel_api = %q", s.address("h0", tunnelAPIPort)))
+	s.must(os.WriteFile(s.config("h0"), []byte(text), 0o600))
+}
+
+// askForTunnel returns the first line of h0's answer.
+func (s *site) askForTunnel(ticket string) string {
+	request := fmt.Sprintf(`{"ticket":%q,"host":"h1","port":7337}`, ticket)
+	answer, err := http.Post("http://"+s.address("h0", tunnelAPIPort)+"/v1/tunnel", "application/json", strings.NewReader(request))
+	s.must(err)
+	defer answer.Body.Close()
+	line, _ := bufio.NewReader(answer.Body).ReadString('\n')
+	return line
+}
