@@ -14,7 +14,7 @@ Each tunnel has one entrance, so the tallies never add up to more than was sent,
 We first thought that a new leader should wait for the exit. It already did, for 3 s, and no wait is long enough for a host that is down.
 The bug's first test had left that wait out by mistake, and so [was corrected](changed-tests.md#a-test-of-a-final-count).
 
-**What is left.** An entrance that reboots and also loses its disk has no tally. That fails the coflow, unless its seal accepts broken connections. If it does, and the exit is away too, the count stays short (N74).
+**What is left.** An entrance that reboots and also loses its disk has no tally. That fails the coflow, unless its seal accepts broken connections. If it does, and the exit is away too, the count stayed short ([N74](a-final-count-did-not-wait-for-its-only-witness.md), mended since).
 
 **Cost.** Tallies have one more field, in reports, checkpoints and the ledger. Earlier builds skip it.
 

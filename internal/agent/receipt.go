@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 // receipts signs and checks the receipts that come with each delivery. A restarted agent learns from its clients how far
@@ -65,11 +66,11 @@ func (r *receipts) genuine(key coflow.FlowKey, receipt wire.Receipt) bool {
 	return slices.ContainsFunc(r.secrets[1:], func(secret string) bool { return receipt.MAC == r.sum(macOf(secret), key, receipt) })
 }
 
-// proven returns the Offset that a reader claims for its flow, or 0 if its receipt does not prove that. The flow goes on
-// either way, because the reader may be honest and an earlier secret may have been lost with a disk.
+// proven returns the Offset that a reader claims for its flow, or host.Unproved if its receipt does not prove that. The
+// flow goes on either way, because the reader may be honest and an earlier secret may have been lost with a disk.
 func (r *receipts) proven(key coflow.FlowKey, m *wire.Local) coflow.Bytes {
-	if m.Receipt.Offset != m.Offset || !r.genuine(key, m.Receipt) {
-		return 0
+	if m.Offset != 0 && (m.Receipt.Offset != m.Offset || !r.genuine(key, m.Receipt)) {
+		return host.Unproved
 	}
 	return m.Offset
 }

@@ -181,7 +181,7 @@ func (k *sink) handle(m *wire.Local, _ *bufchain.Chain) error {
 	case m.Op == wire.OpMissing:
 		a.core.MissedBefore(a.now, k.in, missingFor(m))
 	case m.Op == wire.OpConfirm && k.unproven:
-		a.core.Reconfirm(a.now, k.ticket, k.key, 0, k.in.Writer)
+		a.core.Reconfirm(a.now, k.ticket, k.key, host.Unproved, k.in.Writer)
 	case m.Op == wire.OpConfirm && k.finished:
 		a.core.Confirm(a.now, k.in)
 	case m.Op == wire.OpConfirm: // The client had the flow's end from an earlier agent.

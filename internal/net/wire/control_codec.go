@@ -141,6 +141,7 @@ func (a *Acked) walk(f *fields) {
 	integer(f, 4, &a.Bytes)
 	integer(f, 5, &a.Attempt)
 	integer(f, 6, &a.Stage)
+	boolean(f, 7, &a.Unproved)
 }
 
 func (t *PortTotals) walk(f *fields) {

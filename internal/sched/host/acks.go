@@ -51,9 +51,13 @@ func (a *coflowAcks) hasNew() bool {
 	return a.received.taken < len(a.received.bytes) || a.sent.taken < len(a.sent.bytes)
 }
 
-// acknowledge notes that a flow of that size has been delivered.
+// Unproved stands for the size of a delivered flow that no receipt proves.
+const Unproved coflow.Bytes = -1
+
+// acknowledge notes that a flow of that size, which may be Unproved, has been delivered.
 func (h *Host) acknowledge(now coflow.Time, c *hostCoflow, key coflow.FlowKey, receiver coflow.Host, size coflow.Bytes, writer coflow.Writer) {
-	h.logAck(now, c, loggedAck{wire.Acked{Coflow: c.id, Flow: key.Flow, Attempt: key.Attempt, Receiver: receiver, Bytes: size}, writer})
+	ack := wire.Acked{Coflow: c.id, Flow: key.Flow, Attempt: key.Attempt, Receiver: receiver, Bytes: max(size, 0), Unproved: size == Unproved}
+	h.logAck(now, c, loggedAck{ack, writer})
 }
 
 // noteRetry tells the leader that a later attempt has begun or failed, since its coflow waits for it meanwhile.
@@ -95,6 +99,9 @@ func (h *Host) logAck(now coflow.Time, c *hostCoflow, ack loggedAck) {
 // stageBits is the room that a Stage takes below its attempt in a log.
 const stageBits = 2
 
+// unprovedBit stands above an attempt in a log.
+const unprovedBit = 1 << (32 + stageBits)
+
 // givenUp is a stage that only this host's next agent hears of. This end of the flow gave up before its first byte, so
 // the other may be yet to come, and this end's task may be gone by then.
 const givenUp wire.Stage = 1<<stageBits - 1
@@ -108,6 +115,9 @@ func (h *Host) noteGivenUp(now coflow.Time, f *flow, receiver coflow.Host) {
 func (l *ackLog) add(ack loggedAck) int {
 	l.coflow = ack.Coflow
 	attemptAndStage := uint64(ack.Attempt)<<stageBits | uint64(ack.Stage)
+	if ack.Unproved {
+		attemptAndStage |= unprovedBit
+	}
 	for _, n := range [...]uint64{uint64(ack.Flow), uint64(ack.Receiver), uint64(ack.Bytes), attemptAndStage, uint64(ack.writer)} {
 		l.bytes = binary.AppendUvarint(l.bytes, n)
 	}
@@ -124,7 +134,7 @@ func (l *ackLog) next() loggedAck {
 	}
 	ack := wire.Acked{
 		Coflow: l.coflow, Flow: coflow.FlowID(fields[0]), Receiver: coflow.Host(fields[1]), Bytes: coflow.Bytes(fields[2]),
-		Attempt: uint32(fields[3] >> stageBits), Stage: wire.Stage(fields[3] & (1<<stageBits - 1)),
+		Attempt: uint32(fields[3] >> stageBits), Stage: wire.Stage(fields[3] & (1<<stageBits - 1)), Unproved: fields[3]&unprovedBit != 0,
 	}
 	return loggedAck{ack, coflow.Writer(fields[4])}
 }

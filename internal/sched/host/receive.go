@@ -155,6 +155,11 @@ func (h *Host) Taken(now coflow.Time, in *Inbound, held, limit coflow.Bytes) {
 
 // Confirm says that the application has taken a flow's last byte.
 func (h *Host) Confirm(now coflow.Time, in *Inbound) {
+	h.confirm(now, in, in.offset)
+}
+
+// confirm is Confirm with a size that may be Unproved.
+func (h *Host) confirm(now coflow.Time, in *Inbound, size coflow.Bytes) {
 	if in.ended || !in.finished {
 		return
 	}
@@ -162,13 +167,14 @@ func (h *Host) Confirm(now coflow.Time, in *Inbound) {
 	if in.linked() {
 		h.reply(now, in, wire.Done)
 	}
-	h.acknowledge(now, in.coflow, in.Key, h.config.Host, in.offset, in.Writer)
+	h.acknowledge(now, in.coflow, in.Key, h.config.Host, size, in.Writer)
 	h.endInbound(now, in, nil)
 }
 
-// Reconfirm says that an earlier incarnation of this agent had a flow of that size and writer confirmed.
+// Reconfirm says that an earlier incarnation of this agent had a flow of that size and writer confirmed. The size may be Unproved.
 func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes, writer coflow.Writer) {
 	c := h.coflowFor(now, t)
+	proved := max(size, 0)
 	if in := h.inbound.byKey[key]; in != nil {
 		impostor := in.Writer.Differs(writer)
 		if impostor && in.linked() {
@@ -177,12 +183,12 @@ func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, s
 		}
 		in.Writer = cmp.Or(writer, in.Writer)
 		in.finished = true
-		in.offset = size
-		in.reviewed = size
-		h.Confirm(now, in)
-		c.ports[coflow.Ingress].outcomes.add(key, outcome{peer: in.Peer, anyPeer: !in.opened() || impostor, size: size, writer: writer})
+		in.offset = proved
+		in.reviewed = proved
+		h.confirm(now, in, size)
+		c.ports[coflow.Ingress].outcomes.add(key, outcome{peer: in.Peer, anyPeer: !in.opened() || impostor, size: proved, writer: writer})
 	} else if _, known := c.ports[coflow.Ingress].outcomes.find(key); !known && !c.state.Ended() && !h.tooManyAcks(c) {
-		c.ports[coflow.Ingress].outcomes.add(key, outcome{anyPeer: true, size: size, writer: writer})
+		c.ports[coflow.Ingress].outcomes.add(key, outcome{anyPeer: true, size: proved, writer: writer})
 		h.acknowledge(now, c, key, h.config.Host, size, writer)
 		h.reportBy(now)
 	}

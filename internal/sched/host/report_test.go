@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -64,6 +65,37 @@ func TestARestartedReceiverStillKnowsAFlowsSize(t *testing.T) {
 	s.run(time.Millisecond)
 	if !slices.Equal(s.hosts[0].acks(), []wire.Acked{{Coflow: first.Coflow, Bytes: 77}}) {
 		t.Errorf("it has said %v", s.hosts[0].acks())
+	}
+}
+
+func TestBothEndsAndTheirSuccessorsTellAnUnprovedSizeFromAnEmptyFlow(t *testing.T) {
+	for _, size := range []coflow.Bytes{0, 77} {
+		s := newTestNet(t, 2)
+		key := coflow.FlowKey{Coflow: first.Coflow, Attempt: math.MaxUint32}
+		want := wire.Acked{Coflow: key.Coflow, Attempt: key.Attempt, Receiver: 1, Unproved: size > 0}
+		claimed := size
+		if want.Unproved {
+			claimed = Unproved
+		}
+		s.hosts[1].Reconfirm(s.now, ticket, key, claimed, 0)
+		out, err := s.hosts[0].TakeOver(s.now, ticket, key, 1, size, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.hosts[0].Supply(s.now, out, size, true)
+		s.run(Heartbeat)
+		for i, a := range s.hosts {
+			told := a.acks()
+			saved, _ := a.SaveAcks()
+			a.reports = nil
+			a.incarnation++
+			a.start()
+			a.RestoreAcks(s.now, saved)
+			s.run(SenderAckDelay + 2*Heartbeat)
+			if !slices.Equal(told, []wire.Acked{want}) || !slices.Equal(a.acks(), told) {
+				t.Errorf("of %d bytes, host %d has said %+v, and its successor %+v", size, i, told, a.acks())
+			}
+		}
 	}
 }
 

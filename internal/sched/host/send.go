@@ -253,6 +253,9 @@ func (h *Host) hearDone(now coflow.Time, out *Outbound, size coflow.Bytes) {
 		return
 	}
 	out.Delivered = size
+	if empty := out.fin && out.ready == 0; size == 0 && !empty {
+		size = Unproved
+	}
 	h.acknowledge(now, out.coflow, out.Key, out.Peer, size, 0)
 	h.endOutbound(now, out, nil)
 }

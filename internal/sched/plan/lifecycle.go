@@ -58,6 +58,7 @@ type lifecycle struct {
 
 	marks         marks
 	marksWait     marksWait
+	witnesses     witnessWait
 	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without marks
 
 	savedIdleness Idleness // as in the latest checkpoint, or the next if that has yet to be made
@@ -84,6 +85,7 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	c.awaitedFlows = acked.Union(s.Flows).Len() - acked.Len()
 	if s.Tunnels {
 		c.awaitHosts(now, s.Hosts)
+		c.witnesses.named = s.Hosts
 		p.sealing = append(p.sealing, c)
 	}
 	c.completeIfAcked(now)
@@ -161,7 +163,7 @@ func (c *activeCoflow) completeIfAcked(now coflow.Time) {
 		c.failIfLost()
 	case !c.allAcked(now) || c.tallies.unsettled() != nil:
 		c.marksWait = marksWait{}
-	case !c.awaitsMarks(now):
+	case !c.awaitsMarks(now) && !c.awaitsWitnesses(now):
 		c.end(coflow.Complete, "")
 	}
 }

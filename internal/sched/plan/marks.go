@@ -319,10 +319,14 @@ func (c *activeCoflow) applyMark(mark wire.Mark) {
 	}
 }
 
-// markDelivery takes an acknowledgement's size for a final mark. A size of 0 may also be one that could not be proved,
-// and then leaves a mark that has risen as it is.
+// markDelivery takes an acknowledgement's size for a final mark. Without a size only marks can count the flow, however late
+// they come. A reader needs no receipt to claim a size of 0, so that leaves a mark that has risen as it is.
 func (c *activeCoflow) markDelivery(ack wire.Acked) {
-	if ack.Bytes > 0 || c.marks.open[markKey{flow: ack.Flow}].bytes == 0 {
+	switch {
+	case ack.Unproved:
+		final := ack.Attempt == 0 && (c.marks.open[markKey{flow: ack.Flow}].final || c.marks.folded.Has(ack.Flow))
+		c.witnesses.unproved = c.witnesses.unproved || !final
+	case ack.Bytes > 0 || c.marks.open[markKey{flow: ack.Flow}].bytes == 0:
 		c.applyMark(wire.Mark{Flow: ack.Flow, Attempt: ack.Attempt, Bytes: ack.Bytes, Sink: wire.HostSink(ack.Receiver), Final: true})
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func (l *term) mark(from coflow.Host, marks ...wire.Mark) {
@@ -281,15 +280,12 @@ func TestACoflowWaitsOnlyAWhileAndOnlyForItsOwnMarks(t *testing.T) {
 
 // The entrance has rebooted with an empty disk, and the seal neither names the exit nor minds a lost record.
 func TestAFinalCountHasATunnelThatOnlyAnAbsentExitKnows(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N74", Symptom: "complete with a count of 0"}) {
-		return
-	}
 	l := newTerm(t, Progress{}).failOver()
 	l.restart(0, wire.Report{RecordsAge: 1})
 	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, AcceptBroken: true, Hosts: []coflow.Host{0}})
-	l.beat(2*ackGracePeriod, 0, 2)
+	l.beatRebooted(2*ackGracePeriod, 2)
 	l.report(1, receiving(7, 0))
-	l.beat(2*ackGracePeriod, 0, 1, 2)
+	l.beatRebooted(2*ackGracePeriod, 1, 2)
 	l.want(coflow.Complete, "")
 	if count := l.found[0].Service; count != 7 {
 		t.Errorf("it is complete with a count of %d, and its tunnel had 7 bytes", count)
@@ -298,11 +294,8 @@ func TestAFinalCountHasATunnelThatOnlyAnAbsentExitKnows(t *testing.T) {
 
 // The reader's receipt could not be checked, and the sender's mark waits for its rate.
 func TestAnUnprovedSizeHidesNoLateMark(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N95", Symptom: "the count is 0"}) {
-		return
-	}
 	l := newTerm(t, Progress{})
-	l.report(1, wire.Report{Acks: []wire.Acked{{Coflow: 1, Receiver: 1}}})
+	l.report(1, wire.Report{Acks: []wire.Acked{{Coflow: 1, Receiver: 1, Unproved: true}}})
 	l.pass(shards * CheckpointPeriod)
 	l.mark(0, wire.Mark{Bytes: flowSize, Sink: wire.HostSink(1)})
 	l.pass(shards * CheckpointPeriod)

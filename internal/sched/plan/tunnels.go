@@ -144,7 +144,7 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		}
 		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil && !c.awaitsAge() {
 			c.failIfForgotten()
-			if _, awaited := c.awaitedWord(); !awaited {
+			if _, awaited := c.awaitedWord(); !awaited && !c.awaitsWitnesses(now) {
 				c.end(coflow.Complete, "")
 			}
 		}
