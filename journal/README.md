@@ -186,6 +186,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - [Closing a parked connection did not reset its server (T19)](a-parked-server-was-never-reset.md)
 - [A keep-alive reset a slow tunnel (T25)](a-keep-alive-reset-a-slow-tunnel.md)
 - [A pool's unread events filled its agent's memory (X4)](unread-events-filled-an-agent.md)
+- 2027-01-06 [K90: A tunnel dropped an urgent byte](a-tunnel-dropped-an-urgent-byte.md)
 
 ### Connections in place
 
@@ -277,6 +278,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [K22: Closing one descriptor cut off the others](closing-one-descriptor-cut-off-the-others.md)
 - 2027-01-05 [K15: A failed Go job ended its TLS stream cleanly](a-failed-go-job-ended-its-tls-stream-cleanly.md)
 - 2027-01-05 [K16: A Python block succeeded with bytes in a wrapper](a-python-block-succeeded-with-bytes-in-a-wrapper.md)
+- 2027-01-06 [K91: A failed try ended cleanly when its job went on](a-failed-try-ended-cleanly-when-its-job-went-on.md)
+- 2027-01-06 [K92: A dropped file ended a failed stream](a-dropped-file-ended-a-failed-stream.md)
 
 ### Streams and files
 

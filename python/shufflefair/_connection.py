@@ -48,6 +48,17 @@ def _in_a_task_of_asyncio() -> bool:
         return False
 
 
+def _a_writing_file_is_closing() -> bool:
+    return bool(getattr(caller("socket", "SocketIO"), "_writing", False))
+
+
+def _was_closed_by_the_program(file: Any) -> bool:
+    try:
+        return file.closed and not getattr(file, "_finalizing", False)
+    except ValueError:  # It has been detached from its buffer.
+        return False
+
+
 def _a_descendant_holds(inode: int) -> bool:
     """Reports whether a child of this process, or a child of that, has a descriptor of a socket. In doubt it may have."""
     try:
@@ -99,11 +110,13 @@ class _Socket(socket.socket):
         self._secure: Callable[[], Any] = lambda: None  # It gives the TLS socket that has taken this one over.
         self._cut_short = False  # The program has tried to send more than it has sent.
         self._half_sent: set[Any] = set()  # the files whose last `sendfile` has failed
+        self._file_dropped = False  # The program has closed the socket, and then let go of a file without closing it.
         self._writes: list[None] = []  # one for each `sendall` or `sendfile` that has not returned
         self._asyncios_sendfile: Any = None  # the future of the last one
         self._copy_of: _Socket | None = None
-        self._transport: Callable[[], Any] | None = None  # It gives asyncio's transport, once a write has looked for that.
+        self._transport: Callable[[], Any] | None = None  # It gives asyncio's transport, once that has been looked for.
         self._handling = sys.exc_info()[1]  # A retry connects while an earlier exception is being handled.
+        self._handling_at_makefile = self._handling
 
     @property
     def _original(self) -> _Socket:
@@ -111,16 +124,33 @@ class _Socket(socket.socket):
         return self._copy_of or self
 
     def makefile(self, *args: Any, **settings: Any) -> Any:
-        file = super().makefile(*args, **settings)
+        file = self._original._watch_makefile(self, super().makefile, *args, **settings)
         if file.writable():
             self.files.add(file)
+            raw = getattr(getattr(file, "buffer", file), "raw", None)
+            if raw is not None:  # `io` calls this when it finalizes the file, or one that the program has put around it.
+                raw._dealloc_warn = self._note_dropped_file
         return file
+
+    def _decref_socketios(self) -> None:
+        """A file of `makefile` calls this once it is closed, whether by the program or by its finalizer."""
+        if _a_writing_file_is_closing():
+            closed = [file for file in self.files if _was_closed_by_the_program(file)]
+            self.files.difference_update(closed)
+            if not closed or in_a_finalizer():
+                self._note_dropped_file()
+        self._original._watch_files_close(self, super()._decref_socketios)
+
+    def _note_dropped_file(self, _: object = None) -> None:
+        self._file_dropped = self._closed
 
     def fileno(self) -> int:
         frame = sys._getframe(1)
         self._exposed = self._exposed or frame.f_globals.get("__name__") not in MAKE_NO_COPIES
         if frame.f_code.co_name == "_sock_sendfile_native_impl":  # asyncio's `sendfile` writes to the bare descriptor.
             self._original._asyncios_sendfile = frame.f_locals.get("fut")
+        elif frame.f_code.co_name == "__init__" and frame.f_globals.get("__name__") == "asyncio.selector_events":
+            self._watch_transport()  # A task may fail before its first write.
         return super().fileno()
 
     def dup(self) -> Any:
@@ -172,7 +202,8 @@ class _Socket(socket.socket):
             self._secure = weakref.ref(secure)
             original = self._original
             writes = {"send": original._watch_send, "sendall": original._watch_sendall, "sendfile": original._watch_sendfile}
-            stand_in(secure, {**writes, "unwrap": self._end_tls, "shutdown": self._end_tls})
+            files = {"makefile": original._watch_makefile, "_decref_socketios": original._watch_files_close}
+            stand_in(secure, {**writes, **files, "unwrap": self._end_tls, "shutdown": self._end_tls, "close": self._close_tls})
         return super().detach()
 
     # A signal's handler can raise anything in the middle of a write. A bad argument raises before a byte is sent.
@@ -209,6 +240,24 @@ class _Socket(socket.socket):
             self._half_sent.discard(file)
         return sent
 
+    def _watch_makefile(self, _: object, make: Callable[..., Any], *args: Any, **settings: Any) -> Any:
+        file = make(*args, **settings)
+        if file.writable():
+            self._handling_at_makefile = sys.exc_info()[1]
+        return file
+
+    def _watch_files_close(self, _: object, release: Callable[[], None]) -> None:
+        """A file that an exception closes has not been written to its end."""
+        error = self._exception()
+        if error is not self._handling_at_makefile and _a_writing_file_is_closing() and self._is_cut_short_by(error):
+            self._cut_short = True
+        release()
+
+    def _close_tls(self, secure: socket.socket, close: Callable[[], None]) -> None:
+        if secure.fileno() >= 0 and self._is_cut_short_by(self._exception()):
+            self.connection.reset_socket()
+        close()
+
     def _close_tls_at_once(self) -> None:
         """`close` would wait for its files, and after `detach` OpenSSL would go on using the descriptor's number."""
         if (secure := self._secure()) is not None:
@@ -227,14 +276,36 @@ class _Socket(socket.socket):
     def _watch_asyncios_ends(self) -> None:
         """The end of the stream, or TLS's closing message, may be sent long after the task has asked for it."""
         if self._transport is None:
-            found = caller("asyncio", "Transport")
-            self._transport = weakref.ref(found) if found else lambda: None
-            if hasattr(found, "__dict__"):
-                intercept(found, "write_eof", self._end_asyncios_stream)
+            self._watch_transport()
         transport = self._transport()
         protocol = transport and transport.get_protocol()  # This changes when a connection turns to TLS.
         if hasattr(protocol, "_start_shutdown") and "_start_shutdown" not in vars(protocol):
             intercept(protocol, "_start_shutdown", functools.partial(self._end_asyncios_tls, self._transport))
+
+    def _watch_transport(self) -> None:
+        found = caller("asyncio", "Transport")
+        self._transport = weakref.ref(found) if found else lambda: None
+        if hasattr(found, "__dict__"):
+            intercept(found, "write_eof", self._end_asyncios_stream)
+            intercept(found, "close", self._close_asyncios_stream)
+            if hasattr(found, "_force_close"):
+                intercept(found, "_force_close", self._abort_asyncios_stream)
+
+    def _close_asyncios_stream(self, transport: Any, close: Callable[[], None]) -> None:
+        if self._copy_of is None and not transport.is_closing() and not self._ending and self._is_failing():
+            transport.abort()
+            self.connection.reset_socket()
+        else:
+            close()
+
+    def _abort_asyncios_stream(self, transport: Any, abort: Callable[..., None], error: BaseException | None) -> None:
+        """`abort()` comes here, and so does an error that asyncio cannot get over."""
+        cut = self.connection is not None and not (transport.is_closing() or self._ending or self._whole)
+        abort(error)
+        if cut and not self.connection.server_has_answered_and_hung_up():
+            if error is None:
+                self.connection.why_reset = self.connection.why_reset or "it was reset, since its transport was aborted"
+            self.connection.reset_socket()
 
     def _end_asyncios_stream(self, transport: Any, end: Callable[[], None]) -> None:
         if not transport.is_closing() and not self._ending and self._is_failing():
@@ -254,6 +325,7 @@ class _Socket(socket.socket):
         elif in_a_finalizer():  # Nothing shows whether the task has failed, so only the block may end the stream.
             transport.close()
         else:
+            self._ending = True
             end()
 
     def setsockopt(self, level: int, option: int, *value: Any) -> None:
@@ -290,8 +362,8 @@ class _Socket(socket.socket):
             self.connection.close_cleanly()
         elif self.reset_if_cut_short() or self._duplicated or self.connection.is_inherited():
             return  # Another descriptor may go on writing, and nothing shows whether that will fail.
-        # asyncio closes a socket in a callback or a finalizer, where nothing shows whether its task has failed.
-        elif not self._asynchronous or _in_a_task_of_asyncio():
+        # Nothing shows whether a job has failed in a file's finalizer, or in the callback in which asyncio closes a socket.
+        elif not self._file_dropped and (not self._asynchronous or _in_a_task_of_asyncio()):
             self.connection.close_cleanly()
 
     def _exception(self) -> BaseException | None:
@@ -439,7 +511,7 @@ class Connection:
         except OSError:
             return True
 
-    def _server_has_answered_and_hung_up(self) -> bool:
+    def server_has_answered_and_hung_up(self) -> bool:
         try:
             info = self._kept.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
             state, since_sent, since_received, received = TCP_INFO.unpack(info)
@@ -451,7 +523,7 @@ class Connection:
         """Reports whether the program has closed the socket, and the agent has said how the connection ended."""
         if not self._program_has_closed():
             return False
-        if self._server_has_answered_and_hung_up():
+        if self.server_has_answered_and_hung_up():
             self._send_end()
             self.close_cleanly()
         self.withheld = self._kept.fileno() >= 0

@@ -901,6 +901,86 @@ class Endings(unittest.TestCase):
                             raise ValueError
                     self.assertEqual(outcomes.get(timeout=30), want)
 
+    def test_a_try_that_fails_is_reset_although_the_job_goes_on(self):
+        def in_a_file(s, fails):
+            with s.makefile("wb") as file:
+                file.write(bytes(5))
+                if fails:
+                    raise ValueError
+
+        def in_asyncio(end, size=5):
+            async def send(s, fails):
+                _, writer = await asyncio.open_connection(sock=s)
+                try:
+                    writer.write(bytes(size if fails else 5))
+                    if fails:
+                        raise ValueError
+                finally:
+                    end(writer) if fails else writer.close()
+                    await writer.wait_closed()
+
+            return lambda s, fails: asyncio.run(send(s, fails))
+
+        def abort_later(writer):
+            asyncio.get_running_loop().call_soon(writer.transport.abort)
+
+        close = asyncio.StreamWriter.close
+        outcomes = self.serve(read_to_the_end)
+        for send in in_a_file, in_asyncio(close), in_asyncio(close, size=0), in_asyncio(abort_later):
+            self.check_a_try(outcomes, send, "a clean end after 5 bytes")
+
+    def test_a_try_through_tls_that_fails_is_reset_although_the_job_goes_on(self):
+        outcomes, context = self.serve_tls(below_tls=True)
+
+        def in_its_with(s, fails):
+            with context.wrap_socket(s):
+                if fails:
+                    raise ValueError
+
+        def in_a_file(s, fails):
+            with context.wrap_socket(s).makefile("wb"):
+                if fails:
+                    raise ValueError
+
+        for send in in_its_with, in_a_file:
+            self.check_a_try(outcomes, send, "a clean end after 0 bytes")
+
+    def check_a_try(self, outcomes, send, whole):
+        """A try that fails must be reset, though its block succeeds. The same try without the failure must end cleanly."""
+        for fails, want in (True, "reset"), (False, whole):
+            with self.subTest(send.__name__, fails=fails):
+                with self.client.coflow(timeout=30) as c:
+                    with contextlib.suppress(ValueError):
+                        send(c.connect("h1", PORT), fails)
+                    if fails:
+                        c.accept_broken()
+                self.assertEqual(outcomes.get(timeout=30), want)
+
+    def test_a_file_that_is_dropped_ends_no_stream_of_a_failed_job(self):
+        def opened(c, mode):
+            with c.connect("h1", PORT) as s:
+                return io.TextIOWrapper(s.makefile("wb")) if mode == "wrapped" else s.makefile(mode)
+
+        def write_and_drop(file, data):
+            file.write(data)
+            file.flush()  # Python itself loses what a two-way file holds when it is dropped.
+
+        outcomes = self.serve(read_to_the_end)
+        for mode, data in ("wb", bytes(5)), ("rwb", bytes(5)), ("w", "hello"), ("wrapped", "hello"):
+            with self.subTest(mode):
+                with self.assertRaises(ValueError), self.client.coflow() as c:
+                    write_and_drop(opened(c, mode), data)
+                    time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
+                    raise ValueError
+                self.assertEqual(outcomes.get(timeout=30), "reset")
+                with self.client.coflow() as c:
+                    write_and_drop(opened(c, mode), data)
+                self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+                with self.client.coflow() as c:
+                    with opened(c, mode) as file:
+                        file.write(data)
+                    self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
 
 if __name__ == "__main__":
     unittest.main()

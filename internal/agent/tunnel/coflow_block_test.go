@@ -74,6 +74,9 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_copy_that_is_left_open_holds_up_no_reset",
 		"only_a_socket_that_asyncio_has_shown_is_searched_for_copies",
 		"a_socket_whose_descriptor_was_not_copied_ends_at_once",
+		"a_try_that_fails_is_reset_although_the_job_goes_on",
+		"a_try_through_tls_that_fails_is_reset_although_the_job_goes_on",
+		"a_file_that_is_dropped_ends_no_stream_of_a_failed_job",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

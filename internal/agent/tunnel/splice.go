@@ -96,6 +96,9 @@ func newSocket(conn *net.TCPConn, fault Code) *socket {
 	if fault == ClientFailed || s.noteTaken() == nil {
 		conn.SetKeepAlive(false)
 	}
+	if raw, err := conn.SyscallConn(); err == nil { // An urgent byte then wakes the relay, which refuses it. If this fails, the next byte does.
+		raw.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_OOBINLINE, 1) })
+	}
 	return s
 }
 

@@ -166,3 +166,24 @@ func TestAServerThatIsForgottenWhileItsAgentStandsStillFailsNoCoflow(t *testing.
 		t.Errorf("the coflow is %v, want it complete: %s", cf.State, cf.Reason)
 	}
 }
+
+func TestUrgentDataBreaksATunnel(t *testing.T) {
+	t.Parallel()
+	for name, sent := range map[string]string{"alone": "!", "after other bytes": "abc!"} {
+		for _, blamed := range []tunnel.Code{tunnel.ClientFailed, tunnel.TargetFailed} {
+			t.Run(name+"/"+string(blamed), func(t *testing.T) {
+				t.Parallel()
+				b := newTestbed(t)
+				entrance := b.open(b.request())
+				writer, reader := b.connect(entrance, b.listen(allowedPort))
+				if blamed == tunnel.TargetFailed {
+					writer, reader = reader, writer
+				}
+				must(writer.SyscallConn()).Control(func(fd uintptr) { must(unix.SendmsgN(int(fd), []byte(sent), nil, nil, unix.MSG_OOB)) })
+				b.expectReset("the reader", reader)
+				b.expect(entrance, tunnel.Broken, blamed)
+				b.expectLoss()
+			})
+		}
+	}
+}

@@ -1,10 +1,14 @@
 package stream
 
 import (
+	"errors"
 	"io"
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -86,13 +90,34 @@ func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readEr
 	return total, readErr, writeErr
 }
 
+// A flow cannot mark a byte as urgent. Whether such a byte is part of the stream is its reader's choice, so both dropping it
+// and passing it on would be a guess.
+var errUrgent = errors.New("it sent urgent data (MSG_OOB), which a tunnel cannot carry: use a connection in place")
+
+// awaitsReading returns nil if a socket has something to read, and that is no urgent byte. A read stops before one that comes later.
+func awaitsReading(fd uintptr) error {
+	socket := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN | unix.POLLPRI}}
+	switch n, err := unix.Poll(socket, 0); {
+	case err != nil:
+		return err
+	case n == 0:
+		return syscall.EAGAIN
+	case socket[0].Revents&unix.POLLPRI != 0 && runtime.GOOS == "linux": // Other systems also raise it without cause.
+		return errUrgent
+	}
+	return nil
+}
+
 // readOnce reads from a socket that does not block.
 func readOnce(fd uintptr, p []byte) (int, error) {
 	for {
-		n, err := syscall.Read(int(fd), p)
+		n, err := 0, awaitsReading(fd)
+		if err == nil {
+			n, err = syscall.Read(int(fd), p)
+		}
 		switch {
 		case err == syscall.EINTR:
-		case err == syscall.EAGAIN:
+		case err == syscall.EAGAIN || err == errUrgent:
 			return 0, err
 		case err != nil:
 			return 0, os.NewSyscallError("read", err)
