@@ -175,6 +175,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - [The guard of a port never ran as deployed (T114)](a-ports-guard-never-ran-as-deployed.md)
 - [A flood defeated the guard of a port (T115)](a-flood-defeated-a-ports-guard.md)
 - [A failover forgot that a host had answered a seal (N10)](a-failover-forgot-a-hosts-last-word.md)
+- 2027-01-06 [K93: A client wrote on after its server had closed](a-client-wrote-on-after-its-server-had-closed.md)
 
 ### Tunnels and pools
 

@@ -55,7 +55,7 @@ func (m *pooledEntrance) accountIfSlow(ctx context.Context, l *binding, forward 
 		if _, closed := stateOf(s.conn); closed == nil && written == before && s.taken.Load() < written {
 			_ = s.noteTaken() // What cannot be seen is not taken.
 		}
-		if digest := (bindingAccount{l.sent, written}).digest(forward); written == before && s.taken.Load() >= written && digest != given {
+		if digest := (bindingAccount{l.sent, written}).digest(forward); written == before && s.taken.Load() >= written && digest != given && l.isWhole() {
 			counted.GiveAccount(digest)
 			given = digest
 		}

@@ -55,6 +55,10 @@ type binding struct {
 	received uint64    // the offset at which the other program's bytes ended; set before written is closed
 	cutAt    time.Time // when the far agent first could not be dialled, while an earlier binding was open
 
+	// An exit ends a binding unasked when its server closes. The client may write on until its owner releases the binding.
+	unasked    atomic.Bool
+	releasedAt atomic.Pointer[uint64] // the offset of the owner's order; kept only for such a binding
+
 	// Each of these is closed when the binding is done with a step. The next binding waits for that.
 	read    chan struct{} // it has read its last byte from the socket
 	written chan struct{} // it has written its last byte to the socket
@@ -107,6 +111,12 @@ func (c *pooled) endBinding(l *binding, offset *uint64) bool {
 		c.socket.conn.SetReadDeadline(time.Unix(1, 0)) // This wakes send.
 	}
 	return true
+}
+
+// isWhole reports whether a binding that has read its last byte is known to have all that the client writes under its coflow.
+func (l *binding) isWhole() bool {
+	released := l.releasedAt.Load()
+	return !l.unasked.Load() || released != nil && *released <= l.sent
 }
 
 // carryBinding carries a binding to its end, and returns nil if both programs have taken all of its bytes. The incoming
@@ -308,6 +318,7 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	}
 	c.socket.onFirst = nil // It concerns only the first binding.
 	// The exit ends a binding of its own accord only when its program has closed.
+	l.unasked.Store(c.orders != nil && l.current.Err() == nil)
 	if c.endBinding(l, nil) && c.orders != nil {
 		c.closeAfterBindings(&Error{TargetFailed, closedByProgram})
 	}

@@ -171,3 +171,38 @@ func TestASealDoesNotOvertakeAMove(t *testing.T) {
 		b.expectComplete(cf, 1)
 	}
 }
+
+// The server answers and closes, as at a limit on keep-alives. Its client has yet to read that answer, and writes on.
+func TestBytesThatFollowAServersCloseBelongToTheirCoflow(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		more     coflow.Bytes // what the client writes after the close
+		parkAt   coflow.Bytes // 0 for no park
+		complete bool
+	}{
+		"nothing more":          {complete: true},
+		"nothing more, parked":  {parkAt: 1, complete: true},
+		"more":                  {more: 5000},
+		"more, and then a park": {more: 5000, parkAt: 5001},
+		"more, after the park":  {more: 5000, parkAt: 1, complete: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newPoolbed(t, 0)
+			near, far := b.dial(1, b.coflow)
+			must(far.Write([]byte("ok")))
+			far.Close()
+			time.Sleep(500 * time.Millisecond) // The entrance hears of the close.
+			if c.parkAt > 0 {
+				b.orderAt(tunnel.OpPark, client.Coflow{}, c.parkAt)
+			}
+			must(near.Write(noise(c.more)))
+			b.expectReset("the client", near)
+			if c.complete {
+				b.expectCompletes(b.coflow)
+			} else {
+				b.expectLoss()
+			}
+		})
+	}
+}

@@ -255,15 +255,45 @@ func (p *pool) apply(o Order) error {
 	case o.Op == OpClose:
 		m.close(&Error{ClientFailed, closedByProgram}, nil)
 	default:
-		m.endBinding(m.last, o.Written)
+		m.release(o.Written)
 	}
 	return nil
+}
+
+// release ends the connection's last binding at its owner's word.
+func (m *pooledEntrance) release(offset *uint64) {
+	l := m.last
+	m.endBinding(l, offset)
+	if l.unasked.Load() {
+		if offset == nil {
+			offset = new(m.writtenSoFar())
+		}
+		l.releasedAt.CompareAndSwap(nil, offset)
+	}
+}
+
+// checkNothingFollows ends the client's time to write under a binding that has been carried, and fails if it has written more.
+func (m *pooledEntrance) checkNothingFollows(l *binding) error {
+	if l.isWhole() {
+		return nil
+	}
+	if m.writtenSoFar() <= l.sent {
+		m.socket.reset()
+		return nil
+	}
+	reading, cancel := context.WithTimeout(m.ctx, parkGrace) // An order that is still unread may put those bytes elsewhere.
+	defer cancel()
+	m.orders.catchUp(reading)
+	if l.isWhole() {
+		return nil
+	}
+	return &Error{TargetFailed, "it closed the connection, and the client wrote more after that"}
 }
 
 // close resets the connection, as soon as its bindings are over or else after closingGrace.
 func (m *pooledEntrance) close(why error, offset *uint64) {
 	m.closeAfterBindings(why)
-	m.endBinding(m.last, offset)
+	m.release(offset)
 	if m.ctx.Err() == nil && !m.inGrace {
 		m.inGrace = true
 		time.AfterFunc(closingGrace, func() { m.cancel(why) })
@@ -368,7 +398,7 @@ func (p *pool) open(o Order) error {
 func (p *pool) move(m *pooledEntrance, o Order) error {
 	p.noteMove(o.Ticket) // The scout passes over what has been applied.
 	if m != nil {
-		m.endBinding(m.last, o.Written)
+		m.release(o.Written)
 	}
 	ticket, err := p.checkTicket(o.Ticket)
 	if err == nil {
@@ -465,6 +495,9 @@ func (p *pool) startBindingLocked(
 			if m.lostNothing(l, pair, err) {
 				err = nil
 			}
+		}
+		if err == nil {
+			err = m.checkNothingFollows(l)
 		}
 		if err != nil && withCode(err).Code == CoflowClosed { // That may be another coflow than this binding's.
 			err = fmt.Errorf("its pooled connection was reset for one of the coflows that it was carrying: %w", err)
