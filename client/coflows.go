@@ -166,7 +166,7 @@ func FirstFlows(n int) Seal { return Seal{Flows: coflow.FirstFlows(n)} }
 func Flows(ids ...FlowID) Seal {
 	own := make([]coflow.FlowID, len(ids))
 	for i, id := range ids {
-		own[i] = coflow.FlowID(id)
+		own[i] = min(coflow.FlowID(id), coflow.FirstTunnelFlow) // A seal refuses that too, but no set could hold the largest ID.
 	}
 	return Seal{Flows: coflow.SetOf(own)}
 }

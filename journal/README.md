@@ -281,6 +281,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [K16: A Python block succeeded with bytes in a wrapper](a-python-block-succeeded-with-bytes-in-a-wrapper.md)
 - 2027-01-06 [K91: A failed try ended cleanly when its job went on](a-failed-try-ended-cleanly-when-its-job-went-on.md)
 - 2027-01-06 [K92: A dropped file ended a failed stream](a-dropped-file-ended-a-failed-stream.md)
+- 2027-01-06 [C64: A slow program behind recv was abandoned](a-slow-program-behind-recv-was-abandoned.md)
+- 2027-01-06 [C65: A seal dropped the largest flow](a-seal-dropped-the-largest-flow.md)
+- 2027-01-06 [D32: A drain missed retries and resumed flows](a-drain-missed-retries-and-resumed-flows.md)
 
 ### Streams and files
 
@@ -304,6 +307,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - [A restart forgot a reader that had died (S24)](a-dead-reader-was-forgotten.md)
 - 2027-01-05 [S25: A restart forgot a writer that had died](a-dead-writer-was-forgotten.md)
 - 2027-01-05 [S13: Tiny frames starved other tenants](tiny-frames-starved-other-tenants.md)
+- 2027-01-06 [C61: A completion ended a resumed retry](a-completion-ended-a-resumed-retry.md)
 
 ### The log and the disks
 
@@ -462,6 +466,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [N14: A silent exit hid a lost tunnel](a-silent-exit-hid-a-lost-tunnel.md)
 - 2027-01-05 [N15: A connection that ran at the floor was abandoned](a-connection-at-the-floor-was-abandoned.md)
 - 2027-01-05 [G60: Full reports put off a sender's acknowledgement](full-reports-put-off-a-senders-acknowledgement.md)
+- 2027-01-06 [C60: Agents forgot marks that no leader had saved](agents-forgot-marks-that-no-leader-had-saved.md)
+- 2027-01-06 [C62: A new idle time-out missed running coflows](a-new-idle-time-out-missed-running-coflows.md)
+- 2027-01-06 [C63: A later attempt with two receivers passed](a-later-attempt-with-two-receivers-passed.md)
 
 ### Tests
 

@@ -22,7 +22,7 @@ func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 }
 
 func (s *shell) Report(r *wire.Report) {
-	r.Draining = s.directory.byNumber[r.Host].Drained
+	r.Draining = s.directory.byNumber[r.Host].Drained && !s.core.MayInheritFlows(r.SentAt)
 	s.control.Report(r)
 }
 

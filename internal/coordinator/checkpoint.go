@@ -86,6 +86,12 @@ func (t *term) save(progress registry.Checkpoint) {
 	}
 	entry := registry.Encode(t.Setup().Protocol(), wallTime(), progress)
 	began := time.Now()
+	late := time.AfterFunc(plan.LateSave, func() { t.lateSaves.Add(1) })
+	defer func() {
+		if !late.Stop() {
+			t.lateSaves.Add(-1)
+		}
+	}()
 	if t.insist(entry) {
 		t.options.Timed(Checkpointing, time.Since(began))
 	}

@@ -337,3 +337,19 @@ func TestTenantsCannotTouchEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeOfTheIdleTimeOutReachesRunningCoflows(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1, func(c *config.Cluster) { c.Admission.AbandonAfter = config.Duration(time.Hour) })
+	ctx := patient(t)
+	job := connect(t, c, "ads")
+	follows := must(job.Register(ctx, client.Registration{}))(t)
+	own := must(job.Register(ctx, client.Registration{IdleTimeout: time.Hour}))(t)
+	must(connect(t, c, "admin").Admin().UpdateSettings(ctx, &apiv1.UpdateSettingsRequest{Limits: &apiv1.Limits{IdleFor: durationpb.New(time.Second)}}))(t)
+	if _, err := job.Wait(ctx, follows.ID); err == nil || !strings.Contains(err.Error(), "finish for 1s") {
+		t.Errorf("the coflow with no time-out of its own ended with %v", err)
+	}
+	if cf := must(job.Get(ctx, own.ID))(t); cf.State != client.Active {
+		t.Errorf("the coflow with its own time-out is %v", cf.State)
+	}
+}

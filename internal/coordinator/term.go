@@ -61,6 +61,7 @@ type term struct {
 	backlogFullAt atomic.Int64 // when reports were last left in their sockets
 
 	ticketOffset atomic.Int64 // See ticketLag.
+	lateSaves    atomic.Int64 // how many checkpoints have waited for the log for over plan.LateSave
 	monitoring   monitoring
 	recorder     recorder
 	waiters      waiters
@@ -358,6 +359,7 @@ func (t *term) leaseSender() func(*wire.Lease) {
 	wallClock, ticketLag := max(int64(wall/time.Second), 0), int64(t.ticketLag(wall)/time.Second)
 	return func(l *wire.Lease) {
 		l.WallClock, l.TicketLag = wallClock, ticketLag
+		l.KeepMarks = l.KeepMarks || t.lateSaves.Load() > 0
 		if lag == 0 {
 			t.agentServer.Send(l)
 		} else if late := new(wire.Lease); late.Decode(l.Append(nil)) == nil {

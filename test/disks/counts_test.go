@@ -128,3 +128,30 @@ func TestAFlowGoesOnWhileASyncHangs(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
+
+// A leader whose disk hangs goes on answering its agents, which must not take that for a sign that their marks are saved.
+func TestACountSurvivesALeaderThatCouldNotSaveIt(t *testing.T) {
+	t.Parallel()
+	const size = 100_000
+	s := newSite(t, 1, 2)
+	s.onDrive("c0", 64<<20)
+	s.start("c0", "h1")
+	s.awaitReady("c0", "h1")
+	c := s.connect("ads")
+	cf := s.register(c, "unsaved")
+	deliver := s.deliverWithin(c.OnHost(s.socket("h1")), cf)
+	time.Sleep(time.Second)
+	s.drives["c0"].set(hung)
+	deliver(size)
+	time.Sleep(23 * time.Second) // Marks were forgotten after 20 s at most.
+	s.powerCut("c0")
+	s.start("c0")
+	s.awaitReady("c0", "h1")
+	var shown client.Coflow
+	if !eventually(10*time.Second, func() bool {
+		shown, _ = c.Get(s.within(time.Second), cf.ID)
+		return shown.Service == size
+	}) {
+		t.Errorf("the new leader shows %d bytes, and %d were read", shown.Service, size)
+	}
+}

@@ -65,6 +65,17 @@ func TestADrainWaitsForFlowsThatTheLeaderDoesNotSee(t *testing.T) {
 		check(t, restart())
 		expectWait(t, s, flow)
 	})
+	t.Run("the agent is new, and its programs may yet come back", func(t *testing.T) {
+		s := begin(t)
+		restart, err := s.Inject(t.Context(), fault.KillAgent, 1)
+		check(t, err)
+		restarted := time.Now()
+		check(t, restart())
+		o := run(t, s.as(s.Layout.AdminToken(), "host drain h1 --wait --timeout 1m"))
+		if took := time.Since(restarted); o.code != 0 || took < 5*time.Second {
+			t.Errorf("the drain exited %d after %v:\n%s", o.code, took, o.out)
+		}
+	})
 	t.Run("the flow has a standing ticket", func(t *testing.T) {
 		s := begin(t)
 		ticket, err := s.Client("ann", 0).StandingTicket(t.Context())

@@ -3,6 +3,7 @@ package streams_test
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -122,4 +124,28 @@ func TestRecvWritesWhereTheShellWould(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The program behind recv takes a page every 0.2 s, for twice the idle time-out.
+func TestASlowProgramBehindRecvKeepsItsCoflowAlive(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	cf, err := s.Client("ann", 0).Register(s.ctx, client.Registration{IdleTimeout: 6 * time.Second})
+	s.check(err)
+	w := s.send(s.on(0), cf.Ticket, 0, nil)
+	closed := start(func() error {
+		_, err := w.Write(make([]byte, 2<<20))
+		return errors.Join(err, w.Close())
+	})
+	cmd := s.recv(t.TempDir(), cf.Ticket, `"$@"`)
+	out, err := cmd.StdoutPipe()
+	s.check(err)
+	s.check(cmd.Start())
+	for range 60 {
+		_, err := io.ReadFull(out, make([]byte, 4<<10))
+		s.check(err)
+		time.Sleep(200 * time.Millisecond)
+	}
+	_, err = io.Copy(io.Discard, out)
+	s.check(errors.Join(err, cmd.Wait(), <-closed))
 }

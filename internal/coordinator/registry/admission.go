@@ -293,7 +293,7 @@ func (r *Registry) announce(c *record, inherited, redeemed bool) {
 	r.observer.Admit(plan.Admission{
 		Ticket:    r.setup.Ticket(c.Coflow),
 		Hosts:     c.live.hosts,
-		Idle:      cmp.Or(c.live.idle, r.setup.Enforced().IdleFor),
+		Idle:      c.live.idle,
 		Progress:  c.live.copyProgress(c.ID),
 		Inherited: inherited,
 		Redeemed:  redeemed,

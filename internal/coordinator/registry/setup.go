@@ -157,6 +157,7 @@ func (s *Setup) cluster() plan.Cluster {
 	c := plan.Cluster{
 		Revision: s.Revision,
 		Settings: s.Settings,
+		Idle:     s.Enforced().IdleFor,
 		Weights:  make(map[coflow.Tenant]float64, len(s.Tenants)),
 		Hosts:    make(map[coflow.Host]coflow.Rate, len(s.Hosts)),
 		Modes:    map[coflow.Host]coflow.Mode{},

@@ -19,7 +19,7 @@ type Report struct {
 	Floor       bool        // the host has no live lease
 	Capacity    coflow.Rate // of each port, as the agent was configured
 	Busy        uint32      // how many coflows have a flow open here, standing ones too
-	Draining    bool        // the agent has heard that its host is drained, and refuses new flows
+	Draining    bool        // the agent has heard that its host is drained, refuses new flows, and expects none of an earlier agent
 	Prompt      bool        // flows wait for a lease that answers this report
 	Crowded     bool        // the host is over its MarkBudget, and may be withholding marks
 
@@ -208,6 +208,7 @@ type Lease struct {
 	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, and as many marks; or 0 for any number
 	RecordsFrom coflow.ID     // what the agent may report from now on, or 0
 	MarkBudget  uint32        // A host that has more flows or marks than this reports sums in their place. 0 is no limit.
+	KeepMarks   bool          // The leader is late in saving what it has been told, so the host must forget no mark.
 	HighestID   coflow.ID     // of the coflows that the leader has scheduled
 
 	Settings coflow.Settings

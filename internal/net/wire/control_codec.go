@@ -222,6 +222,7 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 60, &l.MarkBudget)
 	integer(f, 61, &l.HighestID)
 	list(f, 62, &l.Missing, func(h *coflow.Host, f *fields) { integer(f, 1, h) })
+	boolean(f, 70, &l.KeepMarks)
 }
 
 func walkSettings(s *coflow.Settings, f *fields) {

@@ -119,6 +119,9 @@ The coflow is complete once a receiver has acknowledged each of them. A coflow t
 	cmd.MarkFlagsOneRequired("flows", "ids", "tunnels")
 	return coflowCommand(cmd, defaultTimeout, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
 		seal := client.Seal{Flows: coflow.FirstFlows(int(*count)), Tunnels: *tunnels, Hosts: *hosts, AcceptBroken: *acceptBroken}
+		if cmd.Flags().Changed("ids") && len(*ids) == 0 {
+			return client.Coflow{}, badInputf("--ids names no flows: write it like 5 or 0-7, or give --flows 0 for a coflow that has none")
+		}
 		for _, text := range *ids {
 			from, to, isRange := strings.Cut(text, "-")
 			if !isRange {

@@ -41,6 +41,8 @@ func TestTheCoflowCommands(t *testing.T) {
 		{tenant, "register d --hosts nowhere", exitUsage, `none named "nowhere"`},
 		{tenant, "seal b", exitUsage, "flows ids tunnels"},
 		{tenant, "seal b --ids 9-3", exitUsage, "names no flows"},
+		{tenant, "seal b --ids=", exitUsage, "names no flows"},
+		{tenant, "send --coflow b --to h0 --flow 18446744073709551615 --seal", exitUsage, "numbered below 2^63"},
 		{tenant, "seal b --flows 2 --ids 1-3,100", exitOK, "is active, and sealed."},
 		{tenant, "seal #2 --flows 4", exitFailed, "already sealed"},
 		{tenant, "list --state active", exitOK, "b     active  5  "},

@@ -109,6 +109,21 @@ func (d destination) is(w io.Writer) bool {
 	return err == nil && otherErr == nil && os.SameFile(a, b) && a.Mode().Type()&fs.ModeCharDevice == 0
 }
 
+// pace has a pipe or a socket written a page at a time. The flow is seen to move only as it is read, and one large write to a
+// slow program could outlast its coflow's idle time-out.
+func (d destination) pace(flow io.Reader) io.Reader {
+	if file, ok := d.Writer.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().Type()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 {
+			return pageReader{flow}
+		}
+	}
+	return flow
+}
+
+type pageReader struct{ from io.Reader }
+
+func (r pageReader) Read(p []byte) (int, error) { return r.from.Read(p[:min(len(p), 4<<10)]) }
+
 // commit makes the bytes durable if they went to a file or a disk, also one to which the shell has redirected the output.
 func (d destination) commit() error {
 	switch w := d.Writer.(type) {

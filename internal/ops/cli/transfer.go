@@ -240,7 +240,7 @@ written in place, and may have had part of a flow that then fails, so check the 
 			return markBadInput(err)
 		}
 		started := t.hint("Nothing has arrived yet. Waiting for 'shufflefair send' to send flow %d of coflow %d to this host.", t.flow.ID, id)
-		n, err := t.copy("receiving", &firstWrite{out.Writer, started}, r, -1)
+		n, err := t.copy("receiving", &firstWrite{out.Writer, started}, out.pace(r), -1)
 		started()
 		if err == nil {
 			err = out.commit()

@@ -247,7 +247,12 @@ func (h *Host) awaitsDone(now coflow.Time, out *Outbound) bool {
 func (h *Host) outlivesCoflow(now coflow.Time, f *flow) bool {
 	retry := f.coflow.state == coflow.Complete && f.Key.Attempt > 0
 	if in, receiving := f.gated.Owner.(*Inbound); receiving {
-		return retry && (in.hasReader() && in.opened() || now < f.coflow.activeAt+linger)
+		patience := linger
+		if in.phase == senderExpected {
+			patience = h.config.PeerTimeout
+		}
+		// A sender that is lost has its own time-out, also if it was lost with an earlier agent.
+		return retry && (in.hasReader() && (in.opened() || in.lostAt != coflow.Never) || now < f.coflow.activeAt+patience)
 	}
 	return retry || h.awaitsDone(now, f.gated.Owner.(*Outbound))
 }
@@ -256,6 +261,14 @@ func (h *Host) outlivesCoflow(now coflow.Time, f *flow) bool {
 func (c *hostCoflow) receiving() bool {
 	p := &c.ports[coflow.Ingress]
 	return p.Open > 0 || len(p.gated.Flows()) > 0
+}
+
+// isBusy reports whether stopping this host would break one of the coflow's flows, which may be a retry that has outlived it.
+func (c *hostCoflow) isBusy() bool {
+	return c.open() > 0 || slices.ContainsFunc(c.ports[coflow.Ingress].gated.Flows(), func(f *gate.Flow) bool {
+		in := f.Owner.(*Inbound)
+		return in.phase == senderExpected || in.lostAt != coflow.Never // It was open under an earlier agent.
+	})
 }
 
 // closeEnded ends an ended coflow's flows, but for those that outlive it. It reports whether none is left.

@@ -76,9 +76,10 @@ type Shell interface {
 
 // A Host is the state of one agent. Its methods are not safe for concurrent use.
 type Host struct {
-	config Config
-	shell  Shell
-	jitter *rand.Rand
+	config    Config
+	shell     Shell
+	jitter    *rand.Rand
+	startedAt coflow.Time
 
 	gates [2]*gate.Gate // by side
 
@@ -126,9 +127,10 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 	c.MaxMarks = cmp.Or(c.MaxMarks, defaultMaxMarks)
 	c.PeerTimeout = cmp.Or(c.PeerTimeout, defaultPeerTimeout)
 	h := &Host{
-		config: c,
-		shell:  s,
-		jitter: rand.New(rand.NewPCG(c.Incarnation, uint64(c.Host))),
+		config:    c,
+		shell:     s,
+		startedAt: now,
+		jitter:    rand.New(rand.NewPCG(c.Incarnation, uint64(c.Host))),
 		lease: lease{
 			terms:     gate.Terms{Rules: policy.New(c.Settings), Capacity: c.Capacity, Floor: true, MaxFrame: c.MaxFrame},
 			weights:   map[coflow.Tenant]weight{},
@@ -154,6 +156,11 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 	h.traceTerms(now, trace.Started, 0)
 	h.configureGates(now)
 	return h
+}
+
+// MayInheritFlows reports whether the writers or readers of an earlier agent may yet come back with their flows.
+func (h *Host) MayInheritFlows(now coflow.Time) bool {
+	return now < h.startedAt+max(writerTimeout+2*inquiryPeriod, readerTimeout)
 }
 
 // Step does all that is due, and returns when to call it next. Call it also after every batch of other calls.

@@ -61,6 +61,9 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	if !l.Resync && !h.full {
 		h.answeredAt = l.Answers
 	}
+	if l.KeepMarks {
+		h.savesLateAt = now
+	}
 	if l.Prompt && len(h.searches) == 0 { // A search's end brings a report, and an earlier one would only bring another prompt.
 		h.reportBy(h.pace.Urgent(now))
 	}

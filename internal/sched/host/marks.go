@@ -24,7 +24,8 @@ import (
 const (
 	// marksPerReport keeps a report far below what the leader will read, however many flows have moved.
 	marksPerReport = 1 << 15
-	// A mark is forgotten once one leader has had it, and has gone on answering, for marksKeptFor. It is then in a checkpoint.
+	// A mark is forgotten once one leader has had it, and has gone on answering for marksKeptFor without saying that its
+	// saves are late. It is then in a checkpoint, since a leader says so after plan.LateSave.
 	marksKeptFor = 10 * time.Second
 )
 
@@ -36,6 +37,7 @@ type marker struct {
 	marksOf          map[coflow.Tenant]int // how many each tenant's coflows keep
 	allMarks         int
 	answeredAt       coflow.Time // A leader has read all reports up to the one that was made then.
+	savesLateAt      coflow.Time // when a leader last said that it had not saved them all
 	sweptAt          coflow.Time // answeredAt, when marks were last forgotten
 	summer
 }
@@ -322,7 +324,7 @@ func (h *Host) dropMarks(c *hostCoflow) {
 // forgetOldMarks forgets the marks that checkpoints hold, but for the sums that tunnels may yet add to.
 func (h *Host) forgetOldMarks() {
 	savedBy := h.answeredAt - marksKeptFor
-	if savedBy < h.sweptAt || savedBy < h.fullAt {
+	if savedBy < h.sweptAt || savedBy < max(h.fullAt, h.savesLateAt) {
 		return
 	}
 	h.sweptAt = h.answeredAt

@@ -158,7 +158,7 @@ func (h *Host) report(now coflow.Time) {
 		r.Coflows = append(r.Coflows, row)
 	}
 	for _, c := range h.coflows {
-		if !c.state.Ended() && c.open() > 0 {
+		if c.isBusy() {
 			r.Busy++
 		}
 	}

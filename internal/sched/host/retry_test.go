@@ -217,3 +217,44 @@ func TestALateRetryEndsOnlyIfItsOtherEndFreezes(t *testing.T) {
 		}
 	}
 }
+
+// The receiver's agent is new, and the sender's stays away for longer than an ended coflow lingers.
+func TestAResumedRetryOfACompleteCoflowWaitsForItsSender(t *testing.T) {
+	for _, from := range []coflow.Bytes{0, coflow.MB} {
+		s := newTestNet(t, 2)
+		a := s.hosts[1]
+		a.config.PeerTimeout = 20 * time.Second
+		in, err := a.Attach(s.now, ticket, retry, from, coflow.GB)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if from == 0 {
+			s.hosts[0].delay = time.Minute
+			a.ExpectSender(in, 0)
+		}
+		s.endCoflow(coflow.Complete)
+		s.run(2 * linger)
+		if err, ended := a.ends[retry]; ended {
+			t.Errorf("from byte %d, it ended early: %v", from, err)
+		}
+		if busy := a.reports[len(a.reports)-1].Busy; busy != 1 {
+			t.Errorf("from byte %d, a drain would wait for %d coflows", from, busy)
+		}
+		s.run(a.config.PeerTimeout)
+		if a.ends[retry] == nil {
+			t.Errorf("from byte %d, it waits for ever", from)
+		}
+	}
+}
+
+func TestADrainWaitsForARetryOfACompleteCoflow(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.flow(retry, 0, 1, port.Over(time.Minute), port.Over(time.Minute))
+	s.endCoflow(coflow.Complete)
+	s.run(2 * Heartbeat)
+	for _, a := range s.hosts {
+		if busy := a.reports[len(a.reports)-1].Busy; busy != 1 {
+			t.Errorf("host %d says that it is busy with %d coflows", a.id, busy)
+		}
+	}
+}

@@ -11,6 +11,9 @@ import (
 // CheckpointPeriod is how often Checkpoint must be called.
 const CheckpointPeriod = 50 * time.Millisecond
 
+// LateSave is how long a leader may leave a mark unsaved before its leases must tell hosts to keep theirs.
+const LateSave = 4 * time.Second
+
 // Progress is a checkpoint of one coflow, or the part of a checkpoint that has changed.
 type Progress struct {
 	Coflow coflow.ID
@@ -112,6 +115,7 @@ func (p *Progress) BusiestPort() coflow.Bytes {
 // it held up registrations. When reports are far apart it takes two shards, because the reports then use up more of the
 // second that a failover may roll back.
 func (p *Planner) Checkpoint() []Progress {
+	p.ageEarlyReports()
 	shardsToSave := 1
 	if p.ReportGap() > youngAge || p.backoff > 0 {
 		shardsToSave = 2

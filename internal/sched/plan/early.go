@@ -3,6 +3,7 @@ package plan
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -19,6 +20,7 @@ type earlyReports struct {
 	marks    []wire.Mark
 	tallies  []wire.CoflowTally
 	overflow bool // Some acknowledgements, marks or tallies were dropped.
+	age      time.Duration
 }
 
 // earlyReportsOf returns nil for a coflow that is not about to be admitted.
@@ -71,6 +73,17 @@ func (s *coflowShard) keepEarlyAck(ack wire.Acked) {
 		early.acks = append(early.acks, ack)
 	default:
 		early.overflow = true
+	}
+}
+
+// ageEarlyReports is called at each checkpoint, which cannot hold the marks of a coflow that has not been admitted.
+func (p *Planner) ageEarlyReports() {
+	p.hasOldEarlyReports = false
+	for _, s := range p.coflowShards {
+		for _, early := range s.early {
+			early.age += CheckpointPeriod
+			p.hasOldEarlyReports = p.hasOldEarlyReports || early.age > LateSave
+		}
 	}
 }
 

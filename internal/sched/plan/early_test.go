@@ -55,3 +55,20 @@ func TestTheFlowsOfAProvisionalTicketThatExpiresAreStopped(t *testing.T) {
 		t.Errorf("the host was told %v", got)
 	}
 }
+
+func TestHostsKeepTheirMarksWhileAnAdmissionIsLate(t *testing.T) {
+	l := expectingTerm(t)
+	l.report(1, newsOfPromised(1))
+	if l.leases[1].KeepMarks {
+		t.Error("hosts must keep their marks at once")
+	}
+	l.beat(2*LateSave, 1)
+	if !l.leases[1].KeepMarks {
+		t.Error("hosts may forget marks that no checkpoint has")
+	}
+	l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: provisional, Weight: 1}})
+	l.beat(LateSave, 1)
+	if l.leases[1].KeepMarks {
+		t.Error("hosts must keep their marks after the admission")
+	}
+}

@@ -224,6 +224,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		AckRate:     uint32(acksPerSecond / max(len(p.sortedHosts), 1)),
 		AckRates:    p.ackRates(h),
 		MarkBudget:  p.markBudget(),
+		KeepMarks:   p.hasOldEarlyReports,
 		HighestID:   p.highestID,
 		RecordsFrom: h.records.from,
 		Settings:    p.rules.Settings.On(h.mode),

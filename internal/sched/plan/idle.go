@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -39,8 +40,8 @@ func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
 	}
 	c.noteIdleness(now)
 	awaitsReports := c.inherited && now < c.shard.planner.startedAt+ackGracePeriod
-	if c.idle > 0 && now-c.activeAt >= c.idle && !awaitsReports {
-		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", c.idle, c.missingEvidence()))
+	if limit := cmp.Or(c.idle, c.shard.planner.idle); limit > 0 && now-c.activeAt >= limit && !awaitsReports {
+		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", limit, c.missingEvidence()))
 	}
 }
 

@@ -129,8 +129,11 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 	this := delivery{ack.Receiver, ack.Attempt}
 	first, known := c.receivers.note(ack.Flow, this)
 	if known {
+		if first.attempt != this.attempt {
+			first = c.receivers.noteLater(ack.Flow, this)
+		}
 		// Two flows with one ID would stand for one another, and the coflow could complete with either missing.
-		if first.attempt == this.attempt && first.host != this.host {
+		if first.host != this.host {
 			p := c.shard.planner
 			c.end(coflow.Failed, fmt.Sprintf(
 				"attempt %d of flow %d was received by both %s and %s: give each flow its own ID, and a retry a higher attempt",

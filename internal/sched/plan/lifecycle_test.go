@@ -279,3 +279,15 @@ func TestAttemptsAreToldApartInFull(t *testing.T) {
 		l.want(coflow.Failed, "received by both")
 	}
 }
+
+func TestALaterAttemptWithTwoReceiversFailsItsCoflow(t *testing.T) {
+	for _, attempts := range [][2]uint32{{0, 1}, {1, 0}} {
+		l := newTerm(t, Progress{})
+		l.report(1, attempt(0, attempts[0], wire.Delivered, 1))
+		l.report(1, attempt(0, attempts[1], wire.Delivered, 1))
+		l.report(0, attempt(0, attempts[1], wire.Delivered, 1)) // Its sender tells of it too.
+		l.want(coflow.Active, "")
+		l.report(2, attempt(0, attempts[1], wire.Delivered, 2))
+		l.want(coflow.Failed, "received by both")
+	}
+}

@@ -33,6 +33,7 @@ type Planner struct {
 	rules     *policy.Rules
 	weights   map[coflow.Tenant]float64
 	names     map[coflow.Host]string
+	idle      time.Duration
 	backoff   time.Duration // See SetBackoff.
 	startedAt coflow.Time
 	datings   map[coflow.Host]Dating // as of the last Configure
@@ -54,6 +55,7 @@ type Planner struct {
 	nextMissing        coflow.Time
 	housekeepingRounds uint64
 	checkpoints        uint64 // how many times a shard has been saved
+	hasOldEarlyReports bool
 }
 
 // New returns a planner that knows nothing yet.
@@ -96,6 +98,7 @@ func (p *Planner) runShards(rows int, do func(shard int)) {
 func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 	p.revision = cluster.Revision
 	p.names = cluster.Names
+	p.idle = cluster.Idle
 	p.weights = cluster.Weights
 	newRules := cluster.Settings != p.rules.Settings
 	if newRules {

@@ -15,8 +15,14 @@ const flowsPerBlock = 16
 type receivers struct {
 	lone         map[coflow.FlowID]loneFlow
 	blocks       map[coflow.FlowID]*flowBlock
-	mostLone     int // A map never shrinks.
-	withAttempts int // how many of the blocks have attempts
+	mostLone     int                         // A map never shrinks.
+	withAttempts int                         // how many of the blocks have attempts
+	later        map[flowAttempt]coflow.Host // the other attempts that were delivered after a flow's first
+}
+
+type flowAttempt struct {
+	flow    coflow.FlowID
+	attempt uint32
 }
 
 type loneFlow struct {
@@ -37,10 +43,10 @@ type delivery struct {
 	attempt uint32
 }
 
-func (r *receivers) usedBlocks() int { return len(r.lone) + len(r.blocks) }
+func (r *receivers) usedBlocks() int { return len(r.lone) + len(r.blocks) + len(r.later) }
 
 func (r *receivers) memory() int {
-	return r.mostLone*loneFlowSize + len(r.blocks)*flowBlockSize + r.withAttempts*attemptsSize
+	return (r.mostLone+len(r.later))*loneFlowSize + len(r.blocks)*flowBlockSize + r.withAttempts*attemptsSize
 }
 
 // note returns the first delivery that was noted for the flow, and whether that was before this call.
@@ -70,6 +76,18 @@ func (r *receivers) note(flow coflow.FlowID, d delivery) (first delivery, known 
 		first.attempt = block.attempts[i]
 	}
 	return first, true
+}
+
+// noteLater is like note, for another attempt than the first that was noted. It returns the first receiver of that attempt.
+func (r *receivers) noteLater(flow coflow.FlowID, d delivery) delivery {
+	if host, known := r.later[flowAttempt{flow, d.attempt}]; known {
+		return delivery{host, d.attempt}
+	}
+	if r.later == nil {
+		r.later = map[flowAttempt]coflow.Host{}
+	}
+	r.later[flowAttempt{flow, d.attempt}] = d.host
+	return d
 }
 
 // addBlock moves the block's lone flow into it, if there is one.

@@ -30,6 +30,7 @@ type Config struct {
 type Cluster struct {
 	Revision uint64
 	Settings coflow.Settings
+	Idle     time.Duration // for the coflows that have no time-out of their own
 	Weights  map[coflow.Tenant]float64
 	Hosts    map[coflow.Host]coflow.Rate // every known host's capacity, or 0 to use what its agent reports
 	Modes    map[coflow.Host]coflow.Mode // of the hosts whose mode differs from that in Settings
@@ -51,7 +52,7 @@ func (c Cluster) Observes() bool {
 type Admission struct {
 	Ticket   coflow.Ticket
 	Hosts    []coflow.Host // the hosts that the job stated, if any
-	Idle     time.Duration // The coflow is abandoned once no flow has opened, moved or finished for this long.
+	Idle     time.Duration // The coflow is abandoned once no flow has opened, moved or finished for this long; 0 for the cluster's.
 	Progress Progress      // what earlier leaders have saved
 	// Inherited says that an earlier leader admitted the coflow, so it may have flows on hosts that this one has not heard.
 	Inherited bool

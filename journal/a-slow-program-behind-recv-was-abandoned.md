@@ -1,0 +1,15 @@
+# A slow program behind recv was abandoned (C64)
+
+2027-01-06
+
+**Found by.** A tester of the core.
+
+**How it showed.** A program read 10 KB a second from `recv`, and its coflow failed after an idle time-out of 4 s.
+
+**Cause.** `recv` took up to 256 KB from the flow at once, and then waited in one write. A flow is seen to move only when it is read.
+
+**Fix.** To a pipe or a socket, `recv` writes 4 KB at a time, which is the step in which a pipe makes room.
+
+**Cost.** More system calls for such an output, which were not measured. A Go program that gives its reader to `io.Copy` still takes up to 256 KB at once, and nothing shows how far its own writer has come with them.
+
+**Test.** `TestASlowProgramBehindRecvKeepsItsCoflowAlive` in `test/streams`.
