@@ -228,6 +228,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [T151: A slow answer cost a probe its place](a-slow-answer-cost-a-probe-its-place.md)
 - 2027-01-05 [T153: A recall took back a large probe](a-recall-took-back-a-large-probe.md)
 - 2027-01-05 [A72: An agent loaded its programs at every start](an-agent-loaded-its-programs-at-every-start.md)
+- 2027-01-06 [A110: A second agent removed the programs of the first](a-second-agent-removed-the-programs-of-the-first.md)
 
 ### Clients and commands
 
@@ -344,6 +345,10 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [The directory kept a retired authority's signature (D21)](the-directory-kept-a-retired-signature.md)
 - 2027-01-05 [A change of members was left half done (C32)](a-change-of-members-was-left-half-done.md)
 - 2027-01-05 [Agents did not say why they ignored a leader (C50)](agents-did-not-say-why-they-ignored-a-leader.md)
+- 2027-01-06 [D33: Agents relayed calls only to former members](agents-relayed-calls-only-to-former-members.md)
+- 2027-01-06 [D34: A join listed former members](a-join-listed-former-members.md)
+- 2027-01-06 [D36: A restore brought back forgotten coflows](a-restore-brought-back-forgotten-coflows.md)
+- 2027-01-06 [D38: An old backup doubled its counts](an-old-backup-doubled-its-counts.md)
 
 ### Identity and security
 
@@ -408,6 +413,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [A tenant's calls over HTTP/2 depose a leader (X100, open)](calls-over-http2-depose-a-leader.md)
 - 2027-01-06 [Removed hosts were listed for ever (X94)](removed-hosts-were-listed-for-ever.md)
 - 2027-01-06 [What a restore had undone could not be revoked (X95)](what-a-restore-undid-could-not-be-revoked.md)
+- 2027-01-06 [D39: An expired token stood in for the last administrator](an-expired-token-stood-in-for-the-last-administrator.md)
+- 2027-01-06 [D41: A running agent undid a new join](a-running-agent-undid-a-new-join.md)
 
 ### Scheduling
 

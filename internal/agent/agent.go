@@ -94,6 +94,32 @@ type Agent struct {
 	counts       Counts
 }
 
+// CheckAlone fails as Start would if another agent runs for the host. Call it before touching what that agent would be using.
+func CheckAlone(node *config.Node[config.Host]) error {
+	peers, err := listenForPeers(node)
+	if err != nil {
+		return err
+	}
+	peers.Close()
+	return checkSocketIsFree(node.Paths.Socket)
+}
+
+func listenForPeers(node *config.Node[config.Host]) (net.Listener, error) {
+	peers, err := sock.Listen(node.Self.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("listening for other agents: %w; stop what holds that address, or pass --listen", err)
+	}
+	return peers, nil
+}
+
+func checkSocketIsFree(path string) error {
+	if conn, err := sock.DialLocal(path); err == nil {
+		conn.Close()
+		return fmt.Errorf("another agent listens at %s: stop it, or pass --socket", path)
+	}
+	return nil
+}
+
 // Start returns once the agent listens to peers and to jobs. It needs no coordinator for that.
 func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	if o.Dial == nil {
@@ -122,9 +148,9 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	peers, err := sock.Listen(node.Self.Listen)
+	peers, err := listenForPeers(node)
 	if err != nil {
-		return nil, fmt.Errorf("listening for other agents: %w; stop what holds that address, or pass --listen", err)
+		return nil, err
 	}
 	jobs, err := a.listenLocal(node.Paths.Socket)
 	if err != nil {

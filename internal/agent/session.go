@@ -71,9 +71,8 @@ func (a *Agent) listenLocal(path string) (net.Listener, error) {
 	if longest := len(syscall.RawSockaddrUnix{}.Path) - 1; len(path) > longest {
 		return nil, fmt.Errorf("the socket's path %s is over %d bytes long: pass a shorter one with --socket", path, longest)
 	}
-	if conn, err := sock.DialLocal(path); err == nil {
-		conn.Close()
-		return nil, fmt.Errorf("another agent listens at %s: stop it, or pass --socket", path)
+	if err := checkSocketIsFree(path); err != nil {
+		return nil, err
 	}
 	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == os.ModeSocket {
 		if err := os.Remove(path); err != nil {

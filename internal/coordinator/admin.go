@@ -211,7 +211,7 @@ func (s adminService) RevokeToken(ctx context.Context, request *apiv1.RevokeToke
 	}
 	standIn, wellFormed := trust.HashOfID(request.Id)
 	setup, err := s.applyChange(ctx, "revoked token "+request.Id, func(old *registry.Setup, change *registry.Configure) error {
-		if rest, found := without(old.Admins); found && len(rest) == 0 {
+		if rest, found := without(old.Admins); found && len(withoutExpired(old, rest)) == 0 {
 			return fmt.Errorf("%w: that is the last administrator's token: create another first", registry.ErrConflict)
 		} else if found {
 			change.Admins = rest

@@ -118,7 +118,7 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 	if err != nil {
 		return nil, err
 	}
-	text, err := s.node.ForJoiningHost(self, setup.Settings).Text()
+	text, err := s.node.Current().ForJoiningHost(self, setup.Settings).Text()
 	s.log.Info("a host joined", "host", self.Name, "number", self.Number, "from", call.from, "token", call.token.ID())
 	return &apiv1.JoinResponse{Grant: showGrant(issued), Configuration: string(text)}, err
 }

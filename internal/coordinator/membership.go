@@ -139,6 +139,9 @@ func Refound(ctx context.Context, node *config.Node[config.Coordinator], backup 
 			return fmt.Errorf("%w: this member never received the registry: use another, or restore a backup", replica.ErrRefused)
 		}
 		_, err := r.Apply(wallTime(), registry.Configure{Revision: r.Setup().Revision, Epoch: max(newEpoch(), r.Setup().Epoch+1), Era: era, FormedAlone: new(false)})
+		if err == nil { // Their names may have been used again since, and a new leader would keep them for a whole retain-for.
+			_, err = r.Apply(wallTime(), registry.Expire{SpareQueued: true})
+		}
 		setup := r.Setup()
 		counts := r.Counts()
 		result = Refounded{node.Self.Name, setup.Epoch, len(setup.Tenants), len(setup.Hosts), counts.Active + counts.Queued}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -133,5 +134,17 @@ func TestJoinsDoNotKeepTheirTokenFromBeingRevoked(t *testing.T) {
 	must(root.Admin().RevokeToken(ctx, &apiv1.RevokeTokenRequest{Id: leaked.Id}))(t)
 	if joined := hosts() - before; joined > joins/2 {
 		t.Errorf("the revocation waited for %d joins", joined)
+	}
+}
+
+func TestAnExpiredTokenStandsInForNoAdministrator(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	ctx, admin := patient(t), connect(t, c, "admin").Admin()
+	must(admin.CreateToken(ctx, &apiv1.CreateTokenRequest{Admin: true, ValidFor: durationpb.New(time.Second)}))(t)
+	time.Sleep(2 * time.Second)
+	_, err := admin.RevokeToken(ctx, &apiv1.RevokeTokenRequest{Id: c.AdminTokens[0].ID()})
+	if err == nil || !strings.Contains(err.Error(), "last administrator") {
+		t.Errorf("revoking the last token that works gave %v", err)
 	}
 }

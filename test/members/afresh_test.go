@@ -189,6 +189,28 @@ func TestARestoreGivesNoTenantsNumberTwice(t *testing.T) {
 	}
 }
 
+func TestARestoreBringsBackNoForgottenCoflow(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 0)
+	s.start("c0")
+	s.awaitHealth(1)
+	s.run("register", "nightly", "--tenant", "ads")
+	s.run("settings", "--retain-for", "5s")
+	s.run("seal", "nightly", "--tenant", "ads", "--flows", "0")
+	s.run("wait", "nightly", "--tenant", "ads")
+	backup := filepath.Join(s.dir, "backup")
+	s.run("backup", backup)
+	s.kill("c0")
+	time.Sleep(6 * time.Second)
+	s.must(os.RemoveAll(s.disk("c0")))
+	s.run("restore", backup, "--yes", "--config", s.config("c0"))
+	s.start("c0")
+	s.awaitHealth(1)
+	if out, err := s.try("wait", "nightly", "--tenant", "ads"); err == nil {
+		t.Errorf("the next run of that name would pass for complete: %s", out)
+	}
+}
+
 // X95. A token that was made after a backup has leaked. The restored cluster refuses it, but agents take its standing tickets.
 func TestATokenThatARestoreHasUndoneCanBeRevoked(t *testing.T) {
 	t.Parallel()

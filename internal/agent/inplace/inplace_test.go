@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -24,6 +25,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/ops/cli"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/ops/doctor"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -387,6 +389,23 @@ func TestAHostThatCannotLoadSaysWhyAndTakesTunnels(t *testing.T) {
 	b.check(json.NewDecoder(answer.Body).Decode(&entrance))
 	p := b.dial(0, 1, netip.AddrPortFrom(netip.MustParseAddr(entrance.Host), uint16(entrance.Port)), b.servers[1])
 	b.transfer(p.server, p.client, coflow.MB)
+}
+
+func TestASecondAgentLeavesTheProgramsOfTheFirstAlone(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	pins := b.Config.InPlace.PinsOf(cluster.HostName(0))
+	before := len(must(os.ReadDir(pins)))
+	file := filepath.Join(b.Layout.Host(cluster.HostName(0)), config.FileName)
+	turnedOff := must(config.Read(file))
+	turnedOff.InPlace.Interfaces = nil
+	b.check(os.WriteFile(file+".off", must(turnedOff.Text()), 0o600))
+	var out strings.Builder
+	if code := cli.Run(b.ctx, []string{"agent", "--config", file + ".off"}, nil, io.Discard, &out); code != 1 {
+		t.Errorf("it exited %d: %s", code, &out)
+	}
+	if after, err := os.ReadDir(pins); len(after) != before {
+		t.Errorf("%d of %d pins are left: %v", len(after), before, err)
+	}
 }
 
 func TestRemovalLeavesConnectionsRunning(t *testing.T) {

@@ -175,7 +175,7 @@ func relay[In any](s *Service, call func(context.Context, *client.Client, In) (a
 		var caller *client.Client
 		token, given := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer")
 		if given {
-			caller = s.coordinators.As(strings.TrimSpace(token))
+			caller = s.coordinators.Load().As(strings.TrimSpace(token))
 			defer caller.Close()
 		} else if r.URL.Path != "/v1/hello" {
 			refuse(w, &Error{BadToken, "no token: send the header 'Authorization: Bearer TOKEN'"})

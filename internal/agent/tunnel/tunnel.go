@@ -26,8 +26,10 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -39,6 +41,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
@@ -51,7 +54,7 @@ type Service struct {
 	inPlace      *inplace.Service
 	session      *stream.Session
 	node         *config.Node[config.Host]
-	coordinators *client.Client
+	coordinators atomic.Pointer[client.Client]
 	log          *slog.Logger
 	names        resolver
 	callers      callers
@@ -129,10 +132,10 @@ func (s *Service) listen() error {
 	if err != nil || !s.address.IP.IsLoopback() {
 		return fmt.Errorf("listen_tunnel_api is %q: set it to a loopback address, such as %s", address, DefaultAPI)
 	}
-	s.coordinators, err = client.New(client.Config{Coordinators: s.node.APIAddresses(), CurrentCA: s.node.Trust.Roots, CurrentToken: s.node.Trust.Pass})
-	if err != nil {
+	if err := s.useCoordinators(s.node.APIAddresses()); err != nil {
 		return err
 	}
+	s.running.Go(s.followCoordinators)
 	listener, err := net.ListenTCP("tcp", s.address)
 	if err != nil {
 		return err
@@ -149,6 +152,39 @@ func (s *Service) listen() error {
 	s.running.Go(func() { s.api.Serve(listener) })
 	s.saveAddress()
 	return nil
+}
+
+// useCoordinators has calls relayed to these addresses from now on. Those that are under way have time to end.
+func (s *Service) useCoordinators(addresses []string) error {
+	next, err := client.New(client.Config{Coordinators: addresses, CurrentCA: s.node.Trust.Roots, CurrentToken: s.node.Trust.Pass})
+	if err != nil {
+		return err
+	}
+	if former := s.coordinators.Swap(next); former != nil {
+		s.running.Go(func() {
+			clock.Pause(s.ctx, relayTimeout)
+			former.Close()
+		})
+	}
+	return nil
+}
+
+// followCoordinators takes up each change to the configuration's list of members, until the service closes.
+func (s *Service) followCoordinators() {
+	defer func() { s.coordinators.Load().Close() }()
+	listed := s.node.APIAddresses()
+	var read os.FileInfo
+	for clock.Pause(s.ctx, time.Second) {
+		file, err := os.Stat(s.node.File)
+		if err != nil || read != nil && os.SameFile(file, read) && file.ModTime().Equal(read.ModTime()) && file.Size() == read.Size() {
+			continue
+		}
+		read = file
+		if now := s.node.Current().APIAddresses(); !slices.Equal(now, listed) && s.useCoordinators(now) == nil {
+			listed = now
+			s.log.Info("the configuration lists other coordinators now", "addresses", now)
+		}
+	}
 }
 
 // admitByUser keeps one user's flood from closing another's connections to the API. Unknown users count as one.
@@ -188,9 +224,6 @@ func (s *Service) Close() error {
 	s.mu.Unlock()
 	if s.api != nil {
 		s.api.Close()
-	}
-	if s.coordinators != nil {
-		s.coordinators.Close()
 	}
 	s.running.Wait()
 	s.session.Close()

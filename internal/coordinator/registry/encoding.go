@@ -305,5 +305,5 @@ func (d *decoder) counts(numbers []uint64) []plan.Count {
 		counts[i] = plan.Count{Host: coflow.Host(numbers[3*i]), Incarnation: numbers[3*i+1], Bytes: coflow.Bytes(numbers[3*i+2])}
 		d.require(uint64(counts[i].Host) == numbers[3*i])
 	}
-	return counts
+	return upgradeCounts(counts)
 }

@@ -247,6 +247,19 @@ func TestTheCountsOfVersion1KeepTheirSum(t *testing.T) {
 	}
 }
 
+// Builds of protocol 3 wrote the same kinds of counts, in the present format.
+func TestOldCountsKeepTheirSumThroughEverySnapshot(t *testing.T) {
+	saved := plan.Progress{Counts: []plan.Count{
+		{Host: 1, Incarnation: 5, Bytes: 100}, {Host: 1, Incarnation: math.MaxUint64, Bytes: 160},
+		{Host: 1 + coflow.MaxHost + 1, Incarnation: 5, Bytes: 70},
+	}}
+	for range 2 {
+		if saved = new(decoder).progress(encodeProgress(saved)); saved.Service() != 160 {
+			t.Errorf("they add up to %d", saved.Service())
+		}
+	}
+}
+
 func TestAReasonNeedNotBeText(t *testing.T) {
 	if _, got, err := Decode(Encode(compat.Newest, 0, Cancel{Reason: "\xff"})); err != nil || got != (Cancel{Reason: "\xff"}) {
 		t.Errorf("got %+v, %v", got, err)

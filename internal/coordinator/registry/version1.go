@@ -121,6 +121,7 @@ func upgradeCounts(old []plan.Count) (counts []plan.Count) {
 	for _, c := range old {
 		if c.Incarnation == math.MaxUint64 {
 			c.Bytes = max(c.Bytes-sums[c.Host], 0)
+			c.Incarnation-- // It must not be converted again.
 		}
 		if c.Host <= coflow.MaxHost {
 			sums[c.Host] += c.Bytes

@@ -45,6 +45,9 @@ Without a coordinator it goes on at the floor.`,
 		if err != nil {
 			return badInput(err)
 		}
+		if err := agent.CheckAlone(node); err != nil {
+			return err
+		}
 		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(min(agent.Threads(coflow.Rate(node.Self.Capacity)), runtime.GOMAXPROCS(0)))
 		}
@@ -78,7 +81,8 @@ Without a coordinator it goes on at the floor.`,
 			defer profiles.Close()
 		}
 		options.Logger.Info("agent started", "host", a.Name(), "address", node.Self.Listen, "socket", node.Paths.Socket)
-		node.Trust.KeepRenewed(cmd.Context(), renewer(node.Cluster, node.Trust)) // until interrupted
+		coordinators := func() []string { return node.Current().APIAddresses() }
+		node.Trust.KeepRenewed(cmd.Context(), renewer(coordinators, node.Trust)) // until interrupted
 		return errors.Join(tunnels.Close(), a.Close())
 	}
 	return cmd

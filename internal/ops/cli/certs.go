@@ -88,13 +88,13 @@ func certsCommand(use, short string, do func(context.Context, *localNode, []stri
 }
 
 func renewNow(ctx context.Context, n *localNode, _ []string) error {
-	return n.Renew(ctx, true, renewer(n.cluster, n.Node))
+	return n.Renew(ctx, true, renewer(n.cluster.APIAddresses, n.Node))
 }
 
-// renewer asks the coordinators on an agent's behalf. It connects anew each time, as the authorities may have changed.
-func renewer(cluster *config.Cluster, node *trust.Node) trust.Renewer {
+// renewer asks the coordinators on an agent's behalf. It connects anew each time, as they and the authorities may have changed.
+func renewer(coordinators func() []string, node *trust.Node) trust.Renewer {
 	return func(ctx context.Context, r trust.Renewal) (trust.Issuance, error) {
-		c, err := client.New(client.Config{Coordinators: cluster.APIAddresses(), CA: node.Roots(), Token: node.Pass()})
+		c, err := client.New(client.Config{Coordinators: coordinators(), CA: node.Roots(), Token: node.Pass()})
 		if err != nil {
 			return trust.Issuance{}, err
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -121,7 +122,7 @@ func (j *joiner) run(ctx context.Context, c *client.Client) (outcome string, err
 func wasRemoved(ctx context.Context, node *config.Node[config.Host]) bool {
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
 	defer cancel()
-	return connect.CodeOf(node.Trust.Renew(ctx, false, renewer(node.Cluster, node.Trust))) == connect.CodeUnauthenticated
+	return connect.CodeOf(node.Trust.Renew(ctx, false, renewer(node.APIAddresses, node.Trust))) == connect.CodeUnauthenticated
 }
 
 // missedNewAuthority reports whether a coordinator that --ca vouches for is signed by an authority that the node lacks.
@@ -146,6 +147,13 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 	if err := errors.Join(os.MkdirAll(j.dir, 0o755), unix.Access(j.dir, unix.W_OK)); err != nil {
 		return "", badInputf("cannot write to %s: %w", j.dir, err)
 	}
+	former, noFormer := config.Load(j.file())
+	if noFormer == nil {
+		if running, err := sock.DialLocal(former.Paths.Socket); err == nil {
+			running.Close()
+			return "", fmt.Errorf("an agent runs from %s, and would write the former host's state back: stop it, and join again", j.dir)
+		}
+	}
 	outcome = "has joined"
 	capacity := j.wanted.Capacity
 	if capacity == 0 {
@@ -160,7 +168,7 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 	if err != nil {
 		return "", err
 	}
-	if former, err := config.Load(j.file()); err == nil {
+	if noFormer == nil {
 		if err := agent.Forget(former.Paths.Data); err != nil {
 			return "", err
 		}

@@ -88,6 +88,18 @@ func loadNode[Self Coordinator | Host](o Overrides, role trust.Role) (*Node[Self
 	return &Node[Self]{Cluster: c, Trust: node, Exposed: o.Exposed, File: o.File}, nil
 }
 
+// Current returns the node's configuration with the coordinators that its file lists now. If the file cannot be used, they
+// are those of the node's start.
+func (n *Node[Self]) Current() *Cluster {
+	current := *n.Cluster
+	if n.File != "" {
+		if c, err := Load(n.File); err == nil && c.Name == current.Name && len(c.Coordinators) > 0 {
+			current.Coordinators = c.Coordinators
+		}
+	}
+	return &current
+}
+
 // ListsCoordinator reports whether the node's next start would know of a coordinator. It reads the file again.
 func (n *Node[Self]) ListsCoordinator(name string) (bool, error) {
 	c := n.Cluster
