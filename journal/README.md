@@ -133,6 +133,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - [A registration that was applied late dated a ledger (N101)](a-late-registration-dated-a-ledger.md)
 - [Drift made a ledger seem older (N102)](drift-made-a-ledger-older.md)
 - [Terms piled up for a new host (N104)](terms-piled-up-for-a-new-host.md)
+- [A renewed lease hid a reboot (A131)](a-renewed-lease-hid-a-reboot.md)
 - [A last word before a planned reboot (N62, open)](a-last-word-before-a-reboot.md)
 - 2027-01-05 [most of T45, part of A18: What a reader did went unseen](the-end-of-a-reader-went-unseen.md)
 - 2027-01-05 [N40: Nobody could say that a retry was over](nobody-could-say-that-a-retry-was-over.md)

@@ -226,7 +226,6 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		MarkBudget:  p.markBudget(),
 		KeepMarks:   p.hasOldEarlyReports,
 		HighestID:   p.highestID,
-		RecordsFrom: h.records.from,
 		Settings:    p.rules.Settings.On(h.mode),
 		Capacity:    h.portRate(),
 		Revision:    p.revision,
@@ -236,6 +235,9 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Ended:       h.ended,
 		Closed:      p.closures.appendNewer(l.Closed[:0], h.closures),
 		ClosedUpTo:  p.config.ClosedUpTo,
+	}
+	if h.session != 0 { // A renewal may precede the host's first report, and nothing is known of its records until then.
+		l.RecordsFrom = h.records.from
 	}
 	if h.crowded {
 		l.Missing = p.missing
