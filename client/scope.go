@@ -124,8 +124,10 @@ func (e *TunnelError) Error() string { return e.Code + ": " + e.Message }
 
 // A tunnelEvent is a line of the agent's answer to a request for a tunnel.
 type tunnelEvent struct {
-	Host string
-	Port int
+	Event string
+	Host  string
+	Port  int
+	From  string
 	TunnelError
 }
 
@@ -137,6 +139,15 @@ func nextEvent(events *json.Decoder) (e tunnelEvent, err error) {
 		return e, &e.TunnelError
 	}
 	return e, nil
+}
+
+// awaitAccepted passes over the refusals of other users' connections, which are no fault of the one from this address.
+func awaitAccepted(events *json.Decoder, own string) error {
+	for {
+		if e, err := nextEvent(events); e.Event != "refused" || e.From == own {
+			return err
+		}
+	}
 }
 
 var toAgent = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
@@ -209,7 +220,7 @@ func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err er
 	tcp := dialled.(*net.TCPConn)
 	conn := &Conn{TCPConn: tcp, tcpMethods: tcp, scope: s, library: library}
 	// The job must not have the socket before the agent has accepted it, since the agent cannot tell who owned a closed one.
-	if _, err := nextEvent(events); err != nil {
+	if err := awaitAccepted(events, dialled.LocalAddr().String()); err != nil {
 		_ = dialled.Close()
 		return nil, err
 	}

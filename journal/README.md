@@ -286,6 +286,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C64: A slow program behind recv was abandoned](a-slow-program-behind-recv-was-abandoned.md)
 - 2027-01-06 [C65: A seal dropped the largest flow](a-seal-dropped-the-largest-flow.md)
 - 2027-01-06 [D32: A drain missed retries and resumed flows](a-drain-missed-retries-and-resumed-flows.md)
+- 2027-01-06 [K97: A stranger's refusal failed the owner's block](a-strangers-refusal-failed-the-owners-block.md)
 
 ### Streams and files
 
@@ -310,6 +311,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [S25: A restart forgot a writer that had died](a-dead-writer-was-forgotten.md)
 - 2027-01-05 [S13: Tiny frames starved other tenants](tiny-frames-starved-other-tenants.md)
 - 2027-01-06 [C61: A completion ended a resumed retry](a-completion-ended-a-resumed-retry.md)
+- 2027-01-06 [C66: A reader exited before its confirmation had left](a-reader-exited-before-its-confirmation-had-left.md)
+- 2027-01-06 [C68: A repeated confirmation was answered before it was saved](a-repeated-confirmation-was-answered-unsaved.md)
+- 2027-01-06 [C69: A restart counted finished flows twice](a-restart-counted-finished-flows-twice.md)
 
 ### The log and the disks
 

@@ -6,6 +6,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 func TestATornRecordHidesNoLaterAcknowledgement(t *testing.T) {
@@ -71,5 +74,26 @@ func TestASuccessWaitsForASlowDisk(t *testing.T) {
 	replaced := must(os.Stat(path)).Mode().IsRegular() // as it is once no leader has answered for a while
 	if took < delay && !replaced {
 		t.Errorf("the writer heard of its success after %v, when nothing had been saved", took)
+	}
+}
+
+// A reader has had its last byte from an earlier agent, and confirms its flow to this one.
+func TestARepeatedConfirmationWaitsForASlowDisk(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	b := newTestbed(t, 1)
+	a := b.agents[0]
+	release := b.hangDisk(a)
+	reader := b.rawClient(0)
+	defer reader.Close()
+	began := time.Now()
+	time.AfterFunc(delay, release)
+	m := wire.Local{Op: wire.OpReconfirm, Stream: 1, Ticket: b.ticket}
+	reader.Queue(m.AppendFrame(nil, nil), nil)
+	reader.Flush()
+	b.expect(m.ReadFrame(reader, new(bufchain.Chain)), nil)
+	took := time.Since(began)
+	replaced := must(os.Stat(a.acksPath())).Mode().IsRegular()
+	if m.Op != wire.OpClosed || m.Cause != 0 || took < delay && !replaced {
+		t.Errorf("the reader was told %+v after %v, when nothing had been saved", m, took)
 	}
 }

@@ -222,12 +222,12 @@ func (s *session) open(m *wire.Local) error {
 		case wire.OpListen:
 			err = a.openListener(at, ticket)
 		case wire.OpReconfirm:
-			if m.Stream != 0 {
-				at.close(nil)
-			}
 			a.core.ExpectReader(a.now, at.key, readerOf(m))
 			a.core.Reconfirm(a.now, ticket, at.key, a.receipts.proven(at.key, m), m.Writer())
 			s.remembered[ticket.Coflow] = true
+			if m.Stream != 0 { // This waits until the acknowledgement is saved.
+				at.close(nil)
+			}
 		}
 	}
 	if err != nil && m.Stream == 0 {

@@ -116,11 +116,16 @@ class Answer:
         self._response = connection.getresponse()
         self.protocol = self._response.getheader("Shufflefair-Protocol")
 
-    def next(self, timeout: float | None = ANSWER_TIMEOUT) -> dict[str, Any]:
-        """Returns the next line, or raises the error that it tells of."""
+    def next(self, timeout: float | None = ANSWER_TIMEOUT, own: str | None = None) -> dict[str, Any]:
+        """Returns the next line, or raises the error that it tells of.
+
+        Given the address of the caller's own connection, it passes over the refusals of other users' connections.
+        """
         try:
             self._socket.settimeout(timeout)
             line: dict[str, Any] = json.loads(self._response.readline())
+            while own and line.get("event") == "refused" and line.get("from") != own:
+                line = json.loads(self._response.readline())
         except (OSError, ValueError, http.client.HTTPException) as error:
             raise Error("no_agent", f"lost the agent ({error})") from error
         if "error" in line:

@@ -451,7 +451,8 @@ class Connection:
             except OSError as error:
                 raise Error("no_agent", f"the agent's port for {self._target} is gone ({error})") from error
             # Until it has accepted, the agent could not tell whose a closed socket was.
-            self._events.next()
+            ip, port = self._kept.getsockname()[:2]
+            self._events.next(own=f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}")
             self._descriptor = os.dup(self._kept.fileno())
             self._identity = os.fstat(self._descriptor)
             self.socket = _Socket(fileno=self._descriptor)

@@ -213,6 +213,9 @@ func (e *entrance) refuse(conn *net.TCPConn, why error) {
 }
 
 func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
+	if kind == Refused && len(e.events) >= maxEvents/2 { // A stranger must not crowd out the events of the owner's connections.
+		return
+	}
 	event := Event{Kind: kind}
 	if conn != nil {
 		event.From = conn.RemoteAddr().String()

@@ -1,11 +1,14 @@
 package tunnel_test
 
 import (
+	"bufio"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +20,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/doctor"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -293,5 +297,72 @@ func closeAtOnce(t *testing.T) {
 	})
 	if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
 		t.Errorf("the coflow is %v: %s", cf.State, cf.Reason)
+	}
+}
+
+// strangerComesFirst stands between the clients and the tunnel API of h0. It has another user try each port before its owner hears of it.
+func (b *testbed) strangerComesFirst() {
+	api := b.api()
+	proxy := must(net.Listen("tcp", "127.0.0.1:0"))
+	b.Cleanup(func() { proxy.Close() })
+	b.check(os.WriteFile(tunnel.AddressFile(b.Socket(0)), []byte(proxy.Addr().String()), 0o644))
+	listening := regexp.MustCompile(`"listening","host":"([^"]+)","port":(\d+)`)
+	serve := func(owner net.Conn) {
+		defer owner.Close()
+		agent, err := net.Dial("tcp", api)
+		if err != nil {
+			return
+		}
+		go func() {
+			io.Copy(agent, owner)
+			agent.Close()
+		}()
+		for lines := bufio.NewReader(agent); err == nil; {
+			var line string
+			line, err = lines.ReadString('\n')
+			if port := listening.FindStringSubmatch(line); port != nil {
+				if conn, err := stranger.Dial("tcp", net.JoinHostPort(port[1], port[2])); err == nil {
+					io.Copy(io.Discard, conn)
+					conn.Close()
+				}
+			}
+			io.WriteString(owner, line)
+		}
+	}
+	go func() {
+		for owner, err := proxy.Accept(); err == nil; owner, err = proxy.Accept() {
+			go serve(owner)
+		}
+	}()
+}
+
+func TestAStrangerAtItsPortFailsNoBlock(t *testing.T) {
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, "only root can connect as another user")
+	}
+	testenv.Need(t, "python3")
+	t.Parallel()
+	b := newTestbed(t)
+	b.strangerComesFirst()
+	target := b.listen(allowedPort)
+	go func() {
+		for conn, err := target.Accept(); err == nil; conn, err = target.Accept() {
+			io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+	}()
+	_, err := b.job.Coflow(b.ctx, "in-go", func(s *client.Scope) error {
+		_, err := s.Connect("h1", allowedPort)
+		return err
+	})
+	if err != nil {
+		t.Error("Go:", err)
+	}
+	job := exec.CommandContext(b.ctx, "python3", "-B", "-c", fmt.Sprintf(
+		"import shufflefair\nwith shufflefair.Client().coflow(timeout=60) as c: c.connect('h1', %d).close()", allowedPort))
+	job.Env = append(os.Environ(), "PYTHONPATH=../../../python", "SHUFFLEFAIR_AGENT="+b.Socket(0),
+		"SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+b.Secrets.TenantTokens[cluster.DefaultTenant])
+	if out, err := job.CombinedOutput(); err != nil {
+		t.Errorf("Python: %v\n%s", err, out)
 	}
 }

@@ -238,7 +238,12 @@ func (r *Reader) confirm() {
 }
 
 // take moves up to n bytes to batch, from where they can be copied without holding up the session.
-func (r *Reader) take(batch *bufchain.Chain, n int) error {
+func (r *Reader) take(batch *bufchain.Chain, n int) (err error) {
+	defer func() {
+		if err == io.EOF && !r.explicit {
+			r.awaitConfirmationSent()
+		}
+	}()
 	r.mu.Lock()
 	defer r.unlock()
 	if err := r.await(); err != nil {
@@ -250,6 +255,30 @@ func (r *Reader) take(batch *bufchain.Chain, n int) error {
 	r.bytes.Discard(n)
 	r.consumed()
 	return nil
+}
+
+// awaitConfirmationSent returns once the kernel has the confirmation, so that the process may exit. Another goroutine may be
+// writing to the agent, and would otherwise be left to send it.
+func (r *Reader) awaitConfirmationSent() {
+	r.mu.Lock()
+	conn := r.conn
+	r.mu.Unlock()
+	if conn == nil {
+		return
+	}
+	queued := conn.Queued()
+	if conn.Written() >= queued {
+		return
+	}
+	sent := make(chan struct{})
+	go func() {
+		defer close(sent)
+		conn.WaitFor(queued)
+	}()
+	select {
+	case <-sent:
+	case <-r.ctx.Done():
+	}
 }
 
 func (r *Reader) Read(p []byte) (int, error) {

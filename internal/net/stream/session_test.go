@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -311,5 +312,28 @@ func TestWhatAFailedCopyHasNotTakenCanStillBeRead(t *testing.T) {
 		if got, err := io.ReadAll(r); string(got) != want || err != nil {
 			t.Errorf("the rest is %q and %v, want %q", got, err, want)
 		}
+	}
+}
+
+// The agent is slow to read, and another stream's messages fill the socket.
+func TestAReaderSeesTheEndOnlyOnceItsConfirmationHasLeft(t *testing.T) {
+	a, s := newScript(t)
+	r := must(s.Receive(t.Context(), Flow{}, false))
+	stream := a.hear(wire.OpReceive).Stream
+	for r.conn.Backlog() < 1<<20 {
+		must(s.Receive(t.Context(), Flow{Ticket: strings.Repeat("t", 200)}, false))
+	}
+	a.say(wire.Local{Op: wire.OpEnd, Stream: stream}, "")
+	var reading atomic.Bool
+	var agent sync.WaitGroup
+	defer agent.Wait()
+	agent.Go(func() {
+		time.Sleep(200 * time.Millisecond)
+		reading.Store(true)
+		for m := new(wire.Local); m.Op != wire.OpConfirm && m.ReadFrame(a.conn, new(bufchain.Chain)) == nil; {
+		}
+	})
+	if _, err := r.Read(make([]byte, 1)); err != io.EOF || !reading.Load() {
+		t.Errorf("the reader got %v while its confirmation was still in its process", err)
 	}
 }

@@ -189,7 +189,9 @@ func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, s
 		c.ports[coflow.Ingress].outcomes.add(key, outcome{peer: in.Peer, anyPeer: !in.opened() || impostor, size: proved, writer: writer})
 	} else if _, known := c.ports[coflow.Ingress].outcomes.find(key); !known && !c.state.Ended() && !h.tooManyAcks(c) {
 		c.ports[coflow.Ingress].outcomes.add(key, outcome{anyPeer: true, size: proved, writer: writer})
-		h.acknowledge(now, c, key, h.config.Host, size, writer)
+		if key.Attempt > 0 || !c.acks.restored.Has(key.Flow) {
+			h.acknowledge(now, c, key, h.config.Host, size, writer)
+		}
 		h.reportBy(now)
 	}
 }

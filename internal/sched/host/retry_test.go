@@ -258,3 +258,22 @@ func TestADrainWaitsForARetryOfACompleteCoflow(t *testing.T) {
 		}
 	}
 }
+
+func TestFlowsThatAreConfirmedAgainAfterARestartCountOnce(t *testing.T) {
+	const flows = 100
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	confirmAll := func() {
+		for id := range coflow.FlowID(flows) {
+			a.Reconfirm(s.now, ticket, numbered(id), 1000, 1)
+		}
+	}
+	confirmAll()
+	saved := a.TakeNewAcks()
+	a.start()
+	a.RestoreAcks(s.now, saved)
+	confirmAll()
+	if a.allFinished != flows {
+		t.Errorf("%d flows count as %d towards the tenant's limit", flows, a.allFinished)
+	}
+}
