@@ -27,7 +27,7 @@ A server's write between the last look and the reset is not seen, as in A70. It 
 **What was rejected.** Dated looks, with no survivor: one that is later than the park would do. But only clocks could show that in a cut, and a paused machine's clocks stand still.
 
 **What is left (T170).** The coflow still fails if the kill comes within some 0.6 s of the binding's last byte, if the survivor has died too, if both agents die, or if the exit's host reboots.
-An agent keeps the latest 8,192 accounts, and only of connections that have lasted 200 ms or have broken.
+An agent keeps the latest 8,192 accounts, and only of connections that have lasted 200 ms or have broken. Those of [short tunnels](a-short-tunnel-left-no-account.md) came later.
 
 **Cost.** Tunnels have a new header, `ask`, and the ledger a new kind of line. An exit may now run a survivor. A slow connection adds a goroutine and a line to the ledger. A real loss is reported a round trip later, or 2 s if the exit does not answer.
 

@@ -12,7 +12,7 @@
 The entrance asks for it if the client has ended its stream, and has read all that came. It holds back the client's reset until the answer, so a client that is still reading gets a clean end if the accounts agree.
 The successor leaves the verdict on a flow of which it has an account to the entrance.
 
-**What is left.** A tunnel that is less than 200 ms old at the kill, or when its exit is done with it (A91), has no account.
+**What is left.** A tunnel that is less than 200 ms old at the kill, and still open at its exit, has no account. One that was over by then [has one now](a-short-tunnel-left-no-account.md).
 
 **Cost.** As in T133. A client that has half-closed may get its reset up to 2 s later, if the exit's agent stays down.
 

@@ -13,35 +13,52 @@ import (
 type ExitAccount struct {
 	Forward coflow.FlowID
 	Digest  uint64
+	Brief   bool `json:",omitempty"` // The tunnel was soon over. Such are many, and must not crowd out the others.
 }
 
-// maxExitAccounts is how many an agent keeps. It forgets the oldest, which only fails a coflow that it might have spared.
+// maxExitAccounts is how many brief ones an agent keeps, and how many others. It forgets the oldest, which only fails a coflow
+// that it might have spared.
 const maxExitAccounts = 1 << 13
 
-// exitAccounts are guarded by the agent's lock. No element ever changes, so a slice of them can be read without it.
-type exitAccounts struct {
+// exitAccounts are guarded by the agent's lock.
+type exitAccounts struct{ brief, others latestAccounts }
+
+type latestAccounts struct {
 	all     []ExitAccount
 	unsaved int // how many of the last ones
 }
 
 func (e *exitAccounts) add(accounts ...ExitAccount) {
-	e.all = append(e.all, accounts...)
-	e.all = e.all[max(len(e.all)-maxExitAccounts, 0):]
-	e.unsaved = min(e.unsaved+len(accounts), len(e.all))
+	for _, account := range accounts {
+		l := &e.others
+		if account.Brief {
+			l = &e.brief
+		}
+		l.all = append(l.all[max(len(l.all)+1-maxExitAccounts, 0):], account)
+		l.unsaved = min(l.unsaved+1, len(l.all))
+	}
 }
 
+func (e *exitAccounts) all() []ExitAccount { return slices.Concat(e.brief.all, e.others.all) }
+
 // save returns those that have been added since its last call, or else all.
-func (e *exitAccounts) save(all bool) []ExitAccount {
-	from := len(e.all) - e.unsaved
-	if all {
-		from = 0
+func (e *exitAccounts) save(all bool) (accounts []ExitAccount) {
+	for _, l := range []*latestAccounts{&e.brief, &e.others} {
+		if all {
+			l.unsaved = len(l.all)
+		}
+		accounts = append(accounts, l.all[len(l.all)-l.unsaved:]...)
+		l.unsaved = 0
 	}
-	e.unsaved = 0
-	return e.all[from:]
+	return accounts
+}
+
+func (e *exitAccounts) have(wanted func(ExitAccount) bool) bool {
+	return slices.ContainsFunc(e.others.all, wanted) || slices.ContainsFunc(e.brief.all, wanted)
 }
 
 func (e *exitAccounts) concern(forward coflow.FlowID) bool {
-	return slices.ContainsFunc(e.all, func(a ExitAccount) bool { return a.Forward == forward })
+	return e.have(func(a ExitAccount) bool { return a.Forward == forward })
 }
 
 // KeepAccount has an account written to the ledger soon.
@@ -56,7 +73,7 @@ func (a *Agent) KeepAccount(account ExitAccount) {
 func (a *Agent) HasAccount(account ExitAccount) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return slices.Contains(a.accounts.all, account)
+	return a.accounts.have(func(kept ExitAccount) bool { return kept.Forward == account.Forward && kept.Digest == account.Digest })
 }
 
 // WatchServer has the survivor give the account of a binding, should this agent die. It returns nil if no survivor takes

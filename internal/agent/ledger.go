@@ -313,7 +313,7 @@ func (a *Agent) writeLedger() {
 func (a *Agent) compactLedger() {
 	l := &a.ledger
 	a.mu.Lock()
-	tallies, accounts := a.core.AllTallies(), a.accounts.all
+	tallies, accounts := a.core.AllTallies(), a.accounts.all()
 	a.mu.Unlock()
 	if l.replace(tallies, accounts) != nil {
 		l.wholeSize = l.size

@@ -180,6 +180,7 @@ type Connection struct {
 	ticket  coflow.Ticket
 	counted *host.Connection
 	watch   uint64 // the ID under which a survivor has been given its port, or 0; the agent's lock guards it
+	left    bool   // See Leave. The agent's lock guards it.
 }
 
 // OpenConnection counts a connection to which no program can write yet.
@@ -212,7 +213,7 @@ func (c *Connection) Accept() *Connection { return c.agent.BeginConnection(c.tic
 func (c *Connection) ClosePort() { c.note((*host.Host).ClosePort) }
 
 // End takes nil if both programs have taken all their bytes. Anything else is a loss, if the connection has begun.
-// It does nothing after End or ClosePort.
+// It does nothing after End, ClosePort or Leave.
 func (c *Connection) End(err error) {
 	c.note(func(core *host.Host, now coflow.Time, counted *host.Connection) {
 		if err != nil && counted.AtStake() {
@@ -227,10 +228,12 @@ func (c *Connection) note(tell func(*host.Host, coflow.Time, *host.Connection)) 
 	a := c.agent
 	a.lock()
 	defer a.saveTalliesAndUnlock()
-	tell(a.core, a.now, c.counted)
+	if !c.left {
+		tell(a.core, a.now, c.counted)
+	}
 }
 
-// GiveAccount records the entrance's account of a binding that has ended, in case this agent dies before the exit has answered.
+// GiveAccount records the entrance's account of a binding or a tunnel that has ended, in case this agent dies before the exit has answered.
 func (c *Connection) GiveAccount(digest uint64) {
 	c.note(func(core *host.Host, now coflow.Time, counted *host.Connection) {
 		if counted.AtStake() {
@@ -239,8 +242,17 @@ func (c *Connection) GiveAccount(digest uint64) {
 	})
 }
 
-// A Witnessed must be told whether both of a tunnel's flows have ended well. If not, a pooled connection's exit may give
-// the digest of its account of the binding. Otherwise that is 0.
+// Leave is the last word of an agent that is stopping. The connection stays open in its tally, so its coflow completes only
+// if the exit has finished it, or gives the same account.
+func (c *Connection) Leave(digest uint64) {
+	c.GiveAccount(digest)
+	c.agent.mu.Lock()
+	defer c.agent.mu.Unlock()
+	c.left = true
+}
+
+// A Witnessed must be told whether both of a tunnel's flows have ended well. If not, the exit may give
+// the digest of its account. Otherwise that is 0.
 type Witnessed func(finished bool, account uint64)
 
 // Witness takes the tally that a host has sent with a tunnel, before the exit takes any of its bytes.

@@ -23,6 +23,7 @@ import (
 //
 // The same holds if the exit has only fixed the binding's last byte, and for a plain tunnel whose programs have both ended
 // their streams. The exit keeps such accounts in its ledger, and an entrance that has lost its exit asks the next agent.
+// The leader is given the exit's account only of a connection that has broken, so that none counts as finished twice.
 type bindingAccount struct{ toServer, toClient uint64 }
 
 // accountPeriod is how often an entrance looks at a binding that has ended, and is not over.
@@ -74,6 +75,9 @@ func (s *socket) serversAccount() (_ bindingAccount, seen bool) {
 	return a, closed == nil && !own.reset
 }
 
+// finalAccount is the exit's account of a plain tunnel, once the server's socket is drained and filled.
+func (s *socket) finalAccount() bindingAccount { return bindingAccount{s.taken.Load(), s.length} }
+
 // hasTaken reports whether the program is known to have read the first n bytes.
 func (s *socket) hasTaken(n uint64) bool {
 	if _, closed := stateOf(s.conn); closed == nil && s.taken.Load() < n {
@@ -82,13 +86,14 @@ func (s *socket) hasTaken(n uint64) bool {
 	return s.taken.Load() >= n
 }
 
-// ifSlow runs f in the background, unless over is called within accountPeriod. That also ends f's context.
-func ifSlow(ctx context.Context, f func(context.Context)) (over func()) {
+// ifSlow runs f in the background, unless over is called within accountPeriod. That also ends f's context, and reports
+// whether it came in time.
+func ifSlow(ctx context.Context, f func(context.Context)) (over func() bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(accountPeriod, func() { f(ctx) })
-	return func() {
-		timer.Stop()
-		cancel()
+	return func() bool {
+		defer cancel()
+		return timer.Stop()
 	}
 }
 
@@ -136,15 +141,55 @@ func (k *pooledExit) lendWhenStill(ctx context.Context, l *binding, forward cofl
 	return unwatch
 }
 
-// lostNothing reports whether a binding that has broken had ended, and its programs had read all of it.
-func (m *pooledEntrance) lostNothing(l *binding, pair *flowPair, why error) bool {
+// accountOf returns the entrance's account of a binding that has broken, if that had ended and the client has read all that came.
+func (m *pooledEntrance) accountOf(l *binding) (_ bindingAccount, done bool) {
 	received := m.socket.written.Load()
 	if isClosed(l.written) {
 		received = l.received
 	}
-	code := withCode(why).Code
-	return (code == PeerUnreachable || code == Stale) && isClosed(l.read) && m.socket.hasTaken(received) &&
-		pair.exitAgrees(bindingAccount{l.sent, received})
+	if !isClosed(l.read) || !m.socket.hasTaken(received) {
+		return bindingAccount{}, false
+	}
+	return bindingAccount{l.sent, received}, true
+}
+
+// lostNothing reports whether a binding that has broken had ended, and its programs had read all of it.
+func (m *pooledEntrance) lostNothing(l *binding, pair *flowPair, why error) bool {
+	if code := withCode(why).Code; code != PeerUnreachable && code != Stale {
+		return false
+	}
+	account, done := m.accountOf(l)
+	return done && pair.exitAgrees(account)
+}
+
+// clientsAccount returns the entrance's account of a plain tunnel, if the client has ended its stream and has read all that came.
+// A client that still waits for the end of its answer has none, since it would be reset while its coflow completed.
+func (s *socket) clientsAccount() (_ bindingAccount, done bool) {
+	if !isClosed(s.drained) || !isClosed(s.filled) && !s.programHasClosed() {
+		return bindingAccount{}, false
+	}
+	written := s.written.Load()
+	return bindingAccount{s.length, written}, s.hasTaken(written)
+}
+
+// prepareAccount sees to it that the next agent has an account of a plain tunnel, once its client is done.
+func (p *flowPair) prepareAccount(ctx context.Context, s *socket, counted *agent.Connection) {
+	for _, step := range []<-chan struct{}{s.drained, s.filled} {
+		if !awaitAll(ctx, step) {
+			return
+		}
+		if account, done := s.clientsAccount(); done {
+			counted.GiveAccount(account.digest(p.key.Flow))
+		}
+	}
+}
+
+// leaveToLeader is for a connection that has broken after its client was done with it. An agent that is stopping cannot ask the
+// exit, so it leaves the connection open with an account, as a kill would. The leader then compares that with the exit's.
+func (p *flowPair) leaveToLeader(counted *agent.Connection, a bindingAccount) {
+	if p.service.ctx.Err() != nil {
+		counted.Leave(a.digest(p.key.Flow))
+	}
 }
 
 // exitAgrees reports whether the exit's host has the same account as the entrance.

@@ -135,6 +135,12 @@ func (s *socket) hasUnread() (unread, seen bool) {
 	return err == nil && answer.Unread > 0, err == nil
 }
 
+// programHasClosed reports whether the program's socket is known to have no descriptor left.
+func (s *socket) programHasClosed() bool {
+	answer, err := s.program()
+	return err == nil && answer.Inode == 0
+}
+
 // readSoFar returns a number of bytes that the program has certainly read.
 // The agent's own send queue cannot tell what has arrived, because an ACK may be delayed for 40 ms.
 func (s *socket) readSoFar() (uint64, error) {

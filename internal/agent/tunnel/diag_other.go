@@ -22,6 +22,8 @@ func (*socket) searchInterfaces() {}
 
 func (*socket) hasUnread() (unread, seen bool) { return false, false }
 
+func (*socket) programHasClosed() bool { return false }
+
 func (*socket) readSoFar() (uint64, error) { return 0, errHidden }
 
 func (*socket) writtenSoFar() uint64 { return 0 }

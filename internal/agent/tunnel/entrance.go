@@ -181,7 +181,7 @@ func (e *entrance) serve() {
 		e.notify(Accepted, conn, nil)
 		connections.Go(func() {
 			defer conn.Close()
-			err := e.count(e.carry(conn, counted.Tally()))
+			err := e.count(e.carry(conn, counted))
 			counted.End(err)
 			if err != nil {
 				e.notify(Broken, conn, err)
@@ -229,7 +229,7 @@ func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
 	}
 }
 
-func (e *entrance) carry(conn *net.TCPConn, tally coflow.Tally) (err error) {
+func (e *entrance) carry(conn *net.TCPConn, counted *agent.Connection) (err error) {
 	ticket, err := e.checkTicket(e.request.Ticket)
 	if err != nil {
 		return err
@@ -244,7 +244,7 @@ func (e *entrance) carry(conn *net.TCPConn, tally coflow.Tally) (err error) {
 	defer place.release()
 	ctx, cancel := context.WithCancelCause(e.ctx)
 	defer func() { cancel(err) }()
-	pair, err := e.openForward(ctx, cancel, e.coflow, e.to, header{verb: dial, port: e.request.Port, ticket: e.request.Ticket, tally: tally})
+	pair, err := e.openForward(ctx, cancel, e.coflow, e.to, header{verb: dial, port: e.request.Port, ticket: e.request.Ticket, tally: counted.Tally()})
 	if err != nil {
 		return err
 	}
@@ -253,5 +253,16 @@ func (e *entrance) carry(conn *net.TCPConn, tally coflow.Tally) (err error) {
 	if err != nil {
 		return err
 	}
-	return splice(ctx, cancel, newSocket(conn, ClientFailed), in, pair.out, pair.exitAgrees)
+	client := newSocket(conn, ClientFailed)
+	defer ifSlow(ctx, func(ctx context.Context) { pair.prepareAccount(ctx, client, counted) })()
+	return splice(ctx, cancel, client, in, pair.out, func() bool {
+		written := client.written.Load()
+		if withCode(context.Cause(ctx)).Code == PeerUnreachable && client.hasTaken(written) && pair.exitAgrees(bindingAccount{client.length, written}) {
+			return true
+		}
+		if account, done := client.clientsAccount(); done {
+			pair.leaveToLeader(counted, account)
+		}
+		return false
+	})
 }

@@ -66,17 +66,31 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 		target.onFirst = func() { s.agent.Witness(ticket, from, begun) }
 		return s.keep(&pooledExit{pooled: pooled{ctx: ctx, cancel: cancel, socket: target, slot: place}, from: from, key: key.Flow}, key, h, witnessed)
 	}
-	defer func() { witnessed(err == nil, 0) }()
+	var digest uint64
+	defer func() { witnessed(err == nil, digest) }()
 	in, back, err := s.answer(ctx, cancel, key, from, h)
 	if err != nil {
 		return err
 	}
-	defer ifSlow(ctx, func(ctx context.Context) {
+	over := ifSlow(ctx, func(ctx context.Context) {
 		if awaitAll(ctx, target.drained, target.filled) {
-			s.agent.KeepAccount(bindingAccount{target.taken.Load(), target.length}.ofExit(key.Flow))
+			s.agent.KeepAccount(target.finalAccount().ofExit(key.Flow))
 		}
-	})()
-	return splice(ctx, cancel, target, in, back, nil)
+	})
+	err = splice(ctx, cancel, target, in, back, nil)
+	wasBrief := over()
+	if !isClosed(target.drained) || !isClosed(target.filled) || key.Coflow.Standing() {
+		return err
+	}
+	account := target.finalAccount().ofExit(key.Flow)
+	if wasBrief { // Nothing shows whether the entrance has heard the last acknowledgement.
+		account.Brief = true
+		s.agent.KeepAccount(account)
+	}
+	if err != nil {
+		digest = account.Digest
+	}
+	return err
 }
 
 // answer takes a forward flow and opens its reverse flow.

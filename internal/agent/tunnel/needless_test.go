@@ -53,11 +53,9 @@ func TestATunnelThatEndedInACutFailsNothingWhenItsExitsAgentDies(t *testing.T) {
 	b.expectCompletes(b.coflow)
 }
 
-// The exit is done with the tunnel before that is 200 ms old, and so keeps no account. On a slow machine it does keep one.
+// The exit is done with the tunnel before that is 200 ms old, unless the machine is slow.
 func TestAShortTunnelThatEndedInACutFailsNothingWhenItsExitsAgentDies(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A91", Symptom: "is failed", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	near, far := b.connect(b.openOnce(), b.listen(allowedPort))
 	must(near.Write([]byte("ab")))
@@ -79,11 +77,8 @@ func TestAShortTunnelThatEndedInACutFailsNothingWhenItsExitsAgentDies(t *testing
 	b.expectCompletes(b.coflow)
 }
 
-// If the entrance's agent is killed instead, the coflow completes.
 func TestAConnectionThatWasParkedInACutFailsNothingWhenItsAgentIsStopped(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A90", Symptom: "is failed", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newPoolbed(t, 0)
 	b.dial(1, b.coflow)
 	mend := must(b.CutLinks())

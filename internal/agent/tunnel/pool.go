@@ -498,6 +498,8 @@ func (p *pool) startBindingLocked(
 		}
 		if err == nil {
 			err = m.checkNothingFollows(l)
+		} else if account, done := m.accountOf(l); done && l.isWhole() {
+			pair.leaveToLeader(counted, account)
 		}
 		if err != nil && withCode(err).Code == CoflowClosed { // That may be another coflow than this binding's.
 			err = fmt.Errorf("its pooled connection was reset for one of the coflows that it was carrying: %w", err)

@@ -31,10 +31,10 @@ func watch(flow interface{ Wait() error }, cancel context.CancelCauseFunc) {
 
 // splice joins a socket to its two flows, which end with ctx. Unless the connection has broken, the socket is then closed cleanly.
 //
-// At an entrance, a broken connection whose client has ended its stream is not reset before exitAgrees has been asked. At an exit that is nil.
-func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *stream.Reader, out *stream.Writer, exitAgrees func(bindingAccount) bool) error {
+// At an entrance, a broken connection whose client has ended its stream is not reset before lostNothing has been asked. At an exit that is nil.
+func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *stream.Reader, out *stream.Writer, lostNothing func() bool) error {
 	spare := context.AfterFunc(ctx, func() {
-		if exitAgrees != nil && isClosed(s.drained) {
+		if lostNothing != nil && isClosed(s.drained) {
 			s.conn.SetWriteDeadline(time.Unix(1, 0))
 		} else {
 			s.conn.Close()
@@ -48,11 +48,8 @@ func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *
 	if spare() {
 		return cmp.Or(s.conn.SetLinger(-1), sent, received)
 	}
-	if exitAgrees != nil && isClosed(s.drained) && withCode(context.Cause(ctx)).Code == PeerUnreachable {
-		written := s.written.Load()
-		if s.hasTaken(written) && exitAgrees(bindingAccount{s.length, written}) && s.conn.SetLinger(-1) == nil {
-			return nil
-		}
+	if lostNothing != nil && isClosed(s.drained) && lostNothing() && s.conn.SetLinger(-1) == nil {
+		return nil
 	}
 	s.conn.Close()
 	return context.Cause(ctx)
