@@ -16,6 +16,9 @@ import (
 // maxFarewell is the longest write that may be a protocol's closing message, such as that of TLS.
 const maxFarewell = 64
 
+// copyBuffer is the most that io.Copy takes from its source at once.
+const copyBuffer = 32 << 10
+
 // writePatience is how long a write may go on after its job has returned. Its connection is then reset.
 const writePatience = time.Second
 
@@ -38,6 +41,8 @@ type Conn struct {
 	unanswered atomic.Int64 // how much it has written since
 	http       atomic.Bool  // its last write has been answered in HTTP, whose requests mark their own ends
 	cutShort   atomic.Bool  // its last write has failed
+	relayEnded atomic.Bool  // its last copy has ended because it closed the source, with all writes answered
+	hungUp     atomic.Bool  // the server is known to have ended its stream
 	writing    atomic.Int64 // how many writes have not returned
 	writes     atomic.Int64 // how many have begun
 	copying    atomic.Int64 // how many calls of ReadFrom may make further writes
@@ -94,6 +99,7 @@ func (c *Conn) noteWrite(length int) {
 
 func (c *Conn) noteWritten(n int64, err error) {
 	if n > 0 || !errors.Is(err, net.ErrClosed) { // What comes after Close is no part of the stream.
+		c.relayEnded.Store(false)
 		c.cutShort.Store(err != nil)
 	}
 }
@@ -104,6 +110,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if n > 0 {
 		c.noteRead(p[:n])
 	}
+	if err == io.EOF {
+		c.hungUp.Store(true)
+	}
 	return n, err
 }
 
@@ -112,6 +121,9 @@ func (c *Conn) WriteTo(w io.Writer) (int64, error) {
 	n, err := c.TCPConn.WriteTo(w)
 	if n > 0 {
 		c.noteRead(nil)
+	}
+	if err == nil {
+		c.hungUp.Store(true)
 	}
 	return n, err
 }
@@ -123,39 +135,60 @@ func (c *Conn) Write(p []byte) (int, error) {
 		c.farewell.Store(new(bytes.Clone(p)))
 		return len(p), nil
 	}
-	c.noteWrite(len(p))
 	c.writing.Add(1) // It is not over until its outcome has been noted.
 	defer c.writing.Add(-1)
-	n, err := countedWriter{c}.Write(p)
+	n, err := c.countedWrite(p)
 	c.noteWritten(int64(n), err)
 	return n, err
 }
 
-// A countedWriter lets awaitWrites see its writes.
-type countedWriter struct{ conn *Conn }
+// countedWrite lets awaitWrites see a write.
+func (c *Conn) countedWrite(p []byte) (int, error) {
+	c.noteWrite(len(p))
+	c.writes.Add(1)
+	c.writing.Add(1)
+	defer c.writing.Add(-1)
+	return c.TCPConn.Write(p)
+}
 
-func (w countedWriter) Write(p []byte) (int, error) {
-	w.conn.writes.Add(1)
-	w.conn.writing.Add(1)
-	defer w.conn.writing.Add(-1)
-	return w.conn.TCPConn.Write(p)
+// A copyWriter makes the writes of one copy.
+type copyWriter struct {
+	conn *Conn
+	// midway says that the last write has failed, or that an answer overtook it while the source seemed to have more.
+	midway bool
+}
+
+func (w *copyWriter) Write(p []byte) (int, error) {
+	n, err := w.conn.countedWrite(p)
+	w.midway = err != nil || n >= copyBuffer && w.conn.unanswered.Load() == 0
+	return n, err
 }
 
 // ReadFrom is as in TCP.
 func (c *Conn) ReadFrom(r io.Reader) (n int64, err error) {
 	c.sendFarewell(c.TCPConn)
-	c.noteWrite(maxFarewell + 1) // The length is not known yet.
 	if isRegularFile(r) {
+		c.noteWrite(maxFarewell + 1) // The length is not known yet.
 		c.writing.Add(1)
 		defer c.writing.Add(-1)
 		n, err = c.TCPConn.ReadFrom(r)
 	} else { // Such a source may be resting, with all that it has brought sent, so only its writes count.
 		c.copying.Add(1)
 		defer c.copying.Add(-1)
-		n, err = io.Copy(countedWriter{c}, r)
+		w := &copyWriter{conn: c}
+		n, err = io.Copy(w, r)
+		if !w.midway && saysClosed(err) && c.heard.Load() && c.unanswered.Load() == 0 && (n > 0 || !errors.Is(err, net.ErrClosed)) {
+			c.relayEnded.Store(true) // That is how a proxy stops its copy.
+			return n, err
+		}
 	}
 	c.noteWritten(n, err)
 	return n, err
+}
+
+// saysClosed reports whether a read has failed because this process has closed its source.
+func saysClosed(err error) bool {
+	return errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrClosed) || errors.Is(err, io.ErrClosedPipe)
 }
 
 func isRegularFile(r io.Reader) bool {
@@ -233,7 +266,9 @@ func (c *Conn) reset(descriptor interface {
 }
 
 // givenUp reports whether the connection must be reset, even if the job succeeds.
-func (c *Conn) givenUp() bool { return c.abortive.Load() || c.cutShort.Load() && !c.whole.Load() }
+func (c *Conn) givenUp() bool {
+	return c.abortive.Load() || !c.whole.Load() && (c.cutShort.Load() || c.relayEnded.Load() && !c.hungUp.Load())
+}
 
 // Close ends the job's use of the connection. Closing it with an answer unread breaks it, as in TCP.
 func (c *Conn) Close() error {
@@ -310,14 +345,20 @@ func (c *Conn) endedWhole() bool {
 	return context.Cause(c.scope.job) == errSucceeded && c.awaitWrites() && !c.givenUp()
 }
 
-// sentAll reports whether no write or copy is under way, and none has been cut short.
-func (c *Conn) sentAll() bool { return c.writing.Load() == 0 && c.copying.Load() == 0 && !c.givenUp() }
+// sentAll reports whether no write or copy is under way, and none has been cut short. Only the job's success says that
+// of a copy whose source it has closed.
+func (c *Conn) sentAll() bool {
+	return c.writing.Load() == 0 && c.copying.Load() == 0 && !c.relayEnded.Load() && !c.givenUp()
+}
 
 // awaitVerdict reports whether a connection that the job has closed may end cleanly.
 func (c *Conn) awaitVerdict(kept net.Conn) bool {
 	job := c.scope.job
 	defer context.AfterFunc(job, func() { _ = kept.SetReadDeadline(time.Unix(1, 0)) })()
 	_, err := kept.Read(make([]byte, 1))
+	if err == io.EOF {
+		c.hungUp.Store(true)
+	}
 	unanswered := c.unanswered.Load()
 	switch {
 	case err == io.EOF && c.heard.Load() && c.sentAll() && (unanswered == 0 || c.library && unanswered <= maxFarewell):

@@ -10,6 +10,7 @@
 
 **Fix.** That short cut is taken only if no write or copy is in progress, and none was cut short.
 
-**Cost.** Such a connection, if its copy is resting, ends with the job and not at `Close`.
+**Cost.** Such a connection, if its copy is resting, ends with the job and not at `Close`. If the copy still rests then, it delays the job's end by 1 s, since only that shows that it has no more to send.
+The fix also reset the sound connections of a proxy, which was [T180](a-proxys-last-copy-passed-for-a-failed-write.md).
 
 **Test.** `TestGosCoflowSeesACopyToAServerThatHasEndedItsAnswer` in `internal/agent/tunnel`.

@@ -467,3 +467,82 @@ func TestGosCoflowSeesACopyToAServerThatHasEndedItsAnswer(t *testing.T) {
 		}
 	}
 }
+
+// A proxy copies both ways, and closes both sides when the answer has ended. Its other copy then rests in its source.
+func TestHowGosCoflowEndsAProxysConnection(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target, front := b.listen(allowedPort), must(net.Listen("tcp", "127.0.0.1:0"))
+	defer front.Close()
+	for name, c := range map[string]struct {
+		pipe, sourceFirst, goesOn, backsUp, staysOpen, breaks bool
+		outcome                                               error
+		whole                                                 bool
+	}{
+		"the connection is closed first":     {whole: true},
+		"the source is closed first":         {sourceFirst: true, whole: true},
+		"the source is a pipe":               {pipe: true, whole: true},
+		"the job fails":                      {sourceFirst: true, outcome: errors.New("the job has failed")},
+		"the upload goes on after an answer": {goesOn: true},
+		"the upload waits for room":          {pipe: true, sourceFirst: true, backsUp: true},
+		"the server has not hung up":         {staysOpen: true},
+		"the source breaks":                  {breaks: true, sourceFirst: true},
+	} {
+		user, source := net.Pipe()
+		if !c.pipe {
+			user, source = must(net.Dial("tcp", front.Addr().String())), must(front.Accept())
+		}
+		arrived := make(chan error, 1)
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near := must(s.Connect("h1", allowedPort))
+			far := b.own(must(target.Accept()))
+			copied := make(chan struct{})
+			go func() {
+				defer close(copied)
+				io.Copy(near, source)
+			}()
+			upload := func() {
+				must(user.Write([]byte("?")))
+				must(io.ReadFull(far, make([]byte, 1)))
+			}
+			upload()
+			for chunk := make([]byte, 1<<20); c.backsUp; {
+				user.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+				if n, _ := user.Write(chunk); n == 0 {
+					break
+				}
+			}
+			must(far.Write([]byte("!")))
+			if c.staysOpen {
+				must(io.ReadFull(near, make([]byte, 1)))
+			} else {
+				must(0, far.CloseWrite())
+				must(io.Copy(io.Discard, near))
+			}
+			if c.goesOn {
+				upload()
+			}
+			if c.breaks {
+				must(0, errors.Join(user.(*net.TCPConn).SetLinger(0), user.Close()))
+				<-copied
+			}
+			if !c.sourceFirst {
+				near.Close()
+				time.Sleep(50 * time.Millisecond) // The copy is still under way when the closed connection is first judged.
+			}
+			source.Close()
+			go func() {
+				_, err := io.Copy(io.Discard, far)
+				far.Close()
+				arrived <- err
+			}()
+			<-copied
+			near.Close()
+			return c.outcome
+		})
+		user.Close()
+		if read := <-arrived; (err == nil) != c.whole || (read == nil) != c.whole {
+			t.Errorf("when %s, the call gave %v, and the server read to %v", name, err, read)
+		}
+	}
+}
