@@ -16,6 +16,7 @@ That much is kept in front of the slice too. A grant that is still unused after 
 **Cost.** A wide slice is paid later beside such a crowd. Over 60 s, a tenant that was due 20% of the port got 20.6 to 21.5%, where it had got 21.3 to 23.2%.
 One that was due 40% got too little with and without the fix (T155 in the README): 30% either way at 20 Mbps, but at 8 Mbps 22% where it had got about 33%. Before T90's fix it got 6 to 8%.
 
-**Tests.** `TestAWideSliceLeavesRoomForBytesThatAreCertainToCome` in `internal/sched/gate`, whose port carried 115% at a slice of 25%, and 132% at 40%. No test makes the burst on the wire at will.
+**Tests.** `TestAWideSliceLeavesRoomForBytesThatAreCertainToCome` in `internal/sched/gate`, whose port carried 115% at a slice of 25%, and 132% at 40%.
+The agent's half has `TestACrowdsGrantsAreCertainOnlyWhileTCPsTimerIsDue` and `TestBytesThatHavePassedAndHeadStartsAreCertain` in `internal/agent/inplace`, which run its arithmetic without a kernel. No test makes the burst on the wire at will.
 
 **A trap.** A link's counters are no measure here. They include the agents' own messages, which beside such a crowd take 10 to 80% of a slow port's rate.

@@ -41,6 +41,13 @@ type wireCount struct {
 	usableAt [2]coflow.Time // On each port, the unused grants have been enough for TCP's probe since this time.
 }
 
+// noteGrant comes before a grant is added to those that are unused, of which TCP's probe needs part.
+func (w *wireCount) noteGrant(side coflow.Side, now coflow.Time, unused, part int) {
+	if unused < part {
+		w.usableAt[side] = now
+	}
+}
+
 // isDue reports whether TCP's probe will carry the unused grants within the span of the promise. Its timer takes two such
 // spans. Grants that are still there after persistPatience are a stalled sender's.
 func (w *wireCount) isDue(side int, now coflow.Time) bool {
@@ -66,9 +73,8 @@ func (c *connection) countGrant(side coflow.Side, n coflow.Bytes) {
 	a := &c.service.wire[side]
 	unused := -c.countWire()[side]
 	a.mostUnused = max(a.mostUnused, coflow.Bytes(unused))
-	if part, _ := c.LeastSendable(side); unused < part {
-		c.wire.usableAt[side] = c.service.locked.Now()
-	}
+	part, _ := c.LeastSendable(side)
+	c.wire.noteGrant(side, c.service.locked.Now(), unused, part)
 	a.lead -= n
 	if side == coflow.Ingress {
 		c.wire.inboundLead -= int(n)
@@ -96,24 +102,47 @@ var endings = [2]clamp.Events{
 	coflow.Ingress: clamp.FinSeen | clamp.Gone,
 }
 
+// A wireDemand is what the connections may yet put on one port with no further grant.
+type wireDemand struct {
+	messages, unused coflow.Bytes
+	turns            coflow.Bytes // So much of the unused grants leaves with TCP's next probes,
+	due              coflow.Bytes // and so much of that within the span of the promise.
+}
+
+// add counts one connection. TCP's probe needs part, and carries up to whole.
+func (d *wireDemand) add(lead, part, whole int, isDue bool) {
+	d.messages += messagesPerBurst
+	d.unused += coflow.Bytes(max(-lead, 0))
+	if -lead >= part {
+		d.turns += coflow.Bytes(min(-lead, whole))
+		if isDue {
+			d.due += coflow.Bytes(min(-lead, whole))
+		}
+	}
+}
+
+// sweep returns the room that the port must keep, and how much of it is certain to be used.
+func (a *wireAccount) sweep(d wireDemand, headStarts coflow.Bytes, capacity coflow.Rate) (room, certain coflow.Bytes) {
+	copy(a.history[1:], a.history[:])
+	a.history[0] = a.lead - max(a.mostUnused-d.unused, 0)
+	a.mostUnused = 0
+	grown := a.lead - slices.Min(a.history[:])
+	room = grown + headStarts + min(d.messages, capacity.Over(mostForMessages)) +
+		min(d.turns, capacity.Over(mostForTurns)) + min(d.unused-d.turns, capacity.Over(mostForUnused))
+	return min(room, capacity.Over(mostRoom)), grown + headStarts + d.due
+}
+
 // reserveForWire tells the gates how much room to keep. It is called in each sweep.
 func (s *Service) reserveForWire() {
-	var messages, turns, due, unused [2]coflow.Bytes
+	var demands [2]wireDemand
 	for _, c := range s.byNumber {
 		events := c.State().Events
 		leads := c.countWire()
 		c.enterCensus(leads, events)
 		for side, lead := range leads {
-			if !c.passesGates() || events.Has(endings[side]) {
-				continue
-			}
-			messages[side] += messagesPerBurst
-			unused[side] += coflow.Bytes(max(-lead, 0))
-			if part, whole := c.LeastSendable(coflow.Side(side)); -lead >= part {
-				turns[side] += coflow.Bytes(min(-lead, whole))
-				if c.wire.isDue(side, s.locked.Now()) {
-					due[side] += coflow.Bytes(min(-lead, whole))
-				}
+			if c.passesGates() && !events.Has(endings[side]) {
+				part, whole := c.LeastSendable(coflow.Side(side))
+				demands[side].add(lead, part, whole, c.wire.isDue(side, s.locked.Now()))
 			}
 		}
 	}
@@ -124,12 +153,7 @@ func (s *Service) reserveForWire() {
 		if len(s.byNumber) == 0 { // The sweeps may stop now, and must leave only the room that is always kept.
 			*a = wireAccount{}
 		}
-		copy(a.history[1:], a.history[:])
-		a.history[0] = a.lead - max(a.mostUnused-unused[side], 0)
-		a.mostUnused = 0
-		grown := a.lead - slices.Min(a.history[:])
-		room := grown + coflow.Bytes(headStarts[side]) + min(messages[side], capacity.Over(mostForMessages)) +
-			min(turns[side], capacity.Over(mostForTurns)) + min(unused[side]-turns[side], capacity.Over(mostForUnused))
-		s.locked.Core().KeepRoom(coflow.Side(side), min(room, capacity.Over(mostRoom)), grown+coflow.Bytes(headStarts[side])+due[side])
+		room, certain := a.sweep(demands[side], coflow.Bytes(headStarts[side]), capacity)
+		s.locked.Core().KeepRoom(coflow.Side(side), room, certain)
 	}
 }
