@@ -65,7 +65,8 @@ type Registration struct {
 	// Hosts names where the job expects to send or receive. It is only a hint.
 	Hosts []string
 	// Entrances names the hosts on which this caller may open tunnels. They are added to a seal that names hosts, so
-	// that several callers can share the name. If the coflow was sealed without them, the error is ErrConflict.
+	// that several callers can share the name. A seal of flows alone takes in their tunnels too.
+	// If the coflow was sealed without them, the error is ErrConflict.
 	Entrances []string
 	// IdleTimeout is how long the coflow may go with no flow opening, moving or finishing before it fails as abandoned; 0 for the cluster's.
 	IdleTimeout time.Duration

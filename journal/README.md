@@ -278,6 +278,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [A90: A stop failed what a kill spared](a-stop-failed-what-a-kill-spared.md)
 - 2027-01-06 [A91: A short tunnel left no account](a-short-tunnel-left-no-account.md)
 - 2027-01-06 [T180: A proxy's last copy passed for a failed write](a-proxys-last-copy-passed-for-a-failed-write.md)
+- 2027-01-06 [K61, in part: A seal of flows ignored the registered entrances](a-seal-of-flows-ignored-the-registered-entrances.md)
 - 2027-01-05 [K28: A second tenant's Spark job was cancelled](a-session-of-another-tenant-was-cancelled.md)
 - 2027-01-05 [K20: Any answer was taken for the end of an upload](any-answer-was-taken-for-the-end-of-an-upload.md)
 - 2027-01-05 [K21: A close after a failed write ended a stream cleanly](a-close-after-a-failed-write-ended-a-stream-cleanly.md)

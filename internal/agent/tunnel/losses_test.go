@@ -434,3 +434,30 @@ func TestASealOfFlowsAloneHidesNoConnectionOfUnheardHosts(t *testing.T) {
 		t.Error("the coflow is complete, and its server has read nothing")
 	}
 }
+
+// The coflow is registered as a block does that, and sealed by a job of streams that shares its name.
+func TestASealOfFlowsAloneWaitsForARegisteredEntrance(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]client.State{"the server reads": client.Complete, "the server closes": client.Failed} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t)
+			b.coflow = must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
+			mendNear, mendFar := must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))
+			near, far := b.connect(b.openOnce(), b.listen(allowedPort))
+			must(near.Write([]byte("ab")))
+			b.check(near.Close())
+			must(io.ReadFull(far, make([]byte, 1)))
+			must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{}))
+			b.expectStaysActive()
+			b.check(errors.Join(mendNear(), mendFar()))
+			if want == client.Complete {
+				must(io.ReadAll(far))
+			}
+			b.check(far.Close())
+			if ended, err := b.job.SealAndWait(b.ctx, b.coflow.ID, client.Seal{}); ended.State != want {
+				t.Errorf("the coflow is %v (%v), want %v", ended.State, err, want)
+			}
+		})
+	}
+}

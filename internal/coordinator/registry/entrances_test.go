@@ -44,3 +44,18 @@ func TestASealTakesInTheHostsThatRegisteredItsName(t *testing.T) {
 	expect(sealAt(0), nil)
 	expect(sealAt(3), ErrConflict)
 }
+
+func TestASealOfFlowsTakesInTheRegisteredEntrances(t *testing.T) {
+	r := newCluster(t, Limits{}, 4, 1)
+	for name, entrances := range map[string][]coflow.Host{"streams": nil, "mixed": {1, 3}} {
+		c := apply(t, r, 0, Register{Name: name, Entrances: entrances})
+		seal := Seal{Coflow: c.ID, Seal: coflow.Seal{Flows: coflow.FirstFlows(2)}}
+		apply(t, r, 0, seal)
+		if got := observe(r).sealed[c.ID]; got.Tunnels != (entrances != nil) || !slices.Equal(got.Hosts, entrances) || got.Flows.Len() != 2 || got.AcceptBroken {
+			t.Errorf("%s: the planner is told %+v", name, got)
+		}
+		apply(t, r, 0, seal)
+		apply(t, r, 0, End{{Coflow: c.ID, State: coflow.Complete}})
+		apply(t, r, 0, seal)
+	}
+}

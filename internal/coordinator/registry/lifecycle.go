@@ -55,8 +55,12 @@ type record struct {
 }
 
 // withEntrances adds the registered hosts to those that a seal names, since whoever seals may not know of the others who
-// hold the name. A seal that names none stands for all hosts already.
+// hold the name. A seal of tunnels that names none stands for all hosts already. One of flows alone would ask no host, and
+// so takes in the registered hosts' tunnels, unless it repeats one that an earlier build has stored without them.
 func (c *record) withEntrances(s Seal) Seal {
+	if !s.Seal.Tunnels && len(c.entrances) > 0 && (c.Tunnels || !c.Sealed) {
+		s.Seal.Tunnels, s.Seal.Hosts = true, c.entrances
+	}
 	if len(s.Seal.Hosts) > 0 && len(c.entrances) > 0 {
 		if s.Seal.AcceptBroken {
 			s.Seal.Unspoken = without(c.entrances, s.Seal.Hosts)

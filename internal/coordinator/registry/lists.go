@@ -69,7 +69,7 @@ func (r *Registry) roomInPool(pool int, t coflow.Tenant, state coflow.State, cha
 // RoomForSeal returns a Refusal if the seals of the tenant's unfinished coflows leave no room for this one.
 func (r *Registry) RoomForSeal(c Coflow, s coflow.Seal) error {
 	hosts := len(s.Hosts)
-	if known := r.live[c.ID]; known != nil && hosts > 0 {
+	if known := r.live[c.ID]; known != nil && (hosts > 0 || !s.Tunnels) {
 		hosts += len(known.entrances)
 	}
 	return r.roomInPool(seals, c.Tenant, c.State, chargeFor(len(s.Flows), hosts),

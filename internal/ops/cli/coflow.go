@@ -103,7 +103,8 @@ func newSealCommand() *cobra.Command {
 		Short: "Name the flows that make a coflow complete",
 		Long: `Seal closes a coflow, given by ID or name, to all flows but those that it names, which need not be open yet.
 The coflow is complete once a receiver has acknowledged each of them. A coflow that has TCP connections needs
---tunnels: without that they are reset, and no host is asked whether it had any.`,
+--tunnels: without that they are reset, and no host is asked whether it had any. The exception is a coflow that
+forward, a block or Spark has registered, whose seal always takes in the tunnels of their hosts.`,
 		Example: "  shufflefair seal nightly-42 --flows 16\n  shufflefair seal 893885519494370 --ids 0-7,100",
 	}
 	count := cmd.Flags().Uint32("flows", 0, "the flows numbered from 0 up to, and not including, this `count`")

@@ -330,7 +330,8 @@ type RegisterRequest struct {
 	// leader has changed. If the answer has another id, the name was taken meanwhile and the ticket is void.
 	ProvisionalTicket string `protobuf:"bytes,8,opt,name=provisional_ticket,json=provisionalTicket,proto3" json:"provisional_ticket,omitempty"`
 	// The hosts on which this caller may open tunnels. Those of every registration of the name are kept, and added to a
-	// seal that names hosts. A host that is new to a sealed coflow is a conflict.
+	// seal that names hosts. A seal of flows alone takes in their tunnels too. A host that is new to a sealed coflow is a
+	// conflict.
 	Entrances     []string `protobuf:"bytes,9,rep,name=entrances,proto3" json:"entrances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
