@@ -11,7 +11,7 @@
 **Fix.** The registry turns a seal of flows alone into one with `tunnels` that names the registered entrances, if there are any. It already added them to a seal that names hosts. The same seal again is still a retry.
 Refusing such a seal would be as safe, but would leave a job of streams unable to end a coflow whose name it shares.
 
-**What is left (K61).** A ticket also opens connections on hosts that no registration names, as with `forward --ticket` after `register`. A seal of flows still misses those if the leader has not heard of them. Three cures were thought through, and none is built:
+**What is left (K61).** A ticket also opens connections on hosts that no registration names, as with `forward --ticket-file` after `register`. A seal of flows still misses those if the leader has not heard of them. Three cures were thought through, and none is built:
 
 - Asking every host lets one dead host stop all coflows of streams.
 - Having the entrance tell the log first breaks the promise that a tunnel opens without a coordinator.

@@ -16,3 +16,4 @@ Such *brief* accounts are many, so they have a bound of their own, 8,192, and cr
 **Cost.** Each short tunnel adds about 90 bytes to the exit's ledger, for which no program waits. The accounts take up to 0.6 MB there, which are written again whenever the ledger is compacted. They have the new field `Brief`, which an older agent skips.
 
 **Tests.** `TestAShortTunnelThatEndedInACutFailsNothingWhenItsExitsAgentDies` in `internal/agent/tunnel`, and `TestBriefAccountsCrowdOutNoOthers` in `internal/agent`.
+The first now reads on to the end of the request, and not only to its last byte. If the cut falls between the two, the coflow fails rightly.

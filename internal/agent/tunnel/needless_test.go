@@ -66,8 +66,8 @@ func TestAShortTunnelThatEndedInACutFailsNothingWhenItsExitsAgentDies(t *testing
 	time.Sleep(50 * time.Millisecond) // The end reaches the exit.
 	mend := must(b.CutLinks())
 	b.check(far.SetReadDeadline(time.Now().Add(2 * time.Second)))
-	if _, err := io.ReadFull(far, make([]byte, 1)); err != nil {
-		t.Logf("the cut came before the last byte, so this run shows nothing: %v", err)
+	if _, err := io.ReadAll(far); err != nil {
+		t.Logf("the cut came before the end of the request, so this run shows nothing: %v", err)
 		b.check(mend())
 		return
 	}
