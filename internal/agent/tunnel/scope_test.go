@@ -509,6 +509,8 @@ func TestHowGosCoflowEndsAProxysConnection(t *testing.T) {
 			for chunk := make([]byte, 1<<20); c.backsUp; {
 				user.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
 				if n, _ := user.Write(chunk); n == 0 {
+					user.SetWriteDeadline(time.Time{})
+					go user.Write(make([]byte, 64<<20)) // The source must still have more if some room is found.
 					break
 				}
 			}
