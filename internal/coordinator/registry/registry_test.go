@@ -254,7 +254,8 @@ func TestOldCountsKeepTheirSumThroughEverySnapshot(t *testing.T) {
 		{Host: 1 + coflow.MaxHost + 1, Incarnation: 5, Bytes: 70},
 	}}
 	for range 2 {
-		if saved = new(decoder).progress(encodeProgress(saved)); saved.Service() != 160 {
+		saved = new(decoder).progress(encodeProgress(saved))
+		if saved.Service() != 160 {
 			t.Errorf("they add up to %d", saved.Service())
 		}
 	}
