@@ -464,7 +464,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [A final count lacked marks that waited for their rate](a-final-count-lacked-marks-that-waited.md) (N72)
 - 2027-01-05 [A final count lacked marks that did not fit a report](a-final-count-lacked-marks-that-did-not-fit.md) (N96)
 - 2027-01-05 [A lost disk took what memory could have kept](a-lost-disk-took-what-memory-could-keep.md) (A73 and N30, in part)
-- 2027-01-05 [One tenant's coflows make all counts late](one-tenants-coflows-make-all-counts-late.md) (N73, open)
+- 2027-01-06 [One tenant's coflows made all counts late](one-tenants-coflows-make-all-counts-late.md) (N73; N111 is left)
 - 2027-01-06 [An unproved size passed for an empty flow](an-unproved-size-passed-for-an-empty-flow.md) (N95)
 - 2027-01-06 [A final count did not wait for its only witness](a-final-count-did-not-wait-for-its-only-witness.md) (N74; N110 is left)
 - 2027-01-05 [A complete coflow showed less than its flows had](a-complete-coflow-showed-less-than-its-flows-had.md) (N5)

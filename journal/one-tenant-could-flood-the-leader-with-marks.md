@@ -18,7 +18,7 @@ With the budget switched off, `bench control --agents 200 --coflows 0`, emulated
 | about 1 million (`--wide 70`) | 1.11 cores | 491 ms | 0 |
 | about 2 million (`--wide 140`) | 1.58 cores | 537 ms | 0 |
 
-**Cost.** A tenant beyond its rate has late counts where its receivers have restarted (N33). No format has changed. The rows of a tenant's coflows still have [no rate](one-tenants-coflows-make-all-counts-late.md), and this fix [caused N72](a-final-count-lacked-marks-that-waited.md).
+**Cost.** A tenant beyond its rate has late counts where its receivers have restarted (N33). No format has changed. The rows of a tenant's coflows got [their rate](one-tenants-coflows-make-all-counts-late.md) later. This fix [caused N72](a-final-count-lacked-marks-that-waited.md).
 
 **Test.** `TestAFloodOfMarksKeepsToItsTenantsRate` in `sched/host`.
 

@@ -27,7 +27,7 @@ type Report struct {
 	Behind []coflow.Tenant
 	// Unsearched, unless it is zero, says that Behind may be incomplete for this lease and the later ones.
 	Unsearched Fence
-	// MoreAcks lists the tenants of which some acknowledgements or marks have had to wait for a later report.
+	// MoreAcks lists the tenants of which some acknowledgements, marks or rows have had to wait for a later report.
 	MoreAcks []coflow.Tenant
 
 	Coflows []HostCoflow
@@ -117,7 +117,7 @@ func (s Sink) IsOfTunnels() bool { return s>>32 != 0 }
 // A HostCoflow is one coflow's state on one host.
 type HostCoflow struct {
 	Coflow coflow.ID
-	Held   bool          // the host still accepts tunnels for the coflow
+	Held   bool          // the host still accepts tunnels for the coflow, or has more to tell of it
 	Ports  [2]PortCoflow // by side
 	// StillFor is how long none of its flows has opened, moved or ended here. Only a full report has it.
 	StillFor time.Duration
@@ -205,7 +205,7 @@ type Lease struct {
 	Prompt      bool          // the leader waits for a report that was made after this lease came
 	ReportGap   time.Duration // the least time between reports of changes; it also lengthens the heartbeat
 	Backoff     time.Duration // the least time between any two reports, while the leader is overloaded
-	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, and as many marks; or 0 for any number
+	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, as many marks and twice as many rows; or 0 for any number
 	RecordsFrom coflow.ID     // what the agent may report from now on, or 0
 	MarkBudget  uint32        // A host that has more flows or marks than this reports sums in their place. 0 is no limit.
 	KeepMarks   bool          // The leader is late in saving what it has been told, so the host must forget no mark.

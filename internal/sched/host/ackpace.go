@@ -10,9 +10,13 @@ import (
 // An acknowledgement costs a tenant next to nothing, and a few dozen hosts can make more of them than the leader can read.
 // So leases say at what rate each tenant's may be reported. The rest wait in their logs, and the leader is told so.
 // A tenant's marks keep to the same rate, with a bucket of their own, so that neither kind holds up the other.
+// So do its rows, at a higher rate: see rows.go.
 
 // minAckBurst is how many of a tenant's acknowledgements may leave at once, however low the rate.
 const minAckBurst = 1024
+
+// rowsPerAck is the rate of rows, as a multiple of that of acknowledgements. A coflow that moves usually takes a row and a sum.
+const rowsPerAck = 2
 
 // An ackPace is a token bucket for each tenant.
 type ackPace struct {
@@ -27,8 +31,8 @@ type ackPace struct {
 }
 
 type tenantAcks struct {
-	spent, spentOnMarks float64
-	logs                int // that have yet to take their part of this report
+	spent, spentOnMarks, spentOnRows float64
+	logs                             int // that have yet to take their part of this report
 }
 
 // rateOf returns how many of a tenant's acknowledgements may leave in a second, or 0 for any number.
@@ -56,6 +60,7 @@ func (p *ackPace) begin(now coflow.Time) {
 		earned := rate * (now - p.reckoned).Seconds()
 		t.spent = max(min(t.spent, ackBurst(rate))-earned, 0)
 		t.spentOnMarks = max(min(t.spentOnMarks, ackBurst(rate))-earned, 0)
+		t.spentOnRows = max(min(t.spentOnRows, ackBurst(rowsPerAck*rate))-rowsPerAck*earned, 0)
 	}
 	p.reckoned = now
 	p.waiting = nil
@@ -88,6 +93,18 @@ func (p *ackPace) takeMark(tenant coflow.Tenant) bool {
 	t.spentOnMarks++
 	return true
 }
+
+// allowsRows reports whether one more of a tenant's coflows may be told of. If not, the tenant is waiting.
+func (p *ackPace) allowsRows(tenant coflow.Tenant) bool {
+	rate := p.rateOf(tenant)
+	if rate == 0 || p.of(tenant).spentOnRows < ackBurst(rowsPerAck*rate) {
+		return true
+	}
+	p.noteWaiting(tenant)
+	return false
+}
+
+func (p *ackPace) spendRows(tenant coflow.Tenant, n int) { p.of(tenant).spentOnRows += float64(n) }
 
 // expect names the logs that have entries for the report, before any takes its part.
 func (p *ackPace) expect(logs []*ackLog) {

@@ -31,7 +31,8 @@ type hostCoflow struct {
 	stirred      bool        // see wire.HostCoflow.Stirred
 	changed      bool        // it belongs in the next report
 	grown        [2]bool     // by side: its count has grown since it was last reported
-	widthFlagged bool        // the leader has been told at once that it may be wide
+	told         toldRow
+	widthFlagged bool // the leader has been told at once that it may be wide
 
 	// These fields come from leases.
 	terms wire.CoflowTerms // the latest, or none if their Factor is 0

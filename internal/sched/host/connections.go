@@ -312,8 +312,8 @@ func (h *Host) relayTalliesOf(now coflow.Time, peer coflow.Host) {
 	}
 }
 
-// takeTallies returns the tallies that fit one report. For a full report it first queues all of them again.
-func (h *Host) takeTallies(full bool) (tallies []wire.CoflowTally) {
+// takeTallies returns the tallies that are due, and whether some did not fit one report. For a full report all are due.
+func (h *Host) takeTallies(full bool) (tallies []wire.CoflowTally, more bool) {
 	if full {
 		for _, c := range h.coflows {
 			for _, tally := range c.tallies.all {
@@ -321,17 +321,28 @@ func (h *Host) takeTallies(full bool) (tallies []wire.CoflowTally) {
 			}
 		}
 	}
-	taken := min(len(h.queuedTallies), talliesPerReport)
-	for _, tally := range h.queuedTallies[:taken] {
-		tally.queued = false
-		tally.coflow.tallies.queued--
-		if !tally.coflow.state.Ended() {
+	h.queuedTallies = slices.DeleteFunc(h.queuedTallies, func(tally *keptTally) bool {
+		c := tally.coflow
+		routine := !full && tally.Incarnation == h.config.Incarnation && tally.Witness == 0 && tally.Loss == ""
+		switch {
+		case c.state.Ended():
+		case routine && c.told.waits: // The leader judges no tally of a living agent, and the row says Held meanwhile.
+			return false
+		case len(tallies) == talliesPerReport:
+			more = true
+			return false
+		default:
 			tallies = append(tallies, tally.CoflowTally)
-			h.markChanged(tally.coflow)
+			h.markChanged(c)
+			if routine {
+				h.ackPace.spendRows(c.ticket.Tenant, 1)
+			}
 		}
-	}
-	h.queuedTallies = slices.Delete(h.queuedTallies, 0, taken)
-	return tallies
+		tally.queued = false
+		c.tallies.queued--
+		return true
+	})
+	return tallies, more
 }
 
 // dropTallies forgets the tallies of a coflow that has ended.

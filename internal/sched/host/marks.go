@@ -386,7 +386,7 @@ func (h *Host) takeMarks(now coflow.Time, full, counts bool) (marks []wire.Mark,
 		m.toldAt = now
 		return true
 	})
-	return h.appendSums(marks, full, counts), more
+	return marks, more
 }
 
 // postponeMark keeps a mark for the next report that has room. Until then its sum is told, and its coflow does not complete.

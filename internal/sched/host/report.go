@@ -17,7 +17,7 @@ const readsMatterAfter = time.Second / 2
 
 // A reporter makes a host's reports. A report has only what has changed since the last, unless it is a full one.
 type reporter struct {
-	changed  []*hostCoflow         // those that belong in the next report
+	changed  []*hostCoflow         // those that belong in the next report, first those that have waited longest
 	behind   map[coflow.Tenant]int // see FallBehind
 	searches map[wire.Fence]int    // see BeginSearch
 	shares   []wire.Share          // what each tenant has received and been entitled to
@@ -124,38 +124,16 @@ func (h *Host) report(now coflow.Time) {
 	r.Behind = h.tenantsBehind()
 	r.Unsearched = h.oldestSearch()
 	r.Spared = h.reportSpared(now)
-	r.Tallies = h.takeTallies(h.full)
 	var counts bool
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())
 	h.ackPace.begin(now)
-	var moreMarks bool
+	var moreTallies, moreMarks bool
+	r.Tallies, moreTallies = h.takeTallies(h.full)
 	r.Marks, moreMarks = h.takeMarks(now, h.full, counts)
-	if counts || h.terms.Rules.Policy.IsAalo() { // Aalo's score is a sum that only the leader can make.
-		for _, c := range h.coflows {
-			if c.grown[coflow.Ingress] || c.grown[coflow.Egress] && h.pace.CountsSent(c.id) {
-				h.markChanged(c)
-			}
-		}
-	}
-	coflows := h.changed
+	h.takeRows(now, r, counts)
 	if h.full {
-		coflows = h.coflows
 		h.fullAt = now
 		h.repeatAcks(now)
-	}
-	r.Coflows = make([]wire.HostCoflow, 0, len(coflows))
-	for _, c := range coflows {
-		if c.state.Ended() || c.id.Standing() {
-			continue
-		}
-		row := wire.HostCoflow{
-			Coflow: c.id, Held: c.holds > 0 || c.tallies.queued > 0 || c.marks.overdue, Stirred: c.stirred,
-			Ports: [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow},
-		}
-		if h.full {
-			row.StillFor = (now - c.stirredAt).Truncate(time.Second)
-		}
-		r.Coflows = append(r.Coflows, row)
 	}
 	for _, c := range h.coflows {
 		if c.isBusy() {
@@ -169,20 +147,13 @@ func (h *Host) report(now coflow.Time) {
 		r.Shares = slices.Clone(h.shares)
 		h.sharedAt = now
 	}
-	for _, c := range h.changed {
-		c.changed = false
-		c.stirred = false
-		c.grown = [2]bool{}
-	}
-	clear(h.changed)
-	h.changed = h.changed[:0]
 	h.full = false
 	r.Acks = h.takeAcks(now)
 	r.MoreAcks = h.ackPace.waiting
 	if len(r.MoreAcks) > 0 { // A report costs the leader more than the few that a low rate would allow it.
 		h.reportBy(h.pace.Change(now))
 	}
-	if h.ackPace.crowded || moreMarks || len(h.queuedTallies) > 0 {
+	if h.ackPace.crowded || moreMarks || moreTallies {
 		h.holdUntil = max(now+reportGap, h.pace.Urgent(now))
 		h.reportBy(now)
 	}

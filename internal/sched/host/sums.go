@@ -109,25 +109,25 @@ func (m *mark) needSum() {
 	}
 }
 
-// appendSums appends the sums that are due. A flow's end changes its coflow, so the report that tells of it has them.
-func (h *Host) appendSums(marks []wire.Mark, full, counts bool) []wire.Mark {
-	tunnels := wire.TunnelSink(h.config.Host, h.config.Incarnation)
-	coflows := h.changed
-	if full || counts {
-		coflows = h.coflows
+func (s *sum) isUntold() bool { return s.needed && s.bytes > s.told }
+
+// hasUntoldSum concerns only what has been received.
+func (s *coflowSums) hasUntoldSum() bool { return s.ofHost.isUntold() || s.ofTunnels.isUntold() }
+
+// appendSums appends the sums that go with a coflow's row. A flow's end changes its coflow, so the report that tells of it
+// has them. What tunnels have sent is told only if the coflow has done more than grow.
+func (h *Host) appendSums(marks []wire.Mark, c *hostCoflow, full, eventful bool) []wire.Mark {
+	tell := func(s *sum, sink wire.Sink) {
+		if s.isUntold() || s.needed && full {
+			s.told = s.bytes
+			marks = append(marks, wire.Mark{Coflow: c.id, Bytes: s.bytes, Sink: sink, Sum: true})
+		}
 	}
-	for _, c := range coflows {
-		tell := func(s *sum, sink wire.Sink) {
-			if s.needed && (full || s.bytes > s.told) {
-				s.told = s.bytes
-				marks = append(marks, wire.Mark{Coflow: c.id, Bytes: s.bytes, Sink: sink, Sum: true})
-			}
-		}
-		tell(&c.marks.ofHost, wire.HostSink(h.config.Host))
-		tell(&c.marks.ofTunnels, tunnels)
-		if full || c.changed {
-			tell(&c.marks.sent, tunnels.AsSource())
-		}
+	tunnels := wire.TunnelSink(h.config.Host, h.config.Incarnation)
+	tell(&c.marks.ofHost, wire.HostSink(h.config.Host))
+	tell(&c.marks.ofTunnels, tunnels)
+	if full || eventful {
+		tell(&c.marks.sent, tunnels.AsSource())
 	}
 	return marks
 }

@@ -437,9 +437,6 @@ func TestAFinalCountHasTheMarksThatWaitedForTheirRate(t *testing.T) {
 
 // Each coflow has one flow, which moves a byte in each heartbeat.
 func TestATenantsCoflowsKeepToARate(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N73", Symptom: "rows of one tenant"}) {
-		return
-	}
 	const coflows, rounds = 800, 10
 	c := &crowd{testNet: newTestNet(t, 2)}
 	c.leaseAsAmongThousands()

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -40,9 +41,23 @@ func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
 	}
 	c.noteIdleness(now)
 	awaitsReports := c.inherited && now < c.shard.planner.startedAt+ackGracePeriod
-	if limit := cmp.Or(c.idle, c.shard.planner.idle); limit > 0 && now-c.activeAt >= limit && !awaitsReports {
+	if limit := cmp.Or(c.idle, c.shard.planner.idle); limit > 0 && now-c.activeAt >= limit && !awaitsReports && !c.mayHaveStirredUntold(now, limit) {
 		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", limit, c.missingEvidence()))
 	}
+}
+
+// mayHaveStirredUntold reports whether a row of the coflow may be waiting for its turn on some host. A tenant that is always
+// beyond its rate puts the time-out off by no more than marksPatience.
+func (c *activeCoflow) mayHaveStirredUntold(now coflow.Time, limit time.Duration) bool {
+	if now-c.activeAt >= limit+marksPatience {
+		return false
+	}
+	for hc := range c.hosts.all {
+		if hc.open() > 0 && slices.Contains(hc.host.moreAcks, c.ticket.Tenant) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteIdleness has the idle time saved when it has fallen, or has grown by a quarter of what this leader has seen of it.

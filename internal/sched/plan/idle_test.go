@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // Each leader has a minute, and hears of a flow that is open and has one that is delivered.
@@ -44,5 +45,21 @@ func TestTheIdleTimeRunsOnAcrossFailovers(t *testing.T) {
 			}
 			t.Fatalf("it is active after %d terms", c.terms[1])
 		})
+	}
+}
+
+func TestARowThatWaitsForItsTurnAbandonsNoCoflow(t *testing.T) {
+	const idle = 2 * time.Second
+	for waiting, endsAfter := range map[coflow.Tenant]time.Duration{0: idle + marksPatience, 1: idle} {
+		l := newTerm(t, Progress{})
+		l.activeCoflow(1).idle = idle
+		l.report(1, receiving(7, 1))
+		for len(l.found) == 0 && l.now < time.Minute {
+			l.report(1, wire.Report{MoreAcks: []coflow.Tenant{waiting}})
+		}
+		l.want(coflow.Failed, "abandoned")
+		if l.now < endsAfter || l.now > endsAfter+2*housekeepingPeriod {
+			t.Errorf("while tenant %d waits, a coflow of tenant 0 is abandoned after %v, want %v", waiting, l.now, endsAfter)
+		}
 	}
 }

@@ -1,0 +1,75 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// Each coflow that has moved costs the leader a row, some sums and perhaps a tally on each of its hosts, and a trickle is
+// enough. So these keep to their tenant's rate, beyond which its coflows take turns.
+//
+// The leader takes a report without a row to say that nothing has changed, and may complete the coflow on that. So a row waits
+// only while the last one keeps the coflow from completing too soon. Otherwise it goes at once and says Held, and the next waits.
+
+// A toldRow is what the leader was last told of a coflow.
+type toldRow struct {
+	open, held bool
+	waits      bool // The coflow has not had its turn since.
+}
+
+// takeRows adds to a report the rows and the sums of the coflows that have changed, or of all if it is a full one.
+func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
+	eventful := len(h.changed)                   // The rest have merely grown.
+	if counts || h.terms.Rules.Policy.IsAalo() { // Aalo's score is a sum that only the leader can make.
+		for _, c := range h.coflows {
+			if c.grown[coflow.Ingress] || c.grown[coflow.Egress] && h.pace.CountsSent(c.id) || counts && c.marks.hasUntoldSum() {
+				h.markChanged(c)
+			}
+		}
+	}
+	if r.Full {
+		h.changed = append(h.changed[:0], h.coflows...)
+	}
+	paced := !r.Full && !h.terms.Rules.IsCentral() // Under a central policy the rows are all that ranks a coflow.
+	r.Coflows = make([]wire.HostCoflow, 0, len(h.changed))
+	h.changed = slices.DeleteFunc(h.changed, func(c *hostCoflow) bool {
+		eventful--
+		switch tenant := c.ticket.Tenant; {
+		case c.state.Ended() || c.id.Standing():
+		case paced && !h.ackPace.allowsRows(tenant):
+			if safe := c.told.held || c.told.open && !c.isHeld(); !safe {
+				c.tellRow(now, r, true)
+			}
+			c.told.waits = true
+			return false
+		default:
+			c.tellRow(now, r, c.isHeld())
+			before := len(r.Marks)
+			r.Marks = h.appendSums(r.Marks, c, r.Full, eventful >= 0)
+			if paced {
+				h.ackPace.spendRows(tenant, 1+len(r.Marks)-before)
+			}
+		}
+		c.changed, c.stirred, c.told.waits = false, false, false
+		c.grown = [2]bool{}
+		return true
+	})
+}
+
+// isHeld reports whether the coflow must not complete, even if it has no flow here.
+func (c *hostCoflow) isHeld() bool { return c.holds > 0 || c.tallies.queued > 0 || c.marks.overdue }
+
+func (c *hostCoflow) tellRow(now coflow.Time, r *wire.Report, held bool) {
+	row := wire.HostCoflow{
+		Coflow: c.id, Held: held, Stirred: c.stirred,
+		Ports: [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow},
+	}
+	if r.Full {
+		row.StillFor = (now - c.stirredAt).Truncate(time.Second)
+	}
+	r.Coflows = append(r.Coflows, row)
+	c.told = toldRow{open: c.open() > 0, held: held}
+}

@@ -1,0 +1,195 @@
+package host
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// A throng has host 0 send host 1 many coflows, under the leases of a cluster of 2,000 hosts.
+type throng struct {
+	*testNet
+	streams []*Outbound
+	written coflow.Bytes
+
+	// These are what host 1 has reported.
+	rows    int
+	last    map[coflow.ID]wire.HostCoflow
+	counted map[coflow.ID]coflow.Bytes
+	tallies map[coflow.ID]coflow.Tally
+	waited  map[coflow.Tenant]bool
+}
+
+func newThrong(t *testing.T) *throng {
+	s := &throng{
+		testNet: newTestNet(t, 2), last: map[coflow.ID]wire.HostCoflow{}, counted: map[coflow.ID]coflow.Bytes{},
+		tallies: map[coflow.ID]coflow.Tally{}, waited: map[coflow.Tenant]bool{},
+	}
+	s.beat()
+	return s
+}
+
+func ticketOf(tenant coflow.Tenant, n int) coflow.Ticket {
+	return coflow.Ticket{Coflow: coflow.ID(int(tenant)*10_000 + n), Tenant: tenant, Weight: 1}
+}
+
+func (s *throng) open(t coflow.Ticket, flow coflow.FlowID) *Outbound {
+	out, err := s.hosts[0].Open(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: flow}, 1, 0, "")
+	if err == nil {
+		_, err = s.hosts[1].Attach(s.now, t, out.Key, 0, coflow.GB)
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return out
+}
+
+func (s *throng) stream(tenant coflow.Tenant, coflows int) {
+	for n := range coflows {
+		s.streams = append(s.streams, s.open(ticketOf(tenant, n), 0))
+	}
+}
+
+// move has each stream move a byte in one heartbeat.
+func (s *throng) move() {
+	s.written++
+	for _, out := range s.streams {
+		s.hosts[0].Supply(s.now, out, s.written, false)
+	}
+	s.beat()
+}
+
+func (s *throng) beat() {
+	for _, a := range s.hosts {
+		a.lease(func(l *wire.Lease) { l.MarkBudget, l.AckRate, l.ReportGap = 65, 500, wire.MaxReportGap })
+	}
+	s.run(wire.MaxReportGap)
+	for _, r := range s.hosts[1].reports {
+		s.rows += plan.Rows(r)
+		for _, row := range r.Coflows {
+			s.last[row.Coflow] = row
+		}
+		for _, m := range r.Marks {
+			s.counted[m.Coflow] = max(s.counted[m.Coflow], m.Bytes)
+		}
+		for _, tally := range r.Tallies {
+			s.tallies[tally.Coflow] = tally.Tally
+		}
+		for _, tenant := range r.MoreAcks {
+			s.waited[tenant] = true
+		}
+	}
+	s.hosts[0].reports, s.hosts[1].reports = nil, nil
+}
+
+// lag is by how many heartbeats the latest of a tenant's counts is behind.
+func (s *throng) lag(tenant coflow.Tenant) (most coflow.Bytes) {
+	for _, out := range s.streams {
+		if out.Tenant() == tenant {
+			most = max(most, s.written-s.counted[out.Key.Coflow])
+		}
+	}
+	return most
+}
+
+// The honest tenant has twice its part of 3,000 coflows, and each of them is on every host.
+func TestOnlyATenantBeyondItsRateHasLateCounts(t *testing.T) {
+	const greedy, honest, coflows = 1, 2, 800
+	s := newThrong(t)
+	s.stream(greedy, coflows)
+	s.stream(honest, 2*3000/40)
+	for range 15 {
+		s.move()
+		// A turn takes a row and a sum, so all have had one after four heartbeats, or five with their jitter.
+		if s.lag(honest) > 0 || s.lag(greedy) > 5 {
+			t.Fatalf("the honest tenant's counts are %d heartbeats late, and the other's %d", s.lag(honest), s.lag(greedy))
+		}
+	}
+	if waited := slices.Collect(maps.Keys(s.waited)); !slices.Equal(waited, []coflow.Tenant{greedy}) {
+		t.Errorf("tenants %v have waited", waited)
+	}
+	for range 10 {
+		s.beat()
+	}
+	if s.lag(greedy) > 0 {
+		t.Error("some counts were never told")
+	}
+}
+
+func TestATenantBeyondItsRateHasCurrentCounts(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N111", Symptom: "heartbeats late"}) {
+		return
+	}
+	s := newThrong(t)
+	s.stream(1, 800)
+	for range 10 {
+		s.move()
+	}
+	if lag := s.lag(1); lag > 1 {
+		t.Errorf("its counts are %d heartbeats late", lag)
+	}
+}
+
+// Unlike a count that grows, each of these events bears on when a coflow may complete.
+func TestEventsKeepToTheRateAndNoCoflowLooksOverTooSoon(t *testing.T) {
+	const tenant, coflows, rounds = 1, 1500, 12
+	for name, begin := range map[string]func(*throng, coflow.Ticket, int) (end func()){
+		"flows": func(s *throng, own coflow.Ticket, round int) func() {
+			out := s.open(own, coflow.FirstTunnelFlow+coflow.FlowID(round))
+			return func() { s.hosts[0].AbortSend(s.now, out, "") }
+		},
+		"ports": func(s *throng, own coflow.Ticket, _ int) func() {
+			if err := s.hosts[1].Hold(s.now, own); err != nil {
+				s.t.Fatal(err)
+			}
+			return func() { s.hosts[1].Release(s.now, own.Coflow) }
+		},
+		"connections": func(s *throng, own coflow.Ticket, _ int) func() {
+			c := s.hosts[1].OpenConnection(s.now, own)
+			s.hosts[1].BeginConnection(s.now, c)
+			return func() { s.hosts[1].EndConnection(s.now, c) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newThrong(t)
+			looksOver := func(id coflow.ID) bool {
+				return !s.last[id].Held && s.last[id].Ports[coflow.Ingress].Open == 0 && s.tallies[id].Settled()
+			}
+			for round := range rounds {
+				if round == 1 { // Each coflow's first row is free.
+					s.rows = 0
+				}
+				var ends []func()
+				for n := range coflows {
+					ends = append(ends, begin(s, ticketOf(tenant, n), round))
+				}
+				s.beat()
+				for n, end := range ends {
+					if id := ticketOf(tenant, n).Coflow; looksOver(id) {
+						t.Fatalf("in round %d, coflow %d looks over", round, id)
+					}
+					end()
+				}
+				s.beat()
+			}
+			// A turn may be followed by one row that holds the coflow.
+			if span := 2 * rounds * wire.MaxReportGap; s.rows > int(2*rowsPerAck*500*span/time.Second) {
+				t.Errorf("one host has told %d rows of one tenant in %v", s.rows, span)
+			}
+			for range 6 * coflows / 400 {
+				s.beat()
+			}
+			for n := range coflows {
+				if id := ticketOf(tenant, n).Coflow; !looksOver(id) || name == "connections" && s.tallies[id].Over != rounds {
+					t.Fatalf("the last word of coflow %d is %+v and %+v", id, s.last[id], s.tallies[id])
+				}
+			}
+		})
+	}
+}
