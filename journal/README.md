@@ -504,6 +504,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [A test's stall seldom stalled the agent (X88)](a-tests-stall-seldom-stalled.md)
 - 2027-01-05 [A100: A test lost the pipe that its agent waited on](a-test-lost-the-pipe-that-its-agent-waited-on.md)
 - 2027-01-05 [A101: A test counted acknowledgements by their bytes](a-test-counted-acknowledgements-by-their-bytes.md)
+- 2027-01-06 [A130: Tests ran ahead of their cuts](tests-ran-ahead-of-their-cuts.md)
 
 ## Records
 

@@ -638,3 +638,9 @@ With N101's fix, the registration in N89's test bears the leader's clock, as a r
 | K80, N100 to N102, N104 | No new fault, by reading. |
 | T154 | No hang. In the gate alone, with three quarters of a port certain for ever, a slice of 10% is paid and probes go on. One of 40% gets about half, which is T155. |
 | X93 | Nothing under a turn waits for the log, the network or an issuer. The tests of `coordinator` pass with a single turn for each caller, and none was held for over 50 ms. |
+
+## Cuts that are in force when their call returns: awaiting a reader
+
+| change | verdict |
+| --- | --- |
+| `Inject` and `CutLinks` in `internal/lab/cluster` wait until the nodes have taken the fault up ([A130](tests-ran-ahead-of-their-cuts.md)). No test's text, limit or sleep has changed. | Awaiting a reader. |

@@ -29,8 +29,8 @@ import (
 )
 
 // childArgument, as the first argument, makes this program a child of a Cluster. A child reads a childConfig from
-// standard input at its start, and another whenever its conditions change. It writes one byte once its nodes listen, and
-// stops at the end of its input.
+// standard input at its start, and another whenever its conditions change. It answers each with one byte: the first
+// once its nodes listen, and the others once they are in force. It stops at the end of its input.
 const childArgument = "lab-node"
 
 // ProfileEnv names a directory in which every child leaves a CPU profile.
@@ -113,7 +113,6 @@ func (c *child) run(input *json.Decoder) (err error) {
 	if o.Record != "" && len(c.hosts) > 1 {
 		c.closers = append(c.closers, startStallProbe(o.Record, c.hosts))
 	}
-	fmt.Println()
 	c.followConditions(input)
 	return nil
 }
@@ -128,16 +127,21 @@ func (c *child) followConditions(input *json.Decoder) {
 			changes <- o.Conditions
 		}
 	}()
-	for {
+	for isNew := true; ; {
 		var again <-chan time.Time
 		if c.conditions.Load().BreakLinks {
 			c.network.breakLinks()
 			again = time.After(fault.BreakEvery)
 		}
+		if isNew {
+			fmt.Println()
+		}
 		select {
 		case now := <-changes:
 			c.adopt(now)
+			isNew = true
 		case <-again:
+			isNew = false
 		case <-ctx.Done():
 			return
 		}

@@ -155,6 +155,31 @@ func TestEveryFaultHasAnEffectAndIsUndone(t *testing.T) {
 	}
 }
 
+// A130. The agent gets no processor for a while, as on a crowded machine.
+func TestACutIsInForceOnceItsCallReturns(t *testing.T) {
+	t.Parallel()
+	c := ForTest(t, Options{Hosts: 1, Members: 1, Faulty: true})
+	c.agents[0].pause()
+	woken := make(chan struct{})
+	time.AfterFunc(300*time.Millisecond, func() {
+		close(woken)
+		c.agents[0].resume()
+	})
+	must(c.Inject(t.Context(), fault.CutLeaderAgents, 0))
+	select {
+	case <-woken:
+	default:
+		t.Fatal("the call has returned, and the agent cannot have heard of its cut")
+	}
+	mend := must(c.CutLinks())
+	if c.agents[0].isBehind() {
+		t.Error("the agent has not yet broken its links")
+	}
+	must(0, mend())
+	must(c.Inject(t.Context(), fault.PauseAgent, 0))
+	must(c.CutLinks()) // It does not wait for an agent that is meant to stand still.
+}
+
 func TestACutDelaysOneWayAndLosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()

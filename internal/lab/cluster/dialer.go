@@ -84,12 +84,22 @@ func (w *faultyDialer) dial(ctx context.Context, network, address string) (net.C
 	if w.toCoordinator[address] {
 		return w.cuttable(conn, address), nil
 	}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.links = append(w.links, weak.Make(tcp))
+	if tcp, ok := conn.(*net.TCPConn); ok && !w.addLink(tcp, address) {
+		conn.Close()
+		return w.dial(ctx, network, address)
 	}
 	return conn, nil
+}
+
+// addLink refuses a link whose path was cut during the dial, since breakLinks has missed it.
+func (w *faultyDialer) addLink(conn *net.TCPConn, address string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.cuts[address] != 0 {
+		return false
+	}
+	w.links = append(w.links, weak.Make(conn))
+	return true
 }
 
 // A cuttable connection holds reads and writes back while its path is cut.

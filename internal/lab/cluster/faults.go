@@ -45,7 +45,7 @@ var (
 // NeedsFaulty reports whether a kind of fault works only in a cluster that was started with Faulty.
 func NeedsFaulty(kind fault.Kind) bool { return cuts[kind] != 0 || kind == fault.BreakLinks }
 
-// Inject starts a fault now. The target is a member or a host for the kinds that have one. Undo returns once any
+// Inject returns once a fault is in force. The target is a member or a host for the kinds that have one. Undo returns once any
 // process that was killed listens again. A fault on an agent hits all agents that share its process. The
 // caller injects what the kind does to jobs and to the setup, and calls KeepAgentDisk before a rewind-agent.
 func (c *Cluster) Inject(ctx context.Context, kind fault.Kind, target int) (undo func() error, err error) {
@@ -57,17 +57,36 @@ func (c *Cluster) Inject(ctx context.Context, kind fault.Kind, target int) (undo
 			return nil, err
 		}
 	}
-	return c.injectAt(kind, target)
+	return c.inForce(c.injectAt(kind, target))
 }
 
-// injectAt is Inject for a caller that has found the leader, and passes it as the target of the kinds that aim at it.
+// inForce waits until each process that is not paused has taken up its conditions. What a caller did next could otherwise
+// slip through a cut.
+func (c *Cluster) inForce(undo func() error, err error) (func() error, error) {
+	isBehind := func(p *process) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return p.isBehind() && !c.isUnder(p, pauses...)
+	}
+	deadline := time.Now().Add(answerTimeout)
+	for _, p := range c.processes() {
+		for ; err == nil && isBehind(p); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				err = fmt.Errorf("%s has not taken up a fault in %v: use a pause, and no signal, to stop it", p.name(), answerTimeout)
+			}
+		}
+	}
+	return undo, err
+}
+
+// injectAt starts a fault now. Its caller has found the leader, and passes it as the target of the kinds that aim at it.
 func (c *Cluster) injectAt(kind fault.Kind, target int) (undo func() error, err error) {
 	return c.inject(&activeFault{Kind: kind, targets: c.members}, target)
 }
 
 // CutLinks is break-links, and no agent can dial another until it is undone. It needs a cluster that was started with Faulty.
 func (c *Cluster) CutLinks() (undo func() error, err error) {
-	return c.inject(&activeFault{Kind: fault.BreakLinks, noDials: true}, 0)
+	return c.inForce(c.inject(&activeFault{Kind: fault.BreakLinks, noDials: true}, 0))
 }
 
 func (c *Cluster) inject(active *activeFault, target int) (undo func() error, err error) {

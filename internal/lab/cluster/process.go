@@ -25,6 +25,9 @@ const LogName = "node.log"
 // stopTimeout is how long a process may take to leave before it is killed.
 const stopTimeout = 20 * time.Second
 
+// answerTimeout is how long a process may take to put its conditions in force.
+const answerTimeout = 20 * time.Second
+
 // A process is a coordinator, or some agents, across all restarts.
 type process struct {
 	argv   []string
@@ -42,6 +45,8 @@ type incarnation struct {
 	control io.WriteCloser // the child's standard input
 	killed  atomic.Bool
 	ended   chan struct{}
+
+	unanswered atomic.Int64 // the configurations that it has been sent, and has yet to put in force
 }
 
 func (c *Cluster) newProcess(member bool, dirs ...string) *process {
@@ -108,11 +113,21 @@ func (p *process) start(ctx context.Context) error {
 	}
 	p.sendConfig()
 	defer context.AfterFunc(ctx, p.kill)()
-	if _, err := answers.Read(make([]byte, 1)); err != nil {
+	if !child.readAnswer(answers) {
 		<-child.ended
 		return fmt.Errorf("%s did not start", p.name())
 	}
+	go func() {
+		for child.readAnswer(answers) {
+		}
+	}()
 	return nil
+}
+
+func (child *incarnation) readAnswer(answers io.Reader) bool {
+	n, _ := answers.Read(make([]byte, 1))
+	child.unanswered.Add(-int64(n))
+	return n > 0
 }
 
 // supervise starts the child and waits for its end. It keeps its thread meanwhile, since Pdeathsig fires when the thread that forked ends.
@@ -150,8 +165,15 @@ func (p *process) logTail() []byte {
 // sendConfig sends the child its configuration. A write fails only if the child has ended, which supervise reports.
 func (p *process) sendConfig() {
 	if child := p.current.Load(); child != nil {
+		child.unanswered.Add(1)
 		_ = json.NewEncoder(child.control).Encode(p.config)
 	}
+}
+
+// isBehind reports whether the process lives under other conditions than it was last sent.
+func (p *process) isBehind() bool {
+	child := p.current.Load()
+	return child != nil && child.unanswered.Load() > 0
 }
 
 func (p *process) kill() {
