@@ -177,6 +177,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - [A flood defeated the guard of a port (T115)](a-flood-defeated-a-ports-guard.md)
 - [A failover forgot that a host had answered a seal (N10)](a-failover-forgot-a-hosts-last-word.md)
 - 2027-01-06 [K93: A client wrote on after its server had closed](a-client-wrote-on-after-its-server-had-closed.md)
+- 2027-01-06 [D30: A namesake answered a seal for a dead host](a-namesake-answered-for-a-dead-host.md)
+- 2027-01-06 [D31: A removal left seals refused or waiting](a-removal-left-seals-refused-or-waiting.md)
+- 2027-01-06 [D43: A host that had left the cluster took uploads](a-host-that-had-left-took-uploads.md)
 
 ### Tunnels and pools
 
@@ -424,6 +427,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [What a restore had undone could not be revoked (X95)](what-a-restore-undid-could-not-be-revoked.md)
 - 2027-01-06 [D39: An expired token stood in for the last administrator](an-expired-token-stood-in-for-the-last-administrator.md)
 - 2027-01-06 [D41: A running agent undid a new join](a-running-agent-undid-a-new-join.md)
+- 2027-01-06 [D35: A replaced host stayed valid](a-replaced-host-stayed-valid.md)
 
 ### Scheduling
 

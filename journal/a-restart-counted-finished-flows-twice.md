@@ -10,6 +10,6 @@
 
 **Fix.** It keeps the set of the flows that it has restored, and logs no second acknowledgement of their first attempts.
 
-**Cost.** A few ranges for each coflow. The same tester saw a running flow stand still for 4 s after that restart, while the agent read its file and the client repeated its confirmations. That is C71, and is still open.
+**Cost.** A few ranges for each coflow. The same tester saw a running flow stand still for 4 s after that restart, while the agent read its file and the client repeated its confirmations. That is C90, and is still open.
 
 **Test.** `TestFlowsThatAreConfirmedAgainAfterARestartCountOnce` in `internal/sched/host`.

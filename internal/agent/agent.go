@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -65,6 +66,7 @@ type Agent struct {
 	// mu guards all that follows.
 	mu        sync.Mutex
 	core      *host.Host
+	revoked   atomic.Bool // A coordinator has refused this host, and none has given it a lease since.
 	now       coflow.Time // when lock was last called
 	alarmAt   coflow.Time
 	leasedAt  coflow.Time // when the last lease came
@@ -245,6 +247,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			defer a.stepAndUnlock()
 			a.followLeader(life, epoch)
 		},
+		OnRevoked: func() { a.revoked.Store(true) },
 		OnLeader: func() {
 			a.lock()
 			defer a.stepAndUnlock()
@@ -254,6 +257,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			if l.WallClock != 0 {
 				a.node.Trust.HearLeadersClock(time.Unix(l.WallClock, 0), time.Duration(l.TicketLag)*time.Second)
 			}
+			a.revoked.Store(false)
 			a.letObserverCatchUp()
 			a.lock()
 			a.followLeader(a.leadersLife, l.Fence.Epoch)

@@ -249,6 +249,28 @@ func hostsNamed(s *registry.Setup, names []string) ([]coflow.Host, error) {
 	return hosts, nil
 }
 
+// sealsHosts is like hostsNamed, but also takes the names of hosts that were removed while coflows were unfinished.
+func (c call) sealsHosts(names []string) ([]coflow.Host, error) {
+	setup := c.term.Setup()
+	hosts, err := hostsNamed(setup, names)
+	if err == nil {
+		return hosts, nil
+	}
+	var departed map[string]coflow.Host
+	c.term.state.read(func(r *registry.Registry) { departed = r.Departed() })
+	var present []string
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		_, listed := setup.HostNamed(name)
+		if id, gone := departed[name]; gone && !listed {
+			hosts = append(hosts, id)
+		} else {
+			present = append(present, name)
+		}
+	}
+	others, err := hostsNamed(setup, present)
+	return append(hosts, others...), err
+}
+
 func (s coflowService) Seal(ctx context.Context, request *apiv1.SealRequest) (*apiv1.SealResponse, error) {
 	return s.sealed(await(ctx, call.seal, request))
 }
@@ -262,7 +284,7 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	flows, err := flowsOf(request)
 	request.Ranges = nil // Ranges take many times their encoded size, and a wait may keep the request for minutes.
 	maxDelay, badTimeout := waitTimeout(request.Wait)
-	hosts, unknownHost := hostsNamed(c.term.Setup(), request.Hosts)
+	hosts, unknownHost := c.sealsHosts(request.Hosts)
 	if err := cmp.Or(err, badTimeout, unknownHost); err != nil {
 		done(registry.Coflow{}, err)
 		return nil

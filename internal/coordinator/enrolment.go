@@ -124,7 +124,8 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 }
 
 // admit works out a joining host's entry. A token that admits any host must not let its holder pose as an existing
-// host, so a host that takes an expired host's name gets a new number.
+// host, so a host that takes an expired host's name gets a new number. So does one that replaces a host by invitation, since
+// the former machine may still run.
 func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byte, inDNS []string) (registry.Host, error) {
 	invitation, err := invitationOf(s, token)
 	if err != nil {
@@ -146,8 +147,8 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 	case !known && invitation.Host == "" && len(s.Hosts) >= maxJoinedHosts:
 		return h, connect.NewError(connect.CodePermissionDenied,
 			fmt.Errorf("the cluster has %d hosts: remove some, or admit this one with `shufflefair token invite --host %s`", len(s.Hosts), self.Name))
-	case !known:
-		h = registry.Host{ID: s.NextHost(), Name: self.Name}
+	default:
+		h.ID, h.Name = s.NextHost(), self.Name
 	}
 	if invitation.Host == "" {
 		if err := checkNewName(s, self, inDNS); err != nil {

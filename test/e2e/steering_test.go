@@ -176,7 +176,7 @@ func TestJoinTokensAdmitOnlyWhomTheyShould(t *testing.T) {
 	}{
 		{"a new host", anyHost, "new", "", 3},
 		{"another", anyHost, "newer", "", 4},
-		{"a host that lost its disk", onlyH1, "h1", "", 1},
+		{"a host that lost its disk", onlyH1, "h1", "", 5},
 		{"a stranger with a host's name", anyHost, "h0", "the cluster has a host h0", 0},
 		{"a stranger with a newcomer's name", anyHost, "new", "the cluster has a host new", 0},
 		{"another host's token", onlyH1, "h2", "admits only host h1", 0},

@@ -44,7 +44,8 @@ func (r *Registry) markUnheard(c Configure) {
 	case c.MarkUnheard && len(c.Hosts) > 0:
 		r.datings = r.copyDatings()
 		for _, h := range c.Hosts {
-			if _, known := r.setup.Host(h.ID); !known {
+			_, known := r.setup.Host(h.ID)
+			if !known && !slices.ContainsFunc(r.departures, func(d departure) bool { return d.name == h.Name }) { // A namesake has a past.
 				r.datings[h.ID] = plan.Dating{Host: h.ID, Unheard: true}
 			}
 		}

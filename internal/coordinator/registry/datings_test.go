@@ -76,3 +76,27 @@ func TestCoflowsFromBeforeALossOfHistoryAreRevived(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovedHostIsRememberedWhileItsCoflowsAreUnfinished(t *testing.T) {
+	r := newCluster(t, Limits{}, 2, 1)
+	configure := func(c Configure) {
+		c.Revision, c.MarkUnheard = r.Setup().Revision, true
+		apply(t, r, 0, c)
+		var err error
+		if r, err = Restore(r.Snapshot().Encode()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	name := r.Setup().Hosts[1].Name
+	served := apply(t, r, 0, Register{Name: "served"})
+	configure(Configure{RemoveHosts: []coflow.Host{1}})
+	configure(Configure{Hosts: []Host{{ID: 10, Name: name}, {ID: 11, Name: "other"}}})
+	if r.datings[10].Unheard || !r.datings[11].Unheard || r.Departed()[name] != 1 {
+		t.Errorf("the datings are %v, and the departed %v", r.datings, r.Departed())
+	}
+	apply(t, r, 0, Cancel{Coflow: served.ID})
+	configure(Configure{Hosts: []Host{{ID: 12, Name: "last"}}})
+	if len(r.departures) > 0 {
+		t.Errorf("with no coflow left, the departed are %v", r.Departed())
+	}
+}

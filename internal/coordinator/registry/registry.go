@@ -59,6 +59,7 @@ type Registry struct {
 	lists         [2]int    // by pool, what all tenants hold; see lists.go
 	intactFrom    coflow.ID // The log may have lost the ends of coflows with lower IDs.
 	datings       map[coflow.Host]plan.Dating
+	departures    []departure // the oldest first
 	observer      Observer
 }
 

@@ -232,6 +232,7 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	if c.Era != 0 {
 		r.intactFrom = r.NextTermsFirstID()
 	}
+	r.noteDepartures(c)
 	r.markUnheard(c)
 	r.setSetup(next)
 	r.observer.Configure(r.cluster())

@@ -55,6 +55,9 @@ func (s *Server) admit(conn net.Conn, releaseSlot func()) {
 	defer releaseSlot()
 	a, err := s.identify(conn)
 	if err == nil {
+		err = s.tellIfRevoked(a)
+	}
+	if err == nil {
 		err = s.shardOf(a.host).adopt(a)
 	}
 	if err != nil {

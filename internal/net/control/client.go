@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -51,6 +52,8 @@ type ClientConfig struct {
 	OnLeader func()
 	// OnLease is given a lease that is valid only in the call.
 	OnLease func(*wire.Lease)
+	// OnRevoked is called whenever a member says that the host is no longer in the cluster. Only a lease disproves that. Optional.
+	OnRevoked func()
 	// OnDirectory is given the whole directory after each change. It may keep it, but not write to it. Optional.
 	OnDirectory func(wire.Directory)
 
@@ -215,6 +218,9 @@ func (c *Client) serveConnection(ctx context.Context, address string) (accepted 
 	if err != nil {
 		return false, err
 	}
+	if frameType == frameRevoked {
+		return false, c.takeRevocation(body)
+	}
 	_ = raw.SetDeadline(time.Time{})
 
 	c.join(s)
@@ -229,6 +235,20 @@ func (c *Client) serveConnection(ctx context.Context, address string) (accepted 
 		}
 	}
 	return true, err
+}
+
+// takeRevocation does not believe a member whose directory is older than the agent's.
+func (c *Client) takeRevocation(body []byte) error {
+	var version wire.SetupVersion
+	if err := version.Decode(body); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.config.OnRevoked != nil && !c.directoryCopy.directory.Version.After(version) {
+		c.config.OnRevoked()
+	}
+	return fmt.Errorf("this host is refused, since %w", errRevoked)
 }
 
 func (c *Client) join(s *session) {

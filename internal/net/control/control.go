@@ -37,6 +37,7 @@ const (
 	frameVersion
 	frameKeepAlive
 	frameGrowth
+	frameRevoked // has the version of the directory that does not allow the agent, and is the only frame that this gets
 )
 
 const (

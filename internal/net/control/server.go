@@ -81,6 +81,7 @@ type Server struct {
 	agents   map[coflow.Host][]*agentConn   // A host's leases go to its last connection.
 	listed   map[coflow.Host]wire.HostEntry // as the directory has them
 	nextHost coflow.Host                    // likewise
+	listedAt wire.SetupVersion              // likewise
 
 	reports, reportBytes, leases, leasesDropped, busy atomic.Uint64
 }
@@ -248,6 +249,7 @@ func (s *Server) revoke(d wire.Directory) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.nextHost = d.NextHost
+	s.listedAt = d.Version
 	s.listed = make(map[coflow.Host]wire.HostEntry, len(d.Hosts))
 	for _, h := range d.Hosts {
 		s.listed[h.Host] = h
@@ -267,6 +269,18 @@ func (s *Server) checkListed(a *agentConn) error {
 		return fmt.Errorf("host %s: %w", a.name, errRevoked)
 	}
 	return nil
+}
+
+// tellIfRevoked refuses an agent as checkListed does, and says so. Nobody will ask it about its connections, so it must take no more.
+func (s *Server) tellIfRevoked(a *agentConn) error {
+	s.mu.RLock()
+	err, version := s.checkListed(a), s.listedAt
+	s.mu.RUnlock()
+	if err != nil {
+		_ = a.conn.SetWriteDeadline(time.Now().Add(handshakeTimeout))
+		_, _ = a.conn.Write(wire.AppendFrame(nil, frameRevoked, version.Append)) // It hears this at each try.
+	}
+	return err
 }
 
 // prefer lists a connection among its host's. If first is set, the host's leases go to it from now on. Beyond

@@ -91,7 +91,7 @@ func TestALateReportOfADeadAgentDoesNotCloseItsSuccessorsTunnels(t *testing.T) {
 }
 
 func TestRemovingAHostExcusesItOnlyIfItIsNotKnownToHaveTakenPart(t *testing.T) {
-	for want, hosts := range map[coflow.State][]coflow.Host{coflow.Complete: nil, coflow.Active: {0, 2}} {
+	for want, hosts := range map[coflow.State][]coflow.Host{coflow.Complete: nil, coflow.Failed: {0, 2}} {
 		l := newTerm(t, Progress{})
 		l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: hosts})
 		l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}})

@@ -240,13 +240,16 @@ func (c *activeCoflow) hasForgotten(asked awaitedHost) bool {
 	p := c.shard.planner
 	h := p.hosts[asked.host]
 	matters := c.failsOnLoss() || slices.Contains(c.seal.Unspoken, asked.host)
-	return matters && h != nil && p.hasReported(asked) && (c.revived || !h.recordsCover(c))
+	if h == nil {
+		return matters && !asked.presumed
+	}
+	return matters && p.hasReported(asked) && (c.revived || !h.recordsCover(c))
 }
 
 // failIfForgotten fails the coflow if a host that may have been its entrance has a record that is younger than the coflow.
 func (c *activeCoflow) failIfForgotten() {
 	i := slices.IndexFunc(c.unexcused, c.hasForgotten)
-	if i < 0 || c.awaitsAge() {
+	if i < 0 || c.awaitsAge() || c.giveUpIfRemoved(c.unexcused[i].host) {
 		return
 	}
 	if c.revived {

@@ -629,3 +629,25 @@ func TestARebootJustAfterItsHostHasAnsweredTheSealFailsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestASealWaitsForNoRemovedHost(t *testing.T) {
+	for name, c := range map[string]struct {
+		seal   coflow.Seal
+		want   coflow.State
+		reason string
+	}{
+		"strict":                         {coflow.Seal{}, coflow.Failed, "was removed from the cluster"},
+		"it accepts broken connections":  {coflow.Seal{AcceptBroken: true}, coflow.Complete, ""},
+		"that host's caller has not yet": {coflow.Seal{AcceptBroken: true, Unspoken: []coflow.Host{2}}, coflow.Active, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.beat(2*ackGracePeriod, 0, 1, 2)
+			l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}})
+			c.seal.Tunnels, c.seal.Hosts = true, []coflow.Host{1, 2}
+			l.Seal(l.now, 1, c.seal)
+			l.beat(2*ackGracePeriod, 0, 1)
+			l.want(c.want, c.reason)
+		})
+	}
+}

@@ -139,7 +139,7 @@ func (p *Planner) finishSealing(now coflow.Time) {
 			return c.ending != nil
 		}
 		c.failIfLost()
-		for len(c.awaitedHosts) > 0 && p.hasReported(c.awaitedHosts[0]) {
+		for len(c.awaitedHosts) > 0 && (p.hasReported(c.awaitedHosts[0]) || c.giveUpIfRemoved(c.awaitedHosts[0].host)) {
 			c.awaitedHosts = c.awaitedHosts[1:]
 		}
 		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil && !c.awaitsAge() {
@@ -150,6 +150,16 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		}
 		return c.ending != nil
 	})
+}
+
+// giveUpIfRemoved ends the wait for a host that took part and will never report.
+func (c *activeCoflow) giveUpIfRemoved(id coflow.Host) (removed bool) {
+	p := c.shard.planner
+	if p.hosts[id] != nil {
+		return false
+	}
+	c.failForLoss(p.name(id) + " took part, and was removed from the cluster before it had answered the seal")
+	return true
 }
 
 // isCatchingUp reports whether a new leader may still lack a living host's first report. A seal need not name a tunnel's

@@ -7,11 +7,12 @@
 package storev1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2598,6 +2599,7 @@ type Registry struct {
 	Reserved      []*Reservation `protobuf:"bytes,7,rep,name=reserved" json:"reserved,omitempty"`
 	Datings       []*Dating      `protobuf:"bytes,20,rep,name=datings" json:"datings,omitempty"`
 	IntactFrom    uint64         `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
+	Departures    []*Departure   `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2695,6 +2697,74 @@ func (x *Registry) GetIntactFrom() uint64 {
 	return 0
 }
 
+func (x *Registry) GetDepartures() []*Departure {
+	if x != nil {
+		return x.Departures
+	}
+	return nil
+}
+
+// A Departure is a host that was removed while coflows were unfinished. Those have IDs below before.
+type Departure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
+	Before        uint64                 `protobuf:"varint,3,opt,name=before" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departure) Reset() {
+	*x = Departure{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departure) ProtoMessage() {}
+
+func (x *Departure) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departure.ProtoReflect.Descriptor instead.
+func (*Departure) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Departure) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *Departure) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Departure) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 type Coflow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
@@ -2723,7 +2793,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2805,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2818,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -2890,7 +2960,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2972,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +2985,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -3169,7 +3239,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xb4\x03\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xf5\x03\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -3180,7 +3250,14 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\x126\n" +
 	"\adatings\x18\x14 \x03(\v2\x1c.shufflefair.store.v1.DatingR\adatings\x12\x1f\n" +
 	"\vintact_from\x18\x15 \x01(\x04R\n" +
-	"intactFrom\"\x84\x04\n" +
+	"intactFrom\x12?\n" +
+	"\n" +
+	"departures\x18\x16 \x03(\v2\x1f.shufflefair.store.v1.DepartureR\n" +
+	"departures\"K\n" +
+	"\tDeparture\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\rR\x04host\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\x84\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -3225,7 +3302,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -3261,8 +3338,9 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*AddedMembers)(nil), // 31: shufflefair.store.v1.AddedMembers
 	(*AddedMember)(nil),  // 32: shufflefair.store.v1.AddedMember
 	(*Registry)(nil),     // 33: shufflefair.store.v1.Registry
-	(*Coflow)(nil),       // 34: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 35: shufflefair.store.v1.Unfinished
+	(*Departure)(nil),    // 34: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 35: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 36: shufflefair.store.v1.Unfinished
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
@@ -3300,19 +3378,20 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	32, // 32: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
 	18, // 33: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
 	5,  // 34: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	34, // 35: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	34, // 36: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	35, // 35: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	35, // 36: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
 	4,  // 37: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
 	16, // 38: shufflefair.store.v1.Registry.datings:type_name -> shufflefair.store.v1.Dating
-	35, // 39: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	7,  // 40: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	12, // 41: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	2,  // 42: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	34, // 39: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	36, // 40: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	7,  // 41: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	12, // 42: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	2,  // 43: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -3338,7 +3417,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

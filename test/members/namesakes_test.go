@@ -1,0 +1,73 @@
+//go:build linux
+
+package members
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// joinAs has a new machine, with a directory and an address of its own, take a host's name.
+func (s *site) joinAs(machine, name string, invitation ...string) {
+	token := filepath.Join(s.dir, "join.token")
+	s.must(os.WriteFile(token, []byte(strings.Fields(s.run(append([]string{"token", "invite"}, invitation...)...))[0]), 0o600))
+	s.run("join", "--token-file", token, "--dir", s.home(machine), "--name", name, "--address", s.address(machine, peersPort), "--capacity", "1Gbps")
+	s.start(machine)
+}
+
+// Only the dead host could say whether a program had written to one of its ports.
+func TestANamesakeAnswersNoSealForADeadHost(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.start("c0", "h0", "h1")
+	s.run("doctor", "--wait", "20s")
+	for _, job := range []string{"before", "after", "accepting"} {
+		s.run("register", job, "--tenant", "ads")
+	}
+	s.kill("h0")
+	s.run("host", "remove", "h0")
+	outcome := func(job string, flags ...string) string {
+		s.run(append([]string{"seal", job, "--tenant", "ads", "--tunnels", "--hosts", "h0"}, flags...)...)
+		out, _ := s.try("wait", job, "--tenant", "ads", "--timeout", "30s")
+		return out
+	}
+	if out := outcome("before"); !strings.Contains(out, "was removed from the cluster") {
+		t.Errorf("before the namesake has joined: %s", out)
+	}
+	if out := outcome("accepting", "--accept-broken"); !strings.Contains(out, "is complete") {
+		t.Errorf("with a seal that accepts broken connections: %s", out)
+	}
+	s.joinAs("h7", "h0")
+	if out := outcome("after"); !strings.Contains(out, "has lost its record") {
+		t.Errorf("after it has: %s", out)
+	}
+	s.run("register", "young", "--tenant", "ads")
+	if out := outcome("young"); !strings.Contains(out, "is complete") {
+		t.Errorf("a coflow that is younger than the namesake: %s", out)
+	}
+}
+
+func TestAHostThatHasLeftTheClusterTakesNoConnection(t *testing.T) {
+	t.Parallel()
+	for how, leave := range map[string]func(*site){
+		"removed":  func(s *site) { s.run("host", "remove", "h0") },
+		"replaced": func(s *site) { s.joinAs("h7", "h0", "--host", "h0") },
+	} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1, 2)
+			s.allowTunnels()
+			s.start("c0", "h0", "h1")
+			s.run("doctor", "--wait", "20s")
+			ticket := s.register(s.connect("ads"), "job").Ticket
+			leave(s)
+			var answer string
+			if !eventually(20*time.Second, func() bool { answer = s.askForTunnel(ticket); return strings.Contains(answer, "have it join again") }) {
+				t.Errorf("the former h0 answers %s", answer)
+			}
+		})
+	}
+}
