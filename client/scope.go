@@ -302,6 +302,7 @@ func (s *Scope) finish() error {
 			if !conn.givenUp() {
 				_ = conn.CloseWrite() // the agent tells what became of a socket that is closed or broken
 				conn.unblock()
+				_ = conn.SetReadDeadline(time.Time{}) // The job's deadline was for its own reads.
 				_, _ = io.Copy(io.Discard, conn)
 			}
 			_ = conn.Close()

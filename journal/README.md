@@ -294,6 +294,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C65: A seal dropped the largest flow](a-seal-dropped-the-largest-flow.md)
 - 2027-01-06 [D32: A drain missed retries and resumed flows](a-drain-missed-retries-and-resumed-flows.md)
 - 2027-01-06 [K97: A stranger's refusal failed the owner's block](a-strangers-refusal-failed-the-owners-block.md)
+- 2027-01-06 [K98: A deadline that had passed failed a job](a-passed-deadline-failed-a-job.md)
 
 ### Streams and files
 
@@ -361,6 +362,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D34: A join listed former members](a-join-listed-former-members.md)
 - 2027-01-06 [D36: A restore brought back forgotten coflows](a-restore-brought-back-forgotten-coflows.md)
 - 2027-01-06 [D38: An old backup doubled its counts](an-old-backup-doubled-its-counts.md)
+- 2027-01-06 [C71: A leader that could not write gave out tickets](a-leader-that-could-not-write-gave-tickets.md)
 
 ### Identity and security
 

@@ -114,14 +114,17 @@ func (c call) writeRegistration(reg registry.Register, leave func(), done reply)
 		reg.Asked = c.term.clocks.passed(readOwnClock())
 	}
 	reg, provisional, applied := c.term.provisionals.propose(c.term.state, reg, c.provisional)
+	var answered atomic.Bool
 	c.submit(reg, func(found registry.Coflow, err error) {
 		leave()
-		applied(found, err)
-		if provisional == nil {
+		// A ticket whose entry the log has already turned down would count against no limit, so it is not given out.
+		answers := provisional == nil || err != nil && answered.CompareAndSwap(false, true)
+		applied(found, err, !answers)
+		if answers {
 			done(found, err)
 		}
 	})
-	if provisional != nil {
+	if provisional != nil && answered.CompareAndSwap(false, true) {
 		done(*provisional, nil)
 	}
 }

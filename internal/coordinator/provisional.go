@@ -43,9 +43,11 @@ func (t *term) reserveProvisionalIDs() {
 	}})
 }
 
-// propose returns the entry for a registration, and a function to call with the entry's outcome. If the client may have
-// a provisional answer at once, propose returns that too.
-func (p *provisionals) propose(m *stateMachine, reg registry.Register, wanted bool) (_ registry.Register, provisional *registry.Coflow, applied reply) {
+// propose returns the entry for a registration, and a function to call with the entry's outcome and whether its ticket was
+// given out. If the client may have a provisional answer at once, propose returns that too.
+func (p *provisionals) propose(m *stateMachine, reg registry.Register, wanted bool) (
+	_ registry.Register, provisional *registry.Coflow, applied func(_ registry.Coflow, _ error, ticketed bool),
+) {
 	m.read(func(r *registry.Registry) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -55,10 +57,11 @@ func (p *provisionals) propose(m *stateMachine, reg registry.Register, wanted bo
 			p.issued.Note(r, provisional.ID, clock.Now())
 		}
 	})
-	return reg, provisional, func(found registry.Coflow, err error) {
+	return reg, provisional, func(found registry.Coflow, err error, ticketed bool) {
 		var then func(registry.Coflow, error)
 		p.mu.Lock()
-		if !errors.Is(err, replica.ErrLeadershipLost) { // After that error the entry may yet take an ID, so the ID stays set aside.
+		// The entry may yet take an ID after a loss of the leadership, and a ticket may yet be redeemed. Those go on counting.
+		if !errors.Is(err, replica.ErrLeadershipLost) && !(ticketed && transient(err)) {
 			p.proposer.Done(reg)
 		}
 		if provisional != nil {

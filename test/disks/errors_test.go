@@ -226,3 +226,22 @@ func TestAMajorityOfHungDisksIsShownAndPasses(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderThatCannotWriteGivesNoProvisionalTicket(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 0)
+	s.onDrive("c0", 64<<20)
+	s.start("c0")
+	s.awaitReady("c0")
+	c := s.connect("ads")
+	s.register(c, "before")
+	s.drives["c0"].set(hung)
+	defer s.drives["c0"].set(well)
+	_, _ = c.Register(s.within(time.Second), client.Registration{Name: "stuck"})
+	if !eventually(30*time.Second, func() bool { return s.ready("c0") != "ready" }) {
+		t.Fatal("the hung disk is not shown")
+	}
+	if cf, err := c.Register(s.within(2*time.Second), client.Registration{Name: "j1", Provisional: true}); err == nil {
+		t.Errorf("no limit counts the ticket of coflow %d", cf.ID)
+	}
+}

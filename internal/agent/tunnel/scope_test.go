@@ -548,3 +548,21 @@ func TestHowGosCoflowEndsAProxysConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadlineThatHasPassedFailsNoJob(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	_, err := b.job.Coflow(b.ctx, "late", func(s *client.Scope) error {
+		near, far := b.sendPart(s, target)
+		go func() {
+			io.Copy(io.Discard, far)
+			far.Write([]byte("ok"))
+			far.Close()
+		}()
+		return near.SetDeadline(time.Now())
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
