@@ -10,7 +10,7 @@
 
 **Fix.** They tell it why, in a frame of its own. It then refuses tunnels, pools' orders and claims until it gets a lease. It does not believe a member whose directory is older than its own.
 
-**What is left.** Until it is told, it cannot know. That is D45, in the README's limits.
+**What is left.** Until it is told, it cannot know. That is D70, in the README's limits.
 
 **Cost.** A new kind of frame.
 

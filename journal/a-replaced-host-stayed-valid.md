@@ -10,6 +10,6 @@
 
 **Fix.** It gets a new number, and the old one is removed. It keeps the entry's mode and drain.
 
-**Cost.** The same as [a namesake's](a-namesake-answered-for-a-dead-host.md), and flows that were open to the old number fail. While the old machine hears no coordinator it still takes connections, which is D45.
+**Cost.** The same as [a namesake's](a-namesake-answered-for-a-dead-host.md), and flows that were open to the old number fail. While the old machine hears no coordinator it still takes connections, which is D70.
 
 **Test.** `TestAHostThatHasLeftTheClusterTakesNoConnection` in `test/members`.
