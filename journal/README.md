@@ -511,6 +511,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [A100: A test lost the pipe that its agent waited on](a-test-lost-the-pipe-that-its-agent-waited-on.md)
 - 2027-01-05 [A101: A test counted acknowledgements by their bytes](a-test-counted-acknowledgements-by-their-bytes.md)
 - 2027-01-06 [A130: Tests ran ahead of their cuts](tests-ran-ahead-of-their-cuts.md)
+- 2027-01-06 [A92: Readers read a backlog at once, and no port was overfilled](readers-read-a-backlog-at-once.md)
 
 ## Records
 
