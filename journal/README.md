@@ -444,6 +444,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [G25: One short nap cost a tenant its share](one-short-nap-cost-a-share.md)
 - 2027-01-05 [G9: A resting coflow kept the old policy's threshold](a-resting-coflow-kept-an-old-threshold.md)
 - 2027-01-05 [A45: A thousand handshakes kept each other from ending](a-thousand-handshakes-kept-each-other-from-ending.md)
+- 2027-01-06 [Slow handshakes multiplied (A89, in part)](slow-handshakes-multiplied.md)
 - 2027-01-05 [G30: A late retry waited for ever for a frozen agent](a-late-retry-waited-for-a-frozen-agent.md)
 - 2027-01-05 [G31: A slow host took its own queue for a long path](a-slow-host-took-its-queue-for-a-path.md)
 - 2027-01-05 [G32: Credit that a slow sender used late overfilled a port](late-credit-overfilled-a-port.md)

@@ -27,8 +27,9 @@ const (
 	// redialAfter is the first gap between hedged dials, and the gap then doubles. The kernel would repeat a lost SYN only
 	// after a second, which is all that a coflow may stall.
 	redialAfter = 50 * time.Millisecond
-	// rehandshakeAfter is the gap between hedged handshakes while flows wait. A dialer that waits for the acceptor's part
-	// of a handshake has nothing to retransmit, so it would never notice that the acceptor gave up during a partition.
+	// rehandshakeAfter is how long flows wait for a handshake before it may be hedged; see mayHedge.
+	// A dialer that waits for the acceptor's part has nothing to retransmit, so without a hedge only a keep-alive shows
+	// that the acceptor gave up during a partition.
 	rehandshakeAfter = 400 * time.Millisecond
 	connectTimeout   = 1200 * time.Millisecond
 	handshakeTimeout = 10 * time.Second
@@ -41,7 +42,7 @@ const (
 	// the end that can dial again.
 	dialerKeepAlive   = 15 * time.Second
 	acceptorKeepAlive = 25 * time.Second
-	// waitingKeepAlive applies while a link's flows wait in silence, since the acceptor may have given the link up.
+	// waitingKeepAlive applies while a dialer shakes hands or its flows wait in silence, since the acceptor may have given the link up.
 	waitingKeepAlive = time.Second
 )
 
@@ -259,7 +260,7 @@ func (a *Agent) exchangeHeader(m *greetedConn, side coflow.Side, header *linkHea
 		through = m.secure
 	}
 	if side == coflow.Egress {
-		err = binary.Write(carrier, binary.LittleEndian, header)
+		err = errors.Join(binary.Write(carrier, binary.LittleEndian, header), setKeepAlive(m.socket, idleKeepAlive(side)))
 	} else {
 		err = binary.Read(carrier, binary.LittleEndian, header)
 	}
@@ -283,7 +284,11 @@ func tuneSocket(socket sock.Socket, side coflow.Side) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(setKeepAlive(socket, idleKeepAlive(side)), sock.TuneLink(raw, linkUserTimeout))
+	silence := waitingKeepAlive // exchangeHeader ends that.
+	if side == coflow.Ingress {
+		silence = idleKeepAlive(side)
+	}
+	return errors.Join(setKeepAlive(socket, silence), sock.TuneLink(raw, linkUserTimeout))
 }
 
 // idleKeepAlive has jitter, because links that were opened together must not send their keep-alives together.

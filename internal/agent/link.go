@@ -120,7 +120,7 @@ func (a *Agent) dial(l *link) {
 		if wait := l.begunAt + rehandshakeAfter - clock.Now(); l.begunAt != 0 && wait > 0 {
 			return wait, false
 		}
-		return rehandshakeAfter, len(l.early) > 0 && l.queued == nil
+		return rehandshakeAfter, l.begunAt != 0 && len(l.early) > 0 && l.queued == nil && a.turns.mayHedge(clock.Now())
 	})
 	var conn *sock.Conn
 	if err == nil { // Only the winning attempt sends a header, since the acceptor keeps the last link that sends one.

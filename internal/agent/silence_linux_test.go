@@ -45,6 +45,23 @@ func TestSilentLinkIsReplaced(t *testing.T) {
 	}
 }
 
+// A89. Few handshakes are hedged, so each must notice by itself that a cut has ended it.
+func TestAHandshakeThatWaitsInSilenceNoticesThatItsConnectionIsDead(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, 2)
+	void := b.detourToVoid(1)
+	ended := inBackground(func() error {
+		_, err := b.agents[0].dialAndGreet(b.ctx, 1, nil)
+		return err
+	})
+	stuck := must(void.Accept())
+	defer stuck.Close()
+	must(stuck.Read(make([]byte, 1)))
+	time.Sleep(300 * time.Millisecond) // until the dialer has nothing left to repeat
+	b.deafenLinks()
+	b.expect(ended(), unix.ETIMEDOUT) // and not the handshake's own deadline
+}
+
 // A host that loses power sends no reset, and a link on which nothing is said would outlive it by many seconds.
 func TestALinkIsDroppedWhenItsPeerGreetsAsANewIncarnation(t *testing.T) {
 	b := newTestbed(t, 2)

@@ -32,6 +32,9 @@ type handshakeTurns struct {
 	taken    int
 	tenants  map[coflow.Tenant]*tenantTurns
 	rotation []coflow.Tenant // the keys of tenants
+
+	nextHedge coflow.Time
+	hedgeGap  time.Duration // the one that ends at nextHedge
 }
 
 type tenantTurns struct {
@@ -89,6 +92,21 @@ func (ts *handshakeTurns) grant() {
 			delete(ts.tenants, tenant)
 		}
 	}
+}
+
+// mayHedge says whether a link may begin a further handshake. If many are slow, then processors are short, here or at the
+// peers, and a hedge for each would keep them all from ending. So the gap between an agent's hedges doubles for as long
+// as its links go on asking.
+func (ts *handshakeTurns) mayHedge(now coflow.Time) bool {
+	if now < ts.nextHedge {
+		return false
+	}
+	if now > ts.nextHedge+2*ts.hedgeGap {
+		ts.hedgeGap = 0
+	}
+	ts.hedgeGap = min(max(2*ts.hedgeGap, rehandshakeAfter), handshakeTimeout)
+	ts.nextHedge = now + ts.hedgeGap
+	return true
 }
 
 // awaitTurn returns when it is the link's turn, or ctx has ended. The turn lasts until done is called, or at most for

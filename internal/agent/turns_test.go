@@ -2,7 +2,9 @@ package agent
 
 import (
 	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
@@ -48,5 +50,21 @@ func TestACrowdOfNarrowCoflowsHoldsUpNoOtherTenantsLink(t *testing.T) {
 	ts.grant()
 	if !hers.over {
 		t.Error("two free turns did not go to one link of each tenant")
+	}
+}
+
+// A89
+func TestHedgesGrowRareUntilNoLinkAsksForOne(t *testing.T) {
+	var ts handshakeTurns
+	for _, began := range []coflow.Time{time.Hour, 2 * time.Hour} {
+		var got []coflow.Time
+		for after := time.Duration(0); after < 25*time.Second; after += 100 * time.Millisecond {
+			if ts.mayHedge(began + after) {
+				got = append(got, after/time.Millisecond)
+			}
+		}
+		if want := []coflow.Time{0, 400, 1200, 2800, 6000, 12400, 22400}; !slices.Equal(got, want) {
+			t.Errorf("hedges began after %d ms, want %d", got, want)
+		}
 	}
 }

@@ -1,0 +1,100 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// detourToVoid leads all dials of some hosts to a listener that answers nothing.
+func (b *testbed) detourToVoid(hosts ...int) net.Listener {
+	void := must(net.Listen("tcp", "127.0.0.1:0"))
+	b.Cleanup(func() { void.Close() })
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, h := range hosts {
+		b.detour[b.nodes[h].Self.Address] = void.Addr().String()
+	}
+	return void
+}
+
+// A89. The peers have no processor time for their handshakes. Each further one would take more of it.
+func TestSlowHandshakesDoNotMultiply(t *testing.T) {
+	t.Parallel()
+	peers := []int{1, 2, 3, 4, 5, 6, 7, 8}
+	b := newTestbed(t, 1+len(peers))
+	void := b.detourToVoid(peers...)
+	var hellos atomic.Int64
+	go func() {
+		for conn, err := void.Accept(); err == nil; conn, err = void.Accept() {
+			go func() {
+				defer conn.Close()
+				if n, _ := conn.Read(make([]byte, 1)); n > 0 {
+					hellos.Add(1)
+				}
+				_, _ = io.Copy(io.Discard, conn)
+			}()
+		}
+	}()
+	began, from := time.Now(), b.client(0)
+	for _, h := range peers {
+		must(b.writer(from, h, fmt.Sprint("h", h)).Write([]byte{1}))
+	}
+	b.eventually("every peer had a hello", func() bool { return hellos.Load() >= int64(len(peers)) })
+	time.Sleep(4 * rehandshakeAfter)
+	got := hellos.Load()
+	links := int64(len(peers)) + int64(b.agents[0].Stats().DialsFailed)
+	if hedges := int64(time.Since(began) / rehandshakeAfter); got > links+hedges {
+		t.Errorf("%d links took %d handshakes in %v", links, got, time.Since(began))
+	}
+}
+
+// All agents share one thread, so that they starve no other test. They have no links, as after a reset, and each pair has a coflow.
+func TestCoflowsMoveWhileCrowdedAgentsOpenAllTheirLinks(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A89", Symptom: "coflows have had no byte", Sometimes: true, Parallel: true}) {
+		return
+	}
+	const hosts, limit = 56, 2 * time.Second // The promise excuses the first second after a fault.
+	b := newTestbed(t, hosts)
+	runtime.GOMAXPROCS(1) // The test has a process of its own.
+	ctx, stop := context.WithCancel(b.ctx)
+	var sessions []*stream.Session
+	for h := range hosts {
+		sessions = append(sessions, b.client(h))
+	}
+	var waiting atomic.Int64
+	var flows sync.WaitGroup
+	begin := make(chan struct{})
+	for pair := range hosts * hosts {
+		from, to := pair/hosts, pair%hosts
+		flow := stream.Flow{Ticket: b.trust.Ticket(coflow.Ticket{Coflow: coflow.ID(1 + pair), Weight: 1})}
+		r := must(sessions[to].Receive(ctx, flow, false))
+		waiting.Add(1)
+		flows.Go(func() {
+			<-begin
+			if w, err := sessions[from].Send(ctx, flow, fmt.Sprint("h", to), ""); err == nil {
+				_, _ = w.Write([]byte{1}) // If this fails, the reader gets nothing.
+			}
+			if n, _ := r.Read(make([]byte, 1)); n > 0 {
+				waiting.Add(-1)
+			}
+		})
+	}
+	close(begin)
+	time.Sleep(limit)
+	if n := waiting.Load(); n > 0 {
+		t.Errorf("%d of %d coflows have had no byte for %v", n, hosts*hosts, limit)
+	}
+	stop()
+	flows.Wait()
+}
