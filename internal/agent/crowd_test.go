@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -64,7 +66,11 @@ func TestCoflowsMoveWhileCrowdedAgentsOpenAllTheirLinks(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A89", Symptom: "coflows have had no byte", Sometimes: true, Parallel: true}) {
 		return
 	}
-	const hosts, limit = 56, 2 * time.Second // The promise excuses the first second after a fault.
+	const limit = 2 * time.Second // The promise excuses the first second after a fault.
+	hosts := 56
+	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		hosts = 20 // A handshake then takes ten times as long.
+	}
 	b := newTestbed(t, hosts)
 	runtime.GOMAXPROCS(1) // The test has a process of its own.
 	ctx, stop := context.WithCancel(b.ctx)

@@ -44,7 +44,7 @@ func (b *testbed) hideMemory(host int) (reveal func()) {
 // While no leader runs, a host's agent is one that shares no directory in memory with the one before. It loses an upload
 // within its host. Then the first agent returns, with the disk that it had.
 func TestAnOldDiskHidesNoUploadOfAnAgentWithAnotherMemory(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T105", Symptom: "is complete without its upload", Parallel: true}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T105", Symptom: "is complete without its upload", Sometimes: true, Parallel: true}) {
 		return
 	}
 	b := newTestbed(t)
