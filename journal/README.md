@@ -295,6 +295,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D32: A drain missed retries and resumed flows](a-drain-missed-retries-and-resumed-flows.md)
 - 2027-01-06 [K97: A stranger's refusal failed the owner's block](a-strangers-refusal-failed-the-owners-block.md)
 - 2027-01-06 [K98: A deadline that had passed failed a job](a-passed-deadline-failed-a-job.md)
+- 2027-01-06 [D45: The doctor failed on a draining host](the-doctor-failed-on-a-draining-host.md)
 
 ### Streams and files
 
@@ -322,6 +323,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C66: A reader exited before its confirmation had left](a-reader-exited-before-its-confirmation-had-left.md)
 - 2027-01-06 [C68: A repeated confirmation was answered before it was saved](a-repeated-confirmation-was-answered-unsaved.md)
 - 2027-01-06 [C69: A restart counted finished flows twice](a-restart-counted-finished-flows-twice.md)
+- 2027-01-06 [D42: A drained host took flows from an uninformed one](a-drained-host-took-flows-from-an-uninformed-one.md)
 
 ### The log and the disks
 
@@ -458,6 +460,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [G63, open: Brief stops among noisy hosts](brief-stops-among-noisy-hosts.md)
 - 2027-01-05 [G64: Naps diluted a wide slice at the floor](naps-diluted-a-wide-slice-at-the-floor.md)
 - 2027-01-05 [G66: A few flows kept a tenant waiting](a-few-flows-kept-a-tenant-waiting.md)
+- 2027-01-06 [C67: An observing host hung up on a paused reader](an-observing-host-hung-up-on-a-paused-reader.md)
 
 ### Counts and endings of coflows
 

@@ -20,6 +20,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func TestFlowsResumeThroughRestartsAndBrokenLinks(t *testing.T) {
@@ -223,6 +224,21 @@ func TestDrainedHostFinishesItsFlowsAndTakesNoMore(t *testing.T) {
 	b.expect(verify(b.reader(to, 4), 0), wire.Draining)
 	sent := inBackground(func() error { return send(w, 100_000) })
 	b.expect(errors.Join(verify(r, 100_000), sent()), nil)
+}
+
+func TestADrainedHostRefusesASenderThatHasNotHeard(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t, 2)
+	d := b.directory()
+	d.Hosts[1].Drained = true
+	b.agents[1].takeDirectory(d)
+	time.Sleep(8 * time.Second) // Until then a flow may be one of an earlier agent.
+	w := b.writer(b.client(0), 0, "h1")
+	defer time.AfterFunc(30*time.Second, func() { w.Abort("it was taken") }).Stop()
+	if err := w.Close(); err == nil || !strings.Contains(err.Error(), "takes no new flows") {
+		t.Errorf("the writer got %v", err)
+	}
 }
 
 func TestRevokedHostsAndTenantsAreRefused(t *testing.T) {

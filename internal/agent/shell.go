@@ -48,9 +48,13 @@ func (s *shell) Offered(in *host.Inbound) {
 	a := (*Agent)(s)
 	id := in.Key.Coflow
 	repeated := a.offers[id][in.Key] != nil // A sender opens its flow again after a broken link.
+	isNew := !repeated && !in.HadReader() && !a.core.MayInheritFlows(a.now)
+	drained := a.directory.checkDrained(a.Host()) // The sender may not have heard of that.
 	a.listOffer(in)
 	switch {
 	case !a.admitOffer(in):
+	case in.Key.Flow < coflow.FirstTunnelFlow && isNew && drained != nil:
+		a.later(func() { a.refuse(in.Key, drained.Error()) })
 	case in.Key.Flow < coflow.FirstTunnelFlow:
 		if l := a.listeners[id]; l != nil && !repeated {
 			l.offer(in)

@@ -150,6 +150,9 @@ func TestDrainWaitsForOpenFlowsAndRefusesNewOnes(t *testing.T) {
 	open.awaitMore(t)
 	open.finish(t)
 	s.admin(t, "host drain h2 --wait")
+	if o := run(t, s.as(s.Layout.TenantToken("ann"), "doctor --host h2 --agent "+s.Socket(2))); !strings.Contains(o.out, "would refuse a test transfer") {
+		t.Errorf("on a drained host the doctor said %+v", o)
+	}
 	s.admin(t, "host resume h2")
 	awaitAnswer(nil)
 }

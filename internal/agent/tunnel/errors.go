@@ -61,7 +61,7 @@ func withCode(err error) *Error {
 	if e, is := errors.AsType[*Error](err); is {
 		return e
 	}
-	for _, code := range []Code{TargetFailed, ClientFailed, PortNotAllowed, AgentFull, CoflowClosed, Stale, Unconfirmed} {
+	for _, code := range []Code{TargetFailed, ClientFailed, PortNotAllowed, AgentFull, CoflowClosed, Stale, Unconfirmed, Draining} {
 		if _, message, found := strings.Cut(err.Error(), string(code)+": "); found {
 			return &Error{code, message}
 		}

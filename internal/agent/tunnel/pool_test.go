@@ -241,6 +241,28 @@ func TestDrainRefusesTunnelsAndSparesPools(t *testing.T) {
 	b.dial(1, b.coflow)
 }
 
+func TestADrainedExitRefusesAnEntranceThatHasNotHeard(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	b.listen(allowedPort)
+	entrance := b.open(b.request())
+	must(b.Inject(b.ctx, fault.CutAgent, 0))
+	must(b.Admin.Admin().PutHost(b.ctx, &apiv1.PutHostRequest{Name: "h1", Draining: new(true)}))
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); { // until h1 has heard
+		near, err := net.Dial("tcp", entrance.Address)
+		b.expect(entrance, tunnel.Accepted, "")
+		if err == nil {
+			near.(*net.TCPConn).SetLinger(0)
+			time.Sleep(200 * time.Millisecond)
+			near.Close()
+		}
+		if must(entrance.Next()).Code == tunnel.Draining {
+			return
+		}
+	}
+	t.Error("the drained host goes on taking tunnels")
+}
+
 // This tries pools at full size. It is off because it is too slow for every run. Turn it on after a change to pools. No gain
 // was measured. See journal/quick-tests.md.
 var long = flag.Bool("long", false, "hand over as many connections as an executor has among 2,000 hosts")

@@ -43,6 +43,8 @@ func (e *examination) shaping(ctx context.Context) {
 		e.addFinding(check, Skipped, "the cluster has no host %q: pass this one's name with --host", e.Host)
 	case hosts[i].Mode == coflow.Observe.String():
 		e.addFinding(check, Skipped, "%s only observes, so nothing would hold a test transfer to its capacity", e.Host)
+	case hosts[i].Draining:
+		e.addFinding(check, Skipped, "%s is draining, and would refuse a test transfer", e.Host)
 	case len(e.status.AdminTokenIds) > 0:
 		e.addFinding(check, Skipped, "a test transfer counts against a tenant: use one's token")
 	case noSocket != nil:

@@ -61,10 +61,11 @@ func (h *Host) congested(p *peer) bool {
 		distant := p.RTT.Smoothed > maxRTT+creditTTL && !h.queues[coflow.Ingress].Flooded // A flood has its own bound.
 		return p.expired > 0 || distant && h.live+h.late >= h.gateTerms.Capacity.Over(distantCredit)
 	}
+	window := min(h.peerWindow(), max(maxPeerWindow/coflow.Bytes(max(h.creditedPeers, 1)), minSharedWindow))
 	if p.withheld { // Putting its flows back takes a look at all flows, so it waits for room for several frames.
-		return p.credit > h.peerWindow()/2
+		return p.credit > window/2
 	}
-	return p.credit >= h.peerWindow()
+	return p.credit >= window
 }
 
 // peerWindow is the most credit that one sender may hold from an observing host.
@@ -165,7 +166,13 @@ func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
 	h.late += in.late - was.late
 	h.inWindow += in.inWindow - was.inWindow
 	p.expired += in.expired - was.expired
+	hadCredit := p.credit > 0
 	p.credit += in.credit - was.live - was.expired
+	if hasCredit := p.credit > 0; hasCredit && !hadCredit {
+		h.creditedPeers++
+	} else if hadCredit && !hasCredit {
+		h.creditedPeers--
+	}
 	if p.withheld && !h.congested(p) {
 		p.withheld = false
 		for _, other := range h.inbound.all {

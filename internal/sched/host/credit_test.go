@@ -113,3 +113,30 @@ func TestAFirstByteDoesNotWaitOnAPathThatHasJustGrownLong(t *testing.T) {
 		t.Error("it has not come after a round trip and a half")
 	}
 }
+
+// Whatever is under way when a reader's process pauses must wait in the agent, which hangs up at 96 MB.
+func TestAnObservingHostsSendersShareOneWindow(t *testing.T) {
+	const senders = 8
+	s := newTestNet(t, 1+senders)
+	for _, a := range s.hosts {
+		a.lease(func(l *wire.Lease) {
+			l.Settings.Lease, l.Settings.Mode, l.Capacity = time.Minute, coflow.Observe, 25*port
+		})
+	}
+	for h := range coflow.Host(senders) {
+		s.hosts[1+h].delay = 50 * time.Millisecond
+		s.flow(numbered(coflow.FlowID(h)), 1+h, 0, coflow.GB, coflow.GB)
+	}
+	var most coflow.Bytes
+	for range 500 {
+		s.run(time.Millisecond)
+		var held coflow.Bytes
+		for _, p := range s.hosts[0].peers {
+			held += p.credit
+		}
+		most = max(most, held)
+	}
+	if most > 80*coflow.MB || most < maxPeerWindow/2 {
+		t.Errorf("the senders held %d bytes of credit at once", most)
+	}
+}

@@ -78,6 +78,7 @@ type receiver struct {
 	served               []*Inbound   // those that are watched for naps, and have had bytes since the last step
 	credited             []*Inbound   // those that may have live credit
 	live, late, inWindow coflow.Bytes // the sums of those fields of outstandingCredit
+	creditedPeers        int          // how many senders hold credit
 	nextExpiry           coflow.Time
 }
 

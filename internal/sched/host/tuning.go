@@ -64,6 +64,8 @@ const (
 	// within these bounds.
 	minPeerWindow = 256 * coflow.KB
 	maxPeerWindow = 32 * coflow.MB
+	// The senders also share the largest window, down to this much each. All their bytes may have to wait in the agent for one client.
+	minSharedWindow = 32 * coflow.KB
 )
 
 // Progress.
