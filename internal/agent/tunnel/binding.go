@@ -55,7 +55,8 @@ type binding struct {
 	received uint64    // the offset at which the other program's bytes ended; set before written is closed
 	cutAt    time.Time // when the far agent first could not be dialled, while an earlier binding was open
 
-	// An exit ends a binding unasked when its server closes. The client may write on until its owner releases the binding.
+	// A binding ends unasked when its server or its pool closes, or at a bad order. The client may write on until its
+	// owner releases the binding.
 	unasked    atomic.Bool
 	releasedAt atomic.Pointer[uint64] // the offset of the owner's order; kept only for such a binding
 
@@ -318,7 +319,9 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	}
 	c.socket.onFirst = nil // It concerns only the first binding.
 	// The exit ends a binding of its own accord only when its program has closed.
-	l.unasked.Store(c.orders != nil && l.current.Err() == nil)
+	if c.orders != nil && l.current.Err() == nil {
+		l.unasked.Store(true)
+	}
 	if c.endBinding(l, nil) && c.orders != nil {
 		c.closeAfterBindings(&Error{TargetFailed, closedByProgram})
 	}

@@ -206,3 +206,25 @@ func TestBytesThatFollowAServersCloseBelongToTheirCoflow(t *testing.T) {
 		})
 	}
 }
+
+// The server is slow to read, which keeps the connection open for a moment after the agent has given it up.
+func TestBytesThatFollowAPoolsCloseBelongToTheirCoflow(t *testing.T) {
+	t.Parallel()
+	for name, giveUp := range map[string]func(poolbed){
+		"the pool closes": func(b poolbed) { b.pool.Close() },
+		"a bad order":     func(b poolbed) { b.order("prak", 1, client.Coflow{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newPoolbed(t, 0)
+			near, far := b.dial(1, b.coflow)
+			must(near.Write(noise(1000)))
+			giveUp(b)
+			time.Sleep(200 * time.Millisecond)
+			late, _ := near.Write(noise(5000))
+			if read, _ := io.Copy(io.Discard, far); read < int64(1000+late) {
+				b.expectLoss()
+			}
+		})
+	}
+}

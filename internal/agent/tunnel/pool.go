@@ -170,7 +170,7 @@ func (p *pool) serve(orders io.Reader) {
 	members := slices.Collect(maps.Values(p.members))
 	p.mu.Unlock()
 	for _, m := range members {
-		m.close(errPoolClosed, nil)
+		m.close(errPoolClosed)
 	}
 	p.orders.finish()
 	end(errPoolClosed)
@@ -246,14 +246,15 @@ func (p *pool) apply(o Order) error {
 		if m == nil {
 			return refusal
 		}
-		m.close(refusal, nil)
+		m.close(refusal)
 	case o.Op == OpMove:
 		if err := p.move(m, o); err != nil && m != nil {
-			m.close(err, o.Written)
+			m.close(err)
 		}
 	case m == nil: // It has ended, and the owner is about to read so.
 	case o.Op == OpClose:
-		m.close(&Error{ClientFailed, closedByProgram}, nil)
+		m.release(nil)
+		m.close(&Error{ClientFailed, closedByProgram})
 	default:
 		m.release(o.Written)
 	}
@@ -287,13 +288,17 @@ func (m *pooledEntrance) checkNothingFollows(l *binding) error {
 	if l.isWhole() {
 		return nil
 	}
-	return &Error{TargetFailed, "it closed the connection, and the client wrote more after that"}
+	return &Error{ClientFailed, "it wrote more after its server or its pool had closed"}
 }
 
-// close resets the connection, as soon as its bindings are over or else after closingGrace.
-func (m *pooledEntrance) close(why error, offset *uint64) {
+// close resets the connection, as soon as its bindings are over or else after closingGrace. Unless the owner has released
+// the last binding, the client may write under it until then.
+func (m *pooledEntrance) close(why error) {
 	m.closeAfterBindings(why)
-	m.release(offset)
+	if m.last.current.Err() == nil {
+		m.last.unasked.Store(true)
+		m.endBinding(m.last, nil)
+	}
 	if m.ctx.Err() == nil && !m.inGrace {
 		m.inGrace = true
 		time.AfterFunc(closingGrace, func() { m.cancel(why) })
