@@ -181,6 +181,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D31: A removal left seals refused or waiting](a-removal-left-seals-refused-or-waiting.md)
 - 2027-01-06 [D43: A host that had left the cluster took uploads](a-host-that-had-left-took-uploads.md)
 - 2027-01-06 [K99: A client wrote on after its pool had closed](a-client-wrote-on-after-its-pool-had-closed.md)
+- 2027-01-06 [D47: An automatic removal passed for an answer](an-automatic-removal-passed-for-an-answer.md)
 
 ### Tunnels and pools
 

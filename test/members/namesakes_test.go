@@ -71,3 +71,18 @@ func TestAHostThatHasLeftTheClusterTakesNoConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRemovalOfASilentHostIsNoAnswerToASeal(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1)
+	s.start("c0", "h0")
+	s.awaitHealth(1)
+	s.joinAs("h7", "h7")
+	s.run("register", "job", "--tenant", "ads")
+	s.kill("h7")
+	s.run("settings", "--expire-hosts", "3s", "--remove-hosts", "3s")
+	s.run("seal", "job", "--tenant", "ads", "--tunnels")
+	if out, _ := s.try("wait", "job", "--tenant", "ads", "--timeout", "60s"); !strings.Contains(out, "a silent host has been removed") {
+		t.Error(out)
+	}
+}

@@ -23,6 +23,9 @@ func (r *Registry) noteDepartures(c Configure) {
 	if len(c.RemoveHosts) == 0 && (len(c.Hosts) == 0 || len(r.departures) == 0) {
 		return
 	}
+	if c.Unvouched {
+		r.vanishedBefore = r.lastID + 1
+	}
 	all := slices.Clone(r.departures)
 	for _, id := range c.RemoveHosts {
 		if h, known := r.setup.Host(id); known {

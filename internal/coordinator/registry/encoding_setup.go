@@ -37,6 +37,7 @@ func encodeConfigure(c Configure) *storev1.Configure {
 	}
 	out.FormedAlone = c.FormedAlone
 	out.MarkUnheard = c.MarkUnheard
+	out.Unvouched = c.Unvouched
 	out.Calls = each(c.Calls, func(a AdminCall) *storev1.AdminCall { return &storev1.AdminCall{Id: a.ID, Token: a.Token} })
 	out.Expiries = encodeExpiries(c.Expiries)
 	out.Revoked = encodeExpiries(c.Revoked)
@@ -75,6 +76,7 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 	}
 	c.FormedAlone = in.FormedAlone
 	c.MarkUnheard = in.MarkUnheard
+	c.Unvouched = in.Unvouched
 	c.Calls = each(in.Calls, func(a *storev1.AdminCall) AdminCall { return AdminCall{ID: a.Id, Token: a.Token} })
 	c.Expiries = d.expiries(in.Expiries)
 	c.Revoked = d.expiries(in.Revoked)

@@ -651,3 +651,23 @@ func TestASealWaitsForNoRemovedHost(t *testing.T) {
 		})
 	}
 }
+
+func TestAHostThatVanishedFailsOnlyTheOlderSealsThatNameNoHosts(t *testing.T) {
+	for name, c := range map[string]struct {
+		before coflow.ID
+		hosts  []coflow.Host
+		want   coflow.State
+	}{
+		"it names none":    {2, nil, coflow.Failed},
+		"it names another": {2, []coflow.Host{1}, coflow.Complete},
+		"it is younger":    {1, nil, coflow.Complete},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}, VanishedBefore: c.before})
+			l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: c.hosts})
+			l.beat(2*ackGracePeriod, 0, 1)
+			l.want(c.want, "")
+		})
+	}
+}

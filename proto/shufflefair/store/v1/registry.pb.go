@@ -1473,6 +1473,7 @@ type Configure struct {
 	Calls         []*AdminCall           `protobuf:"bytes,19,rep,name=calls" json:"calls,omitempty"`
 	FormedAlone   *bool                  `protobuf:"varint,20,opt,name=formed_alone,json=formedAlone" json:"formed_alone,omitempty"`
 	MarkUnheard   bool                   `protobuf:"varint,21,opt,name=mark_unheard,json=markUnheard" json:"mark_unheard,omitempty"`
+	Unvouched     bool                   `protobuf:"varint,22,opt,name=unvouched" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,6 +1651,13 @@ func (x *Configure) GetFormedAlone() bool {
 func (x *Configure) GetMarkUnheard() bool {
 	if x != nil {
 		return x.MarkUnheard
+	}
+	return false
+}
+
+func (x *Configure) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
 	}
 	return false
 }
@@ -2590,18 +2598,19 @@ func (x *AddedMember) GetAgents() string {
 type Registry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole setup, as the command that would make it. What it removes are the former tenants and hosts.
-	Setup         *Configure     `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
-	LastId        uint64         `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
-	Fences        []*Fence       `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
-	Live          []*Coflow      `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
-	Ended         []*Coflow      `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
-	ReservingTerm uint64         `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
-	Reserved      []*Reservation `protobuf:"bytes,7,rep,name=reserved" json:"reserved,omitempty"`
-	Datings       []*Dating      `protobuf:"bytes,20,rep,name=datings" json:"datings,omitempty"`
-	IntactFrom    uint64         `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
-	Departures    []*Departure   `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Setup          *Configure     `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
+	LastId         uint64         `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
+	Fences         []*Fence       `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
+	Live           []*Coflow      `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
+	Ended          []*Coflow      `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
+	ReservingTerm  uint64         `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
+	Reserved       []*Reservation `protobuf:"bytes,7,rep,name=reserved" json:"reserved,omitempty"`
+	Datings        []*Dating      `protobuf:"bytes,20,rep,name=datings" json:"datings,omitempty"`
+	IntactFrom     uint64         `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
+	Departures     []*Departure   `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
+	VanishedBefore uint64         `protobuf:"varint,23,opt,name=vanished_before,json=vanishedBefore" json:"vanished_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Registry) Reset() {
@@ -2702,6 +2711,13 @@ func (x *Registry) GetDepartures() []*Departure {
 		return x.Departures
 	}
 	return nil
+}
+
+func (x *Registry) GetVanishedBefore() uint64 {
+	if x != nil {
+		return x.VanishedBefore
+	}
+	return 0
 }
 
 // A Departure is a host that was removed while coflows were unfinished. Those have IDs below before.
@@ -3141,7 +3157,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06Expire\x12!\n" +
 	"\fspare_queued\x18\x01 \x01(\bR\vspareQueued\x12\x1f\n" +
 	"\vspare_ended\x18\x02 \x01(\bR\n" +
-	"spareEnded\"\x87\a\n" +
+	"spareEnded\"\xa5\a\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -3166,7 +3182,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\arevoked\x18\x12 \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\arevoked\x125\n" +
 	"\x05calls\x18\x13 \x03(\v2\x1f.shufflefair.store.v1.AdminCallR\x05calls\x12(\n" +
 	"\fformed_alone\x18\x14 \x01(\bB\x05\xaa\x01\x02\b\x01R\vformedAlone\x12!\n" +
-	"\fmark_unheard\x18\x15 \x01(\bR\vmarkUnheard\"1\n" +
+	"\fmark_unheard\x18\x15 \x01(\bR\vmarkUnheard\x12\x1c\n" +
+	"\tunvouched\x18\x16 \x01(\bR\tunvouched\"1\n" +
 	"\tAdminCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"x\n" +
@@ -3239,7 +3256,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xf5\x03\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\x9e\x04\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -3253,7 +3270,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"intactFrom\x12?\n" +
 	"\n" +
 	"departures\x18\x16 \x03(\v2\x1f.shufflefair.store.v1.DepartureR\n" +
-	"departures\"K\n" +
+	"departures\x12'\n" +
+	"\x0fvanished_before\x18\x17 \x01(\x04R\x0evanishedBefore\"K\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
