@@ -15,8 +15,11 @@ On real processes, six flows filled a port of 200 Mbps, and something was stoppe
 | the receiving agent | 103% | 109% |
 | the senders' agents | 103% | 104% |
 
-Only late readers give the picture that the audit saw. A gate that has stood still does not make up for the lost time.
+Of these, only late readers give the picture that the audit saw. A gate that has stood still does not make up for the lost time.
 The audit forgives a reader's lateness only if a probe in its process was late too, which need not be so when one thread waits for a core.
+
+The tester who checked every promise found a second way to it (A113). An append to the receiver's file of marks was held up for 70 ms, and in six of six tries the readers then read 151%.
+Payload waits for that append for up to 50 ms, after it has crossed the port, and is then handed over at once.
 
 **Fix.** None is needed. `port_capacity` bounds what is granted, and not how fast a program empties its buffers, so it held in every case.
 The grants of the audit's own run cannot be recovered. Its other measure, the bytes both written and read within a window, held there.

@@ -6,8 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // joinAs has a new machine, with a directory and an address of its own, take a host's name.
@@ -84,5 +87,24 @@ func TestTheRemovalOfASilentHostIsNoAnswerToASeal(t *testing.T) {
 	s.run("seal", "job", "--tenant", "ads", "--tunnels")
 	if out, _ := s.try("wait", "job", "--tenant", "ads", "--timeout", "60s"); !strings.Contains(out, "a silent host has been removed") {
 		t.Error(out)
+	}
+}
+
+// The former machine sleeps through its replacement, and then hears no coordinator. A seal would ask only its namesake.
+func TestAReplacedHostThatHearsNoCoordinatorTakesNoConnection(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D70", Symptom: "listening", Parallel: true}) {
+		return
+	}
+	s := newSite(t, 1, 2)
+	s.allowTunnels()
+	s.start("c0", "h0", "h1")
+	s.run("doctor", "--wait", "20s")
+	s.signal(syscall.SIGSTOP, "h0")
+	s.joinAs("h7", "h0", "--host", "h0")
+	ticket := s.register(s.connect("ads"), "job").Ticket
+	s.kill("c0")
+	s.signal(syscall.SIGCONT, "h0")
+	if answer := s.askForTunnel(ticket); strings.Contains(answer, `"listening"`) {
+		t.Errorf("the former h0 answers %s", answer)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // orderAt gives an order for connection 1, which applies from an offset on.
@@ -226,5 +227,24 @@ func TestBytesThatFollowAPoolsCloseBelongToTheirCoflow(t *testing.T) {
 				b.expectLoss()
 			}
 		})
+	}
+}
+
+// After its server's close, the client writes a little later in each round. The write must miss a window of microseconds to show the bug.
+func TestAWriteJustBeforeTheResetOfAPooledConnectionMakesNoCompleteCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K100", Symptom: "without its last byte", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	for id := range uint64(20) {
+		cf := b.register()
+		near, far := b.dial(1+id, cf)
+		far.Close()
+		time.Sleep(time.Duration(id) * 200 * time.Microsecond)
+		_, err := near.Write([]byte{1})
+		must(b.pool.Next())
+		if b.sealedState(cf, time.Minute).State == client.Complete && err == nil {
+			t.Errorf("coflow %d is complete without its last byte", cf.ID)
+		}
 	}
 }

@@ -382,3 +382,20 @@ func TestAMoveToANewTenantThatDiesWithAgentAndSurvivorMakesNoCompleteCoflow(t *t
 	replace()
 	b.expectArrivedIfComplete(theirs, far)
 }
+
+func TestAnIdlePoolThatDiesWithAgentAndSurvivorFailsNoOtherCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A112", Symptom: "has lost its record", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	b.dial(1, b.coflow)
+	b.park(1, b.coflow)
+	untouched := b.register()
+	survivor := b.survivor()
+	replace := b.pause()
+	b.check(survivor.Kill())
+	replace()
+	if cf := b.sealedState(untouched, time.Minute); cf.State != client.Complete {
+		t.Errorf("the coflow is %v: %s", cf.State, cf.Reason)
+	}
+}

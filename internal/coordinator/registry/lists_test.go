@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func longestSeal() (s coflow.Seal) {
@@ -81,5 +82,27 @@ func TestTheEntrancesOfOneTenantsEndedCoflowsAreBounded(t *testing.T) {
 	}
 	if his, hers := r.CountsOf(1).Ended, r.CountsOf(0).Ended; his != maxEndedEntrances/len(all) || hers != 1 {
 		t.Errorf("the registry keeps %d of the flood's coflows, and %d of the other tenant's", his, hers)
+	}
+}
+
+func TestAFloodOfWideRegistrationsGetsNoLargeTenantRefused(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C70", Symptom: "after another's flood"}) {
+		return
+	}
+	all := firstHosts(2000)
+	fill := func(r *Registry, tenant coflow.Tenant) (taken int) {
+		for ; ; taken++ {
+			reg := Register{Tenant: tenant, Name: fmt.Sprint(taken), Hosts: all}
+			if r.RoomForHosts(reg) != nil {
+				return taken
+			}
+			apply(t, r, 0, reg)
+		}
+	}
+	alone := fill(newCluster(t, Limits{TenantActive: 1}, 2000, 1, 1), 1)
+	r := newCluster(t, Limits{TenantActive: 1}, 2000, 1, 1)
+	fill(r, 0)
+	if beside := fill(r, 1); beside < alone {
+		t.Errorf("a tenant may have %d coflows that name all hosts, and %d after another's flood", alone, beside)
 	}
 }

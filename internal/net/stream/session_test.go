@@ -19,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // Package agent tests streams against the real agent. These tests script one, for what a real one rarely or never does.
@@ -335,5 +336,27 @@ func TestAReaderSeesTheEndOnlyOnceItsConfirmationHasLeft(t *testing.T) {
 	})
 	if _, err := r.Read(make([]byte, 1)); err != io.EOF || !reading.Load() {
 		t.Errorf("the reader got %v while its confirmation was still in its process", err)
+	}
+}
+
+// A million confirmations take a new agent seconds, for which a running flow must not stand still.
+func TestARunningFlowResumesAheadOfOldConfirmations(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C90", Symptom: "waits behind 100000"}) {
+		return
+	}
+	a, s := newScript(t)
+	must(s.Receive(t.Context(), Flow{}, false))
+	a.hear(wire.OpReceive)
+	s.mu.Lock()
+	s.confirmed[1] = make([]confirmation, 100_000)
+	s.mu.Unlock()
+	a.hangUp()
+	a.conn = <-a.accepted
+	ahead := 0
+	for m := new(wire.Local); m.ReadFrame(a.conn, new(bufchain.Chain)) == nil && m.Op == wire.OpReconfirm; {
+		ahead++
+	}
+	if ahead > 10_000 {
+		t.Errorf("the running flow waits behind %d confirmations", ahead)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // beat has some hosts report, with nothing to say, for a while.
@@ -290,4 +291,19 @@ func TestALaterAttemptWithTwoReceiversFailsItsCoflow(t *testing.T) {
 		l.report(2, attempt(0, attempts[1], wire.Delivered, 2))
 		l.want(coflow.Failed, "received by both")
 	}
+}
+
+// Neither host of the second attempt reaches the leader until after the seal.
+func TestAFinalCountHasARetryThatTheLeaderHadNotHeardOf(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A111", Symptom: "it completed with 100 bytes"}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	l.report(1, ack(0, 1))
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.beat(2*time.Second, 1)
+	retry := ack(0, 2)
+	retry.Acks[0].Attempt = 1
+	l.report(2, retry)
+	l.wantComplete(2 * flowSize)
 }
