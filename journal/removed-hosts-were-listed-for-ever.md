@@ -13,6 +13,6 @@ The setup keeps only the highest number that was removed. Tenants are treated in
 
 Dropping each entry after its certificate's year was the other option. It needs a clock that never jumps, and revives the certificate at any node whose clock is behind. The rule above needs no clock.
 
-**Cost.** The directory has two new fields, within protocol 10. Saved directories and snapshots of earlier builds still work. But a node of an earlier build does not refuse the hosts and tenants that this one has removed, so do not mix the two or go back.
+**Cost.** The directory has two new fields. A node of an earlier build would not refuse the hosts and tenants that this one has removed, so [the protocol was raised](an-upgrade-let-removed-hosts-back-in.md).
 
 **Test.** `TestRemovedHostsAreForgottenInTheEnd` and `TestNoRemovedHostsNumberIsGivenAgain` in `internal/coordinator/registry`, and `TestAnUnlistedHostIsRefusedUnlessItMayBeNewerThanTheDirectory` in `internal/agent`. `TestImpostors` and `TestTickets` try a removed host and tenant on a running cluster.

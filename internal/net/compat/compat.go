@@ -20,12 +20,12 @@ type Protocol uint8
 
 // The protocols that this build speaks. Oldest is never above the Newest of the previous release.
 const (
-	Oldest Protocol = 10
-	Newest Protocol = 10
+	Oldest Protocol = 11
+	Newest Protocol = 11
 )
 
 // First is the first protocol that a rolling upgrade can leave. Lower numbers are of builds before release 0.2.0.
-const First Protocol = 10
+const First Protocol = 11
 
 // ErrIncompatible says that two builds have no protocol in common. Trying again does not help.
 var ErrIncompatible = errors.New("incompatible releases")
