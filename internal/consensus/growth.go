@@ -83,7 +83,11 @@ type loneStart struct {
 // term until it adds a voter. It must not follow such a leader, who would take what it has committed alone for the cluster's entries.
 func (n *Node) checkRival(m Message) error {
 	start := n.loneStart
-	if start == nil || n.log.latest.Index != start.roster || m.Raft.GetTerm() <= start.term {
+	if start == nil || n.log.latest.Index != start.roster {
+		return nil
+	}
+	// The terms of another life say nothing of which came later. Only an operator's word sets this one above it.
+	if m.Raft.GetTerm() <= start.term && (!m.Origin.Differs(n.origin()) || n.refounded || n.cfg.TrustDisk) {
 		return nil
 	}
 	switch m.Raft.GetType() {

@@ -51,6 +51,7 @@ type guard struct {
 	poll
 	began   coflow.Time
 	waiting error    // why the member takes no part yet
+	origin  Origin   // of the life in which it is to take part, or zero if it knows none
 	horizon *horizon // nil until one is proved
 	saving  bool     // The third step has begun.
 
@@ -79,7 +80,9 @@ func (n *Node) receiveGuarded(m Message) {
 		g.members = Merge(g.members, m.Answer.Members, m.Answer.Latest.Voters)
 		n.recover()
 	case m.Copy != nil:
-		n.adopt(m.Copy)
+		if !m.Origin.Differs(g.origin) {
+			n.adopt(m.Copy)
+		}
 	default: // The cluster may have outgrown the configuration. Its leader then calls, and is worth asking.
 		g.members = Merge(g.members, []Member{m.From})
 	}
@@ -91,7 +94,22 @@ func (n *Node) recover() {
 	if g.saving {
 		return
 	}
-	h, err := n.proveHorizon()
+	// Another member may have counted this one's old acknowledgements, and then restarted and lost its disk. So only the
+	// answers to inquiries that left after the last restart was seen are sure to reflect what that member committed.
+	self, all := n.describe(), g.heard(n.now, g.restartSeen)
+	origin, err := n.chooseOrigin(self, all)
+	if err != nil {
+		g.horizon, g.waiting = nil, err
+		return
+	}
+	if origin != 0 && origin != g.origin {
+		g.origin, g.horizon = origin, nil
+	}
+	heard := withoutStrays(self, within(origin, all))
+	h, err := n.proveHorizon(self, heard)
+	if err != nil && len(within(origin, all)) < len(all) {
+		err = fmt.Errorf("%w; %w", err, errLives(append(all, self)))
+	}
 	// Each horizon is safe by itself, so the nearest counts: a farther one may end in entries that have since been lost.
 	if err == nil && (g.horizon == nil || h.last.Before(g.horizon.last)) {
 		g.horizon = &h
@@ -100,24 +118,19 @@ func (n *Node) recover() {
 	case g.horizon == nil:
 		g.waiting = err
 	case g.horizon.last == Position{}: // Nobody has a log, so the cluster is new.
-		n.restore(&Snapshot{Position: genesis, Roster: Roster{Index: genesis.Index, Voters: n.cfg.Members}})
+		n.restore(&Snapshot{Position: genesis, Origin: n.newOrigin(), Roster: Roster{Index: genesis.Index, Voters: n.cfg.Members}})
 		n.rejoin(genesis.Term)
 	case n.log.last.Before(g.horizon.last):
 		g.waiting = fmt.Errorf("it is catching up to entry %d of term %d", g.horizon.last.Index, g.horizon.last.Term)
-		n.fetch()
+		n.fetch(heard)
 	default:
 		n.rejoin(g.horizon.term)
 	}
 }
 
 // proveHorizon tries the proofs of docs/recovery.md in turn, and last the operator's word.
-func (n *Node) proveHorizon() (horizon, error) {
-	g := n.guard
-	self := n.describe()
-	// Another member may have counted this one's old acknowledgements, and then restarted and lost its disk. So only the
-	// answers to inquiries that left after the last restart was seen are sure to reflect what that member committed.
-	heard := withoutStrays(self, g.heard(n.now, g.restartSeen))
-	h, err := horizonFrom(self, heard, g.began)
+func (n *Node) proveHorizon(self Answer, heard []Answer) (horizon, error) {
+	h, err := horizonFrom(self, heard, n.guard.began)
 	if err == nil {
 		err = cmp.Or(n.checkGrowth(self, heard, h), n.checkLostEnd(heard))
 	}
@@ -225,12 +238,12 @@ func checkQuorums(self string, voters []Member, heard []Answer, term uint64, beg
 }
 
 // fetch asks for a log that reaches the horizon, from whoever has the newest.
-func (n *Node) fetch() {
+func (n *Node) fetch(heard []Answer) {
 	g := n.guard
 	if n.now < g.fetchAt {
 		return
 	}
-	source := newestOf(Answer{}, withoutStrays(n.describe(), g.heard(n.now, g.restartSeen)))
+	source := newestOf(Answer{}, heard)
 	if source.Last.Before(g.horizon.last) {
 		return
 	}

@@ -25,6 +25,7 @@ type Answer struct {
 	Incarnation uint64
 	Latest      Roster // as of the sender's last entry, whereas Members are those known to be committed
 	RosterIndex uint64 // of the entry that made Members, or 0
+	Refounded   bool   // This is the sender's first run since an operator made its disk the whole cluster's.
 
 	Nonce  Nonce           // The asker cites this if it gives a shutdown notice.
 	Notice *ShutdownNotice // of the asker's previous run, or of its present one
@@ -46,7 +47,7 @@ func (n *Node) answer(from *peer, m Message) {
 }
 
 func (n *Node) describe() Answer {
-	return Answer{Status: n.Status(), Incarnation: n.cfg.Incarnation, Latest: n.log.latest, RosterIndex: n.log.roster.Index}
+	return Answer{Status: n.Status(), Incarnation: n.cfg.Incarnation, Latest: n.log.latest, RosterIndex: n.log.roster.Index, Refounded: n.refounded}
 }
 
 // A poll asks some members again and again, and keeps their latest answers. Its times are on the monotonic clock.

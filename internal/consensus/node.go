@@ -49,6 +49,7 @@ type Node struct {
 	memo       Memo
 	memoRoster Roster     // the roster that reviseMemo saw last
 	loneStart  *loneStart // nil unless this run began as the only voter
+	refounded  bool       // as in Answer
 	disowned   error      // see Disown
 
 	peers     map[uint64]*peer // whoever has been heard from, by RaftID
@@ -62,6 +63,9 @@ type peer struct {
 	// The peer's latest request for a vote was for this term, and came from this incarnation, at this time on its clock.
 	campaignTerm, campaigner uint64
 	campaignAsked            coflow.Time
+	// The peer last spoke for another life of the cluster at foreignAt.
+	foreign   Origin
+	foreignAt coflow.Time
 	witnessState
 }
 
@@ -70,6 +74,7 @@ type peer struct {
 func New(now coflow.Time, cfg Config, disk Disk) *Node {
 	n := &Node{cfg: cfg, id: RaftID(cfg.Self.Name), now: now, peers: map[uint64]*peer{}, applied: disk.Snapshot.Index}
 	n.log.load(disk)
+	n.refounded = n.log.state.Vote == Refounded
 	n.memoRoster = n.log.latest
 	if cfg.Memo.Index >= n.log.latest.Index { // An older one is from before a refounding.
 		n.memo = cfg.Memo
@@ -124,6 +129,8 @@ func (n *Node) Receive(now coflow.Time, m Message) {
 	}
 	from := n.peer(m.From)
 	switch {
+	case m.Origin.Differs(n.origin()):
+		n.receiveForeign(from, m)
 	case m.Inquiry != nil:
 		n.answer(from, m)
 	case m.Fetch != nil:
@@ -167,7 +174,7 @@ func (n *Node) Output() Output {
 	if due && !n.capturing && n.applied > n.log.snapshot.Index {
 		n.capturing = true
 		n.log.grown = 0
-		n.out.Capture = &Snapshot{Position: n.log.position(n.applied), Roster: n.log.rosterAt(n.applied)}
+		n.out.Capture = &Snapshot{Position: n.log.position(n.applied), Origin: n.log.snapshot.Origin, Roster: n.log.rosterAt(n.applied)}
 	}
 	out := n.out
 	out.Write = n.log.beginWrite(n.now)
@@ -188,7 +195,7 @@ func (n *Node) snapshotAfter() int64 {
 func (n *Node) Status() Status {
 	s := Status{
 		Member: n.cfg.Self, Role: Follower, Leader: n.Leader().Name, Term: n.log.state.Term, Last: n.log.last,
-		Applied: n.applied, Members: n.log.roster.Voters, CaughtUp: n.raft != nil,
+		Origin: n.origin(), Applied: n.applied, Members: n.log.roster.Voters, CaughtUp: n.raft != nil,
 	}
 	if n.leading != nil {
 		s.Role = Leader
@@ -198,7 +205,7 @@ func (n *Node) Status() Status {
 	if len(s.Members) == 0 {
 		s.Members = n.cfg.Members
 	}
-	if err := n.Problem(); err != nil {
+	if err := cmp.Or(n.Problem(), n.checkForeigners()); err != nil {
 		s.Problem = err.Error()
 	}
 	return s
@@ -269,6 +276,7 @@ func (n *Node) send(to Member, m Message) {
 	m.From = n.cfg.Self
 	m.To = to
 	m.Incarnation = n.cfg.Incarnation
+	m.Origin = n.origin()
 	n.out.Messages = append(n.out.Messages, m)
 }
 

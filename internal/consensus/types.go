@@ -4,7 +4,7 @@
 //
 // The protocol is go.etcd.io/raft's. This package adds what that library leaves to its user: when to stand for
 // election (election.go), what waits for the disk (storage.go), and a guard that keeps a member out of Raft until its
-// disk is known to be current (guard.go, inquiry.go, growth.go, shutdown.go). What only a leader does is in leader.go.
+// disk is known to be current (guard.go, inquiry.go, growth.go, origin.go, shutdown.go). What only a leader does is in leader.go.
 package consensus
 
 import (
@@ -76,6 +76,7 @@ type Entry struct {
 // A Snapshot stands for the log up to its Position.
 type Snapshot struct {
 	Position
+	Origin Origin // zero if an earlier build began the log
 	Roster Roster
 	State  []byte // the state machine's. It is empty in the snapshot with which a cluster forms.
 }
@@ -86,6 +87,7 @@ type Message struct {
 	From, To Member
 	// Incarnation is the sender's. ReplyTo, unless zero, is the only incarnation of the recipient that may act on it.
 	Incarnation, ReplyTo uint64
+	Origin               Origin // of the sender's log
 
 	Raft     *raftpb.Message
 	Snapshot *Snapshot   // This goes with Raft's MsgSnap, which has only the position.
@@ -137,6 +139,7 @@ type Status struct {
 	Role     string
 	Leader   string
 	Term     uint64
+	Origin   Origin
 	Last     Position
 	Applied  uint64
 	Members  []Member // the voters that its log names, or else the configured ones

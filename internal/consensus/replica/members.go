@@ -58,6 +58,10 @@ func (r *Replica) Add(ctx context.Context, m Member) error {
 	if s.Role == Unreachable {
 		return fmt.Errorf("%w: start %s first, with an empty data directory: %s", ErrRefused, m.Name, s.Problem)
 	}
+	if s.Origin.Differs(r.Status().Origin) {
+		return fmt.Errorf("%w: %s holds the log of another cluster, or of another life of this one; stop it and the others that do, "+
+			"list all members in its configuration, and move its data directory aside", ErrRefused, m.Name)
+	}
 	if !consensus.Includes(s.Members, r.cfg.Name) && s.Role == Leader {
 		return fmt.Errorf("%w: %s leads a cluster of its own; list all members in its configuration, and empty its data directory", ErrRefused, m.Name)
 	}

@@ -21,9 +21,10 @@ const backupFormat = 1
 // A backup is a backupHeader, as one line of JSON, and then a snapshot of the state machine.
 type backupHeader struct {
 	owner
-	Taken  time.Time `json:"taken"`
-	Last   Position  `json:"last"`
-	SHA256 string    `json:"sha256"`
+	Taken  time.Time        `json:"taken"`
+	Last   Position         `json:"last"`
+	Origin consensus.Origin `json:"origin,omitempty"`
+	SHA256 string           `json:"sha256"`
 }
 
 func digest(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(state)) }
@@ -39,24 +40,24 @@ func (r *Replica) Backup(ctx context.Context) ([]byte, error) {
 	}
 	header, err := json.Marshal(backupHeader{
 		owner: owner{Format: backupFormat, Cluster: r.cfg.Cluster},
-		Taken: time.Now().UTC(), Last: r.Status().Last, SHA256: digest(state.Bytes()),
+		Taken: time.Now().UTC(), Last: r.Status().Last, Origin: r.Status().Origin, SHA256: digest(state.Bytes()),
 	})
 	return append(append(header, '\n'), state.Bytes()...), err
 }
 
-func readBackup(backup []byte, cluster string) (Position, []byte, error) {
+func readBackup(backup []byte, cluster string) (backupHeader, []byte, error) {
 	line, state, _ := bytes.Cut(backup, []byte("\n"))
 	var header backupHeader
 	if json.Unmarshal(line, &header) != nil || header.SHA256 == "" {
-		return Position{}, nil, fmt.Errorf("%w: its first line is not a backup's", ErrBadBackup)
+		return header, nil, fmt.Errorf("%w: its first line is not a backup's", ErrBadBackup)
 	}
 	if err := (owner{Format: backupFormat, Cluster: cluster}).accept(header.owner, "the backup"); err != nil {
-		return Position{}, nil, err
+		return header, nil, err
 	}
 	if header.SHA256 != digest(state) {
-		return Position{}, nil, fmt.Errorf("%w: its checksum is wrong; use another copy", ErrBadBackup)
+		return header, nil, fmt.Errorf("%w: its checksum is wrong; use another copy", ErrBadBackup)
 	}
-	return header.Last, state, nil
+	return header, state, nil
 }
 
 // An era is the second, counted from firstEra, in which a cluster was refounded. Nobody knows how far the lost log
@@ -79,7 +80,7 @@ func Ticks(at time.Time) uint64 {
 
 // Refound makes a stopped member the only one of its cluster, with the state in backup, or with a nil backup the
 // state in its own directory. Whatever only the others knew is lost. The new log counts as newer than any of
-// theirs, so they can be added again as they are.
+// theirs, so they can be added again as they are, unless they are of another life.
 //
 // Before the state is saved, renew may change sm. Its era is higher than any before, and rises by one each second.
 func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, renew func(era uint64) error) (err error) {
@@ -95,7 +96,7 @@ func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, re
 	if err := othersStopped(ctx, cfg); err != nil {
 		return err
 	}
-	last, err := load(cfg, disk, sm, backup)
+	last, origin, err := load(cfg, disk, sm, backup)
 	if err != nil {
 		return err
 	}
@@ -114,8 +115,10 @@ func Refound(ctx context.Context, cfg Config, sm StateMachine, backup []byte, re
 	// The snapshot's rename is the moment of change, since it overtakes the log.
 	at := Position{Term: max(era<<eraTermBits, max(last.Term, disk.Last().Term, disk.State.Term)+1), Index: era << EraBits}
 	err = dir.Write(&consensus.Write{
-		Snapshot: &consensus.Snapshot{Position: at, Roster: consensus.Roster{Index: at.Index, Voters: []Member{cfg.self()}}, State: state.Bytes()},
-		State:    consensus.HardState{Term: at.Term, Vote: consensus.Refounded, Commit: at.Index},
+		Snapshot: &consensus.Snapshot{
+			Position: at, Origin: origin, Roster: consensus.Roster{Index: at.Index, Voters: []Member{cfg.self()}}, State: state.Bytes(),
+		},
+		State: consensus.HardState{Term: at.Term, Vote: consensus.Refounded, Commit: at.Index},
 	})
 	if err != nil {
 		return err
@@ -133,22 +136,26 @@ func othersStopped(ctx context.Context, cfg Config) error {
 	return nil
 }
 
-// load fills sm, and returns the place in the log that it stands for.
-func load(cfg Config, disk consensus.Disk, sm StateMachine, backup []byte) (Position, error) {
+// load fills sm, and returns the place in the log that it stands for. The origin is the one that the other members are
+// likely to have: that of this member's log, or else the backup's.
+func load(cfg Config, disk consensus.Disk, sm StateMachine, backup []byte) (Position, consensus.Origin, error) {
 	if backup != nil {
-		last, state, err := readBackup(backup, cfg.Cluster)
+		header, state, err := readBackup(backup, cfg.Cluster)
 		if err != nil {
-			return last, err
+			return Position{}, 0, err
 		}
-		return last, sm.Restore(bytes.NewReader(state))
+		if disk.Last() != (Position{}) {
+			header.Origin = disk.Snapshot.Origin
+		}
+		return header.Last, header.Origin, sm.Restore(bytes.NewReader(state))
 	}
 	if disk.Last() == (Position{}) {
-		return Position{}, fmt.Errorf("%w: %s is empty; use another member, or restore a backup", ErrRefused, cfg.Dir)
+		return Position{}, 0, fmt.Errorf("%w: %s is empty; use another member, or restore a backup", ErrRefused, cfg.Dir)
 	}
 	if err := restore(sm, &disk.Snapshot); err != nil {
-		return Position{}, err
+		return Position{}, 0, err
 	}
 	// Entries not known to be committed are applied too: any of them may have been acknowledged.
 	sm.Apply(commands(disk.Entries)...)
-	return disk.Last(), nil
+	return disk.Last(), disk.Snapshot.Origin, nil
 }

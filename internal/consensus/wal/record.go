@@ -60,7 +60,7 @@ func decodeFrame(body []byte) (*consensus.Write, error) {
 
 func encodeSnapshot(s *consensus.Snapshot) ([]byte, error) {
 	text, err := proto.Marshal(&storev1.Snapshot{
-		Term: s.Term, Index: s.Index, State: s.State,
+		Term: s.Term, Index: s.Index, Origin: uint64(s.Origin), State: s.State,
 		RosterIndex: s.Roster.Index, Voters: encodeMembers(s.Roster.Voters), Learners: encodeMembers(s.Roster.Learners),
 	})
 	return order.AppendUint32(text, crc32.Checksum(text, castagnoli)), err
@@ -73,7 +73,7 @@ func decodeSnapshot(text []byte) (consensus.Snapshot, bool) {
 		return consensus.Snapshot{}, false
 	}
 	return consensus.Snapshot{
-		Position: consensus.Position{Term: s.Term, Index: s.Index}, State: s.State,
+		Position: consensus.Position{Term: s.Term, Index: s.Index}, Origin: consensus.Origin(s.Origin), State: s.State,
 		Roster: consensus.Roster{Index: s.RosterIndex, Voters: decodeMembers(s.Voters), Learners: decodeMembers(s.Learners)},
 	}, true
 }

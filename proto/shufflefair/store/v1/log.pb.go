@@ -347,10 +347,12 @@ type Snapshot struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The entry that last changed the members.
-	RosterIndex   uint64    `protobuf:"varint,3,opt,name=roster_index,json=rosterIndex,proto3" json:"roster_index,omitempty"`
-	Voters        []*Member `protobuf:"bytes,4,rep,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []*Member `protobuf:"bytes,5,rep,name=learners,proto3" json:"learners,omitempty"`
-	State         []byte    `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	RosterIndex uint64    `protobuf:"varint,3,opt,name=roster_index,json=rosterIndex,proto3" json:"roster_index,omitempty"`
+	Voters      []*Member `protobuf:"bytes,4,rep,name=voters,proto3" json:"voters,omitempty"`
+	Learners    []*Member `protobuf:"bytes,5,rep,name=learners,proto3" json:"learners,omitempty"`
+	State       []byte    `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	// The formation of the cluster from which the log descends, or 0 if an earlier build began it.
+	Origin        uint64 `protobuf:"fixed64,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +429,13 @@ func (x *Snapshot) GetState() []byte {
 	return nil
 }
 
+func (x *Snapshot) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 var File_shufflefair_store_v1_log_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_log_proto_rawDesc = "" +
@@ -451,14 +460,15 @@ const file_shufflefair_store_v1_log_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"z\n" +
 	"\x06Change\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.shufflefair.store.v1.MemberR\x06member\x12:\n" +
-	"\bsuffrage\x18\x02 \x01(\x0e2\x1e.shufflefair.store.v1.SuffrageR\bsuffrage\"\xdd\x01\n" +
+	"\bsuffrage\x18\x02 \x01(\x0e2\x1e.shufflefair.store.v1.SuffrageR\bsuffrage\"\xf5\x01\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
 	"\froster_index\x18\x03 \x01(\x04R\vrosterIndex\x124\n" +
 	"\x06voters\x18\x04 \x03(\v2\x1c.shufflefair.store.v1.MemberR\x06voters\x128\n" +
 	"\blearners\x18\x05 \x03(\v2\x1c.shufflefair.store.v1.MemberR\blearners\x12\x14\n" +
-	"\x05state\x18\x06 \x01(\fR\x05state*N\n" +
+	"\x05state\x18\x06 \x01(\fR\x05state\x12\x16\n" +
+	"\x06origin\x18\a \x01(\x06R\x06origin*N\n" +
 	"\bSuffrage\x12\x18\n" +
 	"\x14SUFFRAGE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10SUFFRAGE_LEARNER\x10\x01\x12\x12\n" +
