@@ -326,6 +326,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C68: A repeated confirmation was answered before it was saved](a-repeated-confirmation-was-answered-unsaved.md)
 - 2027-01-06 [C69: A restart counted finished flows twice](a-restart-counted-finished-flows-twice.md)
 - 2027-01-06 [D42: A drained host took flows from an uninformed one](a-drained-host-took-flows-from-an-uninformed-one.md)
+- 2027-01-06 [N121: A confirmation of a failed flow succeeded](a-confirmation-of-a-failed-flow-succeeded.md)
+- 2027-01-06 [N122: A reader exited while its agent restarted](a-reader-exited-while-its-agent-restarted.md)
+- 2027-01-06 [N123: A copy to a slow writer was abandoned](a-copy-to-a-slow-writer-was-abandoned.md)
 
 ### The log and the disks
 

@@ -10,6 +10,6 @@
 
 **Fix.** A reader returns `io.EOF` only once the kernel has its confirmation.
 
-**Cost.** The last read waits while the agent's socket is full, until its context ends. With no agent to write to, the confirmation still waits in the process; `ConfirmExplicitly` and `Confirm` wait for the agent's word.
+**Cost.** The last read waits while the agent's socket is full, until its context ends. [A later fix](a-reader-exited-while-its-agent-restarted.md) covers an agent that is restarting.
 
 **Test.** `TestAReaderSeesTheEndOnlyOnceItsConfirmationHasLeft` in `internal/net/stream`.

@@ -10,6 +10,6 @@
 
 **Fix.** To a pipe or a socket, `recv` writes 4 KB at a time, which is the step in which a pipe makes room.
 
-**Cost.** More system calls for such an output, which were not measured. A Go program that gives its reader to `io.Copy` still takes up to 256 KB at once, and nothing shows how far its own writer has come with them.
+**Cost.** More system calls for such an output, which were not measured. [A later fix](a-copy-to-a-slow-writer-was-abandoned.md) covers `io.Copy` in Go.
 
 **Test.** `TestASlowProgramBehindRecvKeepsItsCoflowAlive` in `test/streams`.

@@ -223,10 +223,10 @@ func (s *session) open(m *wire.Local) error {
 			err = a.openListener(at, ticket)
 		case wire.OpReconfirm:
 			a.core.ExpectReader(a.now, at.key, readerOf(m))
-			a.core.Reconfirm(a.now, ticket, at.key, a.receipts.proven(at.key, m), m.Writer())
+			refusal := a.core.Reconfirm(a.now, ticket, at.key, a.receipts.proven(at.key, m), m.Writer())
 			s.remembered[ticket.Coflow] = true
 			if m.Stream != 0 { // This waits until the acknowledgement is saved.
-				at.close(nil)
+				at.close(refusal)
 			}
 		}
 	}

@@ -85,6 +85,7 @@ func (b *base) startOn(conn *sock.Conn, e endpoint) {
 		b.how = wire.Resumed
 	}
 	b.conn = conn
+	b.changed.Broadcast()
 	if conn == nil {
 		return
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
@@ -258,27 +259,48 @@ func (r *Reader) take(batch *bufchain.Chain, n int) (err error) {
 }
 
 // awaitConfirmationSent returns once the kernel has the confirmation, so that the process may exit. Another goroutine may be
-// writing to the agent, and would otherwise be left to send it.
+// writing to the agent, or the agent may be restarting.
 func (r *Reader) awaitConfirmationSent() {
 	r.mu.Lock()
-	conn := r.conn
-	r.mu.Unlock()
-	if conn == nil {
-		return
+	defer r.mu.Unlock()
+	for !r.over && r.ctx.Err() == nil {
+		conn := r.conn
+		r.mu.Unlock()
+		sent := conn != nil && awaitWritten(r.ctx, conn)
+		r.mu.Lock()
+		if sent {
+			return
+		}
+		unwatch := context.AfterFunc(r.ctx, r.wake)
+		for r.conn == conn && !r.over && r.ctx.Err() == nil {
+			r.changed.Wait()
+		}
+		unwatch()
 	}
+}
+
+// awaitWritten reports whether the kernel has taken all that is queued, before the connection has failed or ctx has ended.
+func awaitWritten(ctx context.Context, conn *sock.Conn) bool {
 	queued := conn.Queued()
-	if conn.Written() >= queued {
-		return
+	conn.Flush()
+	if conn.Written() < queued {
+		over := make(chan struct{})
+		go func() {
+			defer close(over)
+			conn.WaitFor(queued)
+		}()
+		select {
+		case <-over:
+		case <-ctx.Done():
+		}
 	}
-	sent := make(chan struct{})
-	go func() {
-		defer close(sent)
-		conn.WaitFor(queued)
-	}()
-	select {
-	case <-sent:
-	case <-r.ctx.Done():
-	}
+	return conn.Written() >= queued
+}
+
+func (r *Reader) wake() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.changed.Broadcast()
 }
 
 func (r *Reader) Read(p []byte) (int, error) {
@@ -287,20 +309,36 @@ func (r *Reader) Read(p []byte) (int, error) {
 	return batch.Take(p), err
 }
 
-// WriteTo writes the rest of the flow to w without copying it first. What a failed write has not taken stays unread.
+// minPiece is what WriteTo gives a slow writer at a time.
+const minPiece = 4 << 10
+
+// WriteTo writes the rest of the flow to w without copying it first. What a failed write has not taken stays unread. The flow
+// is seen to move only between two writes, so each is no larger than w has shown that it takes quickly.
 func (r *Reader) WriteTo(w io.Writer) (total int64, err error) {
 	var batch bufchain.Chain
 	defer r.putBack(&batch)
+	r.mu.Lock()
+	piece, paced := bufchain.MaxPiece, r.forwardedUnread == nil // One that forwards says by itself what its program has read.
+	r.mu.Unlock()
+	if paced {
+		piece = minPiece
+	}
 	for {
-		if err := r.take(&batch, bufchain.MaxPiece); err == io.EOF {
+		if err := r.take(&batch, piece); err == io.EOF {
 			return total, nil
 		} else if err != nil {
 			return total, err
 		}
+		began := time.Now()
 		n, err := writeOut(w, &batch)
 		total += int64(n)
 		if err != nil {
 			return total, err
+		}
+		if took := time.Since(began); paced && took > takenPeriod/4 {
+			piece = max(piece/2, minPiece)
+		} else if took < takenPeriod/8 && n == piece {
+			piece = min(2*piece, bufchain.MaxPiece)
 		}
 	}
 }
@@ -339,11 +377,7 @@ func (r *Reader) Confirm(ctx context.Context) error {
 	}
 	r.confirm()
 	r.unlock()
-	defer context.AfterFunc(ctx, func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.changed.Broadcast()
-	})()
+	defer context.AfterFunc(ctx, r.wake)()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for !r.over {

@@ -360,3 +360,50 @@ func TestARunningFlowResumesAheadOfOldConfirmations(t *testing.T) {
 		t.Errorf("the running flow waits behind %d confirmations", ahead)
 	}
 }
+
+func TestAReaderSeesTheEndOnlyOnceARestartedAgentCanHearOfIt(t *testing.T) {
+	a, s := newScript(t)
+	var away atomic.Bool
+	dial := s.dial
+	s.dial = func() (*net.UnixConn, error) {
+		if away.Load() {
+			return nil, syscall.ECONNREFUSED
+		}
+		return dial()
+	}
+	r := must(s.Receive(t.Context(), Flow{}, false))
+	stream := a.hear(wire.OpReceive).Stream
+	a.say(wire.Local{Op: wire.OpEnd, Stream: stream}, "")
+	away.Store(true)
+	a.hangUp()
+	for lost := false; !lost; time.Sleep(time.Millisecond) {
+		s.mu.Lock()
+		lost = s.conn == nil
+		s.mu.Unlock()
+	}
+	time.AfterFunc(200*time.Millisecond, func() { away.Store(false) })
+	if _, err := r.Read(make([]byte, 1)); err != io.EOF || away.Load() {
+		t.Errorf("the reader got %v while no agent could hear of it", err)
+	}
+	a.hear(wire.OpReconfirm)
+}
+
+type slowWriter struct{ largest int }
+
+func (w *slowWriter) Write(p []byte) (int, error) {
+	w.largest = max(w.largest, len(p))
+	time.Sleep(takenPeriod / 4)
+	return len(p), nil
+}
+
+func TestACopyGivesASlowWriterLittleAtATime(t *testing.T) {
+	a, s := newScript(t)
+	r := must(s.Receive(t.Context(), Flow{}, true))
+	stream := a.hear(wire.OpReceive).Stream
+	a.say(wire.Local{Op: wire.OpData, Stream: stream}, strings.Repeat("x", 16<<10))
+	a.say(wire.Local{Op: wire.OpEnd, Stream: stream, Offset: 16 << 10}, "")
+	var slow slowWriter
+	if n, err := io.Copy(&slow, r); n != 16<<10 || err != nil || slow.largest > 4<<10 {
+		t.Errorf("it copied %d bytes, %d of them in one write: %v", n, slow.largest, err)
+	}
+}

@@ -172,8 +172,9 @@ func (h *Host) confirm(now coflow.Time, in *Inbound, size coflow.Bytes) {
 	h.endInbound(now, in, nil)
 }
 
-// Reconfirm says that an earlier incarnation of this agent had a flow of that size and writer confirmed. The size may be Unproved.
-func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes, writer coflow.Writer) {
+// Reconfirm says that an earlier incarnation of this agent had a flow of that size and writer confirmed. The size may be Unproved. It fails if the
+// flow stays unacknowledged, as when it has failed here meanwhile.
+func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes, writer coflow.Writer) error {
 	c := h.coflowFor(now, t)
 	proved := max(size, 0)
 	if in := h.inbound.byKey[key]; in != nil {
@@ -188,13 +189,29 @@ func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, s
 		in.reviewed = proved
 		h.confirm(now, in, size)
 		c.ports[coflow.Ingress].outcomes.add(key, outcome{peer: in.Peer, anyPeer: !in.opened() || impostor, size: proved, writer: writer})
-	} else if _, known := c.ports[coflow.Ingress].outcomes.find(key); !known && !c.state.Ended() && !h.tooManyAcks(c) {
+		return nil
+	}
+	earlier, known := c.ports[coflow.Ingress].outcomes.find(key)
+	_, delivered := h.oldDeliveries.find(key)
+	logged := key.Attempt == 0 && c.acks.restored.Has(key.Flow)
+	var refusal error
+	switch {
+	case c.state.Ended():
+	case known:
+		refusal = earlier.err
+	case h.tooManyAcks(c):
+		refusal = fmt.Errorf("%w to remember for this tenant", ErrTooManyFlows)
+	default:
 		c.ports[coflow.Ingress].outcomes.add(key, outcome{anyPeer: true, size: proved, writer: writer})
-		if key.Attempt > 0 || !c.acks.restored.Has(key.Flow) {
+		if !logged {
 			h.acknowledge(now, c, key, h.config.Host, size, writer)
 		}
 		h.reportBy(now)
 	}
+	if refusal == nil || delivered || logged {
+		return nil
+	}
+	return fmt.Errorf("%v was not acknowledged: %w", key, refusal)
 }
 
 // AbortReceive gives a flow up.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 var retry = coflow.FlowKey{Coflow: first.Coflow, Attempt: 1}
@@ -275,5 +276,30 @@ func TestFlowsThatAreConfirmedAgainAfterARestartCountOnce(t *testing.T) {
 	confirmAll()
 	if a.allFinished != flows {
 		t.Errorf("%d flows count as %d towards the tenant's limit", flows, a.allFinished)
+	}
+}
+
+func TestAConfirmationFailsIfItsFlowHasFailedAtTheNewAgent(t *testing.T) {
+	s := newTestNet(t, 2)
+	out := s.flow(first, 0, 1, coflow.GB, coflow.GB)
+	s.run(time.Millisecond)
+	s.hosts[0].AbortSend(s.now, out, "the task failed")
+	s.run(time.Second)
+	if err := s.hosts[1].Reconfirm(s.now, ticket, first, 1000, 0); !errors.Is(err, ErrAborted) {
+		t.Errorf("nothing is acknowledged, and its reader is told %v", err)
+	}
+}
+
+func TestAResumedRetryOutlivesTheRecordOfItsCompleteCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N120", Symptom: "it is forgotten"}) {
+		return
+	}
+	s := newTestNet(t, 1)
+	if _, err := s.hosts[0].Attach(s.now, ticket, retry, coflow.MB, coflow.GB); err != nil {
+		t.Fatal(err)
+	}
+	s.endCoflow(coflow.Forgotten)
+	if err := s.hosts[0].ends[retry]; err != nil {
+		t.Error(err)
 	}
 }

@@ -1,0 +1,15 @@
+# A reader exited while its agent restarted (N122)
+
+2027-01-06
+
+**Found by.** A tester of [C66's fix](a-reader-exited-before-its-confirmation-had-left.md).
+
+**How it showed.** A task read its buffered bytes to their end while its agent restarted, closed its client and exited. The writer failed, and the coflow never completed.
+
+**Cause.** With no agent to write to, `io.EOF` was returned at once.
+
+**Fix.** It waits for the next agent, as any other read does.
+
+**Cost.** The last read may wait for up to a minute. An agent that dies with a confirmation unread in its socket still loses it, if the task has exited. Only `Confirm` waits for the agent's word.
+
+**Test.** `TestAReaderSeesTheEndOnlyOnceARestartedAgentCanHearOfIt` in `internal/net/stream`.
