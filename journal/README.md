@@ -182,6 +182,10 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D43: A host that had left the cluster took uploads](a-host-that-had-left-took-uploads.md)
 - 2027-01-06 [K99: A client wrote on after its pool had closed](a-client-wrote-on-after-its-pool-had-closed.md)
 - 2027-01-06 [D47: An automatic removal passed for an answer](an-automatic-removal-passed-for-an-answer.md)
+- 2027-01-06 [T200: An exit vouched for a client that wrote on](an-exit-vouched-for-a-client-that-wrote-on.md)
+- 2027-01-06 [T201: A closed socket passed for one with no more bytes](a-closed-socket-passed-for-one-with-no-more-bytes.md)
+- 2027-01-06 [T202: A reset met the next request](a-reset-met-the-next-request.md)
+- 2027-01-06 [D80: A replacement passed for an answer](a-replacement-passed-for-an-answer.md)
 
 ### Tunnels and pools
 
@@ -298,6 +302,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K97: A stranger's refusal failed the owner's block](a-strangers-refusal-failed-the-owners-block.md)
 - 2027-01-06 [K98: A deadline that had passed failed a job](a-passed-deadline-failed-a-job.md)
 - 2027-01-06 [D45: The doctor failed on a draining host](the-doctor-failed-on-a-draining-host.md)
+- 2027-01-06 [T203: A dropped wrapper ended a failed stream](a-dropped-wrapper-ended-a-failed-stream.md)
 
 ### Streams and files
 

@@ -106,7 +106,7 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 		self.Number = h.ID
 		change.Hosts = []registry.Host{h}
 		if namesake, known := old.HostNamed(self.Name); known && namesake.ID != h.ID {
-			change.RemoveHosts = []coflow.Host{namesake.ID}
+			change.RemoveHosts, change.Unvouched = []coflow.Host{namesake.ID}, true
 		}
 		return err
 	})

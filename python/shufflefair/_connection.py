@@ -127,9 +127,9 @@ class _Socket(socket.socket):
         file = self._original._watch_makefile(self, super().makefile, *args, **settings)
         if file.writable():
             self.files.add(file)
-            raw = getattr(getattr(file, "buffer", file), "raw", None)
-            if raw is not None:  # `io` calls this when it finalizes the file, or one that the program has put around it.
-                raw._dealloc_warn = self._note_dropped_file
+            binary = getattr(file, "buffer", file)
+            # `io` calls this when it finalizes the file, or one that the program has put around it.
+            getattr(binary, "raw", binary)._dealloc_warn = self._note_dropped_file
         return file
 
     def _decref_socketios(self) -> None:

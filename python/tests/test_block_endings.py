@@ -945,6 +945,15 @@ class Endings(unittest.TestCase):
         for send in in_its_with, in_a_file:
             self.check_a_try(outcomes, send, "a clean end after 0 bytes")
 
+    def test_a_try_that_fails_in_a_file_of_the_bare_descriptor_is_reset(self):
+        def send(s, fails):
+            with open(s.detach(), "wb") as file:
+                file.write(bytes(5))
+                if fails:
+                    raise ValueError
+
+        self.check_a_try(self.serve(read_to_the_end), send, "a clean end after 5 bytes")
+
     def check_a_try(self, outcomes, send, whole):
         """A try that fails must be reset, though its block succeeds. The same try without the failure must end cleanly."""
         for fails, want in (True, "reset"), (False, whole):
@@ -959,14 +968,15 @@ class Endings(unittest.TestCase):
     def test_a_file_that_is_dropped_ends_no_stream_of_a_failed_job(self):
         def opened(c, mode):
             with c.connect("h1", PORT) as s:
-                return io.TextIOWrapper(s.makefile("wb")) if mode == "wrapped" else s.makefile(mode)
+                return io.TextIOWrapper(s.makefile(*mode)) if isinstance(mode, tuple) else s.makefile(mode)
 
         def write_and_drop(file, data):
             file.write(data)
             file.flush()  # Python itself loses what a two-way file holds when it is dropped.
 
         outcomes = self.serve(read_to_the_end)
-        for mode, data in ("wb", bytes(5)), ("rwb", bytes(5)), ("w", "hello"), ("wrapped", "hello"):
+        for mode in "wb", "rwb", "w", ("wb",), ("wb", 0), ("rwb",):  # A tuple is for a file within one of text.
+            data = bytes(5) if mode in ("wb", "rwb") else "hello"
             with self.subTest(mode):
                 with self.assertRaises(ValueError), self.client.coflow() as c:
                     write_and_drop(opened(c, mode), data)

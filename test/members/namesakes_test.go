@@ -108,3 +108,17 @@ func TestAReplacedHostThatHearsNoCoordinatorTakesNoConnection(t *testing.T) {
 		t.Errorf("the former h0 answers %s", answer)
 	}
 }
+
+func TestAReplacementIsNoAnswerToASealThatWaits(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.start("c0", "h0", "h1")
+	s.run("doctor", "--wait", "20s")
+	s.run("register", "job", "--tenant", "ads")
+	s.kill("h0")
+	s.run("seal", "job", "--tenant", "ads", "--tunnels")
+	s.joinAs("h7", "h0", "--host", "h0")
+	if out, _ := s.try("wait", "job", "--tenant", "ads", "--timeout", "60s"); !strings.Contains(out, "has been removed or replaced") {
+		t.Error(out)
+	}
+}

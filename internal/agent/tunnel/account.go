@@ -159,7 +159,7 @@ func (m *pooledEntrance) lostNothing(l *binding, pair *flowPair, why error) bool
 		return false
 	}
 	account, done := m.accountOf(l)
-	return done && pair.exitAgrees(account)
+	return done && l.isWhole() && pair.exitAgrees(account)
 }
 
 // clientsAccount returns the entrance's account of a plain tunnel, if the client has ended its stream and has read all that came.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A pooled is one end of a connection that outlives its coflows. The connection is bound to one coflow after another, and
@@ -322,7 +323,8 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	if c.orders != nil && l.current.Err() == nil {
 		l.unasked.Store(true)
 	}
-	if c.endBinding(l, nil) && c.orders != nil {
+	serverClosed := c.endBinding(l, nil) && c.orders != nil
+	if serverClosed {
 		c.closeAfterBindings(&Error{TargetFailed, closedByProgram})
 	}
 	l.received = c.socket.written.Load()
@@ -332,7 +334,55 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	}
 	unread := c.socket.awaitRead(c.ctx, l.received)
 	close(l.taken)
+	if unread == nil && l.unasked.Load() { // Once the flow is confirmed, the exit vouches for the binding.
+		if err := c.checkNothingFollows(l, serverClosed); err != nil {
+			return err
+		}
+	}
 	return confirm(c.ctx, in, unread)
+}
+
+// nextRequestGrace is how long a client has after reading its server's last answer, before it is reset. In that time it is
+// likely to write again or be parked, and a write that met the reset could be lost unseen.
+const nextRequestGrace = 200 * time.Millisecond
+
+// checkNothingFollows ends the client's time to write under a binding that has ended unasked, and fails if it has written more.
+func (c *pooled) checkNothingFollows(l *binding, serverClosed bool) error {
+	if err := c.await(l.read); err != nil {
+		return err
+	}
+	for until := time.Now().Add(nextRequestGrace); serverClosed && l.releasedAt.Load() == nil && time.Now().Before(until); {
+		if !clock.Pause(c.ctx, nextRequestGrace/40) {
+			return context.Cause(c.ctx)
+		}
+	}
+	if l.releasedAt.Load() == nil && c.socket.resetIfWritten(l.sent) {
+		l.releasedAt.CompareAndSwap(nil, &l.sent)
+	}
+	if l.releasedAt.Load() == nil {
+		reading, cancel := context.WithTimeout(c.ctx, parkGrace) // An order that is still unread may put those bytes elsewhere.
+		defer cancel()
+		c.orders.catchUp(reading)
+	}
+	switch {
+	case l.isWhole():
+		return nil
+	case serverClosed:
+		return &Error{TargetFailed, "it closed the connection, and its client wrote more after that"}
+	}
+	return &Error{ClientFailed, "it wrote more after its pool had given the connection up"}
+}
+
+// resetIfWritten resets a socket whose program has written just so many bytes, and reports whether it has.
+func (s *socket) resetIfWritten(n uint64) bool {
+	if s.writtenSoFar() != n {
+		return false
+	}
+	if own, closed := stateOf(s.conn); closed != nil || own.received > n { // This look is the quicker, so it comes last.
+		return false
+	}
+	s.reset()
+	return true
 }
 
 // peek returns what a read of one byte would, but takes no byte and does not wait.

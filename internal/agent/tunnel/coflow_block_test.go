@@ -97,6 +97,14 @@ func runBlock(t *testing.T, name string) {
 	}
 }
 
+func TestAPythonBlockResetsAFailedTryInAFileOfTheBareDescriptor(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T204", Symptom: "'a clean end after 5 bytes' != 'reset'", Parallel: true}) {
+		return
+	}
+	testenv.Need(t, "python3")
+	runBlock(t, "a_try_that_fails_in_a_file_of_the_bare_descriptor_is_reset")
+}
+
 func TestAPythonBlockEndsACopyOfAClosedSocketsDescriptor(t *testing.T) {
 	testenv.Long(t)
 	testenv.Need(t, "python3")

@@ -230,7 +230,7 @@ func TestBytesThatFollowAPoolsCloseBelongToTheirCoflow(t *testing.T) {
 	}
 }
 
-// After its server's close, the client writes a little later in each round. The write must miss a window of microseconds to show the bug.
+// After its server's close, the client writes a little later in each round. The write must hit a window of microseconds to show the bug.
 func TestAWriteJustBeforeTheResetOfAPooledConnectionMakesNoCompleteCoflow(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K100", Symptom: "without its last byte", Sometimes: true, Parallel: true}) {
 		return
@@ -240,11 +240,27 @@ func TestAWriteJustBeforeTheResetOfAPooledConnectionMakesNoCompleteCoflow(t *tes
 		cf := b.register()
 		near, far := b.dial(1+id, cf)
 		far.Close()
-		time.Sleep(time.Duration(id) * 200 * time.Microsecond)
+		time.Sleep(200*time.Millisecond + time.Duration(id)*time.Millisecond/2)
 		_, err := near.Write([]byte{1})
 		must(b.pool.Next())
 		if b.sealedState(cf, time.Minute).State == client.Complete && err == nil {
 			t.Errorf("coflow %d is complete without its last byte", cf.ID)
 		}
 	}
+}
+
+// A client of keep-alives sends its next request as soon as it has read the answer, which is also what the agent waits for.
+func TestAClientIsNotResetJustAsItWritesItsNextRequest(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	must(far.Write([]byte("ok")))
+	far.Close()
+	time.Sleep(500 * time.Millisecond) // The entrance hears of the close.
+	began := time.Now()
+	b.expectReset("the client", near)
+	if took := time.Since(began); took < 200*time.Millisecond {
+		t.Errorf("it was reset %v after it had read the answer", took)
+	}
+	b.expectCompletes(b.coflow)
 }

@@ -208,3 +208,25 @@ func TestAFailedDialSparesAClientThatIsBusyUntilItParks(t *testing.T) {
 	must(io.ReadFull(far, make([]byte, pieces)))
 	b.expectCompletes(b.coflow)
 }
+
+// The server's last read falls into a cut, in which its agent is killed. Both ends' accounts lack the client's later bytes.
+func TestAccountsSettleNoBindingWhoseClientWroteOn(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	must(near.Write(noise(1000)))
+	must(far.Write([]byte("ok")))
+	b.check(far.CloseWrite())
+	time.Sleep(500 * time.Millisecond) // The entrance hears of that end.
+	late, _ := near.Write(noise(5000))
+	must(io.ReadFull(near, make([]byte, 2)))
+	time.Sleep(100 * time.Millisecond)
+	mend := must(b.CutLinks())
+	far.SetReadDeadline(time.Now().Add(time.Second))
+	read, _ := io.Copy(io.Discard, far)
+	b.restart(1)
+	b.check(mend())
+	if read < int64(1000+late) {
+		b.expectLoss()
+	}
+}

@@ -273,24 +273,6 @@ func (m *pooledEntrance) release(offset *uint64) {
 	}
 }
 
-// checkNothingFollows ends the client's time to write under a binding that has been carried, and fails if it has written more.
-func (m *pooledEntrance) checkNothingFollows(l *binding) error {
-	if l.isWhole() {
-		return nil
-	}
-	if m.writtenSoFar() <= l.sent {
-		m.socket.reset()
-		return nil
-	}
-	reading, cancel := context.WithTimeout(m.ctx, parkGrace) // An order that is still unread may put those bytes elsewhere.
-	defer cancel()
-	m.orders.catchUp(reading)
-	if l.isWhole() {
-		return nil
-	}
-	return &Error{ClientFailed, "it wrote more after its server or its pool had closed"}
-}
-
 // close resets the connection, as soon as its bindings are over or else after closingGrace. Unless the owner has released
 // the last binding, the client may write under it until then.
 func (m *pooledEntrance) close(why error) {
@@ -501,9 +483,7 @@ func (p *pool) startBindingLocked(
 				err = nil
 			}
 		}
-		if err == nil {
-			err = m.checkNothingFollows(l)
-		} else if account, done := m.accountOf(l); done && l.isWhole() {
+		if account, done := m.accountOf(l); err != nil && done && l.isWhole() {
 			pair.leaveToLeader(counted, account)
 		}
 		if err != nil && withCode(err).Code == CoflowClosed { // That may be another coflow than this binding's.

@@ -399,3 +399,26 @@ func TestAnIdlePoolThatDiesWithAgentAndSurvivorFailsNoOtherCoflow(t *testing.T) 
 		t.Errorf("the coflow is %v: %s", cf.State, cf.Reason)
 	}
 }
+
+// The server answers early and ends its direction, and the client writes on. The server reads what came before only while the
+// entrance stands still, so the exit alone sees that part end.
+func TestAnExitVouchesForNoBindingWhoseClientWroteOn(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	must(near.Write(noise(1000)))
+	must(far.Write([]byte("ok")))
+	b.check(far.CloseWrite())
+	time.Sleep(500 * time.Millisecond) // The entrance hears of that end.
+	must(io.ReadFull(near, make([]byte, 2)))
+	time.Sleep(50 * time.Millisecond)
+	late, _ := near.Write(noise(5000))
+	time.Sleep(50 * time.Millisecond)
+	replace := b.pause()
+	far.SetReadDeadline(time.Now().Add(time.Second))
+	read, _ := io.Copy(io.Discard, far)
+	replace()
+	if read < int64(1000+late) {
+		b.expectLoss()
+	}
+}

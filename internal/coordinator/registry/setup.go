@@ -202,7 +202,7 @@ type Configure struct {
 	// MarkUnheard has the hosts that are added marked as plan.Dating says. Earlier builds' entries lack it, since their
 	// leaders gave leases without a word in the log.
 	MarkUnheard bool
-	// Unvouched says that the hosts are removed for their silence, with no operator's word that they had no connection.
+	// Unvouched says that the hosts are removed for their silence, or for a namesake, with no operator's word that they had no connection.
 	Unvouched bool
 
 	Tenants       []Tenant // added, or replaced by ID

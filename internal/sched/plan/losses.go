@@ -249,7 +249,7 @@ func (c *activeCoflow) hasForgotten(asked awaitedHost) bool {
 // failIfForgotten fails the coflow if a host that may have been its entrance has a record that is younger than the coflow.
 func (c *activeCoflow) failIfForgotten() {
 	if c.seal != nil && c.seal.Tunnels && len(c.witnesses.named) == 0 && c.ticket.Coflow < c.shard.planner.vanishedBefore {
-		c.failForLoss("a silent host has been removed since it was registered, and might have had a tunnel (a seal that names its hosts depends on no others)")
+		c.failForLoss("a silent host has been removed or replaced since it was registered, and might have had a tunnel (a seal that names its hosts depends on no others)")
 		return
 	}
 	i := slices.IndexFunc(c.unexcused, c.hasForgotten)

@@ -36,7 +36,7 @@ type Cluster struct {
 	Modes    map[coflow.Host]coflow.Mode // of the hosts whose mode differs from that in Settings
 	Names    map[coflow.Host]string      // optional; they appear in the reasons why coflows fail
 	Datings  map[coflow.Host]Dating      // what the log has of the hosts' ledgers
-	// VanishedBefore is above the coflows that were registered when a host was last removed for its silence.
+	// VanishedBefore is above the coflows that were registered when a host was last removed with no operator's word.
 	VanishedBefore coflow.ID
 }
 
