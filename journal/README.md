@@ -186,6 +186,10 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T201: A closed socket passed for one with no more bytes](a-closed-socket-passed-for-one-with-no-more-bytes.md)
 - 2027-01-06 [T202: A reset met the next request](a-reset-met-the-next-request.md)
 - 2027-01-06 [D80: A replacement passed for an answer](a-replacement-passed-for-an-answer.md)
+- 2027-01-06 [D81: A restart forgot that a host had left](a-restart-forgot-that-a-host-had-left.md)
+- 2027-01-06 [D82: A host that had answered failed a seal](a-host-that-had-answered-failed-a-seal.md)
+- 2027-01-06 [D83: A repeated seal conflicted after a replacement](a-repeated-seal-conflicted-after-a-replacement.md)
+- 2027-01-06 [D84: A seal waited for the caller on a removed host](a-seal-waited-for-the-caller-on-a-removed-host.md)
 
 ### Tunnels and pools
 
@@ -473,6 +477,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [G64: Naps diluted a wide slice at the floor](naps-diluted-a-wide-slice-at-the-floor.md)
 - 2027-01-05 [G66: A few flows kept a tenant waiting](a-few-flows-kept-a-tenant-waiting.md)
 - 2027-01-06 [C67: An observing host hung up on a paused reader](an-observing-host-hung-up-on-a-paused-reader.md)
+- 2027-01-06 [N124: Senders that came in turn overfilled an observing host](senders-that-came-in-turn-overfilled-an-observing-host.md)
 
 ### Counts and endings of coflows
 
@@ -507,6 +512,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C60: Agents forgot marks that no leader had saved](agents-forgot-marks-that-no-leader-had-saved.md)
 - 2027-01-06 [C62: A new idle time-out missed running coflows](a-new-idle-time-out-missed-running-coflows.md)
 - 2027-01-06 [C63: A later attempt with two receivers passed](a-later-attempt-with-two-receivers-passed.md)
+- 2027-01-06 [N125: Repeated flows counted twice towards a limit](repeated-flows-counted-twice-towards-a-limit.md)
 
 ### Tests
 

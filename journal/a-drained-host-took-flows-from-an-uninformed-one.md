@@ -10,6 +10,6 @@
 
 **Fix.** The drained agent refuses new streams and tunnels too. Pools stay exempt, and so does a stream whose reader came before the drain.
 
-**Cost.** None.
+**Cost.** A host that is resumed while it hears no coordinator goes on refusing flows until it hears, as it has always refused its own programs'. A tester of this fix measured that (D85).
 
 **Test.** `TestADrainedHostRefusesASenderThatHasNotHeard` in `internal/agent`, and `TestADrainedExitRefusesAnEntranceThatHasNotHeard` in `internal/agent/tunnel`.

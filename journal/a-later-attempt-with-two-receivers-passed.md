@@ -10,6 +10,6 @@
 
 **Fix.** It remembers the receiver of each other attempt too.
 
-**Cost.** About 40 bytes for each of those, which count towards the coflow's bounds. Receivers are still known only within one leader's term, and from the acknowledgements that agents repeat to the next.
+**Cost.** About 40 bytes for each of those. Receivers are still known only within one leader's term, and from the acknowledgements that agents repeat to the next.
 
 **Test.** `TestALaterAttemptWithTwoReceiversFailsItsCoflow` in `internal/sched/plan`.

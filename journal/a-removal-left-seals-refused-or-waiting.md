@@ -8,7 +8,7 @@
 
 **Cause.** The name was unknown, and the leader waited for a report that could never come.
 
-**Fix.** A seal may name [a host that has departed](a-namesake-answered-for-a-dead-host.md), and waits for none. It completes if it accepts broken connections, and otherwise fails at once, with that reason.
+**Fix.** A seal may name [a host that has departed](a-namesake-answered-for-a-dead-host.md), and waits for none. It completes if it accepts broken connections, [for each of its callers](a-seal-waited-for-the-caller-on-a-removed-host.md), and otherwise fails at once, with that reason.
 
 **What is left.** Such a strict seal fails although nothing was lost. A drain does not prove that: pools are exempt from it, and so may take a connection after it has been confirmed. This is the case of [a planned reboot](a-last-word-before-a-reboot.md), N62, and needs the same last word.
 

@@ -10,6 +10,6 @@
 
 **Fix.** An automatic removal fails the older coflows whose strict seals name no hosts.
 
-**Cost.** A new field in the log, and one in snapshots. Those coflows would have waited for that host in any case.
+**Cost.** A new field in the log, and one in snapshots. [A later fix](a-host-that-had-answered-failed-a-seal.md) spares a seal that the host had answered.
 
 **Test.** `TestTheRemovalOfASilentHostIsNoAnswerToASeal` in `test/members`, and `TestAHostThatVanishedFailsOnlyTheOlderSealsThatNameNoHosts` in `internal/sched/plan`.

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -64,19 +63,19 @@ type Agent struct {
 	survivor     survivor
 
 	// mu guards all that follows.
-	mu        sync.Mutex
-	core      *host.Host
-	revoked   atomic.Bool // A coordinator has refused this host, and none has given it a lease since.
-	now       coflow.Time // when lock was last called
-	alarmAt   coflow.Time
-	leasedAt  coflow.Time // when the last lease came
-	met       []*source   // have heard of their readers since the last step
-	deferred  []func()    // calls into the core that came up while it was running
-	unflushed []*outlet   // have had frames queued since the last step
-	corked    []*outlet   // hold bytes that may wait for more, until uncorkAt
-	uncorkAt  coflow.Time
-	frame     []byte         // scratch: the header of the frame that is being queued
-	payload   bufchain.Chain // scratch: that frame's payload
+	mu         sync.Mutex
+	core       *host.Host
+	revocation revocation
+	now        coflow.Time // when lock was last called
+	alarmAt    coflow.Time
+	leasedAt   coflow.Time // when the last lease came
+	met        []*source   // have heard of their readers since the last step
+	deferred   []func()    // calls into the core that came up while it was running
+	unflushed  []*outlet   // have had frames queued since the last step
+	corked     []*outlet   // hold bytes that may wait for more, until uncorkAt
+	uncorkAt   coflow.Time
+	frame      []byte         // scratch: the header of the frame that is being queued
+	payload    bufchain.Chain // scratch: that frame's payload
 
 	epoch        uint64      // the leader's, or a higher one that the agent has heard of since
 	overruled    uint64      // the highest epoch that a leader's word has replaced; no ticket leads back to it
@@ -181,6 +180,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		Trace:       o.Trace,
 	}, inPlaceShell{(*shell)(a)})
 	a.overruled = saved.Overruled
+	a.loadRevocation()
 	a.enterLife(saved.Directory.Life, saved.Directory.Version.Epoch)
 	a.learnSetup(clock.Now())
 	a.control = a.newControlClient(saved.Directory)
@@ -247,7 +247,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			defer a.stepAndUnlock()
 			a.followLeader(life, epoch)
 		},
-		OnRevoked: func() { a.revoked.Store(true) },
+		OnRevoked: func() { a.setRevoked(true) },
 		OnLeader: func() {
 			a.lock()
 			defer a.stepAndUnlock()
@@ -257,7 +257,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			if l.WallClock != 0 {
 				a.node.Trust.HearLeadersClock(time.Unix(l.WallClock, 0), time.Duration(l.TicketLag)*time.Second)
 			}
-			a.revoked.Store(false)
+			a.setRevoked(false)
 			a.letObserverCatchUp()
 			a.lock()
 			a.followLeader(a.leadersLife, l.Fence.Epoch)

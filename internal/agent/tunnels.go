@@ -125,7 +125,7 @@ func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ti
 	if err != nil {
 		return t, err
 	}
-	if a.revoked.Load() { // No seal would ask this host what became of the connection.
+	if a.revocation.inForce.Load() { // No seal would ask this host what became of the connection.
 		return t, fmt.Errorf("%w: this host has been removed from the cluster, or undone by a restore: have it join again", wire.Denied)
 	}
 	if err := a.awaitIntroduction(t.Coflow); err != nil {

@@ -302,6 +302,11 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	}}
 	c.readOrWrite(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.CheckSeal(seal)
+		if errors.Is(err, registry.ErrConflict) { // It may be a repeat, from before one of its hosts was replaced.
+			if same, differs := r.CheckSeal(r.WithFormerNumbers(seal)); differs == nil {
+				return same, nil, nil
+			}
+		}
 		if isProvisional && errors.Is(err, registry.ErrNotFound) { // The registration is ahead of the seal in the log.
 			found.Tenant = c.by.Tenant
 		} else if err == nil && found.Sealed && r.SpeaksForMore(seal) {

@@ -47,6 +47,9 @@ func TestANamesakeAnswersNoSealForADeadHost(t *testing.T) {
 	if out := outcome("after"); !strings.Contains(out, "has lost its record") {
 		t.Errorf("after it has: %s", out)
 	}
+	if out := outcome("accepting", "--accept-broken"); !strings.Contains(out, "is complete") {
+		t.Errorf("a seal that is repeated after it has: %s", out)
+	}
 	s.run("register", "young", "--tenant", "ads")
 	if out := outcome("young"); !strings.Contains(out, "is complete") {
 		t.Errorf("a coflow that is younger than the namesake: %s", out)
@@ -70,6 +73,12 @@ func TestAHostThatHasLeftTheClusterTakesNoConnection(t *testing.T) {
 			var answer string
 			if !eventually(20*time.Second, func() bool { answer = s.askForTunnel(ticket); return strings.Contains(answer, "have it join again") }) {
 				t.Errorf("the former h0 answers %s", answer)
+			}
+			s.stop("h0", "c0")
+			s.start("h0")
+			eventually(20*time.Second, func() bool { return strings.Count(s.log("h0"), "agent started") == 2 })
+			if answer = s.askForTunnel(ticket); !strings.Contains(answer, "have it join again") {
+				t.Errorf("after a restart it answers %s", answer)
 			}
 		})
 	}

@@ -52,6 +52,22 @@ func (r *Registry) Departed() map[string]coflow.Host {
 	return named
 }
 
+// WithFormerNumbers returns a seal as it would have been before those of its hosts were replaced that have been.
+func (r *Registry) WithFormerNumbers(s Seal) Seal {
+	departed := r.Departed()
+	hosts := slices.Clone(s.Seal.Hosts)
+	for i, id := range hosts {
+		if h, known := r.setup.Host(id); known {
+			if former, replaced := departed[h.Name]; replaced {
+				hosts[i] = former
+			}
+		}
+	}
+	slices.Sort(hosts)
+	s.Seal.Hosts = hosts
+	return s
+}
+
 func encodeDeparture(d departure) *storev1.Departure {
 	return &storev1.Departure{Host: uint32(d.host), Name: d.name, Before: uint64(d.before)}
 }

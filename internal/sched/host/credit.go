@@ -62,6 +62,9 @@ func (h *Host) congested(p *peer) bool {
 		return p.expired > 0 || distant && h.live+h.late >= h.gateTerms.Capacity.Over(distantCredit)
 	}
 	window := min(h.peerWindow(), max(maxPeerWindow/coflow.Bytes(max(h.creditedPeers, 1)), minSharedWindow))
+	if h.allCredit >= maxSharedCredit { // Those that came first were given wider windows.
+		window = minSharedWindow
+	}
 	if p.withheld { // Putting its flows back takes a look at all flows, so it waits for room for several frames.
 		return p.credit > window/2
 	}
@@ -167,6 +170,7 @@ func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
 	h.inWindow += in.inWindow - was.inWindow
 	p.expired += in.expired - was.expired
 	hadCredit := p.credit > 0
+	h.allCredit += in.credit - was.live - was.expired
 	p.credit += in.credit - was.live - was.expired
 	if hasCredit := p.credit > 0; hasCredit && !hadCredit {
 		h.creditedPeers++

@@ -116,7 +116,11 @@ func TestAFirstByteDoesNotWaitOnAPathThatHasJustGrownLong(t *testing.T) {
 
 // Whatever is under way when a reader's process pauses must wait in the agent, which hangs up at 96 MB.
 func TestAnObservingHostsSendersShareOneWindow(t *testing.T) {
-	const senders = 8
+	t.Run("together", func(t *testing.T) { shareOneWindow(t, 8, 0) })
+	t.Run("one after another", func(t *testing.T) { shareOneWindow(t, 32, 2*time.Millisecond) })
+}
+
+func shareOneWindow(t *testing.T, senders int, gap time.Duration) {
 	s := newTestNet(t, 1+senders)
 	for _, a := range s.hosts {
 		a.lease(func(l *wire.Lease) {
@@ -126,6 +130,7 @@ func TestAnObservingHostsSendersShareOneWindow(t *testing.T) {
 	for h := range coflow.Host(senders) {
 		s.hosts[1+h].delay = 50 * time.Millisecond
 		s.flow(numbered(coflow.FlowID(h)), 1+h, 0, coflow.GB, coflow.GB)
+		s.run(gap)
 	}
 	var most coflow.Bytes
 	for range 500 {

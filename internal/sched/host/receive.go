@@ -79,6 +79,7 @@ type receiver struct {
 	credited             []*Inbound   // those that may have live credit
 	live, late, inWindow coflow.Bytes // the sums of those fields of outstandingCredit
 	creditedPeers        int          // how many senders hold credit
+	allCredit            coflow.Bytes // how much they hold
 	nextExpiry           coflow.Time
 }
 

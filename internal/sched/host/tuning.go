@@ -66,6 +66,7 @@ const (
 	maxPeerWindow = 32 * coflow.MB
 	// The senders also share the largest window, down to this much each. All their bytes may have to wait in the agent for one client.
 	minSharedWindow = 32 * coflow.KB
+	maxSharedCredit = 40 * coflow.MB // Beyond this much in all, each sender has only that.
 )
 
 // Progress.

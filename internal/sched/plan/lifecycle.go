@@ -46,15 +46,16 @@ type lifecycle struct {
 	settled Progress
 	newAcks []coflow.FlowID // the flows that have been acknowledged since the last checkpoint
 
-	acked        uint64 // how many flows are in settled and newAcks together
-	unsized      uint64 // how many of those only a checkpoint has named
-	awaitedFlows uint64 // how many of the seal's flows nobody has acknowledged
-	receivers    receivers
-	retries      retries
-	awaitedHosts []awaitedHost
-	tallies      tallies
-	unexcused    []awaitedHost // the hosts that the seal has asked, and that a later leader would have to ask again
-	newExcused   []coflow.Host // the hosts that have left that list since the last checkpoint
+	acked         uint64 // how many flows are in settled and newAcks together
+	unsized       uint64 // how many of those only a checkpoint has named
+	awaitedFlows  uint64 // how many of the seal's flows nobody has acknowledged
+	receivers     receivers
+	retries       retries
+	awaitedHosts  []awaitedHost
+	tallies       tallies
+	unexcused     []awaitedHost // the hosts that the seal has asked, and that a later leader would have to ask again
+	sealedTooLate bool          // The seal names no hosts, and one had vanished before it could be asked.
+	newExcused    []coflow.Host // the hosts that have left that list since the last checkpoint
 
 	marks         marks
 	marksWait     marksWait

@@ -307,3 +307,13 @@ func TestAFinalCountHasARetryThatTheLeaderHadNotHeardOf(t *testing.T) {
 	l.report(2, retry)
 	l.wantComplete(2 * flowSize)
 }
+
+func TestAFlowThatIsDeliveredAgainCountsOnceTowardsTheLimit(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(1, attempt(0, 0, wire.Delivered, 1))
+	l.report(1, attempt(0, 1, wire.Delivered, 1))
+	l.report(1, attempt(0, 2, wire.Delivered, 1))
+	if blocks := l.activeCoflow(1).flowBlocks(); blocks != 2 {
+		t.Errorf("one flow and its retries count as %d blocks", blocks)
+	}
+}

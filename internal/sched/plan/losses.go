@@ -246,9 +246,16 @@ func (c *activeCoflow) hasForgotten(asked awaitedHost) bool {
 	return matters && p.hasReported(asked) && (c.revived || !h.recordsCover(c))
 }
 
+// missesVanishedHost reports whether a seal that names no hosts may lack the answer of one that nobody has vouched for.
+func (c *activeCoflow) missesVanishedHost() bool {
+	p := c.shard.planner
+	gone := func(asked awaitedHost) bool { return asked.presumed && p.hosts[asked.host] == nil }
+	return c.sealedTooLate || c.ticket.Coflow < p.vanishedBefore && slices.ContainsFunc(c.unexcused, gone)
+}
+
 // failIfForgotten fails the coflow if a host that may have been its entrance has a record that is younger than the coflow.
 func (c *activeCoflow) failIfForgotten() {
-	if c.seal != nil && c.seal.Tunnels && len(c.witnesses.named) == 0 && c.ticket.Coflow < c.shard.planner.vanishedBefore {
+	if c.missesVanishedHost() {
 		c.failForLoss("a silent host has been removed or replaced since it was registered, and might have had a tunnel (a seal that names its hosts depends on no others)")
 		return
 	}

@@ -638,7 +638,7 @@ func TestASealWaitsForNoRemovedHost(t *testing.T) {
 	}{
 		"strict":                         {coflow.Seal{}, coflow.Failed, "was removed from the cluster"},
 		"it accepts broken connections":  {coflow.Seal{AcceptBroken: true}, coflow.Complete, ""},
-		"that host's caller has not yet": {coflow.Seal{AcceptBroken: true, Unspoken: []coflow.Host{2}}, coflow.Active, ""},
+		"that host's caller has not yet": {coflow.Seal{AcceptBroken: true, Unspoken: []coflow.Host{2}}, coflow.Failed, "had not accepted"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newTerm(t, Progress{})
@@ -669,5 +669,16 @@ func TestAHostThatVanishedFailsOnlyTheOlderSealsThatNameNoHosts(t *testing.T) {
 			l.beat(2*ackGracePeriod, 0, 1)
 			l.want(c.want, "")
 		})
+	}
+}
+
+func TestAHostThatHasAnsweredASealMayVanish(t *testing.T) {
+	for want, answering := range map[coflow.State][]coflow.Host{coflow.Complete: {0, 2}, coflow.Failed: {0}} {
+		l := newTerm(t, Progress{})
+		l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
+		l.beat(2*ackGracePeriod, answering...)
+		l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}, VanishedBefore: 2})
+		l.beat(2*ackGracePeriod, 0, 1)
+		l.want(want, "")
 	}
 }

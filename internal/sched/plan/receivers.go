@@ -43,7 +43,7 @@ type delivery struct {
 	attempt uint32
 }
 
-func (r *receivers) usedBlocks() int { return len(r.lone) + len(r.blocks) + len(r.later) }
+func (r *receivers) usedBlocks() int { return len(r.lone) + len(r.blocks) }
 
 func (r *receivers) memory() int {
 	return (r.mostLone+len(r.later))*loneFlowSize + len(r.blocks)*flowBlockSize + r.withAttempts*attemptsSize
@@ -86,7 +86,9 @@ func (r *receivers) noteLater(flow coflow.FlowID, d delivery) delivery {
 	if r.later == nil {
 		r.later = map[flowAttempt]coflow.Host{}
 	}
-	r.later[flowAttempt{flow, d.attempt}] = d.host
+	if len(r.later) < maxFlowBlocks { // Beyond that, a job's mistake goes unnoticed.
+		r.later[flowAttempt{flow, d.attempt}] = d.host
+	}
 	return d
 }
 

@@ -36,6 +36,7 @@ func (c *activeCoflow) awaitHosts(now coflow.Time, named []coflow.Host) {
 		}
 	}
 	if len(named) == 0 {
+		c.sealedTooLate = c.ticket.Coflow < p.vanishedBefore
 		p.polledAt = now + 1
 		for _, h := range p.sortedHosts {
 			if !c.isExcused(h.id) {
@@ -144,7 +145,9 @@ func (p *Planner) finishSealing(now coflow.Time) {
 		}
 		if len(c.awaitedHosts) == 0 && c.open == 0 && c.allAcked(now) && c.judgeTallies() == nil && !c.awaitsAge() {
 			c.failIfForgotten()
-			if _, awaited := c.awaitedWord(); !awaited && !c.awaitsWitnesses(now) {
+			if unspoken, awaited := c.awaitedWord(); awaited && p.hosts[unspoken] == nil {
+				c.end(coflow.Failed, p.name(unspoken)+" was removed from the cluster, and the caller who shares its name there had not accepted broken connections")
+			} else if !awaited && !c.awaitsWitnesses(now) {
 				c.end(coflow.Complete, "")
 			}
 		}

@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
+)
+
+// A revocation says that a coordinator has refused this host, and that none has given it a lease since. A file keeps that
+// for the next agent, which would otherwise take connections until it was told again.
+type revocation struct {
+	inForce atomic.Bool
+	saving  sync.Mutex
+}
+
+// revocationFile returns the file's path, and its text. That has the host's number, so a host that joins anew is free of it.
+func (a *Agent) revocationFile() (path, text string) {
+	return filepath.Join(a.node.Paths.Data, "revoked"), fmt.Sprintf("A coordinator has said that host %d is no longer in the cluster.\n", a.Host())
+}
+
+func (a *Agent) loadRevocation() {
+	path, text := a.revocationFile()
+	found, _ := os.ReadFile(path)
+	a.revocation.inForce.Store(string(found) == text)
+}
+
+// setRevoked takes effect at once, and does not wait for the disk.
+func (a *Agent) setRevoked(revoked bool) {
+	if a.revocation.inForce.Swap(revoked) == revoked {
+		return
+	}
+	a.running.Go(func() {
+		a.revocation.saving.Lock()
+		defer a.revocation.saving.Unlock()
+		path, text := a.revocationFile()
+		if !a.revocation.inForce.Load() {
+			_ = os.Remove(path) // If it stays, the next agent waits for its first lease.
+		} else if err := durable.WriteFile(path, []byte(text), 0o644); err != nil {
+			a.log.Warn("cannot note that this host has left the cluster, so do not start its agent again", "error", err)
+		}
+	})
+}
