@@ -338,6 +338,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [N121: A confirmation of a failed flow succeeded](a-confirmation-of-a-failed-flow-succeeded.md)
 - 2027-01-06 [N122: A reader exited while its agent restarted](a-reader-exited-while-its-agent-restarted.md)
 - 2027-01-06 [N123: A copy to a slow writer was abandoned](a-copy-to-a-slow-writer-was-abandoned.md)
+- 2027-01-06 [N126: A restart counted retries twice](a-restart-counted-retries-twice.md)
 
 ### The log and the disks
 

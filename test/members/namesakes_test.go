@@ -77,7 +77,7 @@ func TestAHostThatHasLeftTheClusterTakesNoConnection(t *testing.T) {
 			s.stop("h0", "c0")
 			s.start("h0")
 			eventually(20*time.Second, func() bool { return strings.Count(s.log("h0"), "agent started") == 2 })
-			if answer = s.askForTunnel(ticket); !strings.Contains(answer, "have it join again") {
+			if answer := s.askForTunnel(ticket); !strings.Contains(answer, "have it join again") {
 				t.Errorf("after a restart it answers %s", answer)
 			}
 		})

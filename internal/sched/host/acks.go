@@ -44,8 +44,8 @@ type loggedAck struct {
 type coflowAcks struct {
 	received, sent ackLog
 	count          int
-	repeating      bool           // The coflow is in the host's repeating.
-	restored       coflow.FlowSet // the flows whose first attempts an earlier agent has received, with proved sizes
+	repeating      bool                      // The coflow is in the host's repeating.
+	restored       map[uint32]coflow.FlowSet // by attempt: the flows that an earlier agent has received, with proved sizes
 }
 
 func (a *coflowAcks) hasNew() bool {

@@ -43,6 +43,9 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		if !probe {
 			n = min(n, in.want-granted)
 		}
+		if !probe && h.observing && h.allCredit >= maxSharedCredit {
+			n = min(n, minSharedWindow)
+		}
 		if !probe && h.inWindow > 0 && h.inWindow+n > h.creditLimit(f) {
 			return coflow.Never // Only credit that is used, returned or expires makes room.
 		}

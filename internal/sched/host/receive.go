@@ -194,7 +194,7 @@ func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, s
 	}
 	earlier, known := c.ports[coflow.Ingress].outcomes.find(key)
 	_, delivered := h.oldDeliveries.find(key)
-	logged := key.Attempt == 0 && c.acks.restored.Has(key.Flow)
+	logged := c.acks.restored[key.Attempt].Has(key.Flow)
 	var refusal error
 	switch {
 	case c.state.Ended():

@@ -266,7 +266,9 @@ func TestFlowsThatAreConfirmedAgainAfterARestartCountOnce(t *testing.T) {
 	a := s.hosts[0]
 	confirmAll := func() {
 		for id := range coflow.FlowID(flows) {
-			a.Reconfirm(s.now, ticket, numbered(id), 1000, 1)
+			key := numbered(id)
+			key.Attempt = uint32(id % 3)
+			a.Reconfirm(s.now, ticket, key, 1000, 1)
 		}
 	}
 	confirmAll()

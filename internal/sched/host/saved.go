@@ -54,7 +54,11 @@ var errGivenUp = fmt.Errorf("%w by its other end, before the agent there restart
 // still true, and do no harm.
 func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 	seen := map[loggedAck]bool{} // Readers confirm their flows again at each restart, and the copies must not pile up.
-	received := map[*hostCoflow][]coflow.FlowID{}
+	type attemptAt struct {
+		coflow  *hostCoflow
+		attempt uint32
+	}
+	received := map[attemptAt][]coflow.FlowID{}
 	for _, s := range saved {
 		if s.Ticket.Life.Differs(h.life) {
 			continue
@@ -73,8 +77,8 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 				switch {
 				case ack.Stage == wire.Delivered && ack.Receiver == h.config.Host: // Its writer may come back, and must not deliver it again.
 					h.rememberDelivery(key, outcome{anyPeer: true, writer: ack.writer, size: ack.Bytes})
-					if ack.Attempt == 0 && !ack.Unproved {
-						received[c] = append(received[c], ack.Flow)
+					if at := (attemptAt{c, ack.Attempt}); !ack.Unproved {
+						received[at] = append(received[at], ack.Flow)
 					}
 				case ack.Stage == wire.Begun:
 					h.begun = append(h.begun, ack.Acked)
@@ -86,8 +90,12 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 			}
 		}
 	}
-	for c, flows := range received {
-		c.acks.restored = c.acks.restored.Union(coflow.SetOf(flows))
+	for at, flows := range received {
+		acks := &at.coflow.acks
+		if acks.restored == nil {
+			acks.restored = map[uint32]coflow.FlowSet{}
+		}
+		acks.restored[at.attempt] = acks.restored[at.attempt].Union(coflow.SetOf(flows))
 	}
 	h.TakeNewAcks() // These are saved already.
 }
