@@ -66,6 +66,7 @@ type Coordinator struct {
 	opened  chan struct{} // closed once replica is set
 
 	formed      formedNote
+	numbers     numbersNote
 	growth      growth
 	state       *stateMachine
 	replica     *replica.Replica
@@ -118,6 +119,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 		Identify: c.identifyAgent, OnReports: c.takeReports, OnHello: c.takeHello, OnGrowth: c.takeGrowth, Directory: c.directory,
 	})
 	c.formed.find(node.Paths.Credentials)
+	c.numbers.find(node.Paths.Credentials, node.Paths.Data)
 	c.state = newStateMachine(c.reconfigured, c.stop)
 	c.members = c.newMemberTransport()
 	c.strangers = c.newMemberTransport()

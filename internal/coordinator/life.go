@@ -112,6 +112,7 @@ func (n *formedNote) setLoneTerm(term uint64) {
 }
 
 // noteFormed leaves the note once the member has a setup, and renews it whenever the epoch has risen or the lone term has changed.
+// It renews the note of numbers too.
 func (c *Coordinator) noteFormed() {
 	notedEpoch, notedTerm := c.formed.epoch, c.formed.term
 	for c.formed.path != "" {
@@ -120,6 +121,7 @@ func (c *Coordinator) noteFormed() {
 		case <-c.ctx.Done():
 			return
 		}
+		c.noteNumbers()
 		epoch, term := max(c.Setup().Epoch, notedEpoch), c.formed.loneTerm.Load()
 		if epoch == notedEpoch && term == notedTerm {
 			continue

@@ -57,6 +57,7 @@ func (t *term) reconfigure(ctx context.Context, edit func(*registry.Setup, *regi
 		return nil, err
 	}
 	_, err := t.propose(t.ctx, change) // Even if the caller gives up, the next change must start from this one's outcome.
+	t.noteNumbers()
 	return t.Setup(), err
 }
 

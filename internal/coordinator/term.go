@@ -96,7 +96,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 			return
 		}
 	}
-	for t.regainAgents() != nil || t.takeOperatorsWord() != nil {
+	for t.regainAgents() != nil || t.skipLostNumbers() != nil || t.takeOperatorsWord() != nil {
 		if !clock.Pause(ctx, time.Second) {
 			return
 		}

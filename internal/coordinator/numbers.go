@@ -1,0 +1,86 @@
+package coordinator
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
+)
+
+// A cluster that has lost history numbers new hosts and tenants from the clock's seconds. A fleet joins faster than that,
+// and the numbers have too few bits for a faster clock. So while they are ahead of the clock, each member notes how far
+// they have come, apart from its log. A leader whose registry is behind its note skips the numbers in between.
+
+const (
+	numbersName = "numbers"
+	numbersText = "Hosts have had numbers below %d, and tenants below %d.\n"
+)
+
+// A numbersNote is the file with those numbers.
+type numbersNote struct {
+	paths []string // where it may be, the best place first
+
+	mu     sync.Mutex
+	host   coflow.Host
+	tenant coflow.Tenant
+}
+
+func (n *numbersNote) find(dirs ...string) {
+	for _, dir := range dirs {
+		if dir == "" {
+			continue
+		}
+		path := filepath.Join(dir, numbersName)
+		n.paths = append(n.paths, path)
+		var host coflow.Host
+		var tenant coflow.Tenant
+		text, _ := os.ReadFile(path) // Without a note, the clock is the only bound.
+		if _, err := fmt.Sscanf(string(text), numbersText, &host, &tenant); err == nil {
+			n.host, n.tenant = max(n.host, host), max(n.tenant, tenant)
+		}
+	}
+}
+
+// noteNumbers returns once the note or the clock covers all numbers that the setup has given out.
+func (c *Coordinator) noteNumbers() {
+	n := &c.numbers
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	setup, era := c.Setup(), replica.Era()
+	host, tenant := max(n.host, setup.NextHost()), max(n.tenant, setup.NextTenant())
+	if uint64(host) <= max(uint64(n.host), era) && uint64(tenant) <= max(uint64(n.tenant), era) {
+		return
+	}
+	var err error
+	for _, path := range n.paths {
+		if err = durable.WriteFile(path, fmt.Appendf(nil, numbersText, host, tenant), 0o644); err == nil {
+			n.host, n.tenant = host, tenant
+			return
+		}
+	}
+	c.log.Warn("cannot note the numbers of hosts and tenants, so a restore on this member might repeat them", "error", err)
+}
+
+// skipLostNumbers has the registry count the hosts and tenants that it has lost as removed.
+func (t *term) skipLostNumbers() error {
+	setup := t.Setup()
+	change := registry.Configure{Revision: setup.Revision}
+	t.numbers.mu.Lock()
+	if t.numbers.host > setup.NextHost() {
+		change.RemoveHosts = []coflow.Host{t.numbers.host - 1}
+	}
+	if t.numbers.tenant > setup.NextTenant() {
+		change.RemoveTenants = []coflow.Tenant{t.numbers.tenant - 1}
+	}
+	t.numbers.mu.Unlock()
+	if change.RemoveHosts == nil && change.RemoveTenants == nil {
+		return nil
+	}
+	_, err := t.propose(t.ctx, change)
+	return err
+}
