@@ -288,6 +288,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [K66: `forward` did not name its coflow](forward-did-not-name-its-coflow.md)
 - 2027-01-05 [K67: A backup took a dash for a file](a-backup-took-a-dash-for-a-file.md)
 - 2027-01-05 [R40: A copy ended cleanly after an early answer](a-copy-ended-cleanly-after-an-early-answer.md)
+- 2027-01-06 [K95: A port closed on a handshake](a-port-closed-on-a-handshake.md)
 - 2027-01-06 [A90: A stop failed what a kill spared](a-stop-failed-what-a-kill-spared.md)
 - 2027-01-06 [A91: A short tunnel left no account](a-short-tunnel-left-no-account.md)
 - 2027-01-06 [T180: A proxy's last copy passed for a failed write](a-proxys-last-copy-passed-for-a-failed-write.md)

@@ -210,12 +210,8 @@ func lookUp(from, to netip.AddrPort, device uint32) (socketState, error) {
 	copy(id.Peer[:], to.Addr().Unmap().AsSlice())
 
 	answer, err := diagnose(request)
-	switch err {
-	case nil:
-	case unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOBUFS, unix.EINTR:
-		return answer, fmt.Errorf("sock_diag: %w", err)
-	default:
-		return answer, errHidden
+	if err != nil {
+		return answer, hiddenUnlessBrief(err)
 	}
 	// Lacking the socket, the kernel offers a listener on its port.
 	if answer.Header.Type != unix.SOCK_DIAG_BY_FAMILY || answer.ID.PeerPort != id.PeerPort {
@@ -224,16 +220,81 @@ func lookUp(from, to netip.AddrPort, device uint32) (socketState, error) {
 	return answer, nil
 }
 
+func hiddenUnlessBrief(err error) error {
+	switch err {
+	case unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOBUFS, unix.EINTR:
+		return fmt.Errorf("sock_diag: %w", err)
+	}
+	return errHidden
+}
+
+// handshakesAt returns, for each port of an address, the callers whose SYNs have been answered and whose ACKs have yet to come.
+// It fails as lookUp does.
+func handshakesAt(own netip.Addr) (map[uint16][]netip.AddrPort, error) {
+	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: 1 << unix.BPF_TCP_SYN_RECV}
+	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
+	own = own.Unmap()
+	if own.Is4() {
+		request.Family = unix.AF_INET
+	}
+	fd, err := sendDiag(request)
+	if err != nil {
+		return nil, hiddenUnlessBrief(err)
+	}
+	defer unix.Close(fd)
+	callers := map[uint16][]netip.AddrPort{}
+	buffer := make([]byte, 8<<10) // The kernel sends no more at once, unless it is offered more.
+	for {
+		length, err := unix.Read(fd, buffer)
+		if err != nil {
+			return nil, hiddenUnlessBrief(err)
+		}
+		messages, err := syscall.ParseNetlinkMessage(buffer[:length])
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range messages {
+			switch m.Header.Type {
+			case unix.NLMSG_DONE:
+				return callers, nil
+			case unix.NLMSG_ERROR:
+				return nil, errHidden
+			}
+			var found struct {
+				_  uint32
+				ID socketID
+			}
+			if _, err := binary.Decode(m.Data, binary.NativeEndian, &found); err != nil {
+				return nil, err
+			}
+			at, _ := netip.AddrFromSlice(found.ID.Own[:own.BitLen()/8])
+			from, _ := netip.AddrFromSlice(found.ID.Peer[:own.BitLen()/8])
+			if port := binary.BigEndian.Uint16(found.ID.OwnPort[:]); at == own {
+				callers[port] = append(callers[port], netip.AddrPortFrom(from, binary.BigEndian.Uint16(found.ID.PeerPort[:])))
+			}
+		}
+	}
+}
+
+// sendDiag returns a socket from which the kernel's answer can be read.
+func sendDiag(request diagRequest) (fd int, err error) {
+	fd, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return 0, err
+	}
+	message, _ := binary.Append(nil, binary.NativeEndian, request) // its size is fixed
+	if _, err = unix.Write(fd, message); err != nil {
+		unix.Close(fd)
+	}
+	return fd, err
+}
+
 func diagnose(request diagRequest) (answer socketState, err error) {
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	fd, err := sendDiag(request)
 	if err != nil {
 		return answer, err
 	}
 	defer unix.Close(fd)
-	message, _ := binary.Append(nil, binary.NativeEndian, request) // its size is fixed
-	if _, err := unix.Write(fd, message); err != nil {
-		return answer, err
-	}
 	buffer := make([]byte, 1024)
 	length, err := unix.Read(fd, buffer)
 	if err != nil {

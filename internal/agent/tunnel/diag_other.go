@@ -30,6 +30,10 @@ func (*socket) writtenSoFar() uint64 { return 0 }
 
 func dropSegments(syscall.RawConn, tcpFlags) error { return nil }
 
+func hasDropped(*net.TCPConn) bool { return false }
+
+func handshakesAt(netip.Addr) (map[uint16][]netip.AddrPort, error) { return nil, errHidden }
+
 func bytesWaiting(syscall.RawConn) int { return 0 }
 
 func makeRoom(syscall.RawConn, int) {}

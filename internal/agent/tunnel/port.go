@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
+	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -21,7 +24,8 @@ import (
 // The kernel forgets a socket's owner once its FIN has been acknowledged. A port that checks users therefore drops FINs
 // until the check is done, and the program's kernel sends them again.
 //
-// A port that closes first stops the kernel from completing connections, and then accepts those that wait.
+// A port that closes first stops the kernel from beginning connections, and then accepts those that wait. Some may still be
+// in their handshakes, since a program counts as connected before it has sent its ACK.
 //
 // An agent that may not filter its sockets drops no FINs. A connection that has closed before the check is then a loss.
 //
@@ -31,9 +35,17 @@ type localPort struct {
 	file     *os.File // a copy of the listener, which can be waited for without accepting
 	raw      syscall.RawConn
 	counted  *agent.Connection
+	census   *census
+	owner    *uint32 // nil if any user may connect
 	dropped  tcpFlags
 	unguard  func()
 }
+
+const (
+	// ackPatience is how long a port that closes waits for handshakes. The kernel asks again for an ACK after 1 s and 3 s.
+	ackPatience = 5 * time.Second
+	ackPoll     = 100 * time.Millisecond
+)
 
 // tcpFlags are the bits of a TCP header's fourteenth byte.
 type tcpFlags uint8
@@ -46,7 +58,7 @@ const (
 // listenLocally opens a port, which is any that is free if number is 0. If it has an owner, each of its connections must
 // pass through checkUser.
 func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error) {
-	p := &localPort{unguard: func() {}}
+	p := &localPort{census: &s.census, owner: owner, unguard: func() {}}
 	if owner != nil {
 		p.dropped = flagFIN
 	}
@@ -97,7 +109,10 @@ func (p *localPort) close() {
 func (p *localPort) accept(open context.Context) (*net.TCPConn, error) {
 	defer context.AfterFunc(open, func() { p.file.SetDeadline(time.Unix(1, 0)) })()
 	for !isReadable(p.raw) {
-		if open.Err() != nil && !p.stopTaking() {
+		if open.Err() != nil {
+			if p.awaitHandshakes() {
+				break
+			}
 			p.close()
 			return nil, net.ErrClosed
 		}
@@ -120,6 +135,63 @@ func (p *localPort) stopTaking() (waiting bool) {
 	return isReadable(p.raw)
 }
 
+// awaitHandshakes stops taking connections, and reports whether one is in the backlog, or joins it by ending its handshake.
+func (p *localPort) awaitHandshakes() (waiting bool) {
+	if p.stopTaking() {
+		return true
+	}
+	// The backlog is looked at last, since a connection moves there from its handshake.
+	for began := time.Now(); p.hasHandshakes(); {
+		p.raw.Control(func(fd uintptr) { waiting = awaitReadable(int(fd), ackPoll) })
+		if waiting {
+			return true
+		} else if time.Since(began) > ackPatience {
+			p.counted.Accept().End(errors.New("its port closed before it had finished its handshake"))
+			break
+		}
+	}
+	return isReadable(p.raw)
+}
+
+// hasHandshakes reports whether a program that may use the port could be in its handshake.
+func (p *localPort) hasHandshakes() bool {
+	port := p.address().AddrPort()
+	callers, err := p.census.take(port.Addr())
+	if err != nil {
+		return err != errHidden
+	}
+	return slices.ContainsFunc(callers[port.Port()], func(from netip.AddrPort) bool {
+		if p.owner == nil {
+			return true
+		}
+		user, err := userOf(from, port)
+		if err != nil {
+			return !errors.Is(err, errHidden)
+		}
+		return user == *p.owner
+	})
+}
+
+// A census lists the handshakes at an agent's ports. The kernel walks all its sockets for that, so ports that close together share one.
+type census struct {
+	mu      sync.Mutex
+	beganAt time.Time
+	callers map[uint16][]netip.AddrPort
+	err     error
+}
+
+// take returns a list that was begun after the call.
+func (c *census) take(address netip.Addr) (map[uint16][]netip.AddrPort, error) {
+	askedAt := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.beganAt.After(askedAt) {
+		c.beganAt = time.Now()
+		c.callers, c.err = handshakesAt(address)
+	}
+	return c.callers, c.err
+}
+
 // errOwnerUnknown refuses a connection that may have been the owner's, and whose bytes are then lost.
 var errOwnerUnknown = &Error{ClientFailed, "the agent could not tell whose it was, because it had ended or the agent is out of files: wait for the event 'accepted', or open the tunnel to any user"}
 
@@ -131,7 +203,7 @@ func (s *Service) checkUser(conn *net.TCPConn, owner uint32) error {
 		var noted bool
 		user, noted = s.callers.strangerOf(conn)
 		if !noted {
-			if (&socket{conn: conn}).hungUp() {
+			if (&socket{conn: conn}).hungUp() && !hasDropped(conn) { // A FIN that was dropped may have had bytes with it.
 				return &Error{WrongUser, "it had ended, with no byte, before the agent could tell whose it was"}
 			}
 			return errOwnerUnknown

@@ -33,6 +33,18 @@ func dropSegments(raw syscall.RawConn, flags tcpFlags) (err error) {
 	return errors.Join(closed, err)
 }
 
+// hasDropped reports whether a socket may have dropped a segment.
+func hasDropped(conn *net.TCPConn) bool {
+	var memory [unix.SK_MEMINFO_VARS]uint32
+	length, errno := uint32(unsafe.Sizeof(memory)), unix.EBADF
+	if raw, err := conn.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) {
+			_, _, errno = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&length)), 0)
+		})
+	}
+	return errno != 0 || memory[unix.SK_MEMINFO_DROPS] > 0
+}
+
 // ignoreSegments makes a listener deaf, which takes no capability. It asks for a hop limit that no segment has.
 func ignoreSegments(listener int) error {
 	const highest = 255

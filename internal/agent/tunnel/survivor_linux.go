@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"maps"
 	"net"
+	"net/netip"
 	"os"
 	"os/signal"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 // Any program that runs an agent with tunnels must also be able to be its survivor, which package agent describes.
@@ -61,12 +63,10 @@ func survive(agentID, watches int, findings *os.File) {
 	} else if err != nil && err != unix.ESRCH {
 		time.Sleep(100 * time.Millisecond) // The kernel is too old to tell.
 	}
-	var found agent.Findings
+	found := agent.Findings{IdlePorts: closePorts(sockets)}
 	pools := map[coflow.Tenant][]watched{} // by the first of each one's tenants
 	for _, s := range sockets {
-		if s.Port != nil && closeIfIdle(s.fd) {
-			found.IdlePorts = append(found.IdlePorts, *s.Port)
-		} else if len(s.Tenants) > 0 {
+		if len(s.Tenants) > 0 {
 			pools[s.Tenants[0]] = append(pools[s.Tenants[0]], s)
 		}
 	}
@@ -167,10 +167,40 @@ func collectWatches(from int) (sockets map[uint64]watched, whole bool) {
 	}
 }
 
-// closeIfIdle closes a port, and reports whether no connection was waiting in it.
-func closeIfIdle(listener int) bool {
-	defer unix.Close(listener)
-	return ignoreSegments(listener) == nil && !awaitReadable(listener, 0)
+// closePorts returns those in which no connection was waiting, or in its handshake.
+func closePorts(sockets map[uint64]watched) (idle []host.SavedTally) {
+	var deaf []watched
+	for _, s := range sockets {
+		if s.Port != nil {
+			defer unix.Close(s.fd)
+			if ignoreSegments(s.fd) == nil {
+				deaf = append(deaf, s)
+			}
+		}
+	}
+	if len(deaf) == 0 {
+		return nil
+	}
+	callers, err := handshakesAt(addressOf(deaf[0].fd).Addr()) // An agent's ports all have one address.
+	if err != nil && err != errHidden {
+		return nil
+	}
+	for _, s := range deaf {
+		if len(callers[addressOf(s.fd).Port()]) == 0 && !awaitReadable(s.fd, 0) {
+			idle = append(idle, *s.Port)
+		}
+	}
+	return idle
+}
+
+func addressOf(fd int) netip.AddrPort {
+	switch name, _ := unix.Getsockname(fd); name := name.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(name.Addr), uint16(name.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(name.Addr), uint16(name.Port))
+	}
+	return netip.AddrPort{}
 }
 
 // A moveReader reads one tenant's pools.

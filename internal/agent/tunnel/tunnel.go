@@ -58,6 +58,7 @@ type Service struct {
 	log          *slog.Logger
 	names        resolver
 	callers      callers
+	census       census
 	api          *http.Server
 	limiter      *connlimit.Limiter
 	address      *net.TCPAddr  // the API's

@@ -1,0 +1,81 @@
+package tunnel_test
+
+import (
+	"io"
+	"net"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+)
+
+// smartDialer keeps the last ACK of its handshake for its first bytes, which wait for the FIN.
+var smartDialer = &net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) {
+		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_CORK, 1)
+	})
+}}
+
+// uploadInHandshake leaves a connection in its handshake for a second, since the port drops the one segment that would end it.
+func (b *testbed) uploadInHandshake(address string) {
+	conn := b.own(must(smartDialer.Dial("tcp", address)))
+	must(io.WriteString(conn, "hello"))
+	b.check(conn.Close())
+}
+
+func TestAPortThatClosesWaitsForHandshakes(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	got := make(chan string, 1)
+	go func() {
+		if far, err := target.Accept(); err == nil {
+			defer far.Close()
+			text := make([]byte, 1)
+			far.Read(text)
+			got <- string(text)
+			io.Copy(io.Discard, far)
+		}
+	}()
+	b.uploadInHandshake(b.open(b.request()).Address)
+	b.complete()
+	if len(got) == 0 || <-got != "h" {
+		t.Error("the coflow is complete without its upload")
+	}
+}
+
+func TestAHandshakeThatIsCutOffFailsItsCoflow(t *testing.T) {
+	t.Parallel()
+	t.Run("by its pool's end", func(t *testing.T) {
+		b := newPoolbed(t, 0)
+		b.order(tunnel.OpOpen, 1, b.coflow)
+		e := b.next(tunnel.Listening, 1, "")
+		b.uploadInHandshake(net.JoinHostPort(e.Host, strconv.Itoa(e.Port)))
+		b.pool.Close()
+		b.expectLoss()
+	})
+	t.Run("by its agent's death", func(t *testing.T) {
+		b := newTestbed(t)
+		b.uploadInHandshake(b.open(b.request()).Address)
+		b.restart(0)
+		b.expectLoss()
+	})
+}
+
+func TestBytesThatWereDroppedWithTheirFINCountAsLost(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	entrance := b.open(b.request())
+	b.whilePaused(func() {
+		conn := b.own(must(net.Dial("tcp", entrance.Address)))
+		must(conn.SyscallConn()).Control(func(fd uintptr) { b.check(unix.Sendto(int(fd), []byte("hello"), unix.MSG_MORE, nil)) })
+		b.check(conn.CloseWrite())
+		conn.SetLinger(0)
+		b.check(conn.Close())
+	})
+	b.expectLoss()
+}
