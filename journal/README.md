@@ -202,6 +202,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - [A keep-alive reset a slow tunnel (T25)](a-keep-alive-reset-a-slow-tunnel.md)
 - [A pool's unread events filled its agent's memory (X4)](unread-events-filled-an-agent.md)
 - 2027-01-06 [K90: A tunnel dropped an urgent byte](a-tunnel-dropped-an-urgent-byte.md)
+- 2027-01-06 [K95: A port closed on a handshake](a-port-closed-on-a-handshake.md)
 
 ### Connections in place
 
@@ -243,6 +244,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [T153: A recall took back a large probe](a-recall-took-back-a-large-probe.md)
 - 2027-01-05 [A72: An agent loaded its programs at every start](an-agent-loaded-its-programs-at-every-start.md)
 - 2027-01-06 [A110: A second agent removed the programs of the first](a-second-agent-removed-the-programs-of-the-first.md)
+- 2027-01-06 [K94: A corked tail never left](a-corked-tail-never-left.md)
 
 ### Clients and commands
 
@@ -288,7 +290,6 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [K66: `forward` did not name its coflow](forward-did-not-name-its-coflow.md)
 - 2027-01-05 [K67: A backup took a dash for a file](a-backup-took-a-dash-for-a-file.md)
 - 2027-01-05 [R40: A copy ended cleanly after an early answer](a-copy-ended-cleanly-after-an-early-answer.md)
-- 2027-01-06 [K95: A port closed on a handshake](a-port-closed-on-a-handshake.md)
 - 2027-01-06 [A90: A stop failed what a kill spared](a-stop-failed-what-a-kill-spared.md)
 - 2027-01-06 [A91: A short tunnel left no account](a-short-tunnel-left-no-account.md)
 - 2027-01-06 [T180: A proxy's last copy passed for a failed write](a-proxys-last-copy-passed-for-a-failed-write.md)

@@ -41,6 +41,7 @@ type connection struct {
 	arrivals           arrivals
 	wire               wireCount
 	recovery           recovery
+	cork               cork
 
 	heldUntil coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
 	refreshAt coflow.Time
@@ -136,8 +137,9 @@ func (c *connection) grant(n int) {
 	c.arrears.repay(n)
 	c.repayHeadStart(n-forTurn, st)
 	c.LimitSending(c.limit())
-	// Each repeated ACK restarts TCP's persist timer, so one that lets nothing out would only put off a turn.
-	if c.LetsSend(c.limit(), c.State()) {
+	// Each repeated ACK restarts TCP's persist timer, so one that lets nothing out would only put off a turn, or a corked tail.
+	st = c.State()
+	if c.LetsSend(c.limit(), st) && !c.seemsCorked(st) {
 		c.injectForGrant(n)
 	}
 }
@@ -255,8 +257,9 @@ func (c *connection) check() {
 	c.attendToWait(st)
 	c.recoverFromLoss(st)
 	// An ACK that closes the window can overtake the injection that opens it. TCP would then wait for its next probe.
-	if st.Acked == st.Sent && st.Written.Since(st.Sent) > 0 && c.LetsSend(c.limit(), st) {
+	if st.Acked == st.Sent && st.Written.Since(st.Sent) > 0 && c.LetsSend(c.limit(), st) && !c.seemsCorked(st) {
 		c.inject(widenSendWindow)
+		c.noteNudge(st)
 	}
 	if st.Sent.Since(c.granted) > escapedAfter && !c.escaped {
 		c.escaped = true

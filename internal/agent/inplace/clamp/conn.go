@@ -192,6 +192,9 @@ func (c *Conn) RequestWindow() int { return int(c.slot.Standing) }
 // SegmentWindow is the least window through which the connection's next write is sure to be seen.
 func (c *Conn) SegmentWindow() int { return int(c.slot.MSS) + c.WindowUnit() }
 
+// HasOnlyTail reports whether the unsent bytes are less than a segment.
+func (c *Conn) HasOnlyTail(s State) bool { return s.Written.Since(s.Sent) < int(c.slot.MSS) }
+
 // WindowUnit is the step in which windows are expressed.
 func (c *Conn) WindowUnit() int { return 1 << max(c.slot.Out.Scale, c.slot.In.Scale) }
 
