@@ -20,6 +20,8 @@ func stateOf(*net.TCPConn) (ownState, error) { return ownState{}, errors.ErrUnsu
 
 func (*socket) searchInterfaces() {}
 
+func (*socket) watchWindow(syscall.RawConn) {}
+
 func (*socket) hasUnread() (unread, seen bool) { return false, false }
 
 func (*socket) programHasClosed() bool { return false }

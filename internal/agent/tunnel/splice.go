@@ -76,6 +76,9 @@ type socket struct {
 	onFirst    func()        // unless it is nil, called before the program is sent its first byte
 	lent       atomic.Bool   // A survivor may have a copy.
 
+	peeking sync.Mutex
+	peeked  error // the report of a reset, if openWindow has taken it
+
 	// A pooled connection uses none of these.
 	drained chan struct{} // closed once all of the program's stream has been read
 	filled  chan struct{} // closed once the program has been shown the end of the other's
@@ -95,6 +98,7 @@ func newSocket(conn *net.TCPConn, fault Code) *socket {
 	}
 	if raw, err := conn.SyscallConn(); err == nil { // An urgent byte then wakes the relay, which refuses it. If this fails, the next byte does.
 		raw.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_OOBINLINE, 1) })
+		s.watchWindow(raw)
 	}
 	return s
 }
@@ -127,6 +131,11 @@ func (s *socket) drain(out *stream.Writer) error {
 // checkNotReset tells a real end of stream from a reset. The kernel reports a reset only once, and if a write has
 // taken that report, a read finds what looks like a clean end. After a half-close there are no writes to take it.
 func (s *socket) checkNotReset() error {
+	s.peeking.Lock()
+	defer s.peeking.Unlock()
+	if s.peeked != nil {
+		return s.peeked
+	}
 	raw, err := s.conn.SyscallConn()
 	if err != nil {
 		return err
