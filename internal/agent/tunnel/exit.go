@@ -7,6 +7,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -52,22 +53,28 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 		return err
 	}
 	defer place.release()
-	// The dial gives up before the entrance does, so that the target gets the blame.
-	dialer := net.Dialer{Control: resetOnClose, Timeout: handshakeTimeout / 2}
-	conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(s.ownHost(), strconv.Itoa(int(h.port))))
-	if err != nil {
-		return &Error{TargetFailed, err.Error()}
+	dial := s.dialTarget(ctx, h.port)
+	defer dial.close()
+	// The entrance must hear something before it gives up. A pool's owner has yet to write, so the target gets the blame. Any
+	// other client may have written and left, so it is answered now, and the dial goes on for as long as TCP tries.
+	select {
+	case <-dial.done:
+		if dial.err != nil {
+			return dial.err
+		}
+	case <-time.After(handshakeTimeout / 2):
+		if h.verb == keep {
+			return &Error{TargetFailed, fmt.Sprintf("port %d has not taken the connection within %v", h.port, handshakeTimeout/2)}
+		}
 	}
-	defer conn.Close()
 
-	target := newSocket(conn.(*net.TCPConn), TargetFailed)
 	witnessed := s.agent.Witness(ticket, from, h.tally)
 	if h.verb == keep {
 		// The header left before the client had connected. A byte proves that it has, even if the entrance is never heard again.
 		begun := h.tally
 		begun.Begun++
-		target.onFirst = func() { s.agent.Witness(ticket, from, begun) }
-		return s.keep(&pooledExit{pooled: pooled{ctx: ctx, cancel: cancel, socket: target, slot: place}, from: from, key: key.Flow}, key, h, witnessed)
+		dial.target.onFirst = func() { s.agent.Witness(ticket, from, begun) }
+		return s.keep(&pooledExit{pooled: pooled{ctx: ctx, cancel: cancel, socket: dial.target, slot: place}, from: from, key: key.Flow}, key, h, witnessed)
 	}
 	var digest uint64
 	defer func() { witnessed(err == nil, digest) }()
@@ -75,6 +82,11 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	if err != nil {
 		return err
 	}
+	<-dial.done
+	if dial.err != nil {
+		return cmp.Or(context.Cause(ctx), dial.err)
+	}
+	target := dial.target
 	over := ifSlow(ctx, func(ctx context.Context) {
 		if awaitAll(ctx, target.drained, target.filled) {
 			s.agent.KeepAccount(target.finalAccount().ofExit(key.Flow))
@@ -94,6 +106,37 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 		digest = account.Digest
 	}
 	return err
+}
+
+// A targetDial has its socket or its error once done is closed.
+type targetDial struct {
+	done   chan struct{}
+	stop   context.CancelFunc
+	target *socket
+	err    error
+}
+
+func (s *Service) dialTarget(ctx context.Context, port uint16) *targetDial {
+	ctx, stop := context.WithCancel(ctx)
+	d := &targetDial{done: make(chan struct{}), stop: stop}
+	go func() {
+		defer close(d.done)
+		dialer := net.Dialer{Control: resetOnClose}
+		if conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(s.ownHost(), strconv.Itoa(int(port)))); err != nil {
+			d.err = &Error{TargetFailed, err.Error()}
+		} else {
+			d.target = newSocket(conn.(*net.TCPConn), TargetFailed)
+		}
+	}()
+	return d
+}
+
+func (d *targetDial) close() {
+	d.stop()
+	<-d.done
+	if d.target != nil {
+		d.target.conn.Close()
+	}
 }
 
 // answer takes a forward flow and opens its reverse flow.
