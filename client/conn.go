@@ -116,17 +116,8 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// WriteTo is as in TCP.
-func (c *Conn) WriteTo(w io.Writer) (int64, error) {
-	n, err := c.TCPConn.WriteTo(w)
-	if n > 0 {
-		c.noteRead(nil)
-	}
-	if err == nil {
-		c.hungUp.Store(true)
-	}
-	return n, err
-}
+// WriteTo copies through Read, since it matters which writes came before each read.
+func (c *Conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{c}) }
 
 // Write is as in TCP.
 func (c *Conn) Write(p []byte) (int, error) {

@@ -311,6 +311,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K98: A deadline that had passed failed a job](a-passed-deadline-failed-a-job.md)
 - 2027-01-06 [D45: The doctor failed on a draining host](the-doctor-failed-on-a-draining-host.md)
 - 2027-01-06 [T203: A dropped wrapper ended a failed stream](a-dropped-wrapper-ended-a-failed-stream.md)
+- 2027-01-06 [T204: A greeting passed for the answer to a later upload](a-greeting-passed-for-the-answer-to-a-later-upload.md)
 
 ### Streams and files
 

@@ -10,7 +10,7 @@
 
 **Fix.** All are.
 
-**What is left.** A try that fails where its socket cannot see that, in a job that goes on and succeeds, still ends cleanly with the block. That is T204.
+**What is left.** A try that fails where its socket cannot see that, in a job that goes on and succeeds, still ends cleanly with the block. That is T210.
 
 **Cost.** None.
 

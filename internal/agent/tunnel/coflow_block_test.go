@@ -98,7 +98,7 @@ func runBlock(t *testing.T, name string) {
 }
 
 func TestAPythonBlockResetsAFailedTryInAFileOfTheBareDescriptor(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T204", Symptom: "'a clean end after 5 bytes' != 'reset'", Parallel: true}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T210", Symptom: "'a clean end after 5 bytes' != 'reset'", Parallel: true}) {
 		return
 	}
 	testenv.Need(t, "python3")

@@ -230,3 +230,19 @@ func TestAccountsSettleNoBindingWhoseClientWroteOn(t *testing.T) {
 		b.expectLoss()
 	}
 }
+
+func TestATunnelWhoseClientClosesInACutFailsNothingWhenItsAgentDies(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T205", Symptom: "is failed", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	near, far := b.connect(b.open(b.request()), b.listen(allowedPort))
+	far.Close()
+	must(io.ReadAll(near))
+	mend := must(b.CutLinks())
+	near.Close()
+	time.Sleep(2 * time.Second)
+	b.restart(0)
+	b.check(mend())
+	b.expectCompletes(b.coflow)
+}

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -564,5 +565,41 @@ func TestADeadlineThatHasPassedFailsNoJob(t *testing.T) {
 	})
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+// The proxy's download has had only a greeting, which came before the upload that is cut off.
+func TestAGreetingIsNoAnswerToAProxysLaterUpload(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	user, source := net.Pipe()
+	defer user.Close()
+	arrived := make(chan error, 1)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near := must(s.Connect("h1", allowedPort))
+		far := b.own(must(target.Accept()))
+		var copies sync.WaitGroup
+		copies.Go(func() { io.Copy(near, source) })
+		copies.Go(func() {
+			io.Copy(source, near)
+			source.Close()
+		})
+		must(far.Write([]byte("!")))
+		must(io.ReadFull(user, make([]byte, 1)))
+		must(user.Write([]byte("?")))
+		must(io.ReadFull(far, make([]byte, 1)))
+		b.check(far.CloseWrite())
+		go func() {
+			_, err := io.Copy(io.Discard, far)
+			far.Close()
+			arrived <- err
+		}()
+		copies.Wait()
+		near.Close()
+		return nil
+	})
+	if read := <-arrived; err == nil || read == nil {
+		t.Errorf("the call gave %v, and the server read to %v", err, read)
 	}
 }
