@@ -16,6 +16,6 @@ The survivor takes a port with a handshake for one in use. A connection of an un
 **Cost.** The kernel walks its whole table of connections for the list, which took 3 ms with 524,288 buckets on a busy machine. Each connection to a `once` port starts that much later. Ports that close together share a walk, and a pool's port needs none once it has its connection.
 A client that connects, half-closes with no byte and resets, all before its check, now counts as broken.
 
-**What is left.** The kernel keeps nothing of a handshake that it has answered with a SYN cookie, or that its client has reset. Such a client, if none of its segments but the SYN has been let in, cannot be told from one that never connected.
+**What is left (T190).** The kernel keeps nothing of a handshake that it has answered with a SYN cookie, or that its client has reset. Such a client, if none of its segments but the SYN has been let in, cannot be told from one that never connected.
 
 **Test.** `TestAPortThatClosesWaitsForHandshakes`, `TestAHandshakeThatIsCutOffFailsItsCoflow` and `TestBytesThatWereDroppedWithTheirFINCountAsLost` in `internal/agent/tunnel`.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // smartDialer keeps the last ACK of its handshake for its first bytes, which wait for the FIN.
@@ -77,5 +78,18 @@ func TestBytesThatWereDroppedWithTheirFINCountAsLost(t *testing.T) {
 		conn.SetLinger(0)
 		b.check(conn.Close())
 	})
+	b.expectLoss()
+}
+
+func TestAHandshakeThatItsClientResetsFailsItsCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T190", Symptom: "the coflow is complete", Sometimes: true}) {
+		return
+	}
+	b := newTestbed(t)
+	conn := b.own(must(smartDialer.Dial("tcp", b.open(b.request()).Address)))
+	must(io.WriteString(conn, "hello"))
+	b.check(conn.CloseWrite())
+	conn.SetLinger(0)
+	b.check(conn.Close())
 	b.expectLoss()
 }
