@@ -105,9 +105,9 @@ func (n *Node) recover() {
 	if origin != 0 && origin != g.origin {
 		g.origin, g.horizon = origin, nil
 	}
-	heard := withoutStrays(self, within(origin, all))
+	heard := withoutStrays(self, within(origin, self.Name, all))
 	h, err := n.proveHorizon(self, heard)
-	if err != nil && len(within(origin, all)) < len(all) {
+	if err != nil && len(within(origin, self.Name, all)) < len(all) {
 		err = fmt.Errorf("%w; %w", err, errLives(append(all, self)))
 	}
 	// Each horizon is safe by itself, so the nearest counts: a farther one may end in entries that have since been lost.

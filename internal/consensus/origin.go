@@ -96,12 +96,13 @@ func prevails(origin Origin, all []Answer) bool {
 }
 
 // within returns the answers as one life sees them: a member of another has an empty disk. But if that other life is in
-// service, as after a restore, its member counts as silent, so that no second cluster starts beside it.
-func within(origin Origin, heard []Answer) (seen []Answer) {
+// service, as after a restore, its member counts as silent, so that no second cluster starts beside it. So does one whose
+// roster leaves this member out, since that life can go on without it at any time.
+func within(origin Origin, self string, heard []Answer) (seen []Answer) {
 	for _, a := range heard {
 		if !a.Origin.Differs(origin) {
 			seen = append(seen, a)
-		} else if !a.Refounded && a.Leader == "" && (!a.CaughtUp || len(a.Members) > 1) {
+		} else if !a.Refounded && a.Leader == "" && (!a.CaughtUp || len(a.Members) > 1) && Includes(a.Members, self) {
 			seen = append(seen, Answer{Status: Status{Member: a.Member}, Asked: a.Asked, Incarnation: a.Incarnation})
 		}
 	}

@@ -176,3 +176,27 @@ func restoreInAnotherLife(t *testing.T, emptied bool) {
 		c.expectOn(c.nodes, "first", "renewed", "more")
 	})
 }
+
+// The restored member restarts before the others have been emptied. They are a majority of the life that it has replaced.
+func TestARestartOfARestoredMemberRevivesNoOtherLife(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, leader *node, _ []*node) {
+		backup, err := leader.Backup(c.Context())
+		c.must(err)
+		c.formAnew(0)
+		c.stop(c.nodes...)
+		restored, rest := c.nodes[0], c.nodes[1:]
+		c.wipe(restored)
+		c.must(c.refound(restored, backup))
+		c.start(c.nodes...)
+		c.commit("more")
+		c.stop(restored)
+		c.start(restored)
+		c.expectApart(rest...)
+		for _, n := range rest {
+			c.wipe(n)
+		}
+		c.start(rest...)
+		c.commit("last")
+		c.expectOn(c.nodes[:1], "first", "renewed", "more", "last")
+	})
+}
