@@ -386,6 +386,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D38: An old backup doubled its counts](an-old-backup-doubled-its-counts.md)
 - 2027-01-06 [C71: A leader that could not write gave out tickets](a-leader-that-could-not-write-gave-tickets.md)
 - 2027-01-06 [D90: A restart handed the cluster back to another life](a-restart-handed-the-cluster-back-to-another-life.md)
+- 2027-01-06 [D91: Two old disks outnumbered a life that was still booting](two-old-disks-outnumbered-a-life-that-was-still-booting.md)
 
 ### Identity and security
 

@@ -79,19 +79,23 @@ func holdersOf(origin Origin, all []Answer) []Answer {
 	return slices.DeleteFunc(slices.Clone(all), func(a Answer) bool { return a.Origin != origin })
 }
 
-// prevails reports whether a majority of a life's voters hold its log, and outnumber those who hold a rival's. A cluster
-// that shares no member with it is no rival, except of a lone member, which any cluster may have outgrown.
+// prevails reports whether a majority of a life's voters hold its log, and outnumber those who hold a rival's, or
+// are that rival's voters and have not answered. A cluster that shares no member with it is no rival, except of a lone
+// member, which any cluster may have outgrown.
 func prevails(origin Origin, all []Answer) bool {
 	voters := newestOf(Answer{}, holdersOf(origin, all)).Members
 	var holders, rivals int
+	var silent []Member
 	for _, a := range all {
 		shares := slices.ContainsFunc(voters, func(v Member) bool { return v.Name == a.Name || Includes(a.Members, v.Name) })
 		if a.Origin == origin && Includes(voters, a.Name) {
 			holders++
 		} else if a.Origin.Differs(origin) && (shares || len(voters) == 1) {
 			rivals++
+			silent = Merge(silent, slices.DeleteFunc(slices.Clone(a.Members), func(m Member) bool { return answerOf(all, m.Name) != nil }))
 		}
 	}
+	rivals += len(silent)
 	return rivals == 0 || holders >= Majority(len(voters)) && holders > rivals
 }
 
