@@ -190,6 +190,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D82: A host that had answered failed a seal](a-host-that-had-answered-failed-a-seal.md)
 - 2027-01-06 [D83: A repeated seal conflicted after a replacement](a-repeated-seal-conflicted-after-a-replacement.md)
 - 2027-01-06 [D84: A seal waited for the caller on a removed host](a-seal-waited-for-the-caller-on-a-removed-host.md)
+- 2027-01-06 [T221: A second caller's word was dropped after a replacement](a-second-callers-word-was-dropped-after-a-replacement.md)
+- 2027-01-06 [T222: A failover forgot that a replaced host had answered](a-failover-forgot-that-a-replaced-host-had-answered.md)
+- 2027-01-06 [T223: A FIN before a reset passed for a byte](a-fin-before-a-reset-passed-for-a-byte.md)
 
 ### Tunnels and pools
 
@@ -312,6 +315,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D45: The doctor failed on a draining host](the-doctor-failed-on-a-draining-host.md)
 - 2027-01-06 [T203: A dropped wrapper ended a failed stream](a-dropped-wrapper-ended-a-failed-stream.md)
 - 2027-01-06 [T204: A greeting passed for the answer to a later upload](a-greeting-passed-for-the-answer-to-a-later-upload.md)
+- 2027-01-06 [T206: Each close searched a forked child](each-close-searched-a-forked-child.md)
 
 ### Streams and files
 

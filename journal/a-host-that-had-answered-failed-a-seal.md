@@ -10,6 +10,6 @@
 
 **Fix.** A seal that came before the removal fails only if a removed host has not answered it.
 
-**Cost.** A later leader cannot tell which came first, so such a coflow still fails at a failover.
+**Cost.** None, since [a later fix](a-failover-forgot-that-a-replaced-host-had-answered.md) has covered failovers.
 
 **Test.** `TestAHostThatHasAnsweredASealMayVanish` in `internal/sched/plan`.

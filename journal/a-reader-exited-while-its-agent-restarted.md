@@ -10,6 +10,6 @@
 
 **Fix.** It waits for the next agent, as any other read does.
 
-**Cost.** The last read may wait for up to a minute. An agent that dies with a confirmation unread in its socket still loses it, if the task has exited. Only `Confirm` waits for the agent's word.
+**Cost.** The last read may wait for up to a minute. An agent that stops or dies with a confirmation unread in its socket still loses it, if the task has exited (T220). Only `Confirm` waits for the agent's word.
 
 **Test.** `TestAReaderSeesTheEndOnlyOnceARestartedAgentCanHearOfIt` in `internal/net/stream`.

@@ -10,6 +10,6 @@
 
 **Fix.** The agent first waits 200 ms for the owner's order, and its last look is a quicker one. The moment remains, as K100, but no longer follows the read.
 
-**Cost.** A client that waits for its server's close sees it 200 ms later, unless it is parked.
+**Cost.** A client that waits for its server's close sees it 200 ms later, unless it is parked. If its agent stops or dies in that time, its coflow fails.
 
 **Test.** `TestAClientIsNotResetJustAsItWritesItsNextRequest` in `internal/agent/tunnel`.

@@ -10,6 +10,6 @@
 
 **Fix.** An automatic removal fails the older coflows whose strict seals name no hosts.
 
-**Cost.** A new field in the log, and one in snapshots. [A later fix](a-host-that-had-answered-failed-a-seal.md) spares a seal that the host had answered.
+**Cost.** A new flag in the log and in snapshots. [A later fix](a-host-that-had-answered-failed-a-seal.md) spares a seal that the host had answered.
 
 **Test.** `TestTheRemovalOfASilentHostIsNoAnswerToASeal` in `test/members`, and `TestAHostThatVanishedFailsOnlyTheOlderSealsThatNameNoHosts` in `internal/sched/plan`.

@@ -301,11 +301,11 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 		Flows: flows, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts), AcceptBroken: request.AcceptBroken,
 	}}
 	c.readOrWrite(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+		seal := seal
 		found, err := r.CheckSeal(seal)
 		if errors.Is(err, registry.ErrConflict) { // It may be a repeat, from before one of its hosts was replaced.
-			if same, differs := r.CheckSeal(r.WithFormerNumbers(seal)); differs == nil {
-				return same, nil, nil
-			}
+			seal = r.WithFormerNumbers(seal)
+			found, err = r.CheckSeal(seal)
 		}
 		if isProvisional && errors.Is(err, registry.ErrNotFound) { // The registration is ahead of the seal in the log.
 			found.Tenant = c.by.Tenant

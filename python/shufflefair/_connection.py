@@ -360,10 +360,10 @@ class _Socket(socket.socket):
             self.connection.reset_socket()
         elif self._whole:
             self.connection.close_cleanly()
-        elif self.reset_if_cut_short() or self._duplicated or self.connection.is_inherited():
-            return  # Another descriptor may go on writing, and nothing shows whether that will fail.
-        # Nothing shows whether a job has failed in a file's finalizer, or in the callback in which asyncio closes a socket.
-        elif not self._file_dropped and (not self._asynchronous or _in_a_task_of_asyncio()):
+        elif self.reset_if_cut_short() or self._file_dropped or (self._asynchronous and not _in_a_task_of_asyncio()):
+            return  # Nothing shows whether a job has failed in a file's finalizer, or in the callback in which asyncio closes a socket.
+        # Another descriptor may go on writing, and nothing shows whether that will fail. Asking the children is slow, so it comes last.
+        elif not self._duplicated and not self.connection.is_inherited():
             self.connection.close_cleanly()
 
     def _exception(self) -> BaseException | None:

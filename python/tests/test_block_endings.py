@@ -954,6 +954,17 @@ class Endings(unittest.TestCase):
 
         self.check_a_try(self.serve(read_to_the_end), send, "a clean end after 5 bytes")
 
+    def test_asyncios_close_asks_no_child_for_its_descriptors(self):
+        async def send(s):
+            _, writer = await asyncio.open_connection(sock=s)
+            writer.close()
+            await writer.wait_closed()
+
+        self.serve(read_to_the_end)
+        with self.client.coflow() as c, mock.patch("shufflefair._connection._a_descendant_holds", return_value=False) as search:
+            asyncio.run(send(c.connect("h1", PORT)))
+        search.assert_not_called()
+
     def check_a_try(self, outcomes, send, whole):
         """A try that fails must be reset, though its block succeeds. The same try without the failure must end cleanly."""
         for fails, want in (True, "reset"), (False, whole):

@@ -375,6 +375,10 @@ func (c *pooled) checkNothingFollows(l *binding, serverClosed bool) error {
 
 // resetIfWritten resets a socket whose program has written just so many bytes, and reports whether it has.
 func (s *socket) resetIfWritten(n uint64) bool {
+	if own, closed := stateOf(s.conn); closed == nil && own.reset { // The kernel's count may now include a FIN.
+		raw, err := s.conn.SyscallConn()
+		return err == nil && bytesWaiting(raw) == 0
+	}
 	if s.writtenSoFar() != n {
 		return false
 	}

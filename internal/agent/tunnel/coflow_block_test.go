@@ -77,6 +77,7 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_try_that_fails_is_reset_although_the_job_goes_on",
 		"a_try_through_tls_that_fails_is_reset_although_the_job_goes_on",
 		"a_file_that_is_dropped_ends_no_stream_of_a_failed_job",
+		"asyncios_close_asks_no_child_for_its_descriptors",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -184,6 +185,26 @@ func TestUrgentDataBreaksATunnel(t *testing.T) {
 				b.expect(entrance, tunnel.Broken, blamed)
 				b.expectLoss()
 			})
+		}
+	}
+}
+
+func TestAClientThatEndsAndResetsAfterItsServersCloseHasWrittenNoMore(t *testing.T) {
+	t.Parallel()
+	for _, more := range []coflow.Bytes{0, 1} {
+		b := newPoolbed(t, 0)
+		near, far := b.dial(1, b.coflow)
+		must(far.Write([]byte("ok")))
+		far.Close()
+		time.Sleep(500 * time.Millisecond) // The entrance hears of the close.
+		must(near.Write(noise(more)))
+		must(io.ReadFull(near, make([]byte, 2)))
+		time.Sleep(100 * time.Millisecond) // It sees the read.
+		near.CloseWrite()
+		near.SetLinger(0)
+		near.Close()
+		if cf := b.sealedState(b.coflow, time.Minute); more > 0 && cf.State != client.Failed || more == 0 && strings.Contains(cf.Reason, "wrote more") {
+			t.Errorf("after %d more bytes the coflow is %v: %s", more, cf.State, cf.Reason)
 		}
 	}
 }

@@ -55,7 +55,7 @@ func (r *Registry) markUnheard(c Configure) {
 // cluster is what a planner is configured with.
 func (r *Registry) cluster() plan.Cluster {
 	c := r.setup.cluster()
-	c.VanishedBefore = r.vanishedBefore
+	c.Vanished = r.vanished()
 	if len(r.datings) > 0 {
 		c.Datings = r.datings
 	}

@@ -95,8 +95,28 @@ func TestARemovedHostIsRememberedWhileItsCoflowsAreUnfinished(t *testing.T) {
 		t.Errorf("the datings are %v, and the departed %v", r.datings, r.Departed())
 	}
 	apply(t, r, 0, Cancel{Coflow: served.ID})
+	for i := range MaxProvisional { // Any of these may have had a provisional ticket.
+		apply(t, r, 0, Cancel{Coflow: apply(t, r, 0, Register{Name: fmt.Sprint(i)}).ID})
+	}
 	configure(Configure{Hosts: []Host{{ID: 12, Name: "last"}}})
 	if len(r.departures) > 0 {
 		t.Errorf("with no coflow left, the departed are %v", r.Departed())
+	}
+}
+
+func TestOnlyHostsThatWereReplacedSinceACoflowGetTheirFormerNumbers(t *testing.T) {
+	r := newCluster(t, Limits{}, 2, 1)
+	replace := func(old, by coflow.Host) {
+		h, _ := r.Setup().Host(old)
+		apply(t, r, 0, Configure{Revision: r.Setup().Revision, RemoveHosts: []coflow.Host{old}, Hosts: []Host{{ID: by, Name: h.Name}}})
+	}
+	apply(t, r, 0, Register{Name: "older"})
+	replace(0, 10)
+	job := apply(t, r, 0, Register{Name: "job"})
+	replace(1, 11)
+	replace(11, 12)
+	got := r.WithFormerNumbers(Seal{Coflow: job.ID, Seal: coflow.Seal{Hosts: []coflow.Host{10, 12}}}).Seal.Hosts
+	if !slices.Equal(got, []coflow.Host{1, 10}) {
+		t.Errorf("its hosts were %v", got)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
@@ -13,9 +14,10 @@ const maxDepartures = 16_384
 // A departure is a host that has been removed. Seals go by names, so it is remembered while a coflow is unfinished that it may
 // have served: a seal may still name it, and a host that takes its name cannot answer for it.
 type departure struct {
-	host   coflow.Host
-	name   string
-	before coflow.ID // Coflows from this one on were registered after the removal.
+	host      coflow.Host
+	name      string
+	before    coflow.ID // Coflows from this one on were registered after the removal, but for those with provisional tickets.
+	unvouched bool      // as in Configure
 }
 
 // noteDepartures comes before a change of the setup takes effect. It makes the list anew, since snapshots share it.
@@ -23,13 +25,10 @@ func (r *Registry) noteDepartures(c Configure) {
 	if len(c.RemoveHosts) == 0 && (len(c.Hosts) == 0 || len(r.departures) == 0) {
 		return
 	}
-	if c.Unvouched {
-		r.vanishedBefore = r.lastID + 1
-	}
 	all := slices.Clone(r.departures)
 	for _, id := range c.RemoveHosts {
 		if h, known := r.setup.Host(id); known {
-			all = append(all, departure{id, h.Name, r.NextTermsFirstID()})
+			all = append(all, departure{id, h.Name, r.lastID + 1, c.Unvouched})
 		}
 	}
 	oldest := r.lastID + 1 // A provisional ticket may have been given out for that.
@@ -39,7 +38,7 @@ func (r *Registry) noteDepartures(c Configure) {
 	for _, reserved := range r.reserved {
 		oldest = min(oldest, reserved.id)
 	}
-	all = slices.DeleteFunc(all, func(d departure) bool { return d.before <= oldest })
+	all = slices.DeleteFunc(all, func(d departure) bool { return d.before+MaxProvisional <= oldest })
 	r.departures = all[max(len(all)-maxDepartures, 0):]
 }
 
@@ -52,26 +51,38 @@ func (r *Registry) Departed() map[string]coflow.Host {
 	return named
 }
 
-// WithFormerNumbers returns a seal as it would have been before those of its hosts were replaced that have been.
+// WithFormerNumbers returns a seal with the numbers that its hosts' names had when its coflow was registered.
 func (r *Registry) WithFormerNumbers(s Seal) Seal {
-	departed := r.Departed()
 	hosts := slices.Clone(s.Seal.Hosts)
-	for i, id := range hosts {
-		if h, known := r.setup.Host(id); known {
-			if former, replaced := departed[h.Name]; replaced {
-				hosts[i] = former
+	slices.Sort(hosts)
+	former := slices.Clone(hosts)
+	for _, d := range slices.Backward(r.departures) {
+		if h, named := r.setup.HostNamed(d.name); named && s.Coflow < d.before {
+			if i, sealed := slices.BinarySearch(hosts, h.ID); sealed {
+				former[i] = d.host
 			}
 		}
 	}
-	slices.Sort(hosts)
-	s.Seal.Hosts = hosts
+	slices.Sort(former)
+	s.Seal.Hosts = former
 	return s
 }
 
+// vanished lists the departures that nobody has vouched for.
+func (r *Registry) vanished() (all []plan.Vanished) {
+	for _, d := range r.departures {
+		if d.unvouched {
+			namesake, replaced := r.setup.HostNamed(d.name)
+			all = append(all, plan.Vanished{Host: d.host, Before: d.before, Replaced: replaced, By: namesake.ID})
+		}
+	}
+	return all
+}
+
 func encodeDeparture(d departure) *storev1.Departure {
-	return &storev1.Departure{Host: uint32(d.host), Name: d.name, Before: uint64(d.before)}
+	return &storev1.Departure{Host: uint32(d.host), Name: d.name, Before: uint64(d.before), Unvouched: d.unvouched}
 }
 
 func decodeDeparture(d *storev1.Departure) departure {
-	return departure{coflow.Host(d.Host), d.Name, coflow.ID(d.Before)}
+	return departure{coflow.Host(d.Host), d.Name, coflow.ID(d.Before), d.Unvouched}
 }

@@ -48,20 +48,19 @@ type Observer interface {
 
 // A Registry holds the replicated state.
 type Registry struct {
-	setup          *Setup
-	lastID         coflow.ID
-	reserved       []reservation // by ID
-	reservingTerm  uint64        // the term of the last leader that could issue provisional tickets
-	coflows        map[coflow.ID]*record
-	live           map[coflow.ID]*record          // the coflows that have not ended, which are far fewer
-	tenants        map[coflow.Tenant]*tenantState // one for each tenant of setup
-	counts         Counts
-	lists          [2]int    // by pool, what all tenants hold; see lists.go
-	intactFrom     coflow.ID // The log may have lost the ends of coflows with lower IDs.
-	datings        map[coflow.Host]plan.Dating
-	departures     []departure // the oldest first
-	vanishedBefore coflow.ID   // See plan.Cluster.
-	observer       Observer
+	setup         *Setup
+	lastID        coflow.ID
+	reserved      []reservation // by ID
+	reservingTerm uint64        // the term of the last leader that could issue provisional tickets
+	coflows       map[coflow.ID]*record
+	live          map[coflow.ID]*record          // the coflows that have not ended, which are far fewer
+	tenants       map[coflow.Tenant]*tenantState // one for each tenant of setup
+	counts        Counts
+	lists         [2]int    // by pool, what all tenants hold; see lists.go
+	intactFrom    coflow.ID // The log may have lost the ends of coflows with lower IDs.
+	datings       map[coflow.Host]plan.Dating
+	departures    []departure // the oldest first
+	observer      Observer
 }
 
 // A tenantState holds one tenant's coflows.

@@ -12,16 +12,15 @@ import (
 
 // A Snapshot is the registry at one moment. It may be encoded while further commands are applied.
 type Snapshot struct {
-	setup          *Setup
-	lastID         coflow.ID
-	reserved       []reservation
-	reservingTerm  uint64
-	live, ended    []*record
-	fences         []Fence // one for each tenant
-	datings        []plan.Dating
-	intactFrom     coflow.ID
-	departures     []departure
-	vanishedBefore coflow.ID
+	setup         *Setup
+	lastID        coflow.ID
+	reserved      []reservation
+	reservingTerm uint64
+	live, ended   []*record
+	fences        []Fence // one for each tenant
+	datings       []plan.Dating
+	intactFrom    coflow.ID
+	departures    []departure
 }
 
 // Snapshot copies the unfinished coflows, and shares the rest, which never change.
@@ -29,7 +28,7 @@ func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
 		setup: r.setup, lastID: r.lastID, reserved: slices.Clone(r.reserved), reservingTerm: r.reservingTerm,
 		ended: make([]*record, 0, r.counts.Ended), datings: r.sortedDatings(), intactFrom: r.intactFrom,
-		departures: r.departures, vanishedBefore: r.vanishedBefore,
+		departures: r.departures,
 	}
 	for _, t := range r.setup.Tenants {
 		s.ended = append(s.ended, r.tenants[t.ID].ended...)
@@ -65,7 +64,7 @@ func (s *Snapshot) Encode() []byte {
 	data = appendMessage(data, &storev1.Registry{
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), IntactFrom: uint64(s.intactFrom),
 		ReservingTerm: s.reservingTerm, Reserved: each(s.reserved, encodeReservation), Datings: each(s.datings, encodeDating),
-		Departures: each(s.departures, encodeDeparture), VanishedBefore: uint64(s.vanishedBefore),
+		Departures: each(s.departures, encodeDeparture),
 	})
 	// Protobuf messages that are laid end to end merge, so the many ended coflows need not all be converted at once.
 	// One that is unfinished may have millions of ranges.
@@ -98,7 +97,6 @@ func Restore(data []byte) (*Registry, error) {
 	r.lastID = s.lastID
 	r.intactFrom = s.intactFrom
 	r.departures = s.departures
-	r.vanishedBefore = s.vanishedBefore
 	r.reserved = s.reserved
 	r.reservingTerm = s.reservingTerm
 	r.datings = map[coflow.Host]plan.Dating{}
@@ -174,7 +172,7 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 		setup: d.setup(in.Setup), lastID: coflow.ID(in.LastId), fences: each(in.Fences, decodeFence),
 		live: each(in.Live, d.record), ended: each(in.Ended, d.record), intactFrom: coflow.ID(in.IntactFrom),
 		reservingTerm: in.ReservingTerm, reserved: each(in.Reserved, decodeReservation), datings: each(in.Datings, decodeDating),
-		departures: each(in.Departures, decodeDeparture), vanishedBefore: coflow.ID(in.VanishedBefore),
+		departures: each(in.Departures, decodeDeparture),
 	}
 	return s, d.err
 }

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -405,5 +406,49 @@ func TestACopyGivesASlowWriterLittleAtATime(t *testing.T) {
 	var slow slowWriter
 	if n, err := io.Copy(&slow, r); n != 16<<10 || err != nil || slow.largest > 4<<10 {
 		t.Errorf("it copied %d bytes, %d of them in one write: %v", n, slow.largest, err)
+	}
+}
+
+// The agent stops before it has read the confirmation, and the task would have exited by then.
+func TestAReaderSeesTheEndOnlyOnceItsAgentHasTakenTheConfirmation(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T220", Symptom: "no agent has read its confirmation"}) {
+		return
+	}
+	a, s := newScript(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	r := must(s.Receive(ctx, Flow{}, false))
+	stream := a.hear(wire.OpReceive).Stream
+	a.say(wire.Local{Op: wire.OpEnd, Stream: stream}, "")
+	if _, err := r.Read(make([]byte, 1)); err == io.EOF {
+		t.Error("the reader has seen the end, and no agent has read its confirmation")
+	}
+}
+
+// A bufferedWriter takes 64 KB at once, as a pipe does, and is slow after that.
+type bufferedWriter struct{ taken, largestSlow int }
+
+func (w *bufferedWriter) Write(p []byte) (int, error) {
+	w.taken += len(p)
+	if w.taken > 64<<10 {
+		w.largestSlow = max(w.largestSlow, len(p))
+		time.Sleep(takenPeriod / 3)
+	}
+	return len(p), nil
+}
+
+func TestACopyGivesAFullPipeLittleAtATime(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T224", Symptom: "in one slow write", Sometimes: true}) {
+		return
+	}
+	a, s := newScript(t)
+	r := must(s.Receive(t.Context(), Flow{}, true))
+	stream := a.hear(wire.OpReceive).Stream
+	a.say(wire.Local{Op: wire.OpData, Stream: stream}, strings.Repeat("x", 128<<10))
+	a.say(wire.Local{Op: wire.OpEnd, Stream: stream, Offset: 128 << 10}, "")
+	var pipe bufferedWriter
+	must(io.Copy(&pipe, r))
+	if pipe.largestSlow > 4<<10 {
+		t.Errorf("it gave %d bytes in one slow write", pipe.largestSlow)
 	}
 }

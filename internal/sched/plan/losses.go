@@ -249,8 +249,10 @@ func (c *activeCoflow) hasForgotten(asked awaitedHost) bool {
 // missesVanishedHost reports whether a seal that names no hosts may lack the answer of one that nobody has vouched for.
 func (c *activeCoflow) missesVanishedHost() bool {
 	p := c.shard.planner
-	gone := func(asked awaitedHost) bool { return asked.presumed && p.hosts[asked.host] == nil }
-	return c.sealedTooLate || c.ticket.Coflow < p.vanishedBefore && slices.ContainsFunc(c.unexcused, gone)
+	vanished := func(asked awaitedHost) bool {
+		return asked.presumed && p.hosts[asked.host] == nil && slices.ContainsFunc(p.vanished, func(v Vanished) bool { return v.Host == asked.host })
+	}
+	return c.sealedTooLate || len(p.vanished) > 0 && slices.ContainsFunc(c.unexcused, vanished)
 }
 
 // failIfForgotten fails the coflow if a host that may have been its entrance has a record that is younger than the coflow.

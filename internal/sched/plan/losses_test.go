@@ -664,7 +664,7 @@ func TestAHostThatVanishedFailsOnlyTheOlderSealsThatNameNoHosts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newTerm(t, Progress{})
-			l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}, VanishedBefore: c.before})
+			l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}, Vanished: []Vanished{{Host: 2, Before: c.before}}})
 			l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: c.hosts})
 			l.beat(2*ackGracePeriod, 0, 1)
 			l.want(c.want, "")
@@ -677,8 +677,23 @@ func TestAHostThatHasAnsweredASealMayVanish(t *testing.T) {
 		l := newTerm(t, Progress{})
 		l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
 		l.beat(2*ackGracePeriod, answering...)
-		l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}, VanishedBefore: 2})
+		l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}, Vanished: []Vanished{{Host: 2, Before: 2}}})
 		l.beat(2*ackGracePeriod, 0, 1)
 		l.want(want, "")
 	}
+}
+
+// Host 2 answers the seal, and is replaced by host 7, which stays silent. Host 1 answers only the next leader.
+func TestALaterLeaderKnowsThatAReplacedHostHadAnswered(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
+	l.beat(2*ackGracePeriod, 0, 2)
+	l = l.failOver()
+	l.Configure(l.now, Cluster{
+		Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort, 7: wholePort},
+		Vanished: []Vanished{{Host: 2, Before: 2, Replaced: true, By: 7}},
+	})
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
+	l.beat(3*ackGracePeriod, 0, 1)
+	l.want(coflow.Complete, "")
 }

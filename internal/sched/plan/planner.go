@@ -28,16 +28,16 @@ const (
 // A Planner is one leader's view of the cluster. Its methods are not safe for concurrent use.
 // Everything is updated by differences, so its cost follows the rate of change and not the size of the cluster.
 type Planner struct {
-	config         Config
-	revision       uint64 // of the setup
-	rules          *policy.Rules
-	weights        map[coflow.Tenant]float64
-	names          map[coflow.Host]string
-	idle           time.Duration
-	backoff        time.Duration // See SetBackoff.
-	startedAt      coflow.Time
-	datings        map[coflow.Host]Dating // as of the last Configure
-	vanishedBefore coflow.ID              // likewise
+	config    Config
+	revision  uint64 // of the setup
+	rules     *policy.Rules
+	weights   map[coflow.Tenant]float64
+	names     map[coflow.Host]string
+	idle      time.Duration
+	backoff   time.Duration // See SetBackoff.
+	startedAt coflow.Time
+	datings   map[coflow.Host]Dating // as of the last Configure
+	vanished  []Vanished             // likewise
 
 	coflowShards [shards]*coflowShard
 	hostShards   [shards]*hostShard
@@ -118,7 +118,7 @@ func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 
 func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 	p.datings = cluster.Datings
-	p.vanishedBefore = cluster.VanishedBefore
+	p.vanished = cluster.Vanished
 	p.sortedHosts = slices.DeleteFunc(p.sortedHosts, func(h *host) bool {
 		_, kept := cluster.Hosts[h.id]
 		if !kept {

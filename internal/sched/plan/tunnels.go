@@ -36,10 +36,18 @@ func (c *activeCoflow) awaitHosts(now coflow.Time, named []coflow.Host) {
 		}
 	}
 	if len(named) == 0 {
-		c.sealedTooLate = c.ticket.Coflow < p.vanishedBefore
+		var joinedSince []coflow.Host // These have replaced hosts that had answered the seal.
+		for _, v := range p.vanished {
+			switch answered := c.isExcused(v.Host); {
+			case answered && v.Replaced:
+				joinedSince = append(joinedSince, v.By)
+			case !answered && c.ticket.Coflow < v.Before:
+				c.sealedTooLate = true
+			}
+		}
 		p.polledAt = now + 1
 		for _, h := range p.sortedHosts {
-			if !c.isExcused(h.id) {
+			if !c.isExcused(h.id) && !slices.Contains(joinedSince, h.id) {
 				c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: h.id, tenant: c.ticket.Tenant, since: now, presumed: true})
 			}
 		}

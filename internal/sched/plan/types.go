@@ -36,8 +36,15 @@ type Cluster struct {
 	Modes    map[coflow.Host]coflow.Mode // of the hosts whose mode differs from that in Settings
 	Names    map[coflow.Host]string      // optional; they appear in the reasons why coflows fail
 	Datings  map[coflow.Host]Dating      // what the log has of the hosts' ledgers
-	// VanishedBefore is above the coflows that were registered when a host was last removed with no operator's word.
-	VanishedBefore coflow.ID
+	Vanished []Vanished
+}
+
+// A Vanished is a host that was removed with no operator's word that it had no connection.
+type Vanished struct {
+	Host     coflow.Host
+	Before   coflow.ID // It may have served the coflows below this one.
+	Replaced bool      // Another host has its name now.
+	By       coflow.Host
 }
 
 // Observes reports whether any host is in observe mode.

@@ -2598,19 +2598,18 @@ func (x *AddedMember) GetAgents() string {
 type Registry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole setup, as the command that would make it. What it removes are the former tenants and hosts.
-	Setup          *Configure     `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
-	LastId         uint64         `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
-	Fences         []*Fence       `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
-	Live           []*Coflow      `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
-	Ended          []*Coflow      `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
-	ReservingTerm  uint64         `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
-	Reserved       []*Reservation `protobuf:"bytes,7,rep,name=reserved" json:"reserved,omitempty"`
-	Datings        []*Dating      `protobuf:"bytes,20,rep,name=datings" json:"datings,omitempty"`
-	IntactFrom     uint64         `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
-	Departures     []*Departure   `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
-	VanishedBefore uint64         `protobuf:"varint,23,opt,name=vanished_before,json=vanishedBefore" json:"vanished_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Setup         *Configure     `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
+	LastId        uint64         `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
+	Fences        []*Fence       `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
+	Live          []*Coflow      `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
+	Ended         []*Coflow      `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
+	ReservingTerm uint64         `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
+	Reserved      []*Reservation `protobuf:"bytes,7,rep,name=reserved" json:"reserved,omitempty"`
+	Datings       []*Dating      `protobuf:"bytes,20,rep,name=datings" json:"datings,omitempty"`
+	IntactFrom    uint64         `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
+	Departures    []*Departure   `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registry) Reset() {
@@ -2713,19 +2712,13 @@ func (x *Registry) GetDepartures() []*Departure {
 	return nil
 }
 
-func (x *Registry) GetVanishedBefore() uint64 {
-	if x != nil {
-		return x.VanishedBefore
-	}
-	return 0
-}
-
 // A Departure is a host that was removed while coflows were unfinished. Those have IDs below before.
 type Departure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
 	Before        uint64                 `protobuf:"varint,3,opt,name=before" json:"before,omitempty"`
+	Unvouched     bool                   `protobuf:"varint,4,opt,name=unvouched" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2779,6 +2772,13 @@ func (x *Departure) GetBefore() uint64 {
 		return x.Before
 	}
 	return 0
+}
+
+func (x *Departure) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
+	}
+	return false
 }
 
 type Coflow struct {
@@ -3256,7 +3256,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\x9e\x04\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xfb\x03\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -3270,12 +3270,12 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"intactFrom\x12?\n" +
 	"\n" +
 	"departures\x18\x16 \x03(\v2\x1f.shufflefair.store.v1.DepartureR\n" +
-	"departures\x12'\n" +
-	"\x0fvanished_before\x18\x17 \x01(\x04R\x0evanishedBefore\"K\n" +
+	"departuresJ\x04\b\x17\x10\x18\"i\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"\x84\x04\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x1c\n" +
+	"\tunvouched\x18\x04 \x01(\bR\tunvouched\"\x84\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +

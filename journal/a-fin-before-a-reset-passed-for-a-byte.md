@@ -1,0 +1,15 @@
+# A FIN before a reset passed for a byte (T223)
+
+2027-01-06
+
+**Found by.** A tester of [T202's fix](a-reset-met-the-next-request.md).
+
+**How it showed.** After its server's close, a pooled client ended its stream and reset it. Its coflow failed, because it was said to have written more.
+
+**Cause.** The kernel counts a FIN as a byte, and after a reset nothing shows that there was one.
+
+**Fix.** For a socket that has been reset, the agent looks for unread bytes instead.
+
+**Cost.** None.
+
+**Test.** `TestAClientThatEndsAndResetsAfterItsServersCloseHasWrittenNoMore` in `internal/agent/tunnel`.
