@@ -348,6 +348,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [N122: A reader exited while its agent restarted](a-reader-exited-while-its-agent-restarted.md)
 - 2027-01-06 [N123: A copy to a slow writer was abandoned](a-copy-to-a-slow-writer-was-abandoned.md)
 - 2027-01-06 [N126: A restart counted retries twice](a-restart-counted-retries-twice.md)
+- 2027-01-06 [N127: Delivered retries were logged as failed](delivered-retries-were-logged-as-failed.md)
 
 ### The log and the disks
 
@@ -391,6 +392,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C71: A leader that could not write gave out tickets](a-leader-that-could-not-write-gave-tickets.md)
 - 2027-01-06 [D90: A restart handed the cluster back to another life](a-restart-handed-the-cluster-back-to-another-life.md)
 - 2027-01-06 [D91: Two old disks outnumbered a life that was still booting](two-old-disks-outnumbered-a-life-that-was-still-booting.md)
+- 2027-01-06 [D92: A kill left a new cluster unformed](a-kill-left-a-new-cluster-unformed.md)
 
 ### Identity and security
 

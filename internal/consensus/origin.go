@@ -55,6 +55,8 @@ func (n *Node) chooseOrigin(self Answer, heard []Answer) (Origin, error) {
 		return 0, nil
 	case len(origins) == 1:
 		return origins[0], nil
+	case self.Origin == 0 && newestOf(self, heard).Last == genesis: // A restart has split one formation, and no log holds anything.
+		return slices.Min(origins), nil
 	case self.Origin == 0:
 		origins = slices.DeleteFunc(origins, func(o Origin) bool { return !prevails(o, all) })
 		if len(origins) == 1 {

@@ -21,3 +21,16 @@ func TestTwoOldDisksOutnumberNoLifeWhoseVotersHaveYetToAnswer(t *testing.T) {
 		t.Error("the present life does not go on once they have")
 	}
 }
+
+func TestAnEmptyMemberChoosesBetweenLivesOnlyIfNeitherHoldsAnything(t *testing.T) {
+	three := []Member{{Name: "c0"}, {Name: "c1"}, {Name: "c2"}}
+	for last, want := range map[Position]Origin{genesis: 2, {Term: 2, Index: 2}: 0} {
+		heard := []Answer{
+			{Status: Status{Member: three[0], Origin: 3, Members: three, Last: last}},
+			{Status: Status{Member: three[1], Origin: 2, Members: three, Last: genesis}},
+		}
+		if got, _ := new(Node).chooseOrigin(Answer{Status: Status{Member: three[2]}}, heard); got != want {
+			t.Errorf("with a log up to %v it chose the life %v, want %v", last, got, want)
+		}
+	}
+}

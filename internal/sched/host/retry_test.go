@@ -305,3 +305,23 @@ func TestAResumedRetryOutlivesTheRecordOfItsCompleteCoflow(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The table of old deliveries has room for only some of them.
+func TestNoRetryThatWasDeliveredFailsAfterARestart(t *testing.T) {
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	in, err := a.Attach(s.now, ticket, retry, 0, coflow.MB)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.Reconfirm(s.now, ticket, in.Key, 1000, 1)
+	saved := a.TakeNewAcks()
+	a.start()
+	a.RestoreAcks(s.now, saved)
+	a.oldDeliveries = deliveries{}
+	before := a.allFinished
+	s.run(2 * readerTimeout)
+	if a.allFinished != before {
+		t.Errorf("its %d acknowledgements have become %d", before, a.allFinished)
+	}
+}

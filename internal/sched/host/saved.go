@@ -121,7 +121,7 @@ func (h *Host) reviewFormerRetries(now coflow.Time) {
 		key := coflow.FlowKey{Coflow: ack.Coflow, Flow: ack.Flow, Attempt: ack.Attempt}
 		_, delivered := h.oldDeliveries.find(key)
 		c, in := h.coflowsByID[key.Coflow], h.inbound.byKey[key]
-		if c != nil && !delivered && (in == nil || !in.hasReader()) { // If it has ended otherwise, saying so twice does no harm.
+		if c != nil && !delivered && !c.acks.restored[ack.Attempt].Has(ack.Flow) && (in == nil || !in.hasReader()) { // If it has ended otherwise, saying so twice does no harm.
 			ack.Stage = wire.Failed
 			h.logAck(now, c, loggedAck{Acked: ack})
 		}
