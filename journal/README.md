@@ -456,6 +456,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [A tenant's calls deposed a leader (X93)](a-tenants-calls-deposed-a-leader.md)
 - 2027-01-05 [A tenant's calls over HTTP/2 depose a leader (X100, open)](calls-over-http2-depose-a-leader.md)
 - 2027-01-06 [A disk of another life was taken for an old one (D40)](a-disk-of-another-life-was-taken-for-an-old-one.md)
+- 2027-01-06 [A member that had moved still voted from its old address (S40, C100)](a-moved-member-voted-twice.md)
 - 2027-01-06 [A second restore repeated numbers (D37)](a-second-restore-repeated-numbers.md)
 - 2027-01-06 [Removed hosts were listed for ever (X94)](removed-hosts-were-listed-for-ever.md)
 - 2027-01-06 [What a restore had undone could not be revoked (X95)](what-a-restore-undid-could-not-be-revoked.md)

@@ -55,6 +55,8 @@ type guard struct {
 	horizon *horizon // nil until one is proved
 	saving  bool     // The third step has begun.
 
+	calledAt map[string]bool // the addresses at which the others have reached this process
+
 	fetchAt      coflow.Time
 	fetchTimeout time.Duration
 }
@@ -62,7 +64,7 @@ type guard struct {
 func newGuard(now coflow.Time, members ...[]Member) *guard {
 	return &guard{
 		poll:  poll{members: Merge(members...), askAt: now, restartSeen: now},
-		began: now, waiting: errInquiring, fetchTimeout: ElectionTimeout,
+		began: now, waiting: errInquiring, calledAt: map[string]bool{}, fetchTimeout: ElectionTimeout,
 	}
 }
 
@@ -76,7 +78,7 @@ func (n *Node) receiveGuarded(m Message) {
 	g := n.guard
 	switch {
 	case m.Answer != nil:
-		g.take(n.now, m)
+		n.takeAnswer(m)
 		g.members = Merge(g.members, m.Answer.Members, m.Answer.Latest.Voters)
 		n.recover()
 	case m.Copy != nil:
@@ -106,6 +108,10 @@ func (n *Node) recover() {
 		g.origin, g.horizon = origin, nil
 	}
 	heard := withoutStrays(self, within(origin, self.Name, all))
+	if err := n.checkDisplaced(self, heard); err != nil {
+		g.horizon, g.waiting = nil, err
+		return
+	}
 	h, err := n.proveHorizon(self, heard)
 	if err != nil && len(within(origin, self.Name, all)) < len(all) {
 		err = fmt.Errorf("%w; %w", err, errLives(append(all, self)))

@@ -40,6 +40,7 @@ func (n *Node) answer(from *peer, m Message) {
 		n.raft.ReportUnreachable(RaftID(from.Name))
 	}
 	a := n.describe()
+	a.Address = m.To.Address // The configuration may have another way to write it.
 	a.Asked = m.Inquiry.Asked
 	a.Nonce = Nonce{from.runs, n.now}
 	a.Notice = from.noticeToRepeat(n.now, n.log.latest.Index)

@@ -128,6 +128,9 @@ func (n *Node) Receive(now coflow.Time, m Message) {
 		return
 	}
 	from := n.peer(m.From)
+	if n.guard != nil {
+		n.guard.calledAt[m.To.Address] = true
+	}
 	switch {
 	case m.Origin.Differs(n.origin()):
 		n.receiveForeign(from, m)

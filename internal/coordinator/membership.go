@@ -35,6 +35,12 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 		return nil, err
 	}
 	s.beginGrowing()
+	var former string
+	for _, listed := range s.Setup().Added {
+		if listed.Name == m.Name {
+			former = listed.Agents
+		}
+	}
 	// Agents must be able to find the new member before it can be elected.
 	if err := s.listMember(ctx, m.Name, newcomer.AgentsAddress, "is adding member "+m.Name); err != nil {
 		return nil, err
@@ -42,7 +48,13 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 	if !slices.ContainsFunc(s.Setup().Added, func(listed registry.Member) bool { return listed.Name == m.Name }) {
 		return nil, fmt.Errorf("%w: %s has been removed since this call began", replica.ErrRefused, m.Name)
 	}
-	return &apiv1.AddMemberResponse{}, s.replica.Add(ctx, m)
+	err := s.replica.Add(ctx, m)
+	// After a refused move the member is where it was, and agents must go on finding it there.
+	stays := slices.ContainsFunc(s.replica.Members(), func(old replica.Member) bool { return old.Name == m.Name && old != m })
+	if errors.Is(err, replica.ErrRefused) && stays && former != "" {
+		err = errors.Join(err, s.listMember(ctx, m.Name, former, "could not move member "+m.Name))
+	}
+	return &apiv1.AddMemberResponse{}, err
 }
 
 // checkListed refuses a second member that the first one's configuration does not list. If the first lost its disk, nothing

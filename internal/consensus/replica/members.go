@@ -65,6 +65,9 @@ func (r *Replica) Add(ctx context.Context, m Member) error {
 	if !consensus.Includes(s.Members, r.cfg.Name) && s.Role == Leader {
 		return fmt.Errorf("%w: %s leads a cluster of its own; list all members in its configuration, and empty its data directory", ErrRefused, m.Name)
 	}
+	if err := r.vacate(ctx, m); err != nil {
+		return err
+	}
 	if err := r.reconfigure(ctx, consensus.Change{Member: m, Suffrage: consensus.Learner}); err != nil {
 		return err
 	}
@@ -82,6 +85,22 @@ func (r *Replica) Add(ctx context.Context, m Member) error {
 	return r.reconfigure(ctx, consensus.Change{Member: m, Suffrage: consensus.Voter})
 }
 
+// vacate removes the member that has m's name at another address. That process may still run, or start again. If its vote
+// passed to m in one step, each of the two could make a majority with different members.
+func (r *Replica) vacate(ctx context.Context, m Member) error {
+	old, listed := consensus.Find(r.roster().Everyone(), m.Name)
+	switch {
+	case !listed || old == m || m == r.cfg.self(): // In the last case the vote stays with this very process.
+		return nil
+	case m.Name == r.cfg.Name:
+		return fmt.Errorf("%w: %s still runs at %s, and leads; stop it first", ErrRefused, m.Name, r.cfg.self().Address)
+	}
+	if err := r.remove(ctx, old); err != nil {
+		return fmt.Errorf("%s must leave %s first: %w", m.Name, old.Address, err)
+	}
+	return nil
+}
+
 // Remove takes a member out of the cluster, unless that would leave no healthy majority. It may be repeated.
 func (r *Replica) Remove(ctx context.Context, name string) error {
 	if err := r.writable(); err != nil {
@@ -91,7 +110,11 @@ func (r *Replica) Remove(ctx context.Context, name string) error {
 	if !listed {
 		return nil
 	}
-	rest := r.cfg.inquire(ctx, r.Members(), name)
+	return r.remove(ctx, m)
+}
+
+func (r *Replica) remove(ctx context.Context, m Member) error {
+	rest := r.cfg.inquire(ctx, r.Members(), m.Name)
 	healthy := 0
 	for _, s := range rest {
 		if s.Problem == "" {
@@ -99,7 +122,7 @@ func (r *Replica) Remove(ctx context.Context, name string) error {
 		}
 	}
 	if healthy < consensus.Majority(len(rest)) {
-		return fmt.Errorf("%w: without %s, only %d of %d members would be healthy; mend or add one first", ErrRefused, name, healthy, len(rest))
+		return fmt.Errorf("%w: without %s, only %d of %d members would be healthy; mend or add one first", ErrRefused, m.Name, healthy, len(rest))
 	}
 	return r.reconfigure(ctx, consensus.Change{Member: m, Suffrage: consensus.Removed})
 }
@@ -140,10 +163,13 @@ func (r *Replica) proposeChange(node *consensus.Node, now time.Duration, change 
 	}
 	voters := node.Roster().Voters
 	votes := consensus.Includes(voters, change.Name)
+	present, listed := consensus.Find(node.Roster().Everyone(), change.Name)
 	switch {
-	case votes && change.Suffrage == consensus.Learner: // The member only changes its address, and keeps its vote.
+	case listed && present != change.Member && change.Member != r.cfg.self():
+		return fmt.Errorf("%w: another call has put %s at %s meanwhile", ErrRefused, change.Name, present.Address)
+	case votes && change.Suffrage == consensus.Learner: // The process has its vote already, and keeps it.
 		change.Suffrage = consensus.Voter
-	case change.Suffrage == consensus.Voter && !consensus.Includes(node.Roster().Everyone(), change.Name):
+	case change.Suffrage == consensus.Voter && !listed:
 		return fmt.Errorf("%w: %s was removed while it was catching up", ErrRefused, change.Name)
 	case votes && change.Suffrage == consensus.Removed && len(voters) == 1:
 		return fmt.Errorf("%w: %s is the last member", ErrRefused, change.Name)

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/consensus"
+)
+
+// twin configures a second process with n's name, at another address and with an empty disk. Cuts go by name, and so hit both.
+func (c *cluster) twin(n *node) *node {
+	twin := c.configure()
+	twin.cfg.Name, twin.cfg.Lead, twin.cfg.Members = n.cfg.Name, n.cfg.Lead, nil
+	twin.cfg.Dial = func(ctx context.Context, to Member) (net.Conn, error) { return c.net.dial(ctx, n.cfg.Name, to) }
+	for _, m := range n.cfg.Members {
+		if m.Name == n.cfg.Name {
+			m.Address = "elsewhere:1"
+		}
+		twin.cfg.Members = append(twin.cfg.Members, m)
+	}
+	return twin
+}
+
+func (c *cluster) move(leader, twin *node) error {
+	ctx, cancel := context.WithTimeout(c.Context(), 20*time.Second)
+	defer cancel()
+	return leader.Add(ctx, twin.cfg.self())
+}
+
+// S40. The leader and the new process were one majority, and the old process and the laggard another.
+func TestAMoveMakesNoSecondMajority(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
+		laggard, moved := others[0], c.twin(others[1])
+		c.start(moved)
+		time.Sleep(2 * time.Second)
+		laggard.full.Store(true)
+		c.put("second")
+		time.Sleep(time.Second)
+		if err := c.move(leader, moved); !errors.Is(err, ErrRefused) {
+			c.Fatalf("a move without a healthy majority of the others: %v", err)
+		}
+		c.put("third")
+		c.stop(leader)
+		laggard.full.Store(false)
+		time.Sleep(3 * time.Second)
+		c.stop(moved)
+		c.expect("first", "second", "third")
+	})
+}
+
+// S40. A member that has lost its disk must hear from the process that shared its last majority.
+func TestAMembersFormerProcessDoesNotSpeakForIt(t *testing.T) {
+	for _, fate := range []string{"runs on", "starts again", "starts empty"} {
+		t.Run(fate, func(t *testing.T) {
+			withLeader(t, 3, func(c *cluster, laggard *node, others []*node) {
+				forgetful, old, moved := others[0], others[1], c.twin(others[1])
+				switch fate {
+				case "starts again":
+					c.stop(old)
+				case "starts empty":
+					c.wipe(old)
+				}
+				c.start(moved)
+				c.must(c.move(laggard, moved))
+				if old.Replica == nil {
+					c.start(old)
+					c.within(5*time.Second, "an explanation", func() bool { return strings.Contains(old.Status().Problem, "elsewhere:1") })
+				}
+				c.must(laggard.Transfer(c.Context(), forgetful.cfg.Name))
+				time.Sleep(time.Second)
+				c.part(laggard, others...)
+				c.put("second")
+				c.stop(moved)
+				c.wipe(forgetful)
+				c.heal()
+				c.start(forgetful)
+				time.Sleep(5 * time.Second)
+				if n := servingLeader(c.nodes...); n != nil {
+					c.Fatalf("%s leads with %q", n.cfg.Name, n.state.all())
+				}
+				c.start(moved)
+				c.within(10*time.Second, "recovery beside the old process", func() bool { return forgetful.Status().CaughtUp })
+				c.stop(old)
+				c.expect("first", "second")
+			})
+		})
+	}
+}
+
+func TestAMemberMovesWithItsDisk(t *testing.T) {
+	sizes(t, func(t *testing.T, size int) {
+		withLeader(t, size, func(c *cluster, old *node, others []*node) {
+			moved := c.twin(old)
+			c.stop(old)
+			c.must(os.Rename(old.cfg.Dir, moved.cfg.Dir))
+			c.stop(others...)
+			for _, n := range others {
+				n.cfg.Members = moved.cfg.Members
+			}
+			c.start(append(others, moved)...)
+			c.leader()
+			time.Sleep(2 * time.Second)
+			c.must(c.move(c.leader(), moved))
+			c.put("second")
+			c.expect("first", "second")
+			if m, _ := consensus.Find(moved.Members(), old.cfg.Name); m != moved.cfg.self() {
+				c.Fatalf("the members are %v", moved.Members())
+			}
+		})
+	}, 1, 3, 5)
+}
+
+func TestALeaderDoesNotGiveItsVoteToACopyOfItself(t *testing.T) {
+	sizes(t, func(t *testing.T, size int) {
+		withLeader(t, size, func(c *cluster, leader *node, _ []*node) {
+			twin := c.twin(leader)
+			twin.cfg.Lead = nil
+			c.must(os.CopyFS(twin.cfg.Dir, os.DirFS(leader.cfg.Dir)))
+			c.start(twin)
+			if err := c.move(leader, twin); !errors.Is(err, ErrRefused) {
+				c.Fatal(err)
+			}
+		})
+	}, 1, 3)
+}
+
+// The roster may have a member's address in another form than its configuration, such as a name for a number.
+func TestAMemberThatIsListedUnderAnAliasRecoversItsDisk(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
+		n := others[0]
+		alias := Member{Name: n.cfg.Name, Address: "alias:1"}
+		point := func() {
+			c.net.mu.Lock()
+			defer c.net.mu.Unlock()
+			c.net.listeners[alias.Address] = c.net.listeners[n.member().Address]
+		}
+		point()
+		c.must(leader.Add(c.Context(), alias))
+		c.wipe(n)
+		c.start(n)
+		point()
+		c.expect("first")
+	})
+}
