@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	mathrand "math/rand/v2"
 	"time"
 
@@ -161,7 +162,12 @@ type Seal struct {
 }
 
 // FirstFlows names flows 0 to n-1.
-func FirstFlows(n int) Seal { return Seal{Flows: coflow.FirstFlows(n)} }
+func FirstFlows(n int) Seal {
+	if n < 0 { // A seal refuses this, and would take an empty set for a coflow that has no flows.
+		return Flows(math.MaxUint64)
+	}
+	return Seal{Flows: coflow.FirstFlows(n)}
+}
 
 // Flows names flows one by one, in any order.
 func Flows(ids ...FlowID) Seal {

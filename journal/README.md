@@ -193,6 +193,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T221: A second caller's word was dropped after a replacement](a-second-callers-word-was-dropped-after-a-replacement.md)
 - 2027-01-06 [T222: A failover forgot that a replaced host had answered](a-failover-forgot-that-a-replaced-host-had-answered.md)
 - 2027-01-06 [T223: A FIN before a reset passed for a byte](a-fin-before-a-reset-passed-for-a-byte.md)
+- 2027-01-06 [T226: A reset met a client's own timer](a-reset-met-a-clients-own-timer.md)
 
 ### Tunnels and pools
 

@@ -8,7 +8,7 @@
 
 **Cause.** The range of that one ID wrapped around, and was ignored as empty. An empty list passed for a list.
 
-**Fix.** Both are refused, as every other ID from 2^63 on was.
+**Fix.** Both are refused, as every other ID from 2^63 on was. So are `FirstFlows(-1)` and a bare `--tunnels=false`, which a tester of this fix found.
 
 **Cost.** None.
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -342,7 +343,7 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	return confirm(c.ctx, in, unread)
 }
 
-// nextRequestGrace is how long a client has after reading its server's last answer, before it is reset. In that time it is
+// nextRequestGrace is the least time that a client has after reading its server's last answer, before it is reset. In that time it is
 // likely to write again or be parked, and a write that met the reset could be lost unseen.
 const nextRequestGrace = 200 * time.Millisecond
 
@@ -351,13 +352,17 @@ func (c *pooled) checkNothingFollows(l *binding, serverClosed bool) error {
 	if err := c.await(l.read); err != nil {
 		return err
 	}
-	for until := time.Now().Add(nextRequestGrace); serverClosed && l.releasedAt.Load() == nil && time.Now().Before(until); {
-		if !clock.Pause(c.ctx, nextRequestGrace/40) {
-			return context.Cause(c.ctx)
-		}
+	if serverClosed {
+		c.awaitRelease(l, nextRequestGrace+rand.N(nextRequestGrace)) // No client's own timer lines up with this.
 	}
-	if l.releasedAt.Load() == nil && c.socket.resetIfWritten(l.sent) {
+	if l.releasedAt.Load() == nil && c.ctx.Err() == nil && c.socket.resetIfWritten(l.sent) {
+		if serverClosed { // The owner's order may yet tell of a write that has met the reset.
+			c.awaitRelease(l, nextRequestGrace)
+		}
 		l.releasedAt.CompareAndSwap(nil, &l.sent)
+	}
+	if err := context.Cause(c.ctx); err != nil {
+		return err
 	}
 	if l.releasedAt.Load() == nil {
 		reading, cancel := context.WithTimeout(c.ctx, parkGrace) // An order that is still unread may put those bytes elsewhere.
@@ -371,6 +376,12 @@ func (c *pooled) checkNothingFollows(l *binding, serverClosed bool) error {
 		return &Error{TargetFailed, "it closed the connection, and its client wrote more after that"}
 	}
 	return &Error{ClientFailed, "it wrote more after its pool had given the connection up"}
+}
+
+func (c *pooled) awaitRelease(l *binding, patience time.Duration) {
+	for until := time.Now().Add(patience); l.releasedAt.Load() == nil && time.Now().Before(until) && c.ctx.Err() == nil; {
+		clock.Pause(c.ctx, nextRequestGrace/40)
+	}
 }
 
 // resetIfWritten resets a socket whose program has written just so many bytes, and reports whether it has.

@@ -1,8 +1,10 @@
 package tunnel_test
 
 import (
+	"errors"
 	"io"
 	"net"
+	"os"
 	"strconv"
 	"syscall"
 	"testing"
@@ -92,4 +94,22 @@ func TestAHandshakeThatItsClientResetsFailsItsCoflow(t *testing.T) {
 	conn.SetLinger(0)
 	b.check(conn.Close())
 	b.expectLoss()
+}
+
+func TestAStrangersHandshakeFailsNoCoflowAtItsAgentsDeath(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K110", Symptom: "is failed", Sometimes: true, Parallel: true}) {
+		return
+	}
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, "only root can connect as another user")
+	}
+	b := newTestbed(t)
+	entrance := b.open(b.request())
+	slow := net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
+		return errors.Join(stranger.Control(network, address, raw), smartDialer.Control(network, address, raw))
+	}}
+	b.survivor()
+	b.own(must(slow.Dial("tcp", entrance.Address)))
+	b.restart(0)
+	b.expectCompletes(b.coflow)
 }

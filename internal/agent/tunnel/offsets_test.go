@@ -264,3 +264,21 @@ func TestAClientIsNotResetJustAsItWritesItsNextRequest(t *testing.T) {
 	}
 	b.expectCompletes(b.coflow)
 }
+
+// The owner's offset stands for a write that succeeded just as the agent reset the connection.
+func TestAParkJustAfterTheResetStillTellsOfALostWrite(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	for id := range uint64(10) { // On a crowded machine the order may come too late.
+		cf := b.register()
+		near, far := b.dial(1+id, cf)
+		far.Close()
+		b.expectReset("the client", near)
+		b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 1 + id, Written: new(uint64(2))}))
+		must(b.pool.Next())
+		if b.sealedState(cf, time.Minute).State == client.Failed {
+			return
+		}
+	}
+	t.Error("each coflow is complete without its last byte")
+}

@@ -120,8 +120,8 @@ forward, a block or Spark has registered, whose seal always takes in the tunnels
 	cmd.MarkFlagsOneRequired("flows", "ids", "tunnels")
 	return coflowCommand(cmd, defaultTimeout, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
 		seal := client.Seal{Flows: coflow.FirstFlows(int(*count)), Tunnels: *tunnels, Hosts: *hosts, AcceptBroken: *acceptBroken}
-		if cmd.Flags().Changed("ids") && len(*ids) == 0 {
-			return client.Coflow{}, badInputf("--ids names no flows: write it like 5 or 0-7, or give --flows 0 for a coflow that has none")
+		if len(*ids) == 0 && (cmd.Flags().Changed("ids") || !cmd.Flags().Changed("flows") && !*tunnels) {
+			return client.Coflow{}, badInputf("the seal names no flows: write --ids like 5 or 0-7, or give --flows 0 for a coflow that has none")
 		}
 		for _, text := range *ids {
 			from, to, isRange := strings.Cut(text, "-")

@@ -42,6 +42,7 @@ func TestTheCoflowCommands(t *testing.T) {
 		{tenant, "seal b", exitUsage, "flows ids tunnels"},
 		{tenant, "seal b --ids 9-3", exitUsage, "names no flows"},
 		{tenant, "seal b --ids=", exitUsage, "names no flows"},
+		{tenant, "seal b --tunnels=false", exitUsage, "names no flows"},
 		{tenant, "send --coflow b --to h0 --flow 18446744073709551615 --seal", exitUsage, "numbered below 2^63"},
 		{tenant, "seal b --flows 2 --ids 1-3,100", exitOK, "is active, and sealed."},
 		{tenant, "seal #2 --flows 4", exitFailed, "already sealed"},
