@@ -530,6 +530,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C62: A new idle time-out missed running coflows](a-new-idle-time-out-missed-running-coflows.md)
 - 2027-01-06 [C63: A later attempt with two receivers passed](a-later-attempt-with-two-receivers-passed.md)
 - 2027-01-06 [N125: Repeated flows counted twice towards a limit](repeated-flows-counted-twice-towards-a-limit.md)
+- 2027-01-06 [S43: Full disks abandoned a finished job](full-disks-abandoned-a-finished-job.md)
 
 ### Tests
 

@@ -97,6 +97,8 @@ func (t *term) save(progress registry.Checkpoint) {
 	}
 }
 
+func (t *term) savesAreLate() bool { return t.lateSaves.Load() > 0 }
+
 // insist proposes an entry until it is durable. It returns false if the term ends first.
 func (t *term) insist(entry []byte) bool {
 	for {

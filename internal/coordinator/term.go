@@ -108,6 +108,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
 	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread, AgesFollow: true}
+	config.SavesAreLate = t.savesAreLate
 	c.state.read(func(r *registry.Registry) { config.ClosedUpTo = r.ClosedUpTo() })
 	t.planner = plan.New(clock.Now(), config)
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
@@ -359,7 +360,7 @@ func (t *term) leaseSender() func(*wire.Lease) {
 	wallClock, ticketLag := max(int64(wall/time.Second), 0), int64(t.ticketLag(wall)/time.Second)
 	return func(l *wire.Lease) {
 		l.WallClock, l.TicketLag = wallClock, ticketLag
-		l.KeepMarks = l.KeepMarks || t.lateSaves.Load() > 0
+		l.KeepMarks = l.KeepMarks || t.savesAreLate()
 		if lag == 0 {
 			t.agentServer.Send(l)
 		} else if late := new(wire.Lease); late.Decode(l.Append(nil)) == nil {

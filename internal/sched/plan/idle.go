@@ -12,7 +12,8 @@ import (
 
 // A coflow is abandoned once no flow has opened, moved or finished for its idle time-out. A flow also moves while its
 // reader works through a buffer. That time runs on across failovers: checkpoints say how much of it has passed, and full
-// reports say how long each host has seen nothing, in case the coflow has stirred since. Time without a leader does not count.
+// reports say how long each host has seen nothing, in case the coflow has stirred since. Time without a leader does not count,
+// nor does time in which its checkpoints are late.
 
 // Idleness is how long leaders have seen a coflow do nothing.
 type Idleness struct {
@@ -39,9 +40,10 @@ func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
 	if !c.shard.planner.rules.Promises() && c.moving[coflow.Egress] > 0 && c.moving[coflow.Ingress] > 0 {
 		c.activeAt = now
 	}
-	c.noteIdleness(now)
+	limit := cmp.Or(c.idle, c.shard.planner.idle)
+	c.noteIdleness(now, limit)
 	awaitsReports := c.inherited && now < c.shard.planner.startedAt+ackGracePeriod
-	if limit := cmp.Or(c.idle, c.shard.planner.idle); limit > 0 && now-c.activeAt >= limit && !awaitsReports && !c.mayHaveStirredUntold(now, limit) {
+	if limit > 0 && now-c.activeAt >= limit && !awaitsReports && !c.mayHaveStirredUntold(now, limit) {
 		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", limit, c.missingEvidence()))
 	}
 }
@@ -62,9 +64,14 @@ func (c *activeCoflow) mayHaveStirredUntold(now coflow.Time, limit time.Duration
 
 // noteIdleness has the idle time saved when it has fallen, or has grown by a quarter of what this leader has seen of it.
 // So most of every term counts, and a coflow that rests for a day costs only a few dozen rows.
-func (c *activeCoflow) noteIdleness(now coflow.Time) {
+// Rows come closer together near the limit, since in a quiet cluster only they show that the log has stopped.
+func (c *activeCoflow) noteIdleness(now coflow.Time, limit time.Duration) {
 	idle := now - c.activeAt
-	step := max(min(idle, now-c.admittedAt)/4, housekeepingPeriod)
+	step := min(idle, now-c.admittedAt) / 4
+	if idle < limit {
+		step = min(step, (limit-idle)/2)
+	}
+	step = max(step, housekeepingPeriod)
 	if idle >= c.savedIdleness.For && idle < c.savedIdleness.For+step {
 		return
 	}

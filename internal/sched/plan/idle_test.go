@@ -63,3 +63,24 @@ func TestARowThatWaitsForItsTurnAbandonsNoCoflow(t *testing.T) {
 		}
 	}
 }
+
+// S43. The log stops for twice the time-out. The leader knows that once a checkpoint has waited for LateSave.
+func TestTimeInWhichTheLogTakesNothingIsNotIdle(t *testing.T) {
+	const idle = 2 * time.Minute
+	for _, left := range []time.Duration{idle, 20 * time.Second, 15 * time.Second, 10 * time.Second} {
+		l := newTerm(t, Progress{})
+		l.activeCoflow(1).idle = idle
+		l.pass(idle - left)
+		for saved := l.saved.Idle; l.saved.Idle == saved; {
+			l.pass(CheckpointPeriod)
+		}
+		l.pass(LateSave)
+		late := true
+		l.config.SavesAreLate = func() bool { return late }
+		l.pass(2 * idle)
+		l.want(coflow.Active, "")
+		late = false
+		l.pass(left)
+		l.want(coflow.Failed, "abandoned")
+	}
+}

@@ -190,8 +190,13 @@ func (c *activeCoflow) end(state coflow.State, reason string) {
 
 // keepHouse drops silent hosts, fails abandoned coflows, and repeats the endings that have not become durable.
 func (p *Planner) keepHouse(now coflow.Time) {
-	if overdue := now - p.nextHousekeeping; overdue > housekeepingPeriod {
+	overdue := now - p.nextHousekeeping
+	if overdue > housekeepingPeriod {
 		p.skipPause(now, overdue)
+		overdue = 0
+	}
+	if p.config.SavesAreLate != nil && p.config.SavesAreLate() { // A log that takes no checkpoint takes no seal either.
+		p.skipIdleTime(now, housekeepingPeriod+overdue)
 	}
 	p.nextHousekeeping = now + housekeepingPeriod
 	p.housekeepingRounds++
@@ -227,7 +232,11 @@ func (p *Planner) skipPause(now coflow.Time, pause time.Duration) {
 	for _, h := range p.sortedHosts {
 		h.heardAt = min(h.heardAt+pause, now)
 	}
+	p.skipIdleTime(now, pause)
+}
+
+func (p *Planner) skipIdleTime(now coflow.Time, span time.Duration) {
 	for _, c := range p.active {
-		c.activeAt = min(c.activeAt+pause, now)
+		c.activeAt = min(c.activeAt+span, now)
 	}
 }
