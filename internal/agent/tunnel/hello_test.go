@@ -1,6 +1,7 @@
 package tunnel_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,9 +9,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -63,6 +66,35 @@ func TestStandingTicketOpensOnlyTunnelsAndNeedsNoCoordinator(t *testing.T) {
 	b.exchange(near, far, coflow.MB)
 	if got := b.park(1, b.coflow); got.State != client.Complete || got.Service == 0 {
 		t.Errorf("the coflow that took the connection over is %+v", got)
+	}
+}
+
+func TestAStandingTicketOutlastsAChangeOfAuthority(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S44", Symptom: "in the outage, hello got .no_coordinator", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	token := b.Secrets.TenantTokens[cluster.DefaultTenant]
+	if _, refusal := b.hello(token, ""); refusal != "" {
+		t.Fatalf("hello got %q", refusal)
+	}
+	member := must(trust.LoadNode(b.Layout.Coordinator(b.Config.Coordinators[0].Name)))
+	entrance := must(trust.LoadNode(b.Layout.Host("h0")))
+	follow := func(step error) {
+		b.check(step)
+		b.check(member.Renew(b.ctx, false, nil))
+		b.check(entrance.Renew(b.ctx, false, func(_ context.Context, r trust.Renewal) (trust.Issuance, error) {
+			return member.AnswerRenewal(r, func(trust.Identity) bool { return true })
+		}))
+		time.Sleep(2 * time.Second) // The running nodes read their files again.
+	}
+	next := must(trust.NewAuthority(b.Config.Name))
+	follow(member.Trust(next))
+	follow(member.SignWith(next))
+	follow(member.Retire())
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	if _, refusal := b.hello(token, ""); refusal != "" {
+		t.Errorf("in the outage, hello got %q", refusal)
 	}
 }
 

@@ -246,3 +246,16 @@ func TestATunnelWhoseClientClosesInACutFailsNothingWhenItsAgentDies(t *testing.T
 	b.check(mend())
 	b.expectCompletes(b.coflow)
 }
+
+func TestAParkedConnectionsServerIsResetWhenItsEntranceRestarts(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S45", Symptom: "the server read to .*timeout", Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	_, far := b.dial(1, b.coflow)
+	b.park(1, b.coflow)
+	b.restart(0)
+	b.check(b.AwaitLeases(b.ctx))
+	far.SetReadDeadline(time.Now().Add(5 * time.Second))
+	b.expectReset("the server", far)
+}

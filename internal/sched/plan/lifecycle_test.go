@@ -308,6 +308,21 @@ func TestAFinalCountHasARetryThatTheLeaderHadNotHeardOf(t *testing.T) {
 	l.wantComplete(2 * flowSize)
 }
 
+// The report of the first attempt's receiver is a moment behind that of the second's.
+func TestAFinalCountHasAnAttemptThatWasAbortedJustBefore(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S42", Symptom: "it completed with 100 bytes"}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	retry := ack(0, 2)
+	retry.Acks[0].Attempt = 1
+	l.report(2, retry)
+	l.report(1, wire.Report{Marks: []wire.Mark{{Coflow: 1, Bytes: 40, Sink: wire.HostSink(1)}}})
+	l.beat(2*time.Second, 1)
+	l.wantComplete(flowSize + 40)
+}
+
 func TestAFlowThatIsDeliveredAgainCountsOnceTowardsTheLimit(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.report(1, attempt(0, 0, wire.Delivered, 1))
