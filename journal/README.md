@@ -394,6 +394,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D90: A restart handed the cluster back to another life](a-restart-handed-the-cluster-back-to-another-life.md)
 - 2027-01-06 [D91: Two old disks outnumbered a life that was still booting](two-old-disks-outnumbered-a-life-that-was-still-booting.md)
 - 2027-01-06 [D92: A kill left a new cluster unformed](a-kill-left-a-new-cluster-unformed.md)
+- 2027-01-06 [D93: One old disk of five left no leader](one-old-disk-of-five-left-no-leader.md)
+- 2027-01-06 [D94: A memo was compared with another life's log](a-memo-was-compared-with-another-lifes-log.md)
 
 ### Identity and security
 

@@ -16,7 +16,8 @@ const listenFor = ElectionTimeout
 
 // A Memo is what a member has seen of changes of members. It is kept apart from the Disk, so as not to be rolled back with it.
 type Memo struct {
-	Index  uint64   `json:"index"` // of the latest roster
+	Index  uint64   `json:"index"`            // of the latest roster
+	Origin Origin   `json:"origin,omitempty"` // of that roster's log. An index of another life says nothing of which came later.
 	Voters []Member `json:"voters"`
 	// Removed are the members that this one has seen leave, until a start finds them no longer configured. Nobody waits for them.
 	Removed []Member `json:"removed,omitempty"`
@@ -25,7 +26,7 @@ type Memo struct {
 // reviseMemo returns a new memo if the roster has changed since the last call, and otherwise nil.
 func (n *Node) reviseMemo() *Memo {
 	was, latest := n.memoRoster, n.log.latest
-	if latest.Index == was.Index && latest.Index >= n.memo.Index || n.guard != nil && !n.guard.saving {
+	if latest.Index == was.Index && latest.Index >= n.memo.Index && !n.memo.Origin.Differs(n.origin()) || n.guard != nil && !n.guard.saving {
 		return nil
 	}
 	n.memoRoster = latest
@@ -33,7 +34,7 @@ func (n *Node) reviseMemo() *Memo {
 		return nil
 	}
 	removed := slices.DeleteFunc(Merge(n.memo.Removed, was.Voters), func(m Member) bool { return Includes(latest.Voters, m.Name) })
-	n.memo = Memo{Index: latest.Index, Voters: latest.Voters, Removed: removed}
+	n.memo = Memo{Index: latest.Index, Origin: n.origin(), Voters: latest.Voters, Removed: removed}
 	return new(n.memo)
 }
 
@@ -41,7 +42,7 @@ func (n *Node) reviseMemo() *Memo {
 func (n *Node) checkGrowth(self Answer, heard []Answer, h horizon) error {
 	g := n.guard
 	newest := newestOf(self, heard)
-	if n.memo.Index > newest.Latest.Index {
+	if n.memo.Index > newest.Latest.Index || n.memo.Origin.Differs(newest.Origin) && !n.refounded {
 		if err := checkQuorums(self.Name, n.memo.Voters, heard, h.term, g.began); err != nil {
 			return err
 		}

@@ -76,7 +76,8 @@ func New(now coflow.Time, cfg Config, disk Disk) *Node {
 	n.log.load(disk)
 	n.refounded = n.log.state.Vote == Refounded
 	n.memoRoster = n.log.latest
-	if cfg.Memo.Index >= n.log.latest.Index { // An older one is from before a refounding.
+	n.memo.Origin = cfg.Memo.Origin                                                                  // Even a memo that does not count must be replaced, if it is of another life.
+	if cfg.Memo.Index >= n.log.latest.Index || cfg.Memo.Origin.Differs(n.origin()) && !n.refounded { // An older one is from before a refounding.
 		n.memo = cfg.Memo
 		n.memo.Removed = slices.DeleteFunc(slices.Clone(n.memo.Removed), func(m Member) bool { return !Includes(cfg.Members, m.Name) })
 	}

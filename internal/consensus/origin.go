@@ -103,16 +103,25 @@ func prevails(origin Origin, all []Answer) bool {
 
 // within returns the answers as one life sees them: a member of another has an empty disk. But if that other life is in
 // service, as after a restore, its member counts as silent, so that no second cluster starts beside it. So does one whose
-// roster leaves this member out, since that life can go on without it at any time.
+// roster leaves this member out, if that life could go on at any time.
 func within(origin Origin, self string, heard []Answer) (seen []Answer) {
 	for _, a := range heard {
 		if !a.Origin.Differs(origin) {
 			seen = append(seen, a)
-		} else if !a.Refounded && a.Leader == "" && (!a.CaughtUp || len(a.Members) > 1) && Includes(a.Members, self) {
+		} else if !a.Refounded && a.Leader == "" && (!a.CaughtUp || len(a.Members) > 1) && (Includes(a.Members, self) || !mayGoOn(a, heard)) {
 			seen = append(seen, Answer{Status: Status{Member: a.Member}, Asked: a.Asked, Incarnation: a.Incarnation})
 		}
 	}
 	return seen
+}
+
+// mayGoOn reports whether a majority of a member's voters are not known to hold another life than its own.
+func mayGoOn(a Answer, heard []Answer) bool {
+	free := slices.DeleteFunc(slices.Clone(a.Members), func(v Member) bool {
+		other := answerOf(heard, v.Name)
+		return other != nil && other.Origin.Differs(a.Origin)
+	})
+	return len(free) >= Majority(len(a.Members))
 }
 
 func errLives(all []Answer) error {

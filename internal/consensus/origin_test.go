@@ -34,3 +34,28 @@ func TestAnEmptyMemberChoosesBetweenLivesOnlyIfNeitherHoldsAnything(t *testing.T
 		}
 	}
 }
+
+func TestAnOldDiskWhoseLifeCannotGoOnCountsAsEmpty(t *testing.T) {
+	five := []Member{{Name: "c0"}, {Name: "c1"}, {Name: "c2"}, {Name: "c3"}, {Name: "c4"}}
+	heard := []Answer{{Status: Status{Member: five[0], Origin: 2, Members: five[:3]}}}
+	for _, m := range five[1:4] {
+		heard = append(heard, Answer{Status: Status{Member: m, Origin: 3, Members: five}})
+	}
+	if answerOf(within(3, "c4", heard), "c0") == nil {
+		t.Error("c4 waits for c0, whose other voters have gone on to the present life")
+	}
+}
+
+// The member has a disk of an earlier life of three, and its memo is of the present life of five.
+func TestAMemoOfAnotherLifeCountsWhateverItsIndex(t *testing.T) {
+	five := []Member{{Name: "c0"}, {Name: "c1"}, {Name: "c2"}, {Name: "c3"}, {Name: "c4"}}
+	roster := Roster{Index: 97, Voters: five[:3]}
+	disk := Disk{Snapshot: Snapshot{Position: Position{Term: 2, Index: 97}, Roster: roster, Origin: 2}}
+	n := New(0, Config{Self: five[0], Members: five[:3], Memo: Memo{Index: 13, Origin: 3, Voters: five}}, disk)
+	self := n.describe()
+	other := self
+	other.Member = five[1]
+	if n.checkGrowth(self, []Answer{other, {Status: Status{Member: five[2]}}}, horizon{}) == nil {
+		t.Error("it goes on without having heard from c3 and c4")
+	}
+}
