@@ -396,6 +396,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D92: A kill left a new cluster unformed](a-kill-left-a-new-cluster-unformed.md)
 - 2027-01-06 [D93: One old disk of five left no leader](one-old-disk-of-five-left-no-leader.md)
 - 2027-01-06 [D94: A memo was compared with another life's log](a-memo-was-compared-with-another-lifes-log.md)
+- 2027-01-06 [S41: A move halted the new process](a-move-halted-the-new-process.md)
+- 2027-01-06 [S46: A member answered its leader's former address](a-member-answered-its-leaders-former-address.md)
 
 ### Identity and security
 

@@ -639,7 +639,7 @@ With N101's fix, the registration in N89's test bears the leader's clock, as a r
 | T154 | No hang. In the gate alone, with three quarters of a port certain for ever, a slice of 10% is paid and probes go on. One of 40% gets about half, which is T155. |
 | X93 | Nothing under a turn waits for the log, the network or an issuer. The tests of `coordinator` pass with a single turn for each caller, and none was held for over 50 ms. |
 
-## Cuts that are in force when their call returns: awaiting a reader
+## Cuts that are in force when their call returns: an independent reader
 
 | change | verdict |
 | --- | --- |

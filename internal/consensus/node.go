@@ -439,4 +439,9 @@ func (n *Node) dispatch(m *raftpb.Message) {
 	if to.Name != "" {
 		n.send(to, out)
 	}
+	// A follower that has missed its leader's move learns of it only by answering where the leader says that it is.
+	answersLeader := m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp
+	if leader := n.peers[m.GetTo()]; answersLeader && leader != nil && leader.Member != to {
+		n.send(leader.Member, out)
+	}
 }

@@ -147,3 +147,18 @@ func TestAMemberThatIsListedUnderAnAliasRecoversItsDisk(t *testing.T) {
 		c.expect("first")
 	})
 }
+
+// S46. The laggard's roster still has the leader at its former address.
+func TestAMemberThatMissedAMoveFollowsTheMovedLeader(t *testing.T) {
+	withLeader(t, 5, func(c *cluster, leader *node, others []*node) {
+		laggard, old, moved := others[0], others[1], c.twin(others[1])
+		c.part(laggard, c.except(laggard)...)
+		c.stop(old)
+		c.start(moved)
+		c.must(c.move(leader, moved))
+		c.must(leader.Transfer(c.Context(), moved.cfg.Name))
+		c.put("second")
+		c.heal()
+		c.within(10*time.Second, "the laggard to catch up", func() bool { return len(laggard.state.all()) == 2 })
+	})
+}
