@@ -643,4 +643,16 @@ With N101's fix, the registration in N89's test bears the leader's clock, as a r
 
 | change | verdict |
 | --- | --- |
-| `Inject` and `CutLinks` in `internal/lab/cluster` wait until the nodes have taken the fault up ([A130](tests-ran-ahead-of-their-cuts.md)). No test's text, limit or sleep has changed. | Awaiting a reader. |
+| `Inject` and `CutLinks` in `internal/lab/cluster` wait until the nodes have taken the fault up ([A130](tests-ran-ahead-of-their-cuts.md)). No test's text, limit or sleep has changed. | No test is weaker. Two benchmarks may read up to 2 ms shorter. |
+
+## Changes that came with protocol 11: independent testers
+
+| change | verdict |
+| --- | --- |
+| The test of removing a host expects a strict coflow to have failed, where it expected it to be active. | As strict. |
+| The test of steering expects a replaced host to have a new number. | As strict. |
+| `TestASealWaitsForNoRemovedHost`, `TestAnUnprovedSizeHidesNoLateMark`, and the test of a tunnel's final count. | As strict. |
+| A91's test, and K100's, whose timing has changed. | As strict. |
+| The tests of X94, X95, N73 and A90. | Stricter: they have only lost their marks. |
+| The new tests of T105 and A89 are marked as failing only sometimes. | Such a mark cannot fail CI once the bug is mended. |
+| The new tests of T200 and T201. | They assert nothing in a run in which the late write is refused. |

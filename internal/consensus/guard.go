@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
@@ -85,6 +86,8 @@ func (n *Node) receiveGuarded(m Message) {
 		if !m.Origin.Differs(g.origin) {
 			n.adopt(m.Copy)
 		}
+	case m.Raft.GetType() == raftpb.MsgPreVote && Includes(g.members, m.From.Name):
+		// A candidate at an unknown address may be a copy of that member, and must not be asked in its place.
 	default: // The cluster may have outgrown the configuration. Its leader then calls, and is worth asking.
 		g.members = Merge(g.members, []Member{m.From})
 	}

@@ -162,3 +162,26 @@ func TestAMemberThatMissedAMoveFollowsTheMovedLeader(t *testing.T) {
 		c.within(10*time.Second, "the laggard to catch up", func() bool { return len(laggard.state.all()) == 2 })
 	})
 }
+
+// D95. A copy of a member's disk passes for current at any address, and knows nothing of what the member acknowledges afterwards.
+func TestACopyOfAMembersDiskDoesNotSpeakForIt(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, forgetful *node, others []*node) {
+		laggard, original, twin := others[0], others[1], c.twin(others[1])
+		c.stop(original)
+		c.must(os.CopyFS(twin.cfg.Dir, os.DirFS(original.cfg.Dir)))
+		c.start(original, twin)
+		time.Sleep(3 * time.Second)
+		c.stop(laggard)
+		c.put("second")
+		c.stop(original)
+		c.wipe(forgetful)
+		c.start(laggard, forgetful)
+		time.Sleep(5 * time.Second)
+		if n := servingLeader(c.nodes...); n != nil {
+			c.Fatalf("%s leads with %q", n.cfg.Name, n.state.all())
+		}
+		c.stop(twin)
+		c.start(original)
+		c.expect("first", "second")
+	})
+}
