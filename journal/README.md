@@ -398,6 +398,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D94: A memo was compared with another life's log](a-memo-was-compared-with-another-lifes-log.md)
 - 2027-01-06 [S41: A move halted the new process](a-move-halted-the-new-process.md)
 - 2027-01-06 [S46: A member answered its leader's former address](a-member-answered-its-leaders-former-address.md)
+- 2027-01-06 [D96: An empty member was told to stop, because its address was spelt in two ways](an-empty-member-was-told-to-stop.md)
+- 2027-01-06 [D97: A memo of another life kept a member out of a restored cluster](a-memo-kept-a-member-from-a-restored-cluster.md)
 
 ### Identity and security
 

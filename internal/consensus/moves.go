@@ -9,22 +9,34 @@ import (
 // The process at its former address may still run, or start again, and one at its next address runs before it is added.
 // Raft's messages go to the roster's address, and reach neither. But the guard knows members by name, so it must tell them apart.
 
-// displacedBy returns the address at which the newest of the logs lists a member, if the answer is from some other process
-// with that name. An answer is the member's own if it comes from that address, or from a disk that lists it there too.
-func displacedBy(a Answer, all []Answer) (address string, displaced bool) {
+// displacedBy returns the addresses at which the newest roster lists a member, if the answer is from some other process
+// with that name. An answer is the member's own if it comes from such an address, or from a disk that lists it there too.
+func displacedBy(a Answer, all []Answer) (addresses []string) {
 	foreign := func(other Answer) bool { return other.Origin.Differs(a.Origin) }
-	newest := newestOf(a, slices.DeleteFunc(slices.Clone(all), foreign)).Latest
-	m, listed := Find(newest.Everyone(), a.Name)
-	// The first roster is each member's own configuration, so its addresses may be written differently on each.
-	agrees := a.Latest.Index == newest.Index || slices.Contains(a.Latest.Everyone(), m)
-	return m.Address, listed && a.Address != m.Address && !agrees
+	all = slices.DeleteFunc(slices.Clone(all), foreign)
+	newest := newestOf(a, all)
+	if a.Latest.Index == newest.Latest.Index {
+		return nil
+	}
+	for _, other := range all {
+		// The first roster is each member's own configuration, so its addresses may be written differently on each.
+		if other.Last != newest.Last && (other.Latest.Index != genesis.Index || newest.Latest.Index != genesis.Index) {
+			continue
+		}
+		m, listed := Find(other.Latest.Everyone(), a.Name)
+		if !listed || m.Address == a.Address || slices.Contains(a.Latest.Everyone(), m) {
+			return nil
+		}
+		addresses = append(addresses, m.Address)
+	}
+	return addresses
 }
 
 // takeAnswer keeps an answer unless it is from a displaced process, which knows nothing of what the member has acknowledged.
 func (n *Node) takeAnswer(m Message) {
 	g := n.guard
 	all := append(slices.Clone(g.answers), n.describe(), *m.Answer)
-	displaced := func(a Answer) bool { _, is := displacedBy(a, all); return is }
+	displaced := func(a Answer) bool { return displacedBy(a, all) != nil }
 	g.answers = slices.DeleteFunc(g.answers, displaced)
 	if !displaced(*m.Answer) {
 		g.take(n.now, m)
@@ -34,9 +46,10 @@ func (n *Node) takeAnswer(m Message) {
 // checkDisplaced keeps a displaced process from copying the log, after which it would pass for the member.
 // An address at which it has been called is its own, whatever its configuration says.
 func (n *Node) checkDisplaced(self Answer, heard []Answer) error {
-	if address, displaced := displacedBy(self, heard); displaced && !n.guard.calledAt[address] {
+	called := func(address string) bool { return n.guard.calledAt[address] }
+	if addresses := displacedBy(self, heard); addresses != nil && !slices.ContainsFunc(addresses, called) {
 		return fmt.Errorf("the cluster has %s at %s: stop this process, or move the member here with 'shufflefair member add %s %s'",
-			self.Name, address, self.Name, self.Address)
+			self.Name, addresses[0], self.Name, self.Address)
 	}
 	return nil
 }

@@ -59,3 +59,18 @@ func TestAMemoOfAnotherLifeCountsWhateverItsIndex(t *testing.T) {
 		t.Error("it goes on without having heard from c3 and c4")
 	}
 }
+
+// D97. A backup of another life has been restored on c0. The memo of c1 names c2, which is gone for good.
+func TestAnEmptyMemberJoinsALeaderWhateverLifeItsMemoIsOf(t *testing.T) {
+	three := []Member{{Name: "c0"}, {Name: "c1"}, {Name: "c2"}}
+	n := New(0, Config{Self: three[1], Members: three[:2], Memo: Memo{Index: 13, Origin: 3, Voters: three}}, Disk{})
+	restored := Answer{Status: Status{Member: three[0], Origin: 2, Members: three[:1], Last: Position{Term: 5, Index: 97}}}
+	restored.Latest = Roster{Index: 97, Voters: three[:1]}
+	if n.checkGrowth(n.describe(), []Answer{restored}, horizon{}) == nil {
+		t.Error("it follows a disk of another life that does not lead, without having heard from c2")
+	}
+	restored.CaughtUp, restored.Role = true, Leader
+	if err := n.checkGrowth(n.describe(), []Answer{restored}, horizon{}); err != nil {
+		t.Error(err)
+	}
+}
