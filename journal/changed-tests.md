@@ -656,3 +656,9 @@ With N101's fix, the registration in N89's test bears the leader's clock, as a r
 | The tests of X94, X95, N73 and A90. | Stricter: they have only lost their marks. |
 | The new tests of T105 and A89 are marked as failing only sometimes. | Such a mark cannot fail CI once the bug is mended. |
 | The new tests of T200 and T201. | They assert nothing in a run in which the late write is refused. |
+
+## A wait in place of a sleep: awaiting a reader
+
+| change | verdict |
+| --- | --- |
+| `TestBytesThatFollowAServersCloseBelongToTheirCoflow` gave the entrance 500 ms to hear of its server's close (A150). Without that sleep, as on a machine that stalls, a park came first and the client waited two minutes for a reset. The test now waits until the entrance's metrics show its flow as finished. Its cases and checks are the same. | Awaiting a reader. |

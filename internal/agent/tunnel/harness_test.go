@@ -51,10 +51,14 @@ type testbed struct {
 func newTestbed(t *testing.T) *testbed { return newLimitedTestbed(t, 0) }
 
 func newLimitedTestbed(t *testing.T, maxTunnels int) *testbed {
+	return startTestbed(t, maxTunnels, false)
+}
+
+func startTestbed(t *testing.T, maxTunnels int, metrics bool) *testbed {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	tenants := []config.Tenant{{Name: cluster.DefaultTenant, Weight: 1}, {Name: otherTenant, Weight: 1}}
-	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, Capacity: capacity, Tenants: tenants, Faulty: true, Edit: func(c *config.Cluster) {
+	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, Capacity: capacity, Tenants: tenants, Faulty: true, Metrics: metrics, Edit: func(c *config.Cluster) {
 		c.TunnelPorts = config.Ports{{First: allowedPort, Last: allowedPort}}
 		c.MaxTunnels = maxTunnels
 	}})

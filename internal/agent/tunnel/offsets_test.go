@@ -3,6 +3,8 @@ package tunnel_test
 import (
 	"io"
 	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -173,6 +175,21 @@ func TestASealDoesNotOvertakeAMove(t *testing.T) {
 	}
 }
 
+// awaitForwardFlowsEnd waits until h0 has finished sending one flow. The testbed must serve metrics.
+func (b *testbed) awaitForwardFlowsEnd() {
+	b.Helper()
+	const finished = `port_flows_ended_total{outcome="finished",side="egress"} 1` + "\n"
+	for ; b.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		answer := must(http.Get("http://" + b.Config.Hosts[0].Metrics + "/metrics"))
+		text := must(io.ReadAll(answer.Body))
+		answer.Body.Close()
+		if strings.Contains(string(text), finished) {
+			return
+		}
+	}
+	b.Fatal("h0 has finished no flow")
+}
+
 // The server answers and closes, as at a limit on keep-alives. Its client has yet to read that answer, and writes on.
 func TestBytesThatFollowAServersCloseBelongToTheirCoflow(t *testing.T) {
 	t.Parallel()
@@ -189,11 +206,12 @@ func TestBytesThatFollowAServersCloseBelongToTheirCoflow(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			b := newPoolbed(t, 0)
+			bed := startTestbed(t, 0, true)
+			b := poolbed{bed, bed.openPool(), bed.listen(allowedPort)}
 			near, far := b.dial(1, b.coflow)
 			must(far.Write([]byte("ok")))
 			far.Close()
-			time.Sleep(500 * time.Millisecond) // The entrance hears of the close.
+			b.awaitForwardFlowsEnd() // The entrance has heard of the close. After an earlier park it would not.
 			if c.parkAt > 0 {
 				b.orderAt(tunnel.OpPark, client.Coflow{}, c.parkAt)
 			}
