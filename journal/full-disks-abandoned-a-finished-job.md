@@ -12,6 +12,6 @@
 In a quiet cluster the only checkpoints are those of idle times, so these now come closer together as the time-out nears.
 
 **Cost.** A coflow that really is abandoned fails that much later. One that rests until its time-out costs about ten more rows in checkpoints.
-The time until the leader notices still counts. So a log that stops in the last 6 s or so of a coflow's time-out does not save it.
+The time until the leader notices still counts. So a log that stops in the last 6 s or so of a coflow's time-out does not save it. That is [S47](../README.md#known-issues).
 
 **Test.** `TestAFullDiskAbandonsNoCoflow` in `internal/coordinator`, and `TestTimeInWhichTheLogTakesNothingIsNotIdle` in `internal/sched/plan`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // Each leader has a minute, and hears of a flow that is open and has one that is delivered.
@@ -83,4 +84,20 @@ func TestTimeInWhichTheLogTakesNothingIsNotIdle(t *testing.T) {
 		l.pass(left)
 		l.want(coflow.Failed, "abandoned")
 	}
+}
+
+// The log stops too late for any checkpoint to have waited for LateSave when the time-out ends.
+func TestALogThatStopsJustBeforeTheIdleTimeOutAbandonsNoCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S47", Symptom: "abandoned: no flow was seen"}) {
+		return
+	}
+	const idle = 2 * time.Minute
+	l := newTerm(t, Progress{})
+	l.activeCoflow(1).idle = idle
+	l.pass(idle - LateSave/2)
+	l.want(coflow.Active, "")
+	stopped := l.now
+	l.config.SavesAreLate = func() bool { return l.now > stopped+LateSave }
+	l.pass(idle)
+	l.want(coflow.Active, "")
 }
