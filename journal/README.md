@@ -209,6 +209,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K95: A port closed on a handshake](a-port-closed-on-a-handshake.md)
 - 2027-01-06 [K96: A closed socket did not outlast its wait](a-closed-socket-did-not-outlast-its-wait.md)
 - 2027-01-06 [K98: An exit gave up on a busy server](an-exit-gave-up-on-a-busy-server.md)
+- 2027-01-06 [K113: Waiting dials overfilled a backlog](waiting-dials-overfilled-a-backlog.md)
 
 ### Connections in place
 

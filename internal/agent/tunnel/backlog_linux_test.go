@@ -1,14 +1,19 @@
 package tunnel_test
 
 import (
+	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
+	"os"
+	"regexp"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -49,4 +54,74 @@ func TestAnExitWaitsForAServerWhoseBacklogIsFull(t *testing.T) {
 		b.expect(entrance, tunnel.Broken, tunnel.TargetFailed)
 		b.expectLoss()
 	})
+}
+
+// awaitDials returns once so many different sockets have been seen to wait for a listener's answer to their SYNs.
+func (b *testbed) awaitDials(target net.Listener, sockets int) {
+	at := target.Addr().(*net.TCPAddr)
+	synSent := regexp.MustCompile(fmt.Sprintf(`(\S+) %08X:%04X 02 `, binary.NativeEndian.Uint32(at.IP.To4()), at.Port))
+	for seen := map[string]bool{}; len(seen) < sockets; time.Sleep(100 * time.Millisecond) {
+		if b.ctx.Err() != nil {
+			b.Fatalf("only %d sockets have dialled, want %d", len(seen), sockets)
+		}
+		for _, found := range synSent.FindAllSubmatch(must(os.ReadFile("/proc/net/tcp")), -1) {
+			seen[string(found[1])] = true
+		}
+	}
+}
+
+// K113. The kernel would repeat the SYNs of many dials at once, and overfill the backlog.
+func TestAnExitRepeatsAnUnansweredDialItself(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	must(target.(*net.TCPListener).SyscallConn()).Control(func(fd uintptr) { b.check(unix.Listen(int(fd), 0)) })
+	b.own(must(net.Dial("tcp", target.Addr().String())))
+	b.own(must(net.Dial("tcp", b.open(b.request()).Address)))
+	b.awaitDials(target, 2)
+}
+
+func TestAPauseOfTheExitBreaksNoUploadThatWaitsForABacklog(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K113", Symptom: "an upload broke", Sometimes: true, Parallel: true}) {
+		return
+	}
+	const uploads, backlog = 60, 5
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	must(target.(*net.TCPListener).SyscallConn()).Control(func(fd uintptr) {
+		b.check(unix.Listen(int(fd), backlog))
+		b.check(unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_SYNCNT, 1)) // It forgets a handshake after 3 s, and not a minute.
+	})
+	for range backlog + 1 {
+		b.own(must(net.Dial("tcp", target.Addr().String())))
+	}
+	entrance := b.open(b.request())
+	for range uploads {
+		near := b.own(must(net.Dial("tcp", entrance.Address)))
+		must(near.Write(noise(20_000)))
+		b.check(near.Close())
+	}
+	b.awaitDials(target, uploads/2)
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
+	for range backlog + 1 {
+		must(target.Accept()).Close()
+	}
+	time.Sleep(5 * time.Second) // The kernel repeats the SYNs.
+	b.check(resume())
+	go func() {
+		for far, err := target.Accept(); err == nil; far, err = target.Accept() {
+			go func() {
+				defer far.Close()
+				io.Copy(io.Discard, far)
+			}()
+		}
+	}()
+	for finished := 0; finished < uploads; {
+		switch event := must(entrance.Next()); event.Kind {
+		case tunnel.Finished:
+			finished++
+		case tunnel.Broken:
+			t.Fatalf("an upload broke: %+v", event)
+		}
+	}
 }
