@@ -210,6 +210,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K96: A closed socket did not outlast its wait](a-closed-socket-did-not-outlast-its-wait.md)
 - 2027-01-06 [K98: An exit gave up on a busy server](an-exit-gave-up-on-a-busy-server.md)
 - 2027-01-06 [K113: Waiting dials overfilled a backlog](waiting-dials-overfilled-a-backlog.md)
+- 2027-01-06 [K111: Other sockets held up a port for one connection](other-sockets-held-up-a-port-for-one.md)
 
 ### Connections in place
 

@@ -13,7 +13,8 @@ In the second case the port's filter dropped the FIN with its bytes, and the con
 **Fix.** A port that closes stops answering SYNs, asks `sock_diag` for its handshakes, and waits for those that are not known to be another user's. One that has not ended after 5 s counts as broken.
 The survivor takes a port with a handshake for one in use. A connection of an unknown user counts as broken if its socket has dropped any segment.
 
-**Cost.** The kernel walks its whole table of connections for the list, which took 3 ms with 524,288 buckets on a busy machine. Each connection to a `once` port starts that much later. Ports that close together share a walk, and a pool's port needs none once it has its connection.
+**Cost.** The kernel walks its whole table of connections for the list, which takes about 3 ms with 524,288 buckets and few sockets, 60 ms with 384,000 sockets, and a second with 800,000 in their handshakes.
+A connection to a `once` port starts that much later, unless [the port's guard spares it the walk](other-sockets-held-up-a-port-for-one.md) (K111). Ports that close together share a walk, and a pool's port needs none once it has its connection.
 A client that connects, half-closes with no byte and resets, all before its check, now counts as broken.
 
 **What is left (T190).** The kernel keeps nothing of a handshake that it has answered with a SYN cookie, or that its client has reset. Such a client, if none of its segments but the SYN has been let in, cannot be told from one that never connected.

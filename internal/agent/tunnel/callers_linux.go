@@ -15,7 +15,7 @@ import (
 
 // callers notes the SYNs that other users send to a port. A socket that is reset vanishes at once, and only this can then
 // show that it was another user's, so that nothing of the owner's is lost. After maxStrangers, it drops a port's further ones.
-// No flood can therefore push a note out, or fill the port's backlog.
+// No flood can therefore push a note out, or fill the port's backlog. It also counts the owner's SYNs.
 //
 // It takes Linux 6.6, CAP_BPF and CAP_NET_ADMIN. The kernel removes its program when the agent exits.
 type callers struct {
@@ -41,7 +41,7 @@ type portKey struct {
 	_       [2]byte
 }
 
-type guard struct{ Owner, Strangers uint32 }
+type guard struct{ Owner, Strangers, OwnersSYNs uint32 }
 
 // unavailable returns why this agent cannot note callers, or nil.
 func (c *callers) unavailable() error {
@@ -78,9 +78,7 @@ func (c *callers) load() (err error) {
 
 // guard notes a port's callers until the result is called, which must be before the port closes.
 func (c *callers) guard(port *net.TCPAddr, owner uint32, log *slog.Logger) (end func()) {
-	var key portKey
-	copy(key.Address[:], port.AddrPort().Addr().Unmap().AsSlice())
-	binary.BigEndian.PutUint16(key.Port[:], uint16(port.Port))
+	key := keyOf(port)
 	err := c.attach()
 	if err == nil {
 		err = c.ports.Put(key, guard{Owner: owner})
@@ -92,6 +90,22 @@ func (c *callers) guard(port *net.TCPAddr, owner uint32, log *slog.Logger) (end 
 		return func() {}
 	}
 	return sync.OnceFunc(func() { _ = c.ports.Delete(key) }) // It fails only once the map has been closed.
+}
+
+func keyOf(port *net.TCPAddr) (key portKey) {
+	copy(key.Address[:], port.AddrPort().Addr().Unmap().AsSlice())
+	binary.BigEndian.PutUint16(key.Port[:], uint16(port.Port))
+	return key
+}
+
+// ownersSYNs returns how many SYNs a port's owner has sent to it, or 0 if that is not known. Each is counted before the port
+// sees it. Those of IPv6 are not known, since the program misses one that has an extension header.
+func (c *callers) ownersSYNs(port *net.TCPAddr) uint32 {
+	var g guard
+	if port.IP.To4() == nil || c.unavailable() != nil || c.ports.Lookup(keyOf(port), &g) != nil {
+		return 0
+	}
+	return g.OwnersSYNs
 }
 
 func (c *callers) attach() error {
@@ -135,6 +149,7 @@ func noteCallers(ports, users *ebpf.Map) asm.Instructions {
 		target4, target6       = 16, 24         // in the IP header
 		targetPort             = 2              // in the TCP header
 		owner, strangers       = 0, 4           // in a guard
+		ownersSYNs             = 8              // in a guard
 		drop                   = 2
 		ethernetHeader         = 14
 		protocol4, next6       = 9, 6 // in the IP header
@@ -193,12 +208,15 @@ func noteCallers(ports, users *ebpf.Map) asm.Instructions {
 		asm.JEq.Imm(asm.R0, 0, "done"),
 		asm.Mov.Reg(scratch, asm.R0),
 
-		// If it is another user's, it is counted and noted, or else dropped.
+		// The owner's is counted. Another user's is counted and noted, or else dropped.
 		asm.Mov.Reg(asm.R1, packet),
 		asm.FnGetSocketUid.Call(),
 		asm.LoadMem(asm.R1, scratch, owner, asm.Word),
-		asm.JEq.Reg32(asm.R0, asm.R1, "done"),
-		asm.LoadMem(asm.R1, scratch, strangers, asm.Word),
+		asm.JNE.Reg32(asm.R0, asm.R1, "stranger"),
+		asm.Mov.Imm(asm.R1, 1),
+		asm.AddAtomic.Mem(scratch, asm.R1, asm.Word, ownersSYNs),
+		asm.Ja.Label("done"),
+		asm.LoadMem(asm.R1, scratch, strangers, asm.Word).WithSymbol("stranger"),
 		asm.JLT.Imm(asm.R1, maxStrangers, "note"),
 		asm.Mov.Imm(asm.R0, drop),
 		asm.Return(),

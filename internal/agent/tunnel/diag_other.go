@@ -50,6 +50,8 @@ func (*callers) unavailable() error { return errors.New("this is not Linux") }
 
 func (*callers) guard(*net.TCPAddr, uint32, *slog.Logger) (end func()) { return func() {} }
 
+func (*callers) ownersSYNs(*net.TCPAddr) uint32 { return 0 }
+
 func (*callers) close() {}
 
 func (*callers) strangerOf(*net.TCPConn) (user uint32, noted bool) { return 0, false }

@@ -199,7 +199,11 @@ func (e *entrance) checkUser(conn *net.TCPConn) error {
 	if e.request.AnyUser {
 		return nil
 	}
-	return e.Service.checkUser(conn, e.owner)
+	err := e.Service.checkUser(conn, e.owner)
+	if err == nil {
+		e.port.admitted++
+	}
+	return err
 }
 
 // refuse resets a connection that has not passed checkUser.

@@ -36,6 +36,8 @@ type localPort struct {
 	raw      syscall.RawConn
 	counted  *agent.Connection
 	census   *census
+	callers  *callers
+	admitted uint32  // how many of its connections an entrance has found to be the owner's
 	owner    *uint32 // nil if any user may connect
 	dropped  tcpFlags
 	unguard  func()
@@ -58,7 +60,7 @@ const (
 // listenLocally opens a port, which is any that is free if number is 0. If it has an owner, each of its connections must
 // pass through checkUser.
 func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error) {
-	p := &localPort{census: &s.census, owner: owner, unguard: func() {}}
+	p := &localPort{census: &s.census, callers: &s.callers, owner: owner, unguard: func() {}}
 	if owner != nil {
 		p.dropped = flagFIN
 	}
@@ -155,6 +157,10 @@ func (p *localPort) awaitHandshakes() (waiting bool) {
 
 // hasHandshakes reports whether a program that may use the port could be in its handshake.
 func (p *localPort) hasHandshakes() bool {
+	// A census takes longer with every socket of the host. It is needless if each of the owner's SYNs has become a connection.
+	if p.admitted > 0 && p.callers.ownersSYNs(p.address()) == p.admitted {
+		return false
+	}
 	port := p.address().AddrPort()
 	callers, err := p.census.take(port.Addr())
 	if err != nil {
