@@ -402,6 +402,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [S46: A member answered its leader's former address](a-member-answered-its-leaders-former-address.md)
 - 2027-01-06 [D96: An empty member was told to stop, because its address was spelt in two ways](an-empty-member-was-told-to-stop.md)
 - 2027-01-06 [D97: A memo of another life kept a member out of a restored cluster](a-memo-kept-a-member-from-a-restored-cluster.md)
+- 2027-01-06 [D100: A member could not vote for one whose move it had missed](a-member-could-not-vote-for-one-that-had-moved.md)
+- 2027-01-06 [D101: A memo of another life kept a member out of a recovered cluster](a-memo-kept-a-member-from-a-recovered-cluster.md)
 
 ### Identity and security
 

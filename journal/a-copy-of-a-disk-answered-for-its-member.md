@@ -14,4 +14,7 @@ Its disk agreed with the newest roster, so its answer counted.
 
 **Cost.** If a member has been moved with its disk, and the others restart before `member add` has been run, they wait for it at its old address until their configurations give the new one.
 
+**What is left (D102).** If the others' configurations already give the copy's address, they ask it. Neither its disk nor theirs shows whether the disk was moved, or copied from a member that ran on.
+Counting no answer from a new address until `member add` would mend that. But a cluster whose members have all changed their addresses could then not start, so it has not been done.
+
 **Test.** `TestACopyOfAMembersDiskDoesNotSpeakForIt` in `internal/consensus/replica`.

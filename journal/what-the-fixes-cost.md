@@ -82,3 +82,22 @@ The later `8a063db` adds the turns of [X93](a-tenants-calls-deposed-a-leader.md)
 | A lone coflow of 10 MB: median, ms | 8.17; 7.83; 8.36 | 7.53; 8.30; 7.41 |
 
 **Not measured here:** Spark, and a burst of registrations on many connections. On crowded cores, X93's turns made 1,000 of those at once a fifth slower.
+
+## The fourth batch
+
+`eb3c911` speaks protocol 11. It ran in turn with `7340e75`, three times each. The machine was short of processors in all runs but the first, so the first row matters to all the others.
+
+| | `7340e75` | `eb3c911` |
+| --- | --- | --- |
+| Seconds spent waiting for the host's processors | 33; 197; 106 | 421; 158; 329 |
+| `peak`: small p99 slowdown | 7.17; 31.0; 26.0 | 256; 25.0; 59.3 |
+| `peak`: mean CCT, ms | 766; 930; 949 | 1,477; 933; 1,198 |
+| 2,000 agents: the leader's cores | 2.37; 2.88; 3.07 | 2.05; 3.21; 3.33 |
+| 2,000 agents: the leader's MB | 671; 642; 590 | 627; 623; 625 |
+| 2,000 agents: registration p99, ms | 8.31; 10.2; 14.9 | 7.98; 17.0; 12.2 |
+| 2,000 agents: p99 age of saved counts, ms | 463; 486; 477 | 463; 463; 472 |
+| 2,000 agents: from the leader's death to the last new lease, ms | 463; 555; 567 | 452; 608; 582 |
+| One link: Gbps of streams | 25.0; 23.8; 23.3 | 25.0; 24.0; 24.0 |
+| One link: Gbps of tunnels | 25.0; 17.7; 19.9 | 21.5; 21.7; 20.9 |
+
+No lease expired. In the run that waited longest, a coflow of `peak` stood still for 2 s, which breaks the promise of progress.

@@ -42,8 +42,10 @@ func (n *Node) reviseMemo() *Memo {
 func (n *Node) checkGrowth(self Answer, heard []Answer, h horizon) error {
 	g := n.guard
 	newest := newestOf(self, heard)
-	// A life that has a leader goes on with or without this member, which gives up nothing by joining it with an empty disk.
-	joins := self.Last == (Position{}) && slices.ContainsFunc(heard, func(a Answer) bool { return a.CaughtUp && a.Role == Leader })
+	// A life that has a leader goes on with or without this member, which may join it with an empty disk or on an operator's word.
+	joins := slices.ContainsFunc(heard, func(a Answer) bool {
+		return a.CaughtUp && a.Role == Leader && (self.Last == Position{} || a.Refounded)
+	})
 	if n.memo.Index > newest.Latest.Index || n.memo.Origin.Differs(newest.Origin) && !n.refounded && !joins {
 		if err := checkQuorums(self.Name, n.memo.Voters, heard, h.term, g.began); err != nil {
 			return err

@@ -3,6 +3,8 @@ package consensus
 import (
 	"fmt"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A member moves by being removed and added again under its name, so that Raft's quorums overlap as in any other change.
@@ -52,4 +54,24 @@ func (n *Node) checkDisplaced(self Answer, heard []Answer) error {
 			self.Name, addresses[0], self.Name, self.Address)
 	}
 	return nil
+}
+
+// mayHaveMoved reports whether an answer must also go to the address that its asker gives, because this member may have
+// missed its move. A leader is believed. A candidate may be a displaced process, so it must show a roster that is later than this member's.
+func (n *Node) mayHaveMoved(asker *peer, answer raftpb.MessageType) bool {
+	switch answer {
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		return true
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		return asker.listed > n.log.roster.Index
+	}
+	return false
+}
+
+// listed returns the index of the latest roster if that has this process as a voter, and otherwise 0.
+func (n *Node) listed() uint64 {
+	if slices.Contains(n.log.latest.Voters, n.cfg.Self) {
+		return n.log.latest.Index
+	}
+	return 0
 }

@@ -63,6 +63,7 @@ type peer struct {
 	// The peer's latest request for a vote was for this term, and came from this incarnation, at this time on its clock.
 	campaignTerm, campaigner uint64
 	campaignAsked            coflow.Time
+	listed                   uint64 // as in the peer's latest request for a vote or a pre-vote
 	// The peer last spoke for another life of the cluster at foreignAt.
 	foreign   Origin
 	foreignAt coflow.Time
@@ -256,7 +257,9 @@ func (n *Node) peer(m Member) *peer {
 		p = new(peer)
 		n.peers[id] = p
 	}
-	p.Member = m
+	if p.Member != m {
+		p.Member, p.listed = m, 0
+	}
 	return p
 }
 
@@ -321,6 +324,9 @@ func (n *Node) receiveRaft(from *peer, m Message) {
 			n.Halt(errStaleDisk)
 			return
 		}
+	}
+	if kind == raftpb.MsgVote || kind == raftpb.MsgPreVote {
+		from.listed = m.Listed
 	}
 	if !n.admitToElection(from, m) {
 		return
@@ -424,7 +430,10 @@ func (n *Node) dispatch(m *raftpb.Message) {
 		n.leading.awaitSnapshot(m.GetTo(), n.running+snapshotTimeout(out.Snapshot))
 	case raftpb.MsgHeartbeatResp:
 		out.Writing = n.log.writing != nil
+	case raftpb.MsgPreVote:
+		out.Listed = n.listed()
 	case raftpb.MsgVote:
+		out.Listed = n.listed()
 		out.Asked = n.now
 		n.noteRequest(m)
 	case raftpb.MsgVoteResp:
@@ -439,9 +448,7 @@ func (n *Node) dispatch(m *raftpb.Message) {
 	if to.Name != "" {
 		n.send(to, out)
 	}
-	// A follower that has missed its leader's move learns of it only by answering where the leader says that it is.
-	answersLeader := m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp
-	if leader := n.peers[m.GetTo()]; answersLeader && leader != nil && leader.Member != to {
-		n.send(leader.Member, out)
+	if asker := n.peers[m.GetTo()]; asker != nil && asker.Member != to && n.mayHaveMoved(asker, m.GetType()) {
+		n.send(asker.Member, out)
 	}
 }

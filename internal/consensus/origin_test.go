@@ -74,3 +74,19 @@ func TestAnEmptyMemberJoinsALeaderWhateverLifeItsMemoIsOf(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// D101. As above, but c1 has kept its disk, and the operator has run recover on c0.
+func TestAMemberJoinsARefoundedClusterWhateverLifeItsMemoIsOf(t *testing.T) {
+	three := []Member{{Name: "c0"}, {Name: "c1"}, {Name: "c2"}}
+	disk := Disk{Snapshot: Snapshot{Position: Position{Term: 2, Index: 90}, Roster: Roster{Index: 80, Voters: three}, Origin: 2}}
+	n := New(0, Config{Self: three[1], Members: three[:2], Memo: Memo{Index: 13, Origin: 3, Voters: three}}, disk)
+	leader := Answer{Status: Status{Member: three[0], Origin: 2, Members: three[:1], Last: Position{Term: 5, Index: 97}, CaughtUp: true, Role: Leader}}
+	leader.Latest = Roster{Index: 97, Voters: three[:1]}
+	if n.checkGrowth(n.describe(), []Answer{leader}, horizon{}) == nil {
+		t.Error("it follows another life than its memo's on nobody's word, without having heard from c2")
+	}
+	leader.Refounded = true
+	if err := n.checkGrowth(n.describe(), []Answer{leader}, horizon{}); err != nil {
+		t.Error(err)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // twin configures a second process with n's name, at another address and with an empty disk. Cuts go by name, and so hit both.
@@ -164,7 +165,17 @@ func TestAMemberThatMissedAMoveFollowsTheMovedLeader(t *testing.T) {
 }
 
 // D95. A copy of a member's disk passes for current at any address, and knows nothing of what the member acknowledges afterwards.
-func TestACopyOfAMembersDiskDoesNotSpeakForIt(t *testing.T) {
+func TestACopyOfAMembersDiskDoesNotSpeakForIt(t *testing.T) { runACopyBesideItsMember(t, false) }
+
+func TestAConfiguredCopyOfAMembersDiskDoesNotSpeakForIt(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D102", Symptom: `leads with \["first"\]`}) {
+		return
+	}
+	runACopyBesideItsMember(t, true)
+}
+
+// If configured is set, the other members' configurations come to give the copy's address.
+func runACopyBesideItsMember(t *testing.T, configured bool) {
 	withLeader(t, 3, func(c *cluster, forgetful *node, others []*node) {
 		laggard, original, twin := others[0], others[1], c.twin(others[1])
 		c.stop(original)
@@ -175,6 +186,9 @@ func TestACopyOfAMembersDiskDoesNotSpeakForIt(t *testing.T) {
 		c.put("second")
 		c.stop(original)
 		c.wipe(forgetful)
+		if configured {
+			laggard.cfg.Members, forgetful.cfg.Members = twin.cfg.Members, twin.cfg.Members
+		}
 		c.start(laggard, forgetful)
 		time.Sleep(5 * time.Second)
 		if n := servingLeader(c.nodes...); n != nil {
@@ -182,6 +196,23 @@ func TestACopyOfAMembersDiskDoesNotSpeakForIt(t *testing.T) {
 		}
 		c.stop(twin)
 		c.start(original)
+		c.expect("first", "second")
+	})
+}
+
+// D100. The moved member has the only log that can win, and needs the vote of one whose roster has it at its former address.
+func TestAMemberThatMissedAMoveVotesForTheMovedMember(t *testing.T) {
+	withLeader(t, 5, func(c *cluster, leader *node, others []*node) {
+		unaware, behind, old, moved := others[0], others[1], others[2], c.twin(others[2])
+		c.part(unaware, c.except(unaware)...)
+		c.stop(old)
+		c.start(moved)
+		c.must(c.move(leader, moved))
+		c.part(behind, c.except(behind)...)
+		c.put("second")
+		c.stop(leader, others[3])
+		c.heal()
+		c.within(20*time.Second, "a leader", func() bool { return servingLeader(unaware, behind, moved) != nil })
 		c.expect("first", "second")
 	})
 }
