@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAClientThatEndsAndResetsAfterItsServersCloseHasWrittenNoMore` in `internal/agent/tunnel`.
+
+**Still open.** The same tester found that a sound coflow also fails if the entrance's agent is stopped or killed during T202's grace. That is T227 in the [known issues](../README.md#known-issues), and `TestAStopJustAfterAPooledClientsLastReadFailsNoCoflow` shows it.

@@ -10,6 +10,6 @@
 
 **Fix.** If no log holds anything yet, an empty member takes the lowest origin.
 
-**Cost.** The odd member still waits until an operator empties its directory, as it says.
+**Cost.** The odd member still waits until an operator empties its directory, as it says. That stays in the [known issues](../README.md#known-issues), and `TestAMemberWhoseFormationCameToNothingJoinsTheOthers` shows it.
 
 **Test.** `TestAnEmptyMemberChoosesBetweenLivesOnlyIfNeitherHoldsAnything` in `internal/consensus`.

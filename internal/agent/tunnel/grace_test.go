@@ -1,0 +1,49 @@
+package tunnel_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// The server has answered and closed. The client has read that answer, and writes nothing more.
+func TestAStopJustAfterAPooledClientsLastReadFailsNoCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T227", Symptom: "although all was read", Parallel: true}) {
+		return
+	}
+	for range 10 { // On a crowded machine the stop may come too late.
+		bed := startTestbed(t, 0, true)
+		b := poolbed{bed, bed.openPool(), bed.listen(allowedPort)}
+		near, far := b.dial(1, b.coflow)
+		must(far.Write([]byte("ok")))
+		far.Close()
+		b.awaitForwardFlowsEnd()
+		must(io.ReadFull(near, make([]byte, 2)))
+		time.Sleep(100 * time.Millisecond) // The entrance sees the read.
+		b.check(must(b.Inject(b.ctx, fault.RestartAgent, 0))())
+		if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
+			t.Fatalf("the coflow is %v although all was read: %s", cf.State, cf.Reason)
+		}
+	}
+}
+
+// The park is sent before the entrance has heard of the close.
+func TestAClientIsResetWhenItsParkCrossesItsServersClose(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A150", Symptom: "i/o timeout, want a reset", Sometimes: true, Parallel: true}) {
+		return
+	}
+	for i := 0; i < 5 && !t.Failed(); i++ {
+		b := newPoolbed(t, 0)
+		near, far := b.dial(1, b.coflow)
+		must(far.Write([]byte("ok")))
+		far.Close()
+		b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+		near.SetDeadline(time.Now().Add(3 * time.Second))
+		b.expectReset("the client", near)
+	}
+}
