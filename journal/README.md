@@ -209,8 +209,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K95: A port closed on a handshake](a-port-closed-on-a-handshake.md)
 - 2027-01-06 [K96: A closed socket did not outlast its wait](a-closed-socket-did-not-outlast-its-wait.md)
 - 2027-01-06 [K98: An exit gave up on a busy server](an-exit-gave-up-on-a-busy-server.md)
-- 2027-01-06 [K113: Waiting dials overfilled a backlog](waiting-dials-overfilled-a-backlog.md)
+- 2027-01-06 [K113, K120: A repeated dial reached its server twice](a-repeated-dial-reached-its-server-twice.md)
 - 2027-01-06 [K111: Other sockets held up a port for one connection](other-sockets-held-up-a-port-for-one.md)
+- 2027-01-06 [K121: A port missed a handshake whose socket had changed hands](a-port-missed-a-socket-that-changed-hands.md)
 
 ### Connections in place
 
@@ -563,6 +564,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [A101: A test counted acknowledgements by their bytes](a-test-counted-acknowledgements-by-their-bytes.md)
 - 2027-01-06 [A130: Tests ran ahead of their cuts](tests-ran-ahead-of-their-cuts.md)
 - 2027-01-06 [A92: Readers read a backlog at once, and no port was overfilled](readers-read-a-backlog-at-once.md)
+- 2027-01-06 [A160: Another process tidied a test's ledger away](another-process-tidied-a-tests-ledger-away.md)
 
 ## Records
 

@@ -101,3 +101,12 @@ The later `8a063db` adds the turns of [X93](a-tenants-calls-deposed-a-leader.md)
 | One link: Gbps of tunnels | 25.0; 17.7; 19.9 | 21.5; 21.7; 20.9 |
 
 No lease expired. In the run that waited longest, a coflow of `peak` stood still for 2 s, which breaks the promise of progress.
+Those runs could not tell the fixes' cost from the machine's, so `peak` ran four more times, with the later `90adabc`:
+
+| | `7340e75` | `90adabc` |
+| --- | --- | --- |
+| Seconds spent waiting for the host's processors | 238; 288; 271; 42 | 213; 256; 42; 42 |
+| Small p99 slowdown | 12.0; 7.23; 22.9; 9.87 | 37.3; 11.2; 3.91; 7.16 |
+| Mean CCT, ms | 808; 759; 919; 767 | 1,119; 823; 740; 763 |
+
+On a quiet machine the batch is no slower. On a crowded one it had the worst runs both times, and these few runs cannot say whether that is chance.

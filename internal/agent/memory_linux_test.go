@@ -28,9 +28,18 @@ func (b *testbed) introduce(host int) {
 	})
 }
 
+// loseDisk empties the data directory, and leaves it there. A testbed's ledgers belong to that directory, and without it
+// the first agent of any other process would tidy them away.
+func loseDisk(a *Agent) error {
+	entries, err := os.ReadDir(a.node.Paths.Data)
+	for _, e := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(a.node.Paths.Data, e.Name())))
+	}
+	return err
+}
+
 func TestWhichLedgersAnAgentTrusts(t *testing.T) {
 	type finding struct{ whole, blank, tally bool }
-	loseDisk := func(a *Agent) error { return os.RemoveAll(a.node.Paths.Data) }
 	reboot := func(a *Agent) error { return os.Remove(a.ledger.path) }
 	for name, c := range map[string]struct {
 		mishap func(*Agent) error
@@ -119,7 +128,7 @@ func TestABlankAgentsSuccessorIsBlankUntilOneHasHadALease(t *testing.T) {
 	expect("a failed write", true, clock.Now(), false)
 	b.introduce(0)
 	b.agents[0].Close()
-	b.expect(os.RemoveAll(b.agents[0].node.Paths.Data), nil)
+	b.expect(loseDisk(b.agents[0]), nil)
 	expect("a lease and an empty disk", false, clock.Now(), true)
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"os"
 	"regexp"
@@ -56,11 +57,12 @@ func TestAnExitWaitsForAServerWhoseBacklogIsFull(t *testing.T) {
 	})
 }
 
-// awaitDials returns once so many different sockets have been seen to wait for a listener's answer to their SYNs.
-func (b *testbed) awaitDials(target net.Listener, sockets int) {
+// awaitDials returns the sockets' addresses once so many different ones have been seen to wait for a listener's answer to their SYNs.
+func (b *testbed) awaitDials(target net.Listener, sockets int) map[string]bool {
 	at := target.Addr().(*net.TCPAddr)
 	synSent := regexp.MustCompile(fmt.Sprintf(`(\S+) %08X:%04X 02 `, binary.NativeEndian.Uint32(at.IP.To4()), at.Port))
-	for seen := map[string]bool{}; len(seen) < sockets; time.Sleep(100 * time.Millisecond) {
+	seen := map[string]bool{}
+	for ; len(seen) < sockets; time.Sleep(100 * time.Millisecond) {
 		if b.ctx.Err() != nil {
 			b.Fatalf("only %d sockets have dialled, want %d", len(seen), sockets)
 		}
@@ -68,17 +70,25 @@ func (b *testbed) awaitDials(target net.Listener, sockets int) {
 			seen[string(found[1])] = true
 		}
 	}
+	return seen
 }
 
-// K113. The kernel would repeat the SYNs of many dials at once, and overfill the backlog.
-func TestAnExitRepeatsAnUnansweredDialItself(t *testing.T) {
+// K120. A socket that an exit gives up may just have connected, and the server would then get that connection twice.
+func TestAnExitDialsAConnectionOnlyOnce(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
 	must(target.(*net.TCPListener).SyscallConn()).Control(func(fd uintptr) { b.check(unix.Listen(int(fd), 0)) })
 	b.own(must(net.Dial("tcp", target.Addr().String())))
 	b.own(must(net.Dial("tcp", b.open(b.request()).Address)))
-	b.awaitDials(target, 2)
+	seen := b.awaitDials(target, 1)
+	for range 25 {
+		time.Sleep(100 * time.Millisecond)
+		maps.Copy(seen, b.awaitDials(target, 1))
+	}
+	if len(seen) > 1 {
+		t.Errorf("%d sockets have dialled for one connection", len(seen))
+	}
 }
 
 func TestAPauseOfTheExitBreaksNoUploadThatWaitsForABacklog(t *testing.T) {

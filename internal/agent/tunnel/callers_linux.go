@@ -100,9 +100,10 @@ func keyOf(port *net.TCPAddr) (key portKey) {
 
 // ownersSYNs returns how many SYNs a port's owner has sent to it, or 0 if that is not known. Each is counted before the port
 // sees it. Those of IPv6 are not known, since the program misses one that has an extension header.
+// Nor are they once another user has called, whose socket may have become the owner's.
 func (c *callers) ownersSYNs(port *net.TCPAddr) uint32 {
 	var g guard
-	if port.IP.To4() == nil || c.unavailable() != nil || c.ports.Lookup(keyOf(port), &g) != nil {
+	if port.IP.To4() == nil || c.unavailable() != nil || c.ports.Lookup(keyOf(port), &g) != nil || g.Strangers > 0 {
 		return 0
 	}
 	return g.OwnersSYNs

@@ -111,15 +111,6 @@ func stateOf(conn *net.TCPConn) (state ownState, err error) {
 	return state, errors.Join(closed, err)
 }
 
-// awaitsSYNACK reports whether a socket is known to have had no answer to its SYN.
-func awaitsSYNACK(raw syscall.RawConn) (waits bool) {
-	_ = raw.Control(func(fd uintptr) { // It may have been closed already.
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		waits = err == nil && info.State == unix.BPF_TCP_SYN_SENT
-	})
-	return waits
-}
-
 // program looks up the program's socket. One in another network namespace is not found.
 func (s *socket) program() (socketState, error) {
 	program, ours := s.ends()

@@ -18,8 +18,6 @@ func userOfOutgoing(from, to netip.AddrPort) (uint32, error) { return userOf(fro
 
 func stateOf(*net.TCPConn) (ownState, error) { return ownState{}, errors.ErrUnsupported }
 
-func awaitsSYNACK(syscall.RawConn) bool { return false }
-
 func (*socket) searchInterfaces() {}
 
 func (*socket) watchWindow(syscall.RawConn) {}

@@ -3,13 +3,10 @@ package tunnel
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
@@ -124,55 +121,14 @@ func (s *Service) dialTarget(ctx context.Context, port uint16) *targetDial {
 	d := &targetDial{done: make(chan struct{}), stop: stop}
 	go func() {
 		defer close(d.done)
-		if conn, err := dialUntilAnswered(ctx, net.JoinHostPort(s.ownHost(), strconv.Itoa(int(port)))); err != nil {
+		dialer := net.Dialer{Control: resetOnClose}
+		if conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(s.ownHost(), strconv.Itoa(int(port)))); err != nil {
 			d.err = &Error{TargetFailed, err.Error()}
 		} else {
 			d.target = newSocket(conn.(*net.TCPConn), TargetFailed)
 		}
 	}()
 	return d
-}
-
-const (
-	synPatience  = 500 * time.Millisecond // The kernel would repeat the SYN after a second.
-	dialPatience = 2 * time.Minute        // about as long as the kernel would go on
-)
-
-var errUnanswered = errors.New("connection timed out")
-
-// dialUntilAnswered tries again at random moments while a server's backlog is full. The kernel would repeat the SYNs of all
-// waiting dials at once. More would then be answered than the backlog holds, and the rest be reset after their dials had succeeded.
-func dialUntilAnswered(ctx context.Context, address string) (net.Conn, error) {
-	for began := time.Now(); time.Since(began) < dialPatience; {
-		if conn, err := dialOnce(ctx, address); err != errUnanswered {
-			return conn, err
-		}
-		select {
-		case <-time.After(rand.N(2 * synPatience)):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	return nil, fmt.Errorf("dial tcp %s: %w", address, errUnanswered)
-}
-
-// dialOnce goes by the socket's state. A deadline would also end a connection that was made while the agent stood still.
-func dialOnce(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	dialer := net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
-		time.AfterFunc(synPatience, func() { // It does nothing once the dial has ended.
-			if ctx.Err() == nil && awaitsSYNACK(raw) {
-				cancel(errUnanswered)
-			}
-		})
-		return resetOnClose(network, address, raw)
-	}}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil && context.Cause(ctx) == errUnanswered {
-		return nil, errUnanswered
-	}
-	return conn, err
 }
 
 func (d *targetDial) close() {

@@ -113,3 +113,28 @@ func TestAStrangersHandshakeFailsNoCoflowAtItsAgentsDeath(t *testing.T) {
 	b.restart(0)
 	b.expectCompletes(b.coflow)
 }
+
+// K121. The port's guard has counted its SYN as a stranger's.
+func TestAHandshakeThatPassesToThePortsOwnerIsNotMissed(t *testing.T) {
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, "only root can give a socket to another user")
+	}
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	entrance := b.openOnce()
+	var near *net.TCPConn
+	b.whilePaused(func() {
+		near = b.own(must(net.Dial("tcp", entrance.Address)))
+		stranger := net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
+			raw.Control(func(fd uintptr) { b.check(unix.Fchown(int(fd), 4242, -1)) })
+			return smartDialer.Control(network, address, raw)
+		}}
+		conn := b.own(must(stranger.Dial("tcp", entrance.Address)))
+		must(conn.SyscallConn()).Control(func(fd uintptr) { b.check(unix.Fchown(int(fd), 0, -1)) })
+		must(io.WriteString(conn, "hello"))
+		b.check(conn.Close())
+	})
+	b.finishWell(entrance, near, b.own(must(target.Accept())))
+	b.expectLoss()
+}
