@@ -565,6 +565,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [A130: Tests ran ahead of their cuts](tests-ran-ahead-of-their-cuts.md)
 - 2027-01-06 [A92: Readers read a backlog at once, and no port was overfilled](readers-read-a-backlog-at-once.md)
 - 2027-01-06 [A160: Another process tidied a test's ledger away](another-process-tidied-a-tests-ledger-away.md)
+- 2027-01-06 [A161: A test's script was still open in another test's child](a-tests-script-was-busy.md)
 
 ## Records
 

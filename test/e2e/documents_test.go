@@ -35,6 +35,8 @@ func install(t *testing.T, dir string) []string {
 	check(t, err)
 	bin := filepath.Join(dir, "bin")
 	check(t, os.Mkdir(bin, 0o755))
+	syscall.ForkLock.RLock() // Another test's child would inherit the open file, which could not be executed meanwhile.
+	defer syscall.ForkLock.RUnlock()
 	check(t, os.WriteFile(filepath.Join(bin, "shufflefair"), fmt.Appendf(nil, "#!/bin/sh\n%s=1 exec %q \"$@\"\n", asBinary, self), 0o755))
 	return []string{"PATH=" + bin + ":" + os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0"}
 }
