@@ -113,11 +113,12 @@ func reader(r *stream.Reader, err error) (*Reader, error) {
 // Flow names the flow.
 func (r *Reader) Flow() Flow { return Flow{uint64(r.r.Flow().ID), r.r.Flow().Attempt} }
 
-// Read waits for bytes. A reader that stops reading holds back only its own flow.
+// Read waits for bytes. A reader that stops reading holds back only its own flow. Without ConfirmExplicitly, io.EOF waits
+// until the agent has saved the flow's acknowledgement, and the last read fails if it has not.
 func (r *Reader) Read(p []byte) (int, error) { return r.r.Read(p) }
 
-// WriteTo writes the rest of the flow to w, and saves io.Copy a copy. If w fails, the bytes that it has not taken
-// are still there to be read.
+// WriteTo writes the rest of the flow to w, 4 KB at a time, so that a slow w still shows the flow to move. If w fails, the
+// bytes that it has not taken are still there to be read.
 func (r *Reader) WriteTo(w io.Writer) (int64, error) { return r.r.WriteTo(w) }
 
 // Confirm acknowledges a flow that has been read to io.EOF, and waits until the agent knows.

@@ -10,6 +10,6 @@
 
 **Fix.** It begins with 4 KB, doubles that after each quick write, and halves it after a slow one.
 
-**Cost.** Six more writes for each flow, which were not measured. A writer that has been fast and then all but stops can still be in one write of 256 KB for a whole time-out. A pipe is such a writer (T224).
+**Cost.** Six more writes for each flow, which were not measured. A writer that has been fast and then all but stops can still be in one write of 256 KB for a whole time-out. A pipe is such a writer, so [T224's fix](a-copy-to-a-slow-pipe-was-abandoned.md) has replaced this one.
 
 **Test.** `TestACopyGivesASlowWriterLittleAtATime` in `internal/net/stream`.

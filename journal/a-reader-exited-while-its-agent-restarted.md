@@ -10,6 +10,6 @@
 
 **Fix.** It waits for the next agent, as any other read does.
 
-**Cost.** The last read may wait for up to a minute. An agent that stops or dies with a confirmation unread in its socket still loses it, if the task has exited (T220). Only `Confirm` waits for the agent's word.
+**Cost.** The last read may wait for up to a minute. An agent that stops or dies with a confirmation unread in its socket still lost it, if the task had exited. That was [T220](a-reader-saw-the-end-before-its-agent-had-saved-it.md).
 
 **Test.** `TestAReaderSeesTheEndOnlyOnceARestartedAgentCanHearOfIt` in `internal/net/stream`.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
-	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
@@ -153,8 +152,6 @@ func (r *Reader) await() error {
 		return nil
 	case r.err != nil && !r.confirmed:
 		return r.err
-	case !r.explicit:
-		r.confirm()
 	}
 	return io.EOF
 }
@@ -231,18 +228,12 @@ func (r *Reader) answer() {
 	}
 }
 
-func (r *Reader) confirm() {
-	if !r.confirmed && !r.over {
-		r.confirmed = true
-		r.send(wire.Local{Op: wire.OpConfirm}, nil)
-	}
-}
-
-// take moves up to n bytes to batch, from where they can be copied without holding up the session.
+// take moves up to n bytes to batch, from where they can be copied without holding up the session. A task may exit as
+// soon as it sees io.EOF, and could then repeat nothing to a new agent. So io.EOF waits until an agent has saved the confirmation.
 func (r *Reader) take(batch *bufchain.Chain, n int) (err error) {
 	defer func() {
 		if err == io.EOF && !r.explicit {
-			r.awaitConfirmationSent()
+			err = cmp.Or(r.Confirm(r.ctx), err)
 		}
 	}()
 	r.mu.Lock()
@@ -258,45 +249,6 @@ func (r *Reader) take(batch *bufchain.Chain, n int) (err error) {
 	return nil
 }
 
-// awaitConfirmationSent returns once the kernel has the confirmation, so that the process may exit. Another goroutine may be
-// writing to the agent, or the agent may be restarting.
-func (r *Reader) awaitConfirmationSent() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for !r.over && r.ctx.Err() == nil {
-		conn := r.conn
-		r.mu.Unlock()
-		sent := conn != nil && awaitWritten(r.ctx, conn)
-		r.mu.Lock()
-		if sent {
-			return
-		}
-		unwatch := context.AfterFunc(r.ctx, r.wake)
-		for r.conn == conn && !r.over && r.ctx.Err() == nil {
-			r.changed.Wait()
-		}
-		unwatch()
-	}
-}
-
-// awaitWritten reports whether the kernel has taken all that is queued, before the connection has failed or ctx has ended.
-func awaitWritten(ctx context.Context, conn *sock.Conn) bool {
-	queued := conn.Queued()
-	conn.Flush()
-	if conn.Written() < queued {
-		over := make(chan struct{})
-		go func() {
-			defer close(over)
-			conn.WaitFor(queued)
-		}()
-		select {
-		case <-over:
-		case <-ctx.Done():
-		}
-	}
-	return conn.Written() >= queued
-}
-
 func (r *Reader) wake() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -309,36 +261,30 @@ func (r *Reader) Read(p []byte) (int, error) {
 	return batch.Take(p), err
 }
 
-// minPiece is what WriteTo gives a slow writer at a time.
-const minPiece = 4 << 10
+// copyPiece is what WriteTo gives a writer at a time. It is a page, which is the least room that a pipe's reader can make.
+const copyPiece = 4 << 10
 
 // WriteTo writes the rest of the flow to w without copying it first. What a failed write has not taken stays unread. The flow
-// is seen to move only between two writes, so each is no larger than w has shown that it takes quickly.
+// is seen to move only between two writes, so all are small: a writer that has been quick may only have been filling a buffer.
 func (r *Reader) WriteTo(w io.Writer) (total int64, err error) {
 	var batch bufchain.Chain
 	defer r.putBack(&batch)
+	piece := copyPiece
 	r.mu.Lock()
-	piece, paced := bufchain.MaxPiece, r.forwardedUnread == nil // One that forwards says by itself what its program has read.
-	r.mu.Unlock()
-	if paced {
-		piece = minPiece
+	if r.forwardedUnread != nil { // It says by itself what its program has read.
+		piece = bufchain.MaxPiece
 	}
+	r.mu.Unlock()
 	for {
 		if err := r.take(&batch, piece); err == io.EOF {
 			return total, nil
 		} else if err != nil {
 			return total, err
 		}
-		began := time.Now()
 		n, err := writeOut(w, &batch)
 		total += int64(n)
 		if err != nil {
 			return total, err
-		}
-		if took := time.Since(began); paced && took > takenPeriod/4 {
-			piece = max(piece/2, minPiece)
-		} else if took < takenPeriod/8 && n == piece {
-			piece = min(2*piece, bufchain.MaxPiece)
 		}
 	}
 }
@@ -375,14 +321,17 @@ func (r *Reader) Confirm(ctx context.Context) error {
 		r.mu.Unlock()
 		return errors.New("the flow cannot be confirmed yet: read it to io.EOF first")
 	}
-	r.confirm()
+	if !r.confirmed && !r.over {
+		r.confirmed = true
+		r.send(wire.Local{Op: wire.OpConfirm}, nil)
+	}
 	r.unlock()
 	defer context.AfterFunc(ctx, r.wake)()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for !r.over {
 		if ctx.Err() != nil {
-			return context.Cause(ctx)
+			return whyEnded(ctx)
 		}
 		r.changed.Wait()
 	}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -39,6 +40,16 @@ type Error struct {
 
 func (e *Error) Error() string { return cmp.Or(e.Text, e.Cause.Error()) }
 func (e *Error) Unwrap() error { return e.Cause }
+
+// whyEnded is the failure of a stream whose context has ended. It never matches io.EOF, which would pass for the flow's end.
+// A context gets that cause, for example, from a task of an errgroup that has met the end of some other file.
+func whyEnded(ctx context.Context) error {
+	cause := context.Cause(ctx)
+	if errors.Is(cause, io.EOF) {
+		return fmt.Errorf("%w: %v", ctx.Err(), cause)
+	}
+	return cause
+}
 
 // A Dialer connects to an agent.
 type Dialer func() (*net.UnixConn, error)
@@ -118,7 +129,7 @@ func (s *Session) isClosed() bool {
 
 func (s *Session) open(ctx context.Context, e endpoint, flow Flow, how wire.Start) error {
 	if ctx.Err() != nil {
-		return context.Cause(ctx)
+		return whyEnded(ctx)
 	}
 	s.mu.Lock()
 	if err := s.ensureStarted(); err != nil {
@@ -137,7 +148,7 @@ func (s *Session) open(ctx context.Context, e endpoint, flow Flow, how wire.Star
 	b.changed.L = &b.mu
 	conn := s.conn
 	s.mu.Unlock()
-	b.unwatch = context.AfterFunc(ctx, func() { b.abort(context.Cause(ctx)) })
+	b.unwatch = context.AfterFunc(ctx, func() { b.abort(whyEnded(ctx)) })
 	b.startOn(conn, e)
 	b.unlock()
 	return nil

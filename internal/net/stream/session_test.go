@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -90,6 +91,16 @@ func (a *script) say(m wire.Local, text string) {
 	a.conn.Flush()
 }
 
+// answerConfirmation skips to the next confirmation, and acknowledges its flow.
+func (a *script) answerConfirmation() {
+	for m := new(wire.Local); m.ReadFrame(a.conn, new(bufchain.Chain)) == nil; {
+		if m.Op == wire.OpConfirm {
+			a.say(wire.Local{Op: wire.OpClosed, Stream: m.Stream}, "")
+			return
+		}
+	}
+}
+
 func TestStreamsFailWhenTheAgentStaysAway(t *testing.T) {
 	a, s := newScript(t)
 	s.timeout = 20 * time.Millisecond
@@ -138,9 +149,11 @@ func TestConfirmationsAreRepeatedUntilTheirCoflowEnds(t *testing.T) {
 		r := must(s.Receive(t.Context(), Flow{ID: coflow.FlowID(id)}, false))
 		number := a.hear(wire.OpReceive).Stream
 		a.say(wire.Local{Op: wire.OpEnd, Stream: number}, "")
-		must(io.ReadAll(r))
+		var task sync.WaitGroup
+		task.Go(func() { must(io.ReadAll(r)) })
 		a.hear(wire.OpConfirm)
 		a.say(wire.Local{Op: wire.OpClosed, Stream: number, Key: coflow.FlowKey{Coflow: id}}, "")
+		task.Wait()
 	}
 	must(s.Listen(t.Context(), "", false))
 	a.say(wire.Local{Op: wire.OpForget}, "")
@@ -311,9 +324,12 @@ func TestWhatAFailedCopyHasNotTakenCanStillBeRead(t *testing.T) {
 				t.Error("the copy succeeded")
 			}
 		}()
+		var agent sync.WaitGroup
+		agent.Go(a.answerConfirmation)
 		if got, err := io.ReadAll(r); string(got) != want || err != nil {
 			t.Errorf("the rest is %q and %v, want %q", got, err, want)
 		}
+		agent.Wait()
 	}
 }
 
@@ -332,8 +348,7 @@ func TestAReaderSeesTheEndOnlyOnceItsConfirmationHasLeft(t *testing.T) {
 	agent.Go(func() {
 		time.Sleep(200 * time.Millisecond)
 		reading.Store(true)
-		for m := new(wire.Local); m.Op != wire.OpConfirm && m.ReadFrame(a.conn, new(bufchain.Chain)) == nil; {
-		}
+		a.answerConfirmation()
 	})
 	if _, err := r.Read(make([]byte, 1)); err != io.EOF || !reading.Load() {
 		t.Errorf("the reader got %v while its confirmation was still in its process", err)
@@ -383,10 +398,14 @@ func TestAReaderSeesTheEndOnlyOnceARestartedAgentCanHearOfIt(t *testing.T) {
 		s.mu.Unlock()
 	}
 	time.AfterFunc(200*time.Millisecond, func() { away.Store(false) })
-	if _, err := r.Read(make([]byte, 1)); err != io.EOF || away.Load() {
-		t.Errorf("the reader got %v while no agent could hear of it", err)
-	}
-	a.hear(wire.OpReconfirm)
+	var task sync.WaitGroup
+	task.Go(func() {
+		if _, err := r.Read(make([]byte, 1)); err != io.EOF || away.Load() {
+			t.Errorf("the reader got %v while no agent could hear of it", err)
+		}
+	})
+	a.say(wire.Local{Op: wire.OpClosed, Stream: a.hear(wire.OpReconfirm).Stream}, "")
+	task.Wait()
 }
 
 type slowWriter struct{ largest int }
@@ -409,19 +428,69 @@ func TestACopyGivesASlowWriterLittleAtATime(t *testing.T) {
 	}
 }
 
-// The agent stops before it has read the confirmation, and the task would have exited by then.
+// A task exits once it has seen the end. The first agent reads the confirmation, and stops before it has saved it.
 func TestAReaderSeesTheEndOnlyOnceItsAgentHasTakenTheConfirmation(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T220", Symptom: "no agent has read its confirmation"}) {
-		return
+	for cause, want := range map[wire.Cause]error{0: io.EOF, wire.PeerLost: wire.PeerLost} {
+		a, s := newScript(t)
+		r := must(s.Receive(t.Context(), Flow{}, false))
+		stream := a.hear(wire.OpReceive).Stream
+		a.say(wire.Local{Op: wire.OpEnd, Stream: stream}, "")
+		ended := make(chan error, 1)
+		go func() {
+			_, err := r.Read(make([]byte, 1))
+			ended <- err
+		}()
+		a.hear(wire.OpConfirm)
+		a.hangUp()
+		a.hear(wire.OpReconfirm)
+		select {
+		case err := <-ended:
+			t.Fatalf("the reader got %v, and no agent has answered its confirmation", err)
+		case <-time.After(20 * time.Millisecond):
+		}
+		a.say(wire.Local{Op: wire.OpClosed, Stream: stream, Cause: cause}, "")
+		if err := <-ended; !errors.Is(err, want) {
+			t.Errorf("the reader got %v, want %v", err, want)
+		}
 	}
-	a, s := newScript(t)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	r := must(s.Receive(ctx, Flow{}, false))
-	stream := a.hear(wire.OpReceive).Stream
-	a.say(wire.Local{Op: wire.OpEnd, Stream: stream}, "")
-	if _, err := r.Read(make([]byte, 1)); err == io.EOF {
-		t.Error("the reader has seen the end, and no agent has read its confirmation")
+}
+
+func TestAReaderWhoseConfirmationIsNeverAnsweredSeesNoEnd(t *testing.T) {
+	for _, want := range []error{context.Canceled, wire.AgentLost} {
+		a, s := newScript(t)
+		s.timeout = 20 * time.Millisecond
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		r := must(s.Receive(ctx, Flow{}, false))
+		a.say(wire.Local{Op: wire.OpEnd, Stream: a.hear(wire.OpReceive).Stream}, "")
+		var task sync.WaitGroup
+		task.Go(func() {
+			if _, err := io.Copy(io.Discard, r); !errors.Is(err, want) {
+				t.Errorf("the copy ended with %v, want %v", err, want)
+			}
+		})
+		a.hear(wire.OpConfirm)
+		if want == context.Canceled {
+			cancel()
+		} else {
+			a.listener.Close()
+			a.hangUp()
+		}
+		task.Wait()
+	}
+}
+
+func TestAContextThatEndsBecauseOfAnEOFEndsNoFlowCleanly(t *testing.T) {
+	for _, cause := range []error{io.EOF, fmt.Errorf("reading the index: %w", io.EOF)} {
+		a, s := newScript(t)
+		ctx, cancel := context.WithCancelCause(t.Context())
+		r := must(s.Receive(ctx, Flow{}, false))
+		a.say(wire.Local{Op: wire.OpData, Stream: a.hear(wire.OpReceive).Stream}, "a part")
+		must(r.Read(make([]byte, 1)))
+		cancel(cause)
+		if _, err := io.ReadAll(r); !errors.Is(err, context.Canceled) || errors.Is(err, io.EOF) {
+			t.Errorf("after the cause %q, a part of a flow ended with %v", cause, err)
+		}
 	}
 }
 
@@ -438,9 +507,6 @@ func (w *bufferedWriter) Write(p []byte) (int, error) {
 }
 
 func TestACopyGivesAFullPipeLittleAtATime(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T224", Symptom: "in one slow write", Sometimes: true}) {
-		return
-	}
 	a, s := newScript(t)
 	r := must(s.Receive(t.Context(), Flow{}, true))
 	stream := a.hear(wire.OpReceive).Stream

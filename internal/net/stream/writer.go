@@ -301,7 +301,7 @@ func (w *Writer) Close() error {
 	w.mu.Lock()
 	// A deferred Close must not pass a part off as the whole, if it comes before the abort that is on its way.
 	if w.ctx.Err() != nil {
-		w.giveUp(context.Cause(w.ctx))
+		w.giveUp(whyEnded(w.ctx))
 	} else if w.ready > w.written {
 		w.giveUp(&Error{wire.Aborted, "the writer was closed in the middle of a Write"})
 	}
