@@ -673,3 +673,11 @@ This reader ran nothing.
 | `TestWhichLedgersAnAgentTrusts` and the test of a blank agent's successor empty the data directory, and do not remove it ([A160](another-process-tidied-a-tests-ledger-away.md)). | The old tests were wrong, and the new ones are as strict. First starts still cover a missing directory. |
 | The test of repeated dials went with the change that it tested ([K120](a-repeated-dial-reached-its-server-twice.md)). | Nothing is wrongly left unchecked, and the change is wholly undone. |
 | The sleep that is back in `TestBytesThatFollowAServersCloseBelongToTheirCoflow`. | At least as strict as at first. |
+
+## A script that was written during a fork: an independent reader
+
+This reader ran nothing.
+
+| change | verdict |
+| --- | --- |
+| The end-to-end tests fork nothing while one of them writes a script (A161). | Sound, and as strict. No test shows the race. A separate program met it in 54 of 1,500 tries without the lock, and in none with it. |
