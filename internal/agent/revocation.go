@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
@@ -15,6 +16,17 @@ import (
 type revocation struct {
 	inForce atomic.Bool
 	saving  sync.Mutex
+}
+
+var errRevoked = fmt.Errorf("%w: this host has been removed from the cluster, or undone by a restore: have it join again", wire.Denied)
+
+// CheckMembership fails once the agent has been told that its host has left the cluster. No seal would ask it then what
+// became of a connection. It does not take the agent's lock.
+func (a *Agent) CheckMembership() error {
+	if a.revocation.inForce.Load() {
+		return errRevoked
+	}
+	return nil
 }
 
 // revocationFile returns the file's path, and its text. That has the host's number, so a host that joins anew is free of it.
@@ -33,6 +45,9 @@ func (a *Agent) setRevoked(revoked bool) {
 	if a.revocation.inForce.Swap(revoked) == revoked {
 		return
 	}
+	if revoked {
+		a.tellRevoked()
+	}
 	a.running.Go(func() {
 		a.revocation.saving.Lock()
 		defer a.revocation.saving.Unlock()
@@ -43,4 +58,12 @@ func (a *Agent) setRevoked(revoked bool) {
 			a.log.Warn("cannot note that this host has left the cluster, so do not start its agent again", "error", err)
 		}
 	})
+}
+
+func (a *Agent) tellRevoked() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.observer != nil {
+		a.observer.Revoked(errRevoked)
+	}
 }

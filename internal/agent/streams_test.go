@@ -385,6 +385,7 @@ type tunnelObserver chan string
 
 func (tunnelObserver) Unreachable(string, error)     {}
 func (tunnelObserver) HungUp(coflow.FlowKey, string) {}
+func (tunnelObserver) Revoked(error)                 {}
 func (tunnelObserver) CatchUp()                      {}
 func (o tunnelObserver) Offered(_ coflow.FlowKey, from, header string, _ bool) {
 	o <- from + " " + header

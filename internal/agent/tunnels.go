@@ -2,7 +2,6 @@ package agent
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"os"
 	"strings"
@@ -27,6 +26,8 @@ type Observer interface {
 	Unreachable(host string, why error)
 	// HungUp tells of another agent's call of HangUp.
 	HungUp(key coflow.FlowKey, from string)
+	// Revoked says that this host has left the cluster, so that Hold now fails.
+	Revoked(why error)
 	// CatchUp alone is called without the lock. It comes before each lease, and calls FallBehind or BeginSearch for the holds
 	// that programs have asked for by then, and that are yet to be taken. The answer to that lease can then prove to a seal
 	// that nothing is open.
@@ -125,8 +126,8 @@ func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ti
 	if err != nil {
 		return t, err
 	}
-	if a.revocation.inForce.Load() { // No seal would ask this host what became of the connection.
-		return t, fmt.Errorf("%w: this host has been removed from the cluster, or undone by a restore: have it join again", wire.Denied)
+	if err := a.CheckMembership(); err != nil {
+		return t, err
 	}
 	if err := a.awaitIntroduction(t.Coflow); err != nil {
 		return t, err

@@ -71,10 +71,12 @@ func TestAgentsRefuseWhatARestoreHasUndone(t *testing.T) {
 const tunnelAPIPort = peersPort + 1
 
 // allowTunnels changes the configuration of h0.
-func (s *site) allowTunnels() {
-	text := regexp.MustCompile(`(?m)^tunnel_ports = .*`).ReplaceAllString(string(s.read(s.config("h0"))), "tunnel_ports = ['7337']")
-	text = regexp.MustCompile(`(?m)^name = .h0.`).ReplaceAllString(text, fmt.Sprintf("$0\nlisten_tunnel_api = %q", s.address("h0", tunnelAPIPort)))
-	s.must(os.WriteFile(s.config("h0"), []byte(text), 0o600))
+func (s *site) allowTunnels() { s.allowTunnelsOn("h0") }
+
+func (s *site) allowTunnelsOn(host string) {
+	text := regexp.MustCompile(`(?m)^tunnel_ports = .*`).ReplaceAllString(string(s.read(s.config(host))), "tunnel_ports = ['7337']")
+	text = regexp.MustCompile(`(?m)^name = .`+host+`.`).ReplaceAllString(text, fmt.Sprintf("$0\nlisten_tunnel_api = %q", s.address(host, tunnelAPIPort)))
+	s.must(os.WriteFile(s.config(host), []byte(text), 0o600))
 }
 
 // askForTunnel returns the first line of h0's answer.

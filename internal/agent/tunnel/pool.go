@@ -357,6 +357,9 @@ func (p *pool) open(o Order) error {
 	defer p.mu.Unlock()
 	p.members[o.ID] = m
 	p.pools[p] = true
+	if err := p.agent.CheckMembership(); err != nil { // Revoked may have just missed this connection.
+		m.cancel(err)
+	}
 	if !slices.Contains(p.tenants, ticket.Tenant) {
 		p.tenants = append(p.tenants, ticket.Tenant)
 	}
@@ -617,6 +620,18 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 			counted.Accept().End(err)
 		}
 		p.notify(Event{Kind: Refused, ID: id, From: conn.RemoteAddr().String(), Error: *withCode(err)})
+	}
+}
+
+// Revoked resets every pooled connection. A program does not wait for the answer to a move before it writes, and no seal
+// would learn from this host that the move was refused.
+func (s observer) Revoked(why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for p := range s.pools {
+		for _, m := range p.members {
+			m.cancel(why)
+		}
 	}
 }
 
