@@ -481,6 +481,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D44: An upgrade let removed hosts back in](an-upgrade-let-removed-hosts-back-in.md)
 - 2027-01-06 [D95: A copy of a member's disk answered for that member](a-copy-of-a-disk-answered-for-its-member.md)
 - 2027-01-06 [D120: A host that had left the cluster kept its pooled connections](a-host-that-had-left-kept-its-pools.md)
+- 2027-01-06 [D102: A configured copy of a member's disk answered for that member](a-configured-copy-answered-for-its-member.md)
 
 ### Scheduling
 

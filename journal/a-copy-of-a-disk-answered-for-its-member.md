@@ -12,9 +12,8 @@ Its disk agreed with the newest roster, so its answer counted.
 
 **Fix.** A candidate's call teaches no new address for a member that is known already. That comes only from a configuration, a roster or a leader's call.
 
-**Cost.** If a member has been moved with its disk, and the others restart before `member add` has been run, they wait for it at its old address until their configurations give the new one.
+**Cost.** If a member has been moved with its disk, and the others restart before `member add` has been run, they wait for it at its old address.
 
-**What is left (D102).** If the others' configurations already give the copy's address, they ask it. Neither its disk nor theirs shows whether the disk was moved, or copied from a member that ran on.
-Counting no answer from a new address until `member add` would mend that. But a cluster whose members have all changed their addresses could then not start, so it has not been done.
+**What was left.** If the others' configurations already gave the copy's address, they still asked it. That was [D102](a-configured-copy-answered-for-its-member.md).
 
 **Test.** `TestACopyOfAMembersDiskDoesNotSpeakForIt` in `internal/consensus/replica`.

@@ -57,6 +57,7 @@ type guard struct {
 	saving  bool     // The third step has begun.
 
 	calledAt map[string]bool // the addresses at which the others have reached this process
+	copies   poll            // only for its answers, which are those that mayBeCopy has set aside
 
 	fetchAt      coflow.Time
 	fetchTimeout time.Duration
@@ -125,7 +126,7 @@ func (n *Node) recover() {
 	}
 	switch {
 	case g.horizon == nil:
-		g.waiting = err
+		g.waiting = n.explainCopies(err)
 	case g.horizon.last == Position{}: // Nobody has a log, so the cluster is new.
 		n.restore(&Snapshot{Position: genesis, Origin: n.newOrigin(), Roster: Roster{Index: genesis.Index, Voters: n.cfg.Members}})
 		n.rejoin(genesis.Term)

@@ -26,6 +26,7 @@ type Answer struct {
 	Latest      Roster // as of the sender's last entry, whereas Members are those known to be committed
 	RosterIndex uint64 // of the entry that made Members, or 0
 	Refounded   bool   // This is the sender's first run since an operator made its disk the whole cluster's.
+	Trusted     bool   // An operator has said that the disk with which the sender started is current.
 
 	Nonce  Nonce           // The asker cites this if it gives a shutdown notice.
 	Notice *ShutdownNotice // of the asker's previous run, or of its present one
@@ -48,7 +49,10 @@ func (n *Node) answer(from *peer, m Message) {
 }
 
 func (n *Node) describe() Answer {
-	return Answer{Status: n.Status(), Incarnation: n.cfg.Incarnation, Latest: n.log.latest, RosterIndex: n.log.roster.Index, Refounded: n.refounded}
+	return Answer{
+		Status: n.Status(), Incarnation: n.cfg.Incarnation, Latest: n.log.latest, RosterIndex: n.log.roster.Index,
+		Refounded: n.refounded, Trusted: n.trusted,
+	}
 }
 
 // A poll asks some members again and again, and keeps their latest answers. Its times are on the monotonic clock.

@@ -34,15 +34,48 @@ func displacedBy(a Answer, all []Answer) (addresses []string) {
 	return addresses
 }
 
-// takeAnswer keeps an answer unless it is from a displaced process, which knows nothing of what the member has acknowledged.
+// mayBeCopy reports whether an answer comes from an address at which the newest roster does not have that member.
+// No disk shows whether it was moved there, or copied from a member that ran on. Only a leader, which calls the roster's
+// addresses, or an operator can vouch for such a process.
+func mayBeCopy(a Answer, all []Answer) bool {
+	if a.Leader != "" || a.Trusted {
+		return false
+	}
+	all = slices.DeleteFunc(slices.Clone(all), func(other Answer) bool { return other.Origin.Differs(a.Origin) || other.Last == Position{} })
+	newest := newestOf(a, all)
+	var listed []Member
+	for _, other := range all {
+		if other.Latest.Index == newest.Latest.Index { // Each may have its own way to write an address.
+			listed = Merge(listed, other.Members, other.Latest.Everyone())
+		}
+	}
+	return Includes(listed, a.Name) && !slices.Contains(listed, a.Member)
+}
+
+// takeAnswer keeps an answer unless it is from a process that may know nothing of what the member has acknowledged.
 func (n *Node) takeAnswer(m Message) {
 	g := n.guard
 	all := append(slices.Clone(g.answers), n.describe(), *m.Answer)
-	displaced := func(a Answer) bool { return displacedBy(a, all) != nil }
-	g.answers = slices.DeleteFunc(g.answers, displaced)
-	if !displaced(*m.Answer) {
+	ignored := func(a Answer) bool { return displacedBy(a, all) != nil || mayBeCopy(a, all) }
+	g.answers = slices.DeleteFunc(g.answers, ignored)
+	switch a := *m.Answer; {
+	case !ignored(a):
 		g.take(n.now, m)
+	case displacedBy(a, all) == nil && a.Last != Position{}:
+		g.copies.take(n.now, m)
 	}
+}
+
+// explainCopies adds to the reason for a wait that a silent member seems to have moved, if one does.
+func (n *Node) explainCopies(waiting error) error {
+	g := n.guard
+	for _, a := range g.copies.heard(n.now, g.began-1) {
+		if answerOf(g.heard(n.now, g.began-1), a.Name) == nil {
+			return fmt.Errorf("%w; the log does not have %s at %s, so the process there may run on a copy of its disk: start %[2]s at its former address, "+
+				"or, if it has not run there since the disk was taken, restart it at the new one with --trust-disk", waiting, a.Name, a.Address)
+		}
+	}
+	return waiting
 }
 
 // checkDisplaced keeps a displaced process from copying the log, after which it would pass for the member.

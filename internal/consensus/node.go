@@ -50,6 +50,7 @@ type Node struct {
 	memoRoster Roster     // the roster that reviseMemo saw last
 	loneStart  *loneStart // nil unless this run began as the only voter
 	refounded  bool       // as in Answer
+	trusted    bool       // likewise
 	disowned   error      // see Disown
 
 	peers     map[uint64]*peer // whoever has been heard from, by RaftID
@@ -76,6 +77,7 @@ func New(now coflow.Time, cfg Config, disk Disk) *Node {
 	n := &Node{cfg: cfg, id: RaftID(cfg.Self.Name), now: now, peers: map[uint64]*peer{}, applied: disk.Snapshot.Index}
 	n.log.load(disk)
 	n.refounded = n.log.state.Vote == Refounded
+	n.trusted = cfg.TrustDisk && n.log.last != Position{}
 	n.memoRoster = n.log.latest
 	n.memo.Origin = cfg.Memo.Origin                                                                  // Even a memo that does not count must be replaced, if it is of another life.
 	if cfg.Memo.Index >= n.log.latest.Index || cfg.Memo.Origin.Differs(n.origin()) && !n.refounded { // An older one is from before a refounding.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // twin configures a second process with n's name, at another address and with an empty disk. Cuts go by name, and so hit both.
@@ -104,6 +103,12 @@ func TestAMemberMovesWithItsDisk(t *testing.T) {
 				n.cfg.Members = moved.cfg.Members
 			}
 			c.start(append(others, moved)...)
+			if size > 1 { // The others cannot tell the disk from a copy (D102), and say what the operator must do.
+				c.within(5*time.Second, "an explanation", func() bool { return strings.Contains(others[0].Status().Problem, "--trust-disk") })
+				c.stop(moved)
+				moved.cfg.TrustDisk = true
+				c.start(moved)
+			}
 			c.leader()
 			time.Sleep(2 * time.Second)
 			c.must(c.move(c.leader(), moved))
@@ -114,6 +119,22 @@ func TestAMemberMovesWithItsDisk(t *testing.T) {
 			}
 		})
 	}, 1, 3, 5)
+}
+
+func TestAMemberMovesWithItsDiskOnNobodysWordWhileTheOthersRun(t *testing.T) {
+	sizes(t, func(t *testing.T, size int) {
+		withLeader(t, size, func(c *cluster, leader *node, others []*node) {
+			old, moved := others[0], c.twin(others[0])
+			c.stop(old)
+			c.must(os.Rename(old.cfg.Dir, moved.cfg.Dir))
+			c.start(moved)
+			c.must(c.move(leader, moved))
+			c.put("second")
+			c.stop(c.nodes...)
+			c.start(c.except(old)...)
+			c.expect("first", "second")
+		})
+	}, 3, 5)
 }
 
 func TestALeaderDoesNotGiveItsVoteToACopyOfItself(t *testing.T) {
@@ -167,11 +188,55 @@ func TestAMemberThatMissedAMoveFollowsTheMovedLeader(t *testing.T) {
 // D95. A copy of a member's disk passes for current at any address, and knows nothing of what the member acknowledges afterwards.
 func TestACopyOfAMembersDiskDoesNotSpeakForIt(t *testing.T) { runACopyBesideItsMember(t, false) }
 
+// D102.
 func TestAConfiguredCopyOfAMembersDiskDoesNotSpeakForIt(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D102", Symptom: `leads with \["first"\]`}) {
-		return
-	}
 	runACopyBesideItsMember(t, true)
+}
+
+// D102. Until the original is back, the others see just what they do in TestAMemberMovesWithItsDisk.
+func TestAConfiguredCopyDoesNotVouchForAnOldDisk(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, laggard *node, others []*node) {
+		forgetful, original, twin := others[0], others[1], c.twin(others[1])
+		rewind := c.copyDisk(forgetful)
+		c.converge()
+		c.stop(original)
+		c.must(os.CopyFS(twin.cfg.Dir, os.DirFS(original.cfg.Dir)))
+		c.start(original)
+		c.converge()
+		c.stop(laggard)
+		c.put("second")
+		c.stop(original)
+		rewind()
+		laggard.cfg.Members, forgetful.cfg.Members = twin.cfg.Members, twin.cfg.Members
+		c.start(laggard, forgetful, twin)
+		time.Sleep(5 * time.Second)
+		if n := servingLeader(c.nodes...); n != nil {
+			c.Fatalf("%s leads with %q", n.cfg.Name, n.state.all())
+		}
+		c.start(original)
+		c.leader() // The copy is not in the way.
+		c.stop(twin)
+		c.expect("first", "second")
+	})
+}
+
+// The moved disk is the only one that has an entry.
+func TestAMovedDiskThatIsTrustedMakesUpForALostOne(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, forgetful *node, others []*node) {
+		laggard, old, moved := others[0], others[1], c.twin(others[1])
+		c.stop(laggard)
+		c.put("second")
+		c.stop(old)
+		c.wipe(forgetful)
+		c.must(os.Rename(old.cfg.Dir, moved.cfg.Dir))
+		laggard.cfg.Members, forgetful.cfg.Members = moved.cfg.Members, moved.cfg.Members
+		moved.cfg.TrustDisk = true
+		c.start(laggard, forgetful, moved)
+		c.leader()
+		time.Sleep(2 * time.Second)
+		c.must(c.move(c.leader(), moved))
+		c.expect("first", "second")
+	})
 }
 
 // If configured is set, the other members' configurations come to give the copy's address.
