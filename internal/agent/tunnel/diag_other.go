@@ -32,6 +32,8 @@ func (*socket) writtenSoFar() uint64 { return 0 }
 
 func dropSegments(syscall.RawConn, tcpFlags) error { return nil }
 
+func mayLackItsStart(*net.TCPConn) bool { return false }
+
 func hasDropped(*net.TCPConn) bool { return false }
 
 func handshakesAt(netip.Addr) (map[uint16][]netip.AddrPort, error) { return nil, errHidden }

@@ -130,7 +130,7 @@ func (e *entrance) closePort() {
 			e.backlog.Accept().End(err)
 			break
 		}
-		if err := e.checkUser(conn); err != nil {
+		if err := e.port.admit(conn); err != nil {
 			e.refuse(conn, err)
 			continue
 		}
@@ -170,7 +170,7 @@ func (e *entrance) serve() {
 			time.Sleep(100 * time.Millisecond) // out of files, most likely
 			continue
 		}
-		if err := e.checkUser(conn); err != nil {
+		if err := e.port.admit(conn); err != nil {
 			e.refuse(conn, err)
 			continue
 		}
@@ -195,22 +195,11 @@ func (e *entrance) serve() {
 	}
 }
 
-func (e *entrance) checkUser(conn *net.TCPConn) error {
-	if e.request.AnyUser {
-		return nil
-	}
-	err := e.Service.checkUser(conn, e.owner)
-	if err == nil {
-		e.port.admitted++
-	}
-	return err
-}
-
-// refuse resets a connection that has not passed checkUser.
+// refuse resets a connection that has not passed admit.
 func (e *entrance) refuse(conn *net.TCPConn, why error) {
 	e.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), fmt.Errorf("coflow %d: %w", e.coflow, why))
 	conn.Close()
-	if why == errOwnerUnknown {
+	if losesBytes(why) {
 		e.backlog.Accept().End(why)
 	}
 	e.notify(Refused, conn, e.count(why))

@@ -606,7 +606,7 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 			}
 			return cmp.Or(context.Cause(m.ctx), error(&Error{AgentFull, err.Error()}))
 		}
-		if err = p.checkUser(conn, p.owner); err == nil {
+		if err = port.admit(conn); err == nil {
 			context.AfterFunc(m.ctx, func() { conn.Close() })
 			socket := newSocket(conn, ClientFailed)
 			p.mu.Lock()
@@ -616,7 +616,7 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 		}
 		p.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), p.count(err))
 		conn.Close()
-		if err == errOwnerUnknown {
+		if losesBytes(err) {
 			counted.Accept().End(err)
 		}
 		p.notify(Event{Kind: Refused, ID: id, From: conn.RemoteAddr().String(), Error: *withCode(err)})

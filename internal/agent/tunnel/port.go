@@ -37,7 +37,7 @@ type localPort struct {
 	counted  *agent.Connection
 	census   *census
 	callers  *callers
-	admitted uint32  // how many of its connections an entrance has found to be the owner's
+	admitted uint32  // how many of its connections have passed admit
 	owner    *uint32 // nil if any user may connect
 	dropped  tcpFlags
 	unguard  func()
@@ -57,8 +57,7 @@ const (
 	flagSYN
 )
 
-// listenLocally opens a port, which is any that is free if number is 0. If it has an owner, each of its connections must
-// pass through checkUser.
+// listenLocally opens a port, which is any that is free if number is 0. Each of its connections must pass through admit.
 func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error) {
 	p := &localPort{census: &s.census, callers: &s.callers, owner: owner, unguard: func() {}}
 	if owner != nil {
@@ -201,13 +200,32 @@ func (c *census) take(address netip.Addr) (map[uint16][]netip.AddrPort, error) {
 // errOwnerUnknown refuses a connection that may have been the owner's, and whose bytes are then lost.
 var errOwnerUnknown = &Error{ClientFailed, "the agent could not tell whose it was, because it had ended or the agent is out of files: wait for the event 'accepted', or open the tunnel to any user"}
 
-// checkUser admits a connection of the owner, and lets its FIN through. Of those that it refuses, errOwnerUnknown marks each
+var errStartUnknown = &Error{ClientFailed, "the port was flooded, and the kernel may have dropped the connection's first bytes: connect again, or raise net.core.somaxconn"}
+
+// losesBytes reports whether a refusal by admit must count as a broken connection.
+func losesBytes(refusal error) bool { return refusal == errOwnerUnknown || refusal == errStartUnknown }
+
+// admit returns why a connection that has been accepted must be reset, or nil.
+func (p *localPort) admit(conn *net.TCPConn) error {
+	if p.owner != nil {
+		if err := p.checkUser(conn, *p.owner); err != nil {
+			return err
+		}
+	}
+	if mayLackItsStart(conn) {
+		return errStartUnknown
+	}
+	p.admitted++
+	return nil
+}
+
+// checkUser passes a connection of the owner, and lets its FIN through. Of those that it refuses, errOwnerUnknown marks each
 // that is neither known to be another user's, nor known to have brought no byte.
-func (s *Service) checkUser(conn *net.TCPConn, owner uint32) error {
+func (p *localPort) checkUser(conn *net.TCPConn, owner uint32) error {
 	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
 	if err != nil {
 		var noted bool
-		user, noted = s.callers.strangerOf(conn)
+		user, noted = p.callers.strangerOf(conn)
 		if !noted {
 			if (&socket{conn: conn}).hungUp() && !hasDropped(conn) { // A FIN that was dropped may have had bytes with it.
 				return &Error{WrongUser, "it had ended, with no byte, before the agent could tell whose it was"}

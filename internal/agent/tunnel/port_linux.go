@@ -82,6 +82,24 @@ func savedSYN(conn *net.TCPConn) []byte {
 	return packet[start:length]
 }
 
+// mayLackItsStart reports whether an accepted connection may have lost up to maxCookieShift bytes. It must come before savedSYN.
+// Each such byte takes a SYN cookie's segment size one step down, so a connection that has the largest has lost none.
+// Nor has one whose SYN was saved, since that had no cookie.
+func mayLackItsStart(conn *net.TCPConn) (doubt bool) {
+	const secondLargestMSS = 1440 // in both of the kernel's tables, for IPv4 and IPv6
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return false
+	}
+	raw.Control(func(fd uintptr) {
+		if mss, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG); err == nil && mss <= secondLargestMSS {
+			_, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_SAVED_SYN) // A SYN does not fit, and so is kept.
+			doubt = err == nil
+		}
+	})
+	return doubt
+}
+
 // These are the headers' lengths without options.
 const ipv6Header, tcpHeader = 40, 20
 

@@ -187,10 +187,32 @@ func (s *socket) fill(ctx context.Context, in *stream.Reader) error {
 	return confirm(ctx, in, unread)
 }
 
+// A listener that has answered with a SYN cookie knows nothing of the connection until it lets a segment in. Many kernels
+// take that segment for the stream's start even if it begins up to maxCookieShift bytes later, and acknowledge what they missed.
+const maxCookieShift = 3
+
+// awaitStart keeps a segment from following so few bytes, until the server's kernel has answered. A FIN waits for their read anyway.
+func (s *socket) awaitStart() error {
+	if n := s.written.Load(); s.fault != TargetFailed || n == 0 || n > maxCookieShift {
+		return nil
+	}
+	for began := time.Now(); ; time.Sleep(min(max(time.Since(began)/4, minReadPoll), maxReadPoll)) {
+		if own, err := stateOf(s.conn); err != nil || own.reset || own.unacked == 0 || own.received > 0 {
+			return nil // The write will tell of any failure.
+		}
+		if _, err := s.conn.Write(nil); err != nil { // Its deadline may have passed.
+			return err
+		}
+	}
+}
+
 func (s *socket) Write(p []byte) (int, error) {
 	if s.onFirst != nil && len(p) > 0 {
 		s.onFirst()
 		s.onFirst = nil
+	}
+	if err := s.awaitStart(); err != nil {
+		return 0, s.failed(err)
 	}
 	n, err := s.conn.Write(p)
 	s.written.Add(uint64(n))
