@@ -212,6 +212,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K113, K120: A repeated dial reached its server twice](a-repeated-dial-reached-its-server-twice.md)
 - 2027-01-06 [K111: Other sockets held up a port for one connection](other-sockets-held-up-a-port-for-one.md)
 - 2027-01-06 [T240: A SYN cookie could swallow a stream's first bytes](a-syn-cookie-could-swallow-first-bytes.md)
+- 2027-01-06 [T190: A forgotten handshake left no trace](a-forgotten-handshake-left-no-trace.md)
+- 2027-01-06 [K110: A survivor counted a stranger's handshake](a-survivor-counted-a-strangers-handshake.md)
 - 2027-01-06 [K121: A port missed a handshake whose socket had changed hands](a-port-missed-a-socket-that-changed-hands.md)
 
 ### Connections in place

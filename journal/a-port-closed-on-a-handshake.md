@@ -17,6 +17,6 @@ The survivor takes a port with a handshake for one in use. A connection of an un
 A connection to a `once` port starts that much later, unless [the port's guard spares it the walk](other-sockets-held-up-a-port-for-one.md) (K111). Ports that close together share a walk, and a pool's port needs none once it has its connection.
 A client that connects, half-closes with no byte and resets, all before its check, now counts as broken.
 
-**What is left (T190).** The kernel keeps nothing of a handshake that it has answered with a SYN cookie, or that its client has reset. Such a client, if none of its segments but the SYN has been let in, cannot be told from one that never connected.
+**What is left (T190).** The kernel keeps nothing of a handshake that it has answered with a SYN cookie, or that its client has reset. Such a client, if none of its segments but the SYN has been let in, cannot be told from one that never connected. [A count of the port's answers](a-forgotten-handshake-left-no-trace.md) has since mended most of that.
 
 **Test.** `TestAPortThatClosesWaitsForHandshakes`, `TestAHandshakeThatIsCutOffFailsItsCoflow` and `TestBytesThatWereDroppedWithTheirFINCountAsLost` in `internal/agent/tunnel`.

@@ -7,7 +7,7 @@
 **How it showed.** A listener with more handshakes than its backlog answers with a SYN cookie, and keeps nothing. Suppose that it then drops the client's ACK and a first write of 1 to 3 bytes, as it does while its backlog is full, and lets the second write in before TCP's time-out.
 Linux is known to take that write for the start of the stream, and to acknowledge the bytes that it missed. It was published in 2018, as "SYN cookies ate my dog". A server would get a wrong stream, and its coflow could complete.
 
-**The loss itself was not seen here.** Linux 7.3, the only kernel at hand, answered that second write with a reset, for each of 1, 2 and 3 bytes. At an exit that broke the upload. At a port it left no trace, which is [T190](a-port-closed-on-a-handshake.md). Agents also run on older kernels.
+**The loss itself was not seen here.** Linux 7.3, the only kernel at hand, answered that second write with a reset, for each of 1, 2 and 3 bytes. At an exit that broke the upload. At a port it left no trace, which is [T190](a-forgotten-handshake-left-no-trace.md). Agents also run on older kernels.
 
 **Cause.** The cookie is a sum that includes the client's first sequence number and an index into a table of four segment sizes. A segment that begins one byte later passes for the first of a connection whose size is one step down.
 

@@ -60,6 +60,7 @@ var allTenants = []coflow.Tenant{wire.OtherTenants}
 type Watch struct {
 	ID      uint64
 	Port    *host.SavedTally `json:",omitempty"` // the tally that counts a port; nil for a pool
+	Owner   *uint32          `json:",omitempty"` // the only user who may connect to that port, or nil
 	Tenants []coflow.Tenant  `json:",omitempty"` // those for which a pool has opened a connection
 	Binding coflow.FlowID    `json:",omitempty"` // for a server's socket, the binding's forward flow
 }
@@ -390,12 +391,14 @@ func (a *Agent) AwaitLedger() {
 }
 
 // BeginPort begins a Connection that stands for a listening port, and calls WatchPort in the same moment.
-func (c *Connection) BeginPort(listener syscall.RawConn) {
+// The owner is nil if any user may connect.
+func (c *Connection) BeginPort(listener syscall.RawConn, owner *uint32) {
 	a := c.agent
 	a.startSurvivor()
 	a.lock()
 	defer a.saveTalliesAndUnlock()
 	a.core.BeginConnection(a.now, c.counted)
+	c.owner = owner
 	c.watchPortLocked(listener)
 }
 
@@ -420,7 +423,7 @@ func (c *Connection) offerPortLocked(listener syscall.RawConn) bool {
 	s := &c.agent.survivor
 	if tally, counted := c.agent.core.TallyOf(c.counted); counted {
 		id := cmp.Or(c.watch, s.lastID.Add(1))
-		if !s.offer(Watch{ID: id, Port: &tally}, listener) {
+		if !s.offer(Watch{ID: id, Port: &tally, Owner: c.owner}, listener) {
 			return false
 		}
 		c.watch = id

@@ -184,8 +184,9 @@ type Connection struct {
 	agent   *Agent
 	ticket  coflow.Ticket
 	counted *host.Connection
-	watch   uint64 // the ID under which a survivor has been given its port, or 0; the agent's lock guards it
-	left    bool   // See Leave. The agent's lock guards it.
+	watch   uint64  // the ID under which a survivor has been given its port, or 0; the agent's lock guards it
+	owner   *uint32 // See BeginPort. The agent's lock guards it.
+	left    bool    // See Leave. The agent's lock guards it.
 }
 
 // OpenConnection counts a connection to which no program can write yet.

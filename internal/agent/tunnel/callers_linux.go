@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 
@@ -15,7 +16,8 @@ import (
 
 // callers notes the SYNs that other users send to a port. A socket that is reset vanishes at once, and only this can then
 // show that it was another user's, so that nothing of the owner's is lost. After maxStrangers, it drops a port's further ones.
-// No flood can therefore push a note out, or fill the port's backlog. It also counts the owner's SYNs.
+// No flood can therefore push a note out, or fill the port's backlog. It also counts the owner's SYNs, and
+// how many of those the port has answered. Only this can show a handshake that the kernel has forgotten.
 //
 // It takes Linux 6.6, CAP_BPF and CAP_NET_ADMIN. The kernel removes its program when the agent exits.
 type callers struct {
@@ -23,6 +25,7 @@ type callers struct {
 	program *ebpf.Program
 	ports   *ebpf.Map // a guard for each portKey
 	users   *ebpf.Map // by a stranger's SYN's ports and sequence number
+	calls   *ebpf.Map // likewise by the owner's, whether it has been answered
 	link    link.Link // nil until the first port
 	warned  sync.Once
 	failure error // why there is no program
@@ -33,6 +36,7 @@ const (
 	maxGuards    = 1 << 16
 	maxCallers   = 1 << 14
 	synKeySize   = 8
+	anybody      = -1 // the owner of a port that is open to any user, since no user has this number
 )
 
 type portKey struct {
@@ -41,7 +45,7 @@ type portKey struct {
 	_       [2]byte
 }
 
-type guard struct{ Owner, Strangers, OwnersSYNs uint32 }
+type guard struct{ Owner, Strangers, OwnersSYNs, Answered uint32 }
 
 // unavailable returns why this agent cannot note callers, or nil.
 func (c *callers) unavailable() error {
@@ -58,6 +62,10 @@ func (c *callers) load() (err error) {
 	if err != nil {
 		return err
 	}
+	c.calls, err = ebpf.NewMap(&ebpf.MapSpec{Name: "calls", Type: ebpf.LRUHash, KeySize: synKeySize, ValueSize: 4, MaxEntries: maxCallers})
+	if err != nil {
+		return err
+	}
 	c.ports, err = ebpf.NewMap(&ebpf.MapSpec{
 		Name: "guards", Type: ebpf.Hash, Flags: unix.BPF_F_NO_PREALLOC, MaxEntries: maxGuards,
 		KeySize: uint32(binary.Size(portKey{})), ValueSize: uint32(binary.Size(guard{})),
@@ -65,7 +73,7 @@ func (c *callers) load() (err error) {
 	if err != nil {
 		return err
 	}
-	c.program, err = ebpf.NewProgram(&ebpf.ProgramSpec{Name: "note_callers", Type: ebpf.SchedCLS, Instructions: noteCallers(c.ports, c.users), License: "Apache-2.0"})
+	c.program, err = ebpf.NewProgram(&ebpf.ProgramSpec{Name: "note_callers", Type: ebpf.SchedCLS, Instructions: noteCallers(c.ports, c.users, c.calls), License: "Apache-2.0"})
 	if err != nil {
 		return err
 	}
@@ -76,12 +84,15 @@ func (c *callers) load() (err error) {
 	return nil
 }
 
-// guard notes a port's callers until the result is called, which must be before the port closes.
-func (c *callers) guard(port *net.TCPAddr, owner uint32, log *slog.Logger) (end func()) {
-	key := keyOf(port)
+// guard notes a port's callers until the result is called, which must be before the port closes. With no owner, all count as the owner.
+func (c *callers) guard(port *net.TCPAddr, owner *uint32, log *slog.Logger) (end func()) {
+	key, g := keyOf(port), guard{Owner: anybody & math.MaxUint32}
+	if owner != nil {
+		g.Owner = *owner
+	}
 	err := c.attach()
 	if err == nil {
-		err = c.ports.Put(key, guard{Owner: owner})
+		err = c.ports.Put(key, g)
 	}
 	if err != nil {
 		c.warned.Do(func() {
@@ -109,6 +120,15 @@ func (c *callers) ownersSYNs(port *net.TCPAddr) uint32 {
 	return g.OwnersSYNs
 }
 
+// answered returns for how many of its owner's connections a port has answered the SYN, or fewer. A program counts each as made.
+func (c *callers) answered(port *net.TCPAddr) uint32 {
+	var g guard
+	if c.unavailable() != nil || c.ports.Lookup(keyOf(port), &g) != nil {
+		return 0
+	}
+	return g.Answered
+}
+
 func (c *callers) attach() error {
 	if err := c.unavailable(); err != nil {
 		return err
@@ -132,6 +152,7 @@ func (c *callers) close() {
 	c.program.Close() // These take nil.
 	c.ports.Close()
 	c.users.Close()
+	c.calls.Close()
 }
 
 // strangerOf returns the user of a connection that is known to be no owner's. It uses up savedSYN.
@@ -142,15 +163,16 @@ func (c *callers) strangerOf(conn *net.TCPConn) (user uint32, noted bool) {
 }
 
 // noteCallers is the kernel's program.
-func noteCallers(ports, users *ebpf.Map) asm.Instructions {
+func noteCallers(ports, users, calls *ebpf.Map) asm.Instructions {
 	const (
 		packet, scratch        = asm.R6, asm.R7
-		addressAt, addressSize = asm.R8, asm.R9 // the destination's, in the packet
+		addressAt, addressSize = asm.R8, asm.R9 // the port's, in the packet
 		header, key, user      = -16, -40, -44  // on the stack
 		target4, target6       = 16, 24         // in the IP header
 		targetPort             = 2              // in the TCP header
+		sequence, acknowledged = 4, 8           // in the TCP header
 		owner, strangers       = 0, 4           // in a guard
-		ownersSYNs             = 8              // in a guard
+		ownersSYNs, answered   = 8, 12          // in a guard
 		drop                   = 2
 		ethernetHeader         = 14
 		protocol4, next6       = 9, 6 // in the IP header
@@ -191,10 +213,23 @@ func noteCallers(ports, users *ebpf.Map) asm.Instructions {
 	return append(program,
 		asm.LoadMem(scratch, asm.RFP, header+flags, asm.Byte),
 		asm.And.Imm(scratch, synAck),
-		asm.JNE.Imm(scratch, syn, "done"),
+		asm.JEq.Imm(scratch, syn, "syn"),
+		asm.JNE.Imm(scratch, synAck, "done"),
+
+		// An answer is given the ports, the sequence number and the destination of its SYN.
+		asm.LoadMem(asm.R1, asm.RFP, header, asm.Half),
+		asm.LoadMem(asm.R2, asm.RFP, header+targetPort, asm.Half),
+		asm.StoreMem(asm.RFP, header, asm.R2, asm.Half),
+		asm.StoreMem(asm.RFP, header+targetPort, asm.R1, asm.Half),
+		asm.LoadMem(asm.R1, asm.RFP, header+acknowledged, asm.Word),
+		asm.HostTo(asm.BE, asm.R1, asm.Word),
+		asm.Sub.Imm32(asm.R1, 1),
+		asm.HostTo(asm.BE, asm.R1, asm.Word),
+		asm.StoreMem(asm.RFP, header+sequence, asm.R1, asm.Word),
+		asm.Sub.Reg(addressAt, addressSize), // The source comes just before.
 
 		// The SYN may be for a port that has a guard.
-		asm.LoadMem(scratch, asm.RFP, header+targetPort, asm.Half),
+		asm.LoadMem(scratch, asm.RFP, header+targetPort, asm.Half).WithSymbol("syn"),
 		asm.StoreMem(asm.RFP, key+net.IPv6len, scratch, asm.Half),
 		asm.Mov.Reg(asm.R1, packet),
 		asm.Mov.Reg(asm.R2, addressAt),
@@ -209,13 +244,38 @@ func noteCallers(ports, users *ebpf.Map) asm.Instructions {
 		asm.JEq.Imm(asm.R0, 0, "done"),
 		asm.Mov.Reg(scratch, asm.R0),
 
-		// The owner's is counted. Another user's is counted and noted, or else dropped.
-		asm.Mov.Reg(asm.R1, packet),
+		// The first answer to a SYN of the owner's is counted. A note that has been pushed out can only lower that count.
+		asm.LoadMem(asm.R1, asm.RFP, header+flags, asm.Byte),
+		asm.And.Imm(asm.R1, synAck),
+		asm.JEq.Imm(asm.R1, syn, "call"),
+		asm.LoadMapPtr(asm.R1, calls.FD()),
+		asm.Mov.Reg(asm.R2, asm.RFP),
+		asm.Add.Imm(asm.R2, header),
+		asm.FnMapLookupElem.Call(),
+		asm.JEq.Imm(asm.R0, 0, "done"),
+		asm.LoadMem(asm.R1, asm.R0, 0, asm.Word),
+		asm.JNE.Imm(asm.R1, 0, "done"),
+		asm.Mov.Imm(asm.R1, 1),
+		asm.StoreMem(asm.R0, 0, asm.R1, asm.Word),
+		asm.AddAtomic.Mem(scratch, asm.R1, asm.Word, answered),
+		asm.Ja.Label("done"),
+
+		// The owner's SYN is counted and noted. So is another user's, or else dropped.
+		asm.Mov.Reg(asm.R1, packet).WithSymbol("call"),
 		asm.FnGetSocketUid.Call(),
 		asm.LoadMem(asm.R1, scratch, owner, asm.Word),
+		asm.JEq.Imm32(asm.R1, anybody, "owner"),
 		asm.JNE.Reg32(asm.R0, asm.R1, "stranger"),
-		asm.Mov.Imm(asm.R1, 1),
+		asm.Mov.Imm(asm.R1, 1).WithSymbol("owner"),
 		asm.AddAtomic.Mem(scratch, asm.R1, asm.Word, ownersSYNs),
+		asm.StoreImm(asm.RFP, user, 0, asm.Word),
+		asm.LoadMapPtr(asm.R1, calls.FD()),
+		asm.Mov.Reg(asm.R2, asm.RFP),
+		asm.Add.Imm(asm.R2, header),
+		asm.Mov.Reg(asm.R3, asm.RFP),
+		asm.Add.Imm(asm.R3, user),
+		asm.Mov.Imm(asm.R4, unix.BPF_NOEXIST),
+		asm.FnMapUpdateElem.Call(),
 		asm.Ja.Label("done"),
 		asm.LoadMem(asm.R1, scratch, strangers, asm.Word).WithSymbol("stranger"),
 		asm.JLT.Imm(asm.R1, maxStrangers, "note"),

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -34,6 +35,11 @@ func (b *testbed) forceCookies(listener int, at string) {
 
 // forceCookiesAt does that to a port of the entrance's agent.
 func (b *testbed) forceCookiesAt(entrance *tunnel.Tunnel) {
+	b.atPort(entrance, func(fd int) { b.forceCookies(fd, entrance.Address) })
+}
+
+// atPort calls f with a copy of the agent's listener.
+func (b *testbed) atPort(entrance *tunnel.Tunnel, f func(fd int)) {
 	agent := must(unix.PidfdOpen(b.AgentPID(0), 0))
 	defer unix.Close(agent)
 	for number := range 1024 {
@@ -44,7 +50,7 @@ func (b *testbed) forceCookiesAt(entrance *tunnel.Tunnel) {
 		name, _ := unix.Getsockname(fd)
 		if at, is := name.(*unix.SockaddrInet4); is && (&net.TCPAddr{IP: at.Addr[:], Port: at.Port}).String() == entrance.Address {
 			defer unix.Close(fd)
-			b.forceCookies(fd, entrance.Address)
+			f(fd)
 			return
 		}
 		unix.Close(fd)
@@ -119,4 +125,45 @@ func TestAPortRefusesOnlyACookieThatMayHaveSwallowedBytes(t *testing.T) {
 		t.Fatalf("got %+v, want a refusal", event)
 	}
 	b.expectLoss()
+}
+
+// T190. The kernel keeps nothing of the handshake, and the client's one segment is dropped for its FIN until the port has closed.
+func TestACookiesHandshakeIsNotMissedByAPortThatCloses(t *testing.T) {
+	if ranAsDeployed(t) {
+		return
+	}
+	b := newTestbed(t)
+	entrance := b.open(b.request())
+	b.forceCookiesAt(entrance)
+	b.uploadInHandshake(entrance.Address)
+	b.expectLoss()
+}
+
+// The kernel repeats the SYNs that find the backlog full, and the answers that get no ACK. Each is still one connection.
+func TestRepeatedHandshakesFailNoCoflow(t *testing.T) {
+	b := newCookieTestbed(t)
+	target := b.listen(allowedPort)
+	go func() {
+		for far, err := target.Accept(); err == nil; far, err = target.Accept() {
+			go func() {
+				defer far.Close()
+				io.Copy(io.Discard, far)
+			}()
+		}
+	}()
+	entrance := b.open(b.request())
+	b.atPort(entrance, func(fd int) { b.check(unix.Listen(fd, 2)) })
+	var late sync.WaitGroup
+	b.whilePaused(func() {
+		b.uploadInHandshake(entrance.Address)
+		for range 4 {
+			late.Go(func() { b.check(must(net.Dial("tcp", entrance.Address)).Close()) })
+		}
+		time.Sleep(1200 * time.Millisecond)
+	})
+	late.Wait()
+	for range 5 {
+		b.expect(entrance, tunnel.Finished, "")
+	}
+	b.expectCompletes(b.coflow)
 }

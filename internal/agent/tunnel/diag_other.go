@@ -48,9 +48,11 @@ type callers struct{}
 
 func (*callers) unavailable() error { return errors.New("this is not Linux") }
 
-func (*callers) guard(*net.TCPAddr, uint32, *slog.Logger) (end func()) { return func() {} }
+func (*callers) guard(*net.TCPAddr, *uint32, *slog.Logger) (end func()) { return func() {} }
 
 func (*callers) ownersSYNs(*net.TCPAddr) uint32 { return 0 }
+
+func (*callers) answered(*net.TCPAddr) uint32 { return 0 }
 
 func (*callers) close() {}
 

@@ -83,26 +83,38 @@ func TestBytesThatWereDroppedWithTheirFINCountAsLost(t *testing.T) {
 	b.expectLoss()
 }
 
-func TestAHandshakeThatItsClientResetsFailsItsCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T190", Symptom: "the coflow is complete", Sometimes: true}) {
-		return
-	}
-	b := newTestbed(t)
+func (b *testbed) uploadAndResetInHandshake() {
 	conn := b.own(must(smartDialer.Dial("tcp", b.open(b.request()).Address)))
 	must(io.WriteString(conn, "hello"))
 	b.check(conn.CloseWrite())
 	conn.SetLinger(0)
 	b.check(conn.Close())
+}
+
+func TestAHandshakeThatItsClientResetsFailsItsCoflow(t *testing.T) {
+	if ranAsDeployed(t) {
+		return
+	}
+	b := newTestbed(t)
+	b.uploadAndResetInHandshake()
+	b.expectLoss()
+}
+
+func TestAHandshakeThatItsClientResetsOutlivesItsAgent(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T190", Symptom: "the coflow is complete", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	b.uploadAndResetInHandshake()
+	b.restart(0)
 	b.expectLoss()
 }
 
 func TestAStrangersHandshakeFailsNoCoflowAtItsAgentsDeath(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K110", Symptom: "is failed", Sometimes: true, Parallel: true}) {
-		return
-	}
 	if os.Geteuid() != 0 {
 		testenv.Missing(t, "only root can connect as another user")
 	}
+	t.Parallel()
 	b := newTestbed(t)
 	entrance := b.open(b.request())
 	slow := net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {

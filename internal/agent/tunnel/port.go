@@ -38,6 +38,7 @@ type localPort struct {
 	census   *census
 	callers  *callers
 	admitted uint32  // how many of its connections have passed admit
+	arrived  uint32  // how many have come to admit, but for those that are known to be another user's
 	owner    *uint32 // nil if any user may connect
 	dropped  tcpFlags
 	unguard  func()
@@ -80,9 +81,7 @@ func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error
 		return nil, &Error{AgentFull, err.Error()}
 	}
 	p.raw, _ = p.file.SyscallConn() // It fails only for a nil file.
-	if owner != nil {
-		p.unguard = s.callers.guard(p.address(), *owner, s.log)
-	}
+	p.unguard = s.callers.guard(p.address(), owner, s.log)
 	if err := dropSegments(p.raw, p.dropped); err != nil { // Only now may programs connect.
 		p.close()
 		return nil, &Error{AgentFull, err.Error()}
@@ -93,7 +92,7 @@ func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error
 // begin must come before a program is told of the port.
 func (p *localPort) begin(counted *agent.Connection) {
 	p.counted = counted
-	counted.BeginPort(p.raw)
+	counted.BeginPort(p.raw, p.owner)
 }
 
 func (p *localPort) address() *net.TCPAddr { return p.listener.Addr().(*net.TCPAddr) }
@@ -147,17 +146,21 @@ func (p *localPort) awaitHandshakes() (waiting bool) {
 		if waiting {
 			return true
 		} else if time.Since(began) > ackPatience {
-			p.counted.Accept().End(errors.New("its port closed before it had finished its handshake"))
+			p.counted.Accept().End(errors.New("its handshake with its port never ended"))
 			break
 		}
 	}
 	return isReadable(p.raw)
 }
 
-// hasHandshakes reports whether a program that may use the port could be in its handshake.
+// hasHandshakes reports whether a program that may use the port could be in its handshake, or has left one unfinished.
 func (p *localPort) hasHandshakes() bool {
+	// The kernel lists no handshake that it has answered with a SYN cookie, or that has been reset. The counts may wrap.
+	if answered := p.callers.answered(p.address()); answered != 0 && int32(answered-p.arrived) > 0 {
+		return true
+	}
 	// A census takes longer with every socket of the host. It is needless if each of the owner's SYNs has become a connection.
-	if p.admitted > 0 && p.callers.ownersSYNs(p.address()) == p.admitted {
+	if p.owner != nil && p.admitted > 0 && p.callers.ownersSYNs(p.address()) == p.admitted {
 		return false
 	}
 	port := p.address().AddrPort()
@@ -165,16 +168,19 @@ func (p *localPort) hasHandshakes() bool {
 	if err != nil {
 		return err != errHidden
 	}
-	return slices.ContainsFunc(callers[port.Port()], func(from netip.AddrPort) bool {
-		if p.owner == nil {
-			return true
-		}
-		user, err := userOf(from, port)
-		if err != nil {
-			return !errors.Is(err, errHidden)
-		}
-		return user == *p.owner
-	})
+	return slices.ContainsFunc(callers[port.Port()], func(from netip.AddrPort) bool { return mayBeOwners(from, port, p.owner) })
+}
+
+// mayBeOwners reports whether a handshake's client is still there, and is not known to be a stranger to its port.
+func mayBeOwners(from, port netip.AddrPort, owner *uint32) bool {
+	if owner == nil {
+		return true
+	}
+	user, err := userOf(from, port)
+	if err != nil {
+		return !errors.Is(err, errHidden)
+	}
+	return user == *owner
 }
 
 // A census lists the handshakes at an agent's ports. The kernel walks all its sockets for that, so ports that close together share one.
@@ -207,6 +213,7 @@ func losesBytes(refusal error) bool { return refusal == errOwnerUnknown || refus
 
 // admit returns why a connection that has been accepted must be reset, or nil.
 func (p *localPort) admit(conn *net.TCPConn) error {
+	p.arrived++
 	if p.owner != nil {
 		if err := p.checkUser(conn, *p.owner); err != nil {
 			return err
@@ -234,6 +241,7 @@ func (p *localPort) checkUser(conn *net.TCPConn, owner uint32) error {
 		}
 	}
 	if user != owner {
+		p.arrived--
 		return &Error{WrongUser, fmt.Sprintf("user %d tried a tunnel of user %d", user, owner)}
 	}
 	raw, err := conn.SyscallConn()

@@ -44,6 +44,9 @@ const (
 	readingTime = agent.SurvivorPatience - time.Second
 )
 
+// askingTime bounds the search for the users of handshakes, so that a flood of them cannot cost all the findings.
+const askingTime = 200 * time.Millisecond
+
 // A watched is one of the agent's sockets.
 type watched struct {
 	agent.Watch
@@ -167,7 +170,7 @@ func collectWatches(from int) (sockets map[uint64]watched, whole bool) {
 	}
 }
 
-// closePorts returns those in which no connection was waiting, or in its handshake.
+// closePorts returns those in which no connection was waiting, and none of the owner's was in its handshake.
 func closePorts(sockets map[uint64]watched) (idle []host.SavedTally) {
 	var deaf []watched
 	for _, s := range sockets {
@@ -185,8 +188,13 @@ func closePorts(sockets map[uint64]watched) (idle []host.SavedTally) {
 	if err != nil && err != errHidden {
 		return nil
 	}
+	began := time.Now()
 	for _, s := range deaf {
-		if len(callers[addressOf(s.fd).Port()]) == 0 && !awaitReadable(s.fd, 0) {
+		port := addressOf(s.fd)
+		inUse := slices.ContainsFunc(callers[port.Port()], func(from netip.AddrPort) bool {
+			return time.Since(began) > askingTime || mayBeOwners(from, port, s.Owner)
+		})
+		if !inUse && !awaitReadable(s.fd, 0) {
 			idle = append(idle, *s.Port)
 		}
 	}
