@@ -13,4 +13,4 @@
 **Cost.** A look-up for each handshake at an agent's death. After 200 ms of those, the rest count as the owner's, so that a flood cannot make the survivor late. A guarded port has at most 16 of strangers.
 The message has a new field, but passes only between two processes of one binary.
 
-**Test.** `TestAStrangersHandshakeFailsNoCoflowAtItsAgentsDeath` in `internal/agent/tunnel`.
+**Test.** `TestAStrangersHandshakeFailsNoCoflowAtItsAgentsDeath` in `internal/agent/tunnel`. Its stranger used to delay its ACK, which on a slow machine ended the handshake before the kill. It now ignores the answer, as the tester's did.

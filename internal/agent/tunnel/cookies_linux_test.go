@@ -23,13 +23,8 @@ func (b *testbed) forceCookies(listener int, at string) {
 		b.Skip("SYN cookies are off")
 	}
 	b.check(unix.Listen(listener, backlog))
-	to := must(net.ResolveTCPAddr("tcp", at))
 	for range backlog + 1 {
-		fd := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
-		b.Cleanup(func() { unix.Close(fd) })
-		b.check(unix.Fchown(fd, 4242, -1))
-		b.check(unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255)) // It ignores the answer.
-		unix.Connect(fd, &unix.SockaddrInet4{Port: to.Port, Addr: [4]byte(to.IP.To4())})
+		b.leaveStrangersHandshake(at)
 	}
 }
 

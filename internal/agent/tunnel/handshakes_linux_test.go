@@ -1,7 +1,6 @@
 package tunnel_test
 
 import (
-	"errors"
 	"io"
 	"net"
 	"os"
@@ -110,6 +109,16 @@ func TestAHandshakeThatItsClientResetsOutlivesItsAgent(t *testing.T) {
 	b.expectLoss()
 }
 
+// leaveStrangersHandshake begins one that never ends, since its client ignores the answer.
+func (b *testbed) leaveStrangersHandshake(address string) {
+	to := must(net.ResolveTCPAddr("tcp", address))
+	fd := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
+	b.Cleanup(func() { unix.Close(fd) })
+	b.check(unix.Fchown(fd, nobody, -1))
+	b.check(unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255))
+	unix.Connect(fd, &unix.SockaddrInet4{Port: to.Port, Addr: [4]byte(to.IP.To4())})
+}
+
 func TestAStrangersHandshakeFailsNoCoflowAtItsAgentsDeath(t *testing.T) {
 	if os.Geteuid() != 0 {
 		testenv.Missing(t, "only root can connect as another user")
@@ -117,11 +126,8 @@ func TestAStrangersHandshakeFailsNoCoflowAtItsAgentsDeath(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	entrance := b.open(b.request())
-	slow := net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
-		return errors.Join(stranger.Control(network, address, raw), smartDialer.Control(network, address, raw))
-	}}
 	b.survivor()
-	b.own(must(slow.Dial("tcp", entrance.Address)))
+	b.leaveStrangersHandshake(entrance.Address)
 	b.restart(0)
 	b.expectCompletes(b.coflow)
 }
