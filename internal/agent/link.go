@@ -89,6 +89,9 @@ func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 
 // transmit queues m with a.payload on a link that is up, and returns how many bytes wait on its connection.
 func (a *Agent) transmit(l *link, m *wire.Message) (waiting int) {
+	if m.Kind == wire.Open {
+		a.preventSecondDial(l, m)
+	}
 	way := a.route(l)
 	m.Protocol = l.protocol
 	a.frame = m.AppendFrame(a.frame[:0], &a.payload)

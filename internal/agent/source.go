@@ -33,6 +33,8 @@ type source struct {
 	introduction introduction
 	metAt        int64 // where its OpMet ends among the connection's bytes
 
+	offeredTo uint64 // the incarnation of the first agent that may have dialled a server for this flow, or 0
+
 	widened bool // the flow has outgrown wire.FirstWindow, and windowSize applies
 	resumed bool // the flow began with an earlier agent
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
@@ -18,7 +19,7 @@ import (
 // call the agent or its streams.
 type Observer interface {
 	// Offered tells of a tunnel's flow that has no reader. It should be received or refused.
-	// If hadReader is true, an earlier agent on this host has received the flow, and may have delivered some of its bytes.
+	// If hadReader is true, an earlier agent on this host may have dialled a server for the flow, or delivered some of its bytes.
 	Offered(key coflow.FlowKey, from, header string, hadReader bool)
 	Sealed(id coflow.ID, seal coflow.Seal)
 	Ended(id coflow.ID, state coflow.State)
@@ -281,8 +282,28 @@ func (a *Agent) Witness(t coflow.Ticket, from string, shown coflow.Tally) Witnes
 	}
 }
 
-// These begin the headers of a pooled connection's forward flows: its first, and the later ones.
-const KeepHeader, FollowHeader = "keep", "follow"
+// These begin the headers of forward flows: a tunnel's, a pooled connection's first, and its later ones.
+const DialHeader, KeepHeader, FollowHeader = "dial", "keep", "follow"
+
+// preventSecondDial marks an Open that an earlier agent of the exit may have had, so that this one refuses it. An exit
+// dials the server before it answers, so the server may have written to a connection that the entrance never heard of.
+func (a *Agent) preventSecondDial(l *link, open *wire.Message) {
+	verb, _, _ := strings.Cut(open.Text, " ")
+	if verb != DialHeader && verb != KeepHeader {
+		return
+	}
+	out := a.core.Sending(open.Key)
+	if out == nil {
+		return
+	}
+	s := out.Owner.(*source)
+	switch {
+	case s.offeredTo == 0 && !sock.HungUp(l.socket): // An agent that has hung up will never read it.
+		s.offeredTo = l.incarnation
+	case s.offeredTo != 0 && s.offeredTo != l.incarnation:
+		open.Flags |= wire.HadReader
+	}
+}
 
 // isLeftToTallies is true of a flow whose failure proves no loss. The accounts of a pooled connection's two ends may yet agree.
 // And a reverse flow may be offered again to the successor of an entrance that had finished it, whose tally says so.

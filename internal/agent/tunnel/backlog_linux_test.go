@@ -91,6 +91,31 @@ func TestAnExitDialsAConnectionOnlyOnce(t *testing.T) {
 	}
 }
 
+// K130. The exit's agent is paused, so that it cannot answer between its dial and its death.
+func TestTheNextAgentOfAnExitDialsNoConnectionAgain(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	must(target.(*net.TCPListener).SyscallConn()).Control(func(fd uintptr) { b.check(unix.Listen(int(fd), 0)) })
+	b.own(must(net.Dial("tcp", target.Addr().String())))
+	near := b.own(must(net.Dial("tcp", b.open(b.request()).Address)))
+	b.awaitDials(target, 1)
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
+	must(target.Accept()).Close()
+	first := must(target.Accept())
+	must(io.WriteString(first, "the first item"))
+	b.check(first.Close())
+	go func() {
+		if second, err := target.Accept(); err == nil {
+			second.Close()
+		}
+	}()
+	b.restart(1)
+	b.check(resume())
+	b.expectReset("the client", near)
+	b.expectLoss()
+}
+
 func TestAPauseOfTheExitBreaksNoUploadThatWaitsForABacklog(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K113", Symptom: "an upload broke", Sometimes: true, Parallel: true}) {
 		return

@@ -116,13 +116,15 @@ type targetDial struct {
 	err    error
 }
 
+// targetDialer tries a name's addresses in turn. If two were dialled at once, the server could get both connections.
+func targetDialer() *net.Dialer { return &net.Dialer{Control: resetOnClose, FallbackDelay: -1} }
+
 func (s *Service) dialTarget(ctx context.Context, port uint16) *targetDial {
 	ctx, stop := context.WithCancel(ctx)
 	d := &targetDial{done: make(chan struct{}), stop: stop}
 	go func() {
 		defer close(d.done)
-		dialer := net.Dialer{Control: resetOnClose}
-		if conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(s.ownHost(), strconv.Itoa(int(port)))); err != nil {
+		if conn, err := targetDialer().DialContext(ctx, "tcp", net.JoinHostPort(s.ownHost(), strconv.Itoa(int(port)))); err != nil {
 			d.err = &Error{TargetFailed, err.Error()}
 		} else {
 			d.target = newSocket(conn.(*net.TCPConn), TargetFailed)

@@ -17,7 +17,7 @@ import (
 type verb string
 
 const (
-	dial   verb = "dial"             // "dial PORT TICKET TALLY": the forward flow of a new connection
+	dial   verb = agent.DialHeader   // "dial PORT TICKET TALLY": the forward flow of a new connection
 	keep   verb = agent.KeepHeader   // "keep PORT TICKET TALLY": the same, for a pooled one
 	follow verb = agent.FollowHeader // "follow FLOW TICKET TALLY": the forward flow of the binding after the one whose forward flow was FLOW
 	back   verb = host.Back          // "back FLOW": the reverse flow that answers FLOW

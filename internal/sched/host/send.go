@@ -113,6 +113,9 @@ func (h *Host) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to cof
 	return out, nil
 }
 
+// Sending returns a flow that is open on this host's egress, or nil.
+func (h *Host) Sending(key coflow.FlowKey) *Outbound { return h.outbound.byKey[key] }
+
 // Supply says that the shell has a flow's bytes up to an offset, and whether that is the end. The offset may fall, if
 // the shell has dropped bytes.
 func (h *Host) Supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin bool) {
