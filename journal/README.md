@@ -325,6 +325,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T203: A dropped wrapper ended a failed stream](a-dropped-wrapper-ended-a-failed-stream.md)
 - 2027-01-06 [T204: A greeting passed for the answer to a later upload](a-greeting-passed-for-the-answer-to-a-later-upload.md)
 - 2027-01-06 [T206: Each close searched a forked child](each-close-searched-a-forked-child.md)
+- 2027-01-06 [D122: The doctor passed a cluster of one that looked like three](the-doctor-counted-non-members.md)
 
 ### Streams and files
 
@@ -413,6 +414,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D97: A memo of another life kept a member out of a restored cluster](a-memo-kept-a-member-from-a-restored-cluster.md)
 - 2027-01-06 [D100: A member could not vote for one whose move it had missed](a-member-could-not-vote-for-one-that-had-moved.md)
 - 2027-01-06 [D101: A memo of another life kept a member out of a recovered cluster](a-memo-kept-a-member-from-a-recovered-cluster.md)
+- 2027-01-06 [D121: A restore hid a lost upload from a seal of flows](a-restore-hid-a-loss-from-a-seal-of-flows.md)
 
 ### Identity and security
 
@@ -553,6 +555,10 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C63: A later attempt with two receivers passed](a-later-attempt-with-two-receivers-passed.md)
 - 2027-01-06 [N125: Repeated flows counted twice towards a limit](repeated-flows-counted-twice-towards-a-limit.md)
 - 2027-01-06 [S43: Full disks abandoned a finished job](full-disks-abandoned-a-finished-job.md)
+- 2027-01-06 [C110: The flows of a void provisional ticket went on](a-void-tickets-flows-went-on.md)
+- 2027-01-06 [C111, C112: A new leader showed counts that were many seconds old](a-new-leader-showed-old-counts.md)
+- 2027-01-06 [C113: A completion that the log had refused ignored a retry](a-refused-completion-ignored-a-retry.md)
+- 2027-01-06 [C114: Restarts of the coordinators suspended the queue's limit](restarts-suspended-the-queues-limit.md)
 
 ### Tests
 

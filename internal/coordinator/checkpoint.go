@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -21,21 +22,42 @@ const (
 
 // checkpoint saves attained service until the term ends. Its proposals overlap, so a slow disk delays each by one write
 // and not by a queue of writes. Checkpoints can be merged in any order.
+//
+// Until the hosts have been heard, each checkpoint is a full one, since the term may not last for a round of the shards.
 func (t *term) checkpoint() {
 	inFlight := make(chan struct{}, maxCheckpoints)
-	taken := make(chan []plan.Progress, 1)
+	type taking struct {
+		progress []plan.Progress
+		caughtUp bool
+	}
+	taken := make(chan taking, 1)
+	var caughtUp bool
+	var fullSaves sync.WaitGroup
 	for due := clock.Now(); clock.Pause(t.ctx, due-clock.Now()); due = max(due+plan.CheckpointPeriod, clock.Now()) {
 		if len(inFlight) > maxCheckpoints-maxPieces {
 			continue
 		}
-		var progress []plan.Progress
-		t.post(func(p *plan.Planner, _ coflow.Time) { taken <- p.Checkpoint() })
+		full := !caughtUp
+		t.post(func(p *plan.Planner, now coflow.Time) {
+			if !full {
+				taken <- taking{p.Checkpoint(), true}
+				return
+			}
+			progress, heardAll := p.FullCheckpoint()
+			taken <- taking{progress, heardAll || now >= t.began+failoverBacklog}
+		})
 		clock.Wake(t.wakePlanner)
+		var next taking
 		select {
-		case progress = <-taken:
+		case next = <-taken:
 		case <-t.ctx.Done():
+			return
 		}
-		pieces := cut(progress)
+		caughtUp = next.caughtUp
+		pieces := cut(next.progress)
+		if full {
+			fullSaves.Add(len(pieces))
+		}
 		for i, piece := range pieces {
 			at := due + plan.CheckpointPeriod*time.Duration(i)/time.Duration(len(pieces))
 			inFlight <- struct{}{}
@@ -43,7 +65,18 @@ func (t *term) checkpoint() {
 				if clock.Pause(t.ctx, at-clock.Now()) {
 					t.save(piece)
 				}
+				if full {
+					fullSaves.Done()
+				}
 				<-inFlight
+			})
+		}
+		if full && caughtUp {
+			t.workers.Go(func() {
+				fullSaves.Wait()
+				if t.ctx.Err() == nil {
+					close(t.countsSaved)
+				}
 			})
 		}
 	}

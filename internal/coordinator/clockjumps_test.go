@@ -60,3 +60,32 @@ func TestAJumpOfTheClockDoesNotShortenTheLongerLimit(t *testing.T) {
 		t.Errorf("11 minutes after the jump, due is %v, the ended coflow is %v and the queued one %v", due, ended, queued)
 	}
 }
+
+// C114. A member that has just started finds a coflow which has queued for an hour, if its wall clock is right.
+func TestARestartDoesNotLengthenTheQueuesLimit(t *testing.T) {
+	if clock.Name() == 0 {
+		t.Skip("this system's monotonic clock has no name")
+	}
+	for name, c := range map[string]struct {
+		asked registry.Reading
+		due   bool
+	}{
+		"its own clock agrees":      {registry.Reading{Clock: clock.Name(), At: clock.Now() - time.Hour}, true},
+		"the wall clock has jumped": {readOwnClock(), false},
+		"its machine has rebooted":  {registry.Reading{Clock: clock.Name() + 1, At: clock.Now() - time.Hour}, false},
+	} {
+		m := newStateMachine(func() {}, func(err error) { t.Fatal(err) })
+		for _, command := range []registry.Command{
+			registry.Configure{Tenants: []registry.Tenant{{ID: 1, Name: "ads", Weight: 1}}, Limits: &registry.Limits{TenantActive: 1}},
+			registry.Register{Tenant: 1, Name: "active"},
+			registry.Register{Tenant: 1, Name: "queued", Asked: []registry.Reading{c.asked}},
+		} {
+			if err := apply(m, registry.Encode(compat.Newest, wallTime()-time.Hour, command)).err; err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, due := m.expiry(wallTime(), clock.Now()); due != c.due {
+			t.Errorf("if %s, due is %v", name, due)
+		}
+	}
+}

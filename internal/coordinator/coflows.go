@@ -156,6 +156,7 @@ func (c *Coordinator) registered(found registry.Coflow, err error) (*apiv1.Regis
 
 func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 	began := time.Now()
+	done = c.term.withCurrentCount(done)
 	counted := func(found registry.Coflow, err error) {
 		if !found.Provisional() { // A provisional registration counts when it is redeemed.
 			c.term.counts.registration(found.State, err)
@@ -166,7 +167,7 @@ func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 		done(found, err)
 	}
 	if request.ProvisionalTicket != "" {
-		c.redeem(request, counted)
+		c.redeem(request, c.endingVoidTicket(request.ProvisionalTicket, counted))
 	} else {
 		c.provisional = request.Provisional
 		c.admit(request, counted)
@@ -284,6 +285,7 @@ func (c *Coordinator) sealed(found registry.Coflow, err error) (*apiv1.SealRespo
 }
 
 func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
+	done = c.term.withCurrentCount(done)
 	flows, err := flowsOf(request)
 	request.Ranges = nil // Ranges take many times their encoded size, and a wait may keep the request for minutes.
 	maxDelay, badTimeout := waitTimeout(request.Wait)
@@ -369,13 +371,24 @@ func (s coflowService) Cancel(ctx context.Context, request *apiv1.CancelRequest)
 
 func (c call) cancel(request *apiv1.CancelRequest, done reply) (_ func()) {
 	cancel := registry.Cancel{By: c.by, Coflow: coflow.ID(request.Id), Reason: coflow.Printable(request.Reason)}
-	c.readOrWrite(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+	look := func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.Get(c.by, cancel.Coflow)
 		if err != nil || found.State.Ended() {
 			return found, nil, err
 		}
 		return found, cancel, nil
-	})
+	}
+	if found, _, _ := c.term.state.lookUp(look); !c.term.hasInherited(found) || !c.term.countsLag() {
+		c.readOrWrite(done, look)
+		return nil
+	}
+	go func() { // The cancellation makes the count final.
+		if err := c.term.awaitCounts(); err != nil {
+			done(registry.Coflow{}, err)
+		} else {
+			c.readOrWrite(done, look)
+		}
+	}()
 	return nil
 }
 
@@ -388,7 +401,7 @@ func (s coflowService) Get(ctx context.Context, request *apiv1.GetRequest) (*api
 }
 
 func (c call) get(request *apiv1.GetRequest, done reply) (_ func()) {
-	c.readOrWrite(done, func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
+	c.readOrWrite(c.term.withCurrentCount(done), func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
 		if request.Name == "" {
 			found, err = r.Get(c.by, coflow.ID(request.Id))
 			return found, nil, err
@@ -427,7 +440,14 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 			query.States = append(query.States, coflow.State(state))
 		}
 	}
+	lagged := call.term.countsLag()
 	found := s.Coflows(query)
+	if lagged && slices.ContainsFunc(found, call.term.hasInherited) {
+		if err := call.term.awaitCounts(); err != nil {
+			return nil, err
+		}
+		found = s.Coflows(query)
+	}
 	page := new(apiv1.ListResponse)
 	if len(found) > size {
 		page.Next = uint64(found[size-1].ID)
@@ -476,7 +496,7 @@ func (c call) wait(request *apiv1.WaitRequest, done reply) (abandon func()) {
 		done(registry.Coflow{}, err)
 		return nil
 	}
-	return c.startWait(&waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, maxDelay: maxDelay}, done)
+	return c.startWait(&waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, maxDelay: maxDelay}, c.term.withCurrentCount(done))
 }
 
 func waitTimeout(timeout *durationpb.Duration) (time.Duration, error) {

@@ -1,6 +1,9 @@
 package coordinator
 
-import "github.com/shufflefair/shufflefair/internal/sys/clock"
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
 
 // ClocksRead returns how many other members' clocks this one has read. On one machine, a true reading is this clock's past.
 func (c *Coordinator) ClocksRead() (n int) {
@@ -19,4 +22,9 @@ func (c *Coordinator) HasPlanner() bool {
 	c.state.mu.RLock()
 	defer c.state.mu.RUnlock()
 	return c.state.observer != nil
+}
+
+// AwaitsHosts reports whether the term is so young that its next checkpoint is a full one, if some host is yet to be heard.
+func (c *Coordinator) AwaitsHosts(now coflow.Time) bool {
+	return now < c.leading().began+failoverBacklog
 }

@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
@@ -117,4 +119,45 @@ func (c call) provisionalID(ticket string, tenant coflow.Tenant) (coflow.ID, err
 		return 0, invalid("provisional ticket: it is another tenant's")
 	}
 	return claims.Coflow, nil
+}
+
+// endingVoidTicket returns the reply for a redemption. If the name has gone to another coflow, it ends the ticket's flows
+// before it answers.
+func (c call) endingVoidTicket(ticket string, done reply) reply {
+	return func(found registry.Coflow, err error) {
+		if claims, _ := trust.ReadTicket(ticket); err != nil || found.ID == claims.Coflow {
+			done(found, err)
+			return
+		}
+		go func() { done(found, c.endVoidTicket(ticket, found)) }()
+	}
+}
+
+// endVoidTicket registers a coflow with the ticket's ID, under a name of its own, and cancels it. Agents learn of that as of
+// any cancellation. A ticket that has expired is left alone. After an error, the repeated call takes whichever step is left.
+func (c call) endVoidTicket(ticket string, rival registry.Coflow) error {
+	id, err := c.provisionalID(ticket, rival.Tenant)
+	if err != nil {
+		return nil
+	}
+	name := fmt.Sprintf("void-ticket-%d", id)
+	reason := fmt.Sprintf("its provisional ticket is void, since its name went to coflow %d during a failover", rival.ID)
+	nextStep := func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+		found, _ := r.Get(c.by, id)
+		switch {
+		case r.StateOf(id) == coflow.Unknown:
+			return found, registry.Register{Tenant: rival.Tenant, Name: name, ID: id}, nil
+		case found.Name == name && !found.State.Ended():
+			return found, registry.Cancel{By: c.by, Coflow: id, Reason: reason}, nil
+		}
+		return found, nil, nil
+	}
+	for range 2 {
+		outcome := make(chan error, 1)
+		c.readOrWrite(func(_ registry.Coflow, err error) { outcome <- err }, nextStep)
+		if err := <-outcome; err != nil && !errors.Is(err, registry.ErrConflict) {
+			return err
+		}
+	}
+	return nil
 }

@@ -114,3 +114,30 @@ func TestAClientCarriesAProvisionalCoflowThroughAFailover(t *testing.T) {
 		}
 	}
 }
+
+// C110
+func TestTheFlowsOfAVoidTicketFail(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 3)
+	ctx := patient(t)
+	startAgents(t, c)
+	void := provisionalWithoutCommit(t, c, "job")
+	job := connect(t, c, "ads")
+	rival := must(job.Register(ctx, client.Registration{Name: "job"}))(t)
+	path := newPath(t, c, job)
+	reader := must(path.to.Receive(ctx, void.Ticket, client.Flow{}))(t)
+	defer reader.Close()
+	for range 2 {
+		request := &apiv1.RegisterRequest{Name: "job", ProvisionalTicket: void.Ticket}
+		if answer := must(client.Service(job, apiv1.NewCoflowServiceClient).Register(ctx, request))(t); client.ID(answer.Coflow.Id) != rival.ID {
+			t.Fatalf("the redemption got %v, and the name belongs to %d", answer.Coflow, rival.ID)
+		}
+	}
+	if ended, err := job.Get(ctx, client.ID(void.Id)); ended.State != client.Cancelled {
+		t.Fatalf("the void ticket's coflow is %+v: %v", ended, err)
+	}
+	if _, err := reader.Read(make([]byte, 1)); !errors.Is(err, client.ErrCoflowEnded) {
+		t.Errorf("a reader with the void ticket got: %v", err)
+	}
+	must(0, path.carry(ctx, rival.Ticket, 0, []byte("sound")))(t)
+}

@@ -149,10 +149,24 @@ func (m *stateMachine) expiry(wall, now coflow.Time) (expire registry.Expire, du
 	limits := m.setup.Load().Enforced()
 	steady := m.clockJumps.see(wall, now)
 	expire = registry.Expire{SpareQueued: steady < limits.QueueFor, SpareEnded: steady < limits.RetainFor}
-	if !expire.SpareQueued || !expire.SpareEnded {
-		m.read(func(r *registry.Registry) { due = expire.Due(r, wall) })
-	}
+	m.read(func(r *registry.Registry) {
+		expire.SpareQueued = expire.SpareQueued && !trulyOverdue(r, wall, registry.Reading{Clock: clock.Name(), At: now})
+		due = (!expire.SpareQueued || !expire.SpareEnded) && expire.Due(r, wall)
+	})
 	return expire, due
+}
+
+// trulyOverdue reports whether some coflows have queued for too long by the wall clock, and this machine's monotonic
+// clock says so of all those too. That clock outlasts a restart of the member, which counts as a jump.
+func trulyOverdue(r *registry.Registry, wall coflow.Time, own registry.Reading) (some bool) {
+	limit := r.Setup().Enforced().QueueFor
+	for asked := range r.Overdue(wall) {
+		if at, known := askedAt(own, asked); !known || own.At-at < limit {
+			return false
+		}
+		some = true
+	}
+	return some
 }
 
 func (m *stateMachine) observe(o observer) {

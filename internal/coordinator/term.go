@@ -60,6 +60,9 @@ type term struct {
 	deferReports  atomic.Bool
 	backlogFullAt atomic.Int64 // when reports were last left in their sockets
 
+	lastInherited coflow.ID     // the highest ID at the term's start
+	countsSaved   chan struct{} // closed once the log has the hosts' first reports; see inherited.go
+
 	ticketOffset atomic.Int64 // See ticketLag.
 	lateSaves    atomic.Int64 // how many checkpoints have waited for the log for over plan.LateSave
 	monitoring   monitoring
@@ -109,7 +112,8 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.monitoring.history.Store(new([]survey.Sample))
 	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread, AgesFollow: true}
 	config.SavesAreLate = t.savesAreLate
-	c.state.read(func(r *registry.Registry) { config.ClosedUpTo = r.ClosedUpTo() })
+	c.state.read(func(r *registry.Registry) { config.ClosedUpTo, t.lastInherited = r.ClosedUpTo(), r.LastID() })
+	t.countsSaved = make(chan struct{})
 	t.planner = plan.New(clock.Now(), config)
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
 	t.deferReports.Store(t.load.backoff > 0)

@@ -5,6 +5,8 @@ package members
 import (
 	"bufio"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -87,4 +91,43 @@ func (s *site) askForTunnel(ticket string) string {
 	defer answer.Body.Close()
 	line, _ := bufio.NewReader(answer.Body).ReadString('\n')
 	return line
+}
+
+// The job has named no entrance, and its seal names only flows.
+func TestARestoreHidesNoLostUploadFromASealOfFlows(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D121", Symptom: "is complete", Sometimes: true, Parallel: true}) {
+		return
+	}
+	s := newSite(t, 1, 2)
+	s.allowTunnels()
+	s.start("c0", "h0", "h1")
+	s.run("doctor", "--wait", "20s")
+	ticket := s.register(s.connect("ads"), "job").Ticket
+	backup := filepath.Join(s.dir, "backup")
+	s.run("backup", backup)
+	entrance, err := tunnel.Open(s.Context(), s.address("h0", tunnelAPIPort), tunnel.Request{Ticket: ticket, Host: "h1", Port: 7337})
+	s.must(err)
+	if conn, err := net.Dial("tcp", entrance.Address); err == nil { // h1 takes no tunnels.
+		conn.Write([]byte("lost"))
+		io.Copy(io.Discard, conn)
+		conn.Close()
+	}
+	entrance.Close()
+	outcome := func() string {
+		time.Sleep(2 * time.Second) // The leader hears what the agents know.
+		s.run("seal", "job", "--tenant", "ads", "--flows", "0")
+		out, _ := s.try("wait", "job", "--tenant", "ads", "--timeout", "30s")
+		return out
+	}
+	if !strings.Contains(outcome(), "failed") {
+		t.Skip("the leader had not heard of the connection, which is K61")
+	}
+	time.Sleep(time.Second) // The agents hear of the failure.
+	s.stop("c0")
+	s.run("restore", backup, "--yes", "--config", s.config("c0"))
+	s.start("c0")
+	s.run("doctor", "--wait", "20s")
+	if out := outcome(); !strings.Contains(out, "failed") {
+		t.Errorf("after the restore: %s", out)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc64"
+	"iter"
 	"slices"
 	"time"
 
@@ -336,6 +337,20 @@ func (e Expire) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	}
 	r.admitQueued(now) // An expired coflow may have held up its queue by waiting for a host that was at its limit.
 	return Coflow{}, nil
+}
+
+// Overdue yields the Asked of each coflow that has queued for too long.
+func (r *Registry) Overdue(now coflow.Time) iter.Seq[[]Reading] {
+	return func(yield func([]Reading) bool) {
+		limit := r.setup.Enforced().QueueFor
+		for _, a := range r.tenants {
+			for i := 0; i < len(a.queued) && now-a.queued[i].RegisteredAt >= limit; i++ {
+				if !yield(a.queued[i].live.asked) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (a *tenantState) waitedTooLong(now coflow.Time, l Limits) bool {

@@ -169,6 +169,14 @@ func (e *examination) coordinators(ctx context.Context) {
 			return
 		}
 	}
+	if e.Config != nil {
+		for _, c := range e.Config.Coordinators {
+			if !slices.ContainsFunc(status.Members, func(m *apiv1.Member) bool { return m.Name == c.Name }) {
+				e.addFinding(check, Failed, "this machine's configuration lists %s, which is not a member: run 'shufflefair member add', or take it out of [[coordinators]]", c.Name)
+				return
+			}
+		}
+	}
 	e.addFinding(check, OK, "%s leads %d members, in term %d", status.Leader, len(status.Members), status.Term)
 }
 

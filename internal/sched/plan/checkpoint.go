@@ -115,11 +115,20 @@ func (p *Progress) BusiestPort() coflow.Bytes {
 // it held up registrations. When reports are far apart it takes two shards, because the reports then use up more of the
 // second that a failover may roll back.
 func (p *Planner) Checkpoint() []Progress {
-	p.ageEarlyReports()
-	shardsToSave := 1
 	if p.ReportGap() > youngAge || p.backoff > 0 {
-		shardsToSave = 2
+		return p.checkpoint(2)
 	}
+	return p.checkpoint(1)
+}
+
+// FullCheckpoint takes the place of Checkpoint while a term is young, and returns what has changed in every shard.
+// It also reports whether every host has been heard, so that no later report will be much ahead of it.
+func (p *Planner) FullCheckpoint() (_ []Progress, heardAll bool) {
+	return p.checkpoint(shards), !slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
+}
+
+func (p *Planner) checkpoint(shardsToSave int) []Progress {
+	p.ageEarlyReports()
 	var unsaved []*activeCoflow
 	rows := 0
 	for range shardsToSave {

@@ -104,7 +104,7 @@ func (p *Planner) Endings() (found []Ending) {
 // acknowledge accepts an acknowledgement from either end of a flow. The sender reports its own too, in case the
 // receiver has died or is cut off.
 func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
-	if c.ending != nil {
+	if c.isDoomed() {
 		return
 	}
 	isAwaitedRetry := ack.Attempt > 0 && (c.seal == nil || c.seal.Flows.Has(ack.Flow))
@@ -119,10 +119,20 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 		c.markDelivery(ack)
 		c.countDelivery(now, ack)
 	}
-	if c.acked > MaxFlows || c.flowBlocks() > maxFlowBlocks {
+	if c.hasTooManyFlows() {
 		c.end(coflow.Failed, fmt.Sprintf("it has too many flows: use at most %d in one coflow, and number them densely", MaxFlows))
 	}
 	c.completeIfAcked(now)
+}
+
+func (c *activeCoflow) hasTooManyFlows() bool {
+	return c.acked > MaxFlows || c.flowBlocks() > maxFlowBlocks
+}
+
+// isDoomed reports whether no news can change the coflow's ending. A completion stays open to news until it is durable,
+// since the log may refuse it for a long time.
+func (c *activeCoflow) isDoomed() bool {
+	return c.ending != nil && (c.ending.State != coflow.Complete || c.hasTooManyFlows())
 }
 
 // countDelivery counts a flow towards the seal once, however many of its attempts arrive.
@@ -213,6 +223,7 @@ func (p *Planner) keepHouse(now coflow.Time) {
 	}
 	p.sweepLostHosts(now)
 	for _, c := range p.active {
+		c.reviewCompletion()
 		if c.ending != nil {
 			c.shard.endings = append(c.shard.endings, *c.ending)
 			continue
@@ -225,6 +236,20 @@ func (p *Planner) keepHouse(now coflow.Time) {
 		c.failIfAbandoned(now)
 	}
 	p.limitMemory()
+}
+
+// reviewCompletion brings a completion up to date before it is proposed again, or withdraws it if a retry has begun.
+func (c *activeCoflow) reviewCompletion() {
+	switch {
+	case c.ending == nil || c.isDoomed():
+	case c.retries.running == 0:
+		c.ending.Service, c.ending.Busiest = c.service(), c.busiest
+	default:
+		c.ending = nil
+		if c.seal.Tunnels {
+			c.shard.planner.sealing = append(c.shard.planner.sealing, c)
+		}
+	}
 }
 
 // skipPause takes a pause of the leader itself out of all time-outs. The leader heard nothing then, whatever hosts did.

@@ -332,3 +332,54 @@ func TestAFlowThatIsDeliveredAgainCountsOnceTowardsTheLimit(t *testing.T) {
 		t.Errorf("one flow and its retries count as %d blocks", blocks)
 	}
 }
+
+// C113. The test's log never takes an ending.
+func TestACompletionThatTheLogHasRefusedWaitsForARetry(t *testing.T) {
+	for name, tunnels := range map[string]bool{"flows": false, "flows and tunnels": true} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.Seal(l.now, 1, coflow.Seal{Flows: coflow.SetOf([]coflow.FlowID{0}), Tunnels: tunnels})
+			l.report(1, ack(0, 1))
+			l.beat(time.Second, 0, 1, 2)
+			l.wantComplete(flowSize)
+
+			l.report(1, attempt(0, 1, wire.Begun, 1))
+			l.found = nil
+			l.beat(3*time.Second, 0, 1, 2)
+			l.want(coflow.Active, "")
+
+			retry := ack(0, 1)
+			retry.Acks[0].Attempt = 1
+			l.report(1, retry)
+			l.beat(time.Second, 0, 1, 2)
+			l.wantComplete(2 * flowSize)
+		})
+	}
+}
+
+func TestACompletionThatIsProposedAgainHasTheLatestCount(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.SetOf([]coflow.FlowID{0})})
+	l.report(1, ack(0, 1))
+	l.wantComplete(flowSize)
+	retry := ack(0, 1)
+	retry.Acks[0].Attempt = 1
+	l.report(1, retry)
+	l.found = nil
+	l.beat(2*time.Second, 0, 1, 2)
+	l.wantComplete(2 * flowSize)
+}
+
+// C112. A term may end before a round of the shards has.
+func TestAFullCheckpointHasEveryShard(t *testing.T) {
+	l := newTerm(t, Progress{})
+	report := wire.Report{Seq: 1, Full: true}
+	for id := range coflow.ID(shards) {
+		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 10 + id, Weight: 1}})
+		report.Marks = append(report.Marks, wire.Mark{Coflow: 10 + id, Bytes: flowSize})
+	}
+	l.Hear(l.now, &report)
+	if saved, heardAll := l.FullCheckpoint(); len(saved) != shards || heardAll {
+		t.Errorf("%d of %d coflows are saved; with two hosts unheard, heardAll is %v", len(saved), shards, heardAll)
+	}
+}

@@ -310,7 +310,7 @@ func (m *marks) restore(saved Progress) {
 
 // applyMark takes in a mark from either end.
 func (c *activeCoflow) applyMark(mark wire.Mark) {
-	if c.ending != nil || !c.marks.raise(mark) {
+	if c.isDoomed() || !c.marks.raise(mark) {
 		return
 	}
 	c.unsaved = true

@@ -1,0 +1,78 @@
+package coordinator_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+)
+
+// restartAndTell restarts a lone member, and has a host tell its new term of some marks. No agent runs. On a crowded
+// machine it may take several tries to do that while the term waits for hosts.
+func restartAndTell(t *testing.T, c *cluster, marks []wire.Mark) {
+	for told := false; !told; {
+		must(0, c.Stop(0))(t)
+		must(0, c.Restart(0))(t)
+		member := c.Members[c.Leader(t)]
+		member.Inspect(func(p *plan.Planner, now coflow.Time) {
+			told = member.AwaitsHosts(now)
+			if told {
+				p.Hear(now, &wire.Report{Incarnation: 1, Seq: 1, Full: true, Marks: marks})
+			}
+		})
+	}
+}
+
+// C111 and C112. The last leader saved none of the counts, which are in every shard of the planner.
+func TestANewLeadersFirstAnswersHaveWhatItsHostsHaveTold(t *testing.T) {
+	t.Parallel()
+	const coflows, size = 8, 1000
+	for name, ask := range map[string]func(context.Context, *client.Client, client.Coflow) (client.Coflow, error){
+		"get": func(ctx context.Context, job *client.Client, cf client.Coflow) (client.Coflow, error) {
+			return job.Get(ctx, cf.ID)
+		},
+		"register": func(ctx context.Context, job *client.Client, cf client.Coflow) (client.Coflow, error) {
+			return job.Register(ctx, client.Registration{Name: cf.Name})
+		},
+		"seal": func(ctx context.Context, job *client.Client, cf client.Coflow) (client.Coflow, error) {
+			return job.Seal(ctx, cf.ID, client.FirstFlows(1))
+		},
+		"cancel": func(ctx context.Context, job *client.Client, cf client.Coflow) (client.Coflow, error) {
+			return job.Cancel(ctx, cf.ID, "")
+		},
+		"list": func(ctx context.Context, job *client.Client, _ client.Coflow) (least client.Coflow, _ error) {
+			all, err := job.List(ctx, client.Filter{})
+			for i, cf := range all {
+				if i == 0 || cf.Service < least.Service {
+					least = cf
+				}
+			}
+			return least, err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := coordinatortest.New(t, 1)
+			ctx := patient(t)
+			job := connect(t, c, "ads")
+			var all []client.Coflow
+			var marks []wire.Mark
+			for i := range coflows {
+				all = append(all, must(job.Register(ctx, client.Registration{Name: fmt.Sprint(i)}))(t))
+				marks = append(marks, wire.Mark{Coflow: all[i].ID, Bytes: size})
+			}
+			restartAndTell(t, c, marks)
+			job = connect(t, c, "ads")
+			for _, cf := range all {
+				if shown := must(ask(ctx, job, cf))(t); shown.Service != size {
+					t.Errorf("coflow %s has a count of %d, want %d", shown.Name, shown.Service, size)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# The doctor passed a cluster of one that looked like three (D122)
+
+2027-01-06
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** After a restore all three coordinators were started, but two were never added. `doctor --strict` found nothing, although one lost disk would have lost the cluster. The same went for a removed member that still ran.
+
+**Cause.** It checked that each member is in the configuration, and not the reverse.
+
+**Fix.** It fails while the configuration lists a coordinator that is not a member, as the runbook says.
+
+**Cost.** `doctor` fails between the editing of the file and `member add`.
+
+**Test.** `TestDoctorFindsWhatIsWrong` in `test/e2e`.
