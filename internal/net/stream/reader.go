@@ -28,6 +28,7 @@ type Reader struct {
 	sender   string        // that writer's host
 	reported coflow.Bytes  // how much had been read when the agent was last told
 	stride   coflow.Bytes  // how much more is read before the next report
+	met      bool          // an agent has told it of its writer, or given it bytes or the end
 	whole    bool          // held is the flow's size
 	takenAt  time.Time     // when OpTaken was last sent, or else when the flow was opened
 
@@ -68,6 +69,13 @@ func (r *Reader) opening() wire.Local {
 	m.SetWriter(r.writer)
 	m.Receipt = r.receipt
 	return r.report(m)
+}
+
+// hasMet reports whether an agent has taken this reader for its flow, and brought it together with a writer.
+func (r *Reader) hasMet() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.met
 }
 
 // A confirmation is what a new agent must know of a flow that an earlier one has finished.
@@ -130,6 +138,7 @@ func (r *Reader) handle(m *wire.Local, payload *bufchain.Chain) {
 		r.giveUp(&Error{wire.Violation, fmt.Sprintf("the agent is at byte %d of the flow and its reader at %d", m.Offset, r.held)})
 		return
 	}
+	r.met = true
 	r.writer = cmp.Or(m.Writer(), r.writer)
 	r.changed.Broadcast()
 }

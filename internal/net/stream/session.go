@@ -239,17 +239,11 @@ func (s *Session) redial(deadline time.Time) (_ *sock.Conn, over bool) {
 	return nil, true
 }
 
-// resume tells a new agent everything. Listeners go last, so that none is offered a flow that has a reader.
+// resume tells a new agent everything. Running flows go first, since their other ends wait for only a few seconds, and a
+// million confirmations take longer. A reader that has met no writer follows those, since it may be the second of a confirmed
+// flow. Listeners go last, so that none is offered a flow that has a reader.
 func (s *Session) resume(conn *sock.Conn) {
 	s.conn = conn
-	for id, flows := range s.confirmed {
-		for _, f := range flows {
-			m := f.request()
-			m.Key.Coflow = id
-			m.Protocol = conn.Protocol
-			conn.Queue(m.AppendFrame(nil, nil), nil)
-		}
-	}
 	for _, ends := range s.aborted {
 		for _, e := range ends {
 			s.streams[e.common().number] = e
@@ -266,15 +260,26 @@ func (s *Session) resume(conn *sock.Conn) {
 		b.startOn(conn, e)
 		b.repeatMissing(s.lostAt)
 	}
+	var unmet, listeners []endpoint
 	for _, e := range s.streams {
-		if _, isListener := e.(*Listener); !isListener {
+		if _, isListener := e.(*Listener); isListener {
+			listeners = append(listeners, e)
+		} else if r, isReader := e.(*Reader); isReader && !r.hasMet() {
+			unmet = append(unmet, e)
+		} else {
 			start(e)
 		}
 	}
-	for _, e := range s.streams {
-		if _, isListener := e.(*Listener); isListener {
-			start(e)
+	for id, flows := range s.confirmed {
+		for _, f := range flows {
+			m := f.request()
+			m.Key.Coflow = id
+			m.Protocol = conn.Protocol
+			conn.Queue(m.AppendFrame(nil, nil), nil)
 		}
+	}
+	for _, e := range append(unmet, listeners...) {
+		start(e)
 	}
 	conn.Flush()
 }

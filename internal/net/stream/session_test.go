@@ -355,22 +355,55 @@ func TestAReaderSeesTheEndOnlyOnceItsConfirmationHasLeft(t *testing.T) {
 	}
 }
 
-// A million confirmations take a new agent seconds, for which a running flow must not stand still.
-func TestARunningFlowResumesAheadOfOldConfirmations(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C90", Symptom: "waits behind 100000"}) {
-		return
-	}
+// restartAfterManyFlows has a running flow and a reader that still waits for its writer lose their agent.
+func restartAfterManyFlows(t *testing.T) (_ *script, running *Reader) {
 	a, s := newScript(t)
-	must(s.Receive(t.Context(), Flow{}, false))
+	running = must(s.Receive(t.Context(), Flow{ID: 1}, false))
+	a.say(wire.Local{Op: wire.OpData, Stream: a.hear(wire.OpReceive).Stream}, "four")
+	must(s.Receive(t.Context(), Flow{ID: 2}, false))
 	a.hear(wire.OpReceive)
 	s.mu.Lock()
 	s.confirmed[1] = make([]confirmation, 100_000)
 	s.mu.Unlock()
 	a.hangUp()
 	a.conn = <-a.accepted
+	return a, running
+}
+
+// skipConfirmations returns the next message that is no repeated confirmation, and how many of those came before it.
+func (a *script) skipConfirmations() (m wire.Local, skipped int) {
+	for m.ReadFrame(a.conn, new(bufchain.Chain)) == nil && m.Op == wire.OpReconfirm {
+		skipped++
+	}
+	return m, skipped
+}
+
+// A million confirmations take a new agent longer than it waits for a running flow's reader.
+func TestARunningFlowResumesAheadOfOldConfirmations(t *testing.T) {
+	a, _ := restartAfterManyFlows(t)
+	if m, ahead := a.skipConfirmations(); m.Key.Flow != 1 || ahead > 0 {
+		t.Fatalf("flow %d comes first, behind %d confirmations", m.Key.Flow, ahead)
+	}
+	if m, ahead := a.skipConfirmations(); m.Key.Flow != 2 || ahead != 100_000 {
+		t.Errorf("flow %d, whose reader may be a confirmed flow's second, follows only %d confirmations", m.Key.Flow, ahead)
+	}
+}
+
+// A flow gets no more room until its agent hears what has been read.
+func TestARunningFlowMovesWhileOldConfirmationsAreRepeated(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C90", Symptom: "waits behind 100000"}) {
+		return
+	}
+	a, running := restartAfterManyFlows(t)
+	a.hear(wire.OpReceive)
+	var task sync.WaitGroup
+	defer task.Wait()
+	task.Go(func() { must(running.Read(make([]byte, 4))) })
 	ahead := 0
-	for m := new(wire.Local); m.ReadFrame(a.conn, new(bufchain.Chain)) == nil && m.Op == wire.OpReconfirm; {
-		ahead++
+	for m := new(wire.Local); m.Op != wire.OpTaken && m.ReadFrame(a.conn, new(bufchain.Chain)) == nil; {
+		if m.Op == wire.OpReconfirm {
+			ahead++
+		}
 	}
 	if ahead > 10_000 {
 		t.Errorf("the running flow waits behind %d confirmations", ahead)

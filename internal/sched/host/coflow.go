@@ -45,6 +45,7 @@ type hostCoflow struct {
 	endedAt      coflow.Time
 	activeAt     coflow.Time // when it ended or last took a late retry; for a standing coflow, when it was last in use
 	endAnnounced bool        // Shell.Ended has been called
+	outlived     bool        // A retry has gone on after its completion, under this agent or an earlier one.
 }
 
 // A portCoflow is one coflow's state on one of the host's ports.
@@ -275,7 +276,13 @@ func (c *hostCoflow) isBusy() bool {
 // closeEnded ends an ended coflow's flows, but for those that outlive it. It reports whether none is left.
 func (h *Host) closeEnded(now coflow.Time, c *hostCoflow) bool {
 	if c.ports[coflow.Egress].Open > 0 || c.receiving() {
-		h.failFlows(now, c, c.endError(), func(f *flow) bool { return !h.outlivesCoflow(now, f) })
+		h.failFlows(now, c, c.endError(), func(f *flow) bool {
+			outlives := h.outlivesCoflow(now, f)
+			if outlives && f.Key.Attempt > 0 {
+				h.noteOutlived(c)
+			}
+			return !outlives
+		})
 	}
 	empty := c.ports[coflow.Egress].Open == 0 && !c.receiving()
 	if empty && !c.endAnnounced {

@@ -215,6 +215,9 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 			h.dropMarks(c)
 			c.dropTallies()
 			c.state = e.State
+			if c.state == coflow.Forgotten && c.outlived {
+				c.state = coflow.Complete
+			}
 			c.endedAt = now
 			c.activeAt = now
 			c.terms.Rates = [2]coflow.Rate{}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 var retry = coflow.FlowKey{Coflow: first.Coflow, Attempt: 1}
@@ -292,17 +291,35 @@ func TestAConfirmationFailsIfItsFlowHasFailedAtTheNewAgent(t *testing.T) {
 	}
 }
 
+// Both agents restart twice after the leader has forgotten the coflow. The ticket of a cancelled one must give no access.
 func TestAResumedRetryOutlivesTheRecordOfItsCompleteCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N120", Symptom: "it is forgotten"}) {
-		return
-	}
-	s := newTestNet(t, 1)
-	if _, err := s.hosts[0].Attach(s.now, ticket, retry, coflow.MB, coflow.GB); err != nil {
-		t.Fatal(err)
-	}
-	s.endCoflow(coflow.Forgotten)
-	if err := s.hosts[0].ends[retry]; err != nil {
-		t.Error(err)
+	for _, state := range []coflow.State{coflow.Complete, coflow.Cancelled} {
+		s := newTestNet(t, 2)
+		s.flow(retry, 0, 1, coflow.GB, coflow.GB)
+		s.run(time.Millisecond)
+		s.endCoflow(state)
+		for _, killed := range []bool{true, false} {
+			for _, a := range s.hosts {
+				saved, _ := a.SaveAcks()
+				if killed {
+					saved = a.TakeNewAcks()
+				}
+				a.start()
+				clear(a.ends)
+				a.RestoreAcks(s.now, saved)
+			}
+			_, sending := s.hosts[0].TakeOver(s.now, ticket, retry, 1, coflow.MB, "")
+			_, receiving := s.hosts[1].Attach(s.now, ticket, retry, coflow.MB, coflow.GB)
+			if err := errors.Join(sending, receiving); err != nil {
+				t.Fatal(err)
+			}
+			s.endCoflow(coflow.Forgotten)
+			for h, a := range s.hosts {
+				if err := a.ends[retry]; (err == nil) != (state == coflow.Complete) {
+					t.Errorf("the coflow was %v, and on host %d its retry has the error %v", state, h, err)
+				}
+			}
+		}
 	}
 }
 

@@ -14,14 +14,17 @@ import (
 type SavedAcks struct {
 	Ticket coflow.Ticket
 	Logs   [2][]byte
+	// Complete says that a retry has outlived the coflow's completion. The leader may forget the coflow before that retry
+	// ends, and then cannot tell the next agent whether it was complete or cancelled.
+	Complete bool
 }
 
-// SaveAcks returns the acknowledgements of the coflows that have not ended, and a number that grows whenever they or the
-// marks do. The bytes are never changed afterwards, so they may be read while the host goes on.
+// SaveAcks returns the acknowledgements of the coflows that have not ended or are outlived, and a number that grows whenever
+// they or the marks do. The bytes are never changed afterwards, so they may be read while the host goes on.
 func (h *Host) SaveAcks() (saved []SavedAcks, version uint64) {
 	for _, c := range h.coflows {
-		if c.acks.count > 0 {
-			saved = append(saved, SavedAcks{c.ticket, [2][]byte{c.acks.received.bytes, c.acks.sent.bytes}})
+		if c.acks.count > 0 || c.outlived {
+			saved = append(saved, SavedAcks{c.ticket, [2][]byte{c.acks.received.bytes, c.acks.sent.bytes}, c.outlived})
 		}
 	}
 	return saved, h.ackVersion
@@ -33,10 +36,10 @@ func (h *Host) HasNewAcks() bool { return len(h.withNewAcks) > 0 }
 // TakeNewAcks returns the acknowledgements that have been made since its last call, in the form of SaveAcks.
 func (h *Host) TakeNewAcks() (news []SavedAcks) {
 	for _, c := range h.withNewAcks {
-		if !c.acks.hasNew() { // The coflow has ended.
+		if !c.acks.hasNew() && !c.outlived { // The coflow has ended.
 			continue
 		}
-		s := SavedAcks{Ticket: c.ticket}
+		s := SavedAcks{Ticket: c.ticket, Complete: c.outlived}
 		for i, log := range [...]*ackLog{&c.acks.received, &c.acks.sent} {
 			s.Logs[i] = log.bytes[log.taken:]
 			log.taken = len(log.bytes)
@@ -46,6 +49,15 @@ func (h *Host) TakeNewAcks() (news []SavedAcks) {
 	clear(h.withNewAcks)
 	h.withNewAcks = h.withNewAcks[:0]
 	return news
+}
+
+// noteOutlived has it saved that a retry goes on in a complete coflow.
+func (h *Host) noteOutlived(c *hostCoflow) {
+	if c.ticketed && !c.outlived {
+		c.outlived = true
+		h.ackVersion++
+		h.withNewAcks = append(h.withNewAcks, c)
+	}
 }
 
 var errGivenUp = fmt.Errorf("%w by its other end, before the agent there restarted", ErrAborted)
@@ -65,6 +77,7 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 		}
 		c := h.coflowFor(now, s.Ticket)
 		c.marks.partial = true
+		c.outlived = c.outlived || s.Complete
 		for _, bytes := range s.Logs {
 			for log := (ackLog{coflow: c.id, bytes: bytes}); log.reported < len(bytes); {
 				ack := log.next()

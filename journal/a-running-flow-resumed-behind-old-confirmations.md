@@ -1,0 +1,15 @@
+# A running flow resumed behind a million confirmations (C90)
+
+2027-01-06
+
+**Found by.** A tester of [C69's fix](a-restart-counted-finished-flows-twice.md).
+
+**How it showed.** A client had received 800,000 flows of active coflows when its agent restarted. On crowded cores a running flow failed, because its reader "did not come back within 5s".
+
+**Cause.** The client repeated all its confirmations before it introduced its running flows.
+
+**Fix.** Writers, and readers that have met their writers, now go first. Other readers still follow the confirmations, so that the second reader of a confirmed flow is refused. This mends only the failure. The flow still stands still, since the agent reads its whole file before it serves, and what the flow says next queues behind the confirmations. Sending those in batches was not tried. New readers and listeners would have to be held back meanwhile, and the file would remain.
+
+**Cost.** None.
+
+**Test.** `TestARunningFlowResumesAheadOfOldConfirmations` in `internal/net/stream`. `TestARunningFlowMovesWhileOldConfirmationsAreRepeated` shows what is left.
