@@ -316,6 +316,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [K16: A Python block succeeded with bytes in a wrapper](a-python-block-succeeded-with-bytes-in-a-wrapper.md)
 - 2027-01-06 [K91: A failed try ended cleanly when its job went on](a-failed-try-ended-cleanly-when-its-job-went-on.md)
 - 2027-01-06 [K92: A dropped file ended a failed stream](a-dropped-file-ended-a-failed-stream.md)
+- 2027-01-06 [K132: A hidden child ended a failed stream](a-hidden-child-ended-a-failed-stream.md)
 - 2027-01-06 [C64: A slow program behind recv was abandoned](a-slow-program-behind-recv-was-abandoned.md)
 - 2027-01-06 [C65: A seal dropped the largest flow](a-seal-dropped-the-largest-flow.md)
 - 2027-01-06 [D32: A drain missed retries and resumed flows](a-drain-missed-retries-and-resumed-flows.md)
@@ -359,6 +360,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [N123: A copy to a slow writer was abandoned](a-copy-to-a-slow-writer-was-abandoned.md)
 - 2027-01-06 [N126: A restart counted retries twice](a-restart-counted-retries-twice.md)
 - 2027-01-06 [N127: Delivered retries were logged as failed](delivered-retries-were-logged-as-failed.md)
+- 2027-01-06 [S42: A retry overtook the count of an aborted attempt](a-retry-overtook-the-count-of-an-aborted-attempt.md)
 - 2027-01-06 [N120: A restart forgot that a retry's coflow was complete](a-restart-forgot-that-a-retrys-coflow-was-complete.md)
 - 2027-01-06 [C90: A running flow resumed behind a million confirmations](a-running-flow-resumed-behind-old-confirmations.md)
 - 2027-01-06 [T220: A reader saw the end before its agent had saved it](a-reader-saw-the-end-before-its-agent-had-saved-it.md)
@@ -561,6 +563,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C111, C112: A new leader showed counts that were many seconds old](a-new-leader-showed-old-counts.md)
 - 2027-01-06 [C113: A completion that the log had refused ignored a retry](a-refused-completion-ignored-a-retry.md)
 - 2027-01-06 [C114: Restarts of the coordinators suspended the queue's limit](restarts-suspended-the-queues-limit.md)
+- 2027-01-06 [S44: A retired authority left no standing ticket](a-retired-authority-left-no-standing-ticket.md)
 
 ### Tests
 

@@ -23,7 +23,7 @@ from multiprocessing import reduction
 from typing import Any
 
 from ._agent import ANSWER_TIMEOUT, Agent, Answer, Deadline, Error
-from ._wrappers import caller, in_a_finalizer, intercept, stand_in
+from ._wrappers import caller, current_exceptions, in_a_finalizer, intercept, stand_in
 
 RESET = struct.pack("ii", 1, 0)  # The values of SO_LINGER.
 CLEAN = struct.pack("ii", 0, 0)
@@ -59,6 +59,27 @@ def _was_closed_by_the_program(file: Any) -> bool:
         return False
 
 
+def _may_hold(process: int, inode: int) -> bool:
+    try:
+        for descriptor in os.listdir(f"/proc/{process}/fd"):
+            with contextlib.suppress(FileNotFoundError):  # It has been closed since.
+                if os.readlink(f"/proc/{process}/fd/{descriptor}") == f"socket:[{inode}]":
+                    return True
+    except OSError:  # Those of another user's process, or of one that is not dumpable, are hidden.
+        return not _has_ended(process)
+    return False
+
+
+def _has_ended(process: int) -> bool:
+    with contextlib.suppress(OSError), open(f"/proc/{process}/stat", "rb") as file:
+        return file.read().rpartition(b") ")[2].startswith((b"Z", b"X"))
+    try:
+        os.kill(process, 0)  # /proc may hide it altogether.
+    except OSError as error:
+        return isinstance(error, ProcessLookupError)
+    return False
+
+
 def _a_descendant_holds(inode: int) -> bool:
     """Reports whether a child of this process, or a child of that, has a descriptor of a socket. In doubt it may have."""
     try:
@@ -73,10 +94,8 @@ def _a_descendant_holds(inode: int) -> bool:
         with contextlib.suppress(OSError), open(path) as file:  # A thread or a child may end at any time.
             children = file.read().split()
         for child in children:
-            for link in glob.glob(f"/proc/{child}/fd/*"):
-                with contextlib.suppress(OSError):
-                    if os.readlink(link) == f"socket:[{inode}]":
-                        return True
+            if _may_hold(int(child), inode):
+                return True
             lists += glob.glob(f"/proc/{child}/task/*/children")
     return not lists
 
@@ -115,7 +134,7 @@ class _Socket(socket.socket):
         self._asyncios_sendfile: Any = None  # the future of the last one
         self._copy_of: _Socket | None = None
         self._transport: Callable[[], Any] | None = None  # It gives asyncio's transport, once that has been looked for.
-        self._handling = sys.exc_info()[1]  # A retry connects while an earlier exception is being handled.
+        self._handling = current_exceptions()  # A retry connects while an earlier exception is being handled.
         self._handling_at_makefile = self._handling
 
     @property
@@ -243,13 +262,13 @@ class _Socket(socket.socket):
     def _watch_makefile(self, _: object, make: Callable[..., Any], *args: Any, **settings: Any) -> Any:
         file = make(*args, **settings)
         if file.writable():
-            self._handling_at_makefile = sys.exc_info()[1]
+            self._handling_at_makefile = current_exceptions()
         return file
 
     def _watch_files_close(self, _: object, release: Callable[[], None]) -> None:
         """A file that an exception closes has not been written to its end."""
         error = self._exception()
-        if error is not self._handling_at_makefile and _a_writing_file_is_closing() and self._is_cut_short_by(error):
+        if id(error) not in self._handling_at_makefile and _a_writing_file_is_closing() and self._is_cut_short_by(error):
             self._cut_short = True
         release()
 
@@ -367,8 +386,7 @@ class _Socket(socket.socket):
             self.connection.close_cleanly()
 
     def _exception(self) -> BaseException | None:
-        error = sys.exc_info()[1]
-        return None if error is self._handling else error
+        return next((error for key, error in current_exceptions().items() if key not in self._handling), None)
 
     def _is_failing(self) -> bool:
         """Reports whether a new exception is cutting the stream short. A copy asks that for its original."""

@@ -56,6 +56,20 @@ def caller(module: str, kind: str) -> Any:
     return None
 
 
+def current_exceptions() -> dict[int, BaseException]:
+    """Returns the exceptions that this thread is raising or handling, by their `id`.
+
+    An `ExitStack` catches what one of its callbacks raises, and keeps that to itself while it runs the others.
+    """
+    found = [sys.exc_info()[1]]
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_globals.get("__name__") == "contextlib" and "pending_raise" in frame.f_code.co_varnames:
+            state = frame.f_locals
+            if state.get("pending_raise"):  # Newer Pythons keep it in `exc`.
+                found.append(state["exc"] if "exc" in state else state["exc_details"][1])
+    return {id(error): error for error in found if error is not None}
+
+
 def in_a_finalizer() -> bool:
     return any(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
 

@@ -827,6 +827,50 @@ class Endings(unittest.TestCase):
             raise ValueError
         self.assertEqual(outcomes.get(timeout=30), "reset")
 
+    def test_a_child_whose_descriptors_are_hidden_ends_no_stream_of_a_failed_job(self):
+        listdir = os.listdir
+
+        def hide(path):
+            if path.startswith("/proc/") and not path.startswith("/proc/self/"):
+                raise PermissionError(path)
+            return listdir(path)
+
+        outcomes = self.serve(read_to_the_end)
+        for hidden in mock.patch("os.listdir", hide), mock.patch("os.readlink", side_effect=PermissionError):
+            with self.assertRaises(ValueError), self.client.coflow() as c:
+                s = c.connect("h1", PORT)
+                child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=s)
+                with hidden:
+                    s.close()
+                child.communicate(bytes(5))
+                time.sleep(0.3)
+                raise ValueError
+            self.assertEqual(outcomes.get(timeout=30), "reset")
+        with subprocess.Popen(["true"]) as zombie, self.client.coflow() as c:  # Nobody but root sees a zombie's descriptors.
+            os.waitid(os.P_PID, zombie.pid, os.WEXITED | os.WNOWAIT)
+            with mock.patch("os.listdir", hide), c.connect("h1", PORT) as s:
+                s.sendall(bytes(5))
+            self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def test_an_exit_stack_ends_no_stream_after_a_callback_has_failed(self):
+        def send(s, fails):
+            with contextlib.ExitStack() as stack:
+                stack.enter_context(contextlib.closing(s))
+                stack.callback(int, "no number" if fails else "0")
+                s.sendall(bytes(5))
+
+        def send_whole(c):
+            with c.connect("h1", PORT) as s:
+                s.sendall(bytes(5))
+                s.close()
+
+        outcomes = self.serve(read_to_the_end)
+        self.check_a_try(outcomes, send, "a clean end after 5 bytes")
+        with self.client.coflow(timeout=30) as c, contextlib.suppress(ValueError), contextlib.ExitStack() as stack:
+            stack.callback(send_whole, c)  # The failure is older than its socket.
+            stack.callback(int, "no number")
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
     def test_a_copy_that_is_left_open_holds_up_no_reset(self):
         outcomes = self.serve(read_to_the_end)
         with self.assertRaises(shufflefair.Error), self.client.coflow(timeout=20) as c:

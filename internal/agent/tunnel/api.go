@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -181,7 +180,7 @@ func relay[In any](s *Service, call func(context.Context, *client.Client, In) (a
 			refuse(w, &Error{BadToken, "no token: send the header 'Authorization: Bearer TOKEN'"})
 			return
 		}
-		ctx := context.WithValue(r.Context(), tokenKey{}, tokenDigest(sha256.Sum256([]byte(token))))
+		ctx := context.WithValue(r.Context(), tokenKey{}, strings.TrimSpace(token))
 		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 		defer cancel()
 		out, err := call(ctx, caller, in)

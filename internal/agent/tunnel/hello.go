@@ -8,12 +8,14 @@ import (
 	"maps"
 	"net"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A greeting may name a server on this host, to learn at once whether other hosts' tunnels will reach it.
@@ -90,7 +92,7 @@ func (s *Service) checkServer(ctx context.Context, g greeting) error {
 const maxStanding = 4096
 
 type (
-	tokenKey    struct{} // under which a relayed call's context has its tokenDigest
+	tokenKey    struct{} // under which a relayed call's context has its token
 	tokenDigest [sha256.Size]byte
 )
 
@@ -99,12 +101,14 @@ type standingTickets map[tokenDigest]keptTicket
 type keptTicket struct {
 	text   string
 	tenant coflow.Tenant
+	issuer string // the authority behind it
+	token  string // with which to ask for another; it is never written anywhere
 }
 
 // keep makes room at the cost of the tenant that has most, since a tenant can spell its token in countless ways.
-func (all standingTickets) keep(token tokenDigest, ticket string) {
-	claims, _ := trust.ReadTicket(ticket) // It comes from the coordinators.
-	if len(all) >= maxStanding {
+func (all standingTickets) keep(ticket keptTicket) {
+	digest := sha256.Sum256([]byte(ticket.token))
+	if _, known := all[digest]; !known && len(all) >= maxStanding {
 		held := map[coflow.Tenant]int{}
 		var greediest coflow.Tenant
 		for _, kept := range all {
@@ -115,25 +119,89 @@ func (all standingTickets) keep(token tokenDigest, ticket string) {
 		}
 		maps.DeleteFunc(all, func(_ tokenDigest, kept keptTicket) bool { return kept.tenant == greediest })
 	}
-	all[token] = keptTicket{ticket, claims.Tenant}
+	all[digest] = ticket
+}
+
+func (s *Service) keepStanding(token, ticket string) {
+	claims, _ := trust.ReadTicket(ticket) // It comes from the coordinators.
+	kept := keptTicket{ticket, claims.Tenant, s.node.Trust.TicketIssuer(ticket), strings.Clone(token)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.standing.keep(kept)
 }
 
 // standingTicket asks the coordinators, which checks the token. If none answers, the last answer for that token stands,
 // so that a job can start during an outage on a host where its tenant has run before.
 func (s *Service) standingTicket(ctx context.Context, caller *client.Client) (string, error) {
-	token := ctx.Value(tokenKey{}).(tokenDigest)
+	token := ctx.Value(tokenKey{}).(string)
 	ticket, err := caller.StandingTicket(ctx)
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if err == nil {
-		s.standing.keep(token, ticket)
+		s.keepStanding(token, ticket)
 		return ticket, nil
 	}
-	ticket = s.standing[token].text
+	digest := sha256.Sum256([]byte(token))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ticket = s.standing[digest].text
 	_, unusable := s.node.Trust.CheckTicket(ticket, time.Now())
 	if unusable != nil || withCode(relayed(err)).Code != NoCoordinator {
-		delete(s.standing, token)
+		delete(s.standing, digest)
 		return "", err
 	}
 	return ticket, nil
+}
+
+// maxRenewalGap bounds the pause after a round of renewals that has left some undone. It doubles from a second, since the
+// leader and this host may have different authorities for many minutes.
+const maxRenewalGap = time.Minute
+
+// followAuthority renews the kept tickets when this host's certificate comes from a new authority, until the service closes.
+// The old one will be retired, which voids its tickets, and an outage may come before the next greeting.
+func (s *Service) followAuthority() {
+	var issuer string
+	var gap time.Duration
+	var tried time.Time
+	for clock.Pause(s.ctx, time.Second) {
+		if now := s.node.Trust.Issuer(); now != issuer {
+			issuer, gap = now, 0
+		}
+		tokens := s.outdatedStanding(issuer)
+		if len(tokens) == 0 || time.Since(tried) < gap {
+			continue
+		}
+		for _, token := range tokens {
+			s.renewStanding(token)
+		}
+		tried, gap = time.Now(), min(max(2*gap, time.Second), maxRenewalGap)
+		if len(s.outdatedStanding(issuer)) == 0 {
+			s.log.Info("the standing tickets are now those of the new authority")
+		}
+	}
+}
+
+// outdatedStanding returns the tokens whose tickets come from another authority than issuer.
+func (s *Service) outdatedStanding(issuer string) (tokens []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, kept := range s.standing {
+		if kept.issuer != issuer {
+			tokens = append(tokens, kept.token)
+		}
+	}
+	return tokens
+}
+
+// renewStanding leaves the old ticket in place if no coordinator answers.
+func (s *Service) renewStanding(token string) {
+	ctx, cancel := context.WithTimeout(s.ctx, relayTimeout)
+	defer cancel()
+	caller := s.coordinators.Load().As(token)
+	defer caller.Close()
+	if ticket, err := caller.StandingTicket(ctx); err == nil {
+		s.keepStanding(token, ticket)
+	} else if withCode(relayed(err)).Code != NoCoordinator {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.standing, sha256.Sum256([]byte(token)))
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -70,9 +71,7 @@ func TestStandingTicketOpensOnlyTunnelsAndNeedsNoCoordinator(t *testing.T) {
 }
 
 func TestAStandingTicketOutlastsAChangeOfAuthority(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S44", Symptom: "in the outage, hello got .no_coordinator", Parallel: true}) {
-		return
-	}
+	testenv.Long(t)
 	b := newTestbed(t)
 	token := b.Secrets.TenantTokens[cluster.DefaultTenant]
 	if _, refusal := b.hello(token, ""); refusal != "" {
@@ -92,9 +91,18 @@ func TestAStandingTicketOutlastsAChangeOfAuthority(t *testing.T) {
 	follow(member.Trust(next))
 	follow(member.SignWith(next))
 	follow(member.Retire())
+	for !strings.Contains(b.log("h0"), "the standing tickets are now those of the new authority") {
+		if !clock.Pause(b.ctx, 50*time.Millisecond) {
+			t.Fatal("the agent has not renewed its standing tickets")
+		}
+	}
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	if _, refusal := b.hello(token, ""); refusal != "" {
-		t.Errorf("in the outage, hello got %q", refusal)
+	ticket, refusal := b.hello(token, "")
+	if refusal != "" {
+		t.Fatalf("in the outage, hello got %q", refusal)
+	}
+	if _, err := entrance.CheckTicket(ticket, time.Now()); err != nil {
+		t.Errorf("in the outage, hello gave a ticket that the new authority does not vouch for: %v", err)
 	}
 }
 

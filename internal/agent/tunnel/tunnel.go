@@ -137,6 +137,7 @@ func (s *Service) listen() error {
 		return err
 	}
 	s.running.Go(s.followCoordinators)
+	s.running.Go(s.followAuthority)
 	listener, err := net.ListenTCP("tcp", s.address)
 	if err != nil {
 		return err

@@ -165,6 +165,32 @@ func (k *keyring) verifyTicket(ticket string) (claims, error) {
 	return c, nil
 }
 
+// Issuer names the authority that has signed this node's certificate. While one replaces another, that is the one which stays
+// as soon as the node has renewed.
+func (n *Node) Issuer() string {
+	k := n.current()
+	return k.nameRoot(func(root *x509.Certificate) bool { return k.cert.Leaf.CheckSignatureFrom(root) == nil })
+}
+
+// TicketIssuer is like Issuer, for the authority that has endorsed a ticket's key. It is empty if no trusted one has.
+func (n *Node) TicketIssuer(ticket string) string {
+	_, raw, err := decodeTicket(ticket)
+	if err != nil {
+		return ""
+	}
+	endorsed := raw[signedSize:]
+	return n.current().nameRoot(func(root *x509.Certificate) bool {
+		return signedBy(root, endorsementLabel, endorsed[:keySize], endorsed[keySize:])
+	})
+}
+
+func (k *keyring) nameRoot(chosen func(*x509.Certificate) bool) string {
+	if i := slices.IndexFunc(k.roots, chosen); i >= 0 {
+		return string(k.roots[i].RawSubjectPublicKeyInfo)
+	}
+	return ""
+}
+
 // endorses reports whether a trusted authority has signed a ticket key. It caches each success, because this check costs
 // more than the rest of a ticket, and would delay each coflow's first byte.
 func (k *keyring) endorses(endorsed []byte) bool {

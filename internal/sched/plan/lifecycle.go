@@ -59,6 +59,7 @@ type lifecycle struct {
 
 	marks         marks
 	marksWait     marksWait
+	attemptsWait  attemptsWait
 	witnesses     witnessWait
 	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without marks
 
@@ -152,6 +153,9 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 		}
 		return
 	}
+	if ack.Attempt > 0 {
+		c.expectEarlierAttempts(now, ack)
+	}
 	if c.settled.Acked.Has(ack.Flow) {
 		c.unsized--
 		return
@@ -177,7 +181,7 @@ func (c *activeCoflow) completeIfAcked(now coflow.Time) {
 		c.failIfLost()
 	case !c.allAcked(now) || c.tallies.unsettled() != nil:
 		c.marksWait = marksWait{}
-	case !c.awaitsMarks(now) && !c.awaitsWitnesses(now):
+	case !c.awaitsMarks(now) && !c.awaitsWitnesses(now) && !c.awaitsEarlierAttempts(now):
 		c.end(coflow.Complete, "")
 	}
 }

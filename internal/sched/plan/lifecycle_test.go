@@ -310,9 +310,6 @@ func TestAFinalCountHasARetryThatTheLeaderHadNotHeardOf(t *testing.T) {
 
 // The report of the first attempt's receiver is a moment behind that of the second's.
 func TestAFinalCountHasAnAttemptThatWasAbortedJustBefore(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S42", Symptom: "it completed with 100 bytes"}) {
-		return
-	}
 	l := newTerm(t, Progress{})
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
 	retry := ack(0, 2)
@@ -321,6 +318,31 @@ func TestAFinalCountHasAnAttemptThatWasAbortedJustBefore(t *testing.T) {
 	l.report(1, wire.Report{Marks: []wire.Mark{{Coflow: 1, Bytes: 40, Sink: wire.HostSink(1)}}})
 	l.beat(2*time.Second, 1)
 	l.wantComplete(flowSize + 40)
+}
+
+// The leader has heard of the first attempt while it ran, and not yet of its last bytes.
+func TestAFinalCountHasTheLastBytesOfAnAttemptThatWasAbortedJustBefore(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	first := func(n coflow.Bytes, open uint32) wire.Report {
+		r := receiving(n, open)
+		r.Marks = []wire.Mark{{Coflow: 1, Bytes: n, Sink: wire.HostSink(1)}}
+		return r
+	}
+	l.report(1, first(10, 1))
+	retry := ack(0, 2)
+	retry.Acks[0].Attempt = 1
+	l.report(2, retry)
+	l.report(1, first(40, 0))
+	l.wantComplete(flowSize + 40)
+}
+
+func TestAnAttemptThatNeverMovedDelaysItsCoflowOnlyBriefly(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.report(2, attempt(0, 1, wire.Delivered, 2))
+	l.beat(attemptsPatience+100*time.Millisecond, 2)
+	l.want(coflow.Complete, "")
 }
 
 func TestAFlowThatIsDeliveredAgainCountsOnceTowardsTheLimit(t *testing.T) {

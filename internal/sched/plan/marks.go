@@ -361,6 +361,59 @@ func (c *activeCoflow) awaitsMarks(now coflow.Time) bool {
 	return false
 }
 
+// attemptsPatience is long enough for every host that is in contact to make its next report.
+const attemptsPatience = wire.MaxReportGap + wire.Heartbeat/2
+
+// An attemptsWait is that of a coflow in which a retry has just been the first attempt to deliver its flow. The earlier attempts
+// may have run between other hosts, whose reports it has overtaken.
+type attemptsWait struct {
+	ends     coflow.Time
+	unmarked bool // One of them has no mark. It has moved nothing, or none of its hosts has told of it yet.
+	listed   bool // The coflow is in its shard's awaitingAttempts.
+}
+
+// expectEarlierAttempts begins the wait, unless all of them are known to have had the retry's receiver, which reports in order.
+func (c *activeCoflow) expectEarlierAttempts(now coflow.Time, delivered wire.Acked) {
+	var unmarked, moved bool
+	for attempt := uint32(0); attempt < delivered.Attempt && !unmarked; attempt++ {
+		mark := c.marks.open[markKey{delivered.Flow, uint64(attempt)}]
+		unmarked = mark.bytes == 0
+		moved = moved || !unmarked && mark.sink.Sink != wire.HostSink(delivered.Receiver)
+	}
+	if w := &c.attemptsWait; unmarked || moved {
+		w.unmarked = unmarked || w.unmarked && now < w.ends
+		w.ends = now + attemptsPatience
+	}
+}
+
+// awaitsEarlierAttempts reports whether the count must not be made final yet, because it may lack an aborted attempt. A host
+// tells such an attempt's last mark no later than that its flow has closed.
+func (c *activeCoflow) awaitsEarlierAttempts(now coflow.Time) bool {
+	w := &c.attemptsWait
+	if now >= w.ends || !w.unmarked && c.open == 0 {
+		return false
+	}
+	if !w.listed {
+		w.listed = true
+		c.shard.awaitingAttempts = append(c.shard.awaitingAttempts, c)
+	}
+	return true
+}
+
+// reviewAttemptsWaits has the coflows looked at again whose waits are over, since no acknowledgement may come to do that.
+func (s *coflowShard) reviewAttemptsWaits(now coflow.Time) {
+	s.awaitingAttempts = slices.DeleteFunc(s.awaitingAttempts, func(c *activeCoflow) bool {
+		if c.awaitsEarlierAttempts(now) {
+			return false
+		}
+		c.attemptsWait.listed = false
+		if !c.ended.Ended() {
+			s.toComplete = append(s.toComplete, c)
+		}
+		return true
+	})
+}
+
 // lookAgainSoon follows a host's last marks, which may be all that the coflow has waited for.
 func (c *activeCoflow) lookAgainSoon() {
 	if c.marksWait.nextLook != 0 {

@@ -124,6 +124,7 @@ func (s *coflowShard) applyReports(now coflow.Time, shard int) {
 	s.applyMarks(shard)
 	s.applyTallies(now, shard)
 	s.applyAcks(now, shard)
+	s.reviewAttemptsWaits(now)
 	for _, c := range s.toComplete {
 		c.completeIfAcked(now)
 	}
