@@ -316,6 +316,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [K16: A Python block succeeded with bytes in a wrapper](a-python-block-succeeded-with-bytes-in-a-wrapper.md)
 - 2027-01-06 [K91: A failed try ended cleanly when its job went on](a-failed-try-ended-cleanly-when-its-job-went-on.md)
 - 2027-01-06 [K92: A dropped file ended a failed stream](a-dropped-file-ended-a-failed-stream.md)
+- 2027-01-06 [K135: The next connect ended a child's stream](the-next-connect-ended-a-childs-stream.md)
 - 2027-01-06 [T210: A socket that was left behind passed for whole](a-socket-that-was-left-behind-passed-for-whole.md)
 - 2027-01-06 [K132: A hidden child ended a failed stream](a-hidden-child-ended-a-failed-stream.md)
 - 2027-01-06 [C64: A slow program behind recv was abandoned](a-slow-program-behind-recv-was-abandoned.md)

@@ -538,11 +538,17 @@ class Connection:
             return False
         return bool(state == CLOSE_WAIT and received > 1 and since_received <= since_sent)  # The FIN counts as a byte.
 
+    def _is_shared(self) -> bool:
+        """Reports whether another descriptor may still write. It then stays so until the block ends, since asking is slow."""
+        s = self.socket
+        s._duplicated = s._duplicated or (s._exposed and self.has_copy()) or self.is_inherited()
+        return s._duplicated and not s._whole
+
     def is_over(self) -> bool:
         """Reports whether the program has closed the socket, and the agent has said how the connection ended."""
         if not self._program_has_closed():
             return False
-        if self.server_has_answered_and_hung_up():
+        if self.server_has_answered_and_hung_up() and not self._is_shared():
             self._send_end()
             self.close_cleanly()
         self.withheld = self._kept.fileno() >= 0

@@ -852,6 +852,22 @@ class Endings(unittest.TestCase):
                 s.sendall(bytes(5))
             self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
+    def test_the_next_connect_ends_no_stream_that_a_child_has_yet_to_write(self):
+        def greet(connection):
+            connection.sendall(b"hi")
+            connection.shutdown(socket.SHUT_WR)
+            return read_to_the_end(connection)
+
+        outcomes = self.serve(greet)
+        with self.client.coflow(timeout=30) as c:
+            with c.connect("h1", PORT) as s:
+                while s.recv(2):
+                    pass
+                child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=s)
+            c.connect("h1", PORT)
+            child.communicate(bytes(5))
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
     def test_an_exit_stack_ends_no_stream_after_a_callback_has_failed(self):
         def send(s, fails):
             with contextlib.ExitStack() as stack:

@@ -73,6 +73,7 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_grandchild_ends_no_stream_of_a_failed_job",
 		"a_child_whose_descriptors_are_hidden_ends_no_stream_of_a_failed_job",
 		"an_exit_stack_ends_no_stream_after_a_callback_has_failed",
+		"the_next_connect_ends_no_stream_that_a_child_has_yet_to_write",
 		"a_copy_that_is_left_open_holds_up_no_reset",
 		"only_a_socket_that_asyncio_has_shown_is_searched_for_copies",
 		"a_socket_whose_descriptor_was_not_copied_ends_at_once",
