@@ -61,6 +61,7 @@ type binding struct {
 	// owner releases the binding.
 	unasked    atomic.Bool
 	releasedAt atomic.Pointer[uint64] // the offset of the owner's order; kept only for such a binding
+	inDoubt    atomic.Bool            // The agent is resetting its socket, or a write has met that reset.
 
 	// Each of these is closed when the binding is done with a step. The next binding waits for that.
 	read    chan struct{} // it has read its last byte from the socket
@@ -119,7 +120,7 @@ func (c *pooled) endBinding(l *binding, offset *uint64) bool {
 // isWhole reports whether a binding that has read its last byte is known to have all that the client writes under its coflow.
 func (l *binding) isWhole() bool {
 	released := l.releasedAt.Load()
-	return !l.unasked.Load() || released != nil && *released <= l.sent
+	return !l.unasked.Load() || released != nil && *released <= l.sent && !l.inDoubt.Load()
 }
 
 // carryBinding carries a binding to its end, and returns nil if both programs have taken all of its bytes. The incoming
@@ -355,8 +356,14 @@ func (c *pooled) checkNothingFollows(l *binding, serverClosed bool) error {
 	if serverClosed {
 		c.awaitRelease(l, nextRequestGrace+rand.N(nextRequestGrace)) // No client's own timer lines up with this.
 	}
-	if l.releasedAt.Load() == nil && c.ctx.Err() == nil && c.socket.resetIfWritten(l.sent) {
-		if serverClosed { // The owner's order may yet tell of a write that has met the reset.
+	var reset, missed bool
+	if l.releasedAt.Load() == nil && c.ctx.Err() == nil {
+		l.inDoubt.Store(true) // An order without an offset would find nothing written to a socket that has been reset.
+		reset, missed = c.socket.resetIfWritten(l.sent)
+		l.inDoubt.Store(missed)
+	}
+	if reset {
+		if serverClosed { // The owner's order may yet tell of a write that no trap has caught.
 			c.awaitRelease(l, nextRequestGrace)
 		}
 		l.releasedAt.CompareAndSwap(nil, &l.sent)
@@ -384,20 +391,21 @@ func (c *pooled) awaitRelease(l *binding, patience time.Duration) {
 	}
 }
 
-// resetIfWritten resets a socket whose program has written just so many bytes, and reports whether it has.
-func (s *socket) resetIfWritten(n uint64) bool {
+// resetIfWritten resets a socket whose program has written just so many bytes, and reports whether it has. It also reports
+// whether it has missed a further write, which no later look might show.
+func (s *socket) resetIfWritten(n uint64) (reset, missed bool) {
 	if own, closed := stateOf(s.conn); closed == nil && own.reset { // The kernel's count may now include a FIN.
 		raw, err := s.conn.SyscallConn()
-		return err == nil && bytesWaiting(raw) == 0
+		return err == nil && bytesWaiting(raw) == 0, false
 	}
-	if s.writtenSoFar() != n {
-		return false
+	trap := s.setTrap()
+	written := s.writtenSoFar()
+	if own, closed := stateOf(s.conn); written != n || closed != nil || own.received > n { // This look is the quicker, so it comes last.
+		return false, trap != nil && trap.remove()
 	}
-	if own, closed := stateOf(s.conn); closed != nil || own.received > n { // This look is the quicker, so it comes last.
-		return false
-	}
+	missed = trap != nil && trap.spring()
 	s.reset()
-	return true
+	return true, missed
 }
 
 // peek returns what a read of one byte would, but takes no byte and does not wait.

@@ -36,6 +36,14 @@ func mayLackItsStart(*net.TCPConn) bool { return false }
 
 func hasDropped(*net.TCPConn) bool { return false }
 
+type writeTrap struct{}
+
+func (*socket) setTrap() *writeTrap { return nil }
+
+func (*writeTrap) remove() (caught bool) { return false }
+
+func (*writeTrap) spring() (caught bool) { return false }
+
 func handshakesAt(netip.Addr) (map[uint16][]netip.AddrPort, error) { return nil, errHidden }
 
 func bytesWaiting(syscall.RawConn) int { return 0 }

@@ -251,9 +251,8 @@ func TestBytesThatFollowAPoolsCloseBelongToTheirCoflow(t *testing.T) {
 
 // After its server's close, the client writes a little later in each round. The write must hit a window of microseconds to show the bug.
 func TestAWriteJustBeforeTheResetOfAPooledConnectionMakesNoCompleteCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K100", Symptom: "without its last byte", Sometimes: true, Parallel: true}) {
-		return
-	}
+	testenv.Long(t)
+	t.Parallel()
 	b := newPoolbed(t, 0)
 	for id := range uint64(20) {
 		cf := b.register()

@@ -35,6 +35,12 @@ func dropSegments(raw syscall.RawConn, flags tcpFlags) (err error) {
 
 // hasDropped reports whether a socket may have dropped a segment.
 func hasDropped(conn *net.TCPConn) bool {
+	drops, err := dropsOf(conn)
+	return err != nil || drops > 0
+}
+
+// dropsOf returns how many segments a socket has dropped.
+func dropsOf(conn syscall.Conn) (uint32, error) {
 	var memory [unix.SK_MEMINFO_VARS]uint32
 	length, errno := uint32(unsafe.Sizeof(memory)), unix.EBADF
 	if raw, err := conn.SyscallConn(); err == nil {
@@ -42,7 +48,10 @@ func hasDropped(conn *net.TCPConn) bool {
 			_, _, errno = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&length)), 0)
 		})
 	}
-	return errno != 0 || memory[unix.SK_MEMINFO_DROPS] > 0
+	if errno != 0 {
+		return 0, errno
+	}
+	return memory[unix.SK_MEMINFO_DROPS], nil
 }
 
 // ignoreSegments makes a listener deaf, which takes no capability. It asks for a hop limit that no segment has.
