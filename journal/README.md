@@ -210,6 +210,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K95: A port closed on a handshake](a-port-closed-on-a-handshake.md)
 - 2027-01-06 [K96: A closed socket did not outlast its wait](a-closed-socket-did-not-outlast-its-wait.md)
 - 2027-01-06 [K98: An exit gave up on a busy server](an-exit-gave-up-on-a-busy-server.md)
+- 2027-01-06 [S45, A150: A parked connection outlived its other end](a-parked-connection-outlived-its-other-end.md)
 - 2027-01-06 [K113, K120: A repeated dial reached its server twice](a-repeated-dial-reached-its-server-twice.md)
 - 2027-01-06 [K111: Other sockets held up a port for one connection](other-sockets-held-up-a-port-for-one.md)
 - 2027-01-06 [T240: A SYN cookie could swallow a stream's first bytes](a-syn-cookie-could-swallow-first-bytes.md)

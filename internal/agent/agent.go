@@ -90,6 +90,7 @@ type Agent struct {
 	offers       map[coflow.ID]map[coflow.FlowKey]*host.Inbound // flows that have no reader
 	listeners    map[coflow.ID]*listener
 	observer     Observer
+	hangups      []*hangup
 	windows      windowPool
 	receipts     receipts
 	counts       Counts

@@ -164,6 +164,7 @@ func (a *Agent) establish(l *link, m *greetedConn, conn *sock.Conn) {
 		a.transmit(l, &l.early[i].Message)
 	}
 	l.early = nil
+	a.tellLinked(l)
 	a.running.Go(func() { a.serveLinkConn(l, conn, func() error { return a.readLink(l) }) })
 }
 

@@ -46,6 +46,9 @@ func (a *Agent) maintainLinks() {
 		a.lock()
 		var cold []coflow.Host
 		neighbours := a.directory.neighbours(a.Host(), a.options.WarmLinks)
+		owed := a.repeatHangups() // Those peers are dialled too.
+		neighbours = slices.DeleteFunc(neighbours, func(peer coflow.Host) bool { return owed[peer] })
+		neighbours = append(slices.Collect(maps.Keys(owed)), neighbours...)
 		for _, peer := range neighbours {
 			w := warm[peer]
 			switch l := a.links[coflow.Egress][peer]; {

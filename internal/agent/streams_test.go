@@ -386,6 +386,7 @@ type tunnelObserver chan string
 func (tunnelObserver) Unreachable(string, error)     {}
 func (tunnelObserver) HungUp(coflow.FlowKey, string) {}
 func (tunnelObserver) Revoked(error)                 {}
+func (tunnelObserver) Linked(string, uint64)         {}
 func (tunnelObserver) CatchUp()                      {}
 func (o tunnelObserver) Offered(_ coflow.FlowKey, from, header string, _ bool) {
 	o <- from + " " + header

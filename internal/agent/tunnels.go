@@ -29,6 +29,8 @@ type Observer interface {
 	HungUp(key coflow.FlowKey, from string)
 	// Revoked says that this host has left the cluster, so that Hold now fails.
 	Revoked(why error)
+	// Linked tells of each link that comes up. A host's incarnation changes when its agent restarts.
+	Linked(host string, incarnation uint64)
 	// CatchUp alone is called without the lock. It comes before each lease, and calls FallBehind or BeginSearch for the holds
 	// that programs have asked for by then, and that are yet to be taken. The answer to that lease can then prove to a seal
 	// that nothing is open.
@@ -40,6 +42,11 @@ func (a *Agent) Observe(o Observer) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.observer = o
+	for _, links := range a.links {
+		for _, l := range links {
+			a.tellLinked(l)
+		}
+	}
 }
 
 // Session gives code in this process the streams that a job has, and besides them headers and the flow IDs of tunnels.
@@ -332,22 +339,6 @@ func (a *Agent) letObserverCatchUp() {
 	a.mu.Unlock()
 	if observer != nil {
 		observer.CatchUp()
-	}
-}
-
-// HangUp tells a host that the connection to which a flow belonged is gone, even if that flow and its coflow have ended.
-// It is said only once, and is lost if the link breaks.
-func (a *Agent) HangUp(key coflow.FlowKey, to string) {
-	a.lock()
-	defer a.stepAndUnlock()
-	if peer, known := a.directory.byName[to]; known && a.ctx.Err() == nil {
-		a.sendToPeer(peer.Host, &wire.Message{Kind: wire.Hangup, Key: key})
-	}
-}
-
-func (a *Agent) hearHangup(peer coflow.Host, key coflow.FlowKey) {
-	if a.observer != nil {
-		a.observer.HungUp(key, a.directory.byNumber[peer].Name)
 	}
 }
 

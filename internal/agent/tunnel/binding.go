@@ -35,7 +35,7 @@ type pooled struct {
 	last    *binding // the newest
 	open    int      // how many bindings are not over
 	closing error    // why the connection is to be reset once they are
-	alone   bool     // The exit has gone, so the connection is not worth parking.
+	alone   bool     // The other end has gone, so the connection is not worth parking.
 }
 
 // An abandonment is the reset of a socket whose bindings are not all over.

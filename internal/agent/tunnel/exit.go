@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // exit runs serve for a forward flow that another host has sent here, and tells that host if it fails.
@@ -195,14 +196,30 @@ func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed ag
 	s.mu.Lock()
 	delete(s.exits, key)
 	s.mu.Unlock()
-	<-k.ctx.Done()
-	s.mu.Lock()
-	last := k.key
-	s.mu.Unlock()
-	if withCode(context.Cause(k.ctx)).Code == CoflowClosed { // The entrance may have parked just before the coflow ended.
+	last := k.awaitEnd()
+	// The entrance may have parked before the coflow ended or the server closed, and then no flow tells it.
+	if code := withCode(context.Cause(k.ctx)).Code; code == CoflowClosed || code == TargetFailed {
 		s.agent.HangUp(coflow.FlowKey{Coflow: key.Coflow, Flow: last}, from)
 	}
 	return nil
+}
+
+// parkedLookPeriod is how often an exit looks whether the server of a parked connection has closed.
+const parkedLookPeriod = time.Second
+
+// awaitEnd returns the connection's last forward flow, once it has ended. Nothing else reads a socket that is parked.
+func (k *pooledExit) awaitEnd() coflow.FlowID {
+	mu := &k.slot.service.mu
+	for clock.Pause(k.ctx, parkedLookPeriod) {
+		mu.Lock()
+		if k.open == 0 && k.socket.hungUp() {
+			k.cancel(&Error{TargetFailed, closedByProgram})
+		}
+		mu.Unlock()
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	return k.key
 }
 
 // carry carries a binding to its end. If the connection has broken, it returns the digest of the exit's account.
@@ -261,9 +278,28 @@ func (s observer) HungUp(key coflow.FlowKey, from string) {
 		k.cancel(&Error{ClientFailed, closedByProgram})
 	}
 	if m := s.answered[key.Flow]; m != nil && m.to == from {
-		m.alone = true
-		if m.open == 0 {
-			m.cancel(errGone)
+		m.leaveAloneLocked()
+	}
+}
+
+// Linked resets the pooled connections that a host's earlier agent has left here.
+func (s observer) Linked(host string, incarnation uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if former, known := s.incarnations[host]; known && former != incarnation {
+		for _, k := range s.pooledExits {
+			if k.from == host {
+				k.leaveAloneLocked()
+			}
 		}
+	}
+	s.incarnations[host] = incarnation
+}
+
+// leaveAloneLocked resets a connection whose other end has gone, once its bindings are over.
+func (c *pooled) leaveAloneLocked() {
+	c.alone = true
+	if c.open == 0 {
+		c.cancel(errGone)
 	}
 }

@@ -34,9 +34,7 @@ func TestAStopJustAfterAPooledClientsLastReadFailsNoCoflow(t *testing.T) {
 
 // The park is sent before the entrance has heard of the close.
 func TestAClientIsResetWhenItsParkCrossesItsServersClose(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A150", Symptom: "i/o timeout, want a reset", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	for i := 0; i < 5 && !t.Failed(); i++ {
 		b := newPoolbed(t, 0)
 		near, far := b.dial(1, b.coflow)

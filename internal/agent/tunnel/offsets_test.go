@@ -211,7 +211,7 @@ func TestBytesThatFollowAServersCloseBelongToTheirCoflow(t *testing.T) {
 			near, far := b.dial(1, b.coflow)
 			must(far.Write([]byte("ok")))
 			far.Close()
-			b.awaitForwardFlowsEnd()           // The entrance has heard of the close. After an earlier park it would not (A150).
+			b.awaitForwardFlowsEnd()           // The entrance has heard of the close.
 			time.Sleep(500 * time.Millisecond) // A grace that began now, and not at the read, would be over.
 			if c.parkAt > 0 {
 				b.orderAt(tunnel.OpPark, client.Coflow{}, c.parkAt)

@@ -248,9 +248,7 @@ func TestATunnelWhoseClientClosesInACutFailsNothingWhenItsAgentDies(t *testing.T
 }
 
 func TestAParkedConnectionsServerIsResetWhenItsEntranceRestarts(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S45", Symptom: "the server read to .*timeout", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newPoolbed(t, 0)
 	_, far := b.dial(1, b.coflow)
 	b.park(1, b.coflow)

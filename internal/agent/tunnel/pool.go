@@ -562,8 +562,9 @@ func (p *pool) awaitEnd(m *pooledEntrance) error {
 	if why.Code == Stale && m.interrupted.Load() { // The server may have had a request.
 		why = &Error{PeerUnreachable, "the connection's other end has gone"}
 	}
-	mayBeHeard := why.Code != PeerUnreachable || m.abandoned.Load() != nil // An abandoned one may have sat out a cut.
-	if mayBeHeard && m.answered.Flow != 0 {
+	// An agent that is stopping may have left a binding to the leader, and the server may yet read its last bytes.
+	mayBeLeft := p.ctx.Err() != nil && why.Code == PeerUnreachable && m.abandoned.Load() == nil
+	if !mayBeLeft && m.answered.Flow != 0 {
 		for _, key := range slices.Compact([]coflow.FlowKey{m.answered, m.opened}) {
 			p.agent.HangUp(key, m.to)
 		}

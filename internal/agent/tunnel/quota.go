@@ -6,15 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-const (
-	// defaultMaxTunnels bounds each of a tenant's quotas on a host, so that it cannot use up the agent's files.
-	defaultMaxTunnels = 8192
-	// parkedFor is how long a pooled connection may stay parked. It also frees those whose other end has gone in silence.
-	parkedFor = 5 * time.Minute
-)
+// defaultMaxTunnels bounds each of a tenant's quotas on a host, so that it cannot use up the agent's files.
+const defaultMaxTunnels = 8192
 
 // A role is what a tenant's socket does on this host. Each role has a quota of its own: with a common one, ports could
 // leave no room for their connections, and two full hosts could each hold what the other needs.
@@ -88,7 +85,7 @@ func (l *slot) parkLocked(evict func(error)) {
 	if l.quota != nil && l.parking == nil {
 		l.evict = evict
 		l.parking = l.quota.parked.PushBack(l)
-		l.expiry = time.AfterFunc(parkedFor, func() { evict(&Error{Stale, "the connection was parked for too long"}) })
+		l.expiry = time.AfterFunc(agent.ParkedFor, func() { evict(&Error{Stale, "the connection was parked for too long"}) })
 	}
 }
 

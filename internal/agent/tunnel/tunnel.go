@@ -80,6 +80,7 @@ type Service struct {
 	answered        map[coflow.FlowID]*pooledEntrance   // the same, by their last forward flow that was answered
 	pooledExits     map[coflow.FlowID]*pooledExit       // pooled connections that leave here, by their last forward flow
 	dialFailedAt    map[string]time.Time                // when a dial of each host's agent last failed
+	incarnations    map[string]uint64                   // of the agent to which each host's last link led
 	quotas          map[account]*quota
 	standing        standingTickets
 	outcomes        map[Code]uint64
@@ -101,6 +102,7 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		answered:        map[coflow.FlowID]*pooledEntrance{},
 		pooledExits:     map[coflow.FlowID]*pooledExit{},
 		dialFailedAt:    map[string]time.Time{},
+		incarnations:    map[string]uint64{},
 		quotas:          map[account]*quota{},
 		standing:        standingTickets{},
 		outcomes:        map[Code]uint64{},

@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// A parked connection has no flow, so only a Hangup tells one end that the other has gone. That message has no answer,
+// and may be lost with its link. So it is said again on each new link, until one has outlived it for long enough.
+
+// ParkedFor is how long a pooled connection may stay parked. It also frees those whose other end has gone in silence.
+const ParkedFor = 5 * time.Minute
+
+const (
+	// hangupHeardAfter is well beyond linkUserTimeout, after which a link that delivers nothing has broken.
+	hangupHeardAfter = 10 * time.Second
+	// maxHangups bounds those that are kept. Any further one is said only once.
+	maxHangups = 1 << 15
+)
+
+// A hangup is one that its peer may not have heard.
+type hangup struct {
+	peer          coflow.Host
+	key           coflow.FlowKey
+	link          *link // on which it was last said
+	since, saidAt coflow.Time
+}
+
+// HangUp tells a host that the connection to which a flow belonged is gone, even if that flow and its coflow have ended.
+// The host may be told more than once.
+func (a *Agent) HangUp(key coflow.FlowKey, to string) {
+	a.lock()
+	defer a.stepAndUnlock()
+	if peer, known := a.directory.byName[to]; known && a.ctx.Err() == nil {
+		h := &hangup{peer: peer.Host, key: key, since: a.now}
+		a.say(h)
+		if len(a.hangups) < maxHangups {
+			a.hangups = append(a.hangups, h)
+		}
+	}
+}
+
+func (a *Agent) say(h *hangup) {
+	a.sendToPeer(h.peer, &wire.Message{Kind: wire.Hangup, Key: h.key})
+	h.link, h.saidAt = a.links[coflow.Egress][h.peer], a.now
+}
+
+// repeatHangups says again those whose links have been replaced. It returns the peers to which any is still owed.
+func (a *Agent) repeatHangups() map[coflow.Host]bool {
+	owed := map[coflow.Host]bool{}
+	a.hangups = slices.DeleteFunc(a.hangups, func(h *hangup) bool {
+		switch l := a.links[coflow.Egress][h.peer]; {
+		case a.now-h.since > ParkedFor || a.directory.isRevoked(h.peer):
+			return true
+		case l == nil || l.conn == nil:
+			h.saidAt = a.now
+		case l != h.link:
+			a.say(h)
+		case a.now-h.saidAt > hangupHeardAfter:
+			return true
+		}
+		owed[h.peer] = true
+		return false
+	})
+	return owed
+}
+
+func (a *Agent) hearHangup(peer coflow.Host, key coflow.FlowKey) {
+	if a.observer != nil {
+		a.observer.HungUp(key, a.directory.byNumber[peer].Name)
+	}
+}
+
+func (a *Agent) tellLinked(l *link) {
+	if a.observer != nil && l.conn != nil {
+		a.observer.Linked(a.directory.byNumber[l.peer].Name, l.incarnation)
+	}
+}
