@@ -195,6 +195,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T223: A FIN before a reset passed for a byte](a-fin-before-a-reset-passed-for-a-byte.md)
 - 2027-01-06 [T226: A reset met a client's own timer](a-reset-met-a-clients-own-timer.md)
 - 2027-01-06 [K100, in part: A write fell between a look and a reset](a-write-fell-between-a-look-and-a-reset.md)
+- 2027-01-06 [T227, in part: A stop came before a last look](a-stop-came-before-a-last-look.md)
 
 ### Tunnels and pools
 

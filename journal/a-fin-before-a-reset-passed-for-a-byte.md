@@ -14,4 +14,4 @@
 
 **Test.** `TestAClientThatEndsAndResetsAfterItsServersCloseHasWrittenNoMore` in `internal/agent/tunnel`.
 
-**Still open.** The same tester found that a sound coflow also fails if the entrance's agent is stopped or killed during T202's grace. That is T227 in the [known issues](../README.md#known-issues), and `TestAStopJustAfterAPooledClientsLastReadFailsNoCoflow` shows it.
+**Found with it.** The same tester found that a sound coflow also fails if the entrance's agent is stopped or killed during T202's grace. That is T227, which [has been mended for a stop](a-stop-came-before-a-last-look.md).

@@ -11,11 +11,21 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// The server has answered and closed. The client has read that answer, and writes nothing more.
 func TestAStopJustAfterAPooledClientsLastReadFailsNoCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T227", Symptom: "although all was read", Parallel: true}) {
+	testenv.Long(t)
+	t.Parallel()
+	endAgentAfterLastRead(t, fault.RestartAgent)
+}
+
+func TestAKillJustAfterAPooledClientsLastReadFailsNoCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T227", Symptom: "although all was read", Sometimes: true, Parallel: true}) {
 		return
 	}
+	endAgentAfterLastRead(t, fault.KillAgent)
+}
+
+// The server has answered and closed. The client has read that answer, and writes nothing more.
+func endAgentAfterLastRead(t *testing.T, end fault.Kind) {
 	for range 10 { // On a crowded machine the stop may come too late.
 		bed := startTestbed(t, 0, true)
 		b := poolbed{bed, bed.openPool(), bed.listen(allowedPort)}
@@ -25,11 +35,25 @@ func TestAStopJustAfterAPooledClientsLastReadFailsNoCoflow(t *testing.T) {
 		b.awaitForwardFlowsEnd()
 		must(io.ReadFull(near, make([]byte, 2)))
 		time.Sleep(100 * time.Millisecond) // The entrance sees the read.
-		b.check(must(b.Inject(b.ctx, fault.RestartAgent, 0))())
+		b.check(must(b.Inject(b.ctx, end, 0))())
 		if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
 			t.Fatalf("the coflow is %v although all was read: %s", cf.State, cf.Reason)
 		}
 	}
+}
+
+func TestAStopHidesNoWriteThatFollowsAServersClose(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t, 0, true)
+	b := poolbed{bed, bed.openPool(), bed.listen(allowedPort)}
+	near, far := b.dial(1, b.coflow)
+	must(far.Write([]byte("ok")))
+	far.Close()
+	b.awaitForwardFlowsEnd()
+	must(near.Write([]byte{1}))
+	must(io.ReadFull(near, make([]byte, 2)))
+	b.check(must(b.Inject(b.ctx, fault.RestartAgent, 0))())
+	b.expectLoss()
 }
 
 // The park is sent before the entrance has heard of the close.

@@ -115,6 +115,8 @@ const (
 	// closingGrace is how long a connection that its owner has closed may take to finish its bindings. If its programs have
 	// read all that was sent, that takes a round trip, and its coflow has then lost nothing.
 	closingGrace = time.Second
+	// stopGrace is how long a stop waits for last looks. One takes up to three times nextRequestGrace.
+	stopGrace = 2 * time.Second
 	// movedGrace is how long a connection that has been moved keeps its program waiting for a far agent that cannot be dialled.
 	movedGrace = 5 * time.Second
 	// parkGrace is how long an owner has to park a connection whose far agent cannot be dialled, from its last read or write.
@@ -632,6 +634,28 @@ func (s observer) Revoked(why error) {
 	for p := range s.pools {
 		for _, m := range p.members {
 			m.cancel(why)
+		}
+	}
+}
+
+// awaitLastLooks comes before a stop. It gives stopGrace to the bindings that have ended unasked, and whose clients have read
+// all of them. Those mostly wait only for checkNothingFollows, and a reset would fail their coflows.
+func (s *Service) awaitLastLooks() {
+	ending := map[*binding]*socket{}
+	s.mu.Lock()
+	for _, toHost := range s.pooledEntrances {
+		for m := range toHost {
+			if m.open > 0 && m.last.unasked.Load() && isClosed(m.last.written) {
+				ending[m.last] = m.socket
+			}
+		}
+	}
+	s.mu.Unlock()
+	ctx, cancel := context.WithTimeout(s.ctx, stopGrace)
+	defer cancel()
+	for l, client := range ending {
+		if client.hasTaken(l.received) {
+			awaitAll(ctx, l.over)
 		}
 	}
 }

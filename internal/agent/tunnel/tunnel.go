@@ -223,6 +223,7 @@ func (s *Service) ownHost() string {
 
 // Close resets every connection. Call it before closing the agent.
 func (s *Service) Close() error {
+	s.awaitLastLooks()
 	s.mu.Lock()
 	s.cancel(&Error{PeerUnreachable, "the agent of " + s.node.Self.Name + " is stopping"})
 	s.mu.Unlock()
