@@ -196,6 +196,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T226: A reset met a client's own timer](a-reset-met-a-clients-own-timer.md)
 - 2027-01-06 [K100, in part: A write fell between a look and a reset](a-write-fell-between-a-look-and-a-reset.md)
 - 2027-01-06 [T227, in part: A stop came before a last look](a-stop-came-before-a-last-look.md)
+- 2027-01-06 [T205: A closed server left no account](a-closed-server-left-no-account.md)
 
 ### Tunnels and pools
 

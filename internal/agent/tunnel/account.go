@@ -75,7 +75,32 @@ func (s *socket) serversAccount() (_ bindingAccount, seen bool) {
 	return a, closed == nil && !own.reset
 }
 
-// finalAccount is the exit's account of a plain tunnel, once the server's socket is drained and filled.
+// closeLookPeriod is how often an agent looks whether a program that has ended its stream has also closed.
+const closeLookPeriod = time.Second
+
+// whenDone calls give once the program of a plain tunnel has ended its stream and waits for nothing: when it is seen to have closed,
+// and when it has been shown the end of the other's. One that still waits for that end must not be reset while its coflow completes.
+func (s *socket) whenDone(ctx context.Context, give func()) {
+	if !awaitAll(ctx, s.drained) {
+		return
+	}
+	for ctx.Err() == nil && !isClosed(s.filled) {
+		if !s.seenClosed.Load() && s.programHasClosed() {
+			s.seenClosed.Store(true)
+			give()
+		}
+		select {
+		case <-s.filled:
+		case <-ctx.Done():
+		case <-time.After(closeLookPeriod):
+		}
+	}
+	if isClosed(s.filled) {
+		give()
+	}
+}
+
+// finalAccount is the exit's account of a plain tunnel, once the server is done.
 func (s *socket) finalAccount() bindingAccount { return bindingAccount{s.taken.Load(), s.length} }
 
 // hasTaken reports whether the program is known to have read the first n bytes.
@@ -165,7 +190,7 @@ func (m *pooledEntrance) lostNothing(l *binding, pair *flowPair, why error) bool
 // clientsAccount returns the entrance's account of a plain tunnel, if the client has ended its stream and has read all that came.
 // A client that still waits for the end of its answer has none, since it would be reset while its coflow completed.
 func (s *socket) clientsAccount() (_ bindingAccount, done bool) {
-	if !isClosed(s.drained) || !isClosed(s.filled) && !s.programHasClosed() {
+	if !isClosed(s.drained) || !isClosed(s.filled) && !s.seenClosed.Load() && !s.programHasClosed() {
 		return bindingAccount{}, false
 	}
 	written := s.written.Load()
@@ -174,14 +199,11 @@ func (s *socket) clientsAccount() (_ bindingAccount, done bool) {
 
 // prepareAccount sees to it that the next agent has an account of a plain tunnel, once its client is done.
 func (p *flowPair) prepareAccount(ctx context.Context, s *socket, counted *agent.Connection) {
-	for _, step := range []<-chan struct{}{s.drained, s.filled} {
-		if !awaitAll(ctx, step) {
-			return
-		}
+	s.whenDone(ctx, func() {
 		if account, done := s.clientsAccount(); done {
 			counted.GiveAccount(account.digest(p.key.Flow))
 		}
-	}
+	})
 }
 
 // leaveToLeader is for a connection that has broken after its client was done with it. An agent that is stopping cannot ask the

@@ -106,3 +106,64 @@ func TestAStopInACutHidesNoLossOfAPooledConnection(t *testing.T) {
 		})
 	}
 }
+
+// The client has read its answer to the end before the cut, in which an agent ends.
+func TestWhichTunnelsOutlastAClientsCloseInACut(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		end                           fault.Kind
+		host                          int
+		halfCloses, writes, completes bool
+	}{
+		"the entrance stops":           {end: fault.RestartAgent, completes: true},
+		"the exit is killed":           {end: fault.KillAgent, host: 1, completes: true},
+		"the client has written":       {end: fault.KillAgent, host: 1, writes: true},
+		"it has, and its agent dies":   {end: fault.KillAgent, writes: true},
+		"the server waits for the end": {end: fault.KillAgent, host: 1, halfCloses: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t)
+			near, far := b.connect(b.openOnce(), b.listen(allowedPort))
+			if c.halfCloses {
+				b.check(far.CloseWrite())
+			} else {
+				far.Close()
+			}
+			must(io.ReadAll(near))
+			mend := must(b.CutLinks())
+			if c.writes {
+				must(near.Write([]byte{1}))
+			}
+			near.Close()
+			time.Sleep(2 * time.Second)
+			b.check(must(b.Inject(b.ctx, c.end, c.host))())
+			b.check(mend())
+			if c.completes {
+				b.expectCompletes(b.coflow)
+			} else {
+				b.expectLoss()
+			}
+		})
+	}
+}
+
+// The server closes in the cut, so the client never sees the end of the answer.
+func TestATunnelWhoseClientClosesLongAfterItsHalfCloseOutlastsItsAgent(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	near, far := b.connect(b.openOnce(), b.listen(allowedPort))
+	b.check(near.CloseWrite())
+	must(io.ReadAll(far))
+	time.Sleep(time.Second)
+	mend := must(b.CutLinks())
+	near.Close()
+	time.Sleep(time.Second)
+	far.Close()
+	time.Sleep(2 * time.Second)
+	b.restart(0)
+	b.check(mend())
+	b.expectCompletes(b.coflow)
+}

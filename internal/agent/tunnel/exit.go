@@ -89,13 +89,18 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	}
 	target := dial.target
 	over := ifSlow(ctx, func(ctx context.Context) {
-		if awaitAll(ctx, target.drained, target.filled) {
-			s.agent.KeepAccount(target.finalAccount().ofExit(key.Flow))
-		}
+		var kept agent.ExitAccount
+		target.whenDone(ctx, func() {
+			_ = target.noteTaken() // What cannot be seen is not taken.
+			if account := target.finalAccount().ofExit(key.Flow); account != kept {
+				s.agent.KeepAccount(account)
+				kept = account
+			}
+		})
 	})
 	err = splice(ctx, cancel, target, in, back, nil)
 	wasBrief := over()
-	if !isClosed(target.drained) || !isClosed(target.filled) || key.Coflow.Standing() {
+	if !isClosed(target.drained) || !isClosed(target.filled) && !target.seenClosed.Load() || key.Coflow.Standing() {
 		return err
 	}
 	account := target.finalAccount().ofExit(key.Flow)

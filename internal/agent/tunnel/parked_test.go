@@ -232,9 +232,8 @@ func TestAccountsSettleNoBindingWhoseClientWroteOn(t *testing.T) {
 }
 
 func TestATunnelWhoseClientClosesInACutFailsNothingWhenItsAgentDies(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T205", Symptom: "is failed", Sometimes: true, Parallel: true}) {
-		return
-	}
+	testenv.Long(t)
+	t.Parallel()
 	b := newTestbed(t)
 	near, far := b.connect(b.open(b.request()), b.listen(allowedPort))
 	far.Close()

@@ -84,6 +84,8 @@ type socket struct {
 	filled  chan struct{} // closed once the program has been shown the end of the other's
 	length  uint64        // of the program's stream; set before drained is closed
 
+	seenClosed atomic.Bool // whenDone has found that the program has closed.
+
 	// noteLater tells the flow that was last given to the program whenever the program has read beyond told.
 	flow atomic.Pointer[stream.Reader]
 	told atomic.Uint64
