@@ -14,7 +14,7 @@ In the second case the port's filter dropped the FIN with its bytes, and the con
 The survivor takes a port with a handshake for one in use. A connection of an unknown user counts as broken if its socket has dropped any segment.
 
 **Cost.** The kernel walks its whole table of connections for the list, which takes about 3 ms with 524,288 buckets and few sockets, 60 ms with 384,000 sockets, and a second with 800,000 in their handshakes.
-A connection to a `once` port starts that much later, unless [the port's guard spares it the walk](other-sockets-held-up-a-port-for-one.md) (K111). Ports that close together share a walk, and a pool's port needs none once it has its connection.
+A connection to a `once` port starts that much later, unless [the port's guard spares it the walk](other-sockets-held-up-a-port-for-one.md) (K111). Ports that close together share a walk. A pool's port has been treated alike [since K133](a-pool-dropped-bytes-that-no-client-took.md).
 A client that connects, half-closes with no byte and resets, all before its check, now counts as broken.
 
 **What is left (T190).** The kernel keeps nothing of a handshake that it has answered with a SYN cookie, or that its client has reset. Such a client, if none of its segments but the SYN has been let in, cannot be told from one that never connected. [A count of the port's answers](a-forgotten-handshake-left-no-trace.md) has since mended most of that.

@@ -17,7 +17,7 @@ import (
 // For the second, the writer must know of the reader before that can have a byte, or the end of an empty flow. It is
 // enough that the message is in the writer's socket, which outlives the agent.
 //
-// Tunnels die with their agent, and are told nothing.
+// Tunnels die with their agent, so nothing waits for them to know. Only their writers are told, since a pool's exit asks.
 
 // readerOf is the number of the reader that has sent m. Those that name none share one, since to a writer 0 means that
 // it has met no reader.
@@ -40,6 +40,8 @@ func (s *source) Met() {
 		s.send(wire.Local{Op: wire.OpMet, Reader: s.out.Reader}, nil)
 		s.metAt = s.session.conn.Queued()
 		s.session.agent.met = append(s.session.agent.met, s)
+	} else if s.session.inProcess {
+		s.send(wire.Local{Op: wire.OpMet, Reader: s.out.Reader}, nil)
 	}
 }
 

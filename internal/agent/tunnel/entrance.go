@@ -118,26 +118,10 @@ func (e *entrance) prepare() (err error) {
 	return nil
 }
 
-// closePort resets whatever is left in the port's backlog, such as a second connection to a port that takes only one.
-// That is a loss unless the connection is another user's.
+// closePort takes no more connections, not even those that wait.
 func (e *entrance) closePort() {
 	e.shut(nil)
-	for {
-		conn, err := e.port.accept(e.open)
-		if errors.Is(err, net.ErrClosed) {
-			break
-		} else if err != nil {
-			e.backlog.Accept().End(err)
-			break
-		}
-		if err := e.port.admit(conn); err != nil {
-			e.refuse(conn, err)
-			continue
-		}
-		e.backlog.Accept().End(errors.New("its port closed before the agent had accepted it"))
-		conn.Close()
-	}
-	e.port.close()
+	e.port.resetRest(e.refuse)
 	e.backlog.ClosePort()
 }
 

@@ -75,7 +75,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 		begun := h.tally
 		begun.Begun++
 		dial.target.onFirst = func() { s.agent.Witness(ticket, from, begun) }
-		return s.keep(&pooledExit{pooled: pooled{ctx: ctx, cancel: cancel, socket: dial.target, slot: place}, from: from, key: key.Flow}, key, h, witnessed)
+		return s.keep(&pooledExit{pooled: pooled{ctx: ctx, cancel: cancel, socket: dial.target, slot: place}, from: from, key: key.Flow}, key, h, ticket, witnessed)
 	}
 	var digest uint64
 	defer func() { witnessed(err == nil, digest) }()
@@ -173,7 +173,7 @@ type pooledExit struct {
 
 // keep takes over a connection that the exit has dialled, until it ends. The entrance may move it as soon as it has the
 // answer, so it is listed before that is sent.
-func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed agent.Witnessed) error {
+func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, ticket coflow.Ticket, witnessed agent.Witnessed) error {
 	from := k.from
 	k.lastLook = sync.OnceValues(k.socket.serversAccount)
 	s.mu.Lock()
@@ -192,11 +192,20 @@ func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, witnessed ag
 	defer reset()
 	defer context.AfterFunc(k.ctx, reset)()
 	in, back, err := s.answer(k.ctx, k.breaker(first), key, from, h)
+	var finished bool
+	var digest uint64
+	if err == nil {
+		finished, digest = k.carry(first, key.Flow, in, back)
+	}
+	if err != nil || !finished && !back.HasMetReader() { // The entrance has had no answer, and takes the connection for unused.
+		if account, seen := k.lastLook(); seen && account.toClient > 0 {
+			s.agent.BeginConnection(ticket).End(errNoClient)
+		}
+	}
+	witnessed(finished, digest)
 	if err != nil {
-		witnessed(false, 0)
 		return err
 	}
-	witnessed(k.carry(first, key.Flow, in, back))
 	k.finishBinding(first)
 	s.mu.Lock()
 	delete(s.exits, key)

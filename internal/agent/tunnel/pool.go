@@ -461,7 +461,7 @@ func (p *pool) startBindingLocked(
 		pair, back, err := open(l)
 		if err != nil {
 			m.fail(l, err)
-			if m.socket == nil { // No program has connected, so nothing is lost.
+			if m.socket == nil { // No client has connected. What its server is known to have written has been counted.
 				counted.ClosePort()
 			}
 			close(answered)
@@ -507,6 +507,8 @@ func (p *pool) noteAnswer(m *pooledEntrance, key coflow.FlowKey) {
 	p.answered[key.Flow] = m
 }
 
+var errNoClient = errors.New("its server had written, and no client of the pool connected")
+
 // dial opens a connection's first binding, and waits for its program to connect.
 func (p *pool) dial(m *pooledEntrance, l *binding, o Order, counted *agent.Connection) (_ *flowPair, _ answer, err error) {
 	m.to, err = p.names.resolve(m.ctx, o.Host, p.agent.Hosts())
@@ -527,6 +529,9 @@ func (p *pool) dial(m *pooledEntrance, l *binding, o Order, counted *agent.Conne
 	back, err := pair.awaitAnswer(o.patience())
 	if err == nil {
 		err = p.accept(m, o.ID, counted)
+		if err != nil && back.HasHadBytes() {
+			counted.Accept().End(errNoClient)
+		}
 	}
 	if err != nil {
 		m.cancel(err)
@@ -601,6 +606,14 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 	defer port.close()
 	port.begin(counted)
 	p.notify(Event{Kind: Listening, ID: id, Host: port.address().IP.String(), Port: port.address().Port})
+	refuse := func(conn *net.TCPConn, why error) {
+		p.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), p.count(why))
+		conn.Close()
+		if losesBytes(why) {
+			counted.Accept().End(why)
+		}
+		p.notify(Event{Kind: Refused, ID: id, From: conn.RemoteAddr().String(), Error: *withCode(why)})
+	}
 	for {
 		conn, err := port.accept(m.ctx)
 		if err != nil {
@@ -609,20 +622,17 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 			}
 			return cmp.Or(context.Cause(m.ctx), error(&Error{AgentFull, err.Error()}))
 		}
-		if err = port.admit(conn); err == nil {
-			context.AfterFunc(m.ctx, func() { conn.Close() })
-			socket := newSocket(conn, ClientFailed)
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			m.socket = socket
-			return nil
+		if err = port.admit(conn); err != nil {
+			refuse(conn, err)
+			continue
 		}
-		p.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), p.count(err))
-		conn.Close()
-		if losesBytes(err) {
-			counted.Accept().End(err)
-		}
-		p.notify(Event{Kind: Refused, ID: id, From: conn.RemoteAddr().String(), Error: *withCode(err)})
+		port.resetRest(refuse)
+		context.AfterFunc(m.ctx, func() { conn.Close() })
+		socket := newSocket(conn, ClientFailed)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		m.socket = socket
+		return nil
 	}
 }
 

@@ -129,6 +129,29 @@ func (p *localPort) accept(open context.Context) (*net.TCPConn, error) {
 	return p.listener.AcceptTCP()
 }
 
+// resetRest closes the port, and resets whatever is left in its backlog, such as a second connection to a port that takes only one.
+// That is a loss, unless admit turns the connection away. It is then left to refuse.
+func (p *localPort) resetRest(refuse func(*net.TCPConn, error)) {
+	defer p.close()
+	shut, cancel := context.WithCancel(context.Background())
+	cancel()
+	for {
+		conn, err := p.accept(shut)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			p.counted.Accept().End(err)
+			return
+		}
+		if err := p.admit(conn); err != nil {
+			refuse(conn, err)
+			continue
+		}
+		p.counted.Accept().End(errors.New("its port closed before the agent had accepted it"))
+		conn.Close()
+	}
+}
+
 // stopTaking lets no more connections join the backlog, and reports whether any is in it.
 func (p *localPort) stopTaking() (waiting bool) {
 	dropSegments(p.raw, p.dropped|flagSYN)

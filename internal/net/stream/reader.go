@@ -205,6 +205,13 @@ func (r *Reader) Forwards(unread func() bool) {
 	r.forwardedUnread = unread
 }
 
+// HasHadBytes reports whether any byte of the flow has arrived, even if the flow has failed since.
+func (r *Reader) HasHadBytes() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.held > 0
+}
+
 // SetBlind says whether a reader that Forwards is unable to tell what its program has read. The function that was given
 // to Forwards may call it.
 func (r *Reader) SetBlind(blind bool) { r.blind.Store(blind) }

@@ -1,0 +1,87 @@
+package tunnel_test
+
+import (
+	"io"
+	"net"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// K133.
+func TestASecondConnectionToAPoolsPortFailsItsCoflow(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	b.order(tunnel.OpOpen, 1, b.coflow)
+	e := b.next(tunnel.Listening, 1, "")
+	var near *net.TCPConn
+	b.whilePaused(func() {
+		address := net.JoinHostPort(e.Host, strconv.Itoa(e.Port))
+		near = b.own(must(net.Dial("tcp", address)))
+		second := b.own(must(net.Dial("tcp", address)))
+		must(io.WriteString(second, "hello"))
+		b.check(second.Close())
+	})
+	b.exchange(near, b.own(must(b.target.Accept())), 1)
+	b.order(tunnel.OpPark, 1, client.Coflow{})
+	b.expectLoss()
+}
+
+// K133.
+func TestWhatAServerWroteToAnUnusedOpenFailsItsCoflow(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	b.order(tunnel.OpOpen, 1, b.coflow)
+	b.next(tunnel.Listening, 1, "")
+	must(io.WriteString(b.own(must(b.target.Accept())), "hello"))
+	for must(b.job.Get(b.ctx, b.coflow.ID)).Service == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(time.Second) // What the entrance's agent has counted reaches its tunnels.
+	b.order(tunnel.OpClose, 1, client.Coflow{})
+	b.expectLoss()
+}
+
+// K133. The entrance never hears the exit's answer.
+func TestWhatAServerWroteToAnUnansweredOpenFailsItsCoflow(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	b.dial(1, b.register()) // The agents are now linked.
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
+	time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+	b.order(tunnel.OpOpen, 2, b.coflow)
+	time.Sleep(time.Second) // The open reaches the exit's socket.
+	replace := b.pause()
+	b.check(resume())
+	b.target.(*net.TCPListener).SetDeadline(time.Now().Add(5 * time.Second))
+	far, err := b.target.Accept()
+	if err != nil {
+		t.Skip("the exit has not dialled, so nothing can be lost:", err)
+	}
+	must(io.WriteString(b.own(far), "hello"))
+	replace()
+	b.expectReset("the server", far)
+	b.expectLoss()
+}
+
+func TestWhatAServerWroteToAnUnusedOpenFailsItsCoflowBeforeItArrives(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K133", Symptom: "the coflow is complete", Sometimes: true, Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	b.order(tunnel.OpOpen, 1, b.coflow)
+	b.next(tunnel.Listening, 1, "")
+	far := b.own(must(b.target.Accept()))
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
+	time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+	must(io.WriteString(far, "hello"))
+	b.order(tunnel.OpClose, 1, client.Coflow{})
+	must(b.pool.Next())
+	b.check(resume())
+	b.expectLoss()
+}
