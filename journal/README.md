@@ -219,6 +219,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T190: A forgotten handshake left no trace](a-forgotten-handshake-left-no-trace.md)
 - 2027-01-06 [K110: A survivor counted a stranger's handshake](a-survivor-counted-a-strangers-handshake.md)
 - 2027-01-06 [K133: A pool dropped bytes that no client took](a-pool-dropped-bytes-that-no-client-took.md)
+- 2027-01-06 [K112: Closed sockets filled the agent's](closed-sockets-filled-the-agent.md)
 - 2027-01-06 [K121: A port missed a handshake whose socket had changed hands](a-port-missed-a-socket-that-changed-hands.md)
 - 2027-01-06 [K130: The next agent of an exit dialled a connection again](a-restarted-exit-dialled-again.md)
 - 2027-01-06 [K131: An exit dialled two addresses of its name at once](an-exit-dialled-both-families-at-once.md)

@@ -13,7 +13,7 @@ That alone would leave a gap: a program that closes after a long wait is aborted
 
 Reading ahead was the other way. It would have moved the bytes into the agent's own memory, which is bounded for each tenant, and past the offsets at which a pool's connection changes its coflow.
 
-**Cost.** A timer and two system calls for each connection every 2 s, and a look-up for each that stands still. The bytes stay in the kernel, but count for the agent's socket, and no tenant's budget bounds them (K112, which is open).
+**Cost.** A timer and two system calls for each connection every 2 s, and a look-up for each that stands still. The bytes stay in the kernel, but count for the agent's socket, and at first [no tenant's budget bounded them](closed-sockets-filled-the-agent.md) (K112).
 That socket grows only as far as `net.ipv4.tcp_rmem` allows, unless the program has closed and the agent has `CAP_NET_ADMIN`. Without that capability, a closed socket whose rest does not fit can still be aborted, which fails its coflow.
 A program that has stood still for so long that the socket is full, about half an hour, is aborted if a probe falls in the 4 s after its close.
 

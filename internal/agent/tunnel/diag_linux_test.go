@@ -22,7 +22,7 @@ func TestBytesAreUnreadUntilTheProgramTakesThem(t *testing.T) {
 	ours, err := listener.Accept()
 	check(err)
 	defer ours.Close()
-	s := newSocket(ours.(*net.TCPConn), ClientFailed)
+	s := newSocket(ours.(*net.TCPConn), ClientFailed, nil)
 	if _, err := s.program(); err != nil {
 		t.Skip("this kernel does not tell:", err)
 	}

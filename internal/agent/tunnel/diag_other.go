@@ -20,7 +20,7 @@ func stateOf(*net.TCPConn) (ownState, error) { return ownState{}, errors.ErrUnsu
 
 func (*socket) searchInterfaces() {}
 
-func (*socket) watchWindow(syscall.RawConn) {}
+func (*socket) watchWindow(syscall.RawConn, *intake) {}
 
 func (*socket) hasUnread() (unread, seen bool) { return false, false }
 

@@ -230,7 +230,7 @@ func (e *entrance) carry(conn *net.TCPConn, counted *agent.Connection) (err erro
 	if err != nil {
 		return err
 	}
-	client := newSocket(conn, ClientFailed)
+	client := newSocket(conn, ClientFailed, place.intake)
 	defer ifSlow(ctx, func(ctx context.Context) { pair.prepareAccount(ctx, client, counted) })()
 	return splice(ctx, cancel, client, in, pair.out, func() bool {
 		written := client.written.Load()

@@ -54,7 +54,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 		return err
 	}
 	defer place.release()
-	dial := s.dialTarget(ctx, h.port)
+	dial := s.dialTarget(ctx, h.port, place.intake)
 	defer dial.close()
 	// The entrance must hear something before it gives up. A pool's owner has yet to write, so the target gets the blame. Any
 	// other client may have written and left, so it is answered now, and the dial goes on for as long as TCP tries.
@@ -125,7 +125,7 @@ type targetDial struct {
 // targetDialer tries a name's addresses in turn. If two were dialled at once, the server could get both connections.
 func targetDialer() *net.Dialer { return &net.Dialer{Control: resetOnClose, FallbackDelay: -1} }
 
-func (s *Service) dialTarget(ctx context.Context, port uint16) *targetDial {
+func (s *Service) dialTarget(ctx context.Context, port uint16, in *intake) *targetDial {
 	ctx, stop := context.WithCancel(ctx)
 	d := &targetDial{done: make(chan struct{}), stop: stop}
 	go func() {
@@ -133,7 +133,7 @@ func (s *Service) dialTarget(ctx context.Context, port uint16) *targetDial {
 		if conn, err := targetDialer().DialContext(ctx, "tcp", net.JoinHostPort(s.ownHost(), strconv.Itoa(int(port)))); err != nil {
 			d.err = &Error{TargetFailed, err.Error()}
 		} else {
-			d.target = newSocket(conn.(*net.TCPConn), TargetFailed)
+			d.target = newSocket(conn.(*net.TCPConn), TargetFailed, in)
 		}
 	}()
 	return d

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"math"
 	"os"
 	"syscall"
 	"time"
@@ -14,24 +15,29 @@ import (
 //
 // So the agent's socket takes in all that a closed one holds, which only moves it within the kernel. Any other is let
 // on a little now and then. That resets its intervals, so that it outlives its close until the agent's next look.
+// Both draw on the tenant's intake.
 const (
 	windowLookPeriod = 2 * time.Second
 	maxShut          = 2 * time.Minute
 	// leastOpening is two segments of the loopback interface. TCP keeps a window shut that would not hold one.
 	leastOpening = 128 << 10
+	maxDoublings = 3 // of an opening that has had no effect
 )
 
 // A windowWatch keeps the kernel from aborting a program's socket. It ends with the agent's.
 type windowWatch struct {
 	*socket
 	raw      syscall.RawConn
+	intake   *intake
+	natural  int // what the socket held when it was first enlarged
+	extra    int // what it may hold beyond that, which the intake counts
 	received uint64
 	movedAt  time.Time // when received was last seen to grow
 	tries    int       // to open the window since then
 }
 
-func (s *socket) watchWindow(raw syscall.RawConn) {
-	time.AfterFunc(windowLookPeriod, (&windowWatch{socket: s, raw: raw, movedAt: time.Now()}).lookAgain)
+func (s *socket) watchWindow(raw syscall.RawConn, in *intake) {
+	time.AfterFunc(windowLookPeriod, (&windowWatch{socket: s, raw: raw, intake: in, movedAt: time.Now()}).lookAgain)
 }
 
 func (w *windowWatch) lookAgain() {
@@ -40,13 +46,16 @@ func (w *windowWatch) lookAgain() {
 	}
 }
 
-// look returns false once nothing more can arrive.
+// look returns false once nothing more can arrive, and the intake counts nothing of the socket's.
 func (w *windowWatch) look(now time.Time) bool {
 	own, err := stateOf(w.conn)
-	if err != nil || own.reset {
-		return false
+	waiting := bytesWaiting(w.raw) // It is 0 once the agent has closed the socket.
+	if w.extra > 0 {
+		w.count(waiting, math.MaxInt64)
 	}
-	waiting := bytesWaiting(w.raw)
+	if err != nil || own.reset {
+		return w.extra > 0
+	}
 	if own.received != w.received || waiting == 0 {
 		w.received, w.movedAt, w.tries = own.received, now, 0
 		return true
@@ -56,12 +65,30 @@ func (w *windowWatch) look(now time.Time) bool {
 		w.movedAt = now
 		return true
 	}
-	room := waiting + max(leastOpening, waiting/8)<<min(w.tries, 3)
-	if closed := err == nil && program.Inode == 0; closed {
-		w.openWindow(room+int(program.Unacked), w.tries > 0)
-	} else if now.Sub(w.movedAt) >= maxShut {
+	if w.extra == 0 {
+		w.natural = waiting
+	}
+	room := waiting + max(leastOpening, waiting/8)<<min(w.tries, maxDoublings)
+	all := room + int(program.Unacked)
+	closed, due := err == nil && program.Inode == 0, now.Sub(w.movedAt) >= maxShut
+	switch {
+	case closed && w.count(all, easyIntake):
+		w.openWindow(all, w.tries > 0)
+	case closed && due && w.tries > maxDoublings && w.count(all, maxIntake): // Only force can enlarge the socket.
+		w.openWindow(all, true)
+	case due && w.count(room, maxIntake):
 		w.openWindow(room, false)
 	}
+	return true
+}
+
+// count has the intake count the socket as holding n bytes, unless it would then exceed the limit.
+func (w *windowWatch) count(n int, limit int64) bool {
+	extra := max(n-w.natural, 0)
+	if !w.intake.add(int64(extra-w.extra), limit) {
+		return false
+	}
+	w.extra = extra
 	return true
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // stalledUpload returns a program that has filled its own socket and the agent's, and how much it has written.
-func stalledUpload(t *testing.T) (program *net.TCPConn, ours *socket, written int) {
+func stalledUpload(t *testing.T, in *intake) (program *net.TCPConn, ours *socket, written int) {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -25,7 +25,7 @@ func stalledUpload(t *testing.T) (program *net.TCPConn, ours *socket, written in
 	accepted, err := listener.Accept()
 	check(err)
 	t.Cleanup(func() { accepted.Close() })
-	ours = newSocket(accepted.(*net.TCPConn), ClientFailed)
+	ours = newSocket(accepted.(*net.TCPConn), ClientFailed, in)
 	for !os.IsTimeout(err) {
 		check(err)
 		var n int
@@ -51,7 +51,7 @@ func awaitArrival(t *testing.T, ours *socket, n uint64, meanwhile func()) {
 // The kernel would abort the program's socket after six minutes.
 func TestAClosedSocketIsEmptiedWhileItsFlowWaits(t *testing.T) {
 	t.Parallel()
-	program, ours, written := stalledUpload(t)
+	program, ours, written := stalledUpload(t, new(intake))
 	if os.Geteuid() != 0 && written > 2<<20 {
 		t.Skip("without CAP_NET_ADMIN, tcp_rmem may allow less than the program has written")
 	}
@@ -66,9 +66,9 @@ func TestAClosedSocketIsEmptiedWhileItsFlowWaits(t *testing.T) {
 
 func TestAnOpenSocketIsLetOnALittleNowAndThen(t *testing.T) {
 	t.Parallel()
-	_, ours, written := stalledUpload(t)
+	_, ours, written := stalledUpload(t, new(intake))
 	raw, _ := ours.conn.SyscallConn()
-	w := &windowWatch{socket: ours, raw: raw}
+	w := &windowWatch{socket: ours, raw: raw, intake: new(intake)}
 	now := time.Now()
 	for range 3 {
 		w.look(now)

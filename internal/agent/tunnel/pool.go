@@ -628,7 +628,7 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 		}
 		port.resetRest(refuse)
 		context.AfterFunc(m.ctx, func() { conn.Close() })
-		socket := newSocket(conn, ClientFailed)
+		socket := newSocket(conn, ClientFailed, m.slot.intake)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		m.socket = socket

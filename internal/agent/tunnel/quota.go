@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
@@ -32,12 +33,36 @@ type account struct {
 type quota struct {
 	used   int
 	parked list.List // of *slot, the longest parked first
+	intake intake
+}
+
+// An intake counts the bytes that an account's sockets hold only because the agent has enlarged them. See windowWatch.
+type intake struct{ bytes atomic.Int64 }
+
+const (
+	// easyIntake is the most up to which closed sockets are emptied at once. Beyond it they are let on as open ones are.
+	easyIntake = 32 << 20
+	// maxIntake ends that too. The kernel may then abort a closed socket, which breaks its connection.
+	maxIntake = 256 << 20
+)
+
+// add refuses only growth.
+func (in *intake) add(n, limit int64) bool {
+	for {
+		old := in.bytes.Load()
+		if n > 0 && old+n > limit {
+			return false
+		} else if in.bytes.CompareAndSwap(old, old+n) {
+			return true
+		}
+	}
 }
 
 // A slot is one socket's place in a quota.
 type slot struct {
 	service *Service
 	quota   *quota // nil once the slot is released
+	intake  *intake
 	parking *list.Element
 	expiry  *time.Timer
 	evict   func(error)
@@ -63,7 +88,7 @@ func (s *Service) reserve(tenant coflow.Tenant, r role) (*slot, error) {
 		oldest.releaseLocked()
 	}
 	q.used++
-	return &slot{service: s, quota: q}, nil
+	return &slot{service: s, quota: q, intake: &q.intake}, nil
 }
 
 func (l *slot) release() {

@@ -93,14 +93,17 @@ type socket struct {
 
 // newSocket turns keep-alives off for a program on this host, whose kernel reports its death. They would only reset the
 // connection a minute after the program had closed, while its last bytes may still wait for their turn.
-func newSocket(conn *net.TCPConn, fault Code) *socket {
+// The intake is nil for a socket that will not be read.
+func newSocket(conn *net.TCPConn, fault Code, in *intake) *socket {
 	s := &socket{conn: conn, fault: fault, multipath: offeredMultipath(conn), drained: make(chan struct{}), filled: make(chan struct{})}
 	if fault == ClientFailed || s.noteTaken() == nil {
 		conn.SetKeepAlive(false)
 	}
 	if raw, err := conn.SyscallConn(); err == nil { // An urgent byte then wakes the relay, which refuses it. If this fails, the next byte does.
 		raw.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_OOBINLINE, 1) })
-		s.watchWindow(raw)
+		if in != nil {
+			s.watchWindow(raw, in)
+		}
 	}
 	return s
 }

@@ -95,7 +95,7 @@ func appendAccount(accounts []agent.ExitAccount, server watched) []agent.ExitAcc
 	if conn.RemoteAddr() == nil { // It has been reset.
 		return accounts
 	}
-	if a, seen := newSocket(conn.(*net.TCPConn), TargetFailed).serversAccount(); seen {
+	if a, seen := newSocket(conn.(*net.TCPConn), TargetFailed, nil).serversAccount(); seen {
 		accounts = append(accounts, a.ofExit(server.Binding))
 	}
 	return accounts
