@@ -14,5 +14,6 @@ That showed in 6 of 10 runs with two stops of the agent in quick succession, and
 
 **Fix.** That change is undone, which mends K120. K113 [stays open](../README.md#known-issues), since a failure with a reason is better than a silent loss.
 Another attempt would have to keep the handshake from ending, as with a socket filter, before it looks at the socket.
+Dialling in turn, with no second dial, could not bring K120 back. It has been weighed and not built: each dial would wait for a busy agent to notice the one before, and for one that TCP has backed off, so that sound pools could miss their 5 s.
 
 **Test.** `TestAPauseOfTheExitBreaksNoUploadThatWaitsForABacklog` in `internal/agent/tunnel` shows K113. `TestAnExitDialsAConnectionOnlyOnce` fails with that change, and takes the place of its test, which asked for the opposite.
