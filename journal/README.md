@@ -427,6 +427,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D100: A member could not vote for one whose move it had missed](a-member-could-not-vote-for-one-that-had-moved.md)
 - 2027-01-06 [D101: A memo of another life kept a member out of a recovered cluster](a-memo-kept-a-member-from-a-recovered-cluster.md)
 - 2027-01-06 [D121: A restore hid a lost upload from a seal of flows](a-restore-hid-a-loss-from-a-seal-of-flows.md)
+- 2027-01-06 [D110: A restart of a recovered leader kept a member out](a-restart-kept-a-member-from-a-recovered-cluster.md)
 
 ### Identity and security
 

@@ -10,6 +10,6 @@
 
 **Fix.** It also holds if the running leader says that an operator has recovered or restored it.
 
-**Cost.** None. A leader says so only until it restarts. After that, the member's data directory must be emptied first.
+**Cost.** None. A leader says so only until it restarts. What happened after that was [D110](a-restart-kept-a-member-from-a-recovered-cluster.md).
 
 **Test.** `TestAMemberJoinsARefoundedClusterWhateverLifeItsMemoIsOf` in `internal/consensus`.

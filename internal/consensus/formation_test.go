@@ -6,14 +6,10 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
 	"github.com/shufflefair/shufflefair/internal/lab/raftsim"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// One member has begun a log in a formation that never had a leader. The others form the cluster with another origin.
+// D92. One member has begun a log in a formation that never had a leader. The others form the cluster with another origin.
 func TestAMemberWhoseFormationCameToNothingJoinsTheOthers(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D92", Symptom: "(?s)c2 stays out.*different lives"}) {
-		return
-	}
 	err := play(3, 1, func(w *world) {
 		for _, m := range w.Members {
 			m.Kill()

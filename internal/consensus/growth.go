@@ -42,9 +42,11 @@ func (n *Node) reviseMemo() *Memo {
 func (n *Node) checkGrowth(self Answer, heard []Answer, h horizon) error {
 	g := n.guard
 	newest := newestOf(self, heard)
-	// A life that has a leader goes on with or without this member, which may join it with an empty disk or on an operator's word.
+	// A life that has a leader goes on with or without this member, which may join it with an empty disk or on an operator's word:
+	// the operator has just refounded that life, or has begun to add this member to it.
 	joins := slices.ContainsFunc(heard, func(a Answer) bool {
-		return a.CaughtUp && a.Role == Leader && (self.Last == Position{} || a.Refounded)
+		invited := a.Latest.Index > self.Latest.Index && Includes(a.Latest.Learners, self.Name)
+		return a.CaughtUp && a.Role == Leader && (self.Last == Position{} || a.Refounded || invited)
 	})
 	if n.memo.Index > newest.Latest.Index || n.memo.Origin.Differs(newest.Origin) && !n.refounded && !joins {
 		if err := checkQuorums(self.Name, n.memo.Voters, heard, h.term, g.began); err != nil {

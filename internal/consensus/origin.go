@@ -6,13 +6,15 @@ import (
 	"hash/fnv"
 	"slices"
 	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Members that all start with empty disks form the cluster anew, and a disk of the earlier life may come back afterwards.
 // Both logs begin at genesis, so a position names different entries in each. Nothing tells which of them is wanted: the
 // later life may be an accident. So each log has an Origin, and logs of different origins are never compared or copied.
 // To one life, a member of another is one that has lost its disk. The life that a majority holds goes on, and the other
-// members wait for an operator with their disks unchanged.
+// members wait for an operator with their disks unchanged. Only a log that holds nothing is given up, when another life's leader calls.
 
 // An Origin names the formation from which a log descends. A member without a log has none, which is zero.
 type Origin uint64
@@ -151,6 +153,25 @@ func (n *Node) receiveForeign(from *peer, m Message) {
 			n.Disown(err)
 		}
 	}
+	if m.Raft.GetType() == raftpb.MsgHeartbeat && n.holdsNothing() {
+		n.dropLog()
+	}
+}
+
+// holdsNothing reports whether the disk is just as a formation left it: without an entry, and without a vote, since no
+// election is for the first term. Nobody can have relied on such a disk.
+func (n *Node) holdsNothing() bool {
+	idle := n.halted == nil && n.log.next == nil && n.log.writing == nil
+	return idle && n.log.last == genesis && n.log.state.Term == genesis.Term
+}
+
+// dropLog goes on as a member that has just started with an empty disk. The log that it copies then replaces the one on disk.
+func (n *Node) dropLog() {
+	n.log = storage{}
+	n.log.load(Disk{})
+	n.applied, n.trusted, n.memoRoster = 0, false, Roster{}
+	n.raft, n.election, n.loneStart = nil, election{}, nil
+	n.guard = newGuard(n.now, n.cfg.Members, n.memo.Voters)
 }
 
 // checkForeigners explains why a running member has no leader, if members of another life have called lately.

@@ -1,10 +1,6 @@
 package consensus
 
-import (
-	"testing"
-
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
-)
+import "testing"
 
 // An earlier life had three members, and the present one has five. Two disks of the earlier one are back.
 func TestTwoOldDisksOutnumberNoLifeWhoseVotersHaveYetToAnswer(t *testing.T) {
@@ -95,16 +91,19 @@ func TestAMemberJoinsARefoundedClusterWhateverLifeItsMemoIsOf(t *testing.T) {
 	}
 }
 
+// D110.
 func TestAMemberJoinsARefoundedClusterWhoseLeaderHasRestarted(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D110", Symptom: "until it hears from c2"}) {
-		return
-	}
 	three := []Member{{Name: "c0"}, {Name: "c1"}, {Name: "c2"}}
 	disk := Disk{Snapshot: Snapshot{Position: Position{Term: 2, Index: 90}, Roster: Roster{Index: 80, Voters: three}, Origin: 2}}
 	n := New(0, Config{Self: three[1], Members: three[:2], Memo: Memo{Index: 13, Origin: 3, Voters: three}}, disk)
 	// In its second run, the leader's answer no longer says that it was recovered.
 	leader := Answer{Status: Status{Member: three[0], Origin: 2, Members: three[:1], Last: Position{Term: 6, Index: 98}, CaughtUp: true, Role: Leader}}
 	leader.Latest = Roster{Index: 97, Voters: three[:1]}
+	if n.checkGrowth(n.describe(), []Answer{leader}, horizon{}) == nil {
+		t.Error("it follows another life than its memo's on nobody's word, without having heard from c2")
+	}
+	leader.Last.Index++ // The operator runs 'member add'.
+	leader.Latest = Roster{Index: 99, Voters: three[:1], Learners: three[1:2]}
 	if err := n.checkGrowth(n.describe(), []Answer{leader}, horizon{}); err != nil {
 		t.Error(err)
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/consensus"
 )
 
 // formAnew has all members start with empty directories, and returns the means to put back each one's disk of the first life.
@@ -198,5 +200,67 @@ func TestARestartOfARestoredMemberRevivesNoOtherLife(t *testing.T) {
 		c.start(rest...)
 		c.commit("last")
 		c.expectOn(c.nodes[:1], "first", "renewed", "more", "last")
+	})
+}
+
+// D92. The odd member is either still checking its disk when the leader calls, or has begun to stand for election.
+func TestAMemberGivesUpALogThatHoldsNothing(t *testing.T) {
+	for _, running := range []bool{false, true} {
+		t.Run(fmt.Sprint("running ", running), func(t *testing.T) {
+			withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
+				odd := others[0]
+				c.wipe(odd)
+				dir, _, err := openDirectory(odd.cfg)
+				c.must(err)
+				first := &consensus.Snapshot{Position: Position{Term: 1, Index: 1}, Origin: 2, Roster: consensus.Roster{Index: 1, Voters: odd.cfg.Members}}
+				c.must(dir.Write(&consensus.Write{Snapshot: first, State: consensus.HardState{Term: 1, Vote: consensus.RaftID(odd.cfg.Name), Commit: 1}}))
+				c.must(dir.close())
+				odd.cfg.TrustDisk = running
+				c.part(odd, c.except(odd)...)
+				c.start(odd)
+				time.Sleep(time.Second)
+				if s := odd.Status(); s.CaughtUp != running {
+					c.Fatalf("%+v", s)
+				}
+				c.heal()
+				c.expect("first")
+				c.stop(others[1])
+				c.put("second")
+				life := leader.Status().Origin
+				c.stop(c.nodes...)
+				odd.cfg.TrustDisk = false
+				c.start(odd)
+				if s := odd.Status(); s.Origin != life {
+					c.Fatalf("its disk is of life %v, and the cluster of %v", s.Origin, life)
+				}
+				c.wipe(leader)
+				c.start(c.except(odd)...)
+				c.expect("first", "second")
+			})
+		})
+	}
+}
+
+// D110. The memo of c1 is of a life that was formed by accident, and names c2, which is gone for good.
+func TestAMemberIsAddedToARecoveredClusterThatHasRestarted(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, _ *node, _ []*node) {
+		recovered, other := c.nodes[0], c.nodes[1]
+		c.stop(c.nodes...)
+		c.must(other.cfg.saveMemo(&consensus.Memo{Index: 13, Origin: 2, Voters: other.cfg.Members}))
+		recovered.cfg.Members, other.cfg.Members = other.cfg.Members[:1], other.cfg.Members[:2]
+		time.Sleep(time.Second) // Virtual time begins in the first era, in which nothing can be refounded.
+		c.must(c.refound(recovered, nil))
+		c.start(recovered)
+		c.put("more")
+		c.stop(recovered)
+		c.start(recovered, other)
+		time.Sleep(3 * time.Second)
+		if s := other.Status(); s.CaughtUp {
+			c.Fatalf("it has joined on nobody's word: %+v", s)
+		}
+		c.must(c.move(c.leader(), other))
+		c.stop(recovered, other)
+		c.start(recovered, other)
+		c.expect("first", "renewed", "more")
 	})
 }

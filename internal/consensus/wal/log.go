@@ -41,6 +41,7 @@ type Log struct {
 	saving       sync.Mutex
 	snapshotPath string
 	saved        consensus.Position
+	savedOrigin  consensus.Origin
 	unneeded     atomic.Uint64 // A segment with no entry above this index can be deleted.
 }
 
@@ -64,7 +65,7 @@ func Open(dir string, opts Options) (*Log, consensus.Disk, error) {
 		return nil, disk, err
 	}
 	l.overtaken = disk.Compact(snapshot)
-	l.noteSaved(snapshot.Position)
+	l.noteSaved(&snapshot)
 	if err := l.check(&disk); err != nil {
 		return nil, disk, err
 	}
@@ -137,7 +138,8 @@ func (l *Log) Write(w *consensus.Write) (err error) {
 func (l *Log) SaveSnapshot(s *consensus.Snapshot) error {
 	l.saving.Lock()
 	defer l.saving.Unlock()
-	if !l.saved.Before(s.Position) {
+	// The first snapshots of all lives have the same position.
+	if s.Position.Before(l.saved) || s.Position == l.saved && s.Origin == l.savedOrigin {
 		return nil
 	}
 	text, err := encodeSnapshot(s)
@@ -147,14 +149,14 @@ func (l *Log) SaveSnapshot(s *consensus.Snapshot) error {
 	if err := durable.WriteFile(l.snapshotPath, text, 0o600); err != nil {
 		return err
 	}
-	l.noteSaved(s.Position)
+	l.noteSaved(s)
 	return nil
 }
 
 // noteSaved keeps at least the snapshot's last entry, by which Open tells whether the log leads up to it.
-func (l *Log) noteSaved(at consensus.Position) {
-	l.saved = at
-	l.unneeded.Store(at.Index - min(at.Index, l.opts.Keep+1))
+func (l *Log) noteSaved(s *consensus.Snapshot) {
+	l.saved, l.savedOrigin = s.Position, s.Origin
+	l.unneeded.Store(s.Index - min(s.Index, l.opts.Keep+1))
 }
 
 // Close must not be called during a write.
