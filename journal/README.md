@@ -493,6 +493,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [A disk of another life was taken for an old one (D40)](a-disk-of-another-life-was-taken-for-an-old-one.md)
 - 2027-01-06 [A member that had moved still voted from its old address (S40, C100)](a-moved-member-voted-twice.md)
 - 2027-01-06 [A second restore repeated numbers (D37)](a-second-restore-repeated-numbers.md)
+- 2027-01-06 [D60: Numbers outran the clock, and a restore on a new machine repeated them](numbers-outran-the-clock.md)
 - 2027-01-06 [Removed hosts were listed for ever (X94)](removed-hosts-were-listed-for-ever.md)
 - 2027-01-06 [What a restore had undone could not be revoked (X95)](what-a-restore-undid-could-not-be-revoked.md)
 - 2027-01-06 [D39: An expired token stood in for the last administrator](an-expired-token-stood-in-for-the-last-administrator.md)

@@ -13,8 +13,6 @@ A leader whose registry is behind its note first records the highest lost host a
 
 **Cost.** One more synced file for each new host or tenant, only while the numbers are ahead of the clock.
 
-**What is left (D60).** A machine without the note, or whose member was away meanwhile, has only the clock. Two restores of one backup on new machines differ in nothing else.
-A faster clock does not fit: a host's number has 31 bits, and at 200 a second the rest would last 75 days. A random start would often lie below the lost numbers, which agents would then take for new ones.
-Giving out at most one number a second would be sound, but a fleet of 2,000 would then take 33 minutes to join after every restore. Wider numbers would mend it, and change certificates, tickets and checkpoints.
+**What was left.** A machine without the note had only the clock. That was [D60](numbers-outran-the-clock.md).
 
-**Tests.** `TestASecondRestoreGivesNoNumberTwice` in `test/members`. `TestASecondRestoreOnANewMachineGivesNoNumberTwice` shows D60.
+**Test.** `TestASecondRestoreGivesNoNumberTwice` in `test/members`.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -100,6 +101,7 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 		return nil, invalid("request: %v", err)
 	}
 	inDNS := addressesOf(ctx, self.Name)
+	queued := time.Now()
 	done := call.term.joins.take(call.token) // An administrator, or another token's join, then waits for only one of them.
 	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
 		h, err := admit(old, call.token, self, request.Key, inDNS)
@@ -107,6 +109,9 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 		change.Hosts = []registry.Host{h}
 		if namesake, known := old.HostNamed(self.Name); known && namesake.ID != h.ID {
 			change.RemoveHosts, change.Unvouched = []coflow.Host{namesake.ID}, true
+		}
+		if err == nil && time.Since(queued) > numberPatience && outrunsClock(old, change, replica.Era()) {
+			return errNumbersScarce
 		}
 		return err
 	})

@@ -1,25 +1,56 @@
 package coordinator
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
-// A cluster that has lost history numbers new hosts and tenants from the clock's seconds. A fleet joins faster than that,
-// and the numbers have too few bits for a faster clock. So while they are ahead of the clock, each member notes how far
+// A cluster that has lost history numbers new hosts and tenants from the clock's seconds, since the numbers have too few bits
+// for a faster clock. The next restore may have nothing but the clock to go by, so a leader does not let them outrun it.
+//
+// They may be ahead all the same, if the clock was wrong or an earlier build gave them out. Each member then notes how far
 // they have come, apart from its log. A leader whose registry is behind its note skips the numbers in between.
 
 const (
 	numbersName = "numbers"
 	numbersText = "Hosts have had numbers below %d, and tenants below %d.\n"
+
+	// numberPatience is how long a join may have queued and still wait for a number. After that it is told why it is slow.
+	numberPatience = time.Second
 )
+
+var errNumbersScarce = unavailable(errors.New("since the cluster was restored, recovered or formed anew, it admits one new host a second, " +
+	"and others are waiting: try again, or give a longer --timeout"))
+
+// outrunsClock reports whether a change gives out a number that a restore in this era would give out again.
+func outrunsClock(before *registry.Setup, change *registry.Configure, era uint64) bool {
+	host := func(h registry.Host) bool { return h.ID >= before.NextHost() && uint64(h.ID) >= era }
+	tenant := func(t registry.Tenant) bool { return t.ID >= before.NextTenant() && uint64(t.ID) >= era }
+	return before.Era != 0 && (slices.ContainsFunc(change.Hosts, host) || slices.ContainsFunc(change.Tenants, tenant))
+}
+
+// awaitNumbers holds such a change back until the next second. It waits no longer for a number that is further ahead,
+// or a clock that was set back would keep all new hosts out.
+func awaitNumbers(ctx context.Context, before *registry.Setup, change *registry.Configure) error {
+	for era := replica.Era(); outrunsClock(before, change, era) && replica.Era() == era; {
+		if !clock.Pause(ctx, retryPause) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
 
 // A numbersNote is the file with those numbers.
 type numbersNote struct {

@@ -56,6 +56,9 @@ func (t *term) reconfigure(ctx context.Context, edit func(*registry.Setup, *regi
 	if err := edit(before, &change); err != nil {
 		return nil, err
 	}
+	if err := awaitNumbers(ctx, before, &change); err != nil {
+		return nil, err
+	}
 	_, err := t.propose(t.ctx, change) // Even if the caller gives up, the next change must start from this one's outcome.
 	t.noteNumbers()
 	return t.Setup(), err

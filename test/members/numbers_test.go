@@ -10,18 +10,14 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// D37. Between two restores, hosts and tenants are made faster than the clock's seconds pass.
+// D37. Between two restores, hosts and tenants get numbers that are far ahead of the clock, as after it has been set back.
 func TestASecondRestoreGivesNoNumberTwice(t *testing.T) { restoreTwice(t, false) }
 
-// The same, and the second restore is on a machine that has no trace of the first.
+// D60. They are made as fast as the leader allows, and the second restore is on a machine that has no trace of the first.
 func TestASecondRestoreOnANewMachineGivesNoNumberTwice(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D60", Symptom: "numbers had reached", Parallel: true}) {
-		return
-	}
 	restoreTwice(t, true)
 }
 
@@ -53,9 +49,13 @@ func restoreTwice(t *testing.T, newMachine bool) {
 		s.must(err)
 		return uint64(h.Host.Id), uint64(n.Tenant.Id)
 	}
+	if !newMachine {
+		note := fmt.Appendf(nil, "Hosts have had numbers below %d, and tenants below %[1]d.\n", replica.Era()+600)
+		s.must(os.WriteFile(filepath.Join(s.home("c0"), "numbers"), note, 0o644))
+	}
 	restore()
 	var lastHost, lastTenant uint64
-	for min(lastHost, lastTenant) < replica.Era()+60 {
+	for min(lastHost, lastTenant) < replica.Era()+60 && (made < 6 || max(lastHost, lastTenant) >= replica.Era()) {
 		lastHost, lastTenant = create()
 	}
 	restore()
