@@ -14,4 +14,8 @@ In a quiet cluster the only checkpoints are those of idle times, so these now co
 **Cost.** A coflow that really is abandoned fails that much later. One that rests until its time-out costs about ten more rows in checkpoints.
 The time until the leader notices still counts. So a log that stops in the last 6 s or so of a coflow's time-out does not save it. That is [S47](../README.md#known-issues).
 
+**Three ideas for S47, on paper.** None has been built. Waiting until a late checkpoint would have shown itself makes every abandonment about 5 s late.
+Holding abandonments back while any write is slow only narrows the window, to about a second.
+Abandoning only after a checkpoint that began after the time-out is durable would close it, but not alone: when the log goes on, that checkpoint overtakes the seal's next try. The time of the stop must be given back too, within a bound for disks that are always slow.
+
 **Test.** `TestAFullDiskAbandonsNoCoflow` in `internal/coordinator`, and `TestTimeInWhichTheLogTakesNothingIsNotIdle` in `internal/sched/plan`.
