@@ -223,6 +223,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K121: A port missed a handshake whose socket had changed hands](a-port-missed-a-socket-that-changed-hands.md)
 - 2027-01-06 [K130: The next agent of an exit dialled a connection again](a-restarted-exit-dialled-again.md)
 - 2027-01-06 [K131: An exit dialled two addresses of its name at once](an-exit-dialled-both-families-at-once.md)
+- 2027-01-06 [D128: A retired ticket hid a refused move](a-retired-ticket-hid-a-refused-move.md)
 
 ### Connections in place
 
@@ -265,6 +266,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [A72: An agent loaded its programs at every start](an-agent-loaded-its-programs-at-every-start.md)
 - 2027-01-06 [A110: A second agent removed the programs of the first](a-second-agent-removed-the-programs-of-the-first.md)
 - 2027-01-06 [K94: A corked tail never left](a-corked-tail-never-left.md)
+- 2027-01-06 [D126: A revoked claim set its connection free](a-revoked-claim-ran-free.md)
 
 ### Clients and commands
 
@@ -428,6 +430,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D101: A memo of another life kept a member out of a recovered cluster](a-memo-kept-a-member-from-a-recovered-cluster.md)
 - 2027-01-06 [D121: A restore hid a lost upload from a seal of flows](a-restore-hid-a-loss-from-a-seal-of-flows.md)
 - 2027-01-06 [D110: A restart of a recovered leader kept a member out](a-restart-kept-a-member-from-a-recovered-cluster.md)
+- 2027-01-06 [C115: A member could not catch up with a large registry](a-large-copy-outlasted-its-own-time-out.md)
 
 ### Identity and security
 
@@ -574,6 +577,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C113: A completion that the log had refused ignored a retry](a-refused-completion-ignored-a-retry.md)
 - 2027-01-06 [C114: Restarts of the coordinators suspended the queue's limit](restarts-suspended-the-queues-limit.md)
 - 2027-01-06 [S44: A retired authority left no standing ticket](a-retired-authority-left-no-standing-ticket.md)
+- 2027-01-06 [C116: A million retries failed a coflow, with a false reason](a-million-retries-failed-a-coflow.md)
+- 2027-01-06 [C117: Two sentences of the API's guide said too much](two-sentences-of-the-api-said-too-much.md)
 
 ### Tests
 

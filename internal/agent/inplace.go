@@ -94,6 +94,9 @@ func (l *Locked) Tenant(name string) (wire.TenantEntry, bool) {
 	return l.directory.Tenants[i], true
 }
 
+// IsRevoked reports whether a ticket's tenant or token has been revoked, or its life of the cluster is over.
+func (l *Locked) IsRevoked(t coflow.Ticket) bool { return (*Agent)(l).checkTenant(t) != nil }
+
 // Accept gives an offered flow a reader, which has room up to limit.
 func (l *Locked) Accept(t coflow.Ticket, key coflow.FlowKey, limit coflow.Bytes, m Meter) (*host.Inbound, error) {
 	if !l.IsOffered(key) {

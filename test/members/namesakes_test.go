@@ -4,10 +4,8 @@ package members
 
 import (
 	"errors"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -88,31 +86,17 @@ func TestAHostThatHasLeftTheClusterTakesNoConnection(t *testing.T) {
 	}
 }
 
-// D120. The program could move that connection and write to it, and no seal would hear of it.
-func TestAHostThatHasLeftTheClusterResetsItsParkedConnections(t *testing.T) {
+// D120. A program could write to either, and no seal would hear of it.
+func TestAHostThatHasLeftTheClusterClosesItsPortsAndParkedConnections(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 2)
-	s.allowTunnelsOn("h0")
-	s.allowTunnelsOn("h1")
-	s.start("c0", "h0", "h1")
-	s.run("doctor", "--wait", "20s")
-	server, err := net.Listen("tcp", s.address("h1", 7337))
-	s.must(err)
-	defer server.Close()
-	pool, err := tunnel.OpenPool(s.Context(), s.address("h0", tunnelAPIPort))
-	s.must(err)
-	defer pool.Close()
-	s.must(pool.Send(tunnel.Order{Op: tunnel.OpOpen, ID: 1, Ticket: s.register(s.connect("ads"), "job").Ticket, Host: "h1", Port: 7337}))
-	port, err := pool.Next()
-	if err != nil || port.Kind != tunnel.Listening {
-		t.Fatalf("the pool answers %+v, %v", port, err)
-	}
-	conn, err := net.Dial("tcp", net.JoinHostPort(port.Host, strconv.Itoa(port.Port)))
-	s.must(err)
-	defer conn.Close()
-	s.must(pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 1, Written: new(uint64)}))
+	pool, conn := s.parkConnection()
 	s.run("seal", "job", "--tenant", "ads", "--tunnels")
 	s.run("wait", "job", "--tenant", "ads", "--timeout", "30s")
+	request := tunnel.Request{Ticket: s.register(s.connect("ads"), "next").Ticket, Host: "h1", Port: 7337}
+	port, err := tunnel.Open(s.within(time.Minute), s.address("h0", tunnelAPIPort), request)
+	s.must(err)
+	defer port.Close()
 
 	s.run("host", "remove", "h0")
 	s.must(conn.SetReadDeadline(time.Now().Add(30 * time.Second)))
@@ -121,6 +105,9 @@ func TestAHostThatHasLeftTheClusterResetsItsParkedConnections(t *testing.T) {
 	}
 	if event, err := pool.Next(); event.Kind != tunnel.Broken {
 		t.Errorf("the pool says %+v, %v", event, err)
+	}
+	if event, err := port.Next(); !strings.Contains(event.Message, "have it join again") {
+		t.Errorf("the port says %+v, %v", event, err)
 	}
 }
 

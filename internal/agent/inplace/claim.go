@@ -327,7 +327,10 @@ func (cl *claim) reportLoss(why error) {
 // for lost, unless the claim never took hold. The other host speaks for a judge that has forgotten the claim.
 func (cl *claim) abort(why error) {
 	c := cl.conn
-	if why != nil && !cl.closed && cl.isAnswered() && c.interception == notIntercepted && !errors.Is(why, ErrBroken) {
+	switch inForce := !cl.closed && cl.isAnswered(); {
+	case inForce && !cl.isUnclaimed() && c.service.locked.IsRevoked(cl.ticket): // It would otherwise run free.
+		c.mustReset = true
+	case inForce && why != nil && c.interception == notIntercepted && !errors.Is(why, ErrBroken):
 		c.reportEscape(why)
 	}
 	if why == nil {

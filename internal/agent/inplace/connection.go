@@ -46,7 +46,7 @@ type connection struct {
 	heldUntil coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
 	refreshAt coflow.Time
 	destroyAt coflow.Time // This is 0 until the first reset.
-	mustReset bool        // The coflow was cancelled or has failed, or the tenant has too many connections.
+	mustReset bool        // The coflow has ended badly, its ticket is revoked, or the tenant has too many connections.
 	escaped   bool        // The log has said that the kernel does not hold the connection.
 
 	// The injector's lock guards these two fields.

@@ -328,7 +328,7 @@ func (s *Service) forget(c *connection) {
 	c.Free()
 }
 
-// Ended implements agent.InPlace. A coflow that is cancelled or fails resets its connections, as it does its tunnels.
+// Ended implements agent.InPlace. A coflow that is cancelled, fails or is forgotten resets its connections, as it does its tunnels.
 func (s *Service) Ended(id coflow.ID, state coflow.State) {
 	defer s.unsaveLoss(id)
 	for _, c := range s.byNumber {
@@ -339,7 +339,7 @@ func (s *Service) Ended(id coflow.ID, state coflow.State) {
 				continue
 			case cl.closed:
 				cl.abort(nil)
-			case state == coflow.Cancelled || state == coflow.Failed:
+			case state != coflow.Complete && !cl.isUnclaimed():
 				c.mustReset = true
 				cl.abort(nil)
 			default:

@@ -30,6 +30,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/ops/doctor"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // promised is the most that a port may carry. The kernel's counters include the agents' own messages.
@@ -268,6 +269,14 @@ func TestCancellingResetsTheConnection(t *testing.T) {
 	cf := b.register()
 	p := b.claim(b.connect(0, 1), cf)
 	must(b.job.Cancel(b.ctx, cf.ID, "test"))
+	b.expectReset(p)
+}
+
+// D126
+func TestRemovingItsTenantResetsTheConnection(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2, Tenants: []config.Tenant{{Name: cluster.DefaultTenant, Weight: 1}, {Name: otherTenant, Weight: 1}}})
+	p := b.claim(b.connect(0, 1), client.Coflow{Ticket: must(b.Client(otherTenant, 0).StandingTicket(b.ctx))})
+	must(b.Admin.Admin().RemoveTenant(b.ctx, &apiv1.RemoveTenantRequest{Name: otherTenant}))
 	b.expectReset(p)
 }
 

@@ -398,7 +398,7 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 	}
 	p.moved = true
 	if err != nil {
-		p.agent.LoseOrder(o.Ticket, err)
+		p.agent.LoseOrder(o.Ticket, p.tenants, err)
 		return err
 	}
 	counted := p.agent.BeginConnection(ticket)
@@ -633,18 +633,6 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 		defer p.mu.Unlock()
 		m.socket = socket
 		return nil
-	}
-}
-
-// Revoked resets every pooled connection. A program does not wait for the answer to a move before it writes, and no seal
-// would learn from this host that the move was refused.
-func (s observer) Revoked(why error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for p := range s.pools {
-		for _, m := range p.members {
-			m.cancel(why)
-		}
 	}
 }
 

@@ -289,6 +289,23 @@ func (s observer) Sealed(id coflow.ID, _ coflow.Seal) { s.closeEntrances(id, "se
 
 func (s observer) Ended(id coflow.ID, state coflow.State) { s.closeEntrances(id, state.String()) }
 
+// Revoked closes every port, and resets every pooled connection. A program can write to those without the agent's answer,
+// and no seal would learn of that from this host.
+func (s observer) Revoked(why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, entrances := range s.entrances {
+		for e := range entrances {
+			e.shut(withCode(why))
+		}
+	}
+	for p := range s.pools {
+		for _, m := range p.members {
+			m.cancel(why)
+		}
+	}
+}
+
 // CoflowWasCutShort reports whether the coflow was cancelled or failed, and so closed the entrance or broke a connection.
 func (e Event) CoflowWasCutShort() bool {
 	is := func(state coflow.State) bool { return strings.HasSuffix(e.Message, " is "+state.String()) }

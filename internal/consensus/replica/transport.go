@@ -102,6 +102,9 @@ func (l *link) stream(ctx context.Context, conn net.Conn, m *consensus.Message) 
 	if err := encoder.gob.Encode(l.cfg.hello(l.to)); err != nil {
 		return err
 	}
+	if err := encoder.Flush(); err != nil { // Both ends' time-outs run until it has arrived, and a copy can take seconds to encode.
+		return err
+	}
 	for {
 		err := encoder.encode(m)
 		if err == nil && len(l.queue) == 0 {

@@ -121,7 +121,8 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 		c.countDelivery(now, ack)
 	}
 	if c.hasTooManyFlows() {
-		c.end(coflow.Failed, fmt.Sprintf("it has too many flows: use at most %d in one coflow, and number them densely", MaxFlows))
+		c.end(coflow.Failed, fmt.Sprintf(
+			"it has too many flows: use at most %d in one coflow, number them densely, and give under a million of them an attempt above 0", MaxFlows))
 	}
 	c.completeIfAcked(now)
 }

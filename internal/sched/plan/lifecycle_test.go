@@ -405,3 +405,17 @@ func TestAFullCheckpointHasEveryShard(t *testing.T) {
 		t.Errorf("%d of %d coflows are saved; with two hosts unheard, heardAll is %v", len(saved), shards, heardAll)
 	}
 }
+
+func TestACoflowMayRetryAllOfItsFlows(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C116", Symptom: "an attempt above 0"}) {
+		return
+	}
+	const flows = 1_100_000
+	l := newTerm(t, Progress{})
+	var report wire.Report
+	for flow := range coflow.FlowID(flows) {
+		report.Acks = append(report.Acks, wire.Acked{Coflow: 1, Flow: flow, Attempt: 1, Receiver: 1})
+	}
+	l.report(1, report)
+	l.want(coflow.Active, "")
+}
