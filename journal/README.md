@@ -267,6 +267,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [A110: A second agent removed the programs of the first](a-second-agent-removed-the-programs-of-the-first.md)
 - 2027-01-06 [K94: A corked tail never left](a-corked-tail-never-left.md)
 - 2027-01-06 [D126: A revoked claim set its connection free](a-revoked-claim-ran-free.md)
+- 2027-01-06 [K134: A refused claim left the earlier one standing](a-refused-claim-left-the-earlier-one.md)
 
 ### Clients and commands
 
@@ -506,6 +507,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D95: A copy of a member's disk answered for that member](a-copy-of-a-disk-answered-for-its-member.md)
 - 2027-01-06 [D120: A host that had left the cluster kept its pooled connections](a-host-that-had-left-kept-its-pools.md)
 - 2027-01-06 [D102: A configured copy of a member's disk answered for that member](a-configured-copy-answered-for-its-member.md)
+- 2027-01-06 [D123: A rotation voided what agents kept in memory](a-rotation-voided-what-agents-kept-in-memory.md)
+- 2027-01-06 [D125: A member that had moved kept a certificate for its old address](a-moved-member-kept-its-old-certificate.md)
 
 ### Scheduling
 
@@ -579,6 +582,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [S44: A retired authority left no standing ticket](a-retired-authority-left-no-standing-ticket.md)
 - 2027-01-06 [C116: A million retries failed a coflow, with a false reason](a-million-retries-failed-a-coflow.md)
 - 2027-01-06 [C117: Two sentences of the API's guide said too much](two-sentences-of-the-api-said-too-much.md)
+- 2027-01-06 [D124: A renewal voided a resting reader's receipt](a-renewal-voided-a-resting-readers-receipt.md)
+- 2027-01-06 [C117a: A retry was refused although its coflow was kept](a-retry-was-refused-though-its-coflow-was-kept.md)
 
 ### Tests
 

@@ -10,3 +10,4 @@
 A real agent's credentials outlive its data directory, so the test was wrong.
 
 **Fix.** Two tests empty the data directory, and no longer remove it. Their cases and checks are the same.
+`TestWhichCopiesOfAcknowledgementsAnAgentTakes` had the same flaw, which failed 3 of 60 runs beside other tests, and now empties the directory too.

@@ -2,9 +2,7 @@ package agent
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -45,10 +43,7 @@ type acksCopy struct {
 
 // acksCopyHeader tells this cluster from an earlier one with the same names. Whoever removed that has removed its data
 // directories, but not what it left in memory. The records' checksums name the host, and their entries the life.
-func (a *Agent) acksCopyHeader() []byte {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s", a.node.Trust.Roots()))
-	return sum[:]
-}
+func (a *Agent) acksCopyHeader() []byte { return a.node.Trust.Lineage() }
 
 // readAcksCopy returns the records of the copy, if there is one of this cluster's.
 func (a *Agent) readAcksCopy() []byte {

@@ -43,7 +43,7 @@ func TestWhichCopiesOfAcknowledgementsAnAgentTakes(t *testing.T) {
 		want   int
 	}{
 		"a restart":     {func(*testbed, files) {}, bothFlows},
-		"an empty disk": {func(b *testbed, f files) { b.expect(os.RemoveAll(filepath.Dir(f.disk)), nil) }, bothFlows},
+		"an empty disk": {func(b *testbed, f files) { b.expect(loseDisk(b.agents[1]), nil) }, bothFlows},
 		"an old disk":   {func(b *testbed, f files) { b.expect(os.WriteFile(f.disk, f.old, 0o600), nil) }, bothFlows},
 		"a reboot, and later an empty disk": {func(b *testbed, f files) {
 			b.expect(os.Remove(f.memory), nil)
@@ -62,9 +62,14 @@ func TestWhichCopiesOfAcknowledgementsAnAgentTakes(t *testing.T) {
 			b.expect(os.Rename(b.agents[0].acks.copy.path, f.memory), nil)
 		}, noFlows},
 		"a new cluster with the same names and paths": {func(b *testbed, f files) {
-			b.expect(os.RemoveAll(filepath.Dir(f.disk)), nil)
+			b.expect(loseDisk(b.agents[1]), nil)
 			b.nodes[1].Trust = trusttest.New(b.T).Agent(1)
 		}, noFlows},
+		"two new authorities and an empty disk": {func(b *testbed, f files) {
+			b.expect(loseDisk(b.agents[1]), nil)
+			b.trust.Rotate(b.nodes[1].Trust)
+			b.trust.Rotate(b.nodes[1].Trust)
+		}, bothFlows},
 		"a new life of the cluster": {func(b *testbed, f files) {
 			b.expect(os.Remove(f.disk), nil)
 			saved := must(b.agents[1].loadState())

@@ -168,7 +168,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 
 	a.ctx, a.stop = context.WithCancel(context.Background())
 	a.receipts = receipts{secrets: saved.Secrets}
-	a.receipts.adopt(node.Trust.Secret(receiptPurpose))
+	a.receipts.adopt(node.Trust.ReceiptSecret())
 	a.directory = newDirectory(saved.Directory, node.Hosts)
 	a.core = host.New(clock.Now(), host.Config{
 		Host:        node.Self.Number,

@@ -244,6 +244,22 @@ func TestAReaderProvesItsCountThroughLostDisks(t *testing.T) {
 	b.awaitCount(leader, 3*size)
 }
 
+func TestAReceiptOutlivesRenewalsAndALostDisk(t *testing.T) {
+	const size = 1000
+	b, leader := newLeaderBed(t, fastPort/4)
+	r := b.reader(b.client(1), 0)
+	must(b.writer(b.client(0), 0, "h1").Write(make([]byte, size)))
+	must(io.CopyN(io.Discard, r, size))
+	b.agents[0].Close()
+	b.restartWithoutCounts(func() {
+		b.trust.Renew(b.nodes[1].Trust)
+		b.trust.Renew(b.nodes[1].Trust)
+		b.expect(os.RemoveAll(b.nodes[1].Paths.Data), nil)
+		leader.forget()
+	})
+	b.awaitCount(leader, size)
+}
+
 // What a kill would leave is what the file holds at that moment.
 func TestAReaderGetsNoByteBeforeItsMarkIsInTheFile(t *testing.T) {
 	const size = 1000

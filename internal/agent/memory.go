@@ -89,16 +89,20 @@ func leaveTrace(ledger, credentials string) []string {
 }
 
 // findRivals marks a ledger and its trace as a host's, and returns the others with that mark. An agent keeps another ledger if its
-// socket or its credentials are elsewhere, and whichever of the two was not in use has grown old.
+// socket or its credentials are elsewhere, and whichever of the two was not in use has grown old. The mark outlasts a move and a rotation.
 func findRivals(node *config.Node[config.Host], own, dirs []string) (rivals []string) {
-	mark := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%d %s %s", node.Self.Number, node.Self.Address, node.Trust.Roots())))
+	markOf := func(host string, cluster []byte) string {
+		return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%d %s %s", node.Self.Number, host, cluster)))
+	}
+	mark := markOf(node.Self.Name, node.Trust.Lineage())
+	formerMark := markOf(node.Self.Address, node.Trust.Roots()) // Earlier builds leave this one.
 	for _, path := range own {
 		_ = os.Remove(path + hostSuffix)
 		_ = os.Symlink(mark, path+hostSuffix) // If there is no room for this, there is none for a ledger.
 	}
 	for _, other := range ledgersIn(dirs) {
 		isOther := func(path string) bool { return sameFile(other+hostSuffix, path+hostSuffix) }
-		if text, _ := os.Readlink(other + hostSuffix); text == mark && !slices.ContainsFunc(own, isOther) {
+		if text, _ := os.Readlink(other + hostSuffix); (text == mark || text == formerMark) && !slices.ContainsFunc(own, isOther) {
 			rivals = append(rivals, other)
 		}
 	}

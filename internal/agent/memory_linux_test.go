@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -174,7 +175,7 @@ func TestAnAgentThatReturnsToItsOldPlaceDoubtsTheLedgerThere(t *testing.T) {
 
 func TestALedgersPlaceIsToldFromOtherMounts(t *testing.T) {
 	node := *newTestbed(t, 1).nodes[0]
-	node.Self.Address = "elsewhere:1" // The testbed's agent has a ledger too.
+	node.Self.Name = "another" // The testbed's agent has a ledger too.
 	node.Paths.Socket = "/dev/none/s"
 	runtime.LockOSThread() // The thread ends with the test, and its mounts with it.
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
@@ -195,9 +196,27 @@ func TestALedgersPlaceIsToldFromOtherMounts(t *testing.T) {
 	}
 }
 
+func TestARivalLedgerIsFoundAfterAMoveAndARotation(t *testing.T) {
+	for name, change := range map[string]func(*testbed, *config.Node[config.Host]){
+		"a move":     func(_ *testbed, n *config.Node[config.Host]) { n.Self.Address = "elsewhere:1" },
+		"a rotation": func(b *testbed, n *config.Node[config.Host]) { b.trust.Rotate(n.Trust) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, 1)
+			b.agents[0].Close()
+			node := b.nodes[0]
+			change(b, node)
+			node.Paths.Credentials = filepath.Dir(node.Paths.Data)
+			if rivals := must(findMemory(node)).rivals; !slices.Contains(rivals, b.agents[0].ledger.path) {
+				t.Errorf("the rivals are %v, want %s", rivals, b.agents[0].ledger.path)
+			}
+		})
+	}
+}
+
 func TestALedgersOwnTraceIsNoRival(t *testing.T) {
 	node := *newTestbed(t, 1).nodes[0]
-	node.Self.Address = "elsewhere:1" // The testbed's agent has a ledger too.
+	node.Self.Name = "another" // The testbed's agent has a ledger too.
 	dir := must(os.MkdirTemp(sharedMemory, "socket"))
 	defer os.RemoveAll(dir)
 	node.Paths.Socket = filepath.Join(dir, "s")

@@ -15,18 +15,15 @@ import (
 // receipts signs and checks the receipts that come with each delivery. A restarted agent learns from its clients how far
 // their flows had come, and a job must not be able to inflate that figure.
 //
-// The secret is derived from the host's key, so that it outlives the data directory. The secrets of earlier keys are
-// saved in that directory.
+// The secret is among the host's credentials, so that it outlives the data directory. Those of credentials that have been
+// replaced, as by a new join, are saved in that directory.
 type receipts struct {
 	secrets []string  // the newest first
 	mac     hash.Hash // keyed with the newest secret
 	scratch []byte
 }
 
-const (
-	receiptPurpose = "shufflefair receipts"
-	keptSecrets    = 4
-)
+const keptSecrets = 4
 
 func macOf(secret string) hash.Hash { return hmac.New(sha256.New, []byte(secret)) }
 

@@ -90,7 +90,7 @@ func (a *Agent) persistState(saved state) {
 	for running, wait := true, time.Duration(0); running; wait = statePeriod {
 		running = a.pause(wait)
 		current := saved
-		secret := a.node.Trust.Secret(receiptPurpose)
+		secret := a.node.Trust.ReceiptSecret()
 		a.mu.Lock()
 		a.receipts.adopt(secret)
 		current.Secrets = a.receipts.secrets

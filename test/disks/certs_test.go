@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 )
 
 func (s *site) certs(name string, arguments ...string) {
@@ -254,5 +255,30 @@ func TestCertificatesRenewByThemselves(t *testing.T) {
 	t.Log(shuffles, " shuffles")
 	if !passed {
 		t.Error(findings)
+	}
+}
+
+func TestAMemberThatHasMovedCertifiesItsNewAddress(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1)
+	address := s.address("c0", apiPort)
+	own, err := trust.LoadNode(s.home("c0"))
+	s.must(err)
+	authority, err := own.Authority()
+	s.must(err)
+	old, err := authority.Issue(trust.Coordinator, "c0", 0, "192.0.2.1")
+	s.must(err)
+	s.must(old.Write(s.home("c0")))
+	s.start("c0")
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(old.Roots)
+	if !eventually(20*time.Second, func() bool {
+		var conn *tls.Conn
+		if conn, err = tls.Dial("tcp", address, &tls.Config{RootCAs: roots}); err == nil {
+			conn.Close()
+		}
+		return err == nil
+	}) {
+		t.Error(err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
@@ -103,15 +104,24 @@ func (s *Service) Claim(ctx context.Context, r Request) error {
 		return s.unavailable
 	}
 	<-s.running
-	ticket, err := s.agent.Hold(r.Ticket)
-	if err != nil {
-		return err
+	ticket, refusal := s.agent.Hold(r.Ticket)
+	if refusal == nil {
+		defer s.agent.Release(ticket.Coflow)
+	} else if !errors.Is(refusal, wire.NotSealed) {
+		return refusal
 	}
-	defer s.agent.Release(ticket.Coflow)
 	var cl *claim
-	err = s.withLock(func() (err error) {
-		cl, err = s.claim(r, ticket)
-		return err
+	err := s.withLock(func() (err error) {
+		if refusal == nil {
+			cl, err = s.claim(r, ticket)
+			return err
+		}
+		// A seal does not refuse the repetition of a claim, since a refusal would close it.
+		cl = s.claimOf(r.Tuple, r.User)
+		if cl == nil || cl.ticket.Coflow != ticket.Coflow {
+			return refusal
+		}
+		return nil
 	})
 	if err != nil {
 		return err
@@ -183,6 +193,31 @@ func (s *Service) Release(t clamp.Tuple, user uint32) error {
 		c.update()
 		return nil
 	})
+}
+
+// Releaser returns a function that closes the claim which a user has on a connection now, and never a later one.
+func (s *Service) Releaser(t clamp.Tuple, user uint32) (release func()) {
+	<-s.running
+	var cl *claim
+	s.agent.WithLock(func() { cl = s.claimOf(t, user) })
+	return func() {
+		s.agent.WithLock(func() {
+			if cl != nil && !cl.closed {
+				cl.close()
+				cl.conn.update()
+			}
+		})
+	}
+}
+
+// claimOf returns a connection's current claim if the user has made it, or else nil.
+func (s *Service) claimOf(t clamp.Tuple, user uint32) *claim {
+	if c := s.byTuple[t]; c != nil {
+		if cl := c.current(); cl != nil && cl.isOf(user) && !cl.isUnclaimed() {
+			return cl
+		}
+	}
+	return nil
 }
 
 // add gives the connection a closed claim with no flows.

@@ -301,6 +301,49 @@ func TestAResetInMidTransferFailsItsCoflow(t *testing.T) {
 	b.expectNothingLeft()
 }
 
+func TestARefusedClaimClosesTheEarlierOne(t *testing.T) {
+	movesLittle(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	p := b.connect(0, 1)
+	over := b.register()
+	b.check(b.caller(0).Release(b.ctx, b.claim(p, over).claimFor(over)))
+	b.complete(over)
+	lost := p.claimFor(b.register())
+	lost.Host = "10.255.255.1"
+	for code, refused := range map[tunnel.Code]tunnel.Claim{
+		tunnel.CoflowClosed: p.claimFor(over),
+		tunnel.BadToken:     p.claimFor(client.Coflow{Ticket: "forged"}),
+		tunnel.UnknownHost:  lost,
+	} {
+		cf := b.register()
+		b.claim(p, cf)
+		b.transfer(p.client, p.server, coflow.KB)
+		b.expectRefusal(b.caller(0).Claim(b.ctx, refused), code, "")
+		b.seal(cf)
+		b.stateWithin(cf, 20*time.Second)
+		if ended := must(b.job.Get(b.ctx, cf.ID)); ended.State != client.Complete {
+			t.Fatalf("after %s the earlier coflow is %v", code, ended.State)
+		}
+	}
+}
+
+func TestAClaimMayBeRepeatedAfterItsSeal(t *testing.T) {
+	movesLittle(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	b.seal(cf)
+	for probe := b.connect(0, 1); b.caller(0).Claim(b.ctx, probe.claimFor(cf)) == nil; { // The agent has yet to hear of the seal.
+		b.check(b.caller(0).Release(b.ctx, probe.claimFor(cf)))
+	}
+	b.claim(p, cf)
+	b.transfer(p.client, p.server, coflow.KB)
+	b.check(b.caller(0).Release(b.ctx, p.claimFor(cf)))
+	if got := b.complete(cf); got != coflow.KB {
+		t.Errorf("the coflow counts %d bytes", got)
+	}
+}
+
 func TestWhatMayNotBeClaimed(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf := b.register()

@@ -73,6 +73,17 @@ func (s *Service) claim(ctx context.Context, c Claim, user uint32) error {
 		s.limiter.Refuse("refused a claim on another user's connection", fmt.Sprint("user ", user), fmt.Errorf("%v is user %d's", t, owner))
 		return &Error{WrongUser, fmt.Sprintf("user %d tried to claim a connection of user %d", user, owner)}
 	}
+	releaseEarlier := s.inPlace.Releaser(t, user)
+	err = s.claimOwn(ctx, c, user)
+	if refusal, refused := errors.AsType[*Error](err); refused && refusal.Code != PeerDown {
+		releaseEarlier() // The program takes the connection for unclaimed now, and would never release it.
+	}
+	return err
+}
+
+// claimOwn claims a connection that is known to be the user's.
+func (s *Service) claimOwn(ctx context.Context, c Claim, user uint32) error {
+	t := c.tuple()
 	hosts := s.agent.Hosts()
 	name, err := s.names.resolve(ctx, cmp.Or(c.Host, t.Peer.Addr().String()), hosts)
 	if err != nil {

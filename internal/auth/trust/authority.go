@@ -35,14 +35,16 @@ type Authority struct {
 	key  *ecdsa.PrivateKey
 }
 
-// NewAuthority generates the key and certificate of a new authority.
-func NewAuthority(cluster string) (*Authority, error) {
+// NewAuthority generates the key and certificate of a new cluster's authority.
+func NewAuthority(cluster string) (*Authority, error) { return newAuthority(cluster, "") }
+
+func newAuthority(cluster, lineage string) (*Authority, error) {
 	if err := CheckName(cluster); err != nil {
 		return nil, err
 	}
 	key := newKey()
 	template := &x509.Certificate{
-		Subject:   pkix.Name{Organization: []string{cluster}, CommonName: rand.Text()[:8]},
+		Subject:   pkix.Name{Organization: []string{cluster}, CommonName: rand.Text()[:8], SerialNumber: lineage},
 		NotBefore: longAgo, NotAfter: time.Now().Add(authorityLifetime),
 		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageDigitalSignature,
 		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,

@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -126,8 +127,34 @@ func (n *Node) Renew(ctx context.Context, now bool, ask Renewer) error {
 	next := Credentials{issued.Roots, k.text.Node, k.text.Authority}
 	if len(issued.Certificate) > 0 {
 		next.Node = applicant.Credentials(issued).Node
+		if k.id.Role == Agent {
+			next.Node = append(next.Node, pem.EncodeToMemory(&pem.Block{Type: receiptBlock, Bytes: []byte(n.ReceiptSecret())})...)
+		}
 	}
 	return n.install(k, next)
+}
+
+// CoverAddress replaces a coordinator's certificate if curl and browsers would refuse it at an address, which has no port.
+func (n *Node) CoverAddress(address string) error {
+	k := n.current()
+	if address == "" || k.cert.Leaf.VerifyHostname(address) == nil || slices.Contains(k.addresses(), address) {
+		return nil
+	}
+	applicant := NewApplicant()
+	issued, err := k.issue(k.id, applicant.Key(), append(k.addresses(), address))
+	if err != nil {
+		return err
+	}
+	return n.install(k, Credentials{k.text.Roots, applicant.Credentials(issued).Node, k.text.Authority})
+}
+
+// addresses returns those that the present certificate names.
+func (k *keyring) addresses() []string {
+	addresses := slices.Clone(k.cert.Leaf.DNSNames)
+	for _, ip := range k.cert.Leaf.IPAddresses {
+		addresses = append(addresses, ip.String())
+	}
+	return addresses
 }
 
 func (k *keyring) requestCertificate(ctx context.Context, applicant Applicant, now bool, ask Renewer) (Issuance, error) {
@@ -142,11 +169,7 @@ func (k *keyring) requestCertificate(ctx context.Context, applicant Applicant, n
 	if !now && !k.renewalDue(present) {
 		return Issuance{Roots: k.text.Roots}, nil
 	}
-	addresses := slices.Clone(present.DNSNames)
-	for _, ip := range present.IPAddresses {
-		addresses = append(addresses, ip.String())
-	}
-	return k.issue(k.id, applicant.Key(), addresses)
+	return k.issue(k.id, applicant.Key(), k.addresses())
 }
 
 // revive replaces the certificate of a coordinator that has been off until it expired, since it holds the authority.

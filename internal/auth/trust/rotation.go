@@ -1,7 +1,9 @@
 package trust
 
 import (
+	"crypto/sha256"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +20,22 @@ func (n *Node) Authority() (*Authority, error) {
 		return a, nil
 	}
 	return nil, errNotCoordinator
+}
+
+// Lineage tells this cluster from others of the same name, and no rotation changes it. It is the hash of the cluster's
+// first authority, which each later one bears as the serial number of its subject.
+func (n *Node) Lineage() []byte {
+	root := n.current().roots[0]
+	if first, err := hex.DecodeString(root.Subject.SerialNumber); err == nil && len(first) == sha256.Size {
+		return first
+	}
+	sum := sha256.Sum256(certificatePEM(root.Raw))
+	return sum[:]
+}
+
+// NextAuthority generates an authority that can replace this cluster's.
+func (n *Node) NextAuthority() (*Authority, error) {
+	return newAuthority(n.Identity().Cluster, hex.EncodeToString(n.Lineage()))
 }
 
 // Trust adds an authority to those whose signatures a coordinator accepts.

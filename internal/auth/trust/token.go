@@ -6,6 +6,7 @@ import (
 	"encoding/base32"
 	"encoding/binary"
 	"encoding/hex"
+	"encoding/pem"
 	"errors"
 )
 
@@ -24,6 +25,20 @@ func (a *Authority) RecoveryToken() string {
 func (n *Node) Secret(purpose string) string {
 	key, _ := n.current().key.Bytes() // The call fails only for an unknown curve.
 	return hex.EncodeToString(digest(purpose, key))
+}
+
+// receiptBlock is the type of the block in node.pem with which a renewal hands the ReceiptSecret on.
+const receiptBlock = "SHUFFLEFAIR RECEIPT SECRET"
+
+// ReceiptSecret is what an agent signs receipts with. It is derived from the host's first key, and no renewal changes it,
+// since a reader may rest for any time before it shows its receipt.
+func (n *Node) ReceiptSecret() string {
+	for block, rest := pem.Decode(n.current().text.Node); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == receiptBlock {
+			return string(block.Bytes)
+		}
+	}
+	return n.Secret("shufflefair receipts")
 }
 
 // IsRecoveryToken reports whether hash is that of this coordinator's RecoveryToken.

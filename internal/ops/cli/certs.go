@@ -141,7 +141,7 @@ func issueCoordinator(_ context.Context, n *localNode, args []string) error {
 }
 
 func newAuthority(_ context.Context, n *localNode, args []string) error {
-	authority, err := trust.NewAuthority(n.cluster.Name)
+	authority, err := n.NextAuthority()
 	if err != nil {
 		return err
 	}

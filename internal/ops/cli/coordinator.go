@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"net"
 
 	"github.com/spf13/cobra"
 
@@ -53,7 +54,13 @@ are changed live.`,
 			return errors.Join(err, c.Close())
 		}
 		defer server.Close()
-		go node.Trust.KeepRenewed(cmd.Context(), nil)
+		go func() {
+			address, _, _ := net.SplitHostPort(node.Self.API) // The member may have moved with its disk.
+			if err := node.Trust.CoverAddress(address); err != nil {
+				options.Logger.Warn("the certificate lacks this address, so curl and browsers refuse it; use `certs issue`", "address", address, "error", err)
+			}
+			node.Trust.KeepRenewed(cmd.Context(), nil)
+		}()
 		select {
 		case <-cmd.Context().Done():
 			c.Resign(context.WithoutCancel(cmd.Context()))

@@ -231,8 +231,9 @@ func (h *Host) Release(now coflow.Time, id coflow.ID) {
 
 // takeRetry lets a later attempt into a coflow that is complete. A task can die after its reader has acknowledged a
 // flow, and the coflow can complete before the job has noticed. The task's successor must still get its bytes.
+// Only the leader knows for how long the coflow is kept, and it is asked again once the retries here have paused for linger.
 func (c *hostCoflow) takeRetry(now coflow.Time, key coflow.FlowKey) bool {
-	if c.state != coflow.Complete || key.Attempt == 0 || now >= c.endedAt+retryWindow {
+	if c.state != coflow.Complete || key.Attempt == 0 {
 		return false
 	}
 	c.activeAt = now

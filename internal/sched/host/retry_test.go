@@ -342,3 +342,24 @@ func TestNoRetryThatWasDeliveredFailsAfterARestart(t *testing.T) {
 		t.Errorf("its %d acknowledgements have become %d", before, a.allFinished)
 	}
 }
+
+// How long a coflow is kept is a setting, which no host knows.
+func TestARetryMayBeginLongAfterTheCompletionWhileAnotherRuns(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.flow(retry, 0, 1, 1, 1) // It is never confirmed.
+	for range 12 {
+		s.endCoflow(coflow.Complete)
+		s.run(30 * time.Second)
+	}
+	if s.hosts[1].coflowsByID[retry.Coflow] == nil {
+		t.Fatal("the first retry is over")
+	}
+	late := coflow.FlowKey{Coflow: first.Coflow, Flow: 1, Attempt: 1}
+	s.flow(late, 0, 1, 1, 1)
+	s.run(time.Second)
+	s.hosts[1].Confirm(s.now, s.hosts[1].finished[1])
+	s.run(time.Second)
+	for h := range s.hosts {
+		s.wantEnd(h, late, nil)
+	}
+}

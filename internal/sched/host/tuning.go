@@ -109,8 +109,6 @@ const (
 	inquiryPeriod = time.Second
 	// linger is how long an ended coflow is remembered, and how long one end of a late retry waits for the other.
 	linger = 5 * time.Second
-	// retryWindow is how long after a coflow has completed here one of its flows may still be retried.
-	retryWindow = 5 * time.Minute
 )
 
 // Opens, aborts and tiny frames. See meter.go.

@@ -2,6 +2,7 @@
 package trusttest
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -34,6 +35,33 @@ func (c *Cluster) Coordinator(name string) *trust.Node { return c.node(trust.Coo
 // Agent is the agent of a host, named h0, h1 and so on.
 func (c *Cluster) Agent(host coflow.Host) *trust.Node {
 	return c.node(trust.Agent, fmt.Sprintf("h%d", host), host)
+}
+
+// Renew gives an agent a new key, and the authorities that are trusted now.
+func (c *Cluster) Renew(agent *trust.Node) {
+	c.check(agent.Renew(c.tb.Context(), true, func(_ context.Context, r trust.Renewal) (trust.Issuance, error) {
+		return c.signer.AnswerRenewal(r, func(trust.Identity) bool { return true })
+	}))
+}
+
+// Rotate replaces the authority in three steps, and has some agents follow each.
+func (c *Cluster) Rotate(agents ...*trust.Node) {
+	next, err := c.signer.NextAuthority()
+	c.check(err)
+	for _, step := range []func(*trust.Authority) error{c.signer.Trust, c.signer.SignWith, func(*trust.Authority) error { return c.signer.Retire() }} {
+		c.check(step(next))
+		c.check(c.signer.Renew(c.tb.Context(), false, nil))
+		for _, agent := range agents {
+			c.Renew(agent)
+		}
+	}
+	c.Authority = next
+}
+
+func (c *Cluster) check(err error) {
+	if err != nil {
+		c.tb.Fatal(err)
+	}
 }
 
 // Ticket signs t.
