@@ -3,7 +3,6 @@ package tunnel
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -40,31 +39,46 @@ func answerWithLoopback(conn net.Conn) {
 	conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply...))
 }
 
-// K131. Go's usual dialer tries the other family after 300 ms, and resets the loser even if it has connected.
-func TestAnExitDialsOneAddressOfANameAtATime(t *testing.T) {
-	t.Parallel()
-	dialer := targetDialer()
-	dialer.Resolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+// dialBothFamilies dials a name that has an address of each family. Every attempt calls connect in place of the kernel.
+func dialBothFamilies(t *testing.T, connect func() error) {
+	resolver := &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		go answerWithLoopback(far)
 		return near, nil
 	}}
+	var tried atomic.Bool
+	dialer := &net.Dialer{Resolver: resolver, Control: func(string, string, syscall.RawConn) error {
+		tried.Store(true)
+		return connect()
+	}}
+	if _, err := dialInTurn(t.Context(), dialer, "exit.test.", 7337); !tried.Load() {
+		t.Fatal(err)
+	}
+}
+
+// K131. Go's usual dialer tries the other family after 300 ms, and resets the loser even if it has connected.
+func TestAnExitDialsOneAddressOfANameAtATime(t *testing.T) {
+	t.Parallel()
 	var dialling atomic.Int32
-	var overlapped atomic.Bool
-	errSlow := errors.New("the server is slow")
-	dialer.Control = func(string, string, syscall.RawConn) error {
+	dialBothFamilies(t, func() error {
 		if dialling.Add(1) > 1 {
-			overlapped.Store(true)
+			t.Error("two addresses were dialled at once")
 		}
 		defer dialling.Add(-1)
 		time.Sleep(600 * time.Millisecond)
-		return errSlow
-	}
-	_, err := dialer.DialContext(t.Context(), "tcp", "exit.test.:7337")
-	if overlapped.Load() {
-		t.Error("two addresses were dialled at once")
-	}
-	if !errors.Is(err, errSlow) {
-		t.Skipf("this machine cannot dial both families: %v", err)
+		return syscall.ECONNREFUSED
+	})
+}
+
+// K150
+func TestAnExitTriesNoOtherAddressAfterAReset(t *testing.T) {
+	t.Parallel()
+	var attempts atomic.Int32
+	dialBothFamilies(t, func() error {
+		attempts.Add(1)
+		return syscall.ECONNRESET
+	})
+	if attempts.Load() > 1 {
+		t.Error("the server was dialled again")
 	}
 }

@@ -3,10 +3,12 @@ package tunnel
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
@@ -122,15 +124,29 @@ type targetDial struct {
 	err    error
 }
 
-// targetDialer tries a name's addresses in turn. If two were dialled at once, the server could get both connections.
-func targetDialer() *net.Dialer { return &net.Dialer{Control: resetOnClose, FallbackDelay: -1} }
+// dialInTurn tries a name's addresses until one has reached the server. Go's own dialer tries two at once, and goes on
+// after a connection that was made and reset, so the server could get more than one.
+func dialInTurn(ctx context.Context, dialer *net.Dialer, host string, port uint16) (_ net.Conn, first error) {
+	addresses, err := dialer.Resolver.LookupIPAddr(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	for _, address := range addresses {
+		conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(address.String(), strconv.Itoa(int(port))))
+		if err == nil || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+			return conn, err
+		}
+		first = cmp.Or(first, err)
+	}
+	return nil, first
+}
 
 func (s *Service) dialTarget(ctx context.Context, port uint16, in *intake) *targetDial {
 	ctx, stop := context.WithCancel(ctx)
 	d := &targetDial{done: make(chan struct{}), stop: stop}
 	go func() {
 		defer close(d.done)
-		if conn, err := targetDialer().DialContext(ctx, "tcp", net.JoinHostPort(s.ownHost(), strconv.Itoa(int(port)))); err != nil {
+		if conn, err := dialInTurn(ctx, &net.Dialer{Control: resetOnClose}, s.ownHost(), port); err != nil {
 			d.err = &Error{TargetFailed, err.Error()}
 		} else {
 			d.target = newSocket(conn.(*net.TCPConn), TargetFailed, in)
