@@ -223,7 +223,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K121: A port missed a handshake whose socket had changed hands](a-port-missed-a-socket-that-changed-hands.md)
 - 2027-01-06 [K130: The next agent of an exit dialled a connection again](a-restarted-exit-dialled-again.md)
 - 2027-01-06 [K131, K150: An exit dialled two addresses of its name at once](an-exit-dialled-both-families-at-once.md)
-- 2027-01-06 [D128: A retired ticket hid a refused move](a-retired-ticket-hid-a-refused-move.md)
+- 2027-01-06 [D128, D160: A retired ticket hid a refused move](a-retired-ticket-hid-a-refused-move.md)
 
 ### Connections in place
 

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"net"
 	"os"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
@@ -104,26 +102,15 @@ func (a *Agent) HoldForOrder(ticket string) (coflow.Ticket, error) {
 	return a.hold(ticket, (*host.Host).HoldForOrder)
 }
 
-// LoseOrder follows the refusal of a move, after which its program may have written. A genuine ticket that has not been
-// revoked so fails its coflow, even if it has expired.
-//
-// The ticket of an authority that has been retired looks forged. It counts only if this host has seen a genuine one of that
-// coflow, and the coflow is of a tenant whose tickets the pool has shown. Otherwise anybody could fail any coflow.
-func (a *Agent) LoseOrder(ticket string, poolsTenants []coflow.Tenant, why error) {
-	t, unproved := a.node.Trust.CheckTicket(ticket, time.Time{})
-	claimed, malformed := trust.ReadTicket(ticket)
-	if malformed != nil {
+// LoseOrder follows the refusal of a move, after which its program may have written. Only a genuine ticket that has not been
+// revoked can so fail its coflow. It may have expired, or its authority may have been retired since this agent checked it.
+func (a *Agent) LoseOrder(ticket string, why error) {
+	t, genuine := a.node.Trust.WasGenuine(ticket)
+	if !genuine {
 		return
 	}
 	a.lock()
 	defer a.stepAndUnlock()
-	if unproved != nil {
-		var seen bool
-		t, seen = a.core.TicketOf(claimed.Coflow)
-		if !seen || !slices.Contains(poolsTenants, t.Tenant) {
-			return
-		}
-	}
 	if a.checkTenant(t) == nil {
 		a.core.LoseOrder(a.now, t, "the agent refused to move a pooled connection there: "+why.Error())
 	}

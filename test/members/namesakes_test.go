@@ -90,7 +90,7 @@ func TestAHostThatHasLeftTheClusterTakesNoConnection(t *testing.T) {
 func TestAHostThatHasLeftTheClusterClosesItsPortsAndParkedConnections(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 2)
-	pool, conn := s.parkConnection()
+	pool, conn, _ := s.parkConnection()
 	s.run("seal", "job", "--tenant", "ads", "--tunnels")
 	s.run("wait", "job", "--tenant", "ads", "--timeout", "30s")
 	request := tunnel.Request{Ticket: s.register(s.connect("ads"), "next").Ticket, Host: "h1", Port: 7337}

@@ -18,7 +18,7 @@ import (
 )
 
 // parkConnection starts the cluster, and leaves a pool on h0 with connection 1 parked. It was opened for the coflow "job".
-func (s *site) parkConnection() (*tunnel.Pool, net.Conn) {
+func (s *site) parkConnection() (_ *tunnel.Pool, _ net.Conn, ticket string) {
 	s.allowTunnelsOn("h0")
 	s.allowTunnelsOn("h1")
 	s.start("c0", "h0", "h1")
@@ -29,7 +29,8 @@ func (s *site) parkConnection() (*tunnel.Pool, net.Conn) {
 	pool, err := tunnel.OpenPool(s.Context(), s.address("h0", tunnelAPIPort))
 	s.must(err)
 	context.AfterFunc(s.within(3*time.Minute), pool.Close)
-	s.must(pool.Send(tunnel.Order{Op: tunnel.OpOpen, ID: 1, Ticket: s.register(s.connect("ads"), "job").Ticket, Host: "h1", Port: 7337}))
+	ticket = s.register(s.connect("ads"), "job").Ticket
+	s.must(pool.Send(tunnel.Order{Op: tunnel.OpOpen, ID: 1, Ticket: ticket, Host: "h1", Port: 7337}))
 	port, err := pool.Next()
 	if err != nil || port.Kind != tunnel.Listening {
 		s.Fatalf("the pool answers %+v, %v", port, err)
@@ -38,7 +39,7 @@ func (s *site) parkConnection() (*tunnel.Pool, net.Conn) {
 	s.must(err)
 	s.Cleanup(func() { conn.Close() })
 	s.must(pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 1, Written: new(uint64)}))
-	return pool, conn
+	return pool, conn, ticket
 }
 
 // replaceAuthority takes all steps of a rotation, without waiting for any coflow.
@@ -69,8 +70,10 @@ func (s *site) replaceAuthority() {
 // moveAfterRotation moves a parked connection to a coflow whose ticket is of a retired authority, and writes to it.
 func moveAfterRotation(t *testing.T, name string) {
 	s := newSite(t, 1, 2)
-	pool, conn := s.parkConnection()
-	ticket := s.register(s.connect("ads"), name).Ticket
+	pool, conn, ticket := s.parkConnection()
+	if name != "job" {
+		ticket = s.register(s.connect("ads"), name).Ticket
+	}
 	s.closeClients()
 	s.replaceAuthority()
 	s.must(pool.Send(tunnel.Order{Op: tunnel.OpMove, ID: 1, Ticket: ticket, Written: new(uint64)}))

@@ -360,6 +360,22 @@ func forge(ticket []byte) {
 	}
 }
 
+// D160
+func TestAForgedTicketFailsNoCoflowOfThePoolsOwnTenant(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	b.dial(1, b.coflow)
+	b.park(1, b.coflow)
+	forged := []byte(b.coflow.Ticket)
+	forge(forged)
+	b.order(tunnel.OpMove, 2, client.Coflow{Ticket: string(forged)})
+	b.order("nothing", 3, b.coflow)
+	b.next(tunnel.Broken, 3, tunnel.BadRequest) // The move has been read by now.
+	if got := b.sealedState(b.coflow, 30*time.Second); got.State != client.Complete {
+		t.Errorf("the coflow is %v: %s", got.State, got.Reason)
+	}
+}
+
 func TestAForgedTicketInAPoolHoldsUpNoSeal(t *testing.T) {
 	t.Parallel()
 	b := newNarrowPoolbed(t)

@@ -398,7 +398,7 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 	}
 	p.moved = true
 	if err != nil {
-		p.agent.LoseOrder(o.Ticket, p.tenants, err)
+		p.agent.LoseOrder(o.Ticket, err)
 		return err
 	}
 	counted := p.agent.BeginConnection(ticket)

@@ -30,6 +30,7 @@ type Node struct {
 	reading   sync.Mutex
 	lastRead  time.Time
 	reloading atomic.Bool
+	once      onceGenuine
 	leaders   atomic.Pointer[clockReading] // the last that has been heard of the leader's wall clock
 }
 

@@ -119,6 +119,7 @@ func (n *Node) CheckTicket(ticket string, now time.Time) (coflow.Ticket, error) 
 			return coflow.Ticket{}, err
 		}
 		k.tickets.remember(ticket, c)
+		n.once.add(ticket, c.Ticket)
 	}
 	if now.Unix() > c.Expiry && n.leaderHasPassed(c) {
 		return coflow.Ticket{}, fmt.Errorf("%w (coflow %d, valid until %s)", ErrTicketExpired, c.Ticket.Coflow, time.Unix(c.Expiry, 0).UTC().Format(time.RFC3339))
@@ -211,6 +212,36 @@ func (t *ticketKeys) remember(ticket string, c claims) {
 		t.checked = map[string]claims{}
 	}
 	t.checked[ticket] = c
+}
+
+// onceGenuine has the latest tickets that have been genuine under any keyring, in two generations, the newer first.
+type onceGenuine struct {
+	mu      sync.Mutex
+	tickets [2]map[string]coflow.Ticket
+}
+
+func (o *onceGenuine) add(ticket string, t coflow.Ticket) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.tickets[0] == nil || len(o.tickets[0]) >= maxRemembered {
+		o.tickets = [2]map[string]coflow.Ticket{{}, o.tickets[0]}
+	}
+	o.tickets[0][ticket] = t
+}
+
+// WasGenuine is like CheckTicket, but also takes a ticket that has expired, or that this node checked before its authority
+// was retired. Such a ticket must give no access.
+func (n *Node) WasGenuine(ticket string) (coflow.Ticket, bool) {
+	if t, err := n.CheckTicket(ticket, time.Time{}); err == nil {
+		return t, true
+	}
+	n.once.mu.Lock()
+	defer n.once.mu.Unlock()
+	t, known := n.once.tickets[0][ticket]
+	if !known {
+		t, known = n.once.tickets[1][ticket]
+	}
+	return t, known
 }
 
 // ReadTicket returns what a ticket claims and checks nothing. It is for clients, which hold their own tickets, and for

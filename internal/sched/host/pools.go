@@ -76,14 +76,6 @@ func (h *Host) LoseOrder(now coflow.Time, t coflow.Ticket, reason string) {
 	}
 }
 
-// TicketOf returns a ticket that this host has been given for a coflow, if it still has one.
-func (h *Host) TicketOf(id coflow.ID) (_ coflow.Ticket, known bool) {
-	if c := h.coflowsByID[id]; c != nil && c.ticketed {
-		return c.ticket, true
-	}
-	return coflow.Ticket{}, false
-}
-
 func (h *Host) tenantsBehind() []coflow.Tenant {
 	if len(h.behind) == 0 {
 		return nil
