@@ -172,6 +172,20 @@ func (n *node) fill() (undo func()) {
 	return func() { check(os.Remove(n.dir + "/ballast")) }
 }
 
+// copyDisk copies an agent's data, and returns what puts that copy in its place. An agent that was wiped a moment ago may
+// have no data directory yet, and then none comes back.
+func (n *node) copyDisk(to string) (restore func()) {
+	data := n.dir + "/data"
+	_, err := os.Stat(data)
+	exec.Command("sh", "-c", `rm -rf $1; cp -a $0 $1`, data, to).Run() // it may be torn
+	return func() {
+		check(os.RemoveAll(data))
+		if !os.IsNotExist(err) {
+			run("", "cp", "-a", to, data)
+		}
+	}
+}
+
 func (n *node) pins() string { return n.dir + "/bpf/pins" }
 
 // memory is what the node sees as /dev/shm.
@@ -223,9 +237,9 @@ func (c *cluster) reboot(hosts []int, silent bool, down func()) {
 	}
 }
 
-// starts is how often an agent has said that it has started.
+// starts is how often a node has said that it has started.
 func (n *node) starts(state string) int {
-	return strings.Count(string(must(os.ReadFile(state+"/"+n.name+".log"))), `msg="agent started"`)
+	return strings.Count(string(must(os.ReadFile(state+"/"+n.name+".log"))), `msg="`+n.role+` started"`)
 }
 
 // noteReturn records when a rebooted host has an agent again.

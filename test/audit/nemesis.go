@@ -93,6 +93,21 @@ func (c *cluster) operate(args string) {
 	}
 }
 
+// addMember adds a member that is starting. A call that begins before the member listens may be refused for that. Only then
+// is it made once more, when the member has started.
+func (c *cluster) addMember(m *node, startsBefore int) {
+	args := "member add " + m.name + " " + m.ip + ":7401"
+	early := m.starts(c.state) == startsBefore
+	if out, err := c.cli(args); err != nil && early && strings.Contains(out, "start it first") {
+		for until := now() + sec; m.starts(c.state) == startsBefore && now() < until; {
+			sleep(10 * ms)
+		}
+		c.operate(args)
+	} else if err != nil {
+		c.note("availability", "%s: %s", args, out)
+	}
+}
+
 func (n *nemesis) onCoordinators() deck {
 	everyone := fault{Unsure: n.everyHost()}
 	outage := fault{Unsure: n.everyHost(), Leaseless: n.everyHost()}
@@ -212,9 +227,10 @@ func (n *nemesis) onCoordinators() deck {
 			n.operate("member remove " + m.name)
 			kill(m)
 			spoil(m, "empty")
+			before := m.starts(n.state)
 			n.start(m)
 			n.hold(0, sec)
-			n.operate("member add " + m.name + " " + m.ip + ":7401")
+			n.addMember(m, before)
 		}),
 		// The classic way to lose a write: only a bare majority has it, one of those forgets it, and the others go away.
 		"coordinators: amnesia": with(func(all, few []*node) {
@@ -311,12 +327,12 @@ func (n *nemesis) onAgents() deck {
 		}),
 		"agents: old disk": func() {
 			h := n.r.IntN(len(n.agents))
-			a, old := n.agents[h], n.state+"/old-agent"
-			exec.Command("sh", "-c", `rm -rf $1; cp -a $0/data $1`, a.dir, old).Run() // it may be torn
+			a := n.agents[h]
+			restore := a.copyDisk(n.state + "/old-agent")
 			n.hold(sec, 3*sec)
 			defer n.begin(fault{Agents: []int{h}, Unsure: []int{h}, Wiped: []int{h}}, "kill agent [%d], to come back with an old disk", h)()
 			kill(a)
-			run("", "sh", "-ec", `rm -rf $0/data; cp -a $1 $0/data`, a.dir, old)
+			restore()
 			n.start(a)
 		},
 		"agents: reboot again and again": func() {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"os/exec"
 	"slices"
 	"time"
 )
@@ -57,11 +56,10 @@ func (n *nemesis) onClocks() deck {
 
 // onOldDisks brings agents back with an empty disk, or with any copy of it since the run began.
 func (n *nemesis) onOldDisks() deck {
-	copies := make([][]string, len(n.agents))
+	copies := make([][]func(), len(n.agents))
 	keep := func(h int) {
 		to := fmt.Sprint(n.state, "/old-", hostName(h), "-", len(copies[h]))
-		exec.Command("sh", "-c", `rm -rf $1; cp -a $0/data $1`, n.agents[h].dir, to).Run() // it may be torn
-		copies[h] = append(copies[h], to)
+		copies[h] = append(copies[h], n.agents[h].copyDisk(to))
 	}
 	for h := range n.agents {
 		keep(h)
@@ -70,14 +68,14 @@ func (n *nemesis) onOldDisks() deck {
 	for _, age := range []string{"empty", "first", "earlier"} {
 		spoil := func(hosts []int) {
 			for _, h := range hosts {
-				old := copies[h][0]
+				restore := copies[h][0]
 				if age == "earlier" {
-					old = copies[h][n.r.IntN(len(copies[h]))]
+					restore = copies[h][n.r.IntN(len(copies[h]))]
 				}
 				keep(h) // A later card may bring back the disk that is lost now.
 				check(os.RemoveAll(n.agents[h].dir + "/data"))
 				if age != "empty" {
-					run("", "cp", "-a", old, n.agents[h].dir+"/data")
+					restore()
 				}
 			}
 		}

@@ -220,7 +220,9 @@ func (v *verdict) floor(p string) {
 			v.limit(p, a.String(), []*attempt{a}, 2*v.Plan.Slice, bucket, leaseless(a.Src, a.Dst), &flow)
 		}
 	}
-	v.peak[p] = max(port[1]/0.5, flow[1]/(2*v.Plan.Slice))
+	// A planted second is 8% over this. With a slice of under 2%, the bucket that the promise allows would cover that.
+	base := func(part float64) float64 { return max(part, (1.03*part+bucket)/1.08) }
+	v.peak[p] = max(port[1]/base(0.5), flow[1]/base(2*v.Plan.Slice))
 	v.worst[p] = fmt.Sprintf("in 100 ms and 1 s, a port at most %.3f and %.3f, a flow %.3f and %.3f", port[0], port[1], flow[0], flow[1])
 }
 
