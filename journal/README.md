@@ -337,7 +337,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T203: A dropped wrapper ended a failed stream](a-dropped-wrapper-ended-a-failed-stream.md)
 - 2027-01-06 [T204: A greeting passed for the answer to a later upload](a-greeting-passed-for-the-answer-to-a-later-upload.md)
 - 2027-01-06 [T206: Each close searched a forked child](each-close-searched-a-forked-child.md)
-- 2027-01-06 [D122: The doctor passed a cluster of one that looked like three](the-doctor-counted-non-members.md)
+- 2027-01-06 [D122, C134: The doctor passed a cluster of one that looked like three](the-doctor-counted-non-members.md)
 
 ### Streams and files
 
@@ -371,7 +371,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [N123: A copy to a slow writer was abandoned](a-copy-to-a-slow-writer-was-abandoned.md)
 - 2027-01-06 [N126: A restart counted retries twice](a-restart-counted-retries-twice.md)
 - 2027-01-06 [N127: Delivered retries were logged as failed](delivered-retries-were-logged-as-failed.md)
-- 2027-01-06 [S42: A retry overtook the count of an aborted attempt](a-retry-overtook-the-count-of-an-aborted-attempt.md)
+- 2027-01-06 [S42, C130: A retry overtook the count of an aborted attempt](a-retry-overtook-the-count-of-an-aborted-attempt.md)
 - 2027-01-06 [N120: A restart forgot that a retry's coflow was complete](a-restart-forgot-that-a-retrys-coflow-was-complete.md)
 - 2027-01-06 [C90: A running flow resumed behind a million confirmations](a-running-flow-resumed-behind-old-confirmations.md)
 - 2027-01-06 [T220: A reader saw the end before its agent had saved it](a-reader-saw-the-end-before-its-agent-had-saved-it.md)
@@ -432,6 +432,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D121: A restore hid a lost upload from a seal of flows](a-restore-hid-a-loss-from-a-seal-of-flows.md)
 - 2027-01-06 [D110: A restart of a recovered leader kept a member out](a-restart-kept-a-member-from-a-recovered-cluster.md)
 - 2027-01-06 [C115: A member could not catch up with a large registry](a-large-copy-outlasted-its-own-time-out.md)
+- 2027-01-06 [C133: The runbook's remedy for a moved member lacked a step](a-remedy-for-a-moved-member-lacked-a-step.md)
 
 ### Identity and security
 
@@ -575,7 +576,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C63: A later attempt with two receivers passed](a-later-attempt-with-two-receivers-passed.md)
 - 2027-01-06 [N125: Repeated flows counted twice towards a limit](repeated-flows-counted-twice-towards-a-limit.md)
 - 2027-01-06 [S43: Full disks abandoned a finished job](full-disks-abandoned-a-finished-job.md)
-- 2027-01-06 [C110: The flows of a void provisional ticket went on](a-void-tickets-flows-went-on.md)
+- 2027-01-06 [C110, C131: The flows of a void provisional ticket went on](a-void-tickets-flows-went-on.md)
 - 2027-01-06 [C111, C112: A new leader showed counts that were many seconds old](a-new-leader-showed-old-counts.md)
 - 2027-01-06 [C113: A completion that the log had refused ignored a retry](a-refused-completion-ignored-a-retry.md)
 - 2027-01-06 [C114: Restarts of the coordinators suspended the queue's limit](restarts-suspended-the-queues-limit.md)

@@ -10,6 +10,8 @@
 
 **Fix.** Until a new leader has heard every host, or for a second, each checkpoint takes all shards. Until those are committed it holds back its answers about the active coflows of earlier terms, and their cancellation. A seal takes effect at once, and only its answer waits.
 
-**Cost.** After a failover, calls about such a coflow take as long as the hosts need to report, and a second if one is down. New coflows, flows and endings do not wait. A host that comes later than that is not in the first answers.
+**Cost.** After a failover, calls about such a coflow take as long as the hosts need to report, and a second if one is down. New coflows, flows and endings do not wait.
+
+**What is left.** A host that comes later than that is not in the first answers. A tester of the fix showed it, and it is C132, in the README's limits.
 
 **Test.** `TestANewLeadersFirstAnswersHaveWhatItsHostsHaveTold` in `internal/coordinator`, and `TestAFullCheckpointHasEveryShard` in `internal/sched/plan`.

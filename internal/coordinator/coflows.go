@@ -167,7 +167,7 @@ func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 		done(found, err)
 	}
 	if request.ProvisionalTicket != "" {
-		c.redeem(request, c.endingVoidTicket(request.ProvisionalTicket, counted))
+		c.redeem(request, c.endingVoidTicket(request, counted))
 	} else {
 		c.provisional = request.Provisional
 		c.admit(request, counted)

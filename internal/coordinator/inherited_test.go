@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // restartAndTell restarts a lone member, and has a host tell its new term of some marks. No agent runs. On a crowded
@@ -74,5 +76,26 @@ func TestANewLeadersFirstAnswersHaveWhatItsHostsHaveTold(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The host that knows is silent for the term's first seconds.
+func TestANewLeadersFirstAnswerHasWhatOnlyALateHostKnows(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C132", Symptom: "a count of 0", Sometimes: true, Parallel: true}) {
+		return
+	}
+	c := coordinatortest.New(t, 1)
+	cf := must(connect(t, c, "ads").Register(patient(t), client.Registration{}))(t)
+	must(0, c.Stop(0))(t)
+	must(0, c.Restart(0))(t)
+	member := c.Members[c.Leader(t)]
+	late := time.AfterFunc(3*time.Second, func() {
+		member.Inspect(func(p *plan.Planner, now coflow.Time) {
+			p.Hear(now, &wire.Report{Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Mark{{Coflow: cf.ID, Bytes: 1000}}})
+		})
+	})
+	defer late.Stop()
+	if shown := must(connect(t, c, "ads").Get(patient(t), cf.ID))(t); shown.Service != 1000 {
+		t.Errorf("the first answer has a count of %d", shown.Service)
 	}
 }

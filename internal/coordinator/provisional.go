@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // provisionals tracks the registrations that were answered with a provisional ticket, until their entries are applied.
@@ -121,32 +123,40 @@ func (c call) provisionalID(ticket string, tenant coflow.Tenant) (coflow.ID, err
 	return claims.Coflow, nil
 }
 
-// endingVoidTicket returns the reply for a redemption. If the name has gone to another coflow, it ends the ticket's flows
-// before it answers.
-func (c call) endingVoidTicket(ticket string, done reply) reply {
+// endingVoidTicket returns the reply for a redemption. If the name has gone to another coflow, or the redemption is turned
+// down for good, it ends the ticket's flows before it answers.
+func (c call) endingVoidTicket(request *apiv1.RegisterRequest, done reply) reply {
 	return func(found registry.Coflow, err error) {
-		if claims, _ := trust.ReadTicket(ticket); err != nil || found.ID == claims.Coflow {
+		var why string
+		switch claims, _ := trust.ReadTicket(request.ProvisionalTicket); {
+		case err == nil && found.ID != claims.Coflow:
+			why = fmt.Sprintf("its name went to coflow %d during a failover", found.ID)
+		case errors.Is(err, registry.ErrConflict), errors.Is(err, registry.ErrInvalid):
+			why = coflow.Printable(err.Error())
+		default:
 			done(found, err)
 			return
 		}
-		go func() { done(found, c.endVoidTicket(ticket, found)) }()
+		go func() { done(found, cmp.Or(c.endVoidTicket(request, why), err)) }()
 	}
 }
 
 // endVoidTicket registers a coflow with the ticket's ID, under a name of its own, and cancels it. Agents learn of that as of
-// any cancellation. A ticket that has expired is left alone. After an error, the repeated call takes whichever step is left.
-func (c call) endVoidTicket(ticket string, rival registry.Coflow) error {
-	id, err := c.provisionalID(ticket, rival.Tenant)
-	if err != nil {
+// any cancellation. A ticket that is not the caller's, or has expired, is left alone. After an error, the repeated call
+// takes whichever step is left.
+func (c call) endVoidTicket(request *apiv1.RegisterRequest, why string) error {
+	tenant, unknown := c.tenant(c.term.Setup(), request.Tenant)
+	id, bad := c.provisionalID(request.ProvisionalTicket, tenant)
+	if unknown != nil || bad != nil {
 		return nil
 	}
 	name := fmt.Sprintf("void-ticket-%d", id)
-	reason := fmt.Sprintf("its provisional ticket is void, since its name went to coflow %d during a failover", rival.ID)
+	reason := "its provisional ticket is void: " + why
 	nextStep := func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, _ := r.Get(c.by, id)
 		switch {
 		case r.StateOf(id) == coflow.Unknown:
-			return found, registry.Register{Tenant: rival.Tenant, Name: name, ID: id}, nil
+			return found, registry.Register{Tenant: tenant, Name: name, ID: id}, nil
 		case found.Name == name && !found.State.Ended():
 			return found, registry.Cancel{By: c.by, Coflow: id, Reason: reason}, nil
 		}

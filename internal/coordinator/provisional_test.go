@@ -141,3 +141,20 @@ func TestTheFlowsOfAVoidTicketFail(t *testing.T) {
 	}
 	must(0, path.carry(ctx, rival.Ticket, 0, []byte("sound")))(t)
 }
+
+// C131. The redemption would add an entrance to a rival that is sealed.
+func TestATicketWhoseRedemptionIsTurnedDownIsCancelled(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 3)
+	ctx := patient(t)
+	void := provisionalWithoutCommit(t, c, "job")
+	job := connect(t, c, "ads")
+	must(job.Seal(ctx, must(job.Register(ctx, client.Registration{Name: "job"}))(t).ID, client.FirstFlows(1)))(t)
+	request := &apiv1.RegisterRequest{Name: "job", Entrances: []string{"h0"}, ProvisionalTicket: void.Ticket}
+	if _, err := client.Service(job, apiv1.NewCoflowServiceClient).Register(ctx, request); connectrpc.CodeOf(err) != connectrpc.CodeFailedPrecondition {
+		t.Fatalf("the redemption gave %v", err)
+	}
+	if ended, err := job.Get(ctx, client.ID(void.Id)); ended.State != client.Cancelled {
+		t.Errorf("the void ticket's coflow is %+v: %v", ended, err)
+	}
+}

@@ -136,7 +136,7 @@ func TestDoctorFindsWhatIsWrong(t *testing.T) {
 	stale.Coordinators = stale.Coordinators[:2]
 	check(t, stale.Write(s.Layout.File()))
 	examine(0, "warning configuration", "c2 is a member, and this machine's configuration lacks it")
-	stale.Coordinators = append(slices.Clone(s.Config.Coordinators), config.Coordinator{Name: "c9", API: "127.0.0.1:1", Agents: "127.0.0.1:2", Raft: "127.0.0.1:3"})
+	stale.Coordinators = append(slices.Clone(stale.Coordinators), config.Coordinator{Name: "c9", API: "127.0.0.1:1", Agents: "127.0.0.1:2", Raft: "127.0.0.1:3"})
 	check(t, stale.Write(s.Layout.File()))
 	examine(1, "lists c9, which is not a member")
 	check(t, s.Config.Write(s.Layout.File()))

@@ -163,18 +163,18 @@ func (e *examination) coordinators(ctx context.Context) {
 		e.addFinding(check, Failed, "%s leads, but %s", status.Leader, strings.Join(ailing, "; "))
 		return
 	}
-	for _, m := range status.Members {
-		if e.Config != nil && !slices.ContainsFunc(e.Config.Coordinators, func(c config.Coordinator) bool { return c.Name == m.Name }) {
-			e.addFinding(check, Warning, "%s is a member, and this machine's configuration lacks it: add it under [[coordinators]]", m.Name)
-			return
-		}
-	}
 	if e.Config != nil {
 		for _, c := range e.Config.Coordinators {
 			if !slices.ContainsFunc(status.Members, func(m *apiv1.Member) bool { return m.Name == c.Name }) {
 				e.addFinding(check, Failed, "this machine's configuration lists %s, which is not a member: run 'shufflefair member add', or take it out of [[coordinators]]", c.Name)
 				return
 			}
+		}
+	}
+	for _, m := range status.Members {
+		if e.Config != nil && !slices.ContainsFunc(e.Config.Coordinators, func(c config.Coordinator) bool { return c.Name == m.Name }) {
+			e.addFinding(check, Warning, "%s is a member, and this machine's configuration lacks it: add it under [[coordinators]]", m.Name)
+			return
 		}
 	}
 	e.addFinding(check, OK, "%s leads %d members, in term %d", status.Leader, len(status.Members), status.Term)

@@ -142,6 +142,9 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 	this := delivery{ack.Receiver, ack.Attempt}
 	first, known := c.receivers.note(ack.Flow, this)
 	if known {
+		if first.attempt < this.attempt {
+			c.expectEarlierAttempts(now, first.attempt+1, ack)
+		}
 		if first.attempt != this.attempt {
 			first = c.receivers.noteLater(ack.Flow, this)
 		}
@@ -154,9 +157,7 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 		}
 		return
 	}
-	if ack.Attempt > 0 {
-		c.expectEarlierAttempts(now, ack)
-	}
+	c.expectEarlierAttempts(now, 0, ack)
 	if c.settled.Acked.Has(ack.Flow) {
 		c.unsized--
 		return

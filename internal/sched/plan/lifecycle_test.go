@@ -151,6 +151,10 @@ func TestACoflowWaitsForARetryOfAFlowThatWasDelivered(t *testing.T) {
 				l.pass(2 * ackGracePeriod)
 				l.want(coflow.Active, "")
 				l.report(2, ending)
+				if ending.Acks[0].Attempt == 2 { // The second attempt's count may yet come (C130).
+					l.want(coflow.Active, "")
+					l.beat(attemptsPatience+100*time.Millisecond, 2)
+				}
 				l.want(coflow.Complete, "")
 			}
 		})
@@ -418,4 +422,33 @@ func TestACoflowMayRetryAllOfItsFlows(t *testing.T) {
 	}
 	l.report(1, report)
 	l.want(coflow.Active, "")
+}
+
+// C130. The retry has the same receiver, and its sender's report comes first.
+func TestAFinalCountHasAnAbortedAttemptOfTheRetrysOwnReceiver(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	first := func(n coflow.Bytes, open uint32) wire.Report {
+		r := receiving(n, open)
+		r.Marks = []wire.Mark{{Coflow: 1, Bytes: n, Sink: wire.HostSink(1)}}
+		return r
+	}
+	l.report(1, first(10, 1))
+	retry := ack(0, 1)
+	retry.Acks[0].Attempt = 1
+	l.report(2, retry)
+	l.report(1, first(40, 0))
+	l.wantComplete(flowSize + 40)
+}
+
+func TestAFinalCountHasAnAttemptThatWasAbortedBetweenTwoDeliveries(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(1, ack(0, 1))
+	third := ack(0, 1)
+	third.Acks[0].Attempt = 2
+	l.report(1, third)
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.report(2, wire.Report{Marks: []wire.Mark{{Coflow: 1, Attempt: 1, Bytes: 40, Sink: wire.HostSink(2)}}})
+	l.beat(attemptsPatience+100*time.Millisecond, 1, 2)
+	l.wantComplete(2*flowSize + 40)
 }

@@ -364,7 +364,7 @@ func (c *activeCoflow) awaitsMarks(now coflow.Time) bool {
 // attemptsPatience is long enough for every host that is in contact to make its next report.
 const attemptsPatience = wire.MaxReportGap + wire.Heartbeat/2
 
-// An attemptsWait is that of a coflow in which a retry has just been the first attempt to deliver its flow. The earlier attempts
+// An attemptsWait is that of a coflow in which a retry has just delivered its flow. The attempts that failed before it
 // may have run between other hosts, whose reports it has overtaken.
 type attemptsWait struct {
 	ends     coflow.Time
@@ -372,18 +372,19 @@ type attemptsWait struct {
 	listed   bool // The coflow is in its shard's awaitingAttempts.
 }
 
-// expectEarlierAttempts begins the wait, unless all of them are known to have had the retry's receiver, which reports in order.
-func (c *activeCoflow) expectEarlierAttempts(now coflow.Time, delivered wire.Acked) {
-	var unmarked, moved bool
-	for attempt := uint32(0); attempt < delivered.Attempt && !unmarked; attempt++ {
-		mark := c.marks.open[markKey{delivered.Flow, uint64(attempt)}]
-		unmarked = mark.bytes == 0
-		moved = moved || !unmarked && mark.sink.Sink != wire.HostSink(delivered.Receiver)
+// expectEarlierAttempts begins the wait, if there are attempts from the given one up to the one that was delivered. Even one with
+// the same receiver can be overtaken, since the retry's sender reports its delivery too.
+func (c *activeCoflow) expectEarlierAttempts(now coflow.Time, from uint32, delivered wire.Acked) {
+	if from >= delivered.Attempt {
+		return
 	}
-	if w := &c.attemptsWait; unmarked || moved {
-		w.unmarked = unmarked || w.unmarked && now < w.ends
-		w.ends = now + attemptsPatience
+	var unmarked bool
+	for attempt := from; attempt < delivered.Attempt && !unmarked; attempt++ {
+		unmarked = c.marks.open[markKey{delivered.Flow, uint64(attempt)}].bytes == 0
 	}
+	w := &c.attemptsWait
+	w.unmarked = unmarked || w.unmarked && now < w.ends
+	w.ends = now + attemptsPatience
 }
 
 // awaitsEarlierAttempts reports whether the count must not be made final yet, because it may lack an aborted attempt. A host
