@@ -268,6 +268,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K94: A corked tail never left](a-corked-tail-never-left.md)
 - 2027-01-06 [D126: A revoked claim set its connection free](a-revoked-claim-ran-free.md)
 - 2027-01-06 [K134: A refused claim left the earlier one standing](a-refused-claim-left-the-earlier-one.md)
+- 2027-01-06 [D127: Removing the default tenant set unclaimed connections free](removing-the-default-tenant-set-connections-free.md)
 
 ### Clients and commands
 

@@ -220,6 +220,7 @@ func (c *connection) check() {
 	if now >= c.refreshAt || slices.ContainsFunc(c.claims, (*claim).awaitsReader) {
 		c.refreshAt = now + refreshPeriod
 		c.Refresh()
+		c.followTenant()
 	}
 	for _, cl := range c.claims {
 		cl.inquire(now)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"net/netip"
 	"os/user"
@@ -42,6 +43,10 @@ const (
 	relocatePeriod = 10 * time.Minute
 	lookUpTimeout  = 2 * time.Second
 )
+
+// noTenant stands in for a default tenant that has been removed, or of which this agent has not heard. The registry never
+// reaches its number, so no agent takes it for revoked. It has the least weight, so as to take no tenant's share.
+var noTenant = wire.TenantEntry{Tenant: math.MaxUint32, Weight: 0.001}
 
 // An unclaimedState maps Unix users to tenants, and addresses to hosts.
 type unclaimedState struct {
@@ -159,15 +164,10 @@ func (c *connection) claimForUser() {
 		c.interception = notIntercepted // Like all traffic that leaves the cluster, it is no agent's to schedule.
 		return
 	}
-	name := cmp.Or(s.tenants[c.User()], s.node.InPlace.DefaultTenant)
-	tenant, known := s.locked.Tenant(name)
+	tenant, known := c.tenantOfUser()
 	if !known {
-		tenant, known = s.locked.Tenant(s.node.InPlace.DefaultTenant)
-	}
-	if !known {
-		c.interception = notIntercepted
-		c.reportEscape(fmt.Errorf("this agent knows of no tenant %q", name))
-		return
+		tenant = noTenant
+		s.warn("a connection has no tenant, and so no share", c, fmt.Errorf("this agent knows of no tenant %q", s.node.InPlace.DefaultTenant))
 	}
 	t := claimTerms{membership: membership{Tenant: tenant.Tenant, Weight: tenant.Weight}, Serial: c.nextSerial(), Peer: peer, Ours: true, User: c.User()}
 	_, err := c.begin(t, coflow.StandingTicket(tenant.Tenant, tenant.Weight))
@@ -177,6 +177,31 @@ func (c *connection) claimForUser() {
 		return
 	}
 	s.stats.Unclaimed++
+}
+
+func (c *connection) tenantOfUser() (tenant wire.TenantEntry, known bool) {
+	s := c.service
+	tenant, known = s.locked.Tenant(cmp.Or(s.tenants[c.User()], s.node.InPlace.DefaultTenant))
+	if known {
+		return tenant, true
+	}
+	return s.locked.Tenant(s.node.InPlace.DefaultTenant)
+}
+
+// followTenant ends the agent's claim if its tenant has been removed, or if it is noTenant's and the user has a tenant again.
+// The next update makes a new claim.
+func (c *connection) followTenant() {
+	cl := c.current()
+	if cl == nil || !cl.Ours || !cl.isUnclaimed() {
+		return
+	}
+	outdated := c.service.locked.IsRevoked(cl.ticket)
+	if cl.Tenant == noTenant.Tenant {
+		_, outdated = c.tenantOfUser()
+	}
+	if outdated {
+		cl.abort(nil)
+	}
 }
 
 func (cl *claim) isOverdue() bool {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +20,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // The tests' own user belongs to the tenant that claims nothing, and any other user to the tenant that registers.
@@ -125,6 +127,29 @@ func TestTenantsWithNoClaimsShareAnIdlePort(t *testing.T) {
 	if ratio := float64(streams[0].received.Load()) / float64(streams[1].received.Load()); ratio < 0.2 || ratio > 5 {
 		t.Errorf("one tenant has moved %.1f times as much as the other", ratio)
 	}
+}
+
+func TestConnectionsStayScheduledWithoutTheirDefaultTenant(t *testing.T) {
+	b := newTestbed(t, intercepting(2))
+	open := b.connectAsStranger(0, 1)
+	b.transfer(open.client, open.server, coflow.KB)
+	must(b.Admin.Admin().RemoveTenant(b.ctx, &apiv1.RemoveTenantRequest{Name: cluster.DefaultTenant}))
+	for !strings.Contains(b.log(0), "knows of no tenant") {
+		b.connectAsStranger(0, 1).close()
+		time.Sleep(50 * time.Millisecond)
+		b.check(b.ctx.Err())
+	}
+	b.expectScheduled(open)
+	b.expectScheduled(b.connectAsStranger(0, 1))
+
+	const claims = "in_place_unclaimed_total"
+	before := b.metric(0, claims)
+	must(b.Admin.Admin().PutTenant(b.ctx, &apiv1.PutTenantRequest{Name: cluster.DefaultTenant}))
+	for b.metric(0, claims) == before {
+		b.transfer(open.client, open.server, coflow.KB)
+		b.check(b.ctx.Err())
+	}
+	b.expectScheduled(open)
 }
 
 func TestWhatIsNotIntercepted(t *testing.T) {
