@@ -11,5 +11,6 @@
 **Fix.** When a retry delivers its flow after attempts that have not, the coflow waits 0.5 s for the next reports of all hosts. It does not wait if the leader has a mark of each earlier attempt, and no host has a flow of the coflow open. At first it did not wait either if they had the retry's receiver, but the retry's sender can overtake that host (C130). The tester's run now shows no short count in 4,860 coflows, of which 2,373 changed hosts. A host that is cut off for longer is still not waited for, as in A111.
 
 **Cost.** Such a coflow completes up to 0.5 s later, and the time to the next report. That includes one whose earlier attempt never moved a byte, or whose attempts skip a number.
+In the simulator's headline figures, whose `peak` has retries, the mean slowdown rose from 1.49 to 1.50. The baselines' rose alike, and the small p99 of `aalo-strict` from 4.08 to 5.64.
 
 **Test.** `TestAFinalCountHasAnAttemptThatWasAbortedJustBefore`, `TestAFinalCountHasAnAbortedAttemptOfTheRetrysOwnReceiver`, `TestAFinalCountHasAnAttemptThatWasAbortedBetweenTwoDeliveries`, `TestAFinalCountHasTheLastBytesOfAnAttemptThatWasAbortedJustBefore` and `TestAnAttemptThatNeverMovedDelaysItsCoflowOnlyBriefly` in `internal/sched/plan`.
