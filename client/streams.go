@@ -114,14 +114,16 @@ func reader(r *stream.Reader, err error) (*Reader, error) {
 func (r *Reader) Flow() Flow { return Flow{uint64(r.r.Flow().ID), r.r.Flow().Attempt} }
 
 // Read waits for bytes. A reader that stops reading holds back only its own flow. Without ConfirmExplicitly, io.EOF waits
-// until the agent has saved the flow's acknowledgement, and the last read fails if it has not.
+// until the agent has saved the flow's acknowledgement. A flow that may be acknowledged never fails here, so io.EOF also
+// comes if that wait ends in another way. Confirm tells which it was.
 func (r *Reader) Read(p []byte) (int, error) { return r.r.Read(p) }
 
 // WriteTo writes the rest of the flow to w, 4 KB at a time, so that a slow w still shows the flow to move. If w fails, the
 // bytes that it has not taken are still there to be read.
 func (r *Reader) WriteTo(w io.Writer) (int64, error) { return r.r.WriteTo(w) }
 
-// Confirm acknowledges a flow that has been read to io.EOF, and waits until the agent knows.
+// Confirm acknowledges a flow that has been read to io.EOF, and waits until the agent knows. Keep the bytes even if it
+// fails, since the flow may count as delivered all the same.
 func (r *Reader) Confirm(ctx context.Context) error { return r.r.Confirm(ctx) }
 
 // Abort fails the flow at both ends, and tells the writer why. It does nothing to a flow that is acknowledged.

@@ -378,6 +378,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T220: A reader saw the end before its agent had saved it](a-reader-saw-the-end-before-its-agent-had-saved-it.md)
 - 2027-01-06 [T224: A copy to a slow pipe was abandoned](a-copy-to-a-slow-pipe-was-abandoned.md)
 - 2027-01-06 [S50: A cancelled context passed for a flow's end](a-cancelled-context-passed-for-a-flows-end.md)
+- 2027-01-06 [S60: A reader failed a flow that was acknowledged](a-reader-failed-a-flow-that-was-acknowledged.md)
 
 ### The log and the disks
 

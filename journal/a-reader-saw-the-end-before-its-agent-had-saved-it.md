@@ -8,8 +8,8 @@
 
 **Cause.** `io.EOF` waited only until the agent's socket had the confirmation. A task that has exited cannot repeat it.
 
-**Fix.** The last read does what `Confirm` does: it waits for the agent's answer, which follows the append to its file. If the agent refuses or stays away, or the context ends or the client is closed first, that read fails. None of 180 such tasks now leaves its coflow active.
+**Fix.** The last read does what `Confirm` does: it waits for the agent's answer, which follows the append to its file. None of 180 such tasks now leaves its coflow active. At first that read also failed if the agent refused or stayed away, or the context ended or the client was closed. That caused [S60](a-reader-failed-a-flow-that-was-acknowledged.md) and was undone, so T220 stays open for those cases.
 
-**Cost.** The last read of each flow waits for a round trip to the agent and for that append, or for up to a second on a sick disk. It also waits for an agent that is paused. A last read that fails for want of an answer may belong to a flow that was acknowledged after all. The job sends it again, as after a task's death.
+**Cost.** The last read of each flow waits for a round trip to the agent and for that append, or for up to a second on a sick disk. It also waits for an agent that is paused.
 
-**Test.** `TestAReaderSeesTheEndOnlyOnceItsAgentHasTakenTheConfirmation` and `TestAReaderWhoseConfirmationIsNeverAnsweredSeesNoEnd` in `internal/net/stream`. The scripted agents of four older tests there now answer the confirmation.
+**Test.** `TestAReaderSeesTheEndOnlyOnceItsAgentHasTakenTheConfirmation` in `internal/net/stream`. The scripted agents of four older tests there now answer the confirmation.

@@ -244,12 +244,11 @@ func (r *Reader) answer() {
 	}
 }
 
-// take moves up to n bytes to batch, from where they can be copied without holding up the session. A task may exit as
-// soon as it sees io.EOF, and could then repeat nothing to a new agent. So io.EOF waits until an agent has saved the confirmation.
+// take moves up to n bytes to batch, from where they can be copied without holding up the session.
 func (r *Reader) take(batch *bufchain.Chain, n int) (err error) {
 	defer func() {
 		if err == io.EOF && !r.explicit {
-			err = cmp.Or(r.Confirm(r.ctx), err)
+			err = r.confirmAtEnd()
 		}
 	}()
 	r.mu.Lock()
@@ -263,6 +262,19 @@ func (r *Reader) take(batch *bufchain.Chain, n int) (err error) {
 	r.bytes.Discard(n)
 	r.consumed()
 	return nil
+}
+
+// confirmAtEnd gives the result of the last read. A task may exit as soon as it sees io.EOF, and could then repeat nothing to
+// a new agent, so this waits for an agent's answer. But a confirmed flow ends in io.EOF however that wait ends. An agent may
+// have told the writer without answering, which its successor need not know, and a task that fails drops its bytes.
+func (r *Reader) confirmAtEnd() error {
+	err := r.Confirm(r.ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil && !r.confirmed {
+		return err
+	}
+	return io.EOF
 }
 
 func (r *Reader) wake() {

@@ -461,55 +461,80 @@ func TestACopyGivesASlowWriterLittleAtATime(t *testing.T) {
 	}
 }
 
-// A task exits once it has seen the end. The first agent reads the confirmation, and stops before it has saved it.
+// readAcrossARestart returns the result of a last read. The first agent reads the confirmation and stops without a word,
+// and the second answers with cause.
+func readAcrossARestart(t *testing.T, cause wire.Cause) error {
+	a, s := newScript(t)
+	r := must(s.Receive(t.Context(), Flow{}, false))
+	stream := a.hear(wire.OpReceive).Stream
+	a.say(wire.Local{Op: wire.OpEnd, Stream: stream}, "")
+	ended := make(chan error, 1)
+	go func() {
+		_, err := r.Read(make([]byte, 1))
+		ended <- err
+	}()
+	a.hear(wire.OpConfirm)
+	a.hangUp()
+	a.hear(wire.OpReconfirm)
+	select {
+	case err := <-ended:
+		t.Fatalf("the reader got %v, and no agent has answered its confirmation", err)
+	case <-time.After(20 * time.Millisecond):
+	}
+	a.say(wire.Local{Op: wire.OpClosed, Stream: stream, Cause: cause}, "")
+	return <-ended
+}
+
+// A task exits once it has seen the end.
 func TestAReaderSeesTheEndOnlyOnceItsAgentHasTakenTheConfirmation(t *testing.T) {
-	for cause, want := range map[wire.Cause]error{0: io.EOF, wire.PeerLost: wire.PeerLost} {
-		a, s := newScript(t)
-		r := must(s.Receive(t.Context(), Flow{}, false))
-		stream := a.hear(wire.OpReceive).Stream
-		a.say(wire.Local{Op: wire.OpEnd, Stream: stream}, "")
-		ended := make(chan error, 1)
-		go func() {
-			_, err := r.Read(make([]byte, 1))
-			ended <- err
-		}()
-		a.hear(wire.OpConfirm)
-		a.hangUp()
-		a.hear(wire.OpReconfirm)
-		select {
-		case err := <-ended:
-			t.Fatalf("the reader got %v, and no agent has answered its confirmation", err)
-		case <-time.After(20 * time.Millisecond):
-		}
-		a.say(wire.Local{Op: wire.OpClosed, Stream: stream, Cause: cause}, "")
-		if err := <-ended; !errors.Is(err, want) {
-			t.Errorf("the reader got %v, want %v", err, want)
-		}
+	if err := readAcrossARestart(t, 0); err != io.EOF {
+		t.Errorf("the reader got %v", err)
 	}
 }
 
-func TestAReaderWhoseConfirmationIsNeverAnsweredSeesNoEnd(t *testing.T) {
-	for _, want := range []error{context.Canceled, wire.AgentLost} {
-		a, s := newScript(t)
-		s.timeout = 20 * time.Millisecond
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		r := must(s.Receive(ctx, Flow{}, false))
-		a.say(wire.Local{Op: wire.OpEnd, Stream: a.hear(wire.OpReceive).Stream}, "")
-		var task sync.WaitGroup
-		task.Go(func() {
-			if _, err := io.Copy(io.Discard, r); !errors.Is(err, want) {
-				t.Errorf("the copy ended with %v, want %v", err, want)
-			}
-		})
-		a.hear(wire.OpConfirm)
-		if want == context.Canceled {
-			cancel()
-		} else {
+func TestAReaderSeesNoEndOfAFlowThatHasFailedAtTheNextAgent(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T220", Symptom: "the reader of a failed flow got EOF"}) {
+		return
+	}
+	if err := readAcrossARestart(t, wire.PeerLost); !errors.Is(err, wire.PeerLost) {
+		t.Errorf("the reader of a failed flow got %v", err)
+	}
+}
+
+// In each case the agent has read the confirmation, and so may have told the writer and the leader.
+func TestAReaderNeverFailsAFlowThatMayBeAcknowledged(t *testing.T) {
+	for name, endWait := range map[string]func(*script, *Session, context.CancelFunc){
+		"the context ends":     func(_ *script, _ *Session, cancel context.CancelFunc) { cancel() },
+		"the client is closed": func(_ *script, s *Session, _ context.CancelFunc) { s.Close() },
+		"the agent stays away": func(a *script, _ *Session, _ context.CancelFunc) {
 			a.listener.Close()
 			a.hangUp()
-		}
-		task.Wait()
+		},
+		"the next agent refuses the ticket": func(a *script, _ *Session, _ context.CancelFunc) {
+			a.hangUp()
+			a.say(wire.Local{Op: wire.OpClosed, Stream: a.hear(wire.OpReconfirm).Stream, Cause: wire.Denied}, "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, s := newScript(t)
+			s.timeout = 20 * time.Millisecond
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			r := must(s.Receive(ctx, Flow{}, false))
+			a.say(wire.Local{Op: wire.OpEnd, Stream: a.hear(wire.OpReceive).Stream}, "")
+			var task sync.WaitGroup
+			task.Go(func() {
+				if _, err := io.Copy(io.Discard, r); err != nil {
+					t.Errorf("the copy ended with %v", err)
+				}
+			})
+			a.hear(wire.OpConfirm)
+			endWait(a, s, cancel)
+			task.Wait()
+			if r.Confirm(ctx) == nil {
+				t.Error("Confirm succeeded without an agent's word")
+			}
+		})
 	}
 }
 
