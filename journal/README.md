@@ -266,7 +266,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [A72: An agent loaded its programs at every start](an-agent-loaded-its-programs-at-every-start.md)
 - 2027-01-06 [A110: A second agent removed the programs of the first](a-second-agent-removed-the-programs-of-the-first.md)
 - 2027-01-06 [K94: A corked tail never left](a-corked-tail-never-left.md)
-- 2027-01-06 [D126: A revoked claim set its connection free](a-revoked-claim-ran-free.md)
+- 2027-01-06 [D126, D162: A revoked claim set its connection free](a-revoked-claim-ran-free.md)
 - 2027-01-06 [K134: A refused claim left the earlier one standing](a-refused-claim-left-the-earlier-one.md)
 - 2027-01-06 [D127: Removing the default tenant set unclaimed connections free](removing-the-default-tenant-set-connections-free.md)
 
@@ -433,7 +433,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D101: A memo of another life kept a member out of a recovered cluster](a-memo-kept-a-member-from-a-recovered-cluster.md)
 - 2027-01-06 [D121: A restore hid a lost upload from a seal of flows](a-restore-hid-a-loss-from-a-seal-of-flows.md)
 - 2027-01-06 [D110: A restart of a recovered leader kept a member out](a-restart-kept-a-member-from-a-recovered-cluster.md)
-- 2027-01-06 [C115: A member could not catch up with a large registry](a-large-copy-outlasted-its-own-time-out.md)
+- 2027-01-06 [C115, D161: A member could not catch up with a large registry](a-large-copy-outlasted-its-own-time-out.md)
 - 2027-01-06 [C133: The runbook's remedy for a moved member lacked a step](a-remedy-for-a-moved-member-lacked-a-step.md)
 
 ### Identity and security

@@ -1,15 +1,16 @@
-# A member could not catch up with a large registry (C115)
+# A member could not catch up with a large registry (C115, D161)
 
 2027-01-06
 
-**Found by.** A tester of the core.
+**Found by.** C115: a tester of the core. D161: a tester of its fix.
 
 **How it showed.** With 200,000 retained coflows, a member with an empty disk had received nothing after 45 s. With 400,000, its tries also cost the leader its term.
 
 **Cause.** A link's time-out of 0.5 s runs from the moment that it connects. Its hello stayed in the buffer until the first message had been encoded, and a copy of the whole log takes longer than that. So the sender hung up on itself, at each try.
+It also did so in mid-copy, while the reader paused to make room for hundreds of MB, and it encoded a further copy for each repeated request (D161).
 
-**Fix.** The hello is sent at once. The time-out then runs only while bytes are under way.
+**Fix.** The hello is sent at once. The time-out then runs only while bytes are under way, and is a second longer for each 16 MB of the message. A link holds one copy at a time.
 
-**Cost.** One more write for each connection between members.
+**Cost.** One more write for each connection between members. A link that breaks during a large copy is noticed later.
 
-**Test.** `TestALinkSaysHelloBeforeItEncodesAMessage` in `internal/consensus/replica`.
+**Test.** `TestALinkSaysHelloBeforeItEncodesAMessage`, `TestALinkWaitsLongerForTheReaderOfALargeMessage` and `TestALinkHoldsOneCopyAtATime` in `internal/consensus/replica`.

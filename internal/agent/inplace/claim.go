@@ -166,7 +166,7 @@ func (s *Service) claim(r Request, ticket coflow.Ticket) (*claim, error) {
 	case cl == nil:
 	case !cl.Ours:
 		return nil, fmt.Errorf("%w: its other end has claimed it", ErrNotOwner)
-	case !cl.isUnclaimed() && cl.ticket.Coflow == ticket.Coflow:
+	case !cl.isUnclaimed() && cl.ticket.Coflow == ticket.Coflow && cl.ticket.Token == ticket.Token:
 		return cl, nil
 	}
 	terms := claimTerms{membership: membership{Ticket: r.Ticket}, Serial: c.nextSerial(), Peer: r.Peer, Ours: true, User: r.User, Judge: s.identity}

@@ -280,6 +280,20 @@ func TestRemovingItsTenantResetsTheConnection(t *testing.T) {
 	b.expectReset(p)
 }
 
+// D162
+func TestAClaimWithANewTokenOutlastsTheOldOne(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	old := must(b.Admin.Admin().CreateToken(b.ctx, &apiv1.CreateTokenRequest{Tenant: cluster.DefaultTenant}))
+	holder := must(client.New(client.Config{Coordinators: b.Config.APIAddresses(), Token: old.Token, CA: b.Secrets.Authority.PEM()}))
+	defer holder.Close()
+	former := client.Coflow{Ticket: must(holder.StandingTicket(b.ctx))}
+	kept, lost := b.claim(b.connect(0, 1), former), b.claim(b.connect(0, 1), former)
+	b.claim(kept, client.Coflow{Ticket: must(b.job.StandingTicket(b.ctx))})
+	must(b.Admin.Admin().RevokeToken(b.ctx, &apiv1.RevokeTokenRequest{Id: old.Id}))
+	b.expectReset(lost)
+	b.transfer(kept.client, kept.server, 10_000)
+}
+
 func (b *testbed) expectReset(p pair) {
 	b.Helper()
 	for _, end := range []net.Conn{p.client, p.server} {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
@@ -26,6 +27,8 @@ type link struct {
 	cfg   *Config
 	to    Member
 	queue chan *consensus.Message
+
+	copying atomic.Bool // A copy of the log is queued, or being written. A member repeats its request meanwhile.
 }
 
 // Messages counts those that this member has sent to the others and received from them.
@@ -44,9 +47,24 @@ func (r *Replica) send(m *consensus.Message) {
 		r.links[way] = l
 		r.tasks.Go(func() { l.run(r.ctx) })
 	}
+	l.enqueue(m)
+}
+
+func (l *link) enqueue(m *consensus.Message) {
+	if m.Copy != nil && l.copying.Swap(true) {
+		return
+	}
 	select {
 	case l.queue <- m:
 	default:
+		l.finish(m)
+	}
+}
+
+// finish follows the writing of a message, or its loss.
+func (l *link) finish(m *consensus.Message) {
+	if m.Copy != nil {
+		l.copying.Store(false)
 	}
 }
 
@@ -68,6 +86,7 @@ func (l *link) run(ctx context.Context) {
 		for len(l.queue) > 0 { // These messages are out of date by now.
 			<-l.queue
 		}
+		l.copying.Store(false)
 		clock.Pause(ctx, consensus.RetryPeriod-time.Since(began))
 	}
 }
@@ -107,6 +126,7 @@ func (l *link) stream(ctx context.Context, conn net.Conn, m *consensus.Message) 
 	}
 	for {
 		err := encoder.encode(m)
+		l.finish(m)
 		if err == nil && len(l.queue) == 0 {
 			err = encoder.Flush()
 		}
@@ -121,7 +141,7 @@ func (l *link) stream(ctx context.Context, conn net.Conn, m *consensus.Message) 
 	}
 }
 
-// A watchedConn gives up when bytes are outstanding and none is acknowledged for callTimeout. TCP alone would take
+// A watchedConn gives up when bytes are outstanding and none is acknowledged for about callTimeout. TCP alone would take
 // minutes to notice a member that is gone, and after a partition would wait out its back-off.
 type watchedConn struct {
 	net.Conn
@@ -129,6 +149,14 @@ type watchedConn struct {
 
 	mu                 sync.Mutex
 	sent, acknowledged int64
+	largest            int // the first write since all was last acknowledged, or a later one that is very large
+}
+
+// slowestDecoding, in bytes a second, bounds the pauses of a member that makes room for a large message as it reads.
+const slowestDecoding = 16 << 20
+
+func (c *watchedConn) patience() time.Duration {
+	return callTimeout + ackPeriod + time.Duration(c.largest)*time.Second/slowestDecoding
 }
 
 func newWatchedConn(conn net.Conn, giveUp func()) *watchedConn {
@@ -138,7 +166,11 @@ func newWatchedConn(conn net.Conn, giveUp func()) *watchedConn {
 func (c *watchedConn) Write(b []byte) (int, error) {
 	c.mu.Lock()
 	if c.sent == c.acknowledged {
-		c.deadline.Reset(callTimeout + ackPeriod)
+		c.largest = 0
+	}
+	if c.largest == 0 || len(b) > max(c.largest, slowestDecoding) {
+		c.largest = len(b)
+		c.deadline.Reset(c.patience())
 	}
 	c.sent += int64(len(b))
 	c.mu.Unlock()
@@ -169,6 +201,6 @@ func (c *watchedConn) acknowledge(received int64) {
 	if c.acknowledged == c.sent {
 		c.deadline.Stop()
 	} else {
-		c.deadline.Reset(callTimeout + ackPeriod)
+		c.deadline.Reset(c.patience())
 	}
 }

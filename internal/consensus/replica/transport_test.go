@@ -5,7 +5,9 @@ import (
 	"encoding/gob"
 	"errors"
 	"net"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
 )
@@ -28,5 +30,49 @@ func TestALinkSaysHelloBeforeItEncodesAMessage(t *testing.T) {
 	_ = l.stream(t.Context(), conn, &consensus.Message{Copy: new(consensus.Copy)})
 	if err := gob.NewDecoder(&conn.written).Decode(new(hello)); err != nil || conn.written.Len() > 0 {
 		t.Errorf("the first write has %d bytes beyond the hello: %v", conn.written.Len(), err)
+	}
+}
+
+// D161
+func TestALinkWaitsLongerForTheReaderOfALargeMessage(t *testing.T) {
+	for size, patient := range map[int]bool{100: false, 10 * slowestDecoding: true} {
+		message := make([]byte, size)
+		gaveUp := make(chan struct{})
+		conn := newWatchedConn(discardingConn{}, sync.OnceFunc(func() { close(gaveUp) }))
+		conn.deadline.Stop()
+		_, _ = conn.Write(message)
+		conn.acknowledge(1)
+		wait := time.Minute
+		if patient {
+			wait = 2 * callTimeout
+		}
+		select {
+		case <-gaveUp:
+			if patient {
+				t.Errorf("it gave up on %d bytes within %v", size, wait)
+			}
+		case <-time.After(wait):
+			if !patient {
+				t.Errorf("it never gave up on %d bytes", size)
+			}
+		}
+		conn.deadline.Stop()
+	}
+}
+
+type discardingConn struct{ net.Conn }
+
+func (discardingConn) Write(b []byte) (int, error) { return len(b), nil }
+
+func TestALinkHoldsOneCopyAtATime(t *testing.T) {
+	l := &link{queue: make(chan *consensus.Message, maxQueued)}
+	for range 2 {
+		for range 3 {
+			l.enqueue(&consensus.Message{Copy: new(consensus.Copy)})
+		}
+		if len(l.queue) != 1 {
+			t.Fatalf("%d copies are queued", len(l.queue))
+		}
+		l.finish(<-l.queue)
 	}
 }
