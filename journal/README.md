@@ -267,8 +267,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [A110: A second agent removed the programs of the first](a-second-agent-removed-the-programs-of-the-first.md)
 - 2027-01-06 [K94: A corked tail never left](a-corked-tail-never-left.md)
 - 2027-01-06 [D126, D162: A revoked claim set its connection free](a-revoked-claim-ran-free.md)
-- 2027-01-06 [K134: A refused claim left the earlier one standing](a-refused-claim-left-the-earlier-one.md)
-- 2027-01-06 [D127: Removing the default tenant set unclaimed connections free](removing-the-default-tenant-set-connections-free.md)
+- 2027-01-06 [K134, D175: A refused claim left the earlier one standing](a-refused-claim-left-the-earlier-one.md)
+- 2027-01-06 [D127, D163: Removing the default tenant set unclaimed connections free](removing-the-default-tenant-set-connections-free.md)
 
 ### Clients and commands
 
@@ -610,6 +610,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [A92: Readers read a backlog at once, and no port was overfilled](readers-read-a-backlog-at-once.md)
 - 2027-01-06 [A160: Another process tidied a test's ledger away](another-process-tidied-a-tests-ledger-away.md)
 - 2027-01-06 [A161: A test's script was still open in another test's child](a-tests-script-was-busy.md)
+- 2027-01-06 [A190: A seed of the torture met the margin for drifting clocks](a-coflow-within-the-drift-of-a-reboot.md)
 
 ## Records
 

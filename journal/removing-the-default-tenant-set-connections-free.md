@@ -1,10 +1,10 @@
-# Removing the default tenant set unclaimed connections free (D127)
+# Removing the default tenant set unclaimed connections free (D127, D163)
 
 2027-01-06
 
-**Found by.** A tester of operations.
+**Found by.** D127: a tester of operations. D163: a tester of D126's fix.
 
-**How it showed.** After `tenant remove` of `in_place.default_tenant`, connections on the unclaimed ports ran at 5,000 Mbps through ports of 100. Those that were open stayed free when the tenant was put back.
+**How it showed.** After `tenant remove` of `in_place.default_tenant`, connections on the unclaimed ports ran at 5,000 Mbps through ports of 100. Those that were open stayed free when the tenant was put back. In other runs, and for a removed tenant of `users`, an open connection froze for good (D163).
 
 **Cause.** An agent that knew of no tenant for a connection let it go for good. An agent that had yet to hear of any tenant did the same.
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -338,6 +339,25 @@ func TestARefusedClaimClosesTheEarlierOne(t *testing.T) {
 		if ended := must(b.job.Get(b.ctx, cf.ID)); ended.State != client.Complete {
 			t.Fatalf("after %s the earlier coflow is %v", code, ended.State)
 		}
+	}
+}
+
+// D175
+func TestAPoolsRefusedClaimClosesTheEarlierOne(t *testing.T) {
+	movesLittle(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	claim := b.claim(b.connect(0, 1), cf).claimFor(cf)
+	request := must(http.NewRequestWithContext(b.ctx, http.MethodPost, "http://"+b.caller(0).API+"/v1/pool", nil))
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {tunnel.PoolProtocol}}
+	pool := must(b.caller(0).HTTP.Do(request)).Body.(io.ReadWriteCloser)
+	defer pool.Close()
+	b.check(json.NewEncoder(pool).Encode(tunnel.Order{Op: tunnel.OpClaim, ID: 1, Ticket: "forged", Local: claim.Local, Remote: claim.Remote}))
+	var answer tunnel.Event
+	b.check(json.NewDecoder(pool).Decode(&answer))
+	b.seal(cf)
+	if state := b.stateWithin(cf, 20*time.Second); answer.Code != tunnel.BadToken || state != client.Complete {
+		t.Errorf("after %+v the earlier coflow is %v", answer, state)
 	}
 }
 

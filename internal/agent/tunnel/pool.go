@@ -311,14 +311,18 @@ func (p *pool) claimSoon(o Order) error {
 	if err := p.inPlace.Unavailable(); err != nil {
 		return withClaimCode(err)
 	}
+	claim := Claim{Ticket: o.Ticket, Local: o.Local, Remote: o.Remote, Host: o.Host}
 	_, owed, err := p.admit(o)
+	if err != nil && p.admitting.Err() == nil { // The owner will hear of the refusal, and take the connection for unclaimed.
+		p.inPlace.Releaser(claim.tuple(), p.owner)()
+	}
 	if err != nil {
 		return err
 	}
 	p.serving.Go(func() {
 		defer owed.Release()
 		p.claiming <- struct{}{}
-		err := p.claim(p.life, Claim{Ticket: o.Ticket, Local: o.Local, Remote: o.Remote, Host: o.Host}, p.owner)
+		err := p.claim(p.life, claim, p.owner)
 		<-p.claiming
 		event := Event{Kind: Claimed, ID: o.ID}
 		if err != nil {
