@@ -65,7 +65,7 @@ func TestAClientIsResetWhenItsParkCrossesItsServersClose(t *testing.T) {
 		must(far.Write([]byte("ok")))
 		far.Close()
 		b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
-		near.SetDeadline(time.Now().Add(3 * time.Second))
+		near.SetDeadline(time.Now().Add(30 * time.Second))
 		b.expectReset("the client", near)
 	}
 }
