@@ -195,6 +195,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T223: A FIN before a reset passed for a byte](a-fin-before-a-reset-passed-for-a-byte.md)
 - 2027-01-06 [T226: A reset met a client's own timer](a-reset-met-a-clients-own-timer.md)
 - 2027-01-06 [K100, in part: A write fell between a look and a reset](a-write-fell-between-a-look-and-a-reset.md)
+- 2027-01-06 [K151: Closing a large pool outlasted its grace](closing-a-large-pool-outlasted-its-grace.md)
+- 2027-01-06 [K152: A last write waited for an ACK](a-last-write-waited-for-an-ack.md)
+- 2027-01-06 [K153, in part: A close passed for a last write](a-close-passed-for-a-last-write.md)
 - 2027-01-06 [T227, in part: A stop came before a last look](a-stop-came-before-a-last-look.md)
 - 2027-01-06 [T205: A closed server left no account](a-closed-server-left-no-account.md)
 

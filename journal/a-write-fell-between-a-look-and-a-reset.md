@@ -10,7 +10,7 @@
 
 **Fix.** A socket keeps its count of *dropped* segments. So before it looks, the agent has its socket drop each segment with bytes. A segment may also cross the reset, and find no socket.
 For those the agent listens on the same port for a moment, with the same filter. It then resets, waits until the client's socket has gone, and reads both counts. A drop fails the coflow.
-A write that is under way holds the reset back until it has sent its bytes, so each write either fails or is counted. A bare FIN or ACK is not counted, nor is a segment from another port.
+A write that is under way holds the reset back until it has sent its bytes, so each write either fails or is counted. A segment from another port is not counted. Nor is a bare FIN or ACK, [unless it meets the reset itself](a-close-passed-for-a-last-write.md) (K153).
 
 In a test that aims at that moment, about 300 of 2,000 tries lost a write before. Now none of 300,000 did.
 

@@ -398,6 +398,9 @@ func (s *socket) resetIfWritten(n uint64) (reset, missed bool) {
 		raw, err := s.conn.SyscallConn()
 		return err == nil && bytesWaiting(raw) == 0, false
 	}
+	if !s.acknowledge(n) {
+		return false, false
+	}
 	trap := s.setTrap()
 	written := s.writtenSoFar()
 	if own, closed := stateOf(s.conn); written != n || closed != nil || own.received > n { // This look is the quicker, so it comes last.

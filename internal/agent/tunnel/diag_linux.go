@@ -103,6 +103,11 @@ func stateOf(conn *net.TCPConn) (state ownState, err error) {
 		if info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err != nil {
 			return
 		}
+		if info.State == unix.BPF_TCP_ESTABLISHED { // The kernel gives the state first, so the counts may include a FIN that came since.
+			if later, _ := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); later.State == unix.BPF_TCP_CLOSE_WAIT {
+				info = later
+			}
+		}
 		state = ownState{reset: info.State == unix.BPF_TCP_CLOSE, unacked: uint64(unacked), acked: info.Bytes_acked, received: info.Bytes_received}
 		if info.State == unix.BPF_TCP_CLOSE_WAIT {
 			state.received-- // The FIN counts as a byte.
@@ -175,10 +180,11 @@ func (s *socket) readSoFar() (uint64, error) {
 func (s *socket) writtenSoFar() uint64 {
 	first, err := s.program()
 	// The kernel measures the queue and the acknowledgements one after the other, so no ACK may come between two looks.
+	// Nor may the state change, since it tells whether the queue holds a FIN.
 	for tries := 0; err == nil && first.info != nil && first.Unacked > 0 && tries < 1000; tries++ {
 		var second socketState
 		second, err = s.program()
-		if err == nil && second.info != nil && second.info.Bytes_acked == first.info.Bytes_acked {
+		if err == nil && second.info != nil && second.info.Bytes_acked == first.info.Bytes_acked && second.info.State == first.info.State {
 			n := second.info.Bytes_acked + uint64(second.Unacked)
 			if s.fault == ClientFailed {
 				n-- // A client's SYN counts as a byte.

@@ -36,6 +36,8 @@ func mayLackItsStart(*net.TCPConn) bool { return false }
 
 func hasDropped(*net.TCPConn) bool { return false }
 
+func (*socket) acknowledge(uint64) bool { return true }
+
 type writeTrap struct{}
 
 func (*socket) setTrap() *writeTrap { return nil }

@@ -2,6 +2,8 @@ package tunnel_test
 
 import (
 	"io"
+	"net"
+	"strconv"
 	"testing"
 	"time"
 
@@ -67,5 +69,32 @@ func TestAClientIsResetWhenItsParkCrossesItsServersClose(t *testing.T) {
 		b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
 		near.SetDeadline(time.Now().Add(30 * time.Second))
 		b.expectReset("the client", near)
+	}
+}
+
+// The exit's pause stands for the time that a busy machine takes over so many connections.
+func TestClosingALargePoolFailsNoCoflowWhoseBytesWereAllRead(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	const batches, each = 30, 50
+	for batch := range uint64(batches) {
+		for i := range uint64(each) {
+			b.order(tunnel.OpOpen, batch*each+i+1, b.coflow)
+		}
+		for range each {
+			e := must(b.pool.Next())
+			must(b.own(must(net.Dial("tcp", net.JoinHostPort(e.Host, strconv.Itoa(e.Port))))).Write([]byte{1}))
+		}
+		for range each {
+			must(io.ReadFull(b.own(must(b.target.Accept())), make([]byte, 1)))
+		}
+	}
+	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
+	b.pool.Close()
+	time.Sleep(1200 * time.Millisecond)
+	b.check(resume())
+	if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
+		t.Fatalf("the coflow is %v although all was read: %s", cf.State, cf.Reason)
 	}
 }

@@ -24,6 +24,22 @@ type writeTrap struct {
 // resetPatience is how long a reset may take to reach a program on this host.
 const resetPatience = time.Second
 
+// acknowledge sends the ACK that the kernel may be delaying, and waits until the program's socket has it. Until then Nagle's
+// algorithm would hold a further write back, and no trap would see it. It gives up if the program has written more than n bytes.
+func (s *socket) acknowledge(n uint64) (done bool) {
+	raw, _ := s.conn.SyscallConn() // It fails only for a nil connection.
+	for began := time.Now(); ; time.Sleep(minReadPoll) {
+		late := time.Since(began) > resetPatience
+		closed := raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
+		if program, err := s.program(); err != nil || program.info == nil || program.Unacked == 0 {
+			return true
+		}
+		if closed != nil || late || s.writtenSoFar() > n {
+			return false
+		}
+	}
+}
+
 // setTrap returns nil if the agent may not filter its sockets, or cannot have the port.
 func (s *socket) setTrap() *writeTrap {
 	program, ours := s.ends()

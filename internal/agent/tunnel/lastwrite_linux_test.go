@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"errors"
 	"math/rand/v2"
 	"net"
 	"runtime"
@@ -49,9 +50,15 @@ func needTrap(t *testing.T) {
 // raceResets has a program act at random moments around its reset. It returns how often the act succeeded, by whether the agent
 // then vouched that nothing was written.
 func raceResets(t *testing.T, act func(*net.TCPConn) error) (vouched, doubted int) {
+	return raceResetsAfter(t, func(*net.TCPConn, *socket) uint64 { return 0 }, act)
+}
+
+// raceResetsAfter first prepares each connection, which tells how many bytes the program has written by then.
+func raceResetsAfter(t *testing.T, prepare func(*net.TCPConn, *socket) uint64, act func(*net.TCPConn) error) (vouched, doubted int) {
 	span := 100 * time.Microsecond
 	for range 2000 {
 		program, ours := idleClient(t)
+		written := prepare(program, ours)
 		var err error
 		var acting sync.WaitGroup
 		began, wait := time.Now(), rand.N(span)
@@ -61,7 +68,7 @@ func raceResets(t *testing.T, act func(*net.TCPConn) error) (vouched, doubted in
 			}
 			err = act(program)
 		})
-		reset, missed := ours.resetIfWritten(0)
+		reset, missed := ours.resetIfWritten(written)
 		span = min((7*span+2*time.Since(began))/8, time.Millisecond)
 		acting.Wait()
 		if err == nil && reset && !missed {
@@ -113,5 +120,56 @@ func TestACorkedWriteThatMeetsAResetIsSeenOrFails(t *testing.T) {
 	})
 	if unseen > 0 {
 		t.Errorf("%d of %d writes succeeded unseen", unseen, unseen+seen)
+	}
+}
+
+// Nagle's algorithm holds the second byte back while the agent's kernel delays its ACK of the first.
+func TestAWriteThatWaitsForAnAckIsSeenOrFails(t *testing.T) {
+	needTrap(t)
+	unseen, seen := raceResetsAfter(t, func(program *net.TCPConn, ours *socket) uint64 {
+		raw, _ := ours.conn.SyscallConn() // It fails only for a nil connection.
+		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
+		if err := errors.Join(program.SetNoDelay(false), writeAByte(program)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := ours.conn.Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+		return 1
+	}, writeAByte)
+	if unseen > 0 {
+		t.Errorf("%d of %d writes succeeded unseen", unseen, unseen+seen)
+	}
+}
+
+func TestACloseAtTheMomentOfAResetIsNoWrite(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K153", Symptom: "closes passed for writes", Sometimes: true}) {
+		return
+	}
+	if sound, doubted := raceResets(t, (*net.TCPConn).Close); doubted > 0 {
+		t.Errorf("%d of %d closes passed for writes", doubted, sound+doubted)
+	}
+}
+
+func TestAFINIsNeverCountedAsAByte(t *testing.T) {
+	for range 2000 {
+		program, ours := idleClient(t)
+		raw, _ := program.SyscallConn() // It fails only for a nil connection.
+		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_CORK, rand.N(2)) })
+		if err := writeAByte(program); err != nil {
+			t.Fatal(err)
+		}
+		closed := make(chan struct{})
+		go func() {
+			defer close(closed)
+			program.Close()
+		}()
+		for last := false; !last; runtime.Gosched() {
+			last = isClosed(closed)
+			if n := ours.writtenSoFar(); n != 1 {
+				t.Errorf("counted %d bytes of a program that wrote one and closed", n)
+			}
+		}
+		ours.reset()
 	}
 }

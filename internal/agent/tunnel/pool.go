@@ -115,6 +115,9 @@ const (
 	// closingGrace is how long a connection that its owner has closed may take to finish its bindings. If its programs have
 	// read all that was sent, that takes a round trip, and its coflow has then lost nothing.
 	closingGrace = time.Second
+	// closingWork is what each other connection that is closing adds to that, up to maxClosingWork. It is over ten times what
+	// closing one takes on a busy machine.
+	closingWork, maxClosingWork = 5 * time.Millisecond, 10 * time.Second
 	// stopGrace is how long a stop waits for last looks. One takes up to three times nextRequestGrace.
 	stopGrace = 2 * time.Second
 	// movedGrace is how long a connection that has been moved keeps its program waiting for a far agent that cannot be dialled.
@@ -285,8 +288,32 @@ func (m *pooledEntrance) close(why error) {
 	}
 	if m.ctx.Err() == nil && !m.inGrace {
 		m.inGrace = true
-		time.AfterFunc(closingGrace, func() { m.cancel(why) })
+		m.cancelAfterGrace(why)
 	}
+}
+
+// cancelAfterGrace allows for the agents' own work, which grows with the number of the tenant's connections that are closing
+// at once. A client that has left bytes unread is not waiting for that work, and gets only closingGrace.
+func (m *pooledEntrance) cancelAfterGrace(why error) {
+	mu := &m.slot.service.mu
+	mu.Lock()
+	defer mu.Unlock()
+	q, client := m.slot.quota, m.socket
+	if q == nil || client == nil { // It has just ended.
+		return
+	}
+	q.gracesBegun++
+	earlier := q.gracesOver
+	time.AfterFunc(closingGrace, func() {
+		mu.Lock()
+		q.gracesOver++
+		others := q.gracesBegun - earlier - 1
+		mu.Unlock()
+		if m.ctx.Err() == nil && client.hasTaken(client.written.Load()) {
+			clock.Pause(m.ctx, min(time.Duration(others)*closingWork, maxClosingWork))
+		}
+		m.cancel(why)
+	})
 }
 
 var errPoolClosed = &Error{ClientFailed, "its pool has closed"}

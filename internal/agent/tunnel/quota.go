@@ -34,6 +34,8 @@ type quota struct {
 	used   int
 	parked list.List // of *slot, the longest parked first
 	intake intake
+
+	gracesBegun, gracesOver int // how many of its pooled connections have been given closingGrace, and have had it
 }
 
 // An intake counts the bytes that an account's sockets hold only because the agent has enlarged them. See windowWatch.
