@@ -615,6 +615,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [A161: A test's script was still open in another test's child](a-tests-script-was-busy.md)
 - 2027-01-06 [A190: A seed of the torture met the margin for drifting clocks](a-coflow-within-the-drift-of-a-reboot.md)
 - 2027-01-06 [T253: A test gave a reset three seconds that takes over one](a-test-gave-a-reset-three-seconds.md)
+- 2027-01-06 [T254: A test waited for ever for a dial that had gone](a-test-waited-for-a-dial-that-had-gone.md)
 
 ## Records
 

@@ -8,7 +8,7 @@
 
 **Cause.** A stream whose context has ended fails with that context's cause, whatever it is.
 
-**Fix.** A cause that is or wraps `io.EOF` is only quoted, in an error that matches the context's own.
+**Fix.** A cause that is or wraps `io.EOF` is only quoted, in an error that matches the context's own. So is `io.ErrUnexpectedEOF`, which a loop of `io.ReadFull` takes for a short last block, as a tester of this fix pointed out.
 
 **Cost.** None.
 

@@ -41,11 +41,12 @@ type Error struct {
 func (e *Error) Error() string { return cmp.Or(e.Text, e.Cause.Error()) }
 func (e *Error) Unwrap() error { return e.Cause }
 
-// whyEnded is the failure of a stream whose context has ended. It never matches io.EOF, which would pass for the flow's end.
+// whyEnded is the failure of a stream whose context has ended. It never matches io.EOF, or the io.ErrUnexpectedEOF
+// that io.ReadFull makes of it, which would pass for the flow's end.
 // A context gets that cause, for example, from a task of an errgroup that has met the end of some other file.
 func whyEnded(ctx context.Context) error {
 	cause := context.Cause(ctx)
-	if errors.Is(cause, io.EOF) {
+	if errors.Is(cause, io.EOF) || errors.Is(cause, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: %v", ctx.Err(), cause)
 	}
 	return cause

@@ -539,7 +539,7 @@ func TestAReaderNeverFailsAFlowThatMayBeAcknowledged(t *testing.T) {
 }
 
 func TestAContextThatEndsBecauseOfAnEOFEndsNoFlowCleanly(t *testing.T) {
-	for _, cause := range []error{io.EOF, fmt.Errorf("reading the index: %w", io.EOF)} {
+	for _, cause := range []error{io.EOF, io.ErrUnexpectedEOF, fmt.Errorf("reading the index: %w", io.EOF)} {
 		a, s := newScript(t)
 		ctx, cancel := context.WithCancelCause(t.Context())
 		r := must(s.Receive(ctx, Flow{}, false))
