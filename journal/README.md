@@ -332,6 +332,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K135: The next connect ended a child's stream](the-next-connect-ended-a-childs-stream.md)
 - 2027-01-06 [T210: A socket that was left behind passed for whole](a-socket-that-was-left-behind-passed-for-whole.md)
 - 2027-01-06 [K132: A hidden child ended a failed stream](a-hidden-child-ended-a-failed-stream.md)
+- 2027-01-06 [S61: A hidden child held up a sound job](a-hidden-child-held-up-a-sound-job.md)
+- 2027-01-06 [S62: A greeting excused an abort](a-greeting-excused-an-abort.md)
 - 2027-01-06 [C64: A slow program behind recv was abandoned](a-slow-program-behind-recv-was-abandoned.md)
 - 2027-01-06 [C65: A seal dropped the largest flow](a-seal-dropped-the-largest-flow.md)
 - 2027-01-06 [D32: A drain missed retries and resumed flows](a-drain-missed-retries-and-resumed-flows.md)

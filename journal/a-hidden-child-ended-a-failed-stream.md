@@ -10,6 +10,6 @@
 
 **Fix.** A living descendant whose descriptors are hidden may hold the socket. A socket that is being ended also looks for the exception that an `ExitStack` is holding.
 
-**Cost.** While a job has such a descendant, as under `sudo`, the sockets that it closes end only with its block. `shutdown(SHUT_WR)` still ends one at once.
+**Cost.** While a job has such a descendant, as under `sudo`, the sockets that it closes end only with its block. `shutdown(SHUT_WR)` still ends one at once. [S61's fix](a-hidden-child-held-up-a-sound-job.md) has narrowed that.
 
 **Test.** `TestHowAPythonBlockEnds`: `a_child_whose_descriptors_are_hidden_ends_no_stream_of_a_failed_job` and `an_exit_stack_ends_no_stream_after_a_callback_has_failed`.

@@ -59,20 +59,28 @@ def _was_closed_by_the_program(file: Any) -> bool:
         return False
 
 
-def _may_hold(process: int, inode: int) -> bool:
+def _holds(process: int, inode: int) -> bool | None:
+    """Gives None if the descriptors are hidden, as are those of another user's process or of one that is not dumpable."""
     try:
         for descriptor in os.listdir(f"/proc/{process}/fd"):
             with contextlib.suppress(FileNotFoundError):  # It has been closed since.
                 if os.readlink(f"/proc/{process}/fd/{descriptor}") == f"socket:[{inode}]":
                     return True
-    except OSError:  # Those of another user's process, or of one that is not dumpable, are hidden.
-        return not _has_ended(process)
+    except OSError:
+        return False if _has_ended(process) else None
     return False
 
 
-def _has_ended(process: int) -> bool:
+def _status(process: int) -> list[bytes]:
+    """Gives the fields of /proc/PID/stat that follow the name, or none."""
     with contextlib.suppress(OSError), open(f"/proc/{process}/stat", "rb") as file:
-        return file.read().rpartition(b") ")[2].startswith((b"Z", b"X"))
+        return file.read().rpartition(b") ")[2].split()
+    return []
+
+
+def _has_ended(process: int) -> bool:
+    if status := _status(process):
+        return status[0] in (b"Z", b"X")
     try:
         os.kill(process, 0)  # /proc may hide it altogether.
     except OSError as error:
@@ -80,24 +88,53 @@ def _has_ended(process: int) -> bool:
     return False
 
 
-def _a_descendant_holds(inode: int) -> bool:
-    """Reports whether a child of this process, or a child of that, has a descriptor of a socket. In doubt it may have."""
+def _has_children() -> bool:
     try:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
     except ChildProcessError:
         return False
-    except AttributeError:
-        return True
-    lists = glob.glob("/proc/self/task/*/children")
-    for path in lists:  # It grows by those of each child.
-        children = []
+    except AttributeError:  # This system cannot tell.
+        pass
+    return True
+
+
+def _children(process: int | str) -> list[int]:
+    children: list[int] = []
+    for path in glob.glob(f"/proc/{process}/task/*/children"):
         with contextlib.suppress(OSError), open(path) as file:  # A thread or a child may end at any time.
-            children = file.read().split()
-        for child in children:
-            if _may_hold(int(child), inode):
+            children += map(int, file.read().split())
+    return children
+
+
+class _Elders:
+    """The children that this process has now. Neither they nor their descendants can inherit a socket that is made later."""
+
+    def __init__(self) -> None:
+        self._children = set(_children("self")) if _has_children() else set()
+        self._tick = time.clock_gettime(time.CLOCK_BOOTTIME) * os.sysconf("SC_CLK_TCK") if self._children else 0
+
+    def __contains__(self, child: int) -> bool:
+        started = _status(child)[19:20] if child in self._children else []
+        return bool(started) and int(started[0]) <= self._tick  # A later child may have been given the same number.
+
+
+def _a_descendant_holds(inode: int, elders: _Elders | None) -> bool:
+    """Reports whether a child of this process, or a child of that, has a descriptor of a socket.
+
+    One whose descriptors are hidden may have, unless it is one of the elders or descends from one.
+    """
+    if not _has_children():
+        return False
+    if not os.path.exists("/proc/thread-self/children"):
+        return True
+    for child in _children("self"):
+        family = [child]
+        for process in family:  # It grows by the children of each.
+            holds = _holds(process, inode)
+            if holds or holds is None and (elders is None or child not in elders):
                 return True
-            lists += glob.glob(f"/proc/{child}/task/*/children")
-    return not lists
+            family += _children(process)
+    return False
 
 
 def _disconnect(descriptor: int) -> None:
@@ -223,6 +260,7 @@ class _Socket(socket.socket):
             writes = {"send": original._watch_send, "sendall": original._watch_sendall, "sendfile": original._watch_sendfile}
             files = {"makefile": original._watch_makefile, "_decref_socketios": original._watch_files_close}
             stand_in(secure, {**writes, **files, "unwrap": self._end_tls, "shutdown": self._end_tls, "close": self._close_tls})
+        self._exposed = True
         return super().detach()
 
     # A signal's handler can raise anything in the middle of a write. A bad argument raises before a byte is sent.
@@ -321,7 +359,7 @@ class _Socket(socket.socket):
         """`abort()` comes here, and so does an error that asyncio cannot get over."""
         cut = self.connection is not None and not (transport.is_closing() or self._ending or self._whole)
         abort(error)
-        if cut and not self.connection.server_has_answered_and_hung_up():
+        if cut:  # A server that has spoken and hung up may only have greeted, and still be reading.
             if error is None:
                 self.connection.why_reset = self.connection.why_reset or "it was reset, since its transport was aborted"
             self.connection.reset_socket()
@@ -460,6 +498,7 @@ class Connection:
             self._events: Answer = agent.open("/v1/tunnel", request)
             undo.callback(self._events.close)
             entrance = self._events.next()
+            self._elders = _Elders()
             self._kept = socket.socket(socket.AF_INET6 if ":" in entrance["host"] else socket.AF_INET)
             undo.callback(self._kept.close)
             self._kept.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, RESET)
@@ -497,7 +536,8 @@ class Connection:
         self._events.close()
 
     def is_inherited(self) -> bool:
-        return os.getpid() == self._owner and _a_descendant_holds(self.inode)
+        elders = None if self.socket._exposed else self._elders  # A program that has the descriptor can send it to any process.
+        return os.getpid() == self._owner and _a_descendant_holds(self.inode, elders)
 
     def has_copy(self) -> bool:
         """Reports whether this process has a descriptor of the socket besides the block's. In doubt it may have."""

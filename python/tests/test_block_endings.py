@@ -43,6 +43,18 @@ def read_to_the_end(connection):
     return f"a clean end after {count} bytes"
 
 
+def hide_other_processes(path, listdir=os.listdir):
+    if path.startswith("/proc/") and not path.startswith("/proc/self/"):
+        raise PermissionError(path)
+    return listdir(path)
+
+
+def greet(connection):
+    connection.sendall(b"hi")
+    connection.shutdown(socket.SHUT_WR)
+    return read_to_the_end(connection)
+
+
 class Endings(unittest.TestCase):
     def setUp(self):
         self.client = shufflefair.Client()
@@ -828,15 +840,8 @@ class Endings(unittest.TestCase):
         self.assertEqual(outcomes.get(timeout=30), "reset")
 
     def test_a_child_whose_descriptors_are_hidden_ends_no_stream_of_a_failed_job(self):
-        listdir = os.listdir
-
-        def hide(path):
-            if path.startswith("/proc/") and not path.startswith("/proc/self/"):
-                raise PermissionError(path)
-            return listdir(path)
-
         outcomes = self.serve(read_to_the_end)
-        for hidden in mock.patch("os.listdir", hide), mock.patch("os.readlink", side_effect=PermissionError):
+        for hidden in mock.patch("os.listdir", hide_other_processes), mock.patch("os.readlink", side_effect=PermissionError):
             with self.assertRaises(ValueError), self.client.coflow() as c:
                 s = c.connect("h1", PORT)
                 child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=s)
@@ -848,16 +853,11 @@ class Endings(unittest.TestCase):
             self.assertEqual(outcomes.get(timeout=30), "reset")
         with subprocess.Popen(["true"]) as zombie, self.client.coflow() as c:  # Nobody but root sees a zombie's descriptors.
             os.waitid(os.P_PID, zombie.pid, os.WEXITED | os.WNOWAIT)
-            with mock.patch("os.listdir", hide), c.connect("h1", PORT) as s:
+            with mock.patch("os.listdir", hide_other_processes), c.connect("h1", PORT) as s:
                 s.sendall(bytes(5))
             self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
     def test_the_next_connect_ends_no_stream_that_a_child_has_yet_to_write(self):
-        def greet(connection):
-            connection.sendall(b"hi")
-            connection.shutdown(socket.SHUT_WR)
-            return read_to_the_end(connection)
-
         outcomes = self.serve(greet)
         with self.client.coflow(timeout=30) as c:
             with c.connect("h1", PORT) as s:
@@ -867,6 +867,61 @@ class Endings(unittest.TestCase):
             c.connect("h1", PORT)
             child.communicate(bytes(5))
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def start_a_hidden_family(self):
+        """Once the child has read a line, it starts a grandchild, which writes one."""
+        script = "read x && sh -c 'echo; read x'; true"
+        child = subprocess.Popen(["sh", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        self.addCleanup(child.communicate)
+        hidden = mock.patch("os.listdir", hide_other_processes)
+        hidden.start()
+        self.addCleanup(hidden.stop)
+        return child
+
+    def test_a_hidden_child_that_is_older_than_a_socket_holds_up_no_end(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow(timeout=30) as c:
+            child = self.start_a_hidden_family()
+            with c.connect("h1", PORT) as s:
+                child.stdin.write(b"\n")
+                child.stdout.readline()
+                s.sendall(bytes(5))
+            self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def test_a_hidden_child_that_is_sent_a_descriptor_ends_no_stream_of_a_failed_job(self):
+        outcomes = self.serve(read_to_the_end)
+        ours, theirs = socket.socketpair()
+        script = "import socket; s = socket.socket(fileno=0); socket.recv_fds(s, 1, 1); s.send(b'x'); s.recv(1)"
+        with subprocess.Popen([sys.executable, "-c", script], stdin=theirs), ours, theirs:
+            with self.assertRaises(ValueError), self.client.coflow() as c:
+                with mock.patch("os.listdir", hide_other_processes), c.connect("h1", PORT) as s:
+                    socket.send_fds(ours, [b"x"], [s.fileno()])
+                    ours.recv(1)
+                raise ValueError
+            self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_hidden_child_holds_up_no_end_of_a_socket_that_was_only_polled(self):
+        outcomes = self.serve(read_to_the_end)
+        self.start_a_hidden_family()
+        with self.client.coflow(timeout=30) as c:
+            with c.connect("h1", PORT) as s:
+                select.select([], [s], [])
+            try:
+                outcomes.get(timeout=3)
+            except queue.Empty:
+                self.fail("the server is still waiting for the end")
+
+    def test_an_abort_resets_a_stream_whose_server_has_greeted_and_hung_up(self):
+        async def send(s):
+            reader, writer = await asyncio.open_connection(sock=s)
+            await reader.read()
+            writer.transport.abort()
+
+        outcomes = self.serve(greet)
+        with self.client.coflow(timeout=30) as c:
+            asyncio.run(send(c.connect("h1", PORT)))
+            c.accept_broken()
+        self.assertEqual(outcomes.get(timeout=30), "reset")
 
     def test_an_exit_stack_ends_no_stream_after_a_callback_has_failed(self):
         def send(s, fails):

@@ -73,6 +73,9 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_grandchild_ends_no_stream_of_a_failed_job",
 		"a_child_whose_descriptors_are_hidden_ends_no_stream_of_a_failed_job",
 		"an_exit_stack_ends_no_stream_after_a_callback_has_failed",
+		"a_hidden_child_that_is_older_than_a_socket_holds_up_no_end",
+		"a_hidden_child_that_is_sent_a_descriptor_ends_no_stream_of_a_failed_job",
+		"an_abort_resets_a_stream_whose_server_has_greeted_and_hung_up",
 		"the_next_connect_ends_no_stream_that_a_child_has_yet_to_write",
 		"a_copy_that_is_left_open_holds_up_no_reset",
 		"only_a_socket_that_asyncio_has_shown_is_searched_for_copies",
@@ -263,4 +266,12 @@ func TestGosCoflowCarriesHTTPS(t *testing.T) {
 			t.Errorf("%s: %d of %d calls failed after a whole and correct exchange: %v", way, len(failures), rounds, failures[0])
 		}
 	}
+}
+
+func TestAPythonBlockEndsAPolledSocketDespiteAHiddenChild(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S61", Symptom: "the server is still waiting for the end", Parallel: true}) {
+		return
+	}
+	testenv.Need(t, "python3")
+	runBlock(t, "a_hidden_child_holds_up_no_end_of_a_socket_that_was_only_polled")
 }
