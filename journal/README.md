@@ -344,6 +344,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T204: A greeting passed for the answer to a later upload](a-greeting-passed-for-the-answer-to-a-later-upload.md)
 - 2027-01-06 [T206: Each close searched a forked child](each-close-searched-a-forked-child.md)
 - 2027-01-06 [D122, C134: The doctor passed a cluster of one that looked like three](the-doctor-counted-non-members.md)
+- 2027-01-06 [T255: Python's connect tried again after a reset](python-connected-again-after-a-reset.md)
 
 ### Streams and files
 

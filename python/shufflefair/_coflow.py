@@ -100,7 +100,7 @@ class Coflow:
     def connect(self, host: str, port: int, *, timeout: float | None = None) -> socket.socket:
         """Returns a connection to a port on another host, whose bytes in both directions belong to the coflow.
 
-        If the server refuses, the first read or write fails. `timeout` becomes the socket's.
+        If the server refuses, this call or the first read or write fails. `timeout` becomes the socket's.
         """
         self._check_open()
         self._forget_finished()

@@ -505,11 +505,18 @@ class Connection:
             self._kept.settimeout(ANSWER_TIMEOUT)
             try:
                 self._kept.connect((entrance["host"], entrance["port"]))
+            except (ConnectionResetError, BrokenPipeError):
+                raise  # It was made, and may have reached the server, so it must not be repeated.
             except OSError as error:
                 raise Error("no_agent", f"the agent's port for {self._target} is gone ({error})") from error
             # Until it has accepted, the agent could not tell whose a closed socket was.
             ip, port = self._kept.getsockname()[:2]
-            self._events.next(own=f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}")
+            try:
+                self._events.next(own=f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}")
+            except Error as error:
+                if error.code == "no_agent":  # The same goes for this one.
+                    raise ConnectionResetError(f"the connection to {self._target} broke: {error}") from error
+                raise
             self._descriptor = os.dup(self._kept.fileno())
             self._identity = os.fstat(self._descriptor)
             self.socket = _Socket(fileno=self._descriptor)

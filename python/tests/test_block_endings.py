@@ -130,6 +130,22 @@ class Endings(unittest.TestCase):
                 successes += 1
         self.assertEqual(successes, 0)
 
+    def test_a_connection_that_was_made_is_not_made_again(self):
+        """T255. The reset comes before `connect` has returned."""
+        self.serve(read_to_the_end)
+        made = []
+
+        def connect_and_break(sock, address, connect=socket.socket.connect):
+            connect(sock, address)
+            if sock.getsockopt(socket.SOL_SOCKET, socket.SO_LINGER, 8) != bytes(8) and not made:  # Only the tunnel's socket lingers.
+                made.append(address)
+                raise ConnectionResetError
+
+        with self.assertRaises(ConnectionResetError), self.client.coflow(timeout=20) as c:
+            c.accept_broken()
+            with mock.patch.object(socket.socket, "connect", connect_and_break):
+                c.connect("h1", PORT).close()
+
     def test_bytes_in_a_sockets_file_are_sent_or_missed(self):
         outcomes = self.serve(read_to_the_end)
         with contextlib.suppress(shufflefair.Error):  # which would be as good

@@ -30,6 +30,7 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 		"a_job_that_is_terminated_resets_its_sockets",
 		"success_means_that_the_server_read_the_bytes",
 		"a_server_that_hangs_up_at_once_is_no_success",
+		"a_connection_that_was_made_is_not_made_again",
 		"bytes_in_a_sockets_file_are_sent_or_missed",
 		"a_socket_that_was_wrapped_is_ended_too",
 		"a_forked_worker_does_not_hold_the_block_up",
