@@ -681,3 +681,27 @@ This reader ran nothing.
 | change | verdict |
 | --- | --- |
 | The end-to-end tests fork nothing while one of them writes a script (A161). | Sound, and as strict. No test shows the race. A separate program met it in 54 of 1,500 tries without the lock, and in none with it. |
+
+## The last fixes: independent testers
+
+None of these testers wrote the change that it judged.
+
+| change | verdict |
+| --- | --- |
+| The tests of K100, S45, A150, T205, S42, D92, D102, K112 and T224. | Stricter: they have only lost their marks. A150's seems seldom to meet its crossing. |
+| T190's test has lost its mark, and runs with the deployed capabilities. T227's has become a helper, shared with a marked twin for a kill. | As strict. T190's marked twin covers a kill, and not missing capabilities. |
+| K110's stranger ignores the port's answer. | As strict, and no longer depends on timing. |
+| `TestAMemberMovesWithItsDisk` restarts the moved member with `--trust-disk`. | **Weaker on purpose.** It demanded what caused D102. Its other checks remain. Two testers agreed. |
+| D110's test waits before `member add`, and joins after it. | Accepted. It had contradicted D101's test, and has gained a check. |
+| The two tests of a second restore no longer run the numbers 60 s ahead, which D60's fix prevents. | Accepted: both fail without the fixes. The first no longer covers the making of the first note, and the second could pass idly on a very slow machine. |
+| The scripted agent answers a confirmation in four tests of `stream`. | As strict. |
+| The tests of T220, N120 and S44 are rewritten. | Stricter. S44's now runs only with the long tests. |
+| C90's test covers only readers that have met their writer, with a tighter limit. | Accepted, with a marked twin for the stall that remains. |
+| Two tests of ledgers set their host apart by name, and the test of the copies of acknowledgements empties the disk as in A160. | As strict. |
+| One case of `TestACoflowWaitsForARetryOfAFlowThatWasDelivered` completes 0.6 s later, and must be active until then (C130). | Accepted. That wait is the fix's recorded cost. |
+| The simulator's headline figures are recorded anew (C130). | Accepted. A baseline has lost more than the default policy, which flatters the comparison. |
+| `TestDoctorFindsWhatIsWrong` has gained a case. | As strict. |
+| A150's test waits 30 s for its reset, and not 3 ([T253](a-test-gave-a-reset-three-seconds.md)). | Accepted. Without the fix the reset takes five minutes. |
+| K130's test is skipped if its case was not set up within 40 s ([T254](a-test-waited-for-a-dial-that-had-gone.md)). | Proposed by its finder, who read the change. |
+| K131's test calls the function that dials in turn. | As strict, but it no longer covers the dialer that the exit gives it. |
+| The outside audit plants a larger defect of the floor under a slice of 2%, brings back a disk that had no directory, and repeats a `member add` that began before its member listened (A170). | No check, limit, load or fault is weaker. |
