@@ -380,6 +380,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [N127: Delivered retries were logged as failed](delivered-retries-were-logged-as-failed.md)
 - 2027-01-06 [S42, C130: A retry overtook the count of an aborted attempt](a-retry-overtook-the-count-of-an-aborted-attempt.md)
 - 2027-01-06 [N120: A restart forgot that a retry's coflow was complete](a-restart-forgot-that-a-retrys-coflow-was-complete.md)
+- 2027-01-06 [S63: A late retry was noted too late](a-late-retry-was-noted-too-late.md)
 - 2027-01-06 [C90: A running flow resumed behind a million confirmations](a-running-flow-resumed-behind-old-confirmations.md)
 - 2027-01-06 [T220: A reader saw the end before its agent had saved it](a-reader-saw-the-end-before-its-agent-had-saved-it.md)
 - 2027-01-06 [T224: A copy to a slow pipe was abandoned](a-copy-to-a-slow-pipe-was-abandoned.md)

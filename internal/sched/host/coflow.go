@@ -163,6 +163,9 @@ func (h *Host) admit(c *hostCoflow, key coflow.FlowKey, side coflow.Side, open i
 	case h.tooManyAcks(c), c.ticketed && c.isCounted() && !h.HasRoomForMarks(c.ticket.Tenant):
 		err = fmt.Errorf("%w to remember for this tenant; try again when some of its coflows have ended", ErrTooManyFlows)
 	default:
+		if c.state == coflow.Complete && key.Attempt > 0 { // The agent may be killed before its next review.
+			h.noteOutlived(c)
+		}
 		return nil
 	}
 	return fmt.Errorf("%v: %w", key, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 var retry = coflow.FlowKey{Coflow: first.Coflow, Attempt: 1}
@@ -319,6 +320,42 @@ func TestAResumedRetryOutlivesTheRecordOfItsCompleteCoflow(t *testing.T) {
 					t.Errorf("the coflow was %v, and on host %d its retry has the error %v", state, h, err)
 				}
 			}
+		}
+	}
+}
+
+func TestALateRetryOutlivesTheRecordOfItsCoflowDespiteAKillAtItsStart(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.flow(first, 0, 1, coflow.GB, coflow.GB)
+	s.run(time.Millisecond)
+	s.endCoflow(coflow.Complete)
+	retryAndKillUntilForgotten(t, s)
+}
+
+// The coflow is complete, but the lease that says so has not been sent.
+func TestARetryOutlivesACompletionThatItsAgentNeverHeardOf(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S63", Symptom: "it is forgotten"}) {
+		return
+	}
+	retryAndKillUntilForgotten(t, newTestNet(t, 2))
+}
+
+func retryAndKillUntilForgotten(t *testing.T, s *testNet) {
+	s.flow(retry, 0, 1, coflow.GB, coflow.GB)
+	for _, a := range s.hosts {
+		saved := a.TakeNewAcks()
+		a.start()
+		a.RestoreAcks(s.now, saved)
+	}
+	_, sending := s.hosts[0].TakeOver(s.now, ticket, retry, 1, coflow.MB, "")
+	_, receiving := s.hosts[1].Attach(s.now, ticket, retry, coflow.MB, coflow.GB)
+	if err := errors.Join(sending, receiving); err != nil {
+		t.Fatal(err)
+	}
+	s.endCoflow(coflow.Forgotten)
+	for h, a := range s.hosts {
+		if err := a.ends[retry]; err != nil {
+			t.Errorf("on host %d the retry has failed: %v", h, err)
 		}
 	}
 }
