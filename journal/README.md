@@ -620,6 +620,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [A190: A seed of the torture met the margin for drifting clocks](a-coflow-within-the-drift-of-a-reboot.md)
 - 2027-01-06 [T253: A test gave a reset three seconds that takes over one](a-test-gave-a-reset-three-seconds.md)
 - 2027-01-06 [T254: A test waited for ever for a dial that had gone](a-test-waited-for-a-dial-that-had-gone.md)
+- 2027-01-06 [T251: A pool's failed dial dropped a server's bytes](a-failed-dial-dropped-a-servers-bytes.md)
+- 2027-01-06 [T250: Another connection hid a handshake](another-connection-hid-a-handshake.md)
+- 2027-01-06 [T252: A short user time-out met a full intake](a-short-user-timeout-met-a-full-intake.md)
 
 ## Records
 

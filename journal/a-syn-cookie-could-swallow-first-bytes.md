@@ -17,6 +17,6 @@ At a port the agent is the listener, and cannot turn cookies off for one socket.
 A connection with no saved SYN and a smaller size is refused as `client_failed`, and counts as broken. Another user's is refused first, and counts for nothing.
 
 **Cost.** One system call for each connection to a port. A second write after so short a first may wait for a delayed ACK, if the server has turned quick ones off.
-A client that asks for segments of under 1,460 bytes is refused while its port answers with cookies, although it may have lost nothing. A connection in place is its programs' own, and is as exposed as any other.
+A client that asks for segments of under 1,460 bytes is refused while its port answers with cookies, although it may have lost nothing. A tester found the same of a client with an `SO_RCVBUF` of 1,024. A connection in place is its programs' own, and is as exposed as any other.
 
 **Test.** `TestAServerThatAnswersWithACookieGetsItsFirstByte` and `TestAPortRefusesOnlyACookieThatMayHaveSwallowedBytes` in `internal/agent/tunnel`. The second stands in for an older kernel with a client whose segment size is one step down.

@@ -14,6 +14,7 @@ A closed socket is emptied at once only while that stays under 32 MiB. Beyond it
 The same 60 connections now leave 116 MiB with the agent, against 71 MiB before K96's fix. That grows by about 6 MiB a minute.
 
 **Cost.** Once a tenant's intake is full, the kernel aborts those of its closed sockets that stand still for about six minutes, and their coflows fail with a reason. No other tenant is affected.
+A socket with a `TCP_USER_TIMEOUT` of under two minutes [breaks sooner](a-short-user-timeout-met-a-full-intake.md), once the intake has passed 32 MiB (T252).
 The buffers that TCP itself gives the agent's sockets are bounded as before, by `max_tunnels` and the kernel's settings. Fixing their size would slow every tunnel.
 
 **Test.** `TestClosedSocketsLeaveNoMoreWithTheAgentThanItsPoolHolds` and `TestAClosedSocketIsLetOnOnlyWithinItsTenantsIntake` in `internal/agent/tunnel`.

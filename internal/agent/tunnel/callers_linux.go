@@ -129,6 +129,12 @@ func (c *callers) answered(port *net.TCPAddr) uint32 {
 	return g.Answered
 }
 
+// hasStrangers reports whether another user is known to have called a port.
+func (c *callers) hasStrangers(port *net.TCPAddr) bool {
+	var g guard
+	return c.unavailable() == nil && c.ports.Lookup(keyOf(port), &g) == nil && g.Strangers > 0
+}
+
 func (c *callers) attach() error {
 	if err := c.unavailable(); err != nil {
 		return err

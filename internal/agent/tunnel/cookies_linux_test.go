@@ -162,3 +162,21 @@ func TestRepeatedHandshakesFailNoCoflow(t *testing.T) {
 	}
 	b.expectCompletes(b.coflow)
 }
+
+// T250. With a cookie there is no saved SYN to show that the first connection was another user's.
+func TestAStrangersCookieHidesNoHandshake(t *testing.T) {
+	if ranAsDeployed(t) {
+		return
+	}
+	b := newTestbed(t)
+	entrance := b.open(b.request())
+	b.forceCookiesAt(entrance)
+	b.whilePaused(func() {
+		conn := b.own(must(stranger.Dial("tcp", entrance.Address)))
+		conn.SetLinger(0)
+		b.check(conn.Close())
+	})
+	b.expect(entrance, tunnel.Refused, tunnel.WrongUser)
+	b.uploadAndResetInHandshake(smartDialer, entrance.Address)
+	b.expectLoss()
+}

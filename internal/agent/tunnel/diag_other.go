@@ -34,6 +34,8 @@ func dropSegments(syscall.RawConn, tcpFlags) error { return nil }
 
 func mayLackItsStart(*net.TCPConn) bool { return false }
 
+func hadCookie(*net.TCPConn) bool { return false }
+
 func hasDropped(*net.TCPConn) bool { return false }
 
 func (*socket) acknowledge(uint64) bool { return true }
@@ -63,6 +65,8 @@ func (*callers) guard(*net.TCPAddr, *uint32, *slog.Logger) (end func()) { return
 func (*callers) ownersSYNs(*net.TCPAddr) uint32 { return 0 }
 
 func (*callers) answered(*net.TCPAddr) uint32 { return 0 }
+
+func (*callers) hasStrangers(*net.TCPAddr) bool { return false }
 
 func (*callers) close() {}
 

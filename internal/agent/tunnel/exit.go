@@ -8,6 +8,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -62,13 +63,17 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	// other client may have written and left, so it is answered now, and the dial goes on for as long as TCP tries.
 	select {
 	case <-dial.done:
-		if dial.err != nil {
-			return dial.err
-		}
+		err = dial.err
 	case <-time.After(handshakeTimeout / 2):
 		if h.verb == keep {
-			return &Error{TargetFailed, fmt.Sprintf("port %d has not taken the connection within %v", h.port, handshakeTimeout/2)}
+			err = &Error{TargetFailed, fmt.Sprintf("port %d has not taken the connection within %v", h.port, handshakeTimeout/2)}
 		}
+	}
+	if err != nil {
+		if h.verb == keep && dial.abandon() { // The entrance takes the connection for unused.
+			s.agent.BeginConnection(ticket).End(errNoClient)
+		}
+		return err
 	}
 
 	witnessed := s.agent.Witness(ticket, from, h.tally)
@@ -118,10 +123,17 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 
 // A targetDial has its socket or its error once done is closed.
 type targetDial struct {
-	done   chan struct{}
-	stop   context.CancelFunc
-	target *socket
-	err    error
+	done     chan struct{}
+	stop     context.CancelFunc
+	latest   atomic.Pointer[syscall.RawConn] // the socket of the last attempt, which may have connected unnoticed
+	target   *socket
+	err      error
+	wasReset bool
+}
+
+// isReset reports whether a dial that has failed had reached its server.
+func isReset(err error) bool {
+	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 // dialInTurn tries a name's addresses until one has reached the server. Go's own dialer tries two at once, and goes on
@@ -133,7 +145,7 @@ func dialInTurn(ctx context.Context, dialer *net.Dialer, host string, port uint1
 	}
 	for _, address := range addresses {
 		conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(address.String(), strconv.Itoa(int(port))))
-		if err == nil || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		if err == nil || isReset(err) {
 			return conn, err
 		}
 		first = cmp.Or(first, err)
@@ -144,15 +156,29 @@ func dialInTurn(ctx context.Context, dialer *net.Dialer, host string, port uint1
 func (s *Service) dialTarget(ctx context.Context, port uint16, in *intake) *targetDial {
 	ctx, stop := context.WithCancel(ctx)
 	d := &targetDial{done: make(chan struct{}), stop: stop}
+	dialer := &net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
+		d.latest.Store(&raw)
+		return resetOnClose(network, address, raw)
+	}}
 	go func() {
 		defer close(d.done)
-		if conn, err := dialInTurn(ctx, &net.Dialer{Control: resetOnClose}, s.ownHost(), port); err != nil {
-			d.err = &Error{TargetFailed, err.Error()}
+		if conn, err := dialInTurn(ctx, dialer, s.ownHost(), port); err != nil {
+			d.err, d.wasReset = &Error{TargetFailed, err.Error()}, isReset(err)
 		} else {
 			d.target = newSocket(conn.(*net.TCPConn), TargetFailed, in)
 		}
 	}()
 	return d
+}
+
+// abandon ends a dial, and reports whether bytes of the server's may be lost with it. Go closes a socket whose dial is
+// cancelled, so the look comes first. It also closes one that was reset, and nothing then shows what that held.
+func (d *targetDial) abandon() (lost bool) {
+	if raw := d.latest.Load(); raw != nil {
+		lost = bytesWaiting(*raw) > 0
+	}
+	d.close()
+	return lost || d.wasReset
 }
 
 func (d *targetDial) close() {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -82,8 +83,8 @@ func TestBytesThatWereDroppedWithTheirFINCountAsLost(t *testing.T) {
 	b.expectLoss()
 }
 
-func (b *testbed) uploadAndResetInHandshake() {
-	conn := b.own(must(smartDialer.Dial("tcp", b.open(b.request()).Address)))
+func (b *testbed) uploadAndResetInHandshake(dialer *net.Dialer, address string) {
+	conn := b.own(must(dialer.Dial("tcp", address)))
 	must(io.WriteString(conn, "hello"))
 	b.check(conn.CloseWrite())
 	conn.SetLinger(0)
@@ -95,7 +96,7 @@ func TestAHandshakeThatItsClientResetsFailsItsCoflow(t *testing.T) {
 		return
 	}
 	b := newTestbed(t)
-	b.uploadAndResetInHandshake()
+	b.uploadAndResetInHandshake(smartDialer, b.open(b.request()).Address)
 	b.expectLoss()
 }
 
@@ -104,8 +105,33 @@ func TestAHandshakeThatItsClientResetsOutlivesItsAgent(t *testing.T) {
 		return
 	}
 	b := newTestbed(t)
-	b.uploadAndResetInHandshake()
+	b.uploadAndResetInHandshake(smartDialer, b.open(b.request()).Address)
 	b.restart(0)
+	b.expectLoss()
+}
+
+// T250
+func TestAHandshakeWithAnExtensionHeaderIsNotMissed(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T190", Symptom: "the coflow is complete", Sometimes: true, Parallel: true}) {
+		return
+	}
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, "only root can send destination options")
+	}
+	free, err := net.Listen("tcp", "[::1]:0")
+	if err != nil {
+		t.Skip("there is no IPv6:", err)
+	}
+	free.Close()
+	b := startTestbed(t, 0, false, func(c *config.Cluster) { c.Hosts[0].TunnelAPI = free.Addr().String() })
+	withOptions := &net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
+		const padding = "\x00\x00\x01\x04\x00\x00\x00\x00"
+		raw.Control(func(fd uintptr) {
+			b.check(unix.SetsockoptString(int(fd), unix.IPPROTO_IPV6, unix.IPV6_DSTOPTS, padding))
+		})
+		return smartDialer.Control(network, address, raw)
+	}}
+	b.uploadAndResetInHandshake(withOptions, b.open(b.request()).Address)
 	b.expectLoss()
 }
 

@@ -54,13 +54,16 @@ func newLimitedTestbed(t *testing.T, maxTunnels int) *testbed {
 	return startTestbed(t, maxTunnels, false)
 }
 
-func startTestbed(t *testing.T, maxTunnels int, metrics bool) *testbed {
+func startTestbed(t *testing.T, maxTunnels int, metrics bool, edits ...func(*config.Cluster)) *testbed {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	tenants := []config.Tenant{{Name: cluster.DefaultTenant, Weight: 1}, {Name: otherTenant, Weight: 1}}
 	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, Capacity: capacity, Tenants: tenants, Faulty: true, Metrics: metrics, Edit: func(c *config.Cluster) {
 		c.TunnelPorts = config.Ports{{First: allowedPort, Last: allowedPort}}
 		c.MaxTunnels = maxTunnels
+		for _, edit := range edits {
+			edit(c)
+		}
 	}})
 	job := c.Client(cluster.DefaultTenant, 0)
 	return &testbed{t, c, ctx, job, must(job.Register(ctx, client.Registration{}))}

@@ -38,7 +38,7 @@ type localPort struct {
 	census   *census
 	callers  *callers
 	admitted uint32  // how many of its connections have passed admit
-	arrived  uint32  // how many have come to admit, but for those that are known to be another user's
+	arrived  uint32  // how many have come to admit, but for those that are taken for another user's
 	owner    *uint32 // nil if any user may connect
 	dropped  tcpFlags
 	unguard  func()
@@ -254,10 +254,14 @@ func (p *localPort) admit(conn *net.TCPConn) error {
 func (p *localPort) checkUser(conn *net.TCPConn, owner uint32) error {
 	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
 	if err != nil {
+		cookie := hadCookie(conn)
 		var noted bool
 		user, noted = p.callers.strangerOf(conn)
 		if !noted {
 			if (&socket{conn: conn}).hungUp() && !hasDropped(conn) { // A FIN that was dropped may have had bytes with it.
+				if cookie && p.callers.hasStrangers(p.address()) { // As another user's, it would hide a handshake of the owner's.
+					p.arrived--
+				}
 				return &Error{WrongUser, "it had ended, with no byte, before the agent could tell whose it was"}
 			}
 			return errOwnerUnknown

@@ -101,12 +101,21 @@ func mayLackItsStart(conn *net.TCPConn) (doubt bool) {
 		return false
 	}
 	raw.Control(func(fd uintptr) {
-		if mss, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG); err == nil && mss <= secondLargestMSS {
-			_, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_SAVED_SYN) // A SYN does not fit, and so is kept.
-			doubt = err == nil
-		}
+		mss, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+		doubt = err == nil && mss <= secondLargestMSS
 	})
-	return doubt
+	return doubt && hadCookie(conn)
+}
+
+// hadCookie reports whether an accepted connection's SYN was answered with a cookie, which saves none. It must come before savedSYN.
+func hadCookie(conn *net.TCPConn) (had bool) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) {
+			_, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_SAVED_SYN) // A SYN does not fit, and so is kept.
+			had = err == nil
+		})
+	}
+	return had
 }
 
 // These are the headers' lengths without options.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -84,4 +86,55 @@ func TestWhatAServerWroteToAnUnusedOpenFailsItsCoflowBeforeItArrives(t *testing.
 	must(b.pool.Next())
 	b.check(resume())
 	b.expectLoss()
+}
+
+// T251. The dial gets in while the exit's agent is paused.
+func TestWhatAServerWroteToAFailedDialFailsItsCoflow(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(far *net.TCPConn){
+		"timed out": func(*net.TCPConn) { time.Sleep(4500 * time.Millisecond) }, // The repeated SYN has taken the rest of 5 s.
+		"reset": func(far *net.TCPConn) {
+			far.SetLinger(0)
+			far.Close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newPoolbed(t, 0)
+			b.dial(1, b.register()) // The agents are now linked.
+			target := b.target.(*net.TCPListener)
+			must(target.SyscallConn()).Control(func(fd uintptr) { b.check(unix.Listen(int(fd), 0)) })
+			b.own(must(net.Dial("tcp", target.Addr().String())))
+			b.order(tunnel.OpOpen, 2, b.coflow)
+			time.Sleep(500 * time.Millisecond) // The exit dials.
+			resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
+			time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+			must(target.Accept()).Close()
+			target.SetDeadline(time.Now().Add(10 * time.Second))
+			far, err := target.Accept()
+			if err != nil {
+				b.check(resume())
+				t.Skip("the exit was not dialling at its pause, so nothing can be lost:", err)
+			}
+			must(io.WriteString(far, "hello"))
+			then(b.own(far))
+			b.check(resume())
+			if e := must(b.pool.Next()); e.Code != tunnel.TargetFailed {
+				t.Skipf("the dial has not failed: %+v", e)
+			}
+			b.expectLoss()
+		})
+	}
+}
+
+func TestAPoolsDialThatReachesNoServerFailsNoCoflow(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	must(b.target.(*net.TCPListener).SyscallConn()).Control(func(fd uintptr) { b.check(unix.Listen(int(fd), 0)) })
+	b.own(must(net.Dial("tcp", b.target.Addr().String())))
+	b.order(tunnel.OpOpen, 1, b.coflow)
+	if e := must(b.pool.Next()); e.Kind != tunnel.Broken {
+		t.Fatalf("got %+v, want the open to break", e)
+	}
+	b.expectCompletes(b.coflow)
 }
