@@ -11,6 +11,8 @@ It also did so in mid-copy, while the reader paused to make room for hundreds of
 
 **Fix.** The hello is sent at once. The time-out then runs only while bytes are under way, and is a second longer for each 16 MB of the message. A link holds one copy at a time.
 
+**What is left.** With 400,000 coflows a member now catches up in 8 to 13 s, where it took 44 to 66 s or never did. But the leader still lost its term in 3 of 5 such rounds, on cores that all members shared. That is T272, found by a tester of this fix. Its cause is not known.
+
 **Cost.** One more write for each connection between members. A link that breaks during a large copy is noticed later.
 
 **Test.** `TestALinkSaysHelloBeforeItEncodesAMessage`, `TestALinkWaitsLongerForTheReaderOfALargeMessage` and `TestALinkHoldsOneCopyAtATime` in `internal/consensus/replica`.

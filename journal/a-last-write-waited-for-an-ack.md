@@ -11,6 +11,6 @@
 **Fix.** Before its last look, the agent has its kernel send that ACK, and waits until the client's socket has nothing unacknowledged. A later write is then sent at once, and counted.
 If that takes over a second, the agent does not vouch for the connection. The tester's case now loses none of 2,153 tries. A corked write is still K100.
 
-**Cost.** One more look at the client's socket, for each connection that ends in this way.
+**Cost.** One more look at the client's socket, for each connection that ends in this way. If the client has just closed, its connection ends up to about 50 ms later (T270).
 
 **Test.** `TestAWriteThatWaitsForAnAckIsSeenOrFails` in `internal/agent/tunnel`. About 90 of its 2,000 tries lost a write before.

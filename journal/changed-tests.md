@@ -705,3 +705,8 @@ None of these testers wrote the change that it judged.
 | K130's test is skipped if its case was not set up within 40 s ([T254](a-test-waited-for-a-dial-that-had-gone.md)). | Proposed by its finder, who read the change. |
 | K131's test calls the function that dials in turn. | As strict, but it no longer covers the dialer that the exit gives it. |
 | The outside audit plants a larger defect of the floor under a slice of 2%, brings back a disk that had no directory, and repeats a `member add` that began before its member listened (A170). | No check, limit, load or fault is weaker. |
+| `TestAReaderNeverFailsAFlowThatMayBeAcknowledged` replaces a test that demanded S60. | Accepted. It covers four endings. |
+| `TestAReaderSeesTheEndOnlyOnceItsAgentHasTakenTheConfirmation` has lost its half about a refusal. | **Weaker on purpose.** That half is now T220's marked test. |
+| `raceResets`, `startTestbed`, `uploadAndResetInHandshake` and two of Python's helpers are only rearranged. S50's test has gained a case. | As strict. |
+
+One full run of CI shared its machine with the testers, at a load average of up to 180. `TestSilentConnectionsLockNobodyOut` failed there, since its 1,100 dials took longer than the server waits for a handshake. It is unchanged.

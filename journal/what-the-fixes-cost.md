@@ -110,3 +110,27 @@ Those runs could not tell the fixes' cost from the machine's, so `peak` ran four
 | Mean CCT, ms | 808; 759; 919; 767 | 1,119; 823; 740; 763 |
 
 On a quiet machine the batch is no slower. On a crowded one it had the worst runs both times, and these few runs cannot say whether that is chance.
+
+## The last batch
+
+`b18ba7c` ran in turn with `4c9cd5a`, three times each. The machine was very short of processors in all runs, so `peak` shows the machine more than the code.
+
+| | `4c9cd5a` | `b18ba7c` |
+| --- | --- | --- |
+| Seconds spent waiting for the host's processors | 889; 817; 411 | 913; 477; 386 |
+| `peak`: small p99 slowdown | 393; 80.5; 64.4 | 104; 60.6; 24.3 |
+| `peak`: mean CCT, ms | 2,136; 1,681; 1,167 | 2,116; 1,365; 933 |
+| One link: Gbps of tunnels | 25.0; 19.5; 24.5 | 18.2; 23.6; 24.0 |
+| One link: Gbps in place | 24.7; 24.6; 24.8 | 24.7; 24.2; 24.7 |
+| 2,000 agents: the leader's cores | -; 2.68; 2.27 | 1.95; 1.87; 2.36 |
+| 2,000 agents: registration p99, ms | -; 112; 10.7 | 8.39; 8.06; 10.8 |
+| 2,000 agents: p99 age of saved counts, ms | -; 496; 472 | 449; 486; 463 |
+
+Nothing is clearly worse, and no lease expired. The first run of `4c9cd5a` had a stall of 1.5 s in `peak`, and ran out of time before its last part. The rate of streams on one link was not recorded.
+
+These costs do not show in those runs:
+
+- After a restore, a recovery or a formation anew, [hosts and tenants are added at one a second](numbers-outran-the-clock.md). A fleet of 2,000 that must all join again takes 33 minutes.
+- A Go reader's `WriteTo`, and so `recv`, copies to a file or a socket at about 0.9 GB/s, where it reached 2.7 (T224). The end of each stream waits for its agent's answer (T220).
+- After a failover, [calls about older coflows](a-new-leader-showed-old-counts.md) wait for up to a second. After a retry, [a completion](a-retry-overtook-the-count-of-an-aborted-attempt.md) waits for up to half a second.
+- An agent's stop takes up to 2 s longer, and the close of a very large pool up to 10 s.
