@@ -594,6 +594,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C117: Two sentences of the API's guide said too much](two-sentences-of-the-api-said-too-much.md)
 - 2027-01-06 [D124: A renewal voided a resting reader's receipt](a-renewal-voided-a-resting-readers-receipt.md)
 - 2027-01-06 [C117a: A retry was refused although its coflow was kept](a-retry-was-refused-though-its-coflow-was-kept.md)
+- 2027-01-06 [C135: A ticket that was redeemed late showed no count at first](a-late-redemption-showed-no-count.md)
 
 ### Tests
 

@@ -93,6 +93,13 @@ func TestHarshRunsWithExtras(t *testing.T) {
 	playHarsh(t, FirstSeedWithExtras, FirstSeedWithExtras+1, FirstSeedWithExtras+2, 800305, 803024, 804811)
 }
 
+func TestATicketThatIsRedeemedLateHasItsCountAtOnce(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C135", Symptom: "was shown with 0 bytes of service", Parallel: true}) {
+		return
+	}
+	playHarsh(t, 443)
+}
+
 func playHarsh(t *testing.T, seeds ...uint64) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("shufflefair torture --scale 250 --seed ", seed), func(t *testing.T) {
