@@ -625,6 +625,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T250: Another connection hid a handshake](another-connection-hid-a-handshake.md)
 - 2027-01-06 [T252: A short user time-out met a full intake](a-short-user-timeout-met-a-full-intake.md)
 - 2027-01-06 [A191: A first tunnel to a new host was reset once, for no known reason](a-first-tunnel-to-a-new-host-was-reset.md)
+- 2027-01-06 [A192: A test's client knew only a leader that had been deposed](a-tests-client-knew-only-a-deposed-leader.md)
 
 ## Records
 

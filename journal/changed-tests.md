@@ -708,5 +708,6 @@ None of these testers wrote the change that it judged.
 | `TestAReaderNeverFailsAFlowThatMayBeAcknowledged` replaces a test that demanded S60. | Accepted. It covers four endings. |
 | `TestAReaderSeesTheEndOnlyOnceItsAgentHasTakenTheConfirmation` has lost its half about a refusal. | **Weaker on purpose.** That half is now T220's marked test. |
 | `raceResets`, `startTestbed`, `uploadAndResetInHandshake` and two of Python's helpers are only rearranged. S50's test has gained a case. | As strict. |
+| `provisionalWithoutCommit` picks the leader again if its warm-up fails ([A192](a-tests-client-knew-only-a-deposed-leader.md)). | The old helper was wrong, and its three tests are as strict. This reader ran nothing. |
 
 One full run of CI shared its machine with the testers, at a load average of up to 180. `TestSilentConnectionsLockNobodyOut` failed there, since its 1,100 dials took longer than the server waits for a handshake. It is unchanged.

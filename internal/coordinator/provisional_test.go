@@ -45,10 +45,18 @@ func TestShufflesCompleteOnProvisionalTickets(t *testing.T) {
 // so on a crowded machine that may take several tries.
 func provisionalWithoutCommit(t *testing.T, c *cluster, name string) *apiv1.Coflow {
 	ctx := patient(t)
+	job := connect(t, c, "ads")
 	for ctx.Err() == nil {
+		warmUp := must(job.Register(ctx, client.Registration{}))(t)
 		old := settled(t, c)
 		loyal := connect(t, c, "ads", old)
-		must(loyal.Cancel(ctx, must(loyal.Register(ctx, client.Registration{}))(t).ID, ""))(t)
+		stillLeads, stop := context.WithTimeout(ctx, 5*time.Second)
+		_, err := loyal.Cancel(stillLeads, warmUp.ID, "")
+		stop()
+		if err != nil { // There has been an election since, and this client knows no other member.
+			must(job.Cancel(ctx, warmUp.ID, ""))(t)
+			continue
+		}
 		c.Cut(old)
 		soon, cancel := context.WithTimeout(ctx, time.Second)
 		answer, err := client.Service(loyal, apiv1.NewCoflowServiceClient).Register(soon, &apiv1.RegisterRequest{Name: name, Provisional: true})
