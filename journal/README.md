@@ -626,6 +626,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T252: A short user time-out met a full intake](a-short-user-timeout-met-a-full-intake.md)
 - 2027-01-06 [A191: A first tunnel to a new host was reset once, for no known reason](a-first-tunnel-to-a-new-host-was-reset.md)
 - 2027-01-06 [A192: A test's client knew only a leader that had been deposed](a-tests-client-knew-only-a-deposed-leader.md)
+- 2027-01-06 [A193: A test's silent connections timed out before they had reached the bound](silent-connections-timed-out-before-the-bound.md)
 
 ## Records
 

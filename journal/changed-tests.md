@@ -710,4 +710,4 @@ None of these testers wrote the change that it judged.
 | `raceResets`, `startTestbed`, `uploadAndResetInHandshake` and two of Python's helpers are only rearranged. S50's test has gained a case. | As strict. |
 | `provisionalWithoutCommit` picks the leader again if its warm-up fails ([A192](a-tests-client-knew-only-a-deposed-leader.md)). | The old helper was wrong, and its three tests are as strict. This reader ran nothing. |
 
-One full run of CI shared its machine with the testers, at a load average of up to 180. `TestSilentConnectionsLockNobodyOut` failed there, since its 1,100 dials took longer than the server waits for a handshake. It is unchanged.
+One full run of CI shared its machine with the testers, at a load average of up to 180. `TestSilentConnectionsLockNobodyOut` failed there, since its 1,100 dials took longer than the server waits for a handshake. It failed in the same way in a later run that had the machine to itself, and [now runs by itself](silent-connections-timed-out-before-the-bound.md) (A193).

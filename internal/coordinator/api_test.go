@@ -139,8 +139,8 @@ func TestGRPCWorksThroughAFollower(t *testing.T) {
 	}
 }
 
+// It runs by itself, since the member must accept all the connections before the first one's handshake has timed out.
 func TestSilentConnectionsLockNobodyOut(t *testing.T) {
-	t.Parallel()
 	c := coordinatortest.New(t, 1)
 	ctx := patient(t)
 	job := must(client.New(client.Config{Coordinators: c.APIAddresses(), Token: c.TenantTokens["ads"], CA: c.Authority.PEM()}))(t)
