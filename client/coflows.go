@@ -81,7 +81,7 @@ type Registration struct {
 	//
 	// In the simulator a lone 10 MB had a slowdown of 1.88 with it, and 2.50 without; on real processes the median gained 0.09.
 	// It is off because a receiver may get bytes of a coflow that never becomes durable. Turn it on for small shuffles whose
-	// receivers can bear that. See journal/starting-before-the-commit.md.
+	// receivers can bear that. See journal/decisions/starting-before-the-commit.md.
 	Provisional bool
 }
 
@@ -146,7 +146,7 @@ type Seal struct {
 	//
 	// With it, complete covers connections too; that was not measured. It is off because the seal must then wait for hosts,
 	// which a coflow of streams need not. Turn it on whenever the ticket may have opened a connection. See
-	// journal/a-seal-of-flows-hid-a-lost-connection.md.
+	// journal/bugs/clients/a-seal-of-flows-hid-a-lost-connection.md.
 	Tunnels bool
 	// Hosts goes with Tunnels, and names every host on which an entrance may have been opened. Without it every host of
 	// the cluster must confirm that it has no tunnel left, so one that is down keeps the coflow from completing.
@@ -157,7 +157,7 @@ type Seal struct {
 	//
 	// It spares a job that retries the failure of its coflow; how often was not measured. It is off because complete then no
 	// longer proves that every byte was taken. Turn it on only if the job checks its own results. See
-	// journal/a-lost-upload-made-a-complete-coflow.md.
+	// journal/bugs/endings/a-lost-upload-made-a-complete-coflow.md.
 	AcceptBroken bool
 }
 

@@ -277,7 +277,7 @@ func (s *Scope) fail(err error) {
 // that has already closed cannot be told from a lost upload.
 //
 // It is off until called, because complete then no longer proves that every byte was taken. How many failures it spares was not
-// measured. See journal/https-failed-after-a-whole-exchange.md.
+// measured. See journal/bugs/clients/https-failed-after-a-whole-exchange.md.
 func (s *Scope) AcceptBroken() { s.acceptBroken.Store(true) }
 
 func (s *Scope) forget(conn *Conn) {

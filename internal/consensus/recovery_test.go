@@ -16,7 +16,7 @@ import (
 )
 
 // This covers more mixes of faults. It is off because it is too slow for every run. Turn it on after a change to recovery. No
-// gain was measured. See journal/quick-tests.md.
+// gain was measured. See journal/decisions/quick-tests.md.
 var long = flag.Bool("long", false, "try every mix of five members, and not only those with up to three faults")
 
 // A fate is what becomes of one member.

@@ -121,7 +121,7 @@ class Coflow:
         needs this: TLS's closing message to a peer that has already closed cannot be told from a lost upload.
         """
         # This is off until called, because complete then no longer proves that every byte was taken. How many
-        # failures it spares was not measured. See journal/https-failed-after-a-whole-exchange.md.
+        # failures it spares was not measured. See journal/bugs/clients/https-failed-after-a-whole-exchange.md.
         self._accept_broken = True
 
     def _check_open(self) -> None:

@@ -14,10 +14,10 @@ import (
 
 var (
 	// This adds long outages and more faults. It is off because it is too slow for every run. Turn it on before a release, as
-	// `make test-stress` does. No gain was measured. See journal/quick-tests.md.
+	// `make test-stress` does. No gain was measured. See journal/decisions/quick-tests.md.
 	long = flag.Bool("long", false, "run the long form, which takes four minutes")
 	// This covers the path through shared memory. It is off because of the cores that it needs. Turn it on after a change to
-	// that path. No gain was measured. See journal/lending-memory.md.
+	// that path. No gain was measured. See journal/decisions/lending-memory.md.
 	fast     = flag.Bool("fast", false, "give TestPromises ports of 4 Gbps, on which clients share memory with their agents; it needs 12 cores")
 	seed     = flag.Uint64("seed", 1, "draw the load and the faults from this `number`")
 	slice    = flag.Float64("slice", 0.1, "the reserved `part` of every port")

@@ -12,7 +12,7 @@ import (
 )
 
 // This covers overloaded hosts. It is off because it needs many quiet cores. Turn it on before a release, as `make test-stress`
-// does. No gain was measured. See journal/quick-tests.md.
+// does. No gain was measured. See journal/decisions/quick-tests.md.
 var strain = flag.Bool("strain", false, "with -long, also run the audits of slow hosts, thousands of streams and millions of flows")
 
 func needStrainFlag(t *testing.T) {

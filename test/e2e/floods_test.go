@@ -32,7 +32,7 @@ import (
 )
 
 // This tries floods at full size. It is off because it needs a quiet machine. Turn it on before a release, as `make
-// test-stress` does. No gain was measured. See journal/quick-tests.md.
+// test-stress` does. No gain was measured. See journal/decisions/quick-tests.md.
 var long = flag.Bool("long", false, "run the floods on ports of 25 Gbps, and replace 200 hosts")
 
 // A flood is an attack by tenant bob, or by a stranger, on h0's agent or on the leader.

@@ -39,7 +39,7 @@ import (
 )
 
 // This also checks how a stalled flow ends. It is off because it is too slow for every run. Turn it on after a change to
-// time-outs. No gain was measured. See journal/quick-tests.md.
+// time-outs. No gain was measured. See journal/decisions/quick-tests.md.
 var long = flag.Bool("long", false, "watch a stalled flow until it fails")
 
 const framing = "shufflefair-calls-1"

@@ -101,15 +101,16 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 }
 
 func TestEveryJournalEntryIsDatedAndInTheIndex(t *testing.T) {
-	entries, _ := filepath.Glob(filepath.Join(root, "journal", "*.md"))
+	journal := os.DirFS(filepath.Join(root, "journal"))
+	entries, _ := fs.Glob(journal, "*/*.md")
+	bugs, _ := fs.Glob(journal, "bugs/*/*.md")
+	if loose, _ := fs.Glob(journal, "*.md"); len(loose) != 1 || len(entries) == 0 {
+		t.Errorf("journal/ has %v, but entries belong in decisions/, measurements/ or bugs/AREA/", loose)
+	}
 	index := prose(filepath.Join(root, "journal", "README.md"))
 	dated := regexp.MustCompile(`^# .*\n\n\*?\d{4}-\d\d-\d\d`)
-	for _, path := range entries {
-		name := filepath.Base(path)
-		if name == "README.md" {
-			continue
-		}
-		if !dated.MatchString(prose(path)) {
+	for _, name := range append(entries, bugs...) {
+		if !dated.MatchString(prose(filepath.Join(root, "journal", name))) {
 			t.Errorf("journal/%s needs a date, as in 2027-01-05, in the paragraph after its title", name)
 		}
 		if !strings.Contains(index, "]("+name+")") {

@@ -277,7 +277,7 @@ func TestAShortMessageWaitsForNoGrant(t *testing.T) {
 }
 
 // This shows what listing a port costs: 0.68 ms against 0.25 for 15 KB. It is off because it measures speed. Turn it on after a
-// change to unclaimed connections. See journal/no-way-around.md.
+// change to unclaimed connections. See journal/decisions/no-way-around.md.
 var latency = flag.Bool("latency", false, "time short messages on a port that is listed, and on one that is not")
 
 func TestLatency(t *testing.T) {

@@ -26,11 +26,11 @@ type Request struct {
 	Listen uint16 `json:"listen,omitempty"` // the local port; 0 for any
 	// With Once, a thief who shares the owner's Unix user breaks the owner's connection, and so shows; that was not measured.
 	// It is off because most programs connect many times. Turn it on for a port that is opened for one connection. See
-	// journal/tunnels.md.
+	// journal/decisions/tunnels.md.
 	Once bool `json:"once,omitempty"` // take one connection and no more
 	// AnyUser lets a program of another Unix user connect; that was not measured. It is off because every user of the host can
 	// then send at the tenant's expense. Turn it on if the program runs as another user, on a host whose users are all trusted.
-	// See journal/tunnels.md.
+	// See journal/decisions/tunnels.md.
 	AnyUser bool `json:"any_user,omitempty"` // and not only the user who asks
 }
 

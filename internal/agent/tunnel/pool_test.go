@@ -264,7 +264,7 @@ func TestADrainedExitRefusesAnEntranceThatHasNotHeard(t *testing.T) {
 }
 
 // This tries pools at full size. It is off because it is too slow for every run. Turn it on after a change to pools. No gain
-// was measured. See journal/quick-tests.md.
+// was measured. See journal/decisions/quick-tests.md.
 var long = flag.Bool("long", false, "hand over as many connections as an executor has among 2,000 hosts")
 
 // The connections are opened once, however many stages use them.

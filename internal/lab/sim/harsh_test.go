@@ -80,7 +80,7 @@ func TestAgentsThatAreBackWithinAWindow(t *testing.T) {
 	play(t, c)
 }
 
-// Each of these seeds broke a promise once, or came near. journal/the-tail-of-the-torture.md says how.
+// Each of these seeds broke a promise once, or came near. journal/measurements/the-tail-of-the-torture.md says how.
 func TestHarshRunsThatOnceFailed(t *testing.T) {
 	testenv.Long(t)
 	playHarsh(t, 1465, 1714, 2207, 2245, 3549, 5692, 10101)

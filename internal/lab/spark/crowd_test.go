@@ -19,7 +19,7 @@ import (
 )
 
 // This tries the plugin at full size. It is off because it is too slow for every run. Turn it on after a change to its
-// connections. No gain was measured. See journal/quick-tests.md.
+// connections. No gain was measured. See journal/decisions/quick-tests.md.
 var long = flag.Bool("long", false, "have one executor fetch from 2,000 servers on 50 hosts, and not from 100 on 5")
 
 func TestOneExecutorAmongManyServers(t *testing.T) {

@@ -117,7 +117,7 @@ func refoundCommand(cmd *cobra.Command) *cobra.Command {
 	flags.StringVar(&where.Paths.Data, "data-dir", "", "the `directory` with this coordinator's state")
 	fromEnvironment(flags, "config", "credentials", "data-dir")
 	// This lets a survivor go on without the other members. It is off because what only they knew is then lost. Give it once
-	// they are all stopped or gone for good. No gain was measured. See journal/a-restore-completed-a-failed-coflow.md.
+	// they are all stopped or gone for good. No gain was measured. See journal/bugs/endings/a-restore-completed-a-failed-coflow.md.
 	sure := flags.Bool("yes", false, "confirm that every other coordinator is stopped or gone, and that what only they knew may be lost")
 	jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

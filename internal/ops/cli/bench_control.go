@@ -64,7 +64,7 @@ func controlLoadFlags(cmd *cobra.Command, o *controlbench.Options) {
 	f.IntVar(&o.RegisterRate, "register-rate", 0, "add this many registrations a second")
 	f.DurationVar(&o.ReportEvery, "report-every", 0, "force every agent to report this often, whatever the leader asks")
 	// This also times a change of leader, and speeds up nothing. It is off because it kills a coordinator and lengthens the
-	// run. Turn it on after a change to elections or to the leader's start. See journal/failover.md.
+	// run. Turn it on after a change to elections or to the leader's start. See journal/decisions/failover.md.
 	f.BoolVar(&o.Failover, "failover", false, "after the measurement, kill the leader under the same load")
 	f.DurationVar(&o.Duration, "duration", 30*time.Second, "how long to measure; peak's burst lasts a tenth of it")
 	f.Uint64Var(&o.Seed, "seed", 1, "picks the workload")

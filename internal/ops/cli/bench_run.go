@@ -73,7 +73,7 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	flags.IntVar(&b.bed.HostsPerProcess, "hosts-per-process", 0, "agents that share a process (default 1 up to 128 hosts)")
 	// This lets agents avoid cores that other work has taken; that gain was not measured by itself. It is off because on a
 	// quiet machine small p99 was 5.2 with fixed cores, and 9.3 to 58.6 without. Turn it on if the machine has other work. See
-	// journal/wake-ups.md.
+	// journal/decisions/wake-ups.md.
 	flags.BoolVar(&b.bed.Unpinned, "no-pin", false, "with more hosts than cores, do not give each agent a fixed core")
 	flags.StringVar(&b.bed.Dir, "dir", "", "keep the nodes' logs and disks in this `directory`")
 	flags.Float64Var(&b.links, "links", 0, "put each host in a network namespace, on a link that the kernel shapes to this `multiple` of its capacity")
@@ -84,7 +84,7 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")
 
 	// This measures real machines and links, and speeds up nothing. It is off because it loads a cluster that others may use.
-	// Turn it on for a cluster that is set aside for the test. See journal/real-machines.md.
+	// Turn it on for a cluster that is set aside for the test. See journal/measurements/real-machines.md.
 	flags.BoolVar(&b.attach, "attach", false, "use the running cluster that --config describes, with an administrator's token")
 	// This spares setting up an attached cluster by hand. It is off because it overwrites that cluster's settings. Turn it on
 	// only for a cluster that is set aside for the test. No gain was measured, and no journal entry covers it.

@@ -34,7 +34,7 @@ and fetches Spark with pip.`,
 	flags.IntVar(&c.Workers, "workers", 6, "how many hosts run executors")
 	flags.Var(&link, "link", "the speed of each host's link")
 	// This shows the plugin's own cost, and speeds up no real job. It is off because the cores are then the bottleneck, and
-	// there is nothing to schedule. Turn it on with --idle. See journal/warm-connections.md.
+	// there is nothing to schedule. Turn it on with --idle. See journal/decisions/warm-connections.md.
 	unshaped := flags.Bool("unshaped", false, "leave the links as fast as the machine is, and tell the agents 25Gbps")
 	flags.StringVar(&c.Congestion, "congestion", "cubic", "TCP's congestion control, on both sides")
 	flags.IntVar(&c.Rounds, "rounds", 3, "how many turns each side gets")
@@ -43,14 +43,14 @@ and fetches Spark with pip.`,
 	queryMB := flags.Int("query-mb", 30, "the size of a query's shuffle")
 	flags.DurationVar(&c.QueryEvery, "query-every", 3*time.Second, "the time from one query's start to the next one's")
 	// This includes the handshakes of a secured Spark in the times; their cost was not measured by itself. It is off as it is
-	// in stock Spark. Turn it on if your Spark is secured. See journal/warm-connections.md.
+	// in stock Spark. Turn it on if your Spark is secured. See journal/decisions/warm-connections.md.
 	flags.BoolVar(&c.Secured, "secured", false, "turn on Spark's authentication and encryption")
 	// With this, the p95 of queries beside a sort was 2.52 times better than stock Spark's. It is off because it needs root.
-	// Turn it on if your agents will schedule in place. See journal/promises-in-place.md.
+	// Turn it on if your agents will schedule in place. See journal/decisions/promises-in-place.md.
 	flags.BoolVar(&c.InPlace, "in-place", false, "schedule Spark's own connections, and use no tunnels; it needs root")
 	flags.StringVar(&c.Only, "only", "", "give the plugin to one `tenant` only: "+spark.Sorters+" or "+spark.Askers+"; with --in-place the other's ports are in unclaimed_ports")
 	// This shows what the plugin costs a job that is alone: about 15% for a tiny query in place. It is off because the gain
-	// shows only when jobs compete. Turn it on after a change to the plugin. See journal/promises-in-place.md.
+	// shows only when jobs compete. Turn it on after a change to the plugin. See journal/decisions/promises-in-place.md.
 	idle := flags.Bool("idle", false, "time a tiny query, a query with three joins and the sort, each alone on the sort's executors")
 	cmd.MarkFlagsMutuallyExclusive("link", "unshaped")
 	cmd.MarkFlagsMutuallyExclusive("idle", "only")

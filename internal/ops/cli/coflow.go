@@ -41,7 +41,7 @@ A name cannot be all digits, so that other commands can take either a name or an
 	flags.StringVar(&r.Continues, "continues", "", "the `name` of an earlier attempt, whose attained service this one inherits")
 	flags.StringVar(&r.Tenant, "tenant", "", "with an administrator's token, the tenant to register for")
 	// This answers at once under overload; that was not measured. It is off because most callers need a ticket. Turn it on in a
-	// script that queues or retries by itself. See journal/admission.md.
+	// script that queues or retries by itself. See journal/decisions/admission.md.
 	once := flags.Bool("no-wait", false, "take the first answer: a queued coflow has no ticket yet, and a refusal is a failure")
 	return clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, args []string) error {
 		if _, err := strconv.ParseUint(args[0], 10, 64); err == nil {
@@ -110,12 +110,12 @@ forward, a block or Spark has registered, whose seal always takes in the tunnels
 	count := cmd.Flags().Uint32("flows", 0, "the flows numbered from 0 up to, and not including, this `count`")
 	ids := cmd.Flags().StringSlice("ids", nil, "flows by `number`, such as 0-7,100")
 	// This makes complete cover connections too; that was not measured. It is off because the seal must then wait for hosts.
-	// Turn it on whenever the ticket may have opened a connection. See journal/a-seal-of-flows-hid-a-lost-connection.md.
+	// Turn it on whenever the ticket may have opened a connection. See journal/bugs/clients/a-seal-of-flows-hid-a-lost-connection.md.
 	tunnels := cmd.Flags().Bool("tunnels", false, "all the tunnels that agents have taken for it")
 	hosts := cmd.Flags().StringSlice("hosts", nil, "with --tunnels, the `names` of all hosts on which one was opened; without it, every host must answer")
 	// This spares a job that retries the failure of its coflow; how often was not measured. It is off because complete then no
 	// longer proves that every byte was taken. Turn it on only if the programs check their own results. See
-	// journal/a-lost-upload-made-a-complete-coflow.md.
+	// journal/bugs/endings/a-lost-upload-made-a-complete-coflow.md.
 	acceptBroken := cmd.Flags().Bool("accept-broken", false, "with --tunnels, complete it even if connections broke, since the job has retried them or has its answer")
 	cmd.MarkFlagsOneRequired("flows", "ids", "tunnels")
 	return coflowCommand(cmd, defaultTimeout, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {

@@ -32,7 +32,7 @@ are changed live.`,
 	daemon := daemonFlags(cmd, trust.Coordinator)
 	// This ends the wait of a member that too few others can vouch for; the time saved was not measured. It is off because an
 	// old or wiped disk may then lose acknowledged registrations. Turn it on for one start, when no leader can be elected and
-	// the disk is known to be current. See journal/forgetful-members.md.
+	// the disk is known to be current. See journal/decisions/forgetful-members.md.
 	cmd.Flags().BoolVar(&options.TrustDisk, "trust-disk", false, "vote at once, on your word that the data directory is neither wiped nor an old copy")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		options.Logger, err = daemon.logger(cmd)

@@ -44,13 +44,13 @@ Exit status 0 says that the coflow is sealed, and not that it is complete: "shuf
 	flags.Uint16Var(&f.request.Listen, "listen", 0, "the local `port`; by default, any that is free")
 	// This lets a program of another Unix user connect; that was not measured. It is off because every user of the host can
 	// then send at the tenant's expense. Turn it on if the program runs as another user, on a host whose users are all trusted.
-	// See journal/tunnels.md.
+	// See journal/decisions/tunnels.md.
 	flags.BoolVar(&f.request.AnyUser, "any-user", false, "let every user of this host connect, at your tenant's expense")
 	flags.StringVar(&f.name, "name", "", "the coflow's `name`, which forwards on several hosts may share")
 	flags.StringVar(&f.ticketFile, "ticket-file", "", "join the coflow whose ticket is in this `file`")
 	// This spares a job that retries the failure of its coflow; how often was not measured. It is off because complete then no
 	// longer proves that every byte was taken. Turn it on only if the programs check their own results. See
-	// journal/a-lost-upload-made-a-complete-coflow.md.
+	// journal/bugs/endings/a-lost-upload-made-a-complete-coflow.md.
 	flags.BoolVar(&f.acceptBroken, "accept-broken", false, "complete the coflow even if connections broke, since their programs retry or check their answers")
 	flags.StringVar(&f.api, "tunnel-api", "", "the `address` of the local agent's tunnel API, if it cannot be told from --agent")
 	fromEnvironment(flags, "tunnel-api")

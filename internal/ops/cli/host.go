@@ -112,7 +112,7 @@ A host stays drained until 'shufflefair host resume'.`,
 		Example: "  shufflefair host drain h17 'rack3-*' --wait --timeout 1h",
 	}
 	// This tells when a host can be stopped without failing a flow; that was not measured. It is off because a long flow may
-	// hold it up for hours. Turn it on before maintenance. See journal/operating-it.md.
+	// hold it up for hours. Turn it on before maintenance. See journal/decisions/operating-it.md.
 	wait := cmd.Flags().Bool("wait", false, "return only once none of them has an unfinished flow")
 	return hostsCommand(cmd, func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
 		hosts, err := changeHosts(ctx, c, names, &apiv1.PutHostRequest{Draining: new(true)})

@@ -76,13 +76,13 @@ every promise. One seed gives one result. WORKLOAD is a file, or - for standard 
 	flags.DurationVar(&config.Commit, "commit", sim.DefaultCommit, "how long the coordinators take to make an entry durable")
 	flags.Float64Var(&ppm, "drift", sim.DefaultDrift*1e6, "how far each host's clock may be fast or slow, in parts per million")
 	// This finds bugs that need a late or lost message; how many was not measured. It is off because it distorts completion
-	// times. Turn it on to check promises, and not speed. See journal/can-the-audit-fail.md.
+	// times. Turn it on to check promises, and not speed. See journal/decisions/can-the-audit-fail.md.
 	flags.BoolVar(&config.Chaos, "chaos", false, "also lose, delay and repeat control messages, and stall some readers")
 	flags.Float64Var(&config.SlowHosts, "slow-hosts", 0, "one host in ten can carry only this part of its capacity, and pays for each packet")
 	flags.UintSliceVar(&outside, "outside", nil, "these `hosts` also receive an endless TCP stream that no agent schedules")
 	// This tries jobs that do not know their hosts in advance, and has shown a breach of `progress`. It is off because the
 	// published figures are for jobs that state them. Turn it on if yours do not. No gain was measured. See
-	// journal/guarantees-and-their-evidence.md.
+	// journal/measurements/guarantees-and-their-evidence.md.
 	flags.BoolVar(&config.Unstated, "unstated", false, "jobs do not state their hosts when they register")
 	flags.Float64Var(&config.Settings.Slice, "slice", config.Settings.Slice, "the reserved part of every port")
 	flags.Float64Var(&scale, "scale", 1, "divide sizes, rates and thresholds by this")

@@ -58,7 +58,7 @@ func newTokenCreateCommand() *cobra.Command {
 	request := &apiv1.CreateTokenRequest{}
 	cmd.Flags().StringVar(&request.Tenant, "tenant", "", "the tenant's `name`")
 	// Such a token can change the cluster and act for any tenant, which is why this is off. Turn it on only for an operator. No
-	// gain was measured. See journal/trust.md.
+	// gain was measured. See journal/decisions/trust.md.
 	cmd.Flags().BoolVar(&request.Admin, "admin", false, "make an administrator's token")
 	validFor := cmd.Flags().Duration("valid-for", 0, "how long the token works; by default, until it is revoked")
 	cmd.MarkFlagsOneRequired("tenant", "admin")

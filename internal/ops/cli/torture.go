@@ -100,7 +100,7 @@ weights and the slice, an agent that freezes for good, and agents that come back
 	cmd.Flags().StringVar(&record, "record", "", "leave the record of a single seed in this directory")
 	cmd.Flags().Float64Var(&scale, "scale", 1, "divide sizes, rates and thresholds by this; slow ports have longer frames")
 	// This draws the older mix of faults, so that its seeds replay. It is off because that mix lacks long faults, and no gain
-	// was measured. Turn it on for a seed that is recorded with it. See journal/longer-than-every-time-out.md.
+	// was measured. Turn it on for a seed that is recorded with it. See journal/measurements/longer-than-every-time-out.md.
 	cmd.Flags().BoolVar(&brief, "brief", false, "draw only crashes, pauses and partitions, nearly all of under 3 s")
 	jsonFlag(cmd)
 	return cmd

@@ -30,11 +30,11 @@ type Cluster struct {
 	Name string `toml:"cluster"`
 	// EncryptPayload keeps payload from being read or changed on the wire. That gain was not measured. It is off for its cost:
 	// about 7.2 cores for two agents at 22.3 Gbps, against 3.5 to 3.9 at 24.5. Turn it on if others can tap the network, or
-	// have raw sockets on a host. See journal/measurements.md.
+	// have raw sockets on a host. See journal/measurements/measurements.md.
 	EncryptPayload bool `toml:"encrypt_payload" comment:"Links between agents are always authenticated. This also encrypts their payload."`
 	// TunnelPorts lets unmodified programs be scheduled: iperf3 got 79.5 of a port's 80 Mbps through a tunnel. It is empty,
 	// which turns tunnels off, because any tenant can reach a listed port on every host. List the ports of the servers whose
-	// traffic is to be scheduled. See journal/tunnels.md.
+	// traffic is to be scheduled. See journal/decisions/tunnels.md.
 	TunnelPorts Ports             `toml:"tunnel_ports" comment:"The local ports that tunnels may reach on a host, such as ['7337', '40000-40100']."`
 	MaxTunnels  int               `toml:"max_tunnels,omitempty"` // of one tenant on one host, each way; 0 for the default
 	AdminTokens []trust.TokenHash `toml:"admin_token_hashes"`
@@ -59,7 +59,7 @@ type Paths struct {
 type Settings struct {
 	// The mode observe counts traffic and holds none back, so that `shufflefair report` can say what enforcing would gain. It
 	// is off because it suspends the promises about rates, and is slow: on `crowded`, mean CCT was about 1,400 ms, against 531
-	// when enforcing. Turn it on while jobs are first moved over. See journal/observing.md.
+	// when enforcing. Turn it on while jobs are first moved over. See journal/decisions/observing.md.
 	Mode    Mode     `toml:"mode,omitempty"`
 	Policy  Policy   `toml:"policy"`
 	Slice   float64  `toml:"slice"`
@@ -97,7 +97,7 @@ type Coordinator struct {
 	ListenAgents string `toml:"listen_agents,omitempty"`
 	// Metrics serves metrics and health checks. That gain was not measured. It is off because the listener asks for no
 	// credentials, and a leader's metrics name tenants. Set it where Prometheus or a health probe is to ask. See
-	// journal/seeing-it.md.
+	// journal/decisions/seeing-it.md.
 	Metrics string `toml:"listen_metrics,omitempty"`
 }
 
@@ -109,7 +109,7 @@ type Host struct {
 	Capacity Rate        `toml:"capacity"` // of each port, in payload
 	Listen   string      `toml:"listen,omitempty"`
 	// Metrics serves metrics and health checks. That gain was not measured. It is off because the listener asks for no
-	// credentials. Set it where Prometheus or a health probe is to ask. See journal/seeing-it.md.
+	// credentials. Set it where Prometheus or a health probe is to ask. See journal/decisions/seeing-it.md.
 	Metrics   string `toml:"listen_metrics,omitempty"`
 	TunnelAPI string `toml:"listen_tunnel_api,omitempty"` // on loopback
 }

@@ -16,7 +16,7 @@ const (
 type InPlace struct {
 	// Interfaces spares connections a tunnel's copies, and lets them outlive their agent: at 25 Gbps two agents used 1.4 cores,
 	// against over 9 for tunnels (docs/performance.md). It is off because it loads BPF programs, which needs three capabilities
-	// and Linux 6.6. Turn it on where hosts have both, and jobs use TCP. See journal/in-place.md.
+	// and Linux 6.6. Turn it on where hosts have both, and jobs use TCP. See journal/decisions/in-place.md.
 	Interfaces []string `toml:"interfaces,omitempty"`
 	Pins       string   `toml:"pins,omitempty"`       // a directory on a BPF file system
 	ProbePort  uint16   `toml:"probe_port,omitempty"` // where `shufflefair doctor` on other hosts connects
@@ -27,7 +27,7 @@ type InPlace struct {
 	// That protects the first tenant to adopt the scheduler: beside another's stock sort, the p95 of its queries was 3.1 times
 	// better than with no scheduler, where earlier experiments had found them 54% slower. It is off because only the operator
 	// knows the ports, and it delays short messages: 0.68 ms against 0.25 for 15 KB. List the shuffle ports of jobs that have
-	// no plugin. See journal/no-way-around.md and journal/promises-in-place.md.
+	// no plugin. See journal/decisions/no-way-around.md and journal/decisions/promises-in-place.md.
 	UnclaimedPorts Ports             `toml:"unclaimed_ports,omitempty"`
 	Users          map[string]string `toml:"users,omitempty"`
 	DefaultTenant  string            `toml:"default_tenant,omitempty"`

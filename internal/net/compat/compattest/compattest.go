@@ -22,7 +22,7 @@ import (
 )
 
 // This spares writing samples by hand. It is off because it writes to the source tree. Turn it on after adding a field. No gain
-// was measured. See journal/upgrades.md.
+// was measured. See journal/decisions/upgrades.md.
 var pin = flag.Bool("pin", false, "add a sample of each format that has new fields to testdata/formats")
 
 const advice = `see "Changing a format" in CONTRIBUTING.md`

@@ -38,7 +38,7 @@ final class Settings {
     maxWaitMs = conf.getTimeAsMs(MAX_WAIT, "10min");
     // "direct" lets queries go on past a dead agent: they took 0.41 to 0.47 s. It is off because
     // those bytes pass no gate, and so are outside the promise on port capacity. Turn it on where a
-    // waiting job is worse than an overfilled port. See journal/warm-connections.md.
+    // waiting job is worse than an overfilled port. See journal/decisions/warm-connections.md.
     String choice = conf.get(WHEN_UNAVAILABLE, "wait");
     try {
       whenUnavailable = WhenUnavailable.valueOf(choice.toUpperCase(Locale.ROOT));
