@@ -23,16 +23,17 @@ type ID = coflow.ID
 // A FlowID is the job's number for a flow, unique within its coflow and below 2^63.
 type FlowID = uint64
 
-// A State is a stage in a coflow's life. A coflow only ever moves to a later one, and the last three are final.
+// A State is a stage in a coflow's life. A coflow only ever moves to a later one, and the last four are final.
 type State = coflow.State
 
 // The states.
 const (
-	Queued    = coflow.Queued
-	Active    = coflow.Active
-	Complete  = coflow.Complete
-	Cancelled = coflow.Cancelled
-	Failed    = coflow.Failed
+	Queued     = coflow.Queued
+	Active     = coflow.Active
+	Complete   = coflow.Complete
+	Cancelled  = coflow.Cancelled
+	Failed     = coflow.Failed
+	Unverified = coflow.Unverified // no loss is known that the job has not accepted, but the evidence for Complete is missing
 )
 
 // A Coflow is what the coordinators know of one coflow. Its times are by the leader's clock, and zero until reached.
@@ -41,7 +42,7 @@ type Coflow struct {
 	Tenant    string `json:"tenant"`
 	Name      string `json:"name"`
 	State     State  `json:"state"`
-	Reason    string `json:"reason,omitempty"` // why it was cancelled or failed
+	Reason    string `json:"reason,omitempty"` // why it has ended, unless it is complete
 	Ticket    string `json:"ticket,omitempty"` // the secret that opens its flows; only while it is active, and not from List
 	Sealed    bool   `json:"sealed"`
 	Flows     uint64 `json:"flows"`           // how many the seal names
@@ -49,6 +50,11 @@ type Coflow struct {
 	Width     int    `json:"width"`           // how many hosts the job stated
 	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint, or in all once complete
 	Inherited int64  `json:"inherited_bytes"` // see Registration.Continues
+
+	// AcceptBroken says that the seal has that word, so its job takes Unverified for a success.
+	AcceptBroken bool `json:"accept_broken,omitempty"`
+	// ServiceIsLowerBound says that Service may lack bytes which only an unheard host knows of.
+	ServiceIsLowerBound bool `json:"service_is_lower_bound,omitempty"`
 
 	// Provisional says that the registration is not yet durable; see Registration.Provisional and Durable.
 	Provisional bool `json:"provisional,omitempty"`
@@ -319,5 +325,8 @@ func coflowOf(cf *apiv1.Coflow) Coflow {
 		RegisteredAt: when(cf.GetRegisteredAt()),
 		AdmittedAt:   when(cf.GetAdmittedAt()),
 		EndedAt:      when(cf.GetEndedAt()),
+
+		AcceptBroken:        cf.GetAcceptBroken(),
+		ServiceIsLowerBound: cf.GetServiceIsLowerBound(),
 	}
 }

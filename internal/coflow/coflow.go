@@ -122,13 +122,14 @@ const (
 	Complete
 	Cancelled
 	Failed
-	Forgotten // ended, and compacted since
+	Unverified // scheduling is over, and the evidence for Complete is missing
+	Forgotten  // ended, and compacted since
 )
 
 // Ended reports whether the coflow can carry no more flows.
 func (s State) Ended() bool { return s >= Complete }
 
-var stateNames = []string{"unknown", "queued", "active", "complete", "cancelled", "failed", "forgotten"}
+var stateNames = []string{"unknown", "queued", "active", "complete", "cancelled", "failed", "unverified", "forgotten"}
 
 func (s State) String() string {
 	if int(s) >= len(stateNames) {
@@ -144,7 +145,7 @@ func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 func (s *State) UnmarshalText(name []byte) error {
 	i := slices.Index(stateNames, string(name))
 	if i < 0 {
-		return fmt.Errorf("unknown state %q: use queued, active, complete, cancelled or failed", name)
+		return fmt.Errorf("unknown state %q: use queued, active, complete, cancelled, failed or unverified", name)
 	}
 	*s = State(i)
 	return nil

@@ -434,7 +434,7 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 		query.By = registry.Caller{Tenant: tenant}
 	}
 	for _, state := range request.States {
-		if state < apiv1.State_STATE_QUEUED || state > apiv1.State_STATE_FAILED {
+		if state < apiv1.State_STATE_QUEUED || state > apiv1.State_STATE_UNVERIFIED {
 			return nil, invalid("state %d: use queued, active, complete, cancelled or failed", state)
 		} else if !slices.Contains(query.States, coflow.State(state)) {
 			query.States = append(query.States, coflow.State(state))

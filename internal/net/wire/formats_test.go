@@ -83,7 +83,7 @@ func TestNumbersArePinned(t *testing.T) {
 	compattest.PinNumbers(t, 0, Fresh, Resumed, Offered)
 	compattest.PinNumbers(t, 1, Denied, UnknownHost, Draining, Duplicate, NotSealed, CoflowEnded, Overloaded, Aborted, PeerLost, AgentLost, Violation)
 	compattest.PinNumbers(t, 0, Delivered, Begun, Failed)
-	compattest.PinNumbers(t, 0, coflow.Unknown, coflow.Queued, coflow.Active, coflow.Complete, coflow.Cancelled, coflow.Failed, coflow.Forgotten)
+	compattest.PinNumbers(t, 0, coflow.Unknown, coflow.Queued, coflow.Active, coflow.Complete, coflow.Cancelled, coflow.Failed, coflow.Unverified, coflow.Forgotten)
 	compattest.PinNumbers(t, 1, coflow.Enforce, coflow.Observe)
 	compattest.PinNumbers(t, 0, coflow.Default, coflow.Fair, coflow.Aalo, coflow.NCDRF, coflow.AaloStrict)
 	for bit, flag := range []Flags{Fin, More, HadReader, Stalled, Reading, Resting, Probe, Recall, Shared, Noisy, CPUStarved} {

@@ -33,6 +33,8 @@ const (
 	State_STATE_COMPLETE    State = 3
 	State_STATE_CANCELLED   State = 4
 	State_STATE_FAILED      State = 5
+	// Scheduling is over, and no loss is known that the job has not accepted, but the evidence for complete is missing.
+	State_STATE_UNVERIFIED State = 6
 )
 
 // Enum value maps for State.
@@ -44,6 +46,7 @@ var (
 		3: "STATE_COMPLETE",
 		4: "STATE_CANCELLED",
 		5: "STATE_FAILED",
+		6: "STATE_UNVERIFIED",
 	}
 	State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -52,6 +55,7 @@ var (
 		"STATE_COMPLETE":    3,
 		"STATE_CANCELLED":   4,
 		"STATE_FAILED":      5,
+		"STATE_UNVERIFIED":  6,
 	}
 )
 
@@ -88,7 +92,7 @@ type Coflow struct {
 	Tenant string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Name   string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	State  State                  `protobuf:"varint,4,opt,name=state,proto3,enum=shufflefair.v1.State" json:"state,omitempty"`
-	// Why it was cancelled or failed.
+	// Why it was cancelled, has failed or is unverified.
 	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// What opens its flows at any agent. It is a secret, given only while the coflow is active, and never by List.
 	Ticket string `protobuf:"bytes,6,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -107,9 +111,13 @@ type Coflow struct {
 	// The registration is not yet durable. Only a Register that allows it gives such an answer.
 	Provisional bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// The seal also takes in every tunnel, which flows does not count.
-	Tunnels       bool `protobuf:"varint,16,opt,name=tunnels,proto3" json:"tunnels,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tunnels bool `protobuf:"varint,16,opt,name=tunnels,proto3" json:"tunnels,omitempty"`
+	// The seal has accept_broken, so its job takes the state unverified for a success.
+	AcceptBroken bool `protobuf:"varint,17,opt,name=accept_broken,json=acceptBroken,proto3" json:"accept_broken,omitempty"`
+	// More may have been delivered than service_bytes promises, since a host that would know has not been heard.
+	ServiceIsLowerBound bool `protobuf:"varint,18,opt,name=service_is_lower_bound,json=serviceIsLowerBound,proto3" json:"service_is_lower_bound,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Coflow) Reset() {
@@ -254,6 +262,20 @@ func (x *Coflow) GetTunnels() bool {
 	return false
 }
 
+func (x *Coflow) GetAcceptBroken() bool {
+	if x != nil {
+		return x.AcceptBroken
+	}
+	return false
+}
+
+func (x *Coflow) GetServiceIsLowerBound() bool {
+	if x != nil {
+		return x.ServiceIsLowerBound
+	}
+	return false
+}
+
 // A Refusal says why a registration was turned away for now.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +354,9 @@ type RegisterRequest struct {
 	// The hosts on which this caller may open tunnels. Those of every registration of the name are kept, and added to a
 	// seal that names hosts. A seal of flows alone takes in their tunnels too. A host that is new to a sealed coflow is a
 	// conflict.
-	Entrances     []string `protobuf:"bytes,9,rep,name=entrances,proto3" json:"entrances,omitempty"`
+	Entrances []string `protobuf:"bytes,9,rep,name=entrances,proto3" json:"entrances,omitempty"`
+	// A random number that tells this caller from others who share the name. Its seal repeats it. 0 does without.
+	Caller        uint64 `protobuf:"varint,10,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +452,13 @@ func (x *RegisterRequest) GetEntrances() []string {
 		return x.Entrances
 	}
 	return nil
+}
+
+func (x *RegisterRequest) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
 }
 
 // A Stale says that a registration was not in its tenant's generation.
@@ -587,9 +618,14 @@ type SealRequest struct {
 	// With tunnels, the name of every host on which an entrance may have been opened. Only these must then confirm that
 	// their tunnels are over. If there are none, every host of the cluster must, and one that is down holds the coflow up.
 	Hosts []string `protobuf:"bytes,6,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	// With tunnels, says that the job has retried the connections that broke, or has its answer. Otherwise the coflow fails
-	// if a connection has ended before all its bytes were taken, or if an agent's death has hidden how one ended.
-	AcceptBroken  bool `protobuf:"varint,7,opt,name=accept_broken,json=acceptBroken,proto3" json:"accept_broken,omitempty"`
+	// With tunnels, says that the job copes with connections that broke. A known loss then leaves the coflow unverified,
+	// where it would otherwise fail.
+	AcceptBroken bool `protobuf:"varint,7,opt,name=accept_broken,json=acceptBroken,proto3" json:"accept_broken,omitempty"`
+	// With tunnels, passes on the receivers' word that they have all their bytes. It stands in for the evidence that
+	// agents lack, so the coflow completes where it would otherwise be unverified. It excuses no known loss by itself.
+	Received bool `protobuf:"varint,8,opt,name=received,proto3" json:"received,omitempty"`
+	// As in this caller's registration. If it is set, received speaks only for this caller's own connections.
+	Caller        uint64 `protobuf:"varint,9,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +707,20 @@ func (x *SealRequest) GetAcceptBroken() bool {
 		return x.AcceptBroken
 	}
 	return false
+}
+
+func (x *SealRequest) GetReceived() bool {
+	if x != nil {
+		return x.Received
+	}
+	return false
+}
+
+func (x *SealRequest) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
 }
 
 type SealResponse struct {
@@ -1432,7 +1482,7 @@ var File_shufflefair_v1_coflow_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\n" +
-	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa4\x04\n" +
+	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfe\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -1451,11 +1501,13 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"admittedAt\x125\n" +
 	"\bended_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12 \n" +
 	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12\x18\n" +
-	"\atunnels\x18\x10 \x01(\bR\atunnels\"]\n" +
+	"\atunnels\x18\x10 \x01(\bR\atunnels\x12#\n" +
+	"\raccept_broken\x18\x11 \x01(\bR\facceptBroken\x123\n" +
+	"\x16service_is_lower_bound\x18\x12 \x01(\bR\x13serviceIsLowerBound\"]\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\xbe\x02\n" +
+	"retryAfter\"\xd6\x02\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
@@ -1467,7 +1519,9 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"generation\x12 \n" +
 	"\vprovisional\x18\a \x01(\bR\vprovisional\x12-\n" +
 	"\x12provisional_ticket\x18\b \x01(\tR\x11provisionalTicket\x12\x1c\n" +
-	"\tentrances\x18\t \x03(\tR\tentrances\"'\n" +
+	"\tentrances\x18\t \x03(\tR\tentrances\x12\x16\n" +
+	"\x06caller\x18\n" +
+	" \x01(\x04R\x06caller\"'\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1476,7 +1530,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"3\n" +
 	"\tFlowRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xf5\x01\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa9\x02\n" +
 	"\vSealRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_flows\x18\x02 \x01(\x04R\n" +
@@ -1485,7 +1539,9 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\atunnels\x18\x04 \x01(\bR\atunnels\x12-\n" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x14\n" +
 	"\x05hosts\x18\x06 \x03(\tR\x05hosts\x12#\n" +
-	"\raccept_broken\x18\a \x01(\bR\facceptBroken\">\n" +
+	"\raccept_broken\x18\a \x01(\bR\facceptBroken\x12\x1a\n" +
+	"\breceived\x18\b \x01(\bR\breceived\x12\x16\n" +
+	"\x06caller\x18\t \x01(\x04R\x06caller\">\n" +
 	"\fSealResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"7\n" +
 	"\rCancelRequest\x12\x0e\n" +
@@ -1532,14 +1588,15 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"leadership\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\n" +
 	"leadership\x12\x1c\n" +
 	"\tprotocols\x18\x02 \x01(\tR\tprotocols\x12\x16\n" +
-	"\x06growth\x18\x03 \x01(\tR\x06growth*}\n" +
+	"\x06growth\x18\x03 \x01(\tR\x06growth*\x93\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_QUEUED\x10\x01\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x02\x12\x12\n" +
 	"\x0eSTATE_COMPLETE\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\x04\x12\x10\n" +
-	"\fSTATE_FAILED\x10\x052\xf2\x04\n" +
+	"\fSTATE_FAILED\x10\x05\x12\x14\n" +
+	"\x10STATE_UNVERIFIED\x10\x062\xf2\x04\n" +
 	"\rCoflowService\x12M\n" +
 	"\bRegister\x12\x1f.shufflefair.v1.RegisterRequest\x1a .shufflefair.v1.RegisterResponse\x12A\n" +
 	"\x04Seal\x12\x1b.shufflefair.v1.SealRequest\x1a\x1c.shufflefair.v1.SealResponse\x12G\n" +
