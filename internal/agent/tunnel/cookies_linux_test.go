@@ -64,7 +64,7 @@ func newCookieTestbed(t *testing.T) *testbed {
 // T240. A kernel that lets the second write in either drops the first in silence, or resets the connection.
 func TestAServerThatAnswersWithACookieGetsItsFirstByte(t *testing.T) {
 	b := newCookieTestbed(t)
-	target := b.listen(allowedPort)
+	target := b.listenPlain(allowedPort)
 	raw := must(target.(*net.TCPListener).SyscallConn())
 	rest := strings.Repeat("0", 100)
 	// As if its backlog had been full for them, the server drops the handshake's ACK and the first write.

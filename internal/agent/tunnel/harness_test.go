@@ -95,11 +95,21 @@ func (b *testbed) targetIP() string {
 	return ip
 }
 
-// listen may have to wait. A listener that has just been closed lives on in any child that another test is starting.
-func (b *testbed) listen(port int) net.Listener {
+// listen listens as a Go server does, which is for Multipath TCP where the kernel has that.
+func (b *testbed) listen(port int) net.Listener { return b.listenWith(net.ListenConfig{}, port) }
+
+// listenPlain is for a test that filters its server's segments. A Multipath listener takes no filter.
+func (b *testbed) listenPlain(port int) net.Listener {
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false)
+	return b.listenWith(plain, port)
+}
+
+// listenWith may have to wait. A listener that has just been closed lives on in any child that another test is starting.
+func (b *testbed) listenWith(config net.ListenConfig, port int) net.Listener {
 	address := net.JoinHostPort(b.targetIP(), strconv.Itoa(port))
-	l, err := net.Listen("tcp", address)
-	for ; errors.Is(err, syscall.EADDRINUSE) && b.ctx.Err() == nil; l, err = net.Listen("tcp", address) {
+	l, err := config.Listen(b.ctx, "tcp", address)
+	for ; errors.Is(err, syscall.EADDRINUSE) && b.ctx.Err() == nil; l, err = config.Listen(b.ctx, "tcp", address) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	must(l, err)
