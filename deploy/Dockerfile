@@ -1,4 +1,4 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t shufflefair:0.2.0 .
+# From the repository's root: docker build -f deploy/Dockerfile -t shufflefair:0.3.0-dev .
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -8,4 +8,4 @@ resources:
 images:
   - name: shufflefair
     newName: registry.example.com/shufflefair
-    newTag: "0.2.0"
+    newTag: "0.3.0-dev"

@@ -289,7 +289,6 @@ func TestAReleaseThatIsTooFarAheadIsRefusedAtOnce(t *testing.T) {
 
 	far.run(t, atOnce, s.as(s.Layout.AdminToken(), "status --timeout 1m")).expect(t, 1, "upgrade the coordinator")
 	far.run(t, atOnce, "recv --agent "+s.Socket(0)).expect(t, 1, "upgrade the agent")
-	s.refusesDisk(t, far, "one release at a time")
 
 	s.replace(t, far, fault.KillAgent, 2)
 	s.await(t, this, "doctor", 1, "failed versions some nodes cannot talk to each other", "(h2)")

@@ -113,14 +113,12 @@ func (c *Config) checkProtocol(disk *consensus.Disk) error {
 	for _, e := range disk.Entries {
 		note(e.Data)
 	}
-	if stored == 0 || compat.Supported().Holds(stored) {
+	if stored == 0 || compat.OldestStored <= stored && stored <= compat.Newest {
 		return nil
 	}
 	mend := "The upgrade was finished, so run the release that wrote it; the only way back is to move the directory aside and restore a backup from before then"
-	if stored < compat.First {
+	if stored < compat.OldestStored {
 		mend = mendByBackup
-	} else if stored < compat.Oldest {
-		mend = "Take one release at a time: run the one before this on every node, then 'shufflefair upgrade finish', and then this one"
 	}
 	return fmt.Errorf("%w: %s is in protocol %d and this release speaks %v; nothing was changed. %s",
 		ErrForeign, c.Dir, stored, compat.Supported(), mend)

@@ -1,9 +1,11 @@
-// Package compat lets each release work with the one before it.
+// Package compat says which releases work together.
 //
 // One number, the protocol, covers everything that outlives a process: the messages between nodes and clients, and the
 // coordinators' stored state. A build speaks a range of protocols. The two ends of every connection exchange their
 // ranges, and use the newest protocol that both speak. Stored state keeps to the cluster's protocol, which only the
 // operator raises, once every node speaks a newer one. Until then any node can go back to the previous release.
+// A release that shares no protocol with the previous one replaces it on all nodes at once. It opens what that one
+// stored, and writes in its own protocol from the start.
 //
 // CONTRIBUTING.md says how each format grows, and when a change needs a new number.
 package compat
@@ -18,14 +20,14 @@ import (
 // A Protocol numbers one state of all formats.
 type Protocol uint8
 
-// The protocols that this build speaks. Oldest is never above the Newest of the previous release.
+// The protocols that this build speaks.
 const (
-	Oldest Protocol = 11
-	Newest Protocol = 11
+	Oldest Protocol = 12
+	Newest Protocol = 12
 )
 
-// First is the first protocol that a rolling upgrade can leave. Lower numbers are of builds before release 0.2.0.
-const First Protocol = 11
+// OldestStored is the oldest protocol whose data directories this build opens. Older ones come over by a backup.
+const OldestStored Protocol = 11
 
 // ErrIncompatible says that two builds have no protocol in common. Trying again does not help.
 var ErrIncompatible = errors.New("incompatible releases")
@@ -52,12 +54,12 @@ func Agree(self, other string, theirs Range) (Protocol, error) {
 	if p, ok := Supported().Common(theirs); ok {
 		return p, nil
 	}
-	older := other
+	older, newer := other, self
 	if theirs.Oldest > Newest {
-		older = self
+		older, newer = self, other
 	}
-	return 0, fmt.Errorf("%w: %s speaks protocol %v and %s speaks %v; upgrade %s, one release at a time",
-		ErrIncompatible, other, theirs, self, Supported(), older)
+	return 0, fmt.Errorf("%w: %s speaks protocol %v and %s speaks %v; upgrade %s to the release of %s",
+		ErrIncompatible, other, theirs, self, Supported(), older, newer)
 }
 
 // Header gives, in a request to an agent's HTTP API, the range of protocols that the caller speaks, such as "8-9". In the
