@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -26,7 +27,7 @@ var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // HostName asks the agent at api what the cluster calls its host.
 func HostName(ctx context.Context, api string) (string, error) {
-	answer, err := post(ctx, api, "/v1/hello", greeting{})
+	answer, err := Caller{API: api}.post(ctx, "/v1/hello", greeting{})
 	if err != nil {
 		return "", err
 	}
@@ -38,17 +39,17 @@ func HostName(ctx context.Context, api string) (string, error) {
 	return hello.Host, nil
 }
 
-func post(ctx context.Context, api, path string, fields any) (*http.Response, error) {
+func (c Caller) post(ctx context.Context, path string, fields any) (*http.Response, error) {
 	body, _ := json.Marshal(fields) // strings and numbers cannot fail
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+api+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.API+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	answer, err := direct.Do(request)
+	answer, err := cmp.Or(c.HTTP, direct).Do(request)
 	if err != nil {
 		return nil, err
 	}
-	if err := compat.CheckAgent(api, answer.Header.Get(compat.Header)); err != nil {
+	if err := compat.CheckAgent(c.API, answer.Header.Get(compat.Header)); err != nil {
 		answer.Body.Close()
 		return nil, err
 	}
@@ -57,7 +58,12 @@ func post(ctx context.Context, api, path string, fields any) (*http.Response, er
 
 // Open asks the agent at api for an entrance, which lasts until ctx ends or it is closed. A refusal is an *Error.
 func Open(ctx context.Context, api string, r Request) (*Tunnel, error) {
-	answer, err := post(ctx, api, "/v1/tunnel", r)
+	return Caller{API: api}.Open(ctx, r)
+}
+
+// Open is like the function of that name.
+func (c Caller) Open(ctx context.Context, r Request) (*Tunnel, error) {
+	answer, err := c.post(ctx, "/v1/tunnel", r)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +77,7 @@ func Open(ctx context.Context, api string, r Request) (*Tunnel, error) {
 	}
 	t.Close()
 	if first.Code == "" {
-		return nil, fmt.Errorf("%s answered %s, and not as an agent would", api, answer.Status)
+		return nil, fmt.Errorf("%s answered %s, and not as an agent would", c.API, answer.Status)
 	}
 	return nil, &first.Error
 }
