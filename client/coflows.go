@@ -65,6 +65,11 @@ type Coflow struct {
 	EndedAt      time.Time `json:"ended_at,omitzero"`
 }
 
+// Succeeded reports whether the coflow has ended as its job wants: complete, or unverified after a seal with AcceptBroken.
+func (cf Coflow) Succeeded() bool {
+	return cf.State == Complete || cf.State == Unverified && cf.AcceptBroken
+}
+
 // A Registration asks for a coflow. It has no size: the scheduler is never told one.
 type Registration struct {
 	// Name is unique within the tenant, so that registering it again returns the same coflow. If empty, one is drawn.
@@ -75,6 +80,9 @@ type Registration struct {
 	// that several callers can share the name. A seal of flows alone takes in their tunnels too.
 	// If the coflow was sealed without them, the error is ErrConflict.
 	Entrances []string
+	// Caller goes with Entrances, and tells this caller from others who share the name. NewCaller draws one. Only a caller
+	// whose seal may say Received needs it.
+	Caller uint64
 	// IdleTimeout is how long the coflow may go with no flow opening, moving or finishing before it fails as abandoned; 0 for the cluster's.
 	IdleTimeout time.Duration
 	// Continues names an earlier attempt at the same work, whose place in the queues this one takes over.
@@ -91,11 +99,15 @@ type Registration struct {
 	Provisional bool
 }
 
+// NewCaller draws a number for Registration.Caller and Seal.Caller.
+func NewCaller() uint64 { return mathrand.Uint64() | 1 }
+
 func (r Registration) request() *apiv1.RegisterRequest {
 	request := &apiv1.RegisterRequest{
 		Name:        r.Name,
 		Hosts:       r.Hosts,
 		Entrances:   r.Entrances,
+		Caller:      r.Caller,
 		Continues:   r.Continues,
 		Tenant:      r.Tenant,
 		Provisional: r.Provisional,
@@ -157,14 +169,22 @@ type Seal struct {
 	// Hosts goes with Tunnels, and names every host on which an entrance may have been opened. Without it every host of
 	// the cluster must confirm that it has no tunnel left, so one that is down keeps the coflow from completing.
 	Hosts []string
-	// AcceptBroken goes with Tunnels, and says that the job has retried the connections that broke, or has its answer.
-	// Without it the coflow fails if a connection has ended before all its bytes were taken, or if an agent's death has
-	// hidden how one ended.
+	// AcceptBroken goes with Tunnels, and says that the job copes with connections that broke. A known loss then leaves the
+	// coflow Unverified where it would fail, and Wait takes Unverified for a success.
 	//
-	// It spares a job that retries the failure of its coflow; how often was not measured. It is off because complete then no
-	// longer proves that every byte was taken. Turn it on only if the job checks its own results. See
+	// It spares a job that retries the failure of its coflow; how often was not measured. It is off because Wait can then
+	// succeed although bytes were lost. Turn it on only if the job checks its own results. See
 	// journal/bugs/endings/a-lost-upload-made-a-complete-coflow.md.
 	AcceptBroken bool
+	// Received goes with Tunnels, and passes on the receivers' word that they have all their bytes. The coflow then completes
+	// where it would be Unverified. A known loss still needs AcceptBroken.
+	//
+	// It is off because nothing checks that word. Turn it on once every receiver has said so. See
+	// journal/decisions/when-a-client-gives-its-word.md.
+	Received bool
+	// Caller is that of this caller's registration, and limits Received to its own connections. With 0, Received speaks for
+	// the whole job.
+	Caller uint64
 }
 
 // FirstFlows names flows 0 to n-1.
@@ -197,7 +217,10 @@ func (c *Client) SealAndWait(ctx context.Context, id ID, s Seal) (Coflow, error)
 }
 
 func (c *Client) seal(ctx context.Context, id ID, s Seal, wait *durationpb.Duration) (Coflow, error) {
-	request := &apiv1.SealRequest{Id: uint64(id), Tunnels: s.Tunnels, Hosts: s.Hosts, AcceptBroken: s.AcceptBroken, Wait: wait}
+	request := &apiv1.SealRequest{
+		Id: uint64(id), Tunnels: s.Tunnels, Hosts: s.Hosts, Wait: wait,
+		AcceptBroken: s.AcceptBroken, Received: s.Received, Caller: s.Caller,
+	}
 	for _, r := range s.Flows {
 		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
 	}
@@ -220,7 +243,7 @@ func (c *Client) Find(ctx context.Context, tenant, name string) (Coflow, error) 
 	return c.callForCoflow(ctx, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Tenant: tenant, Name: name}, new(apiv1.GetResponse))
 }
 
-// Wait returns the coflow once it has ended, with an *EndedError unless it is complete.
+// Wait returns the coflow once it has ended, with an *EndedError unless it has Succeeded.
 func (c *Client) Wait(ctx context.Context, id ID) (Coflow, error) {
 	return c.untilEnded(ctx, id, Coflow{}, nil)
 }
@@ -230,7 +253,7 @@ func (c *Client) untilEnded(ctx context.Context, id ID, cf Coflow, err error) (C
 	for err == nil && !cf.State.Ended() {
 		cf, err = c.waitOnce(ctx, id, false)
 	}
-	if err == nil && cf.State != Complete {
+	if err == nil && !cf.Succeeded() {
 		err = &EndedError{cf}
 	}
 	return cf, err

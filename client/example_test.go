@@ -120,7 +120,7 @@ func ExampleClient_TryRegister() {
 	// third is refused: tenant search has 1 active, and its queue of 1 is full
 }
 
-// Wait returns nil only for a complete coflow.
+// Wait returns nil only for a coflow that has succeeded.
 func ExampleClient_Wait() {
 	ctx := context.Background()
 	c, err := client.New(client.Config{Coordinators: coordinators, Token: token, CA: ca})

@@ -215,13 +215,14 @@ type registration struct {
 	Name      string `json:"name"`
 	Continues string `json:"continues"`
 	IdleMs    uint32 `json:"idle_ms"`
+	Caller    uint64 `json:"caller"`
 }
 
 // register states this host, since the caller may share its name with programs on others.
 func (s *Service) register(ctx context.Context, caller *client.Client, r registration) (any, error) {
 	cf, err := caller.TryRegister(ctx, client.Registration{
 		Name: r.Name, Continues: r.Continues, IdleTimeout: time.Duration(r.IdleMs) * time.Millisecond,
-		Entrances: []string{s.node.Self.Name},
+		Entrances: []string{s.node.Self.Name}, Caller: r.Caller,
 	})
 	switch {
 	case err != nil:
@@ -239,8 +240,10 @@ func (s *Service) register(ctx context.Context, caller *client.Client, r registr
 type sealing struct {
 	ID    client.ID `json:"id"`
 	Hosts []string  `json:"hosts"`
-	// AcceptBroken is off by default: client.Seal says why, and when to turn it on.
-	AcceptBroken bool `json:"accept_broken"`
+	// AcceptBroken and Received are off by default: client.Seal says why, and when to turn them on.
+	AcceptBroken bool   `json:"accept_broken"`
+	Received     bool   `json:"received"`
+	Caller       uint64 `json:"caller"`
 }
 
 // seal adds this host to a list of hosts, so that an empty list does not read as no list, which stands for all hosts.
@@ -248,7 +251,7 @@ func (s *Service) seal(ctx context.Context, caller *client.Client, r sealing) (a
 	if r.Hosts != nil {
 		r.Hosts = append(r.Hosts, s.node.Self.Name)
 	}
-	_, err := caller.Seal(ctx, r.ID, client.Seal{Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken})
+	_, err := caller.Seal(ctx, r.ID, client.Seal{Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller})
 	return object{}, err
 }
 
@@ -289,5 +292,8 @@ func cancelCoflow(ctx context.Context, caller *client.Client, r cancellation) (a
 }
 
 func showOutcome(cf client.Coflow) object {
-	return object{"state": cf.State, "reason": cf.Reason, "service_bytes": cf.Service}
+	return object{
+		"state": cf.State, "reason": cf.Reason, "accept_broken": cf.AcceptBroken,
+		"service_bytes": cf.Service, "service_is_lower_bound": cf.ServiceIsLowerBound,
+	}
 }

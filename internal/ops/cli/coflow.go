@@ -104,7 +104,10 @@ func newSealCommand() *cobra.Command {
 		Long: `Seal closes a coflow, given by ID or name, to all flows but those that it names, which need not be open yet.
 The coflow is complete once a receiver has acknowledged each of them. A coflow that has TCP connections needs
 --tunnels: without that they are reset, and no host is asked whether it had any. The exception is a coflow that
-forward, a block or Spark has registered, whose seal always takes in the tunnels of their hosts.`,
+forward, a block or Spark has registered, whose seal always takes in the tunnels of their hosts.
+
+A coflow of connections fails if bytes are known to be lost, and is unverified if the agents cannot tell, as after a
+restart. --accept-broken turns such a failure into unverified, and --received turns unverified into complete.`,
 		Example: "  shufflefair seal nightly-42 --flows 16\n  shufflefair seal 893885519494370 --ids 0-7,100",
 	}
 	count := cmd.Flags().Uint32("flows", 0, "the flows numbered from 0 up to, and not including, this `count`")
@@ -113,13 +116,16 @@ forward, a block or Spark has registered, whose seal always takes in the tunnels
 	// Turn it on whenever the ticket may have opened a connection. See journal/bugs/clients/a-seal-of-flows-hid-a-lost-connection.md.
 	tunnels := cmd.Flags().Bool("tunnels", false, "all the tunnels that agents have taken for it")
 	hosts := cmd.Flags().StringSlice("hosts", nil, "with --tunnels, the `names` of all hosts on which one was opened; without it, every host must answer")
-	// This spares a job that retries the failure of its coflow; how often was not measured. It is off because complete then no
-	// longer proves that every byte was taken. Turn it on only if the programs check their own results. See
+	// This spares a job that retries the failure of its coflow; how often was not measured. It is off because wait can then
+	// succeed although bytes were lost. Turn it on only if the programs check their own results. See
 	// journal/bugs/endings/a-lost-upload-made-a-complete-coflow.md.
-	acceptBroken := cmd.Flags().Bool("accept-broken", false, "with --tunnels, complete it even if connections broke, since the job has retried them or has its answer")
+	acceptBroken := cmd.Flags().Bool("accept-broken", false, "with --tunnels, let broken connections fail nothing, and take unverified for a success")
+	// This completes a coflow whose agents lack the evidence. It is off because nothing checks that word. Turn it on once every
+	// receiver has said so. See journal/decisions/when-a-client-gives-its-word.md.
+	received := cmd.Flags().Bool("received", false, "with --tunnels, say that every receiver has all its bytes, as the job has checked")
 	cmd.MarkFlagsOneRequired("flows", "ids", "tunnels")
 	return coflowCommand(cmd, defaultTimeout, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
-		seal := client.Seal{Flows: coflow.FirstFlows(int(*count)), Tunnels: *tunnels, Hosts: *hosts, AcceptBroken: *acceptBroken}
+		seal := client.Seal{Flows: coflow.FirstFlows(int(*count)), Tunnels: *tunnels, Hosts: *hosts, AcceptBroken: *acceptBroken, Received: *received}
 		if len(*ids) == 0 && (cmd.Flags().Changed("ids") || !cmd.Flags().Changed("flows") && !*tunnels) {
 			return client.Coflow{}, badInputf("the seal names no flows: write --ids like 5 or 0-7, or give --flows 0 for a coflow that has none")
 		}
@@ -144,7 +150,7 @@ func newWaitCommand() *cobra.Command {
 		Use:   "wait COFLOW",
 		Short: "Wait until a coflow has ended",
 		Long: `Wait exits 0 once the coflow, given by ID or name, is sealed and every receiver has its bytes.
-It exits 1 if the coflow is cancelled or fails.`,
+It exits 1 if the coflow is cancelled, fails or is unverified. After a seal with --accept-broken, unverified gives 0.`,
 	}
 	return coflowCommand(cmd, 0, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
 		return c.Wait(ctx, id)
@@ -183,7 +189,7 @@ func newListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	var filter client.Filter
-	states := cmd.Flags().StringSlice("state", nil, "only these `states`: queued, active, complete, cancelled or failed")
+	states := cmd.Flags().StringSlice("state", nil, "only these `states`: queued, active, complete, cancelled, failed or unverified")
 	cmd.Flags().StringVar(&filter.Tenant, "tenant", "", "with an administrator's token, only this tenant's")
 	cmd.Flags().IntVar(&filter.Limit, "limit", 100, "list at most this many; 0 for all")
 	return clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, _ []string) error {
@@ -200,7 +206,7 @@ func newListCommand() *cobra.Command {
 		return emit(cmd, map[string]any{"coflows": found}, func(w io.Writer) {
 			t := newTable(w, "id", "tenant", "name", "state", "flows", "delivered", "time")
 			for _, cf := range found {
-				t.row(cf.ID, cf.Tenant, cf.Name, cf.State, sealedFlows(cf), coflow.Bytes(cf.Service).Rounded(), lifetime(cf))
+				t.row(cf.ID, cf.Tenant, cf.Name, cf.State, sealedFlows(cf), deliveredBytes(cf), lifetime(cf))
 			}
 			t.flush()
 		})
@@ -211,7 +217,7 @@ func summary(cf client.Coflow) string {
 	text := fmt.Sprintf("Coflow %d (%s) is %v", cf.ID, cf.Name, cf.State)
 	switch {
 	case cf.State == client.Complete:
-		text += fmt.Sprintf(": %s in %v", coflow.Bytes(cf.Service).Rounded(), lifetime(cf))
+		text += fmt.Sprintf(": %s in %v", deliveredBytes(cf), lifetime(cf))
 	case cf.State.Ended():
 		text += ": " + cf.Reason
 	case cf.Sealed:
@@ -232,8 +238,11 @@ func showCoflow(w io.Writer, cf client.Coflow) {
 		t.row("reason", cf.Reason)
 	}
 	t.row("flows", sealedFlows(cf))
+	if cf.AcceptBroken {
+		t.row("broken connections", "accepted")
+	}
 	t.row("stated hosts", cf.Width)
-	t.row("delivered", coflow.Bytes(cf.Service).Rounded())
+	t.row("delivered", deliveredBytes(cf))
 	if cf.Inherited > 0 {
 		t.row("inherited", coflow.Bytes(cf.Inherited).Rounded())
 	}
@@ -243,6 +252,13 @@ func showCoflow(w io.Writer, cf client.Coflow) {
 	}
 	t.row("time", lifetime(cf))
 	t.flush()
+}
+
+func deliveredBytes(cf client.Coflow) string {
+	if cf.ServiceIsLowerBound {
+		return "at least " + coflow.Bytes(cf.Service).Rounded()
+	}
+	return coflow.Bytes(cf.Service).Rounded()
 }
 
 func sealedFlows(cf client.Coflow) string {
