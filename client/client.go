@@ -59,7 +59,11 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	if config.CurrentToken == nil {
-		config.CurrentToken = fixed(config.Token)
+		token, err := secretIn(config.Token, "the token")
+		if err != nil && config.Token != "" {
+			return nil, err
+		}
+		config.CurrentToken = fixed(token)
 	}
 	r, err := newRouter(config)
 	if err != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,4 +25,34 @@ func TestATokenFileIsFollowed(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestATokenFileGivesItsTokenOrACauseThatHidesIt(t *testing.T) {
+	const token = "sf_ABCDEFGHIJKLMNOPQRSTUVWXYZ234567ABCDEFGH"
+	check := func(err error, cause string) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), cause) || strings.Contains(err.Error(), token) {
+			t.Errorf("got %v, want %q and no token", err, cause)
+		}
+	}
+	path := filepath.Join(t.TempDir(), "token")
+	for text, cause := range map[string]string{
+		token:                       "",
+		"\uFEFF" + token + "\r\n":   "",
+		"\n":                        "is empty",
+		"# etl\n" + token + "\n":    "several lines",
+		token + "\n" + token + "\n": "several lines",
+		"“" + token + "”":           "characters",
+	} {
+		_ = os.WriteFile(path, []byte(text), 0o600)
+		if current, err := TokenFile(path); cause != "" {
+			check(err, cause)
+		} else if err != nil || current() != token {
+			t.Errorf("%q was not read: %v", text, err)
+		}
+	}
+	_, err := TokenFile(token)
+	check(err, "name of a file")
+	_, err = New(Config{Agent: "agent.sock", Token: "Bearer " + token})
+	check(err, "several lines or words")
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -56,11 +55,11 @@ func (t *transfer) ticket(ctx context.Context, c *client.Client) (ticket string,
 		cf, err := c.Register(ctx, client.Registration{Name: t.name})
 		return cf.Ticket, cf.ID, err
 	case t.ticketFile != "":
-		text, err := os.ReadFile(t.ticketFile)
+		read, err := client.TokenFile(t.ticketFile)
 		if err != nil {
 			return "", 0, badInputf("reading the ticket: %w", err)
 		}
-		ticket = string(bytes.TrimSpace(text))
+		ticket = read()
 	case ticket == "":
 		return "", 0, badInputf("no coflow: pass --coflow or --ticket-file, or set $SHUFFLEFAIR_TICKET")
 	}
