@@ -56,13 +56,16 @@ type Event struct {
 	Port int    `json:"port,omitempty"` // with Listening
 	// Entrance comes with Listening, and is the cluster's name for this host, which the coflow's seal should name.
 	Entrance string `json:"entrance,omitempty"`
-	From     string `json:"from,omitempty"` // the connection's address
+	From     string `json:"from,omitempty"`   // the connection's address
+	Missed   int64  `json:"missed,omitempty"` // how many of this entrance's events have been dropped so far, since its owner fell behind
 	Error
 }
 
 const (
 	maxRequest   = 16 << 10
 	relayTimeout = 3 * time.Second // well over a failover
+	// shutGrace is how long events go on after the owner has closed the port by half-closing its request.
+	shutGrace = time.Second
 )
 
 func (s *Service) routes() http.Handler {
@@ -119,13 +122,19 @@ func (s *Service) serveTunnel(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	local := e.port.address()
+	graceOver := make(chan struct{})
+	defer context.AfterFunc(r.Context(), func() { time.AfterFunc(shutGrace, func() { close(graceOver) }) })()
 	for event, more := (Event{Kind: Listening, Host: local.IP.String(), Port: local.Port, Entrance: s.node.Self.Name}), true; more; {
+		event.Missed = e.missed.Load()
+		if event.Kind == Closed && errors.Is(context.Cause(e.open), context.Canceled) {
+			event.Error = Error{} // The owner has asked for it.
+		}
 		if json.NewEncoder(w).Encode(event) != nil || http.NewResponseController(w).Flush() != nil {
 			return
 		}
 		select {
 		case event, more = <-e.events:
-		case <-r.Context().Done():
+		case <-graceOver:
 			return
 		}
 	}

@@ -9,7 +9,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
@@ -19,6 +21,7 @@ type Tunnel struct {
 	Address  string // to connect to
 	Port     uint16
 	Entrance string // the name of its host
+	request  net.Conn
 	body     io.Closer
 	events   *json.Decoder
 }
@@ -63,11 +66,13 @@ func Open(ctx context.Context, api string, r Request) (*Tunnel, error) {
 
 // Open is like the function of that name.
 func (c Caller) Open(ctx context.Context, r Request) (*Tunnel, error) {
-	answer, err := c.post(ctx, "/v1/tunnel", r)
+	var request net.Conn
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { request = got.Conn }}
+	answer, err := c.post(httptrace.WithClientTrace(ctx, trace), "/v1/tunnel", r)
 	if err != nil {
 		return nil, err
 	}
-	t := &Tunnel{body: answer.Body, events: json.NewDecoder(answer.Body)}
+	t := &Tunnel{request: request, body: answer.Body, events: json.NewDecoder(answer.Body)}
 	first, err := t.Next()
 	if err == nil && first.Kind == Listening {
 		t.Address = net.JoinHostPort(first.Host, strconv.Itoa(first.Port))
@@ -86,6 +91,14 @@ func (c Caller) Open(ctx context.Context, r Request) (*Tunnel, error) {
 func (t *Tunnel) Next() (e Event, err error) {
 	err = t.events.Decode(&e)
 	return e, err
+}
+
+// Shut is like Close, but Next goes on for about a second to tell how the port and its connections end.
+func (t *Tunnel) Shut() {
+	if request, is := t.request.(*net.TCPConn); is {
+		request.CloseWrite()
+	}
+	time.AfterFunc(2*shutGrace, t.Close) // The agent may be paused.
 }
 
 // Close takes no more connections. Those that are open go on.

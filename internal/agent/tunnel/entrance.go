@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
@@ -24,7 +25,8 @@ type entrance struct {
 	backlog *agent.Connection // stands for the connections that the kernel has accepted, and the agent has yet to
 	open    context.Context   // ends when it takes no more connections
 	shut    context.CancelCauseFunc
-	events  chan Event // closed when all is over
+	events  chan Event   // closed when all is over
+	missed  atomic.Int64 // events that found no room
 }
 
 // maxEvents is how far an owner may fall behind before it misses some. The log has refusals too.
@@ -191,6 +193,7 @@ func (e *entrance) refuse(conn *net.TCPConn, why error) {
 
 func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
 	if kind == Refused && len(e.events) >= maxEvents/2 { // A stranger must not crowd out the events of the owner's connections.
+		e.missed.Add(1)
 		return
 	}
 	event := Event{Kind: kind}
@@ -203,6 +206,7 @@ func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
 	select {
 	case e.events <- event:
 	default:
+		e.missed.Add(1)
 	}
 }
 

@@ -33,6 +33,7 @@ func (b *testbed) forwardArgs(host string) []string {
 }
 
 // forward runs the command on a host. Interrupting it returns its coflow, once that has ended as wanted.
+// The command must exit 1 if that is a failure, and 0 otherwise.
 func (b *testbed) forward(host string, want client.State, flags ...string) (address string, interrupt func() client.Coflow) {
 	ctx, cancel := context.WithCancel(b.ctx)
 	out, stdout := io.Pipe()
@@ -49,8 +50,8 @@ func (b *testbed) forward(host string, want client.State, flags ...string) (addr
 	b.Cleanup(cancel)
 	return opened.Address, func() client.Coflow {
 		cancel()
-		if <-exit != 0 {
-			b.Error("forward failed on", host)
+		if code := <-exit; code > 1 || (code == 1) != (want == client.Failed) {
+			b.Errorf("forward exited %d on %s", code, host)
 		}
 		cf, err := b.job.Wait(b.ctx, must(b.job.Find(b.ctx, "", "forwarded")).ID)
 		if cf.State != want {
@@ -80,6 +81,47 @@ func TestAForwardThatCannotStartLeavesANamedCoflowOpen(t *testing.T) {
 		t.Fatalf("the coflow is sealed and %v, though another forward still serves it", cf.State)
 	}
 	interrupt()
+}
+
+// uploadThrough sends a byte through a forward, and closes both ends of its connection.
+func (b *testbed) uploadThrough(address string, target net.Listener) {
+	near := b.own(must(net.Dial("tcp", address)))
+	must(near.Write([]byte{1}))
+	must(0, near.CloseWrite())
+	far := b.own(must(target.Accept()))
+	must(io.ReadAll(far))
+	far.Close()
+	must(io.ReadAll(near))
+	near.Close()
+}
+
+// The agent dies between the port's closing and the seal, so only the command knows that its connections have finished.
+func TestAForwardsWordOutlivesItsAgent(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	ctx, interrupt := context.WithCancel(b.ctx)
+	defer interrupt()
+	out, stdout := io.Pipe()
+	notes, stderr := io.Pipe()
+	exit := make(chan int, 1)
+	go func() {
+		defer stderr.Close()
+		exit <- cli.Run(ctx, b.forwardArgs("h0"), nil, stdout, stderr)
+	}()
+	var opened struct{ Address string }
+	must(0, json.NewDecoder(out).Decode(&opened))
+	go io.Copy(io.Discard, out)
+	defer stdout.Close()
+	b.uploadThrough(opened.Address, b.listen(allowedPort))
+	for lines := bufio.NewScanner(notes); lines.Scan() && !strings.HasPrefix(lines.Text(), "finished"); {
+	}
+	interrupt()
+	must(notes.Read(make([]byte, 1))) // The command stands still in the middle of its line "closed".
+	b.restart(0)
+	must(io.Copy(io.Discard, notes))
+	if cf, err := b.job.Wait(b.ctx, must(b.job.Find(b.ctx, "", "forwarded")).ID); <-exit != 0 || cf.State != client.Complete {
+		t.Errorf("the coflow is %v (%v)", cf.State, err)
+	}
 }
 
 func TestCurl(t *testing.T) {

@@ -33,9 +33,9 @@ It registers a coflow, and seals it when interrupted; connections that are open 
 joins a coflow that someone else will seal. The operator must have listed PORT in tunnel_ports. Only your own user may
 connect, and every connection is reported. If an agent restarts, open connections are reset and the port comes back.
 
-The coflow fails if a connection has broken, or may have waited in the port when this host's agent was killed, since bytes
-may have been lost that their sender took for delivered. --accept-broken says that the programs deal with that themselves.
-Exit status 0 says that the coflow is sealed, and not that it is complete: "shufflefair wait" tells that.`,
+The coflow fails if a connection has broken, and forward then exits 1. The coflow is unverified if the agents cannot tell, as
+after a restart of this host's. --accept-broken says that the programs deal with both themselves. With --ticket-file, whoever
+seals decides that. Exit status 0 does not say that the coflow is complete: "shufflefair wait" tells that.`,
 		Example: `  shufflefair forward h1:8080 --listen 9000 &
   curl -O http://127.0.0.1:9000/big.tar`,
 		Args: cobra.ExactArgs(1),
@@ -48,10 +48,10 @@ Exit status 0 says that the coflow is sealed, and not that it is complete: "shuf
 	flags.BoolVar(&f.request.AnyUser, "any-user", false, "let every user of this host connect, at your tenant's expense")
 	flags.StringVar(&f.name, "name", "", "the coflow's `name`, which forwards on several hosts may share")
 	flags.StringVar(&f.ticketFile, "ticket-file", "", "join the coflow whose ticket is in this `file`")
-	// This spares a job that retries the failure of its coflow; how often was not measured. It is off because complete then no
-	// longer proves that every byte was taken. Turn it on only if the programs check their own results. See
+	// This spares a job that retries the failure of its coflow; how often was not measured. It is off because wait can then
+	// succeed although bytes were lost. Turn it on only if the programs check their own results. See
 	// journal/bugs/endings/a-lost-upload-made-a-complete-coflow.md.
-	flags.BoolVar(&f.acceptBroken, "accept-broken", false, "complete the coflow even if connections broke, since their programs retry or check their answers")
+	flags.BoolVar(&f.acceptBroken, "accept-broken", false, "let broken connections fail nothing, since their programs retry or check their answers")
 	flags.StringVar(&f.api, "tunnel-api", "", "the `address` of the local agent's tunnel API, if it cannot be told from --agent")
 	fromEnvironment(flags, "tunnel-api")
 	cmd.MarkFlagsMutuallyExclusive("name", "ticket-file")
@@ -68,6 +68,7 @@ type forwarder struct {
 	name, ticketFile, api string
 	acceptBroken          bool
 	seal                  client.Seal
+	seen                  connectionTally
 }
 
 func (f *forwarder) run(cmd *cobra.Command, args []string) error {
@@ -79,11 +80,11 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 	f.request.Host = host
 	f.request.Port = uint16(port)
 	if f.ticketFile != "" {
-		ticket, err := os.ReadFile(f.ticketFile)
+		ticket, err := client.TokenFile(f.ticketFile)
 		if err != nil {
 			return badInputf("reading the ticket: %w", err)
 		}
-		f.request.Ticket = strings.TrimSpace(string(ticket))
+		f.request.Ticket = ticket()
 		if f.configFile != "" {
 			if err := f.resolve(); err != nil {
 				return err
@@ -101,7 +102,8 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return f.noAgent(err)
 	}
-	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Entrances: []string{entrance}})
+	caller := client.NewCaller()
+	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Entrances: []string{entrance}, Caller: caller})
 	if err != nil {
 		if cf.State == client.Queued && f.name == "" { // Nobody could use it, and it would take its tenant's place.
 			brief, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 5*time.Second)
@@ -115,7 +117,13 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 	if f.name != "" && !f.seal.Tunnels {
 		return err // No port was opened. An empty seal would complete the coflow under another command that has its name.
 	}
-	return cmp.Or(err, f.sealCoflow(cmd, c, cf.ID))
+	if f.seal.Tunnels {
+		f.seal.Caller, f.seal.Received = caller, f.seen.allFinished()
+	}
+	if f.seen.broken > 0 && !f.acceptBroken {
+		err = cmp.Or(err, fmt.Errorf("%d of the connections broke, so bytes may have been lost: if their programs cope with that, pass --accept-broken", f.seen.broken))
+	}
+	return errors.Join(err, f.sealCoflow(cmd, c, cf.ID))
 }
 
 // sealCoflow seals the coflow. It also succeeds if another command has sealed it with tunnels first, since no seal can be
@@ -158,7 +166,7 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 		return err
 	}
 	for {
-		if lost, err := follow(t, notes); !lost || ctx.Err() != nil {
+		if lost, err := f.follow(ctx, t, notes); !lost {
 			return err
 		}
 		fmt.Fprintln(notes, "lost the agent; waiting for it")
@@ -176,8 +184,11 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 	}
 }
 
+// open returns a tunnel that outlives ctx, since its last events come after the interrupt.
 func (f *forwarder) open(ctx context.Context) (*tunnel.Tunnel, error) {
-	t, err := tunnel.Open(ctx, f.apiAddress(), f.request)
+	lasting, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, giveUp)()
+	t, err := tunnel.Open(lasting, f.apiAddress(), f.request)
 	if err != nil && !errors.As(err, new(*tunnel.Error)) {
 		err = f.noAgent(err)
 	}
@@ -197,16 +208,53 @@ func (f *forwarder) noAgent(cause error) error {
 }
 
 // follow reports a tunnel's events until it is over or its agent is lost. It fails if the coflow was cut short.
-func follow(t *tunnel.Tunnel, notes io.Writer) (lost bool, failure error) {
+func (f *forwarder) follow(ctx context.Context, t *tunnel.Tunnel, notes io.Writer) (lost bool, failure error) {
 	defer t.Close()
+	defer context.AfterFunc(ctx, t.Shut)()
 	for {
 		event, err := t.Next()
 		if err != nil {
-			return err != io.EOF && failure == nil, failure
+			lost = err != io.EOF && failure == nil && ctx.Err() == nil
+			if lost {
+				f.seen.loseAgent()
+			}
+			return lost, failure
 		}
+		f.seen.note(event)
 		if event.CoflowWasCutShort() {
 			failure = cmp.Or(failure, errors.New(event.Message))
 		}
 		fmt.Fprintln(notes, strings.Join(strings.Fields(fmt.Sprint(event.Kind, " ", event.From, " ", event.Message)), " "))
 	}
 }
+
+// A connectionTally is what a port's events have shown of its connections.
+type connectionTally struct {
+	open, broken int
+	closed       bool // the port takes no more
+	unsure       bool // one may have gone unseen, or ended unconfirmed
+}
+
+func (c *connectionTally) note(event tunnel.Event) {
+	switch event.Kind {
+	case tunnel.Accepted:
+		c.open++
+	case tunnel.Finished, tunnel.Broken:
+		c.open--
+	case tunnel.Closed:
+		c.closed = true
+	}
+	if event.Kind == tunnel.Broken && event.Code != tunnel.Unconfirmed {
+		c.broken++
+	}
+	if event.Missed > 0 || event.Code == tunnel.Unconfirmed || event.Kind == tunnel.Refused && event.Code != tunnel.WrongUser {
+		c.unsure = true
+	}
+}
+
+// loseAgent notes that the open connections have been reset, as has any that was waiting in the port.
+func (c *connectionTally) loseAgent() {
+	*c = connectionTally{broken: c.broken + max(c.open, 0), unsure: true}
+}
+
+func (c *connectionTally) allFinished() bool { return *c == connectionTally{closed: true} }
