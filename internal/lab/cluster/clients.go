@@ -106,34 +106,3 @@ func (c *Cluster) poll(ctx context.Context, check func() error) error {
 		}
 	}
 }
-
-// A Test is the part of testing.TB that ForTest uses, declared here so that the program need not link package testing.
-type Test interface {
-	Helper()
-	Context() context.Context
-	Cleanup(func())
-	Failed() bool
-	Logf(format string, args ...any)
-	Error(args ...any)
-	Fatal(args ...any)
-}
-
-// ForTest starts a cluster that ends with the test, which fails if any of its processes crashed or saw a data race.
-func ForTest(t Test, o Options) *Cluster {
-	t.Helper()
-	c, err := Start(t.Context(), o)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		if t.Failed() {
-			for _, p := range c.processes() {
-				t.Logf("the end of the log of %s:\n%s", p.name(), p.logTail())
-			}
-		}
-		if err := c.Close(); err != nil {
-			t.Error(err)
-		}
-	})
-	return c
-}

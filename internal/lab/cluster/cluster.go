@@ -1,7 +1,8 @@
 // Package cluster runs a whole cluster on one machine, as real processes with real sockets and disks, and injects faults.
 //
-// The processes are copies of the calling program, which must therefore call RunChild first thing in main or TestMain.
-// They end when their parent does, however it ends.
+// A Cluster starts every node at once, and can inject faults inside them. Its processes are copies of the calling program,
+// which must therefore call RunChild first thing in main or TestMain. A Site runs the plain binary by an operator's commands.
+// Both have addresses that no other cluster on the machine has, and run each node as a Daemon.
 package cluster
 
 import (
@@ -9,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -18,7 +18,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +28,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/loopback"
 )
 
 // Options describe a cluster. Only Hosts is needed.
@@ -73,6 +73,7 @@ type Cluster struct {
 	Admin   *client.Client // with the administrator's token
 
 	options   Options
+	addresses *loopback.Block
 	members   []*process
 	agents    []*process       // each runs HostsPerProcess hosts
 	direct    []*client.Client // one for each member, which knows only that member
@@ -93,6 +94,18 @@ func MemberName(member int) string { return "c" + strconv.Itoa(member) }
 
 // Start returns once the cluster has a leader and every agent has a lease. The context bounds only the start.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
+	c, err := prepare(o)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.launch(ctx); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// prepare gives a cluster its addresses and its directory.
+func prepare(o Options) (*Cluster, error) {
 	switch {
 	case !childrenCanRun:
 		return nil, errors.New("call cluster.RunChild first thing in main or TestMain")
@@ -103,60 +116,42 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	}
 	o.Members = cmp.Or(o.Members, 3)
 	o.HostsPerProcess = cmp.Or(o.HostsPerProcess, 1)
-	c := &Cluster{Config: o.configure(), options: o, temporary: o.Dir == ""}
-	if c.temporary {
-		var err error
-		o.Dir, err = os.MkdirTemp("", "shufflefair-")
-		if err != nil {
-			return nil, err
-		}
+	addresses, err := loopback.Reserve()
+	if err != nil {
+		return nil, err
 	}
-	dir, err := filepath.Abs(o.Dir)
-	c.Layout = config.Layout(dir)
+	c := &Cluster{Config: o.configure(addresses), options: o, addresses: addresses, temporary: o.Dir == ""}
+	if c.temporary {
+		o.Dir, err = os.MkdirTemp("", "shufflefair-")
+	}
 	if err == nil {
-		err = c.launch(ctx)
+		o.Dir, err = filepath.Abs(o.Dir)
 	}
 	if err != nil {
-		return nil, errors.Join(err, c.Close())
+		return nil, errors.Join(err, addresses.Close())
 	}
+	c.Layout = config.Layout(o.Dir)
 	return c, nil
 }
 
 const (
-	startTimeout   = 2 * time.Minute
-	hostsPerSubnet = 250
-	maxHosts       = 2500
+	startTimeout = 2 * time.Minute
+	maxHosts     = 2500
+
+	// In a cluster's block of addresses the coordinators come first, then the hosts, and then the spare ones.
+	firstHostAddress  = loopback.PerSubnet
+	firstSpareAddress = firstHostAddress + maxHosts
 )
 
-// The clusters of one process take consecutive blocks of addresses, since Spark's clusters all use the same ports.
-var (
-	firstBlock  = rand.Uint32N(254)
-	blocksTaken atomic.Uint32
-)
-
-// configure gives every host an address of its own. Clusters that run at once keep apart by drawing a block of loopback
-// addresses and ports at random, so no port is found free and then lost before its node binds it, or while it is down.
-func (o Options) configure() *config.Cluster {
-	block := byte(1 + (firstBlock+blocksTaken.Add(1))%254)
-	port := 10_000 + rand.N(20_000) // below the kernel's own choices
-	hub := netip.AddrFrom4([4]byte{127, block, 0, 1})
-	// Two processes may draw one block, and the servers behind tunnels have fixed ports. So hosts start anywhere in it.
-	first := rand.N(50 * hostsPerSubnet)
-	hostAddr := func(h int) netip.Addr {
-		return netip.AddrFrom4([4]byte{127, block, byte(1 + (first+h)/hostsPerSubnet), byte(1 + (first+h)%hostsPerSubnet)})
-	}
-	if !wideLoopback {
-		hub = netip.AddrFrom4([4]byte{127, 0, 0, 1})
-		hostAddr = func(int) netip.Addr { return hub }
-	}
+// configure gives every host an address of its own, and every listener a port of its own.
+func (o Options) configure(addresses *loopback.Block) *config.Cluster {
+	hub := addresses.Addr(0)
+	hostAddr := func(h int) netip.Addr { return addresses.Addr(firstHostAddress + h) }
 	if o.Network != nil {
 		hub = o.Network.Hub()
 		hostAddr = o.Network.Addr
 	}
-	at := func(addr netip.Addr) string {
-		port++
-		return netip.AddrPortFrom(addr, uint16(port)).String()
-	}
+	at := addresses.Next
 
 	c := config.Default("lab")
 	c.Settings = config.SettingsOf(cmp.Or(o.Settings, coflow.DefaultSettings()))
@@ -256,11 +251,14 @@ func (c *Cluster) TunnelTarget(host int) string {
 	return netip.MustParseAddrPort(c.Config.Hosts[host].Address).Addr().String()
 }
 
+// SpareAddress returns the nth of a thousand loopback addresses that are this cluster's, and that none of its nodes has.
+func (c *Cluster) SpareAddress(n int) string { return c.addresses.Addr(firstSpareAddress + n).String() }
+
 // MemberPID is the process ID of a coordinator, or 0 while it is down.
-func (c *Cluster) MemberPID(member int) int { return c.members[member].pid() }
+func (c *Cluster) MemberPID(member int) int { return c.members[member].PID() }
 
 // AgentPID is the ID of the process that runs a host's agent, or 0 while it is down.
-func (c *Cluster) AgentPID(host int) int { return c.agentOf(host).pid() }
+func (c *Cluster) AgentPID(host int) int { return c.agentOf(host).PID() }
 
 func (c *Cluster) agentOf(host int) *process { return c.agents[host/c.options.HostsPerProcess] }
 
@@ -268,15 +266,17 @@ func (c *Cluster) agentOf(host int) *process { return c.agents[host/c.options.Ho
 func (c *Cluster) Err() error {
 	var crashes []error
 	for _, p := range c.processes() {
-		if err := p.crash.Load(); err != nil && len(crashes) < 3 {
-			crashes = append(crashes, *err)
+		if err := p.Err(); err != nil && len(crashes) < 3 {
+			crashes = append(crashes, err)
 		}
 	}
 	return errors.Join(crashes...)
 }
 
 // Close stops every process, the agents first, and returns Err.
-func (c *Cluster) Close() error {
+func (c *Cluster) Close() error { return errors.Join(c.stop(), c.release()) }
+
+func (c *Cluster) stop() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
@@ -292,9 +292,15 @@ func (c *Cluster) Close() error {
 		}
 		stops.Wait()
 	}
+	return c.Err()
+}
+
+// release gives up the addresses and files of a cluster that has stopped.
+func (c *Cluster) release() error {
+	_ = c.addresses.Close()                  // It fails only the second time.
 	_ = agent.ForgetMemory(string(c.Layout)) // Otherwise the next agent on this machine tidies up.
 	if c.temporary {
-		return errors.Join(c.Err(), os.RemoveAll(string(c.Layout)))
+		return os.RemoveAll(string(c.Layout))
 	}
-	return c.Err()
+	return nil
 }

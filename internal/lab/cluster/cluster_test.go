@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -61,7 +62,7 @@ func eventually(t *testing.T, what string, so func() bool) {
 }
 
 func TestChildrenDieWithAKilledParentEvenIfPaused(t *testing.T) {
-	if !wideLoopback {
+	if runtime.GOOS != "linux" {
 		t.Skip("only Linux ends a paused child")
 	}
 	t.Parallel()
@@ -159,11 +160,11 @@ func TestEveryFaultHasAnEffectAndIsUndone(t *testing.T) {
 func TestACutIsInForceOnceItsCallReturns(t *testing.T) {
 	t.Parallel()
 	c := ForTest(t, Options{Hosts: 1, Members: 1, Faulty: true})
-	c.agents[0].pause()
+	c.agents[0].Pause()
 	woken := make(chan struct{})
 	time.AfterFunc(300*time.Millisecond, func() {
 		close(woken)
-		c.agents[0].resume()
+		c.agents[0].Resume()
 	})
 	must(c.Inject(t.Context(), fault.CutLeaderAgents, 0))
 	select {

@@ -72,7 +72,7 @@ func (c *Cluster) inForce(undo func() error, err error) (func() error, error) {
 	for _, p := range c.processes() {
 		for ; err == nil && isBehind(p); time.Sleep(time.Millisecond) {
 			if time.Now().After(deadline) {
-				err = fmt.Errorf("%s has not taken up a fault in %v: use a pause, and no signal, to stop it", p.name(), answerTimeout)
+				err = fmt.Errorf("%s has not taken up a fault in %v: use a pause, and no signal, to stop it", p.Name, answerTimeout)
 			}
 		}
 	}
@@ -125,7 +125,7 @@ func (c *Cluster) inject(active *activeFault, target int) (undo func() error, er
 }
 
 func (c *Cluster) disk(member int) string {
-	return filepath.Join(c.members[member].dir(), c.Config.Paths.Data)
+	return filepath.Join(c.members[member].config.Dirs[0], c.Config.Paths.Data)
 }
 
 // replaceDisks empties the disks of a process that is down, or puts back what keepDisks has copied.
@@ -151,8 +151,8 @@ func (c *Cluster) keepDisks(p *process, pausing bool) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if pausing && !c.isUnder(p, pauses...) {
-		p.pause()
-		defer p.resume()
+		p.Pause()
+		defer p.Resume()
 	}
 	for _, dir := range p.config.Dirs {
 		disk := filepath.Join(dir, c.Config.Paths.Data)
@@ -192,22 +192,22 @@ func (c *Cluster) reconcile(changed *activeFault) error {
 // reconcileProcess kills, stops, starts, pauses or resumes one process, as the active faults demand.
 func (c *Cluster) reconcileProcess(p *process) error {
 	if c.isUnder(p, kills...) {
-		p.kill()
+		p.Kill()
 		return nil
 	}
 	if c.isUnder(p, fault.RestartAgent) {
 		p.stop()
 		return nil
 	}
-	if p.pid() == 0 {
+	if p.PID() == 0 {
 		if err := p.start(context.Background()); err != nil {
 			return errors.Join(err, c.Err())
 		}
 	}
 	if c.isUnder(p, pauses...) {
-		p.pause()
+		p.Pause()
 	} else {
-		p.resume()
+		p.Resume()
 	}
 	return nil
 }

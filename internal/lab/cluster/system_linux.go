@@ -6,9 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// wideLoopback says that every address in 127/8 is this machine's.
-const wideLoopback = true
-
 // DieWithParent has the kernel kill a child when its parent ends. A paused child cannot notice that its input has ended.
 func DieWithParent(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKILL }
 

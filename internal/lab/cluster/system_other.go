@@ -7,8 +7,6 @@ import (
 	"time"
 )
 
-const wideLoopback = false
-
 // DieWithParent does nothing outside Linux, where a child stops only at the end of its input.
 func DieWithParent(*syscall.SysProcAttr) {}
 
