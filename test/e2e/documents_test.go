@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/loopback"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -73,8 +73,14 @@ func TestOperationsGuide(t *testing.T) {
 	for _, block := range shellBlock.FindAllStringSubmatch(read(t, root, "docs", "operations.md"), -1) {
 		script += block[1]
 	}
+	addresses, err := loopback.Reserve()
+	check(t, err)
+	defer addresses.Close()
+	subnet := func(n int) string { return strings.TrimSuffix(addresses.Addr(n*loopback.PerSubnet).String(), "1") }
 	script = strings.NewReplacer(
-		"10.0.", fmt.Sprintf("127.%d.", 1+rand.N(254)),
+		"10.0.0.", subnet(0),
+		"10.0.1.", subnet(1),
+		"10.0.2.", subnet(2),
 		"10Gbps", "20Mbps",
 	).Replace(script)
 	check(t, os.WriteFile(filepath.Join(world, "guide.sh"), []byte(script), 0o644))

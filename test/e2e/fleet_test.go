@@ -29,7 +29,6 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// servicePort differs from the port of the tunnels' tests, whose clusters may draw the same addresses at the same time.
 const servicePort = 8093
 
 // A fleet is a site whose hosts are provisioned as an autoscaler would: 'join' with one token, and then the agent.
@@ -50,11 +49,6 @@ func newFleet(t *testing.T) fleet {
 	f := fleet{site: s, t: t, dir: dir, token: filepath.Join(dir, "token")}
 	check(t, os.WriteFile(f.token, []byte(s.admin(t, "token invite")), 0o600))
 	return f
-}
-
-// ip is the nth address of the site's own block.
-func (f fleet) ip(n int) string {
-	return fmt.Sprintf("127.%s.%d.%d", strings.Split(f.Config.Hosts[0].Address, ".")[1], 100+n/250, 1+n%250)
 }
 
 func (f fleet) join(disk, name, ip string) outcome {
@@ -209,7 +203,7 @@ func TestHostsAreReplacedUnderLoadWithNoOperator(t *testing.T) {
 			running.Wait()
 		}
 	}
-	inWaves(func(i int) { machines[i].Store(f.boot(fmt.Sprint("a", i), fmt.Sprint("old", i), f.ip(i))) })
+	inWaves(func(i int) { machines[i].Store(f.boot(fmt.Sprint("a", i), fmt.Sprint("old", i), f.SpareAddress(i))) })
 	// Jobs use a host once the others have heard of it.
 	awaitKnown := func(m *machine) {
 		isIt := func(h wire.HostEntry) bool { return h.Host == m.agent.Host() }
@@ -262,7 +256,7 @@ func TestHostsAreReplacedUnderLoadWithNoOperator(t *testing.T) {
 		case 1:
 			name = dead.name
 		case 2:
-			ip = f.ip(size + i)
+			ip = f.SpareAddress(size + i)
 		}
 		successor := f.boot(fmt.Sprint("b", i), name, ip)
 		f.awaitReachable(machines[(i+wave)%size].Load(), successor)
@@ -286,15 +280,15 @@ func TestAHostMovesExpiresReturnsAndJoinsAnew(t *testing.T) {
 	if o := run(t, f.as(f.token, "join --name n --address 127.0.0.1 --dir "+f.dir)); o.code != 2 || !strings.Contains(o.err, "pass --capacity") {
 		t.Errorf("with no capacity, on a link that has no speed: %+v", o)
 	}
-	peer := f.boot("peer", "peer", f.ip(0))
-	m := f.boot("disk", "rover", f.ip(1))
+	peer := f.boot("peer", "peer", f.SpareAddress(0))
+	m := f.boot("disk", "rover", f.SpareAddress(1))
 	m.kill()
 	f.awaitStatus(2, 2, 1)
 	f.admin(t, "doctor --wait 30s")
-	if o := f.join("disk", "rover", f.ip(2)); !strings.Contains(o.out, "has moved") {
+	if o := f.join("disk", "rover", f.SpareAddress(2)); !strings.Contains(o.out, "has moved") {
 		t.Errorf("with a new address: %+v", o)
 	}
-	m = f.boot("disk", "rover", f.ip(2))
+	m = f.boot("disk", "rover", f.SpareAddress(2))
 	f.awaitReachable(peer, m)
 	f.awaitStatus(3, 3, 0)
 
@@ -311,5 +305,5 @@ func TestAHostMovesExpiresReturnsAndJoinsAnew(t *testing.T) {
 
 	m.kill()
 	f.admin(t, "host remove rov*")
-	f.awaitReachable(peer, f.boot("disk", "rover", f.ip(2)))
+	f.awaitReachable(peer, f.boot("disk", "rover", f.SpareAddress(2)))
 }
