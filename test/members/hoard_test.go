@@ -43,7 +43,7 @@ func TestOneTenantsSealsAreBounded(t *testing.T) {
 	time.Sleep(3 * time.Second)
 
 	var peakKB int
-	_, err := fmt.Sscanf(lastLine(string(s.read(fmt.Sprintf("/proc/%d/status", s.running["c0"].Process.Pid))), "VmHWM"), "VmHWM: %d", &peakKB)
+	_, err := fmt.Sscanf(lastLine(string(s.read(fmt.Sprintf("/proc/%d/status", s.Node("c0").PID()))), "VmHWM"), "VmHWM: %d", &peakKB)
 	s.must(err)
 	snapshot, err := os.Stat(filepath.Join(s.disk("c0"), "snapshots", "latest"))
 	s.must(err)

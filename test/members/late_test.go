@@ -101,8 +101,7 @@ func TestADeposedLeaderGivesNoTicketForARevokedToken(t *testing.T) {
 	s.signal(syscall.SIGSTOP, "c0")
 	_, err = admin.RevokeToken(s.within(5*time.Second), &apiv1.RevokeTokenRequest{Id: token.Id})
 	s.must(err)
-	paused := s.running["c0"].Process
-	time.AfterFunc(100*time.Millisecond, func() { _ = paused.Signal(syscall.SIGCONT) })
+	time.AfterFunc(100*time.Millisecond, s.Node("c0").Resume)
 	cf, err := thief.Register(s.within(3*time.Second), client.Registration{Name: "revoked", Provisional: true})
 	if err == nil {
 		time.Sleep(2 * time.Second)

@@ -134,7 +134,7 @@ func starveFollowers(t *testing.T, limit int) (struck bool) {
 	leader := s.awaitHealth(3)
 	c := s.connect("ads")
 	cf := s.register(c, "before")
-	hole.victim.Store(int64(s.running[leader].Process.Pid))
+	hole.victim.Store(int64(s.Node(leader).PID()))
 
 	var flows []client.FlowID
 	for i := range client.FlowID(1500) {
