@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 )
 
 // fill takes all the room in dir.
@@ -40,7 +41,7 @@ func TestAnAgentRestartsOnABadDisk(t *testing.T) {
 			s := newSite(t, 1, 2)
 			d := s.onDrive("h1", 32<<20)
 			s.must(os.WriteFile(s.config("h1"), regexp.MustCompile(`tunnel_ports = .*`).ReplaceAll(s.read(s.config("h1")), []byte("tunnel_ports = ['7337']")), 0o644))
-			s.shell("chmod", "a+rx", s.dir, s.path(), s.path("hosts"), filepath.Dir(binary))
+			s.shell("chmod", "a+rx", s.dir, s.path(), s.path("hosts"), filepath.Dir(cluster.Binary()))
 			s.shell("chown", "-R", "65534:65534", d.home)
 			s.adjust = func(name string, cmd *exec.Cmd) {
 				if name == "h1" {
@@ -90,9 +91,9 @@ func TestAHostSurvivesPowerCuts(t *testing.T) {
 		cf := s.register(c, fmt.Sprint("file", round))
 		file := filepath.Join(d.home, "file")
 		before, _ := os.ReadFile(file)
-		recv := exec.Command(binary, "recv", file, "--agent", s.socket("h1"))
+		recv := exec.Command(cluster.Binary(), "recv", file, "--agent", s.socket("h1"))
 		recv.Env = []string{"SHUFFLEFAIR_TICKET=" + cf.Ticket}
-		renew := exec.Command(binary, "certs", "renew", "--config", s.config("h1"))
+		renew := exec.Command(cluster.Binary(), "certs", "renew", "--config", s.config("h1"))
 		s.must(recv.Start())
 		s.must(renew.Start())
 		from := c.OnHost(s.socket("h0"))
@@ -168,7 +169,7 @@ func TestRecvOnAFailingDiskFailsTheSender(t *testing.T) {
 			}
 		})
 		cf := s.register(c, fmt.Sprint("file", round))
-		recv := exec.Command(binary, "recv", file, "--agent", s.socket("h1"))
+		recv := exec.Command(cluster.Binary(), "recv", file, "--agent", s.socket("h1"))
 		recv.Env = []string{"SHUFFLEFAIR_TICKET=" + cf.Ticket}
 		s.must(recv.Start())
 		w, err := c.OnHost(s.socket("h0")).Send(s.within(10*time.Second), cf.Ticket, client.Flow{}, "h1")

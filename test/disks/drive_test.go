@@ -131,7 +131,7 @@ func (s *site) powerCut(names ...string) {
 		s.drives[name].set(off)
 	}
 	for _, name := range names {
-		if s.running[name] != nil {
+		if s.Node(name).PID() != 0 {
 			s.kill(name)
 		}
 	}

@@ -57,7 +57,7 @@ func TestTheRunbookUnderOpenFlows(t *testing.T) {
 				s.start("c1")
 			} else {
 				s.kill("c0", "c1")
-				if s.running["c2"] != nil {
+				if s.Node("c2").PID() != 0 {
 					s.stop("c2")
 				}
 				time.Sleep(3 * time.Second)

@@ -3,88 +3,52 @@
 package disks
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
-	"math/rand/v2"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// Each node has a loopback address of its own, so all use the same ports.
-const (
-	apiPort = 17400 + iota
-	raftPort
-	agentsPort
-	peersPort
-	metricsPort
-	tunnelPort
-)
+const apiPort, raftPort, agentsPort, peersPort, metricsPort = cluster.APIPort, cluster.RaftPort, cluster.AgentsPort, cluster.PeersPort, cluster.MetricsPort
 
-// A site is a cluster's files and processes. Its coordinators are c0, c1 and so on, and its hosts h0, h1 and so on.
+const tunnelPort = metricsPort + 1
+
+// A site is a cluster.Site and its test. The short names keep the scenarios easy to read.
 type site struct {
 	*testing.T
-	dir, subnet string
-	members     []string
-	running     map[string]*exec.Cmd
-	drives      map[string]*drive
-	adjust      func(name string, cmd *exec.Cmd) // if set, sees each daemon's command before it starts
+	*cluster.Site
+	dir     string
+	members []string
+	drives  map[string]*drive
+	adjust  func(name string, cmd *exec.Cmd) // if set, sees each daemon's command before it starts
 }
 
 // newSite writes the files, and starts nothing. The tenants are ads and search, unless others are named.
 func newSite(t *testing.T, members, hosts int, tenants ...string) *site {
 	testenv.Long(t)
-	dir, err := os.MkdirTemp("", "sf") // short, for the sockets' sake
-	if err != nil {
-		t.Fatal(err)
-	}
-	s := &site{T: t, dir: dir, subnet: fmt.Sprintf("127.%d.%d", 200+rand.N(50), rand.N(256)), running: map[string]*exec.Cmd{}, drives: map[string]*drive{}}
-	t.Cleanup(s.close)
-	if len(tenants) == 0 {
-		tenants = []string{"ads", "search"}
-	}
-	describe := []string{"init", s.path(), "--capacity", "1Gbps", "--tenant", strings.Join(tenants, ",")}
-	for i := range members {
-		name := fmt.Sprint("c", i)
-		s.members = append(s.members, name)
-		describe = append(describe, "--coordinator", name+"="+s.address(name, apiPort))
-	}
-	for i := range hosts {
-		name := fmt.Sprint("h", i)
-		describe = append(describe, "--host", name+"="+s.address(name, peersPort))
-	}
-	s.run(describe...)
+	s := &site{T: t, Site: cluster.NewSite(t, members, hosts, "--capacity", "1Gbps", "--tenant", cmp.Or(strings.Join(tenants, ","), "ads,search"))}
+	s.dir, s.members = s.Dir, cluster.MemberNames(members)
+	s.drives = map[string]*drive{}
+	t.Cleanup(s.removeDrives)
 	return s
 }
 
-func (s *site) close() {
+func (s *site) removeDrives() {
 	for _, d := range s.drives {
 		d.set(well)
 		d.delay.Store(0)
 	}
-	for name := range s.running {
+	for name, d := range s.drives {
 		s.kill(name)
-	}
-	for _, d := range s.drives {
 		d.remove()
 	}
-	if logs, _ := filepath.Glob(filepath.Join(s.dir, "*.log")); s.Failed() && os.Getenv("SHOW_LOGS") != "" {
-		for _, log := range logs {
-			s.Logf("%s:\n%s", filepath.Base(log), s.read(log))
-		}
-	}
-	s.must(os.RemoveAll(s.dir))
 }
 
 func (s *site) must(err error) {
@@ -94,63 +58,23 @@ func (s *site) must(err error) {
 	}
 }
 
-func (s *site) read(path string) []byte {
-	s.Helper()
-	text, err := os.ReadFile(path)
-	s.must(err)
-	return text
-}
+func (s *site) read(path string) []byte                         { return s.Read(path) }
+func (s *site) path(parts ...string) string                     { return s.Path(parts...) }
+func (s *site) home(name string) string                         { return s.Home(name) }
+func (s *site) config(name string) string                       { return s.ConfigFile(name) }
+func (s *site) disk(name string) string                         { return s.Disk(name) }
+func (s *site) address(name string, port int) string            { return s.Address(name, port) }
+func (s *site) try(arguments ...string) (string, error)         { return s.Try(arguments...) }
+func (s *site) run(arguments ...string) string                  { s.Helper(); return s.Do(arguments...) }
+func (s *site) log(name string) string                          { return string(s.Read(s.Node(name).LogFile)) }
+func (s *site) kill(names ...string)                            { s.End(syscall.SIGKILL, names...) }
+func (s *site) stop(names ...string)                            { s.End(syscall.SIGTERM, names...) }
+func (s *site) add(name string)                                 { s.Helper(); s.AddMember(name) }
+func (s *site) awaitHealth(members int) (leader string)         { s.Helper(); return s.AwaitHealth(members) }
+func (s *site) connectWith(config client.Config) *client.Client { return s.Connect(config) }
 
-func (s *site) path(parts ...string) string {
-	return filepath.Join(append([]string{s.dir, "cluster"}, parts...)...)
-}
-
-func (s *site) home(name string) string {
-	if name[0] == 'h' {
-		return s.path("hosts", name)
-	}
-	return s.path("coordinators", name)
-}
-
-func (s *site) config(name string) string { return filepath.Join(s.home(name), "shufflefair.toml") }
-func (s *site) disk(name string) string   { return filepath.Join(s.home(name), "data") }
-
-func (s *site) address(name string, port int) string {
-	number := 1 + int(name[1]-'0')
-	if name[0] == 'h' {
-		number += 100
-	}
-	return fmt.Sprintf("%s.%d:%d", s.subnet, number, port)
-}
-
-// try runs a command as the administrator.
-func (s *site) try(arguments ...string) (string, error) {
-	cmd := exec.Command(binary, arguments...)
-	cmd.Env = []string{"SHUFFLEFAIR_CONFIG=" + s.path("shufflefair.toml"), "SHUFFLEFAIR_TOKEN_FILE=" + s.path("admin.token")}
-	out, err := cmd.CombinedOutput()
-	return strings.TrimSpace(string(out)), err
-}
-
-func (s *site) run(arguments ...string) string {
-	s.Helper()
-	out, err := s.try(arguments...)
-	if err != nil {
-		s.Fatalf("shufflefair %s: %v\n%s", strings.Join(arguments, " "), err, out)
-	}
-	return out
-}
-
-// describeNewcomers is step 1 of the runbook's "Replacing a member". It writes c0's configuration, with them, to file.
 func (s *site) describeNewcomers(file string, names ...string) {
-	text := s.read(s.config("c0"))
-	for _, name := range names {
-		text = fmt.Appendf(text, "\n[[coordinators]]\nname = %q\napi = %q\nraft = %q\nagents = %q\n",
-			name, s.address(name, apiPort), s.address(name, raftPort), s.address(name, agentsPort))
-	}
-	s.must(os.WriteFile(file, text, 0o600))
-	for _, name := range names {
-		s.run("certs", "issue", name, s.home(name), "--config", file, "--credentials", s.home("c0"))
-	}
+	s.DescribeNewcomers(file, names...)
 	s.members = append(s.members, names...)
 }
 
@@ -161,105 +85,23 @@ func (s *site) start(names ...string) {
 }
 
 func (s *site) startWith(name string, flags ...string) {
-	role := "coordinator"
-	if name[0] == 'h' {
-		role = "agent"
-	}
-	log, err := os.OpenFile(filepath.Join(s.dir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	s.must(err)
-	defer log.Close()
-	cmd := exec.Command(binary, append([]string{role, "--config", s.config(name), "--listen-metrics", s.address(name, metricsPort)}, flags...)...)
-	cmd.Stdout = log
-	cmd.Stderr = log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd := s.NodeCommand(name, append([]string{"--listen-metrics", s.address(name, metricsPort)}, flags...)...)
 	if s.adjust != nil {
 		s.adjust(name, cmd)
 	}
-	s.must(cmd.Start())
-	s.running[name] = cmd
-}
-
-func (s *site) log(name string) string { return string(s.read(filepath.Join(s.dir, name+".log"))) }
-
-func (s *site) signal(signal syscall.Signal, names ...string) {
-	for _, name := range names {
-		_ = s.running[name].Process.Signal(signal) // it may have ended by itself
-	}
-}
-
-func (s *site) end(signal syscall.Signal, names []string) {
-	s.signal(signal, names...)
-	for _, name := range names {
-		_ = s.running[name].Wait() // the signal is its error
-		delete(s.running, name)
-	}
-}
-
-func (s *site) kill(names ...string) { s.end(syscall.SIGKILL, names) }
-func (s *site) stop(names ...string) { s.end(syscall.SIGTERM, names) }
-
-func (s *site) add(name string) {
-	s.Helper()
-	var out string
-	var err error
-	if !eventually(20*time.Second, func() bool { out, err = s.try("member", "add", name, s.address(name, raftPort)); return err == nil }) {
-		s.Fatalf("adding %s: %v\n%s", name, err, out)
-	}
-}
-
-// awaitHealth waits until so many members show no problem and one of them leads, and returns that one.
-func (s *site) awaitHealth(members int) (leader string) {
-	s.Helper()
-	var out string
-	healthy := eventually(30*time.Second, func() bool {
-		var list struct {
-			Members []struct{ Name, Role, Problem string }
-		}
-		out, _ = s.try("member", "list", "--json", "--timeout", "3s")
-		_ = json.Unmarshal([]byte(out), &list) // a failure lists nobody
-		leader = ""
-		var fine int
-		for _, m := range list.Members {
-			if m.Problem == "" {
-				fine++
-			}
-			if m.Role == "leader" {
-				leader = m.Name
-			}
-		}
-		return fine == members && leader != ""
-	})
-	if !healthy {
-		s.Fatalf("the cluster did not become healthy:\n%s", out)
-	}
-	return leader
+	s.must(s.Node(name).Start(cmd))
 }
 
 func (s *site) clientConfig(who string, members ...string) client.Config {
-	file := s.path("tenants", who+".token")
-	if who == "admin" {
-		file = s.path("admin.token")
-	}
 	if len(members) == 0 {
-		members = slices.Clone(s.members)
+		members = s.members
 	}
-	config := client.Config{CA: s.read(s.path("ca.pem")), Token: strings.TrimSpace(string(s.read(file)))}
-	for _, name := range members {
-		config.Coordinators = append(config.Coordinators, s.address(name, apiPort))
-	}
-	return config
+	return s.ClientConfig(who, members...)
 }
 
 // connect returns a client of a tenant or of "admin", which calls the named members, or else all.
 func (s *site) connect(who string, members ...string) *client.Client {
 	return s.connectWith(s.clientConfig(who, members...))
-}
-
-func (s *site) connectWith(config client.Config) *client.Client {
-	c, err := client.New(config)
-	s.must(err)
-	s.Cleanup(func() { _ = c.Close() })
-	return c
 }
 
 func (s *site) within(d time.Duration) context.Context {
@@ -275,37 +117,8 @@ func (s *site) register(c *client.Client, name string) client.Coflow {
 	return cf
 }
 
-// transfer moves flow 0 of a coflow from h0 to h1.
 func (s *site) transfer(ctx context.Context, c *client.Client, cf client.Coflow, text string) error {
-	from := c.OnHost(filepath.Join(s.home("h0"), "agent.sock"))
-	defer from.Close()
-	to := c.OnHost(filepath.Join(s.home("h1"), "agent.sock"))
-	defer to.Close()
-	w, err := from.Send(ctx, cf.Ticket, client.Flow{}, "h1")
-	if err != nil {
-		return err
-	}
-	r, err := to.Receive(ctx, cf.Ticket, client.Flow{})
-	if err != nil {
-		return err
-	}
-	sent := make(chan error, 1)
-	go func() {
-		_, err := io.WriteString(w, text)
-		sent <- errors.Join(err, w.Close())
-	}()
-	got, err := io.ReadAll(r)
-	if err == nil && string(got) != text {
-		err = fmt.Errorf("the receiver read %q to a clean end, and %q was sent", got, text)
-	}
-	return errors.Join(err, <-sent, r.Close())
+	return s.Transfer(ctx, c, cf.Ticket, text)
 }
 
-func eventually(limit time.Duration, holds func() bool) bool {
-	for deadline := time.Now().Add(limit); !holds(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			return false
-		}
-	}
-	return true
-}
+var eventually = cluster.Eventually
