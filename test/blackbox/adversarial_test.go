@@ -106,7 +106,7 @@ func TestAdversarialWorkloads(t *testing.T) {
 			if *fast {
 				r.capacity = fastPort
 			}
-			c := startCluster(t, r.terms, 5, t.TempDir())
+			c := startCluster(t, r.terms, 5)
 			exercise(c, r, s.rounds, rand.New(rand.NewPCG(*seed, 0)), func(l *load) {
 				l.floodPorts()
 				s.load(c, l)

@@ -16,7 +16,7 @@ func TestWritersThatResumeAfterTheirCoflowCompleted(t *testing.T) {
 	needStrainFlag(t)
 	t.Parallel()
 	r := &record{terms: terms{capacity: 100e6 / 8, slice: *slice, lease: 2 * time.Second, weights: weights}}
-	c := startCluster(t, r.terms, 3, t.TempDir())
+	c := startCluster(t, r.terms, 3)
 	random := rand.New(rand.NewPCG(*seed, 0))
 	var atSender, atReceiver []round
 	for range 12 {

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +20,6 @@ var (
 	fast     = flag.Bool("fast", false, "give TestPromises ports of 4 Gbps, on which clients share memory with their agents; it needs 12 cores")
 	seed     = flag.Uint64("seed", 1, "draw the load and the faults from this `number`")
 	slice    = flag.Float64("slice", 0.1, "the reserved `part` of every port")
-	keep     = flag.String("keep", "", "leave the cluster's files and logs in this new `directory`")
 	sabotage = flag.String("sabotage", "", "run this `command` of shufflefair behind the checks' back, to see them fire")
 )
 
@@ -46,13 +44,7 @@ func TestPromises(t *testing.T) {
 	if *fast {
 		r.capacity = fastPort
 	}
-	dir := *keep
-	if dir == "" {
-		dir = t.TempDir()
-	} else if err := os.Mkdir(dir, 0o700); err != nil {
-		t.Fatal(err)
-	}
-	c := startCluster(t, r.terms, hosts, dir)
+	c := startCluster(t, r.terms, hosts)
 	if *sabotage != "" {
 		c.must(strings.Fields(*sabotage)...)
 	}

@@ -1,31 +1,26 @@
 package blackbox
 
 import (
-	"encoding/json"
 	"fmt"
-	"log"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	lab "github.com/shufflefair/shufflefair/internal/lab/cluster"
 )
 
 // Each node has a loopback address of its own. A proxy listens on these ports, and the node itself on each port plus
 // proxyOffset.
 const (
-	apiPort     = 17400
-	raftPort    = apiPort + 1
-	agentsPort  = apiPort + 2
-	peersPort   = apiPort + 3
+	apiPort     = lab.APIPort
+	raftPort    = lab.RaftPort
+	agentsPort  = lab.AgentsPort
+	peersPort   = lab.PeersPort
 	proxyOffset = 100
 
 	serverPort    = 17600 // the one that tunnels may reach
@@ -33,26 +28,12 @@ const (
 	metricsPort   = 17602
 )
 
-// binaryPath is the shufflefair that TestMain has built.
-var binaryPath string
+func TestMain(m *testing.M) { os.Exit(lab.WithBinary(m.Run)) }
 
-// TestMain builds the binary before any test starts, so that no link step takes processor time from a running audit.
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "shufflefair-blackbox-")
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer os.RemoveAll(dir)
-	binaryPath = filepath.Join(dir, "shufflefair")
-	if out, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/shufflefair").CombinedOutput(); err != nil {
-		log.Panicf("building shufflefair: %v\n%s", err, out)
-	}
-	m.Run()
-}
-
-// A cluster is real processes, set up with the commands of docs/operations.md.
+// A cluster is real processes, set up with the commands of docs/operations.md, with a proxy before each listener.
 type cluster struct {
 	t                   *testing.T
+	site                *lab.Site
 	dir                 string
 	capacity            float64
 	coordinators, hosts []*node
@@ -60,46 +41,44 @@ type cluster struct {
 }
 
 type node struct {
-	t         *testing.T
-	name, ip  string
-	dir       string
-	arguments []string
-	ports     []int
-	starting  sync.Mutex               // held from before a process exists until it is in process
-	process   atomic.Pointer[exec.Cmd] // nil while it is meant to be down
-	exited    chan struct{}
+	*lab.Daemon
+	t        *testing.T
+	site     *lab.Site
+	name, ip string
+	dir      string
+	flags    []string
+	ports    []int
 }
 
-func (n *node) address(port int) string { return fmt.Sprintf("%s:%d", n.ip, port) }
+func (n *node) address(port int) string { return n.site.Address(n.name, port) }
 
-func startCluster(t *testing.T, terms terms, hosts int, dir string) *cluster {
-	c := &cluster{t: t, dir: filepath.Join(dir, "cluster"), capacity: terms.capacity}
+func startCluster(t *testing.T, terms terms, hosts int) *cluster {
+	flags := []string{"--tunnel-ports", fmt.Sprint(serverPort), "--capacity", fmt.Sprintf("%gMbps", terms.capacity*8/1e6)}
+	for tenant, weight := range terms.weights {
+		flags = append(flags, "--tenant", fmt.Sprint(tenant, "=", weight))
+	}
+	site := lab.NewSite(t, 3, hosts, flags...)
+	c := &cluster{t: t, site: site, dir: site.Path(), capacity: terms.capacity}
 	c.network = newNetwork(c.holder)
-	subnet := fmt.Sprintf("127.%d.%d", 100+rand.N(100), rand.N(256)) // not from the seed, so that runs can share a machine
-	describe := []string{"init", c.dir, "--tunnel-ports", fmt.Sprint(serverPort), "--capacity", fmt.Sprintf("%gMbps", terms.capacity*8/1e6)}
-	for i := range 3 {
-		n := c.newNode("coordinator", "coordinators", fmt.Sprint("c", i), fmt.Sprint(subnet, ".", 1+i),
-			map[string]int{"--listen-api": apiPort, "--listen-raft": raftPort, "--listen-agents": agentsPort})
-		c.coordinators = append(c.coordinators, n)
-		describe = append(describe, "--coordinator", n.name+"="+n.address(apiPort))
+	for _, name := range lab.MemberNames(3) {
+		c.coordinators = append(c.coordinators, c.newNode(name, map[string]int{"--listen-api": apiPort, "--listen-raft": raftPort, "--listen-agents": agentsPort}))
 	}
 	for i := range hosts {
-		n := c.newNode("agent", "hosts", hostName(i), fmt.Sprint(subnet, ".", 10+i), map[string]int{"--listen": peersPort})
-		n.arguments = append(n.arguments, "--listen-metrics", n.address(metricsPort))
+		n := c.newNode(hostName(i), map[string]int{"--listen": peersPort})
+		n.flags = append(n.flags, "--listen-metrics", n.address(metricsPort))
 		c.hosts = append(c.hosts, n)
-		describe = append(describe, "--host", n.name+"="+n.address(peersPort))
 	}
-	for tenant, weight := range terms.weights {
-		describe = append(describe, "--tenant", fmt.Sprint(tenant, "=", weight))
-	}
-	c.must(describe...)
 	c.separateTunnelAPIs()
 	for _, n := range c.nodes() {
 		for _, port := range n.ports {
 			c.network.forward(t, n.name, n.address(port), n.address(port+proxyOffset))
 		}
 		n.start()
-		t.Cleanup(n.kill)
+		t.Cleanup(func() {
+			if n.kill(); n.Err() != nil {
+				t.Error(n.Err())
+			}
+		})
 	}
 	c.must("doctor", "--wait", "20s")
 	c.must("settings", "--scale", fmt.Sprint(25e9/8/terms.capacity), "--slice", fmt.Sprint(terms.slice), "--lease", terms.lease.String(),
@@ -107,13 +86,12 @@ func startCluster(t *testing.T, terms terms, hosts int, dir string) *cluster {
 	return c
 }
 
-func hostName(i int) string { return fmt.Sprint("h", i) }
+var hostName = lab.HostName
 
-func (c *cluster) newNode(command, folder, name, ip string, listeners map[string]int) *node {
-	n := &node{t: c.t, name: name, ip: ip, dir: filepath.Join(c.dir, folder, name)}
-	n.arguments = []string{binaryPath, command, "--config", filepath.Join(n.dir, "shufflefair.toml")}
+func (c *cluster) newNode(name string, listeners map[string]int) *node {
+	n := &node{Daemon: c.site.Node(name), t: c.t, site: c.site, name: name, ip: c.site.IP(name), dir: c.site.Home(name)}
 	for flag, port := range listeners {
-		n.arguments = append(n.arguments, flag, n.address(port+proxyOffset))
+		n.flags = append(n.flags, flag, n.address(port+proxyOffset))
 		n.ports = append(n.ports, port)
 	}
 	return n
@@ -135,56 +113,22 @@ func (c *cluster) nodes() []*node { return slices.Concat(c.coordinators, c.hosts
 // holder names the node that has a socket open. Clients have no name, so no cut applies to them.
 func (c *cluster) holder(socket string) string {
 	for _, n := range c.nodes() {
-		// A process can dial before start has noted it, and no cut would ever apply to a connection of nobody's.
-		n.starting.Lock()
-		p := n.process.Load()
-		n.starting.Unlock()
-		if p != nil && holds(p.Process.Pid, socket) {
+		if pid := n.PID(); pid != 0 && holds(pid, socket) {
 			return n.name
 		}
 	}
 	return ""
 }
 
-// command runs the binary as the administrator.
-func (c *cluster) command(arguments ...string) *exec.Cmd {
-	cmd := exec.Command(binaryPath, arguments...)
-	cmd.Env = []string{"SHUFFLEFAIR_CONFIG=" + filepath.Join(c.dir, "shufflefair.toml"), "SHUFFLEFAIR_TOKEN_FILE=" + filepath.Join(c.dir, "admin.token")}
-	return cmd
-}
+func (c *cluster) command(arguments ...string) *exec.Cmd { return c.site.Command(arguments...) }
 
-func (c *cluster) must(arguments ...string) {
-	if out, err := c.command(arguments...).CombinedOutput(); err != nil {
-		c.t.Fatalf("shufflefair %s: %v\n%s", strings.Join(arguments, " "), err, out)
-	}
-}
+func (c *cluster) must(arguments ...string) { c.site.Do(arguments...) }
 
 // settle waits until no member shows a problem, as the runbook asks between faults, and returns the leader first.
 func (c *cluster) settle() []*node {
-	var out []byte
-	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		var list struct {
-			Members []struct{ Name, Role, Problem string }
-		}
-		out, _ = c.command("member", "list", "--json", "--timeout", "5s").Output()
-		if json.Unmarshal(out, &list) != nil {
-			continue
-		}
-		var leaders, followers []*node
-		for _, m := range list.Members {
-			n := c.coordinators[slices.IndexFunc(c.coordinators, func(n *node) bool { return n.name == m.Name })]
-			if m.Problem == "" && m.Role == "leader" {
-				leaders = append(leaders, n)
-			} else if m.Problem == "" {
-				followers = append(followers, n)
-			}
-		}
-		if len(leaders) == 1 && len(followers) == len(c.coordinators)-1 {
-			return append(leaders, followers...)
-		}
-	}
-	c.t.Fatalf("the coordinators did not come back by themselves:\n%s", out)
-	return nil
+	leader := c.site.AwaitHealth(len(c.coordinators))
+	at := slices.IndexFunc(c.coordinators, func(n *node) bool { return n.name == leader })
+	return slices.Concat(c.coordinators[at:at+1], c.coordinators[:at], c.coordinators[at+1:])
 }
 
 // A tenant has one client for the coordinators, and one on each host.
@@ -194,25 +138,10 @@ type tenant struct {
 }
 
 func (c *cluster) connect(name string) tenant {
-	read := func(path string) []byte {
-		content, err := os.ReadFile(filepath.Join(c.dir, path))
-		if err != nil {
-			c.t.Fatal(err)
-		}
-		return content
-	}
-	config := client.Config{CA: read("ca.pem"), Token: strings.TrimSpace(string(read("tenants/" + name + ".token")))}
-	for _, n := range c.coordinators {
-		config.Coordinators = append(config.Coordinators, n.address(apiPort))
-	}
-	root, err := client.New(config)
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	c.t.Cleanup(func() { root.Close() })
+	root := c.site.Connect(c.site.ClientConfig(name, lab.MemberNames(len(c.coordinators))...))
 	clients := tenant{root, map[string]*client.Client{}}
 	for _, n := range c.hosts {
-		clients.on[n.name] = root.OnHost(filepath.Join(n.dir, "agent.sock"))
+		clients.on[n.name] = root.OnHost(c.site.Socket(n.name))
 	}
 	return clients
 }
@@ -223,39 +152,11 @@ func (n *node) must(err error) {
 	}
 }
 
-func (n *node) start() {
-	output, err := os.OpenFile(filepath.Join(n.dir, "log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	n.must(err)
-	defer output.Close()
-	p := exec.Command(n.arguments[0], n.arguments[1:]...)
-	p.Stderr = output
-	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	n.starting.Lock()
-	defer n.starting.Unlock()
-	n.must(p.Start())
-	n.process.Store(p)
-	exited := make(chan struct{})
-	n.exited = exited
-	go func() {
-		defer close(exited)
-		if err := p.Wait(); n.process.Load() == p {
-			text, _ := os.ReadFile(filepath.Join(n.dir, "log"))
-			n.t.Errorf("%s stopped unasked (%v):\n%s", n.name, err, text[max(0, len(text)-4000):])
-		}
-	}()
-}
-
-func (n *node) signal(s syscall.Signal) { n.must(n.process.Load().Process.Signal(s)) }
-func (n *node) pause()                  { n.signal(syscall.SIGSTOP) }
-func (n *node) resume()                 { n.signal(syscall.SIGCONT) }
-func (n *node) kill()                   { n.stop(syscall.SIGKILL) }
-
-func (n *node) stop(s syscall.Signal) {
-	if p := n.process.Swap(nil); p != nil {
-		p.Process.Signal(s)
-		<-n.exited
-	}
-}
+func (n *node) start()                { n.site.Start(n.name, n.flags...) }
+func (n *node) pause()                { n.Signal(syscall.SIGSTOP) }
+func (n *node) resume()               { n.Resume() }
+func (n *node) kill()                 { n.Kill() }
+func (n *node) stop(s syscall.Signal) { n.End(s) }
 
 func (n *node) wipe() {
 	data := filepath.Join(n.dir, "data")
@@ -280,8 +181,8 @@ func (n *node) reboot() {
 
 // saveDisk copies the disk of a running node, for rewind.
 func (n *node) saveDisk() {
-	n.pause()
-	defer n.resume()
+	n.Pause()
+	defer n.Resume()
 	n.copy("data", "old")
 }
 

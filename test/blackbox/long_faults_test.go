@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	lab "github.com/shufflefair/shufflefair/internal/lab/cluster"
 )
 
 // skipIfShort is testenv.Long, which a black-box test may not import.
@@ -101,7 +102,7 @@ func TestACoflowWithTooManyFlowsFailsAlone(t *testing.T) {
 // launch starts a command as the tenant etl on a host.
 func (x trial) launch(host *node, arguments ...string) *exec.Cmd {
 	arguments = append(arguments, "--config", filepath.Join(host.dir, "shufflefair.toml"), "--token-file", filepath.Join(x.dir, "tenants/etl.token"))
-	cmd := exec.CommandContext(x.ctx, binaryPath, arguments...)
+	cmd := exec.CommandContext(x.ctx, lab.Binary(), arguments...)
 	host.must(cmd.Start())
 	return cmd
 }

@@ -22,7 +22,7 @@ func TestATenantWithOnlyANoisyHost(t *testing.T) {
 	t.Parallel()
 	r := &record{terms: terms{capacity: 100e6 / 8, slice: *slice, lease: 2 * time.Second, weights: maps.Clone(weights)}}
 	r.weights["lodger"] = 4
-	c := startCluster(t, r.terms, 6, t.TempDir())
+	c := startCluster(t, r.terms, 6)
 	exercise(c, r, []round{{[]string{"kill-all", "noisy-host"}, 65 * time.Second, "h1"}}, rand.New(rand.NewPCG(*seed, 0)), func(l *load) {
 		l.start()
 		l.workers.Go(func() { l.newJob("lodger", nil).giant([2]int{1, 0}) })
@@ -58,7 +58,7 @@ func needRealTime(t *testing.T) {
 func preempt(stops, runs time.Duration) func(target) func() {
 	return func(x target) func() {
 		core := nextCore(x.t)
-		x.host.must(exec.Command("taskset", "-apc", core, fmt.Sprint(x.host.process.Load().Process.Pid)).Run())
+		x.host.must(exec.Command("taskset", "-apc", core, fmt.Sprint(x.host.PID())).Run())
 		began := time.Now()
 		endHog := x.script(core, "--fifo", "1", hog, stops.Microseconds(), runs.Seconds())
 		endStopCounter := x.script(core, "--other", "0", stopCounter, stops.Microseconds()*9/10)

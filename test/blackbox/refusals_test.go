@@ -25,7 +25,7 @@ func newTrialAt(t *testing.T, capacity float64, limit time.Duration) trial {
 }
 
 func newTrialOf(t *testing.T, capacity float64, hosts int, limit time.Duration) trial {
-	c := startCluster(t, terms{capacity: capacity, slice: 0.1, lease: 2 * time.Second, weights: weights}, hosts, t.TempDir())
+	c := startCluster(t, terms{capacity: capacity, slice: 0.1, lease: 2 * time.Second, weights: weights}, hosts)
 	ctx, stop := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(stop)
 	return trial{c, c.connect("etl"), ctx}

@@ -35,7 +35,7 @@ func sharedRegions(pid int) (regions map[[2]int64]bool) {
 
 func (c *cluster) requireSharing(hosts ...*node) {
 	for _, n := range hosts {
-		if len(sharedRegions(n.process.Load().Process.Pid)) == 0 {
+		if len(sharedRegions(n.PID())) == 0 {
 			c.t.Errorf("%s shares no memory with its clients, so this is no evidence for that path", n.name)
 		}
 	}

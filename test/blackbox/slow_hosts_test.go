@@ -27,7 +27,7 @@ func auditUnder(t *testing.T, capacity float64, rounds []round, start func(*load
 	needStrainFlag(t)
 	t.Parallel()
 	r := &record{terms: terms{capacity: capacity, slice: *slice, lease: 2 * time.Second, weights: weights}}
-	c := startCluster(t, r.terms, 6, t.TempDir())
+	c := startCluster(t, r.terms, 6)
 	braking := map[string]float64{}
 	exercise(c, r, rounds, rand.New(rand.NewPCG(*seed, 0)), func(l *load) {
 		start(l)
