@@ -5,6 +5,7 @@ package scale
 
 import (
 	"encoding/json"
+	"flag"
 	"io"
 	"net/http"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -31,33 +33,34 @@ type dev struct {
 	Coordinators, Hosts []node
 }
 
-// binary builds shufflefair, unless SHUFFLEFAIR_BINARY names it.
-func binary(t *testing.T) string {
-	testenv.Long(t)
-	if path := os.Getenv("SHUFFLEFAIR_BINARY"); path != "" {
-		return path
+func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		os.Exit(m.Run())
 	}
-	path := filepath.Join(t.TempDir(), "shufflefair")
-	if out, err := exec.Command("go", "build", "-o", path, "../../cmd/shufflefair").CombinedOutput(); err != nil {
-		t.Fatalf("building shufflefair: %v\n%s", err, out)
-	}
-	return path
+	os.Exit(cluster.WithBinary(m.Run))
 }
 
 func startDev(t *testing.T, flags ...string) *dev {
-	path := binary(t)
+	testenv.Long(t)
 	parent, err := os.MkdirTemp("", "sf") // short, for the sockets' sake
 	d := &dev{T: t, dir: filepath.Join(parent, "c")}
 	d.must(err)
-	t.Cleanup(func() { _ = os.RemoveAll(parent) })
-	cmd := exec.Command(path, append([]string{"dev", "--json", "--dir", d.dir}, flags...)...)
+	t.Cleanup(func() {
+		logs := map[string]string{}
+		files, _ := filepath.Glob(filepath.Join(d.dir, "*", "*", cluster.LogName))
+		for _, file := range files {
+			logs[filepath.Base(filepath.Dir(file))] = file
+		}
+		cluster.KeepLogs(t, logs)
+		_ = os.RemoveAll(parent)
+	})
+	cmd := exec.Command(cluster.Binary(), append([]string{"dev", "--json", "--dir", d.dir}, flags...)...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	out, err := cmd.StdoutPipe()
 	d.must(err)
 	d.must(cmd.Start())
 	t.Cleanup(func() { _ = cmd.Process.Signal(syscall.SIGTERM); _ = cmd.Wait() })
 	d.must(json.NewDecoder(out).Decode(d))
-	t.Log("the cluster is in", d.dir)
 	return d
 }
 
