@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -37,7 +39,10 @@ func (s site) join(tokenFile, dir, name, address string) error {
 }
 
 func (s site) startAgent(dir string, flags ...string) (stop func()) {
-	return s.daemon(append([]string{"agent", "--config", filepath.Join(string(s.Layout), dir, "shufflefair.toml")}, flags...)...)
+	home := filepath.Join(string(s.Layout), dir)
+	agent := &cluster.Daemon{Name: dir, LogFile: filepath.Join(home, cluster.LogName)}
+	agent.StartForTest(s.t, exec.Command(cluster.Binary(), append([]string{"agent", "--config", filepath.Join(home, "shufflefair.toml")}, flags...)...))
+	return agent.Kill
 }
 
 func (s site) host(name string) *apiv1.Host {
@@ -61,12 +66,11 @@ func (s site) awaitLive(name string) {
 	time.Sleep(time.Second) // for the directory to reach every agent
 }
 
-// machine draws a loopback address that stands for one.
-func machine() string {
-	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), 100+rand.N(150), 1+rand.N(250))
-}
+// machine returns a new loopback address that stands for one.
+func (s site) machine() string { return s.SpareAddress(int(s.machines.Add(1))) }
 
-func freePort() int { return 10_000 + rand.N(20_000) }
+// serverPort is free on each of a site's addresses.
+const serverPort = 8080
 
 // serve answers each connection with a name, and then echoes.
 func (s site) serve(name, machine string, port int) {
@@ -84,8 +88,8 @@ func (s site) serve(name, machine string, port int) {
 	}()
 }
 
-// relay is what any user of a machine can run there.
-func (s site) relay(from, to string) {
+// relay is what any user of a machine can run there. It returns the address at which it listens.
+func (s site) relay(from, to string) string {
 	listener, err := net.Listen("tcp", from)
 	check(s.t, err)
 	s.t.Cleanup(func() { listener.Close() })
@@ -97,6 +101,7 @@ func (s site) relay(from, to string) {
 			}
 		}
 	}()
+	return listener.Addr().String()
 }
 
 // annReaches says whose server answers a tunnel of ann's.
@@ -124,7 +129,7 @@ func publicKeyAt(t *testing.T, address string) (key []byte) {
 func TestAJoinTokenCannotChangeALiveHost(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
-	hers, his, port := machine(), machine(), freePort()
+	hers, his, port := s.machine(), s.machine(), serverPort
 	first, _ := s.invite()
 	check(t, s.join(first, "v", "victim", hers+":7403"))
 	s.startAgent("v")
@@ -137,7 +142,7 @@ func TestAJoinTokenCannotChangeALiveHost(t *testing.T) {
 
 	file, token := s.invite()
 	_, err := client.Service(s.Admin.As(token), apiv1.NewEnrolmentServiceClient).Join(t.Context(), &apiv1.JoinRequest{
-		Name: "victim", Key: publicKeyAt(t, hers+":7403"), Address: machine() + ":9", CapacityMbps: 1,
+		Name: "victim", Key: publicKeyAt(t, hers+":7403"), Address: s.machine() + ":9", CapacityMbps: 1,
 	})
 	if h := s.host("victim"); h.Address != hers+":7403" || h.CapacityMbps != 100 {
 		t.Errorf("the join answered %v, and the victim is now at %s with %g Mbps", err, h.Address, h.CapacityMbps)
@@ -156,12 +161,13 @@ func TestAJoinTokenCannotChangeALiveHost(t *testing.T) {
 func TestAJoinTokenCannotTakeAnotherMachinesDNSName(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
-	his, port := machine(), freePort()
+	hers, his, port := s.machine(), s.machine(), serverPort
 	file, _ := s.invite()
-	check(t, s.join(file, "v", "victim", fmt.Sprint("127.0.0.1:", freePort())))
-	s.startAgent("v")
+	// Every test shares 127.0.0.1, so only a relay listens there, on a port that the kernel picks.
+	check(t, s.join(file, "v", "victim", s.relay("127.0.0.1:0", hers+":7403")))
+	s.startAgent("v", "--listen", hers+":7403")
 	s.awaitLive("victim")
-	s.serve("the real server", "127.0.0.1", port)
+	s.serve("the real server", hers, port)
 	s.serve("the thief", his, port)
 	if got := s.annReaches("localhost", port); got != "the real server" {
 		t.Fatalf("before the attack, ann reached %q", got)
@@ -184,7 +190,7 @@ func TestAJoinTokenCannotTakeAnotherMachinesDNSName(t *testing.T) {
 func TestAJoinTokenCannotEvictAHostWhoseAgentRestarts(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
-	hers, his, port := machine(), machine(), freePort()
+	hers, his, port := s.machine(), s.machine(), serverPort
 	file, _ := s.invite()
 	check(t, s.join(file, "v", "victim", hers+":7403"))
 	stop := s.startAgent("v")
@@ -193,7 +199,7 @@ func TestAJoinTokenCannotEvictAHostWhoseAgentRestarts(t *testing.T) {
 	s.serve("the real server", hers, port)
 	s.serve("the thief", his, port)
 	if s.join(file, "s", "squatter", hers+":7403") == nil {
-		s.startAgent("s", "--listen", machine()+":7403")
+		s.startAgent("s", "--listen", s.machine()+":7403")
 		s.awaitLive("squatter")
 	}
 
@@ -214,7 +220,7 @@ func TestAStrangerKeepsNoHostFromJoining(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	file, _ := s.invite()
-	check(t, s.join(file, "a", "before", machine()+":7403"))
+	check(t, s.join(file, "a", "before", s.machine()+":7403"))
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	seen, err := client.Service(s.Admin, apiv1.NewCoflowServiceClient).WatchLeader(ctx, &apiv1.WatchLeaderRequest{})
@@ -231,7 +237,7 @@ func TestAStrangerKeepsNoHostFromJoining(t *testing.T) {
 	check(t, err)
 	time.Sleep(time.Second)
 	began := time.Now()
-	if err := s.join(file, "b", "during", machine()+":7403"); err != nil || time.Since(began) > 5*time.Second {
+	if err := s.join(file, "b", "during", s.machine()+":7403"); err != nil || time.Since(began) > 5*time.Second {
 		t.Errorf("after %d kB from a stranger, the join took %v and ended with error %v", len(watches)/1000, time.Since(began).Round(time.Second), err)
 	}
 }

@@ -9,16 +9,13 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -31,33 +28,19 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// built names the binary in the environment, so that a test which runs in a process of its own need not build it again.
-const built = "HOSTILE_SHUFFLEFAIR"
-
-// TestMain builds the binary that the nodes run. A copy of the test's own might hold the race detector, whose memory
-// would count as the node's.
 func TestMain(m *testing.M) {
 	cluster.RunChild()
-	flag.Parse()
-	if os.Getenv(built) == "" && !testing.Short() {
-		dir, err := os.MkdirTemp("", "shufflefair-hostile-")
-		if err != nil {
-			log.Fatal(err)
-		}
-		defer os.RemoveAll(dir)
-		path := filepath.Join(dir, "shufflefair")
-		if out, err := exec.Command("go", "build", "-o", path, "../../cmd/shufflefair").CombinedOutput(); err != nil {
-			log.Panicf("building shufflefair: %v\n%s", err, out)
-		}
-		os.Setenv(built, path)
+	if flag.Parse(); testing.Short() {
+		os.Exit(m.Run())
 	}
-	m.Run()
+	os.Exit(cluster.WithBinary(m.Run))
 }
 
 // A site is a cluster in which tenant ann is honest, and tenant bob is not.
 type site struct {
 	*cluster.Cluster
-	t *testing.T
+	t        *testing.T
+	machines *atomic.Int32 // the spare addresses that have been given out
 }
 
 func newSite(t *testing.T, members, hosts int, capacity coflow.Rate) site {
@@ -66,9 +49,9 @@ func newSite(t *testing.T, members, hosts int, capacity coflow.Rate) site {
 
 func newSiteWith(t *testing.T, members, hosts int, capacity coflow.Rate, edit func(*config.Cluster)) site {
 	testenv.Long(t)
-	return site{t: t, Cluster: cluster.ForTest(t, cluster.Options{
+	return site{t: t, machines: new(atomic.Int32), Cluster: cluster.ForTest(t, cluster.Options{
 		Hosts: hosts, Members: members, Capacity: capacity, Tenants: []config.Tenant{{Name: "ann", Weight: 1}, {Name: "bob", Weight: 1}},
-		Executable: func(string) string { return os.Getenv(built) },
+		Executable: func(string) string { return cluster.Binary() },
 		Edit: func(c *config.Cluster) {
 			c.TunnelPorts = config.Ports{{First: 1024, Last: 65535}}
 			edit(c)
@@ -110,20 +93,6 @@ func (s site) admin(line string) string {
 	out, err := s.try(s.Layout.AdminToken(), line)
 	check(s.t, err)
 	return out
-}
-
-// daemon starts shufflefair as a process, and returns how to stop it.
-func (s site) daemon(args ...string) (stop func()) {
-	cmd := exec.Command(os.Getenv(built), args...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{}
-	cluster.DieWithParent(cmd.SysProcAttr)
-	check(s.t, cmd.Start())
-	stop = func() {
-		_ = cmd.Process.Kill()
-		_ = cmd.Wait()
-	}
-	s.t.Cleanup(stop)
-	return stop
 }
 
 func (s site) register(tenant string) client.Coflow {

@@ -56,7 +56,7 @@ func echo(conn net.Conn, n int) int64 {
 // X8a. A thief uses a leaked token once. The operator then does all that docs/security.md says.
 func TestALeakedTokenLeavesNothingBehindOnceRevoked(t *testing.T) {
 	t.Parallel()
-	s, port := newSite(t, 1, 2, 100*coflow.Mbps), freePort()
+	s, port := newSite(t, 1, 2, 100*coflow.Mbps), serverPort
 	s.serve("server", s.TunnelTarget(1), port)
 	leaked := s.admin("token create --tenant ann")
 	ticket, err := s.Admin.As(leaked).StandingTicket(t.Context())
@@ -75,7 +75,7 @@ func TestALeakedTokenLeavesNothingBehindOnceRevoked(t *testing.T) {
 // X8b. Bob has a tunnel on his standing ticket when he is removed.
 func TestARemovedTenantsTunnelEnds(t *testing.T) {
 	t.Parallel()
-	s, port := newSite(t, 1, 2, 100*coflow.Mbps), freePort()
+	s, port := newSite(t, 1, 2, 100*coflow.Mbps), serverPort
 	s.serve("server", s.TunnelTarget(1), port)
 	ticket, err := s.Client("bob", 0).StandingTicket(t.Context())
 	check(t, err)
@@ -179,7 +179,7 @@ func TestProvisionalTicketsDoNotEscapeAdmission(t *testing.T) {
 // As X8a, with a tunnel that is open already. One that ann opened with another token must go on.
 func TestARevokedTokensTunnelEndsAndNoOther(t *testing.T) {
 	t.Parallel()
-	s, port := newSite(t, 1, 2, 100*coflow.Mbps), freePort()
+	s, port := newSite(t, 1, 2, 100*coflow.Mbps), serverPort
 	s.serve("server", s.TunnelTarget(1), port)
 	open := func(c *client.Client) net.Conn {
 		ticket, err := c.StandingTicket(t.Context())
