@@ -3,6 +3,7 @@ package streams_test
 
 import (
 	"context"
+	"flag"
 	"io"
 	"os"
 	"testing"
@@ -24,7 +25,10 @@ func TestMain(m *testing.M) {
 	if os.Getenv(asBinary) != "" {
 		os.Exit(cli.Main())
 	}
-	os.Exit(m.Run())
+	if flag.Parse(); testing.Short() {
+		os.Exit(m.Run())
+	}
+	os.Exit(cluster.WithBinary(m.Run))
 }
 
 // A site has two hosts, one coordinator, and the tenants ann and bob.

@@ -4,9 +4,8 @@ package shaped_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,7 +25,10 @@ var isolation error
 func TestMain(m *testing.M) {
 	cluster.RunChild()
 	isolation = netns.Isolate()
-	os.Exit(m.Run())
+	if flag.Parse(); testing.Short() {
+		os.Exit(m.Run())
+	}
+	os.Exit(cluster.WithBinary(m.Run))
 }
 
 func must[T any](v T, err error) T {
@@ -36,15 +38,9 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// released builds the program for the nodes. Under the race detector a flood would starve them of processor time, and
+// released is the program for the nodes. Under the race detector a flood would starve them of processor time, and
 // these tests are about the link.
-func released(t *testing.T) func(node string) string {
-	program := filepath.Join(t.TempDir(), "shufflefair")
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", program, "../../../cmd/shufflefair").CombinedOutput(); err != nil {
-		t.Fatalf("building shufflefair: %v\n%s", err, out)
-	}
-	return func(string) string { return program }
-}
+func released(string) string { return cluster.Binary() }
 
 // Bob opens flows and aborts them at once, by the public client. He never writes a byte. Ann has one endless flow between
 // the same hosts, and is the only tenant that is backlogged.
@@ -53,7 +49,7 @@ func TestOneTenantsAbortsDoNotStopAnothersFlow(t *testing.T) {
 	if errors.Is(isolation, netns.ErrUnavailable) {
 		testenv.Missing(t, isolation)
 	}
-	program := released(t)
+	program := released
 	const port, length = 100 * coflow.Mbps, 20 * time.Second
 	for name, c := range map[string]struct {
 		eachMillisecond int

@@ -29,7 +29,7 @@ func TestOneTenantsTinyFramesDoNotStopAnothersFlow(t *testing.T) {
 	t.Cleanup(func() { network.Close() })
 	s := cluster.ForTest(t, cluster.Options{
 		Hosts: 2, Members: 1, Capacity: port, Network: network, Tenants: []config.Tenant{{Name: "ann", Weight: 1}, {Name: "bob", Weight: 1}},
-		Executable: released(t),
+		Executable: released,
 	})
 	var running sync.WaitGroup
 	defer running.Wait()
