@@ -75,7 +75,8 @@ func startCluster(t *testing.T, terms terms, hosts int) *cluster {
 		}
 		n.start()
 		t.Cleanup(func() {
-			if n.kill(); n.Err() != nil {
+			n.kill()
+			if n.Err() != nil {
 				t.Error(n.Err())
 			}
 		})

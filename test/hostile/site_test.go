@@ -30,7 +30,8 @@ import (
 
 func TestMain(m *testing.M) {
 	cluster.RunChild()
-	if flag.Parse(); testing.Short() {
+	flag.Parse()
+	if testing.Short() {
 		os.Exit(m.Run())
 	}
 	os.Exit(cluster.WithBinary(m.Run))

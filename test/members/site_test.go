@@ -21,7 +21,8 @@ import (
 const apiPort, raftPort, agentsPort, peersPort = cluster.APIPort, cluster.RaftPort, cluster.AgentsPort, cluster.PeersPort
 
 func TestMain(m *testing.M) {
-	if flag.Parse(); testing.Short() {
+	flag.Parse()
+	if testing.Short() {
 		os.Exit(m.Run())
 	}
 	os.Exit(cluster.WithBinary(m.Run))

@@ -34,7 +34,8 @@ type dev struct {
 }
 
 func TestMain(m *testing.M) {
-	if flag.Parse(); testing.Short() {
+	flag.Parse()
+	if testing.Short() {
 		os.Exit(m.Run())
 	}
 	os.Exit(cluster.WithBinary(m.Run))

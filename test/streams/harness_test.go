@@ -25,7 +25,8 @@ func TestMain(m *testing.M) {
 	if os.Getenv(asBinary) != "" {
 		os.Exit(cli.Main())
 	}
-	if flag.Parse(); testing.Short() {
+	flag.Parse()
+	if testing.Short() {
 		os.Exit(m.Run())
 	}
 	os.Exit(cluster.WithBinary(m.Run))

@@ -75,7 +75,8 @@ func (d *Daemon) supervise(cmd *exec.Cmd, child *incarnation, started chan<- err
 		d.pin()
 	}
 	err := cmd.Start()
-	if started <- err; err != nil {
+	started <- err
+	if err != nil {
 		return
 	}
 	if err := cmd.Wait(); !child.dismissed.Load() && (err != nil || !d.mayLeave) {

@@ -25,7 +25,8 @@ var isolation error
 func TestMain(m *testing.M) {
 	cluster.RunChild()
 	isolation = netns.Isolate()
-	if flag.Parse(); testing.Short() {
+	flag.Parse()
+	if testing.Short() {
 		os.Exit(m.Run())
 	}
 	os.Exit(cluster.WithBinary(m.Run))
