@@ -55,9 +55,8 @@ type router struct {
 	watchers  sync.WaitGroup
 
 	generations     *generations
-	adminGeneration atomic.Uint64          // the last that a leader has named; see apiv1.GenerationHeader
-	growth          atomic.Pointer[string] // see apiv1.WatchLeaderRequest
-	pendingCommits  sync.Map               // from the ID of each provisional coflow to its *redemption
+	adminGeneration atomic.Uint64 // the last that a leader has named; see apiv1.GenerationHeader
+	pendingCommits  sync.Map      // from the ID of each provisional coflow to its *redemption
 
 	mu         sync.Mutex
 	changed    chan struct{} // closed and replaced whenever a member's view changes
@@ -92,7 +91,6 @@ func newRouter(config Config) (*router, error) {
 		config.Dial = (&net.Dialer{Timeout: keepAlive}).DialContext
 	}
 	r := &router{config: config, tlsConfig: tlsConfig, changed: make(chan struct{}), generations: newGenerations()}
-	r.growth.Store(new(string))
 	r.streams = &http.Transport{DialContext: config.Dial, TLSClientConfig: tlsConfig.Clone(), ForceAttemptHTTP2: true}
 	r.tlsConfig.NextProtos = []string{rpc.Protocol}
 	r.ctx, r.stop = context.WithCancel(context.Background())
@@ -122,9 +120,8 @@ func (r *router) watch(m *member) {
 		if to.conn == nil || to.conn.Broken() {
 			to.conn, err = r.connect(m.address)
 		}
-		shown := r.growth.Load()
 		if err == nil {
-			answer, err = api.WatchLeader(context.WithValue(r.ctx, routeKey{}, to), &apiv1.WatchLeaderRequest{Known: known, Growth: *shown})
+			answer, err = api.WatchLeader(context.WithValue(r.ctx, routeKey{}, to), &apiv1.WatchLeaderRequest{Known: known})
 		}
 		known = nil
 		if err == nil {
@@ -132,11 +129,6 @@ func (r *router) watch(m *member) {
 		}
 		if err == nil {
 			known = answer.Leadership
-			if answer.Growth != "" {
-				r.growth.Store(&answer.Growth)
-			} else if known.GetLeading() { // It has seen the proof, so the cluster has shrunk since.
-				r.growth.CompareAndSwap(shown, new(string))
-			}
 		}
 		r.updateView(m, to.conn, known, err)
 		if err == nil {

@@ -62,9 +62,7 @@ func (n *Node) checkGrowth(self Answer, heard []Answer, h horizon) error {
 	if len(unsure) < Majority(len(voters)) {
 		return nil
 	}
-	outsiders := slices.DeleteFunc(slices.Clone(n.cfg.Members), func(m Member) bool {
-		return Includes(voters, m.Name) || Includes(n.memo.Removed, m.Name)
-	})
+	outsiders := n.outsiders(voters)
 	alone := len(voters) == 1
 	if n.log.state.Vote != Refounded && (alone || 2*Majority(len(voters)) < len(voters)+len(outsiders)) {
 		silent := slices.DeleteFunc(outsiders, func(m Member) bool { return m.Name == self.Name || answerOf(heard, m.Name) != nil })
@@ -79,6 +77,20 @@ func (n *Node) checkGrowth(self Answer, heard []Answer, h horizon) error {
 	}
 	return nil
 }
+
+// outsiders returns the configured members that may have joined the voters since.
+func (n *Node) outsiders(voters []Member) []Member {
+	return slices.DeleteFunc(slices.Clone(n.cfg.Members), func(m Member) bool {
+		return Includes(voters, m.Name) || Includes(n.memo.Removed, m.Name)
+	})
+}
+
+// MayStartAlone reports whether a member with this one's disk, memo and configuration would start without hearing from another.
+func (n *Node) MayStartAlone() bool {
+	return isOnlyVoter(n.cfg.Self.Name, n.log.latest) && len(n.outsiders(n.log.latest.Voters)) == 0
+}
+
+func isOnlyVoter(name string, r Roster) bool { return len(r.Voters) == 1 && r.Voters[0].Name == name }
 
 // A loneStart is where a member stood when it began a run as the only voter.
 type loneStart struct {
@@ -124,9 +136,18 @@ func (n *Node) Disowned() error { return n.disowned }
 func withoutStrays(self Answer, heard []Answer) []Answer {
 	all := append(slices.Clone(heard), self)
 	return slices.DeleteFunc(heard, func(a Answer) bool {
-		alone := len(a.Latest.Voters) == 1 && a.Latest.Voters[0].Name == a.Name
-		return alone && slices.ContainsFunc(all, func(other Answer) bool {
+		return isOnlyVoter(a.Name, a.Latest) && slices.ContainsFunc(all, func(other Answer) bool {
 			return other.RosterIndex > a.Latest.Index && (a.CaughtUp || other.Last.Before(a.Last))
 		})
 	})
+}
+
+// checkStrayed returns an error if the answers show that this member is such a one, from an earlier run.
+func (n *Node) checkStrayed(self Answer, heard []Answer) error {
+	for _, other := range heard {
+		if isOnlyVoter(self.Name, self.Latest) && other.RosterIndex > self.Latest.Index && !self.Last.Before(other.Last) && !n.cfg.TrustDisk {
+			return fmt.Errorf("%s knows of more members", other.Name)
+		}
+	}
+	return nil
 }

@@ -112,6 +112,10 @@ func (n *Node) recover() {
 		g.origin, g.horizon = origin, nil
 	}
 	heard := withoutStrays(self, within(origin, self.Name, all))
+	if err := n.checkStrayed(self, heard); err != nil {
+		n.Disown(err)
+		return
+	}
 	if err := n.checkDisplaced(self, heard); err != nil {
 		g.horizon, g.waiting = nil, err
 		return
@@ -259,9 +263,13 @@ func (n *Node) fetch(heard []Answer) {
 	}
 	g.fetchAt = n.now + g.fetchTimeout
 	g.fetchTimeout = min(2*g.fetchTimeout, maxFetchTimeout)
+	after := n.log.position(n.log.state.Commit)
+	if isOnlyVoter(n.cfg.Self.Name, n.log.latest) { // It may have gone on alone, in a term that the cluster has had too.
+		after = Position{}
+	}
 	for _, m := range g.members { // A member may be known by more than one address.
 		if m.Name == source.Name {
-			n.send(m, Message{Fetch: &Fetch{After: n.log.position(n.log.state.Commit)}})
+			n.send(m, Message{Fetch: &Fetch{After: after}})
 		}
 	}
 }

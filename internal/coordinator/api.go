@@ -255,7 +255,7 @@ func (a *apiServer) atLeader(h, otherwise http.Handler) http.Handler {
 func (a *apiServer) route(leading func(http.ResponseWriter, *http.Request, *term), otherwise http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch t, leader, changed := a.awaitLeader(r); {
-		case t != nil:
+		case t != nil && !(t.alone && forwarded(r)):
 			leading(w, r, t)
 		case leader != "":
 			a.forward(w, r, leader, changed)

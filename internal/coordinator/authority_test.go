@@ -2,7 +2,6 @@ package coordinator_test
 
 import (
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,8 +11,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// D21. Agents pass the directory on to each other during an outage, and show its proof of growth to members. Both are
-// worthless once the authority that signed them is retired.
+// D21. Agents pass the directory on to each other during an outage. It is
+// worthless once the authority that signed it is retired.
 func TestWhatAgentsKeepIsSignedAgainByANewAuthority(t *testing.T) {
 	t.Parallel()
 	c := coordinatortest.New(t, 3)
@@ -24,7 +23,7 @@ func TestWhatAgentsKeepIsSignedAgainByANewAuthority(t *testing.T) {
 		_ = json.Unmarshal(text, &state)
 		return state.Directory
 	}
-	eventually(t, "the first directory", func() bool { return saved().Growth != "" })
+	eventually(t, "the first directory", func() bool { return saved().Signature != "" })
 	next := must(trust.NewAuthority(c.Name))(t)
 	for _, m := range c.Coordinators {
 		node := must(trust.LoadNode(c.Coordinator(m.Name)))(t)
@@ -34,9 +33,6 @@ func TestWhatAgentsKeepIsSignedAgainByANewAuthority(t *testing.T) {
 	afterwards := must(trust.NewNode(must(next.Issue(trust.Agent, "h0", 0))(t)))(t)
 	eventually(t, "the new authority's signatures", func() bool {
 		d := saved()
-		var version wire.SetupVersion
-		var signature string
-		must(fmt.Sscan(d.Growth, &version.Epoch, &version.Revision, &signature))(t)
-		return afterwards.IsSignedDirectory(d.Signed(), d.Signature) && afterwards.IsSignedGrowth(version.Append(nil), signature)
+		return afterwards.IsSignedDirectory(d.Signed(), d.Signature)
 	})
 }

@@ -67,7 +67,7 @@ type Coordinator struct {
 
 	formed      formedNote
 	numbers     numbersNote
-	growth      growth
+	lonePorts   lonePorts
 	state       *stateMachine
 	replica     *replica.Replica
 	agentServer *control.Server
@@ -116,10 +116,11 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	c.current.Store(&termSlot{replaced: make(chan struct{})})
 	c.agentServer = control.NewServer(control.ServerConfig{
 		TLS: node.Trust.ServerTLS(trust.Agent), Log: c.log,
-		Identify: c.identifyAgent, OnReports: c.takeReports, OnHello: c.takeHello, OnGrowth: c.takeGrowth, Directory: c.directory,
+		Identify: c.identifyAgent, OnReports: c.takeReports, OnHello: c.takeHello, Directory: c.directory,
 	})
 	c.formed.find(node.Paths.Credentials)
 	c.numbers.find(node.Paths.Credentials, node.Paths.Data)
+	c.lonePorts.find(node.Paths.Credentials, node.Paths.Data)
 	c.state = newStateMachine(c.reconfigured, c.stop)
 	c.members = c.newMemberTransport()
 	c.strangers = c.newMemberTransport()
@@ -130,6 +131,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	raft := c.replicaConfig()
 	raft.Listener = forRaft
 	raft.Lead = c.lead
+	raft.MeansToGrow = c.hasLeftLonePorts()
 	c.replica, err = replica.Open(raft, c.state)
 	if err != nil {
 		c.stop(err)
@@ -139,7 +141,6 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	}
 	close(c.opened)
 	c.running.Go(c.noteFormed)
-	c.running.Go(c.showGrowth)
 	c.running.Go(c.readClocks)
 	c.running.Go(c.followAuthority)
 	if options.OwnsProcess {

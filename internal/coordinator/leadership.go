@@ -15,9 +15,8 @@ import (
 const electionQuietPeriod = 150 * time.Millisecond
 
 func (s coflowService) WatchLeader(ctx context.Context, request *apiv1.WatchLeaderRequest) (*apiv1.WatchLeaderResponse, error) {
-	s.takeGrowth(request.Growth)
 	view := awaitChange(ctx, request.Known, s.leadership)
-	return &apiv1.WatchLeaderResponse{Leadership: view, Protocols: compat.Supported().String(), Growth: s.proveGrowth(s.Setup())}, nil
+	return &apiv1.WatchLeaderResponse{Leadership: view, Protocols: compat.Supported().String()}, nil
 }
 
 // leadership returns who leads as this member sees it, and two channels of which one closes when that changes.
@@ -25,7 +24,7 @@ func (c *Coordinator) leadership() (_ *apiv1.Leadership, replaced, changed <-cha
 	self := c.node.Self.Name
 	current := c.current.Load()
 	leader, changed := c.replica.Leader()
-	if current.term != nil && !c.growth.disowned.Load() {
+	if current.term != nil {
 		return &apiv1.Leadership{Member: self, Leader: self, Term: current.term.number, Leading: true}, current.replaced, changed
 	}
 	return &apiv1.Leadership{Member: self, Leader: leader.Name, Term: c.replica.Status().Term}, current.replaced, changed

@@ -62,7 +62,6 @@ func (c *Coordinator) firstCommand(ctx context.Context) registry.Configure {
 	first := seed(c.node.Cluster, foundingProtocol(members))
 	first.Epoch = max(newEpoch(), c.formed.epoch+1)
 	first.Life = coflow.Life(first.Epoch)
-	first.FormedAlone = new(len(c.replica.Members()) == 1)
 	if slices.ContainsFunc(members, (*apiv1.Member).GetFormedBefore) {
 		c.log.Warn("forming the cluster anew from its configuration, as no member has any data; to get the old one back, restore a backup")
 		first.Era = replica.Era()

@@ -22,6 +22,9 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 	if err := errors.Join(trust.CheckName(request.Name), config.CheckAddress(request.Address)); err != nil {
 		return nil, invalid("member: %v", err)
 	}
+	if err := s.checkLonePorts(); err != nil {
+		return nil, err
+	}
 	m := replica.Member{Name: request.Name, Address: request.Address}
 	newcomer := s.showMember(ctx, m)
 	if newcomer.Name != m.Name || newcomer.AgentsAddress == "" {
@@ -34,7 +37,7 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 	if err := s.checkListed(m.Name); err != nil {
 		return nil, err
 	}
-	s.beginGrowing()
+	s.formed.setLoneTerm(0) // If it is rolled back after this, it must not win the agents back with a new epoch.
 	var former string
 	for _, listed := range s.Setup().Added {
 		if listed.Name == m.Name {
@@ -85,6 +88,7 @@ func (s membershipService) RemoveMember(ctx context.Context, request *apiv1.Remo
 	if err := s.replica.Remove(ctx, request.Name); err != nil {
 		return nil, err
 	}
+	s.noteIfAlone()
 	// A leader that has removed itself fails here, and the client repeats the call at the next leader.
 	return &apiv1.RemoveMemberResponse{}, s.listMember(ctx, request.Name, "", "removed member "+request.Name)
 }
@@ -95,7 +99,6 @@ func (s membershipService) listMember(ctx context.Context, name, agents, what st
 		added := slices.DeleteFunc(slices.Clone(old.Added), func(m registry.Member) bool { return m.Name == name })
 		if agents != "" {
 			added = append(added, registry.Member{Name: name, Agents: agents})
-			change.FormedAlone = new(false)
 		}
 		change.Added = &added
 		return nil
@@ -150,7 +153,7 @@ func Refound(ctx context.Context, node *config.Node[config.Coordinator], backup 
 		if r.Setup().Revision == 0 {
 			return fmt.Errorf("%w: this member never received the registry: use another, or restore a backup", replica.ErrRefused)
 		}
-		_, err := r.Apply(wallTime(), registry.Configure{Revision: r.Setup().Revision, Epoch: max(newEpoch(), r.Setup().Epoch+1), Era: era, FormedAlone: new(false)})
+		_, err := r.Apply(wallTime(), registry.Configure{Revision: r.Setup().Revision, Epoch: max(newEpoch(), r.Setup().Epoch+1), Era: era})
 		if err == nil { // Their names may have been used again since, and a new leader would keep them for a whole retain-for.
 			_, err = r.Apply(wallTime(), registry.Expire{SpareQueued: true})
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
-	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
 // A cluster that has lost history numbers new hosts and tenants from the clock's seconds, since the numbers have too few bits
@@ -62,12 +60,8 @@ type numbersNote struct {
 }
 
 func (n *numbersNote) find(dirs ...string) {
-	for _, dir := range dirs {
-		if dir == "" {
-			continue
-		}
-		path := filepath.Join(dir, numbersName)
-		n.paths = append(n.paths, path)
+	n.paths = notePaths(numbersName, dirs)
+	for _, path := range n.paths {
 		var host coflow.Host
 		var tenant coflow.Tenant
 		text, _ := os.ReadFile(path) // Without a note, the clock is the only bound.
@@ -87,14 +81,11 @@ func (c *Coordinator) noteNumbers() {
 	if uint64(host) <= max(uint64(n.host), era) && uint64(tenant) <= max(uint64(n.tenant), era) {
 		return
 	}
-	var err error
-	for _, path := range n.paths {
-		if err = durable.WriteFile(path, fmt.Appendf(nil, numbersText, host, tenant), 0o644); err == nil {
-			n.host, n.tenant = host, tenant
-			return
-		}
+	if err := writeNote(n.paths, fmt.Appendf(nil, numbersText, host, tenant)); err != nil {
+		c.log.Warn("cannot note the numbers of hosts and tenants, so a restore on this member might repeat them", "error", err)
+		return
 	}
-	c.log.Warn("cannot note the numbers of hosts and tenants, so a restore on this member might repeat them", "error", err)
+	n.host, n.tenant = host, tenant
 }
 
 // skipLostNumbers has the registry count the hosts and tenants that it has lost as removed.

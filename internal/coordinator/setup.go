@@ -165,7 +165,6 @@ func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
 	d := wire.Directory{Version: versionOf(s), Settings: s.Settings, NextHost: s.NextHost(), NextTenant: s.NextTenant()}
 	d.Life = s.Life()
-	d.Growth = c.proveGrowth(s)
 	for _, e := range s.Revoked {
 		d.RevokedTokens = append(d.RevokedTokens, trust.TokenHash(e.Token).Mark())
 	}
@@ -192,4 +191,16 @@ func (c *Coordinator) directory() wire.Directory {
 		c.log.Warn("cannot sign the directory, so agents will not take it from each other", "error", err)
 	}
 	return d
+}
+
+// followAuthority has the directory signed again whenever this member begins to sign with another authority. Nobody would
+// accept the old signature once that authority is retired.
+func (c *Coordinator) followAuthority() {
+	var signer string
+	for clock.Pause(c.ctx, time.Second) {
+		if authority, err := c.node.Trust.Authority(); err == nil && authority.Name() != signer {
+			signer = authority.Name()
+			c.agentServer.DirectoryChanged()
+		}
+	}
 }

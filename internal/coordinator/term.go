@@ -37,6 +37,7 @@ const (
 // A term is everything that exists only while this member leads.
 type term struct {
 	*Coordinator
+	alone   bool // The member needed no other to start; see loneports.go.
 	ctx     context.Context
 	number  uint64
 	began   coflow.Time
@@ -82,10 +83,8 @@ type plannerTask func(*plan.Planner, coflow.Time)
 // lead runs one term, and returns when the term has ended.
 func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	<-c.opened
-	if !c.mayLead() {
-		return
-	}
 	t := &term{Coordinator: c, ctx: ctx, number: number, began: clock.Now(), endings: make(chan struct{}, maxEndings)}
+	t.alone = c.noteIfAlone()
 	t.wakePlanner = make(chan struct{}, 1)
 	t.checks.pacer = clock.Pacer{Gap: checkGap, Burst: checkBurst}
 	t.checks.confirm = func() error { return c.replica.Confirm(ctx) }
@@ -99,7 +98,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 			return
 		}
 	}
-	for t.regainAgents() != nil || t.skipLostNumbers() != nil || t.takeOperatorsWord() != nil {
+	for t.regainAgents() != nil || t.skipLostNumbers() != nil {
 		if !clock.Pause(ctx, time.Second) {
 			return
 		}

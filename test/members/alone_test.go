@@ -3,17 +3,39 @@
 package members
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
+
+// prepareToGrow does what 'member add' asks of a cluster of one. It restarts all that runs.
+func (s *site) prepareToGrow(newcomers ...string) {
+	s.describeNewcomers(s.config("c0"), newcomers...)
+	text := s.read(s.config("c0"))
+	old := map[int]string{apiPort: s.address("c0", apiPort), agentsPort: s.address("c0", agentsPort)}
+	s.portShift += 10
+	for port, address := range old {
+		text = bytes.ReplaceAll(text, []byte(address), []byte(s.address("c0", port)))
+	}
+	s.must(os.WriteFile(s.config("c0"), text, 0o600))
+	nodes := slices.DeleteFunc([]string{"c0", "c1", "h0", "h1"}, func(node string) bool { return s.Node(node).PID() == 0 })
+	s.stop(nodes...)
+	s.start(nodes...)
+}
+
+// withoutNewcomers returns the configuration as it is now, with c0 as the only coordinator.
+func (s *site) withoutNewcomers() []byte {
+	text, _, _ := bytes.Cut(s.read(s.config("c0")), []byte("\n[[coordinators]]\nname = \"c1\""))
+	return text
+}
 
 // One member of three returns with a copy of its disk from the time when it was the only member. The other two are
 // healthy, and have a leader. It is saved only if that leader's call comes before its own election, a few milliseconds
@@ -28,19 +50,19 @@ func TestAnOldDiskOfALoneMemberMakesNoSecondLeader(t *testing.T) {
 			s.kill("c0", "c1", "c2")
 			s.run("recover", "--yes", "--config", s.config("c0"))
 			s.start("c0")
+			s.awaitHealth(1)
 			return s
 		},
 		"after growing from one": func(t *testing.T) *site {
 			s := newSite(t, 1, 0)
 			s.start("c0")
 			s.awaitHealth(1)
-			s.describeNewcomers(s.config("c0"), "c1", "c2")
+			s.prepareToGrow("c1", "c2")
 			return s
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := alone(t)
-			s.awaitHealth(1)
 			rewind := s.copyDisk("c0")
 			s.start("c1", "c2")
 			s.add("c1")
@@ -82,9 +104,6 @@ func TestAFounderThatLosesEveryTraceOfTheOthersMakesNoSecondCluster(t *testing.T
 
 // The same, and nobody who has seen the others can reach it.
 func TestAFounderThatNobodyTellsOfTheOthersMakesNoSecondCluster(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C21", Symptom: "c0 alone acknowledged|c0 denies|c0 acknowledged|c0 says", Sometimes: true}) {
-		return
-	}
 	emptyTheFounder(t, func(s *site, first []byte) {
 		loseEveryTrace(s, first)
 		s.closeClients()
@@ -96,8 +115,8 @@ func loseEveryTrace(s *site, firstConfig []byte) {
 	s.must(os.Remove(filepath.Join(s.home("c0"), "roster.json")))
 }
 
-// The founder is rolled back whole, and the other members are paused. Only the agents know better. They reach it once it leads.
-func TestAgentsStopAFounderThatWasRolledBackAndKeepTheirCoflows(t *testing.T) {
+// The founder is rolled back whole, and the other members are paused. The agents run while it leads.
+func TestAgentsIgnoreAFounderThatWasRolledBackAndKeepTheirCoflows(t *testing.T) {
 	for _, disk := range []string{"old", "empty", "empty, and it restarts"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
@@ -106,7 +125,7 @@ func TestAgentsStopAFounderThatWasRolledBackAndKeepTheirCoflows(t *testing.T) {
 			s.run("doctor", "--wait", "20s")
 			first := s.read(s.config("c0"))
 			rewind := s.copyDisk("c0")
-			s.describeNewcomers(s.config("c0"), "c1", "c2")
+			s.prepareToGrow("c1", "c2")
 			s.start("c1", "c2")
 			s.add("c1")
 			s.add("c2")
@@ -127,29 +146,23 @@ func TestAgentsStopAFounderThatWasRolledBackAndKeepTheirCoflows(t *testing.T) {
 			}
 			loseEveryTrace(s, first)
 			s.signal(syscall.SIGSTOP, "c1", "c2", "h0", "h1")
-			lead := func() {
-				terms := strings.Count(s.log("c0"), "msg=leading")
-				s.start("c0")
-				eventually(30*time.Second, func() bool { return strings.Count(s.log("c0"), "msg=leading") > terms })
-			}
-			lead()
+			s.leadAlone()
 			if disk == "empty, and it restarts" {
 				s.kill("c0")
-				lead()
+				s.leadAlone()
 			}
 			s.signal(syscall.SIGCONT, "h0", "h1")
-			if !eventually(30*time.Second, func() bool { _, err := os.Stat(filepath.Join(s.disk("c0"), "disowned")); return err == nil }) {
-				t.Error("c0 goes on alone")
-			}
-			if taken, err := s.connect("search", "c0").Register(s.within(time.Second), client.Registration{}); err == nil {
+			// Meanwhile each agent dials all the members that it knows of, several times.
+			if taken, err := s.connect("search", "c0").Register(s.within(3*time.Second), client.Registration{}); err == nil {
 				t.Errorf("c0 acknowledged coflow %d", taken.ID)
 			}
+			s.signal(syscall.SIGCONT, "c1", "c2")
+			s.expectDisowned()
 			s.kill("c0")
 			s.start("c0")
 			if !eventually(10*time.Second, func() bool { return strings.Contains(s.log("c0"), "in an earlier run") }) {
 				t.Error("c0 starts again")
 			}
-			s.signal(syscall.SIGCONT, "c1", "c2")
 			if _, err := ads.SealAndWait(s.within(20*time.Second), cf.ID, client.FirstFlows(1)); err != nil {
 				t.Errorf("a coflow whose flow was delivered does not complete: %v", err)
 			}
@@ -163,14 +176,13 @@ func TestAnOperatorCanFormALoneClusterWhereALargerOneWas(t *testing.T) {
 	s := newSite(t, 1, 2)
 	s.start("c0", "h0", "h1")
 	s.awaitHealth(1)
-	first := s.read(s.config("c0"))
-	s.describeNewcomers(s.config("c0"), "c1")
+	s.prepareToGrow("c1")
 	s.start("c1")
 	s.add("c1")
 	s.run("doctor", "--wait", "20s")
 	s.kill("c0", "c1")
 	s.must(os.RemoveAll(s.disk("c0")))
-	loseEveryTrace(s, first)
+	loseEveryTrace(s, s.withoutNewcomers())
 	s.startWith("c0", "--trust-disk")
 	s.run("doctor", "--wait", "20s")
 	s.stop("c0")
@@ -184,7 +196,7 @@ func emptyTheFounder(t *testing.T, alsoLose func(s *site, first []byte)) {
 	s.start("c0")
 	s.awaitHealth(1)
 	first := s.read(s.config("c0"))
-	s.describeNewcomers(s.config("c0"), "c1", "c2")
+	s.prepareToGrow("c1", "c2")
 	s.start("c1", "c2")
 	time.Sleep(time.Second)
 	s.add("c1")
@@ -233,27 +245,65 @@ func checkOneCluster(s *site, acknowledged client.Coflow) {
 	}
 }
 
+func (s *site) expectRefusal(newcomer, advice string) {
+	s.Helper()
+	var out string
+	refused := eventually(20*time.Second, func() bool {
+		var err error
+		out, err = s.try("member", "add", newcomer, s.address(newcomer, raftPort))
+		return err != nil && strings.Contains(out, advice)
+	})
+	if !refused {
+		s.Fatalf("member add says: %s", out)
+	}
+}
+
+// Neither a restart nor a restore to an empty disk lets it grow on the ports that its old images have.
+func TestAMemberThatHasServedAloneGrowsOnlyOnNewPorts(t *testing.T) {
+	const advice = "give it new ports"
+	s := newSite(t, 1, 0)
+	s.start("c0")
+	kept := s.register(s.connect("ads"), "from the cluster of one")
+	backup := filepath.Join(s.dir, "backup")
+	s.run("backup", backup)
+	s.describeNewcomers(s.config("c0"), "c1")
+	s.start("c1")
+	s.expectRefusal("c1", advice)
+	s.kill("c0")
+	s.start("c0")
+	s.expectRefusal("c1", advice)
+	s.kill("c0", "c1")
+	s.must(os.RemoveAll(s.disk("c0")))
+	s.run("restore", backup, "--yes", "--config", s.config("c0"))
+	s.start("c0", "c1")
+
+	for range 2 { // The second time, it is alone because it has removed the other.
+		s.expectRefusal("c1", advice)
+		s.prepareToGrow()
+		s.add("c1")
+		s.awaitHealth(2)
+		_, err := s.connect("ads", "c1").Get(s.within(20*time.Second), kept.ID)
+		s.must(err)
+
+		s.run("member", "lead", "c0")
+		s.run("member", "remove", "c1")
+		s.kill("c0", "c1")
+		s.start("c0")
+		s.register(s.connect("ads", "c0"), "alone again, with c1 still listed")
+		s.start("c1")
+	}
+}
+
 func TestALoneMemberAddsOnlyWhomItsConfigurationLists(t *testing.T) {
 	s := newSite(t, 1, 0)
 	s.start("c0")
 	s.awaitHealth(1)
+	s.prepareToGrow("c1")
 	copied := filepath.Join(s.dir, "copy.toml")
-	s.describeNewcomers(copied, "c1")
-	s.start("c1")
-	var out string
-	refused := eventually(20*time.Second, func() bool {
-		out, _ = s.try("member", "add", "c1", s.address("c1", raftPort))
-		return strings.Contains(out, "under [[coordinators]]")
-	})
-	if !refused {
-		t.Fatalf("member add says: %s", out)
-	}
+	s.describeNewcomers(copied, "c2")
+	s.start("c1", "c2")
+	s.expectRefusal("c2", "first add c2 under [[coordinators]]")
 	s.must(os.Rename(copied, s.config("c0")))
-	s.add("c1")
+	s.add("c2")
 	s.awaitHealth(2)
-
-	s.run("member", "remove", "c1")
-	s.kill("c0", "c1")
-	s.start("c0")
-	s.register(s.connect("ads", "c0"), "alone again, with c1 still listed")
 }

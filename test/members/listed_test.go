@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// The founder is replaced as the runbook says, and no agent is restarted.
+// The founder is replaced as the runbook says, and no agent is restarted once it has added a member.
 func TestRunningNodesTakeUpANewListOfMembers(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 1)
@@ -20,7 +20,7 @@ func TestRunningNodesTakeUpANewListOfMembers(t *testing.T) {
 	s.must(os.WriteFile(s.config("h0"), withTunnels, 0o600))
 	s.start("c0", "h0")
 	s.awaitHealth(1)
-	s.describeNewcomers(s.config("c0"), "c1")
+	s.prepareToGrow("c1")
 	s.start("c1")
 	s.add("c1")
 
@@ -32,7 +32,7 @@ func TestRunningNodesTakeUpANewListOfMembers(t *testing.T) {
 		t.Error("a host that joins is not told of the new member")
 	}
 
-	moved := withTunnels
+	moved := s.withoutNewcomers()
 	for _, port := range []int{apiPort, raftPort, agentsPort} {
 		moved = bytes.ReplaceAll(moved, []byte(s.address("c0", port)), []byte(s.address("c1", port)))
 	}

@@ -14,7 +14,7 @@ func TestLookUpsGoOnAfterTheLastFollowerIsRemoved(t *testing.T) {
 	s := newSite(t, 1, 0)
 	s.start("c0")
 	s.awaitHealth(1)
-	s.describeNewcomers(s.config("c0"), "c1")
+	s.prepareToGrow("c1")
 	s.start("c1")
 	s.add("c1")
 	s.run("member", "lead", "c1")

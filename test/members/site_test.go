@@ -35,6 +35,8 @@ type site struct {
 	dir     string
 	members []string
 
+	portShift int // of c0's ports for clients and agents; see prepareToGrow
+
 	mu      sync.Mutex
 	clients []*client.Client
 }
@@ -58,7 +60,6 @@ func (s *site) read(path string) []byte                 { return s.Read(path) }
 func (s *site) home(name string) string                 { return s.Home(name) }
 func (s *site) config(name string) string               { return s.ConfigFile(name) }
 func (s *site) disk(name string) string                 { return s.Disk(name) }
-func (s *site) address(name string, port int) string    { return s.Address(name, port) }
 func (s *site) try(arguments ...string) (string, error) { return s.Try(arguments...) }
 func (s *site) run(arguments ...string) string          { s.Helper(); return s.Do(arguments...) }
 func (s *site) log(name string) string                  { return string(s.Read(s.Node(name).LogFile)) }
@@ -67,6 +68,13 @@ func (s *site) stop(names ...string)                    { s.End(syscall.SIGTERM,
 func (s *site) add(name string)                         { s.Helper(); s.AddMember(name) }
 func (s *site) awaitHealth(members int) (leader string) { s.Helper(); return s.AwaitHealth(members) }
 func (s *site) startWith(name string, flags ...string)  { s.Helper(); s.Start(name, flags...) }
+
+func (s *site) address(name string, port int) string {
+	if name == "c0" && port != raftPort {
+		port += s.portShift
+	}
+	return s.Address(name, port)
+}
 
 func (s *site) describeNewcomers(file string, names ...string) {
 	s.DescribeNewcomers(file, names...)
@@ -107,7 +115,11 @@ func (s *site) clientConfig(who string, members ...string) client.Config {
 	if len(members) == 0 {
 		members = s.members
 	}
-	return s.ClientConfig(who, members...)
+	config := s.ClientConfig(who)
+	for _, name := range members {
+		config.Coordinators = append(config.Coordinators, s.address(name, apiPort))
+	}
+	return config
 }
 
 // connect returns a client of a tenant or of "admin", which calls the named members, or else all.

@@ -7,44 +7,23 @@ import (
 	"slices"
 )
 
-const (
-	directoryLabel = "shufflefair directory"
-	growthLabel    = "shufflefair growth"
-)
+const directoryLabel = "shufflefair directory"
 
 // SignDirectory vouches for an encoded directory. Only a coordinator can. The signature is deterministic (RFC 6979), so
 // all members make the same one, and a new leader has nothing to send again.
 func (n *Node) SignDirectory(encoded []byte) (signature string, err error) {
-	return n.vouch(directoryLabel, encoded)
-}
-
-// SignGrowth vouches that the cluster had more than one member at an encoded version of its setup.
-func (n *Node) SignGrowth(version []byte) (signature string, err error) {
-	return n.vouch(growthLabel, version)
-}
-
-func (n *Node) vouch(label string, encoded []byte) (signature string, err error) {
 	authority := n.current().authority
 	if authority == nil {
 		return "", errNotCoordinator
 	}
-	raw, err := authority.key.Sign(nil, digest(label, encoded), crypto.SHA256)
+	raw, err := authority.key.Sign(nil, digest(directoryLabel, encoded), crypto.SHA256)
 	return base64.RawStdEncoding.EncodeToString(raw), err
 }
 
 // IsSignedDirectory reports whether a coordinator of this cluster has vouched for an encoded directory.
 func (n *Node) IsSignedDirectory(encoded []byte, signature string) bool {
-	return n.isVouched(directoryLabel, encoded, signature)
-}
-
-// IsSignedGrowth checks a signature from SignGrowth.
-func (n *Node) IsSignedGrowth(version []byte, signature string) bool {
-	return n.isVouched(growthLabel, version, signature)
-}
-
-func (n *Node) isVouched(label string, encoded []byte, signature string) bool {
 	raw, err := base64.RawStdEncoding.DecodeString(signature)
 	return err == nil && slices.ContainsFunc(n.current().roots, func(root *x509.Certificate) bool {
-		return signedBy(root, label, encoded, raw)
+		return signedBy(root, directoryLabel, encoded, raw)
 	})
 }

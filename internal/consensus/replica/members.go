@@ -37,6 +37,12 @@ func (r *Replica) Members() []Member { return slices.Clone(r.roster().Voters) }
 // Roster is Members with any that is still being added, or the configured ones until this member has a log.
 func (r *Replica) Roster() []Member { return consensus.Merge(r.roster().Learners, r.Status().Members) }
 
+// MayStartAlone reports whether this member's files would let it start without hearing from another.
+func (r *Replica) MayStartAlone() (may bool) {
+	r.look(func(node *consensus.Node) { may = node.MayStartAlone() })
+	return may
+}
+
 // newMemberTimeout is how long Add waits for a new member's first answer. It spans several calls.
 // A process that has just started may miss one, and a refusal is not retried.
 const newMemberTimeout = 3 * time.Second

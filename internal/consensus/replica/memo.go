@@ -37,6 +37,9 @@ func (c *Config) readMemo() (newest consensus.Memo) {
 			newest = saved.Memo
 		}
 	}
+	if c.MeansToGrow && len(newest.Voters) == 1 {
+		newest.Removed = nil
+	}
 	return newest
 }
 

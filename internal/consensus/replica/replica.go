@@ -92,6 +92,8 @@ type Config struct {
 	Logger *slog.Logger
 	// TrustDisk is an operator's word that Dir is current. It skips the guard, unless Dir is empty.
 	TrustDisk bool
+	// MeansToGrow keeps the only voter from starting until it hears from all of Members, even those that it has removed.
+	MeansToGrow bool
 	// BeforeWrite, for tests, runs before each write of the log or a snapshot. It may sleep, or fail the write.
 	BeforeWrite func() error
 
@@ -309,11 +311,6 @@ func (r *Replica) Leader() (Member, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.leader, r.changed
-}
-
-// Disown halts a member that was wrong to start alone, and keeps it from starting again until its directory is emptied.
-func (r *Replica) Disown(evidence error) {
-	r.step(func(node *consensus.Node, _ time.Duration) { node.Disown(evidence) })
 }
 
 // saveDisowned leaves disownedFile, once there is cause.

@@ -35,7 +35,6 @@ func encodeConfigure(c Configure) *storev1.Configure {
 			return &storev1.AddedMember{Name: m.Name, Agents: m.Agents}
 		})}
 	}
-	out.FormedAlone = c.FormedAlone
 	out.MarkUnheard = c.MarkUnheard
 	out.Unvouched = c.Unvouched
 	out.Calls = each(c.Calls, func(a AdminCall) *storev1.AdminCall { return &storev1.AdminCall{Id: a.ID, Token: a.Token} })
@@ -74,7 +73,6 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 	if in.Added != nil {
 		c.Added = new(each(in.Added.All, func(m *storev1.AddedMember) Member { return Member{Name: m.Name, Agents: m.Agents} }))
 	}
-	c.FormedAlone = in.FormedAlone
 	c.MarkUnheard = in.MarkUnheard
 	c.Unvouched = in.Unvouched
 	c.Calls = each(in.Calls, func(a *storev1.AdminCall) AdminCall { return AdminCall{ID: a.Id, Token: a.Token} })
@@ -91,7 +89,7 @@ func encodeSetup(s *Setup) *storev1.Configure {
 		Revision: s.Revision, Epoch: s.Epoch, Settings: &s.Settings, Limits: &s.Limits, Admins: s.Admins, Invited: &s.Invited, Added: &s.Added,
 		Tenants: s.Tenants, Hosts: s.Hosts, RemoveTenants: s.FormerTenants, RemoveHosts: s.FormerHosts,
 		Expiries: &s.Expiries, Issuers: &s.Issuers, Protocol: s.protocol, Life: s.life, Era: s.Era,
-		Generation: s.Generation, Revoked: &s.Revoked, Calls: s.Calls, FormedAlone: &s.FormedAlone,
+		Generation: s.Generation, Revoked: &s.Revoked, Calls: s.Calls,
 	})
 }
 
@@ -105,7 +103,6 @@ func (d *decoder) setup(in *storev1.Configure) *Setup {
 		Tenants: c.Tenants, Hosts: c.Hosts, FormerTenants: c.RemoveTenants, FormerHosts: c.RemoveHosts,
 		Expiries: *cmp.Or(c.Expiries, new([]Expiry)), Issuers: *cmp.Or(c.Issuers, new([]Issuer)), protocol: c.Protocol,
 		life: c.Life, Era: c.Era, Generation: c.Generation, Revoked: *cmp.Or(c.Revoked, new([]Expiry)), Calls: c.Calls,
-		FormedAlone: in.GetFormedAlone(),
 	}
 }
 

@@ -80,9 +80,6 @@ type Setup struct {
 	Issuers    []Issuer
 	Calls      []AdminCall // oldest first
 
-	// FormedAlone says that one member formed the cluster unasked, and has added none. It may have lost its disk in a larger one.
-	FormedAlone bool
-
 	// These keep the IDs of removed tenants and hosts from being used again, since tickets and certificates still name them.
 	// The highest is enough for that, but an earlier build's snapshot lists them all.
 	FormerTenants []coflow.Tenant
@@ -198,7 +195,6 @@ type Configure struct {
 	Issuers  *[]Issuer
 	Calls    []AdminCall // added
 
-	FormedAlone *bool
 	// MarkUnheard has the hosts that are added marked as plan.Dating says. Earlier builds' entries lack it, since their
 	// leaders gave leases without a word in the log.
 	MarkUnheard bool
@@ -251,8 +247,7 @@ func (r *Registry) setSetup(s *Setup) {
 	}
 }
 
-// membersStep is how far a change of members raises the revision. A founder that is rolled back to before the change must
-// not overtake it by changes of its own, or it would take the proofs of the cluster's growth for old ones.
+// membersStep is how far a change of members raises the revision. The entries of stored logs count on it.
 const membersStep = 1 << 20
 
 // with returns the setup that follows from a change, or an error if that would not be valid.
@@ -277,7 +272,6 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	next.Added = *cmp.Or(c.Added, &s.Added)
 	next.Expiries = *cmp.Or(c.Expiries, &s.Expiries)
 	next.Issuers = *cmp.Or(c.Issuers, &s.Issuers)
-	next.FormedAlone = *cmp.Or(c.FormedAlone, &s.FormedAlone)
 	if len(c.Calls) > 0 {
 		next.Calls = slices.Concat(s.Calls, c.Calls)
 		next.Calls = next.Calls[max(0, len(next.Calls)-maxCalls):]

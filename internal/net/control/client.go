@@ -88,7 +88,6 @@ type session struct {
 	address string
 	claim   wire.Fence                 // zero unless the member says that it leads
 	life    coflow.Life                // that goes with the claim
-	stray   bool                       // The member has started alone, though the cluster has grown. Nothing that it says counts.
 	hello   atomic.Pointer[wire.Hello] // waiting to be written
 	offered *wire.SetupVersion         // of the member's directory, once it has said
 	base    *directoryCopy             // what the member's pages apply to, or nil if none are expected
@@ -256,15 +255,6 @@ func (c *Client) join(s *session) {
 	defer c.mu.Unlock()
 	c.sessions = append(c.sessions, s)
 	c.connected.Add(1)
-	c.showGrowth(s)
-}
-
-// showGrowth lets a member find out that it must not run alone.
-func (c *Client) showGrowth(s *session) {
-	if proof := c.directoryCopy.directory.Growth; proof != "" {
-		s.outbox.offer(frameGrowth, func(dst []byte) []byte { return append(dst, proof...) })
-		clock.Wake(s.wake)
-	}
 }
 
 func (c *Client) leave(s *session) {
@@ -305,7 +295,6 @@ func (c *Client) receive(s *session, frameType byte, body []byte) error {
 	switch {
 	case frameType == frameLeadership:
 		return c.takeLeadership(s, body)
-	case s.stray:
 	case frameType == frameVersion:
 		return c.takeVersion(s, body)
 	case frameType == frameLease && c.leader.Load() == s:
@@ -332,12 +321,7 @@ func (c *Client) takeLeadership(s *session, body []byte) error {
 	}
 	s.claim = wire.Fence{}
 	s.base = nil // The member has forgotten any hello.
-	known := &c.directoryCopy.directory
-	s.stray = leadership.Alone && known.Growth != "" && known.Version.After(leadership.Since)
-	if s.stray {
-		s.offered = new(wire.SetupVersion)
-		c.showGrowth(s)
-	} else if leadership.Leading {
+	if leadership.Leading {
 		s.claim = wire.Fence{Epoch: leadership.Epoch, Term: leadership.Term, Seq: 1}
 		s.life = leadership.Life
 	}

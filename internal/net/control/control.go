@@ -9,8 +9,6 @@
 //	Report                                    ->
 //	                                          <-    Lease
 //	KeepAlive  to any member, after a silence ->
-//	Growth     the cluster has had several    ->
-//	           members; see wire.Directory
 //
 // An agent that has no leader also says Hello to a follower whose directory is newer than its own, and gets the pages
 // that differ once.
@@ -36,7 +34,7 @@ const (
 	frameLease
 	frameVersion
 	frameKeepAlive
-	frameGrowth
+	_
 	frameRevoked // has the version of the directory that does not allow the agent, and is the only frame that this gets
 )
 

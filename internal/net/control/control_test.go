@@ -29,7 +29,6 @@ type testMember struct {
 	address   string
 	reports   chan wire.Report
 	hellos    chan wire.Hello
-	proofs    atomic.Int64
 	directory atomic.Pointer[wire.Directory]
 	stop      func()
 }
@@ -57,7 +56,6 @@ func startMember(t *testing.T, ca *trusttest.Cluster, address string) *testMembe
 			}
 		},
 		OnHello:   func(_ coflow.Host, hello wire.Hello) { m.hellos <- hello },
-		OnGrowth:  func(string) { m.proofs.Add(1) },
 		Directory: func() wire.Directory { return *m.directory.Load() },
 	})
 	var serving sync.WaitGroup
@@ -135,22 +133,6 @@ func exchange(t *testing.T, a *testAgent, host coflow.Host, m *testMember, seq u
 	expect(t, m.reports, wire.Report{Host: host, Seq: seq})
 	m.Send(lease(host, seq))
 	expect(t, a.leases, seq)
-}
-
-// Each costs the check of a signature, on a reader that other agents share.
-func TestAFloodOfProofsOfGrowthIsNotChecked(t *testing.T) {
-	ca := trusttest.New(t)
-	m := startMember(t, ca, "127.0.0.1:0")
-	a := startAgent(t, ca.Agent(7), m.address)
-	m.Lead(1, 0, 5)
-	expect(t, a.leaders, m.address)
-	for seq := range uint64(100) {
-		a.leader.Load().outbox.offer(frameGrowth, func(dst []byte) []byte { return append(dst, "forged"...) })
-		exchange(t, a, 7, m, seq+1)
-	}
-	if checked := m.proofs.Load(); checked == 0 || checked > 10 {
-		t.Errorf("%d of 100 proofs were checked", checked)
-	}
 }
 
 func TestAgentFollowsTheHighestClaim(t *testing.T) {

@@ -44,8 +44,6 @@ type ServerConfig struct {
 	OnReports func([]*wire.Report)
 	// OnHello is called, in a goroutine of its own, when an agent starts to follow this leader. Optional.
 	OnHello func(coflow.Host, wire.Hello)
-	// OnGrowth is given what an agent holds as wire.Directory.Growth. Optional.
-	OnGrowth func(proof string)
 	// Directory returns the current directory. It is called from another goroutine after Lead, Follow and DirectoryChanged.
 	Directory func() wire.Directory
 
@@ -118,24 +116,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 
 // Lead tells every agent that this member leads. Call it once the planner is ready for their reports.
 func (s *Server) Lead(life coflow.Life, epoch, term uint64) {
-	s.announce(func(l *wire.Leadership) { l.Leading, l.Life, l.Epoch, l.Term = true, life, epoch, term })
+	s.announce(wire.Leadership{Leading: true, Life: life, Epoch: epoch, Term: term})
 }
 
 // Follow tells every agent that this member does not lead.
-func (s *Server) Follow() {
-	s.announce(func(l *wire.Leadership) { *l = wire.Leadership{Alone: l.Alone, Since: l.Since} })
-}
+func (s *Server) Follow() { s.announce(wire.Leadership{}) }
 
-// SetAlone tells every agent whether this member has been the only one since it started; see wire.Leadership.
-func (s *Server) SetAlone(alone bool, since wire.SetupVersion) {
-	s.announce(func(l *wire.Leadership) { l.Alone, l.Since = alone, since })
-}
-
-func (s *Server) announce(edit func(*wire.Leadership)) {
+func (s *Server) announce(leadership wire.Leadership) {
 	s.announcing.Lock()
 	defer s.announcing.Unlock()
-	leadership := *s.leadership.Load()
-	edit(&leadership)
 	leadership.Protocols = compat.Supported()
 	s.leadership.Store(&leadership)
 	s.wakeWriters()

@@ -34,10 +34,6 @@ const (
 	// ackHoldAfter is the time since an agent's last lease from which its next report is likely to be answered.
 	ackHoldAfter = 340 * time.Millisecond
 
-	// maxProofs bounds the signatures that one connection can have the reader check. An agent shows a proof of growth as it
-	// connects, and again if the member has wrongly started alone, which the first sound proof ends.
-	maxProofs = 8
-
 	retryWrite = 5 * time.Millisecond
 	checkStop  = 100 * time.Millisecond
 )
@@ -53,7 +49,6 @@ type agentConn struct {
 
 	heardAt   atomic.Int64 // a coflow.Time, or 0
 	leasedAt  atomic.Int64 // when the agent's last lease was queued
-	proofs    int          // of growth, that the reader has had
 	ackHeldAt coflow.Time  // when the reader last left a message for a lease to acknowledge
 	outbox    outbox
 	due       atomic.Bool                // The agent is on one of the writer's lists.
@@ -203,11 +198,6 @@ func (sh *shard) readFrom(a *agentConn) error {
 		case err != nil:
 		case frameType == frameHello:
 			err = sh.server.takeHello(a, body)
-		case frameType == frameGrowth && sh.server.config.OnGrowth != nil:
-			a.proofs++
-			if a.proofs <= maxProofs {
-				sh.server.config.OnGrowth(string(body))
-			}
 		case frameType == frameReport && sh.server.leadership.Load().Leading:
 			err = sh.takeReport(a, body)
 		}

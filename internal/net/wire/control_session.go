@@ -18,10 +18,6 @@ type Leadership struct {
 	Leading     bool
 	Epoch, Term uint64      // if leading
 	Life        coflow.Life // if leading
-	// Alone says that the member began its run as the only one, when its setup had the version Since. It was wrong to, if
-	// the cluster has had others since.
-	Alone bool
-	Since SetupVersion
 }
 
 // Append appends the statement's encoding.
@@ -36,8 +32,6 @@ func (s *Leadership) walk(f *fields) {
 	integer(f, 4, &s.Term)
 	nested(f, 5, &s.Protocols, walkRange)
 	integer(f, 6, &s.Life)
-	boolean(f, 20, &s.Alone)
-	nested(f, 21, &s.Since, (*SetupVersion).walk)
 }
 
 // A Hello is an agent's first message to the coordinator that it believes to be the leader.
@@ -117,8 +111,6 @@ type Directory struct {
 	// is below these: it was removed, or a restore has undone it. With a higher number it may be newer than this directory.
 	NextHost   coflow.Host
 	NextTenant coflow.Tenant
-	// Growth is a coordinator's proof that the cluster has more than one member at this version, if it has.
-	Growth string
 	// Signature is a coordinator's, and covers the other fields. It lets agents pass a directory on without having to trust each other.
 	Signature string
 }
@@ -162,7 +154,6 @@ func (d *Directory) walk(f *fields) {
 	list(f, 9, &d.RevokedTokens, func(mark *uint64, f *fields) { integer(f, 1, mark) })
 	integer(f, 10, &d.NextHost)
 	integer(f, 11, &d.NextTenant)
-	text(f, 20, &d.Growth)
 }
 
 // A TenantEntry lets an agent schedule a tenant's connections that come with no ticket.

@@ -1365,9 +1365,7 @@ type WatchLeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the answer is held until the member's view differs from this, or for 30 seconds.
 	// A follower tells of an election only if it lasts, and otherwise of its outcome.
-	Known *Leadership `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
-	// The last that any member has given. It stops a member that has started alone, on an old or empty disk.
-	Growth        string `protobuf:"bytes,2,opt,name=growth,proto3" json:"growth,omitempty"`
+	Known         *Leadership `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1409,20 +1407,11 @@ func (x *WatchLeaderRequest) GetKnown() *Leadership {
 	return nil
 }
 
-func (x *WatchLeaderRequest) GetGrowth() string {
-	if x != nil {
-		return x.Growth
-	}
-	return ""
-}
-
 type WatchLeaderResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Leadership *Leadership            `protobuf:"bytes,1,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// The range of protocols that the member speaks, such as "8" or "8-9".
-	Protocols string `protobuf:"bytes,2,opt,name=protocols,proto3" json:"protocols,omitempty"`
-	// A proof that the cluster has more than one member, if it has.
-	Growth        string `protobuf:"bytes,3,opt,name=growth,proto3" json:"growth,omitempty"`
+	Protocols     string `protobuf:"bytes,2,opt,name=protocols,proto3" json:"protocols,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1467,13 +1456,6 @@ func (x *WatchLeaderResponse) GetLeadership() *Leadership {
 func (x *WatchLeaderResponse) GetProtocols() string {
 	if x != nil {
 		return x.Protocols
-	}
-	return ""
-}
-
-func (x *WatchLeaderResponse) GetGrowth() string {
-	if x != nil {
-		return x.Growth
 	}
 	return ""
 }
@@ -1579,16 +1561,14 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x16\n" +
-	"\x06member\x18\x04 \x01(\tR\x06member\"^\n" +
+	"\x06member\x18\x04 \x01(\tR\x06member\"L\n" +
 	"\x12WatchLeaderRequest\x120\n" +
-	"\x05known\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\x05known\x12\x16\n" +
-	"\x06growth\x18\x02 \x01(\tR\x06growth\"\x87\x01\n" +
+	"\x05known\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\x05knownJ\x04\b\x02\x10\x03\"u\n" +
 	"\x13WatchLeaderResponse\x12:\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\n" +
 	"leadership\x12\x1c\n" +
-	"\tprotocols\x18\x02 \x01(\tR\tprotocols\x12\x16\n" +
-	"\x06growth\x18\x03 \x01(\tR\x06growth*\x93\x01\n" +
+	"\tprotocols\x18\x02 \x01(\tR\tprotocolsJ\x04\b\x03\x10\x04*\x93\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_QUEUED\x10\x01\x12\x10\n" +

@@ -1470,7 +1470,6 @@ type Configure struct {
 	Generation    uint64                 `protobuf:"varint,17,opt,name=generation" json:"generation,omitempty"`
 	Revoked       *Expiries              `protobuf:"bytes,18,opt,name=revoked" json:"revoked,omitempty"`
 	Calls         []*AdminCall           `protobuf:"bytes,19,rep,name=calls" json:"calls,omitempty"`
-	FormedAlone   *bool                  `protobuf:"varint,20,opt,name=formed_alone,json=formedAlone" json:"formed_alone,omitempty"`
 	MarkUnheard   bool                   `protobuf:"varint,21,opt,name=mark_unheard,json=markUnheard" json:"mark_unheard,omitempty"`
 	Unvouched     bool                   `protobuf:"varint,22,opt,name=unvouched" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1638,13 +1637,6 @@ func (x *Configure) GetCalls() []*AdminCall {
 		return x.Calls
 	}
 	return nil
-}
-
-func (x *Configure) GetFormedAlone() bool {
-	if x != nil && x.FormedAlone != nil {
-		return *x.FormedAlone
-	}
-	return false
 }
 
 func (x *Configure) GetMarkUnheard() bool {
@@ -3156,7 +3148,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06Expire\x12!\n" +
 	"\fspare_queued\x18\x01 \x01(\bR\vspareQueued\x12\x1f\n" +
 	"\vspare_ended\x18\x02 \x01(\bR\n" +
-	"spareEnded\"\xa5\a\n" +
+	"spareEnded\"\x81\a\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -3179,10 +3171,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"generation\x18\x11 \x01(\x04R\n" +
 	"generation\x128\n" +
 	"\arevoked\x18\x12 \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\arevoked\x125\n" +
-	"\x05calls\x18\x13 \x03(\v2\x1f.shufflefair.store.v1.AdminCallR\x05calls\x12(\n" +
-	"\fformed_alone\x18\x14 \x01(\bB\x05\xaa\x01\x02\b\x01R\vformedAlone\x12!\n" +
+	"\x05calls\x18\x13 \x03(\v2\x1f.shufflefair.store.v1.AdminCallR\x05calls\x12!\n" +
 	"\fmark_unheard\x18\x15 \x01(\bR\vmarkUnheard\x12\x1c\n" +
-	"\tunvouched\x18\x16 \x01(\bR\tunvouched\"1\n" +
+	"\tunvouched\x18\x16 \x01(\bR\tunvouchedJ\x04\b\x14\x10\x15\"1\n" +
 	"\tAdminCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"x\n" +

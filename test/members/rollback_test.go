@@ -3,6 +3,7 @@
 package members
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,18 +13,17 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // grownSite returns three members that have grown from c0, and a function that rolls c0 back whole once it is down.
 func grownSite(t *testing.T) (_ *site, rollBack func()) {
 	s := newSite(t, 1, 0)
-	s.startWith("c0", "--trust-disk") // Otherwise any proof would stop it, however old.
+	s.start("c0")
 	s.register(s.connect("ads"), "alone")
 	first := s.read(s.config("c0"))
 	note := filepath.Join(s.home("c0"), "formed")
 	rewind := s.copyDisk("c0")
-	s.describeNewcomers(s.config("c0"), "c1", "c2")
+	s.prepareToGrow("c1", "c2")
 	s.start("c1", "c2")
 	s.add("c1")
 	s.add("c2")
@@ -36,31 +36,6 @@ func grownSite(t *testing.T) (_ *site, rollBack func()) {
 	}
 }
 
-// showProof shows a proof of growth to c0, as anyone may who can reach it, and returns c0's own.
-func (s *site) showProof(proof string) string {
-	s.Helper()
-	c := s.connect("ads", "c0")
-	defer c.Close()
-	answer, err := client.Service(c, apiv1.NewCoflowServiceClient).WatchLeader(s.within(20*time.Second), &apiv1.WatchLeaderRequest{Growth: proof})
-	s.must(err)
-	return answer.Growth
-}
-
-// awaitProof returns the proof of growth that c0 hands out.
-func (s *site) awaitProof() (proof string) {
-	s.Helper()
-	if !eventually(20*time.Second, func() bool { proof = s.showProof(""); return proof != "" }) {
-		s.Fatal("c0 gives no proof of growth")
-	}
-	return proof
-}
-
-// showProofOnce is showProof for a member that may never lead again.
-func (s *site) showProofOnce(proof string) {
-	c := s.connect("ads", "c0")
-	_, _ = client.Service(c, apiv1.NewCoflowServiceClient).WatchLeader(s.within(5*time.Second), &apiv1.WatchLeaderRequest{Growth: proof})
-}
-
 func (s *site) expectDisowned() {
 	s.Helper()
 	if !eventually(30*time.Second, func() bool { _, err := os.Stat(filepath.Join(s.disk("c0"), "disowned")); return err == nil }) {
@@ -68,8 +43,9 @@ func (s *site) expectDisowned() {
 	}
 }
 
-// C40. The other members are out of reach while the founder starts. Afterwards they have no leader that could call it.
-func TestAMemberWithNoLeaderStopsAFounderThatWasRolledBack(t *testing.T) {
+// C40. The other members are out of reach while the founder starts. Afterwards they have no leader that could call it, and
+// one of them still takes it for the leader.
+func TestNoMemberPassesACallToAFounderThatWasRolledBack(t *testing.T) {
 	t.Parallel()
 	for name, comeBack := range map[string]func(*site){
 		"one runs":     func(s *site) { s.signal(syscall.SIGCONT, "c1") },
@@ -78,39 +54,75 @@ func TestAMemberWithNoLeaderStopsAFounderThatWasRolledBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, rollBack := grownSite(t)
+			s.run("member", "lead", "c0")
+			s.register(s.connect("ads", "c1"), "passed on")
 			s.signal(syscall.SIGSTOP, "c1", "c2")
 			s.kill("c0")
 			rollBack()
-			s.start("c0")
-			s.register(s.connect("ads", "c0"), "lost")
+			s.leadAlone()
 			comeBack(s)
-			s.expectDisowned()
+			if taken, err := s.connect("ads").Register(s.within(3*time.Second), client.Registration{}); err == nil {
+				t.Errorf("coflow %d was acknowledged with no majority", taken.ID)
+			}
 		})
 	}
 }
 
-// C41. Before anyone tells it, the founder changes its setup more often than the cluster has since the copy, and restarts.
-func TestAFounderCannotOutgrowAProofByItself(t *testing.T) {
-	t.Parallel()
-	s, rollBack := grownSite(t)
-	proof := s.awaitProof()
-	s.kill("c0", "c1", "c2")
-	rollBack()
+// leadAlone starts c0, and waits until it leads.
+func (s *site) leadAlone() {
+	s.Helper()
+	terms := strings.Count(s.log("c0"), "msg=leading")
 	s.start("c0")
-	admin := client.Service(s.connect("admin", "c0"), apiv1.NewAdminServiceClient)
-	for i := range 30 {
-		_, err := admin.PutTenant(s.within(20*time.Second), &apiv1.PutTenantRequest{Name: fmt.Sprint("t", i)})
-		s.must(err)
+	if !eventually(30*time.Second, func() bool { return strings.Count(s.log("c0"), "msg=leading") > terms }) {
+		s.Fatal("c0 does not lead")
 	}
-	s.kill("c0")
-	s.start("c0")
-	s.register(s.connect("ads", "c0"), "lost")
-	s.showProofOnce(proof)
-	s.expectDisowned()
 }
 
-// Anyone can keep a proof, and show it long after the cluster has rightly come down to one member.
-func TestAnOldProofStopsNoMemberThatIsRightlyAlone(t *testing.T) {
+// C41. The founder goes on alone, for few terms or for more than the cluster has had. Then the operator mends its
+// configuration, and leaves its data.
+func TestTheLogOfAFounderThatStrayedNeverJoinsTheClusters(t *testing.T) {
+	t.Parallel()
+	for _, terms := range []int{1, 8} {
+		t.Run(fmt.Sprint(terms, " terms"), func(t *testing.T) {
+			t.Parallel()
+			s, rollBack := grownSite(t)
+			kept := s.register(s.connect("ads"), "kept")
+			current := s.read(s.config("c0"))
+			s.kill("c0", "c1", "c2")
+			rollBack()
+			s.portShift -= 10
+			outdated := s.connect("ads", "c0")
+			s.portShift += 10
+			for range terms {
+				s.leadAlone()
+				s.register(outdated, "astray")
+				s.kill("c0")
+			}
+			s.must(os.WriteFile(s.config("c0"), current, 0o600))
+			s.start("c0", "c1", "c2")
+			disowned := func() bool { return strings.Contains(s.log("c0"), "empty its data directory") }
+			eventually(30*time.Second, func() bool {
+				_, err := s.connect("ads").Get(s.within(time.Second), kept.ID)
+				return err == nil || disowned()
+			})
+			if disowned() {
+				s.kill("c0")
+				s.must(os.RemoveAll(s.disk("c0")))
+				s.start("c0")
+			}
+			s.awaitHealth(3)
+			s.run("member", "lead", "c0")
+			ads := s.connect("ads")
+			_, err := ads.Get(s.within(20*time.Second), kept.ID)
+			s.must(err)
+			if _, err := ads.Find(s.within(20*time.Second), "", "astray"); !errors.Is(err, client.ErrNotFound) {
+				t.Errorf("c0 has kept an entry that the others lack: %v", err)
+			}
+		})
+	}
+}
+
+func TestAMemberThatIsRightlyAloneAgainGoesOn(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"remove", "recover", "restore", "form anew"} {
 		t.Run(way, func(t *testing.T) {
@@ -121,12 +133,11 @@ func TestAnOldProofStopsNoMemberThatIsRightlyAlone(t *testing.T) {
 			s.awaitHealth(1)
 			backup := filepath.Join(s.dir, "backup")
 			s.run("backup", backup)
-			s.describeNewcomers(s.config("c0"), "c1", "c2")
+			s.prepareToGrow("c1", "c2")
 			s.start("c1", "c2")
 			s.add("c1")
 			s.add("c2")
 			s.awaitHealth(3)
-			proof := s.awaitProof()
 			if way == "remove" {
 				s.run("member", "remove", "c2")
 				s.run("member", "remove", "c1") // Both run on.
@@ -135,27 +146,21 @@ func TestAnOldProofStopsNoMemberThatIsRightlyAlone(t *testing.T) {
 			}
 			s.kill("c0")
 			s.must(os.WriteFile(s.config("c0"), first, 0o600))
+			s.portShift = 0
 			switch way {
 			case "recover":
 				s.run("recover", "--yes", "--config", s.config("c0"))
 			case "restore":
 				s.run("restore", backup, "--yes", "--config", s.config("c0"))
-			case "form anew": // This one needs the operator's word, which may come late and then loses nothing.
+			case "form anew":
 				s.must(os.RemoveAll(s.disk("c0")))
 				loseEveryTrace(s, first)
 			}
 			s.start("c0")
 			ads := s.connect("ads", "c0")
 			kept := s.register(ads, "kept")
-			if way == "form anew" {
-				s.showProofOnce(proof)
-				s.expectDisowned()
-				s.kill("c0")
-				s.startWith("c0", "--trust-disk")
-			}
 			for range 2 {
-				s.showProof(proof)
-				time.Sleep(1500 * time.Millisecond) // Removed members may show theirs too.
+				time.Sleep(1500 * time.Millisecond) // Removed members may call it.
 				s.register(ads, "")
 				_, err := ads.Get(s.within(20*time.Second), kept.ID)
 				s.must(err)
