@@ -27,8 +27,6 @@ type coflowShard struct {
 
 	// The next Plan deals with these coflows.
 	toScore, sealed, ended []*activeCoflow
-	toComplete             []*activeCoflow // Their hosts have told their last marks in the reports that are being applied.
-	awaitingAttempts       []*activeCoflow // See attemptsWait.
 
 	rows       []row            // scratch
 	updates    [shards][]update // by host shard

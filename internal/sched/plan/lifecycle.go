@@ -58,9 +58,6 @@ type lifecycle struct {
 	newExcused    []coflow.Host // the hosts that have left that list since the last checkpoint
 
 	marks         marks
-	marksWait     marksWait
-	attemptsWait  attemptsWait
-	witnesses     witnessWait
 	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without marks
 
 	savedIdleness Idleness // as in the latest checkpoint, or the next if that has yet to be made
@@ -87,7 +84,6 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	c.awaitedFlows = acked.Union(s.Flows).Len() - acked.Len()
 	if s.Tunnels {
 		c.awaitHosts(now, s.Hosts)
-		c.witnesses.named = s.Hosts
 		p.sealing = append(p.sealing, c)
 	}
 	c.completeIfAcked(now)
@@ -142,9 +138,6 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 	this := delivery{ack.Receiver, ack.Attempt}
 	first, known := c.receivers.note(ack.Flow, this)
 	if known {
-		if first.attempt < this.attempt {
-			c.expectEarlierAttempts(now, first.attempt+1, ack)
-		}
 		if first.attempt != this.attempt {
 			first = c.receivers.noteLater(ack.Flow, this)
 		}
@@ -157,7 +150,6 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 		}
 		return
 	}
-	c.expectEarlierAttempts(now, 0, ack)
 	if c.settled.Acked.Has(ack.Flow) {
 		c.unsized--
 		return
@@ -181,9 +173,7 @@ func (c *activeCoflow) completeIfAcked(now coflow.Time) {
 	case c.seal == nil || c.seal.Tunnels:
 	case c.tallies.lost != nil:
 		c.failIfLost()
-	case !c.allAcked(now) || c.tallies.unsettled() != nil:
-		c.marksWait = marksWait{}
-	case !c.awaitsMarks(now) && !c.awaitsWitnesses(now) && !c.awaitsEarlierAttempts(now):
+	case c.allAcked(now) && c.tallies.unsettled() == nil:
 		c.end(coflow.Complete, "")
 	}
 }

@@ -153,7 +153,7 @@ func TestACoflowWaitsForARetryOfAFlowThatWasDelivered(t *testing.T) {
 				l.report(2, ending)
 				if ending.Acks[0].Attempt == 2 { // The second attempt's count may yet come (C130).
 					l.want(coflow.Active, "")
-					l.beat(attemptsPatience+100*time.Millisecond, 2)
+					l.beat(600*time.Millisecond, 2)
 				}
 				l.want(coflow.Complete, "")
 			}
@@ -312,40 +312,11 @@ func TestAFinalCountHasARetryThatTheLeaderHadNotHeardOf(t *testing.T) {
 	l.wantComplete(2 * flowSize)
 }
 
-// The report of the first attempt's receiver is a moment behind that of the second's.
-func TestAFinalCountHasAnAttemptThatWasAbortedJustBefore(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	retry := ack(0, 2)
-	retry.Acks[0].Attempt = 1
-	l.report(2, retry)
-	l.report(1, wire.Report{Marks: []wire.Mark{{Coflow: 1, Bytes: 40, Sink: wire.HostSink(1)}}})
-	l.beat(2*time.Second, 1)
-	l.wantComplete(flowSize + 40)
-}
-
-// The leader has heard of the first attempt while it ran, and not yet of its last bytes.
-func TestAFinalCountHasTheLastBytesOfAnAttemptThatWasAbortedJustBefore(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	first := func(n coflow.Bytes, open uint32) wire.Report {
-		r := receiving(n, open)
-		r.Marks = []wire.Mark{{Coflow: 1, Bytes: n, Sink: wire.HostSink(1)}}
-		return r
-	}
-	l.report(1, first(10, 1))
-	retry := ack(0, 2)
-	retry.Acks[0].Attempt = 1
-	l.report(2, retry)
-	l.report(1, first(40, 0))
-	l.wantComplete(flowSize + 40)
-}
-
 func TestAnAttemptThatNeverMovedDelaysItsCoflowOnlyBriefly(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
 	l.report(2, attempt(0, 1, wire.Delivered, 2))
-	l.beat(attemptsPatience+100*time.Millisecond, 2)
+	l.beat(600*time.Millisecond, 2)
 	l.want(coflow.Complete, "")
 }
 
@@ -422,33 +393,4 @@ func TestACoflowMayRetryAllOfItsFlows(t *testing.T) {
 	}
 	l.report(1, report)
 	l.want(coflow.Active, "")
-}
-
-// C130. The retry has the same receiver, and its sender's report comes first.
-func TestAFinalCountHasAnAbortedAttemptOfTheRetrysOwnReceiver(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	first := func(n coflow.Bytes, open uint32) wire.Report {
-		r := receiving(n, open)
-		r.Marks = []wire.Mark{{Coflow: 1, Bytes: n, Sink: wire.HostSink(1)}}
-		return r
-	}
-	l.report(1, first(10, 1))
-	retry := ack(0, 1)
-	retry.Acks[0].Attempt = 1
-	l.report(2, retry)
-	l.report(1, first(40, 0))
-	l.wantComplete(flowSize + 40)
-}
-
-func TestAFinalCountHasAnAttemptThatWasAbortedBetweenTwoDeliveries(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.report(1, ack(0, 1))
-	third := ack(0, 1)
-	third.Acks[0].Attempt = 2
-	l.report(1, third)
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	l.report(2, wire.Report{Marks: []wire.Mark{{Coflow: 1, Attempt: 1, Bytes: 40, Sink: wire.HostSink(2)}}})
-	l.beat(attemptsPatience+100*time.Millisecond, 1, 2)
-	l.wantComplete(2*flowSize + 40)
 }

@@ -324,8 +324,6 @@ func (c *activeCoflow) applyMark(mark wire.Mark) {
 func (c *activeCoflow) markDelivery(ack wire.Acked) {
 	switch {
 	case ack.Unproved:
-		final := ack.Attempt == 0 && (c.marks.open[markKey{flow: ack.Flow}].final || c.marks.folded.Has(ack.Flow))
-		c.witnesses.unproved = c.witnesses.unproved || !final
 	case ack.Bytes > 0 || c.marks.open[markKey{flow: ack.Flow}].bytes == 0:
 		c.applyMark(wire.Mark{Flow: ack.Flow, Attempt: ack.Attempt, Bytes: ack.Bytes, Sink: wire.HostSink(ack.Receiver), Final: true})
 	}
@@ -333,95 +331,6 @@ func (c *activeCoflow) markDelivery(ack wire.Acked) {
 
 // marksPatience is over twice as long as the marks of a shuffle among 2,000 hosts take at their tenant's rate.
 const marksPatience = 10 * time.Second
-
-// A marksWait is that of a coflow whose flows have all arrived.
-type marksWait struct {
-	ends     coflow.Time // 0 until it has begun
-	nextLook coflow.Time // A look takes all of the coflow's hosts, and each repeated acknowledgement asks for one.
-}
-
-// awaitsMarks reports whether the count must not be made final yet, because a host has marks that wait for their tenant's rate,
-// or for room in a report. No acknowledgement stands in for those of aborted attempts.
-// A host that dies, or never catches up, only delays the coflow.
-func (c *activeCoflow) awaitsMarks(now coflow.Time) bool {
-	w := &c.marksWait
-	if c.open == 0 || w.ends != 0 && now >= w.ends {
-		return false
-	}
-	if now < w.nextLook {
-		return true
-	}
-	for hc := range c.hosts.all {
-		if hc.held && slices.Contains(hc.host.moreAcks, c.ticket.Tenant) {
-			*w = marksWait{cmp.Or(w.ends, now+marksPatience), now + updateGap}
-			c.activeAt = now
-			return true
-		}
-	}
-	return false
-}
-
-// attemptsPatience is long enough for every host that is in contact to make its next report.
-const attemptsPatience = wire.MaxReportGap + wire.Heartbeat/2
-
-// An attemptsWait is that of a coflow in which a retry has just delivered its flow. The attempts that failed before it
-// may have run between other hosts, whose reports it has overtaken.
-type attemptsWait struct {
-	ends     coflow.Time
-	unmarked bool // One of them has no mark. It has moved nothing, or none of its hosts has told of it yet.
-	listed   bool // The coflow is in its shard's awaitingAttempts.
-}
-
-// expectEarlierAttempts begins the wait, if there are attempts from the given one up to the one that was delivered. Even one with
-// the same receiver can be overtaken, since the retry's sender reports its delivery too.
-func (c *activeCoflow) expectEarlierAttempts(now coflow.Time, from uint32, delivered wire.Acked) {
-	if from >= delivered.Attempt {
-		return
-	}
-	var unmarked bool
-	for attempt := from; attempt < delivered.Attempt && !unmarked; attempt++ {
-		unmarked = c.marks.open[markKey{delivered.Flow, uint64(attempt)}].bytes == 0
-	}
-	w := &c.attemptsWait
-	w.unmarked = unmarked || w.unmarked && now < w.ends
-	w.ends = now + attemptsPatience
-}
-
-// awaitsEarlierAttempts reports whether the count must not be made final yet, because it may lack an aborted attempt. A host
-// tells such an attempt's last mark no later than that its flow has closed.
-func (c *activeCoflow) awaitsEarlierAttempts(now coflow.Time) bool {
-	w := &c.attemptsWait
-	if now >= w.ends || !w.unmarked && c.open == 0 {
-		return false
-	}
-	if !w.listed {
-		w.listed = true
-		c.shard.awaitingAttempts = append(c.shard.awaitingAttempts, c)
-	}
-	return true
-}
-
-// reviewAttemptsWaits has the coflows looked at again whose waits are over, since no acknowledgement may come to do that.
-func (s *coflowShard) reviewAttemptsWaits(now coflow.Time) {
-	s.awaitingAttempts = slices.DeleteFunc(s.awaitingAttempts, func(c *activeCoflow) bool {
-		if c.awaitsEarlierAttempts(now) {
-			return false
-		}
-		c.attemptsWait.listed = false
-		if !c.ended.Ended() {
-			s.toComplete = append(s.toComplete, c)
-		}
-		return true
-	})
-}
-
-// lookAgainSoon follows a host's last marks, which may be all that the coflow has waited for.
-func (c *activeCoflow) lookAgainSoon() {
-	if c.marksWait.nextLook != 0 {
-		c.marksWait.nextLook = 0
-		c.shard.toComplete = append(c.shard.toComplete, c)
-	}
-}
 
 // service is the coflow's attained service.
 func (c *activeCoflow) service() coflow.Bytes { return max(c.marks.withSums(), c.formerService) }

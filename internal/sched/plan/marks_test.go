@@ -250,48 +250,6 @@ func TestATallyStandsInForTheMarksOfItsTunnels(t *testing.T) {
 	l.wantComplete(flowSize + 27)
 }
 
-func TestACoflowWaitsOnlyAWhileAndOnlyForItsOwnMarks(t *testing.T) {
-	for name, story := range map[string]struct {
-		held    bool
-		waiting []coflow.Tenant
-		waits   bool
-	}{
-		"its marks wait":        {true, []coflow.Tenant{0}, true},
-		"another coflow's wait": {false, []coflow.Tenant{0}, false},
-		"another tenant's wait": {true, []coflow.Tenant{1}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := newTerm(t, Progress{})
-			l.activeCoflow(1).idle = 2 * time.Second
-			l.report(1, wire.Report{Coflows: []wire.HostCoflow{{Coflow: 1, Held: story.held}}, MoreAcks: story.waiting}) // Then it dies.
-			l.report(2, receiving(0, 1))
-			l.report(0, ack(0, 0))
-			l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-			l.pass(Period)
-			if story.waits {
-				l.pass(marksPatience - time.Second)
-				l.want(coflow.Active, "")
-				l.pass(time.Second + 2*housekeepingPeriod)
-			}
-			l.wantComplete(flowSize)
-		})
-	}
-}
-
-// The entrance has rebooted with an empty disk, and the seal neither names the exit nor minds a lost record.
-func TestAFinalCountHasATunnelThatOnlyAnAbsentExitKnows(t *testing.T) {
-	l := newTerm(t, Progress{}).failOver()
-	l.restart(0, wire.Report{RecordsAge: 1})
-	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, AcceptBroken: true, Hosts: []coflow.Host{0}})
-	l.beatRebooted(2*ackGracePeriod, 2)
-	l.report(1, receiving(7, 0))
-	l.beatRebooted(2*ackGracePeriod, 1, 2)
-	l.want(coflow.Complete, "")
-	if count := l.found[0].Service; count != 7 {
-		t.Errorf("it is complete with a count of %d, and its tunnel had 7 bytes", count)
-	}
-}
-
 // The reader's receipt could not be checked, and the sender's mark waits for its rate.
 func TestAnUnprovedSizeHidesNoLateMark(t *testing.T) {
 	l := newTerm(t, Progress{})
@@ -302,19 +260,4 @@ func TestAnUnprovedSizeHidesNoLateMark(t *testing.T) {
 	if count := l.saved.Service(); count != flowSize {
 		t.Errorf("the count is %d, and the sender has told of %d bytes", count, flowSize)
 	}
-}
-
-func TestACoflowCompletesWithTheLastOfItsMarks(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.report(1, wire.Report{Coflows: []wire.HostCoflow{{Coflow: 1, Held: true}}, MoreAcks: []coflow.Tenant{0}})
-	l.report(0, ack(0, 0))
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	l.pass(4 * Period)
-	l.want(coflow.Active, "")
-	l.report(1, wire.Report{Coflows: []wire.HostCoflow{{Coflow: 1}}, Marks: []wire.Mark{{Coflow: 1, Flow: 1, Bytes: 7}}})
-	l.pass(Period)
-	if len(l.found) == 0 {
-		t.Fatal("it goes on waiting")
-	}
-	l.wantComplete(flowSize + 7)
 }

@@ -124,11 +124,6 @@ func (s *coflowShard) applyReports(now coflow.Time, shard int) {
 	s.applyMarks(shard)
 	s.applyTallies(now, shard)
 	s.applyAcks(now, shard)
-	s.reviewAttemptsWaits(now)
-	for _, c := range s.toComplete {
-		c.completeIfAcked(now)
-	}
-	s.toComplete = emptied(s.toComplete)
 }
 
 func (s *coflowShard) applyRows(now coflow.Time, shard int) {
@@ -262,9 +257,6 @@ func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
 	}
 	wasOpen := hc.open() > 0
 	oldRates := hc.rates
-	if hc.held && !r.reported.Held {
-		c.lookAgainSoon()
-	}
 	c.setPorts(hc, &r.reported.Ports, r.reported.Held)
 	hc.heardAt = now
 	if c.busiest >= c.rescoreAtBusiest || c.moved() >= c.rescoreAtService {

@@ -155,7 +155,7 @@ func (p *Planner) finishSealing(now coflow.Time) {
 			c.failIfForgotten()
 			if unspoken, awaited := c.awaitedWord(); awaited && p.hosts[unspoken] == nil {
 				c.end(coflow.Failed, p.name(unspoken)+" was removed from the cluster, and the caller who shares its name there had not accepted broken connections")
-			} else if !awaited && !c.awaitsWitnesses(now) && !c.awaitsEarlierAttempts(now) {
+			} else if !awaited {
 				c.end(coflow.Complete, "")
 			}
 		}
