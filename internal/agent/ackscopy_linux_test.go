@@ -2,18 +2,14 @@ package agent
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust/trusttest"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // loggedAcks is how many acknowledgements an agent holds. Each is five varints, of which one is random and varies in length.
@@ -131,26 +127,4 @@ func TestTheCopyOfAcknowledgementsIsBounded(t *testing.T) {
 	c.retryAt = 0
 	a.appendToAcksCopy(records)
 	must(os.Stat(c.path))
-}
-
-func TestTheCopyOfAcknowledgementsLeavesRoomForTheLedger(t *testing.T) {
-	dir := must(os.MkdirTemp("", "small"))
-	defer os.Remove(dir)
-	if err := unix.Mount("none", dir, "tmpfs", 0, "size=1m"); err != nil {
-		testenv.Missing(t, "the right to mount a tmpfs")
-	}
-	defer func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }()
-	b := newTestbed(t, 2)
-	b.agents[1].Close()
-	b.nodes[1].Paths.Socket = filepath.Join(dir, "s")
-	b.start(1)
-	b.transfer(b.client(0), b.client(1), "h1", 0, 10)
-	b.restart(1)
-	a := b.agents[1]
-	if left := must(filepath.Glob(filepath.Join(dir, "*", "*"+acksSuffix+"*"))); len(left) > 0 || filepath.Dir(filepath.Dir(a.ledger.path)) != dir {
-		t.Errorf("the ledger is %s, and beside it are %v", a.ledger.path, left)
-	}
-	if loggedAcks(a) == 0 {
-		t.Error("the disk alone has not kept the flow")
-	}
 }

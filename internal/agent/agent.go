@@ -58,9 +58,6 @@ type Agent struct {
 	incarnation  uint64        // drawn at each start, to tell this agent from its predecessors
 	sharedMemory sock.SharedPool
 	acks         acksFile
-	ledger       ledger
-	accounts     exitAccounts
-	survivor     survivor
 
 	// mu guards all that follows.
 	mu         sync.Mutex
@@ -185,11 +182,11 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.enterLife(saved.Directory.Life, saved.Directory.Version.Epoch)
 	a.learnSetup(clock.Now())
 	a.control = a.newControlClient(saved.Directory)
-	memory, noMemory := findMemory(node)
-	a.restoreAcks(memory.path)
-	a.restoreLedger(saved, memory, noMemory)
-	a.inherit()
-	a.nameLedger()
+	memory, noMemory := memoryPath(node)
+	if noMemory != nil {
+		a.log.Warn("keeping no copy of acknowledgements in memory, so only the disk has them", "error", noMemory)
+	}
+	a.restoreAcks(memory)
 	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
 	a.running.Go(func() { a.control.Run(a.ctx) })
@@ -201,7 +198,6 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.persistAcks)
 	a.running.Go(a.syncAcks)
 	a.running.Go(a.tidyAcks)
-	a.running.Go(a.keepLedger)
 	a.running.Go(a.sampleInterface)
 	a.running.Go(func() { a.persistState(saved) })
 	return a, nil
@@ -219,8 +215,6 @@ func (a *Agent) Close() error {
 	a.running.Wait()
 	if first {
 		a.closeAcks()
-		a.closeLedger()
-		a.survivor.close()
 	}
 	return nil
 }
@@ -262,9 +256,6 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			a.letObserverCatchUp()
 			a.lock()
 			a.followLeader(a.leadersLife, l.Fence.Epoch)
-			if a.core.IsBlank() || l.RecordsFrom != a.core.RecordsFrom() {
-				clock.Wake(a.ledger.wake)
-			}
 			a.core.Lease(a.now, l)
 			a.leasedAt = a.now
 			a.stepAndUnlock()

@@ -27,6 +27,7 @@
 //	sink.go       the receiving end of a flow; listener.go offers the flows that have no reader
 //	limits.go     what one tenant's clients may use up
 //	tunnels.go    the API for package tunnel; inplace.go is the one for package inplace
+//	evidence.go   what both tell the leader of connections, so that it can decide how a coflow ends
 //
 //	link.go       a link's life; frames.go reads its frames, and stripes.go spreads it over several connections
 //	handshake.go  dialling and TLS; greeting.go is what both ends say first
@@ -38,7 +39,6 @@
 //
 //	state.go      the saved settings and directory; catchup.go brings them up to date
 //	acks.go       the saved acknowledgements; ackscopy.go keeps them in memory too
-//	ledger.go     the saved tallies of connections; survivor.go learns what was left in ports and pools
 //	memory.go     where in the machine's memory they are saved
 //	receipt.go    how a reader proves what it has had
 //	met.go        how each end of a flow learns that the other has come

@@ -12,5 +12,4 @@ func TestSavedFilesArePinned(t *testing.T) {
 	compattest.PinGob(t, "acks", compattest.Filled[[]host.SavedAcks]())
 	compattest.Pin(t, "marks", compattest.Filled[[]host.SavedMark](), func(marks []host.SavedMark) []byte { return appendMarks(nil, marks) },
 		func(text []byte) ([]host.SavedMark, error) { return parseMarks(nil, text), nil })
-	compattest.PinJSON(t, "ledger", compattest.Filled[host.SavedTally]())
 }

@@ -62,10 +62,10 @@ func (a *Agent) WithLock(f func()) bool {
 	return true
 }
 
-// BeginInPlace says that a program may write to a connection in place. It returns once that is in the ledger.
+// BeginInPlace says that a program may write to a connection in place.
 func (a *Agent) BeginInPlace(counted *host.Connection) {
 	a.lock()
-	defer a.saveTalliesAndUnlock()
+	defer a.stepAndUnlock()
 	a.core.BeginConnection(a.now, counted)
 }
 
@@ -174,9 +174,12 @@ func (s inPlaceShell) Acked(out *host.Outbound, offset coflow.Bytes) {
 func (s inPlaceShell) SendEnded(out *host.Outbound, err error) {
 	if valve, inPlace := out.Owner.(Valve); inPlace {
 		s.later(func() { valve.Ended(err) })
-	} else {
-		s.shell.SendEnded(out, err)
+		return
 	}
+	if err != nil {
+		(*Agent)(s.shell).loseUnsent(out.Owner.(*source), err)
+	}
+	s.shell.SendEnded(out, err)
 }
 
 func (s inPlaceShell) Offered(in *host.Inbound) {
@@ -212,9 +215,7 @@ func (s inPlaceShell) ReceiveEnded(in *host.Inbound, err error) {
 		s.later(func() { meter.Ended(err) })
 		return
 	}
-	if err != nil && !strings.HasPrefix(in.Header, InPlaceHeader) && !s.isLeftToTallies(in) {
-		s.later(func() { s.core.LoseInbound(s.now, in, err) })
-	}
+	(*Agent)(s.shell).loseUnsealed(in, err)
 	s.shell.ReceiveEnded(in, err)
 }
 

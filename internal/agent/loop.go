@@ -36,9 +36,6 @@ func (a *Agent) stepAndUnlock() {
 		a.runDeferred()
 		next = a.core.Step(a.now)
 	}
-	if a.core.HasUnsavedTallies() {
-		clock.Wake(a.ledger.wake)
-	}
 	a.wakeAcksFile()
 	ended := clock.Now()
 	a.core.Stepped(ended)

@@ -2,8 +2,4 @@
 
 package agent
 
-func isInMemory(string) bool { return false }
-
 func hasRoom(string, int) bool { return false }
-
-func bootID() string { return "" }

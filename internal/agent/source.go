@@ -35,6 +35,8 @@ type source struct {
 
 	offeredTo uint64 // the incarnation of the first agent that may have dialled a server for this flow, or 0
 
+	entered *coflow.Ticket // nil unless this is the forward flow of a tunnel
+
 	widened bool // the flow has outgrown wire.FirstWindow, and windowSize applies
 	resumed bool // the flow began with an earlier agent
 }
@@ -67,6 +69,9 @@ func (a *Agent) openSource(at streamAddress, ticket coflow.Ticket, m *wire.Local
 	s := &source{streamAddress: at, out: out, flowClaim: claim, sent: m.Offset, size: -1, acked: m.Offset, toldAcked: m.Offset}
 	if m.Reader != 0 || m.Writer() == 0 || at.session.inProcess {
 		s.introduction = readerKnown
+	}
+	if isForward(m.Text) {
+		s.entered = new(ticket)
 	}
 	a.sending[to.Host]++
 	s.sendWindow = a.newSendWindow(ticket.Tenant)

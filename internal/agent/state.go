@@ -32,9 +32,6 @@ type state struct {
 	Directory  wire.Directory
 	Overruled  uint64   // see Agent.overruled
 	Secrets    []string // for receipts, the newest first
-	Ledger     string   // the identity of the ledger that the agent keeps
-
-	LedgerDevice uint64 `json:",omitempty"` // that ledger's file system; 0 if it is not known
 }
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
@@ -42,7 +39,7 @@ func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, sta
 // Forget removes from a data directory what belongs to one host, so that the machine can become another.
 func Forget(dataDir string) error {
 	var err error
-	for _, name := range []string{stateName, acksName, ledgerName} {
+	for _, name := range []string{stateName, acksName} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(dataDir, name)))
 	}
 	return err
@@ -100,9 +97,6 @@ func (a *Agent) persistState(saved state) {
 		current.Version = setup.Version
 		current.Directory = a.directory.Directory
 		current.Overruled = a.overruled
-		if !a.core.IsBlank() {
-			current.Ledger, current.LedgerDevice = a.ledger.identity, a.ledger.device
-		}
 		a.mu.Unlock()
 		if reflect.DeepEqual(current, saved) {
 			continue

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
-	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -100,7 +99,7 @@ func TestTheNextAgentOfAnExitDialsNoConnectionAgain(t *testing.T) {
 	b.own(must(net.Dial("tcp", target.Addr().String())))
 	near := b.own(must(net.Dial("tcp", b.open(b.request()).Address)))
 	b.awaitDials(target, 1)
-	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
+	resume := b.pause(1)
 	must(target.Accept()).Close()
 	target.(*net.TCPListener).SetDeadline(time.Now().Add(40 * time.Second))
 	first, err := target.Accept()
@@ -120,10 +119,9 @@ func TestTheNextAgentOfAnExitDialsNoConnectionAgain(t *testing.T) {
 	b.expectLoss()
 }
 
-func TestAPauseOfTheExitBreaksNoUploadThatWaitsForABacklog(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K113", Symptom: "an upload broke", Sometimes: true, Parallel: true}) {
-		return
-	}
+// K113. The server's kernel forgets handshakes for which it has no room. Each upload arrives whole, or else is reported and fails the coflow.
+func TestNoUploadThatWaitsForABacklogIsLostInSilence(t *testing.T) {
+	t.Parallel()
 	const uploads, backlog = 60, 5
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
@@ -141,26 +139,35 @@ func TestAPauseOfTheExitBreaksNoUploadThatWaitsForABacklog(t *testing.T) {
 		b.check(near.Close())
 	}
 	b.awaitDials(target, uploads/2)
-	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
+	resume := b.pause(1)
 	for range backlog + 1 {
 		must(target.Accept()).Close()
 	}
 	time.Sleep(5 * time.Second) // The kernel repeats the SYNs.
 	b.check(resume())
+	whole := make(chan struct{}, 2*uploads)
 	go func() {
 		for far, err := target.Accept(); err == nil; far, err = target.Accept() {
 			go func() {
 				defer far.Close()
-				io.Copy(io.Discard, far)
+				if n, err := io.Copy(io.Discard, far); err == nil && n != 20_000 {
+					t.Errorf("the server had a clean end after %d bytes", n)
+				} else if err == nil {
+					whole <- struct{}{}
+				}
 			}()
 		}
 	}()
-	for finished := 0; finished < uploads; {
-		switch event := must(entrance.Next()); event.Kind {
-		case tunnel.Finished:
-			finished++
-		case tunnel.Broken:
-			t.Fatalf("an upload broke: %+v", event)
-		}
+	events := map[tunnel.Kind]int{}
+	for events[tunnel.Finished]+events[tunnel.Broken] < uploads {
+		events[must(entrance.Next()).Kind]++
+	}
+	if len(whole) != events[tunnel.Finished] {
+		t.Errorf("the server had %d uploads, and the owner was told %v", len(whole), events)
+	}
+	if events[tunnel.Broken] > 0 {
+		b.expectLoss()
+	} else {
+		b.expectCompletes(b.coflow)
 	}
 }

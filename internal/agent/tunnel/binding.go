@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -61,7 +60,7 @@ type binding struct {
 	// owner releases the binding.
 	unasked    atomic.Bool
 	releasedAt atomic.Pointer[uint64] // the offset of the owner's order; kept only for such a binding
-	inDoubt    atomic.Bool            // The agent is resetting its socket, or a write has met that reset.
+	resetting  atomic.Bool            // The kernel can no longer tell what the client has written.
 
 	// Each of these is closed when the binding is done with a step. The next binding waits for that.
 	read    chan struct{} // it has read its last byte from the socket
@@ -115,12 +114,6 @@ func (c *pooled) endBinding(l *binding, offset *uint64) bool {
 		c.socket.conn.SetReadDeadline(time.Unix(1, 0)) // This wakes send.
 	}
 	return true
-}
-
-// isWhole reports whether a binding that has read its last byte is known to have all that the client writes under its coflow.
-func (l *binding) isWhole() bool {
-	released := l.releasedAt.Load()
-	return !l.unasked.Load() || released != nil && *released <= l.sent && !l.inDoubt.Load()
 }
 
 // carryBinding carries a binding to its end, and returns nil if both programs have taken all of its bytes. The incoming
@@ -232,7 +225,7 @@ func (c *pooled) closeAfterBindings(why error) {
 	c.slot.service.mu.Lock()
 	defer c.slot.service.mu.Unlock()
 	c.closing = cmp.Or(c.closing, why)
-	if c.open == 0 || c.socket == nil {
+	if c.open == 0 {
 		c.cancel(c.closing)
 	}
 }
@@ -320,7 +313,6 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	if err := c.socket.copyFrom(in); err != nil {
 		return err
 	}
-	c.socket.onFirst = nil // It concerns only the first binding.
 	// The exit ends a binding of its own accord only when its program has closed.
 	if c.orders != nil && l.current.Err() == nil {
 		l.unasked.Store(true)
@@ -336,79 +328,67 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	}
 	unread := c.socket.awaitRead(c.ctx, l.received)
 	close(l.taken)
-	if unread == nil && l.unasked.Load() { // Once the flow is confirmed, the exit vouches for the binding.
-		if err := c.checkNothingFollows(l, serverClosed); err != nil {
-			return err
-		}
+	var late error
+	if unread == nil && l.unasked.Load() {
+		late = c.checkNothingFollows(l, serverClosed)
 	}
-	return confirm(c.ctx, in, unread)
+	if late != nil && !isUnconfirmed(late) {
+		return late
+	}
+	return cmp.Or(confirm(c.ctx, in, unread), late)
 }
 
-// nextRequestGrace is the least time that a client has after reading its server's last answer, before it is reset. In that time it is
-// likely to write again or be parked, and a write that met the reset could be lost unseen.
-const nextRequestGrace = 200 * time.Millisecond
+// nextRequestGrace is the time that a client has to close or be parked before it is reset, once its binding has ended unasked
+// and it has read the last answer. Its owner has as long again to tell how much it had written.
+const nextRequestGrace = 300 * time.Millisecond
 
-// checkNothingFollows ends the client's time to write under a binding that has ended unasked, and fails if it has written more.
+var errLastWrite = &Error{Unconfirmed, "a pooled connection was reset before it was parked, so its client may have written more: park each before its server or its pool closes"}
+
+// checkNothingFollows ends the client's time to write under a binding that has ended unasked. No call of Linux both looks
+// at a socket and resets it, so only the owner's order or the client's close can show that no more was written.
 func (c *pooled) checkNothingFollows(l *binding, serverClosed bool) error {
 	if err := c.await(l.read); err != nil {
 		return err
 	}
-	if serverClosed {
-		c.awaitRelease(l, nextRequestGrace+rand.N(nextRequestGrace)) // No client's own timer lines up with this.
-	}
-	var reset, missed bool
-	if l.releasedAt.Load() == nil && c.ctx.Err() == nil {
-		l.inDoubt.Store(true) // An order without an offset would find nothing written to a socket that has been reset.
-		reset, missed = c.socket.resetIfWritten(l.sent)
-		l.inDoubt.Store(missed)
-	}
-	if reset {
-		if serverClosed { // The owner's order may yet tell of a write that no trap has caught.
-			c.awaitRelease(l, nextRequestGrace)
-		}
-		l.releasedAt.CompareAndSwap(nil, &l.sent)
-	}
-	if err := context.Cause(c.ctx); err != nil {
-		return err
-	}
+	c.awaitRelease(l)
+	var written uint64
 	if l.releasedAt.Load() == nil {
-		reading, cancel := context.WithTimeout(c.ctx, parkGrace) // An order that is still unread may put those bytes elsewhere.
-		defer cancel()
-		c.orders.catchUp(reading)
+		l.resetting.Store(true)
+		c.socket.reset()
+		written = c.socket.atReset.written
+		if serverClosed {
+			c.awaitRelease(l)
+		}
 	}
 	switch {
-	case l.isWhole():
-		return nil
-	case serverClosed:
+	case l.hasLateBytes(written) && serverClosed:
 		return &Error{TargetFailed, "it closed the connection, and its client wrote more after that"}
+	case l.hasLateBytes(written):
+		return &Error{ClientFailed, "it wrote more after its pool had given the connection up"}
+	case l.releasedAt.Load() == nil:
+		return errLastWrite
 	}
-	return &Error{ClientFailed, "it wrote more after its pool had given the connection up"}
+	return nil
 }
 
-func (c *pooled) awaitRelease(l *binding, patience time.Duration) {
-	for until := time.Now().Add(patience); l.releasedAt.Load() == nil && time.Now().Before(until) && c.ctx.Err() == nil; {
-		clock.Pause(c.ctx, nextRequestGrace/40)
-	}
+// hasLateBytes reports whether the client is known to have written more under a binding than that has carried. It takes what
+// the kernel has last shown, which the owner's order overrides.
+func (l *binding) hasLateBytes(written uint64) bool {
+	return l.unasked.Load() && *cmp.Or(l.releasedAt.Load(), &written) > l.sent
 }
 
-// resetIfWritten resets a socket whose program has written just so many bytes, and reports whether it has. It also reports
-// whether it has missed a further write, which no later look might show.
-func (s *socket) resetIfWritten(n uint64) (reset, missed bool) {
-	if own, closed := stateOf(s.conn); closed == nil && own.reset { // The kernel's count may now include a FIN.
-		raw, err := s.conn.SyscallConn()
-		return err == nil && bytesWaiting(raw) == 0, false
+// awaitRelease waits up to nextRequestGrace for the owner's order, or the client's close.
+func (c *pooled) awaitRelease(l *binding) {
+	for until := time.Now().Add(nextRequestGrace); l.releasedAt.Load() == nil; {
+		if c.socket.hungUp() && c.socket.checkNotReset() == nil {
+			l.releasedAt.CompareAndSwap(nil, &l.sent)
+		} else if time.Now().After(until) || !clock.Pause(c.ctx, nextRequestGrace/30) {
+			reading, cancel := context.WithTimeout(c.ctx, parkGrace) // The agent may have stood still, with the order unread.
+			defer cancel()
+			c.orders.catchUp(reading)
+			return
+		}
 	}
-	if !s.acknowledge(n) {
-		return false, false
-	}
-	trap := s.setTrap()
-	written := s.writtenSoFar()
-	if own, closed := stateOf(s.conn); written != n || closed != nil || own.received > n { // This look is the quicker, so it comes last.
-		return false, trap != nil && trap.remove()
-	}
-	missed = trap != nil && trap.spring()
-	s.reset()
-	return true, missed
 }
 
 // peek returns what a read of one byte would, but takes no byte and does not wait.

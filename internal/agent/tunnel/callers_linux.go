@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
-	"math"
 	"net"
 	"sync"
 
@@ -16,8 +15,7 @@ import (
 
 // callers notes the SYNs that other users send to a port. A socket that is reset vanishes at once, and only this can then
 // show that it was another user's, so that nothing of the owner's is lost. After maxStrangers, it drops a port's further ones.
-// No flood can therefore push a note out, or fill the port's backlog. It also counts the owner's SYNs, and
-// how many of those the port has answered. Only this can show a handshake that the kernel has forgotten.
+// No flood can therefore push a note out, or fill the port's backlog.
 //
 // It takes Linux 6.6, CAP_BPF and CAP_NET_ADMIN. The kernel removes its program when the agent exits.
 type callers struct {
@@ -25,7 +23,6 @@ type callers struct {
 	program *ebpf.Program
 	ports   *ebpf.Map // a guard for each portKey
 	users   *ebpf.Map // by a stranger's SYN's ports and sequence number
-	calls   *ebpf.Map // likewise by the owner's, whether it has been answered
 	link    link.Link // nil until the first port
 	warned  sync.Once
 	failure error // why there is no program
@@ -36,7 +33,6 @@ const (
 	maxGuards    = 1 << 16
 	maxCallers   = 1 << 14
 	synKeySize   = 8
-	anybody      = -1 // the owner of a port that is open to any user, since no user has this number
 )
 
 type portKey struct {
@@ -45,7 +41,7 @@ type portKey struct {
 	_       [2]byte
 }
 
-type guard struct{ Owner, Strangers, OwnersSYNs, Answered uint32 }
+type guard struct{ Owner, Strangers uint32 }
 
 // unavailable returns why this agent cannot note callers, or nil.
 func (c *callers) unavailable() error {
@@ -62,10 +58,6 @@ func (c *callers) load() (err error) {
 	if err != nil {
 		return err
 	}
-	c.calls, err = ebpf.NewMap(&ebpf.MapSpec{Name: "calls", Type: ebpf.LRUHash, KeySize: synKeySize, ValueSize: 4, MaxEntries: maxCallers})
-	if err != nil {
-		return err
-	}
 	c.ports, err = ebpf.NewMap(&ebpf.MapSpec{
 		Name: "guards", Type: ebpf.Hash, Flags: unix.BPF_F_NO_PREALLOC, MaxEntries: maxGuards,
 		KeySize: uint32(binary.Size(portKey{})), ValueSize: uint32(binary.Size(guard{})),
@@ -73,7 +65,7 @@ func (c *callers) load() (err error) {
 	if err != nil {
 		return err
 	}
-	c.program, err = ebpf.NewProgram(&ebpf.ProgramSpec{Name: "note_callers", Type: ebpf.SchedCLS, Instructions: noteCallers(c.ports, c.users, c.calls), License: "Apache-2.0"})
+	c.program, err = ebpf.NewProgram(&ebpf.ProgramSpec{Name: "note_callers", Type: ebpf.SchedCLS, Instructions: noteCallers(c.ports, c.users), License: "Apache-2.0"})
 	if err != nil {
 		return err
 	}
@@ -84,15 +76,12 @@ func (c *callers) load() (err error) {
 	return nil
 }
 
-// guard notes a port's callers until the result is called, which must be before the port closes. With no owner, all count as the owner.
-func (c *callers) guard(port *net.TCPAddr, owner *uint32, log *slog.Logger) (end func()) {
-	key, g := keyOf(port), guard{Owner: anybody & math.MaxUint32}
-	if owner != nil {
-		g.Owner = *owner
-	}
+// guard notes a port's callers until the result is called, which must be before the port closes.
+func (c *callers) guard(port *net.TCPAddr, owner uint32, log *slog.Logger) (end func()) {
+	key := keyOf(port)
 	err := c.attach()
 	if err == nil {
-		err = c.ports.Put(key, g)
+		err = c.ports.Put(key, guard{Owner: owner})
 	}
 	if err != nil {
 		c.warned.Do(func() {
@@ -107,32 +96,6 @@ func keyOf(port *net.TCPAddr) (key portKey) {
 	copy(key.Address[:], port.AddrPort().Addr().Unmap().AsSlice())
 	binary.BigEndian.PutUint16(key.Port[:], uint16(port.Port))
 	return key
-}
-
-// ownersSYNs returns how many SYNs a port's owner has sent to it, or 0 if that is not known. Each is counted before the port
-// sees it. Those of IPv6 are not known, since the program misses one that has an extension header.
-// Nor are they once another user has called, whose socket may have become the owner's.
-func (c *callers) ownersSYNs(port *net.TCPAddr) uint32 {
-	var g guard
-	if port.IP.To4() == nil || c.unavailable() != nil || c.ports.Lookup(keyOf(port), &g) != nil || g.Strangers > 0 {
-		return 0
-	}
-	return g.OwnersSYNs
-}
-
-// answered returns for how many of its owner's connections a port has answered the SYN, or fewer. A program counts each as made.
-func (c *callers) answered(port *net.TCPAddr) uint32 {
-	var g guard
-	if c.unavailable() != nil || c.ports.Lookup(keyOf(port), &g) != nil {
-		return 0
-	}
-	return g.Answered
-}
-
-// hasStrangers reports whether another user is known to have called a port.
-func (c *callers) hasStrangers(port *net.TCPAddr) bool {
-	var g guard
-	return c.unavailable() == nil && c.ports.Lookup(keyOf(port), &g) == nil && g.Strangers > 0
 }
 
 func (c *callers) attach() error {
@@ -158,7 +121,6 @@ func (c *callers) close() {
 	c.program.Close() // These take nil.
 	c.ports.Close()
 	c.users.Close()
-	c.calls.Close()
 }
 
 // strangerOf returns the user of a connection that is known to be no owner's. It uses up savedSYN.
@@ -169,16 +131,14 @@ func (c *callers) strangerOf(conn *net.TCPConn) (user uint32, noted bool) {
 }
 
 // noteCallers is the kernel's program.
-func noteCallers(ports, users, calls *ebpf.Map) asm.Instructions {
+func noteCallers(ports, users *ebpf.Map) asm.Instructions {
 	const (
 		packet, scratch        = asm.R6, asm.R7
 		addressAt, addressSize = asm.R8, asm.R9 // the port's, in the packet
 		header, key, user      = -16, -40, -44  // on the stack
 		target4, target6       = 16, 24         // in the IP header
 		targetPort             = 2              // in the TCP header
-		sequence, acknowledged = 4, 8           // in the TCP header
 		owner, strangers       = 0, 4           // in a guard
-		ownersSYNs, answered   = 8, 12          // in a guard
 		drop                   = 2
 		ethernetHeader         = 14
 		protocol4, next6       = 9, 6 // in the IP header
@@ -219,23 +179,10 @@ func noteCallers(ports, users, calls *ebpf.Map) asm.Instructions {
 	return append(program,
 		asm.LoadMem(scratch, asm.RFP, header+flags, asm.Byte),
 		asm.And.Imm(scratch, synAck),
-		asm.JEq.Imm(scratch, syn, "syn"),
-		asm.JNE.Imm(scratch, synAck, "done"),
-
-		// An answer is given the ports, the sequence number and the destination of its SYN.
-		asm.LoadMem(asm.R1, asm.RFP, header, asm.Half),
-		asm.LoadMem(asm.R2, asm.RFP, header+targetPort, asm.Half),
-		asm.StoreMem(asm.RFP, header, asm.R2, asm.Half),
-		asm.StoreMem(asm.RFP, header+targetPort, asm.R1, asm.Half),
-		asm.LoadMem(asm.R1, asm.RFP, header+acknowledged, asm.Word),
-		asm.HostTo(asm.BE, asm.R1, asm.Word),
-		asm.Sub.Imm32(asm.R1, 1),
-		asm.HostTo(asm.BE, asm.R1, asm.Word),
-		asm.StoreMem(asm.RFP, header+sequence, asm.R1, asm.Word),
-		asm.Sub.Reg(addressAt, addressSize), // The source comes just before.
+		asm.JNE.Imm(scratch, syn, "done"),
 
 		// The SYN may be for a port that has a guard.
-		asm.LoadMem(scratch, asm.RFP, header+targetPort, asm.Half).WithSymbol("syn"),
+		asm.LoadMem(scratch, asm.RFP, header+targetPort, asm.Half),
 		asm.StoreMem(asm.RFP, key+net.IPv6len, scratch, asm.Half),
 		asm.Mov.Reg(asm.R1, packet),
 		asm.Mov.Reg(asm.R2, addressAt),
@@ -250,40 +197,12 @@ func noteCallers(ports, users, calls *ebpf.Map) asm.Instructions {
 		asm.JEq.Imm(asm.R0, 0, "done"),
 		asm.Mov.Reg(scratch, asm.R0),
 
-		// The first answer to a SYN of the owner's is counted. A note that has been pushed out can only lower that count.
-		asm.LoadMem(asm.R1, asm.RFP, header+flags, asm.Byte),
-		asm.And.Imm(asm.R1, synAck),
-		asm.JEq.Imm(asm.R1, syn, "call"),
-		asm.LoadMapPtr(asm.R1, calls.FD()),
-		asm.Mov.Reg(asm.R2, asm.RFP),
-		asm.Add.Imm(asm.R2, header),
-		asm.FnMapLookupElem.Call(),
-		asm.JEq.Imm(asm.R0, 0, "done"),
-		asm.LoadMem(asm.R1, asm.R0, 0, asm.Word),
-		asm.JNE.Imm(asm.R1, 0, "done"),
-		asm.Mov.Imm(asm.R1, 1),
-		asm.StoreMem(asm.R0, 0, asm.R1, asm.Word),
-		asm.AddAtomic.Mem(scratch, asm.R1, asm.Word, answered),
-		asm.Ja.Label("done"),
-
-		// The owner's SYN is counted and noted. So is another user's, or else dropped.
-		asm.Mov.Reg(asm.R1, packet).WithSymbol("call"),
+		// Another user's SYN is noted, or else dropped.
+		asm.Mov.Reg(asm.R1, packet),
 		asm.FnGetSocketUid.Call(),
 		asm.LoadMem(asm.R1, scratch, owner, asm.Word),
-		asm.JEq.Imm32(asm.R1, anybody, "owner"),
-		asm.JNE.Reg32(asm.R0, asm.R1, "stranger"),
-		asm.Mov.Imm(asm.R1, 1).WithSymbol("owner"),
-		asm.AddAtomic.Mem(scratch, asm.R1, asm.Word, ownersSYNs),
-		asm.StoreImm(asm.RFP, user, 0, asm.Word),
-		asm.LoadMapPtr(asm.R1, calls.FD()),
-		asm.Mov.Reg(asm.R2, asm.RFP),
-		asm.Add.Imm(asm.R2, header),
-		asm.Mov.Reg(asm.R3, asm.RFP),
-		asm.Add.Imm(asm.R3, user),
-		asm.Mov.Imm(asm.R4, unix.BPF_NOEXIST),
-		asm.FnMapUpdateElem.Call(),
-		asm.Ja.Label("done"),
-		asm.LoadMem(asm.R1, scratch, strangers, asm.Word).WithSymbol("stranger"),
+		asm.JEq.Reg32(asm.R0, asm.R1, "done"),
+		asm.LoadMem(asm.R1, scratch, strangers, asm.Word),
 		asm.JLT.Imm(asm.R1, maxStrangers, "note"),
 		asm.Mov.Imm(asm.R0, drop),
 		asm.Return(),

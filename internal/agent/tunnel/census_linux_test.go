@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // expectNoCensus leaves handshakes at a port that is not the agent's, and wants the agent to read no list of them before it
@@ -50,10 +48,8 @@ func TestOtherSocketsHoldUpNoConnectionToAPortForOne(t *testing.T) {
 	}
 }
 
+// K111
 func TestOtherSocketsHoldUpNoConnectionToAnUnguardedPortForOne(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K111", Symptom: "waited for a list", Parallel: true}) {
-		return
-	}
 	if !ranAsDeployed(t) {
 		expectNoCensus(t, true)
 	}

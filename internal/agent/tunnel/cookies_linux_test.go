@@ -131,7 +131,7 @@ func TestACookiesHandshakeIsNotMissedByAPortThatCloses(t *testing.T) {
 	entrance := b.open(b.request())
 	b.forceCookiesAt(entrance)
 	b.uploadInHandshake(entrance.Address)
-	b.expectLoss()
+	b.expectUnverified(b.coflow)
 }
 
 // The kernel repeats the SYNs that find the backlog full, and the answers that get no ACK. Each is still one connection.
@@ -160,7 +160,7 @@ func TestRepeatedHandshakesFailNoCoflow(t *testing.T) {
 	for range 5 {
 		b.expect(entrance, tunnel.Finished, "")
 	}
-	b.expectCompletes(b.coflow)
+	b.expectUnverified(b.coflow) // The port cannot tell that all which it has dropped came again.
 }
 
 // T250. With a cookie there is no saved SYN to show that the first connection was another user's.
@@ -178,5 +178,5 @@ func TestAStrangersCookieHidesNoHandshake(t *testing.T) {
 	})
 	b.expect(entrance, tunnel.Refused, tunnel.WrongUser)
 	b.uploadAndResetInHandshake(smartDialer, entrance.Address)
-	b.expectLoss()
+	b.expectUnverified(b.coflow)
 }

@@ -140,12 +140,6 @@ func (s *socket) hasUnread() (unread, seen bool) {
 	return err == nil && answer.Unread > 0, err == nil
 }
 
-// programHasClosed reports whether the program's socket is known to have no descriptor left.
-func (s *socket) programHasClosed() bool {
-	answer, err := s.program()
-	return err == nil && answer.Inode == 0
-}
-
 // readSoFar returns a number of bytes that the program has certainly read.
 // The agent's own send queue cannot tell what has arrived, because an ACK may be delayed for 40 ms.
 func (s *socket) readSoFar() (uint64, error) {
@@ -326,12 +320,4 @@ func infoAmong(attributes []byte) *unix.TCPInfo {
 		attributes = attributes[min(padded, len(attributes)):]
 	}
 	return nil
-}
-
-// disconnect resets a socket even if another process has a copy of it.
-func disconnect(raw syscall.RawConn) {
-	_ = raw.Control(func(fd uintptr) { // It may have been closed already.
-		nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
-		unix.Syscall(unix.SYS_CONNECT, fd, uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
-	})
 }

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
@@ -22,8 +21,7 @@ type entrance struct {
 	to      string // the target's host, by the cluster's name for it
 	owner   uint32 // the user who asked for it
 	port    *localPort
-	backlog *agent.Connection // stands for the connections that the kernel has accepted, and the agent has yet to
-	open    context.Context   // ends when it takes no more connections
+	open    context.Context // ends when it takes no more connections
 	shut    context.CancelCauseFunc
 	events  chan Event   // closed when all is over
 	missed  atomic.Int64 // events that found no room
@@ -115,8 +113,7 @@ func (e *entrance) prepare() (err error) {
 		e.port.close()
 		return withCode(err)
 	}
-	e.backlog = e.agent.OpenConnection(ticket)
-	e.port.begin(e.backlog)
+	e.port.counted = e.agent.BeginConnection(ticket)
 	return nil
 }
 
@@ -124,7 +121,16 @@ func (e *entrance) prepare() (err error) {
 func (e *entrance) closePort() {
 	e.shut(nil)
 	e.port.resetRest(e.refuse)
-	e.backlog.ClosePort()
+	e.endPort()
+}
+
+// endPort tells the coflow and the owner whether the port, which has closed, may have missed a connection.
+func (e *entrance) endPort() {
+	doubt := e.port.doubt()
+	e.port.counted.End(doubt)
+	if doubt != nil {
+		e.notify(Refused, nil, doubt)
+	}
 }
 
 const firstUserPort = 1024
@@ -148,7 +154,7 @@ func (e *entrance) serve() {
 	for {
 		conn, err := e.port.accept(e.open)
 		if errors.Is(err, net.ErrClosed) {
-			e.backlog.ClosePort()
+			e.endPort()
 			e.notify(Closed, nil, context.Cause(e.open))
 			return
 		} else if err != nil {
@@ -160,14 +166,14 @@ func (e *entrance) serve() {
 			e.refuse(conn, err)
 			continue
 		}
-		counted := e.backlog.Accept()
-		if e.request.Once { // The exit is then shown that the port has closed.
-			e.closePort()
+		counted := e.port.counted.Accept()
+		if e.request.Once {
+			e.port.stopTaking()
 		}
 		e.notify(Accepted, conn, nil)
 		connections.Go(func() {
 			defer conn.Close()
-			err := e.count(e.carry(conn, counted))
+			err := e.count(e.carry(conn))
 			counted.End(err)
 			if err != nil {
 				e.notify(Broken, conn, err)
@@ -176,6 +182,7 @@ func (e *entrance) serve() {
 			}
 		})
 		if e.request.Once {
+			e.closePort()
 			return
 		}
 	}
@@ -186,7 +193,7 @@ func (e *entrance) refuse(conn *net.TCPConn, why error) {
 	e.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), fmt.Errorf("coflow %d: %w", e.coflow, why))
 	conn.Close()
 	if losesBytes(why) {
-		e.backlog.Accept().End(why)
+		e.port.counted.Accept().End(why)
 	}
 	e.notify(Refused, conn, e.count(why))
 }
@@ -210,7 +217,7 @@ func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
 	}
 }
 
-func (e *entrance) carry(conn *net.TCPConn, counted *agent.Connection) (err error) {
+func (e *entrance) carry(conn *net.TCPConn) (err error) {
 	ticket, err := e.checkTicket(e.request.Ticket)
 	if err != nil {
 		return err
@@ -225,7 +232,7 @@ func (e *entrance) carry(conn *net.TCPConn, counted *agent.Connection) (err erro
 	defer place.release()
 	ctx, cancel := context.WithCancelCause(e.ctx)
 	defer func() { cancel(err) }()
-	pair, err := e.openForward(ctx, cancel, e.coflow, e.to, header{verb: dial, port: e.request.Port, ticket: e.request.Ticket, tally: counted.Tally()})
+	pair, err := e.openForward(ctx, cancel, e.coflow, e.to, header{verb: dial, port: e.request.Port, ticket: e.request.Ticket})
 	if err != nil {
 		return err
 	}
@@ -235,15 +242,5 @@ func (e *entrance) carry(conn *net.TCPConn, counted *agent.Connection) (err erro
 		return err
 	}
 	client := newSocket(conn, ClientFailed, place.intake)
-	defer ifSlow(ctx, func(ctx context.Context) { pair.prepareAccount(ctx, client, counted) })()
-	return splice(ctx, cancel, client, in, pair.out, func() bool {
-		written := client.written.Load()
-		if withCode(context.Cause(ctx)).Code == PeerUnreachable && client.hasTaken(written) && pair.exitAgrees(bindingAccount{client.length, written}) {
-			return true
-		}
-		if account, done := client.clientsAccount(); done {
-			pair.leaveToLeader(counted, account)
-		}
-		return false
-	})
+	return outcome(splice(ctx, cancel, client, in, pair.out), client.mayBeWhole)
 }

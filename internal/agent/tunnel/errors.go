@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
@@ -69,8 +68,6 @@ func withCode(err error) *Error {
 	switch {
 	case errors.Is(err, wire.CoflowEnded), errors.Is(err, wire.NotSealed), strings.Contains(err.Error(), host.ErrCoflowEnded.Error()):
 		return &Error{CoflowClosed, err.Error()}
-	case errors.Is(err, agent.ErrUnheard):
-		return &Error{NoCoordinator, err.Error()}
 	case errors.Is(err, wire.Denied):
 		return &Error{BadToken, err.Error()}
 	case errors.Is(err, wire.Overloaded):

@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"net"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -37,10 +35,20 @@ func (s *Service) checkOffer(key coflow.FlowKey, h header) (coflow.Ticket, error
 	return ticket, err
 }
 
+// serverSilent ends an exit's refusal of a pool's open if nothing of the server's is lost with it.
+const serverSilent = " (no server had written)"
+
 // connect dials the target, and serves the connection until it ends.
 func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error) {
 	ctx, cancel := context.WithCancelCause(s.ctx)
-	defer func() { cancel(err) }()
+	var mayHaveBytes bool // of the server's
+	defer func() {
+		cancel(err)
+		if err != nil && h.verb == keep && !mayHaveBytes {
+			refusal := withCode(err)
+			err = &Error{refusal.Code, refusal.Message + serverSilent}
+		}
+	}()
 	ticket, err := s.checkOffer(key, h)
 	if err != nil {
 		return err
@@ -70,22 +78,13 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 		}
 	}
 	if err != nil {
-		if h.verb == keep && dial.abandon() { // The entrance takes the connection for unused.
-			s.agent.BeginConnection(ticket).End(errNoClient)
-		}
+		mayHaveBytes = dial.abandon()
 		return err
 	}
-
-	witnessed := s.agent.Witness(ticket, from, h.tally)
+	mayHaveBytes = true
 	if h.verb == keep {
-		// The header left before the client had connected. A byte proves that it has, even if the entrance is never heard again.
-		begun := h.tally
-		begun.Begun++
-		dial.target.onFirst = func() { s.agent.Witness(ticket, from, begun) }
-		return s.keep(&pooledExit{pooled: pooled{ctx: ctx, cancel: cancel, socket: dial.target, slot: place}, from: from, key: key.Flow}, key, h, ticket, witnessed)
+		return s.keep(&pooledExit{pooled: pooled{ctx: ctx, cancel: cancel, socket: dial.target, slot: place}, from: from, key: key.Flow}, key, h, ticket)
 	}
-	var digest uint64
-	defer func() { witnessed(err == nil, digest) }()
 	in, back, err := s.answer(ctx, cancel, key, from, h)
 	if err != nil {
 		return err
@@ -94,30 +93,8 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	if dial.err != nil {
 		return cmp.Or(context.Cause(ctx), dial.err)
 	}
-	target := dial.target
-	over := ifSlow(ctx, func(ctx context.Context) {
-		var kept agent.ExitAccount
-		target.whenDone(ctx, func() {
-			_ = target.noteTaken() // What cannot be seen is not taken.
-			if account := target.finalAccount().ofExit(key.Flow); account != kept {
-				s.agent.KeepAccount(account)
-				kept = account
-			}
-		})
-	})
-	err = splice(ctx, cancel, target, in, back, nil)
-	wasBrief := over()
-	if !isClosed(target.drained) || !isClosed(target.filled) && !target.seenClosed.Load() || key.Coflow.Standing() {
-		return err
-	}
-	account := target.finalAccount().ofExit(key.Flow)
-	if wasBrief { // Nothing shows whether the entrance has heard the last acknowledgement.
-		account.Brief = true
-		s.agent.KeepAccount(account)
-	}
-	if err != nil {
-		digest = account.Digest
-	}
+	err = splice(ctx, cancel, dial.target, in, back)
+	s.reportAtExit(ticket, err, dial.target.mayBeWhole)
 	return err
 }
 
@@ -209,15 +186,12 @@ type pooledExit struct {
 	pooled
 	from string
 	key  coflow.FlowID // the last binding's forward flow, by which the next binding names the connection
-
-	lastLook func() (bindingAccount, bool) // the server's, just before the reset
 }
 
 // keep takes over a connection that the exit has dialled, until it ends. The entrance may move it as soon as it has the
 // answer, so it is listed before that is sent.
-func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, ticket coflow.Ticket, witnessed agent.Witnessed) error {
+func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, ticket coflow.Ticket) error {
 	from := k.from
-	k.lastLook = sync.OnceValues(k.socket.serversAccount)
 	s.mu.Lock()
 	s.pooledExits[k.key] = k
 	first := k.nextBindingLocked()
@@ -227,27 +201,13 @@ func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, ticket coflo
 		defer s.mu.Unlock()
 		delete(s.pooledExits, k.key)
 	}()
-	reset := func() {
-		k.lastLook()
-		k.socket.reset()
-	}
-	defer reset()
-	defer context.AfterFunc(k.ctx, reset)()
+	defer k.socket.reset()
+	defer context.AfterFunc(k.ctx, k.socket.reset)()
 	in, back, err := s.answer(k.ctx, k.breaker(first), key, from, h)
-	var finished bool
-	var digest uint64
-	if err == nil {
-		finished, digest = k.carry(first, key.Flow, in, back)
-	}
-	if err != nil || !finished && !back.HasMetReader() { // The entrance has had no answer, and takes the connection for unused.
-		if account, seen := k.lastLook(); seen && account.toClient > 0 {
-			s.agent.BeginConnection(ticket).End(errNoClient)
-		}
-	}
-	witnessed(finished, digest)
 	if err != nil {
 		return err
 	}
+	k.carry(first, ticket, in, back)
 	k.finishBinding(first)
 	s.mu.Lock()
 	delete(s.exits, key)
@@ -278,17 +238,10 @@ func (k *pooledExit) awaitEnd() coflow.FlowID {
 	return k.key
 }
 
-// carry carries a binding to its end. If the connection has broken, it returns the digest of the exit's account.
-func (k *pooledExit) carry(l *binding, forward coflow.FlowID, in *stream.Reader, back *stream.Writer) (finished bool, digest uint64) {
-	defer ifSlow(k.ctx, func(ctx context.Context) { k.prepareAccount(ctx, l, forward) })()
+// carry carries a binding to its end.
+func (k *pooledExit) carry(l *binding, ticket coflow.Ticket, in *stream.Reader, back *stream.Writer) {
 	err := k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back)
-	if err != nil && k.ctx.Err() != nil {
-		if a, seen := k.lastLook(); seen {
-			digest = a.digest(forward)
-			k.slot.service.agent.KeepAccount(a.ofExit(forward))
-		}
-	}
-	return err == nil, digest
+	k.slot.service.reportAtExit(ticket, err, func() bool { return k.mayBeWhole(l) })
 }
 
 var errGone = &Error{Stale, "the connection's other end has closed while it was parked"}
@@ -315,13 +268,11 @@ func (s *Service) followLocked(key coflow.FlowKey, from string, h header) func()
 		if err != nil {
 			return err
 		}
-		witnessed := s.agent.Witness(ticket, from, h.tally)
 		in, back, err := s.answer(k.ctx, k.breaker(l), key, from, h)
 		if err != nil {
-			witnessed(false, 0)
 			return cmp.Or(context.Cause(k.ctx), err)
 		}
-		witnessed(k.carry(l, key.Flow, in, back))
+		k.carry(l, ticket, in, back)
 		return nil
 	}
 }

@@ -11,14 +11,10 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// Each pool has a goroutine that refuses its orders as fast as it can, and these crowd out the agent's other work.
+// T137
 func TestManyBusyPoolsHoldUpNoOtherTenantsSeal(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T137", Symptom: "the other tenant's coflow is active", Sometimes: true, Parallel: true}) {
-		return
-	}
 	t.Setenv("GOMAXPROCS", "1") // The agent then leaves the machine's other cores to other tests.
 	b := newTestbed(t)
 	b.listen(allowedPort)

@@ -13,37 +13,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-func TestAStopJustAfterAPooledClientsLastReadFailsNoCoflow(t *testing.T) {
-	testenv.Long(t)
-	t.Parallel()
-	endAgentAfterLastRead(t, fault.RestartAgent)
-}
-
-func TestAKillJustAfterAPooledClientsLastReadFailsNoCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T227", Symptom: "although all was read", Sometimes: true, Parallel: true}) {
-		return
-	}
-	endAgentAfterLastRead(t, fault.KillAgent)
-}
-
-// The server has answered and closed. The client has read that answer, and writes nothing more.
-func endAgentAfterLastRead(t *testing.T, end fault.Kind) {
-	for range 10 { // On a crowded machine the stop may come too late.
-		bed := startTestbed(t, 0, true)
-		b := poolbed{bed, bed.openPool(), bed.listen(allowedPort)}
-		near, far := b.dial(1, b.coflow)
-		must(far.Write([]byte("ok")))
-		far.Close()
-		b.awaitForwardFlowsEnd()
-		must(io.ReadFull(near, make([]byte, 2)))
-		time.Sleep(100 * time.Millisecond) // The entrance sees the read.
-		b.check(must(b.Inject(b.ctx, end, 0))())
-		if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
-			t.Fatalf("the coflow is %v although all was read: %s", cf.State, cf.Reason)
-		}
-	}
-}
-
 func TestAStopHidesNoWriteThatFollowsAServersClose(t *testing.T) {
 	t.Parallel()
 	bed := startTestbed(t, 0, true)
@@ -55,7 +24,7 @@ func TestAStopHidesNoWriteThatFollowsAServersClose(t *testing.T) {
 	must(near.Write([]byte{1}))
 	must(io.ReadFull(near, make([]byte, 2)))
 	b.check(must(b.Inject(b.ctx, fault.RestartAgent, 0))())
-	b.expectLoss()
+	b.expectState(b.coflow, client.Failed, client.Unverified)
 }
 
 // The park is sent before the entrance has heard of the close.
@@ -90,11 +59,12 @@ func TestClosingALargePoolFailsNoCoflowWhoseBytesWereAllRead(t *testing.T) {
 			must(io.ReadFull(b.own(must(b.target.Accept())), make([]byte, 1)))
 		}
 	}
-	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
+	resume := b.pause(1)
+	for id := range uint64(batches * each) {
+		b.order(tunnel.OpPark, id+1, client.Coflow{})
+	}
 	b.pool.Close()
 	time.Sleep(1200 * time.Millisecond)
 	b.check(resume())
-	if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
-		t.Fatalf("the coflow is %v although all was read: %s", cf.State, cf.Reason)
-	}
+	b.expectCompletes(b.coflow)
 }

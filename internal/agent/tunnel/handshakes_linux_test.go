@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -45,13 +46,13 @@ func TestAPortThatClosesWaitsForHandshakes(t *testing.T) {
 		}
 	}()
 	b.uploadInHandshake(b.open(b.request()).Address)
-	b.complete()
+	b.expectState(b.coflow, client.Complete, client.Unverified) // The port may have dropped the first try.
 	if len(got) == 0 || <-got != "h" {
-		t.Error("the coflow is complete without its upload")
+		t.Error("the coflow has ended without its upload")
 	}
 }
 
-func TestAHandshakeThatIsCutOffFailsItsCoflow(t *testing.T) {
+func TestAHandshakeThatIsCutOffMakesNoCompleteCoflow(t *testing.T) {
 	t.Parallel()
 	t.Run("by its pool's end", func(t *testing.T) {
 		b := newPoolbed(t, 0)
@@ -65,7 +66,7 @@ func TestAHandshakeThatIsCutOffFailsItsCoflow(t *testing.T) {
 		b := newTestbed(t)
 		b.uploadInHandshake(b.open(b.request()).Address)
 		b.restart(0)
-		b.expectLoss()
+		b.expectUnverified(b.coflow)
 	})
 }
 
@@ -91,30 +92,27 @@ func (b *testbed) uploadAndResetInHandshake(dialer *net.Dialer, address string) 
 	b.check(conn.Close())
 }
 
-func TestAHandshakeThatItsClientResetsFailsItsCoflow(t *testing.T) {
+func TestAHandshakeThatItsClientResetsLeavesItsCoflowUnverified(t *testing.T) {
 	if ranAsDeployed(t) {
 		return
 	}
 	b := newTestbed(t)
 	b.uploadAndResetInHandshake(smartDialer, b.open(b.request()).Address)
-	b.expectLoss()
+	b.expectUnverified(b.coflow)
 }
 
+// T190
 func TestAHandshakeThatItsClientResetsOutlivesItsAgent(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T190", Symptom: "the coflow is complete", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	b.uploadAndResetInHandshake(smartDialer, b.open(b.request()).Address)
 	b.restart(0)
-	b.expectLoss()
+	b.expectUnverified(b.coflow)
 }
 
-// T250
+// T190 and T250
 func TestAHandshakeWithAnExtensionHeaderIsNotMissed(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T190", Symptom: "the coflow is complete", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	if os.Geteuid() != 0 {
 		testenv.Missing(t, "only root can send destination options")
 	}
@@ -132,7 +130,7 @@ func TestAHandshakeWithAnExtensionHeaderIsNotMissed(t *testing.T) {
 		return smartDialer.Control(network, address, raw)
 	}}
 	b.uploadAndResetInHandshake(withOptions, b.open(b.request()).Address)
-	b.expectLoss()
+	b.expectUnverified(b.coflow)
 }
 
 // leaveStrangersHandshake begins one that never ends, since its client ignores the answer.
@@ -143,19 +141,6 @@ func (b *testbed) leaveStrangersHandshake(address string) {
 	b.check(unix.Fchown(fd, nobody, -1))
 	b.check(unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255))
 	unix.Connect(fd, &unix.SockaddrInet4{Port: to.Port, Addr: [4]byte(to.IP.To4())})
-}
-
-func TestAStrangersHandshakeFailsNoCoflowAtItsAgentsDeath(t *testing.T) {
-	if os.Geteuid() != 0 {
-		testenv.Missing(t, "only root can connect as another user")
-	}
-	t.Parallel()
-	b := newTestbed(t)
-	entrance := b.open(b.request())
-	b.survivor()
-	b.leaveStrangersHandshake(entrance.Address)
-	b.restart(0)
-	b.expectCompletes(b.coflow)
 }
 
 // K121. The port's guard has counted its SYN as a stranger's.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -22,6 +24,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 func TestMain(m *testing.M) {
@@ -205,4 +208,71 @@ func noise(size coflow.Bytes) []byte {
 	p := make([]byte, size)
 	rand.NewChaCha8([32]byte{byte(size)}).Read(p)
 	return p
+}
+
+// await polls for something that sends no event.
+func (b *testbed) await(what string, has func() bool) {
+	b.Helper()
+	for !has() {
+		if !clock.Pause(b.ctx, 2*time.Millisecond) {
+			b.Fatal("it never came to pass that", what)
+		}
+	}
+}
+
+// awaitUnread returns once so many bytes wait in a socket.
+func (b *testbed) awaitUnread(conn *net.TCPConn, n int) {
+	b.check(must(conn.SyscallConn()).Read(func(fd uintptr) bool {
+		waiting, _, _ := syscall.Recvfrom(int(fd), make([]byte, n), syscall.MSG_PEEK)
+		return waiting == n
+	}))
+}
+
+// awaitReset waits without reading, since a program that reads on might yet take all that it is due.
+func (b *testbed) awaitReset(conn *net.TCPConn) {
+	b.await("a program was reset", func() (reset bool) {
+		must(conn.SyscallConn()).Control(func(fd uintptr) {
+			_, err := syscall.Getpeername(int(fd))
+			reset = err != nil
+		})
+		return reset
+	})
+}
+
+// pause returns once all threads of a host's agent have stopped.
+func (b *testbed) pause(host int) (resume func() error) {
+	resume = must(b.Inject(b.ctx, fault.PauseAgent, host))
+	b.await("the agent stopped", func() bool {
+		return !slices.ContainsFunc(must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", b.AgentPID(host)))), func(thread string) bool {
+			stat, err := os.ReadFile(thread)
+			return err == nil && !strings.Contains(string(stat), ") T ")
+		})
+	})
+	return resume
+}
+
+// expectState seals a coflow, which must end in one of some states.
+func (b *testbed) expectState(cf client.Coflow, want ...client.State) {
+	b.Helper()
+	if got := b.sealedState(cf, time.Minute); !slices.Contains(want, got.State) {
+		b.Errorf("coflow %d is %v, want one of %v. %s", cf.ID, got.State, want, got.Reason)
+	}
+}
+
+func (b *testbed) expectCompletes(cf client.Coflow) {
+	b.Helper()
+	b.expectState(cf, client.Complete)
+}
+
+func (b *testbed) expectUnverified(cf client.Coflow) {
+	b.Helper()
+	b.expectState(cf, client.Unverified)
+}
+
+// expectEnd is expectState for the testbed's coflow, which has been sealed.
+func (b *testbed) expectEnd(want ...client.State) {
+	b.Helper()
+	if got, err := b.job.Wait(b.ctx, b.coflow.ID); !slices.Contains(want, got.State) {
+		b.Errorf("the coflow is %v (%v), want one of %v", got.State, err, want)
+	}
 }

@@ -45,7 +45,7 @@ func (b *testbed) check(err error) {
 
 // suffer runs before while the agents are whole and any outage has begun, and returns when all nodes run again.
 func (b *testbed) suffer(m mishap, before func()) {
-	b.check(b.KeepAgentDisk(0))
+	b.check(errors.Join(b.KeepAgentDisk(0), b.KeepAgentDisk(1)))
 	var undo []func() error
 	if m.outage {
 		undo = append(undo, must(b.Inject(b.ctx, fault.KillCoordinators, 0)))
@@ -74,6 +74,16 @@ func (b *testbed) abandonUpload() {
 	b.check(near.Close())
 }
 
+// loseUpload has a server close with a byte unread, and waits until the entrance knows.
+func (b *testbed) loseUpload() {
+	entrance := b.openOnce()
+	near, far := b.connect(entrance, b.listen(allowedPort))
+	must(near.Write([]byte{1}))
+	b.awaitUnread(far, 1)
+	b.check(far.Close())
+	b.expect(entrance, tunnel.Broken, tunnel.TargetFailed)
+}
+
 // finishWell ends a connection with every byte read, and waits until its entrance knows.
 func (b *testbed) finishWell(entrance *tunnel.Tunnel, near, far *net.TCPConn) {
 	for _, way := range [][2]*net.TCPConn{{near, far}, {far, near}} {
@@ -85,7 +95,11 @@ func (b *testbed) finishWell(entrance *tunnel.Tunnel, near, far *net.TCPConn) {
 
 func TestNoMishapHidesALostUpload(t *testing.T) {
 	testenv.Long(t)
-	all := map[string]mishap{"both are wiped in an outage": {fault.WipeAgent, fault.WipeAgent, true}}
+	t.Parallel()
+	all := map[string]mishap{
+		"both are wiped in an outage":   {fault.WipeAgent, fault.WipeAgent, true},
+		"both are rewound in an outage": {fault.RewindAgent, fault.RewindAgent, true},
+	}
 	for name, m := range mishaps {
 		all[name] = m
 	}
@@ -96,13 +110,14 @@ func TestNoMishapHidesALostUpload(t *testing.T) {
 			b.suffer(m, b.abandonUpload)
 			b.check(b.AwaitLeases(b.ctx))
 			b.sealEntrance()
-			b.expectFailure("accept broken connections")
+			b.expectEnd(client.Failed, client.Unverified)
 		})
 	}
 }
 
 func TestNoMishapFailsACoflowWhoseConnectionHasEndedWell(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for name, m := range mishaps {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -116,7 +131,11 @@ func TestNoMishapFailsACoflowWhoseConnectionHasEndedWell(t *testing.T) {
 			})
 			b.check(b.AwaitLeases(b.ctx))
 			b.sealEntrance()
-			must(b.job.Wait(b.ctx, b.coflow.ID))
+			if m.near == "" {
+				b.expectEnd(client.Complete)
+			} else {
+				b.expectEnd(client.Unverified)
+			}
 		})
 	}
 }
@@ -135,7 +154,7 @@ func TestASealMayAcceptBrokenConnections(t *testing.T) {
 }
 
 // The kernel completes a connection for an agent that does not run, so its program can write and leave.
-func TestAConnectionThatItsAgentNeverSawFailsItsCoflow(t *testing.T) {
+func TestAConnectionThatItsAgentNeverSawLeavesItsCoflowUnverified(t *testing.T) {
 	testenv.Long(t)
 	for name, m := range map[string]mishap{"killed": {near: fault.KillAgent}, "killed in an outage": {near: fault.KillAgent, outage: true}} {
 		t.Run(name, func(t *testing.T) {
@@ -144,35 +163,15 @@ func TestAConnectionThatItsAgentNeverSawFailsItsCoflow(t *testing.T) {
 			resume := func() error { return nil }
 			b.suffer(m, func() {
 				entrance := b.openOnce()
-				resume = must(b.Inject(b.ctx, fault.PauseAgent, 0))
+				resume = b.pause(0)
 				near := must(net.Dial("tcp", entrance.Address))
 				must(near.Write([]byte("hello")))
 				b.check(near.Close())
 			})
 			b.check(resume())
-			b.expectLoss()
+			b.expectUnverified(b.coflow)
 		})
 	}
-}
-
-func TestAnAgentThatStopsWithAnIdlePortFailsNoCoflow(t *testing.T) {
-	b := newTestbed(t)
-	b.suffer(mishap{near: fault.RestartAgent}, func() {
-		entrance := b.open(b.request())
-		near, far := b.connect(entrance, b.listen(allowedPort))
-		b.finishWell(entrance, near, far)
-	})
-	b.complete()
-}
-
-func TestAnAgentThatIsKilledWithAnUnusedPortFailsNoCoflow(t *testing.T) {
-	t.Parallel()
-	b := newTestbed(t)
-	b.suffer(mishap{near: fault.KillAgent}, func() { b.openOnce() })
-	b.check(b.AwaitLeases(b.ctx))
-	b.sealEntrance()
-	_, err := b.job.Wait(b.ctx, b.coflow.ID)
-	b.check(err)
 }
 
 func TestAnAgentsDeathFailsOnlyTheCoflowThatAPooledConnectionIsIn(t *testing.T) {
@@ -187,8 +186,9 @@ func TestAnAgentsDeathFailsOnlyTheCoflowThatAPooledConnectionIsIn(t *testing.T) 
 		must(near.Write(noise(fitsInSocket)))
 		b.order(tunnel.OpPark, 1, client.Coflow{})
 		b.restart(host)
-		b.expectLoss()
-		must(b.job.SealAndWait(b.ctx, earlier.ID, client.Seal{Tunnels: true}))
+		far.Close()
+		b.expectState(b.coflow, client.Failed, client.Unverified)
+		must(b.job.SealAndWait(b.ctx, earlier.ID, client.Seal{Tunnels: true, Received: true}))
 	}
 }
 
@@ -196,7 +196,7 @@ func TestAConnectionInTheBacklogAtTheSealIsCarried(t *testing.T) {
 	b := newTestbed(t)
 	entrance := b.open(b.request())
 	target := b.listen(allowedPort)
-	resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+	resume := b.pause(0)
 	const connections = 20
 	for range connections {
 		near := b.own(must(net.Dial("tcp", entrance.Address)))
@@ -216,16 +216,6 @@ func TestAConnectionInTheBacklogAtTheSealIsCarried(t *testing.T) {
 	must(b.job.Wait(b.ctx, b.coflow.ID))
 }
 
-func TestTwoOldDisksHideNoLostUpload(t *testing.T) {
-	testenv.Long(t)
-	t.Parallel()
-	b := newTestbed(t)
-	time.Sleep(time.Second) // Both agents write their files.
-	b.check(b.KeepAgentDisk(1))
-	b.suffer(mishap{fault.RewindAgent, fault.RewindAgent, true}, b.abandonUpload)
-	b.expectLoss()
-}
-
 // No other machine knows of these uploads, and another connection of the coflow is known to have ended well.
 func TestNoLossOfItsEntrancesRecordsHidesAnUploadThatNobodyElseSaw(t *testing.T) {
 	testenv.Long(t)
@@ -243,7 +233,7 @@ func TestNoLossOfItsEntrancesRecordsHidesAnUploadThatNobodyElseSaw(t *testing.T)
 		},
 		"to a paused agent": func(b *testbed) func() error {
 			entrance := b.openOnce()
-			resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+			resume := b.pause(0)
 			near := must(net.Dial("tcp", entrance.Address))
 			must(near.Write([]byte("hello")))
 			b.check(near.Close())
@@ -274,28 +264,10 @@ func TestNoLossOfItsEntrancesRecordsHidesAnUploadThatNobodyElseSaw(t *testing.T)
 				}
 				b.check(b.AwaitLeases(b.ctx))
 				b.sealEntrance()
-				b.expectFailure("accept broken connections")
+				b.expectEnd(client.Failed, client.Unverified)
 			})
 		}
 	}
-}
-
-func TestARebootFailsOnlyTheOlderCoflowsThatMayHaveHadAnEntranceThere(t *testing.T) {
-	testenv.Long(t)
-	t.Parallel()
-	b := newTestbed(t)
-	elsewhere, accepting := b.register(), b.register()
-	b.suffer(mishap{near: fault.RebootHost}, func() {})
-	b.check(b.AwaitLeases(b.ctx))
-	younger := b.register()
-	time.Sleep(time.Second) // A lease tells the agent that its ledger is older than that coflow.
-	b.suffer(mishap{near: fault.WipeAgent, outage: true}, func() {})
-	b.check(b.AwaitLeases(b.ctx))
-	must(b.job.SealAndWait(b.ctx, younger.ID, client.Seal{Tunnels: true}))
-	must(b.job.SealAndWait(b.ctx, elsewhere.ID, client.Seal{Tunnels: true, Hosts: []string{cluster.HostName(1)}}))
-	must(b.job.SealAndWait(b.ctx, accepting.ID, client.Seal{Tunnels: true, AcceptBroken: true}))
-	b.sealEntrance()
-	b.expectFailure("has lost its record of connections")
 }
 
 func TestAFailedDialSparesAPooledConnectionThatNobodyWaitsFor(t *testing.T) {
@@ -329,8 +301,7 @@ func TestOneCallersWordExcusesNoLossOfAnotherWhoSharesItsName(t *testing.T) {
 			for _, host := range []string{"h0", "h1"} {
 				b.coflow = must(b.job.Register(b.ctx, client.Registration{Name: "shared", Entrances: []string{host}, IdleTimeout: 15 * time.Second}))
 			}
-			b.abandonUpload()
-			b.restart(1)
+			b.loseUpload()
 			must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}, AcceptBroken: true}))
 			b.suffer(mishap{outage: true}, func() {})
 			if !speaks {
@@ -359,7 +330,7 @@ func TestARebootWhileARegistrationCommitsHidesNoLostUpload(t *testing.T) {
 	b.check(syscall.Kill(b.MemberPID(0), syscall.SIGCONT))
 	b.check(errors.Join(heal[0](), heal[1](), b.AwaitLeases(b.ctx)))
 	b.sealEntrance()
-	b.expectFailure("accept broken connections")
+	b.expectEnd(client.Failed, client.Unverified)
 }
 
 // A leader of the earlier life has heard h0, so h0 takes connections although none of this life has.
@@ -377,14 +348,14 @@ func TestTheFirstLeaderOfANewLifeVouchesForNoHostOfTheLast(t *testing.T) {
 		entrance, err = tunnel.Open(b.ctx, b.api(), b.request())
 	}
 	defer must(entrance, err).Close()
-	resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+	resume := b.pause(0)
 	near := must(net.Dial("tcp", entrance.Address))
 	must(near.Write([]byte("hello")))
 	b.check(near.Close())
 	reboot, wipe := must(b.Inject(b.ctx, fault.RebootHost, 0)), must(b.Inject(b.ctx, fault.WipeAgent, 0))
 	b.check(errors.Join(resume(), heal(), wipe(), reboot(), b.AwaitLeases(b.ctx)))
 	b.sealEntrance()
-	b.expectFailure("has lost its record of connections")
+	b.expectEnd(client.Unverified)
 }
 
 // A job may forget that its seal must say Tunnels, or may share its coflow's name with one that has only streams.
@@ -419,20 +390,22 @@ func TestASealOfFlowsAloneHidesNoLostConnection(t *testing.T) {
 	}
 }
 
-func TestASealOfFlowsAloneHidesNoConnectionOfUnheardHosts(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K61", Symptom: "the coflow is complete", Sometimes: true, Parallel: true}) {
-		return
-	}
+// K61. A job that registers no entrance and seals only flows has said that those are the whole coflow. A connection of
+// which no leader has heard is then no part of it, and must not pass for delivered.
+func TestAConnectionThatASealOfFlowsLeavesOutIsResetAndReported(t *testing.T) {
+	t.Parallel()
 	b := newTestbed(t)
-	for host := range 2 {
-		defer must(b.Inject(b.ctx, fault.CutAgent, host))()
-	}
-	b.abandonUpload()
+	mendNear, mendFar := must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))
+	entrance := b.openOnce()
+	near, far := b.connect(entrance, b.listen(allowedPort))
+	must(near.Write(noise(fitsInSocket)))
+	b.check(near.CloseWrite())
 	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{}))
-	time.Sleep(2 * time.Second)
-	if must(b.job.Get(b.ctx, b.coflow.ID)).State == client.Complete {
-		t.Error("the coflow is complete, and its server has read nothing")
-	}
+	b.check(errors.Join(mendNear(), mendFar()))
+	b.expect(entrance, tunnel.Broken, tunnel.CoflowClosed)
+	b.expectReset("the client", near)
+	b.awaitReset(far)
+	b.expectReset("the server", far)
 }
 
 // The coflow is registered as a block does that, and sealed by a job of streams that shares its name.

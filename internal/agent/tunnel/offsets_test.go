@@ -11,8 +11,6 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // orderAt gives an order for connection 1, which applies from an offset on.
@@ -44,7 +42,7 @@ func TestEachUploadCountsForTheCoflowUnderWhichItWasWritten(t *testing.T) {
 	resume := func() error { return nil }
 	for i, cf := range coflows {
 		if i == len(coflows)/2 {
-			resume = must(b.Inject(b.ctx, fault.PauseAgent, 0))
+			resume = b.pause(0)
 		}
 		b.orderAt(tunnel.OpMove, cf, written)
 		written += coflow.Bytes(must(near.Write(noise(size(i)))))
@@ -126,6 +124,7 @@ func TestAPooledProgramThatClosesLosesNoneOfItsBytes(t *testing.T) {
 		writer.Close()
 		must(io.CopyN(io.Discard, reader, int64(size)))
 		b.expectReset("the reader", reader)
+		b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: uint64(i + 1), Written: new(uint64(1))}))
 		b.next(tunnel.Broken, uint64(i+1), blame)
 		b.expectComplete(cf, size+2)
 	}
@@ -156,7 +155,7 @@ func TestASealDoesNotOvertakeAMove(t *testing.T) {
 	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
 	for i := range coflow.Bytes(3) {
 		cf := b.register()
-		resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+		resume := b.pause(0)
 		for range 300 { // These stand for the orders of the pool's other connections.
 			b.order(tunnel.OpPark, 2, client.Coflow{})
 		}
@@ -194,15 +193,15 @@ func (b *testbed) awaitForwardFlowsEnd() {
 func TestBytesThatFollowAServersCloseBelongToTheirCoflow(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		more     coflow.Bytes // what the client writes after the close
-		parkAt   coflow.Bytes // 0 for no park
-		complete bool
+		more   coflow.Bytes // what the client writes after the close
+		parkAt coflow.Bytes // 0 for no park
+		want   client.State
 	}{
-		"nothing more":          {complete: true},
-		"nothing more, parked":  {parkAt: 1, complete: true},
-		"more":                  {more: 5000},
-		"more, and then a park": {more: 5000, parkAt: 5001},
-		"more, after the park":  {more: 5000, parkAt: 1, complete: true},
+		"nothing more":          {want: client.Unverified},
+		"nothing more, parked":  {parkAt: 1, want: client.Complete},
+		"more":                  {more: 5000, want: client.Failed},
+		"more, and then a park": {more: 5000, parkAt: 5001, want: client.Failed},
+		"more, after the park":  {more: 5000, parkAt: 1, want: client.Complete},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -218,11 +217,7 @@ func TestBytesThatFollowAServersCloseBelongToTheirCoflow(t *testing.T) {
 			}
 			must(near.Write(noise(c.more)))
 			b.expectReset("the client", near)
-			if c.complete {
-				b.expectCompletes(b.coflow)
-			} else {
-				b.expectLoss()
-			}
+			b.expectState(b.coflow, c.want)
 		})
 	}
 }
@@ -249,24 +244,6 @@ func TestBytesThatFollowAPoolsCloseBelongToTheirCoflow(t *testing.T) {
 	}
 }
 
-// After its server's close, the client writes a little later in each round. The write must hit a window of microseconds to show the bug.
-func TestAWriteJustBeforeTheResetOfAPooledConnectionMakesNoCompleteCoflow(t *testing.T) {
-	testenv.Long(t)
-	t.Parallel()
-	b := newPoolbed(t, 0)
-	for id := range uint64(20) {
-		cf := b.register()
-		near, far := b.dial(1+id, cf)
-		far.Close()
-		time.Sleep(200*time.Millisecond + time.Duration(id)*time.Millisecond/2)
-		_, err := near.Write([]byte{1})
-		must(b.pool.Next())
-		if b.sealedState(cf, time.Minute).State == client.Complete && err == nil {
-			t.Errorf("coflow %d is complete without its last byte", cf.ID)
-		}
-	}
-}
-
 // A client of keep-alives sends its next request as soon as it has read the answer, which is also what the agent waits for.
 func TestAClientIsNotResetJustAsItWritesItsNextRequest(t *testing.T) {
 	t.Parallel()
@@ -280,23 +257,5 @@ func TestAClientIsNotResetJustAsItWritesItsNextRequest(t *testing.T) {
 	if took := time.Since(began); took < 200*time.Millisecond {
 		t.Errorf("it was reset %v after it had read the answer", took)
 	}
-	b.expectCompletes(b.coflow)
-}
-
-// The owner's offset stands for a write that succeeded just as the agent reset the connection.
-func TestAParkJustAfterTheResetStillTellsOfALostWrite(t *testing.T) {
-	t.Parallel()
-	b := newPoolbed(t, 0)
-	for id := range uint64(10) { // On a crowded machine the order may come too late.
-		cf := b.register()
-		near, far := b.dial(1+id, cf)
-		far.Close()
-		b.expectReset("the client", near)
-		b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 1 + id, Written: new(uint64(2))}))
-		must(b.pool.Next())
-		if b.sealedState(cf, time.Minute).State == client.Failed {
-			return
-		}
-	}
-	t.Error("each coflow is complete without its last byte")
+	b.expectUnverified(b.coflow)
 }

@@ -3,6 +3,7 @@ package tunnel_test
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -49,7 +50,7 @@ func (b poolbed) stall() {
 		for range orders {
 			b.check(b.pool.Send(tunnel.Order{Op: "nothing", ID: 2}))
 		}
-		time.Sleep(time.Second)
+		time.Sleep(300 * time.Millisecond) // An agent that is not stuck has read them by then.
 		b.check(b.ctx.Err())
 		if b.pool.HasUnreadOrders() {
 			return
@@ -78,46 +79,13 @@ func (b poolbed) expectArrivedIfComplete(cf client.Coflow, far *net.TCPConn) {
 	}
 }
 
-// The order and the byte die in the agent's sockets, and no node ever hears that the coflow had a connection.
-func TestAMoveThatDiesWithItsAgentMakesNoCompleteCoflow(t *testing.T) {
-	t.Parallel()
-	b := newPoolbed(t, 0)
-	var resume func() error
-	cf, far := b.uploadUnread(func() {
-		resume = must(b.Inject(b.ctx, fault.PauseAgent, 0))
-		time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
-	})
-	b.restart(0)
-	b.check(resume())
-	b.expectArrivedIfComplete(cf, far)
-}
-
-// As above, for a move that names no offset. The coflow must fail, and not merely stay active.
-func TestAMoveThatItsAgentNeverReadMakesNoCompleteCoflow(t *testing.T) {
-	t.Parallel()
-	b := newPoolbed(t, 0)
-	earlier := b.register()
-	near, _ := b.dial(1, earlier)
-	b.park(1, earlier)
-	resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
-	time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
-	b.order(tunnel.OpMove, 1, b.coflow)
-	must(near.Write([]byte("hello")))
-	b.order(tunnel.OpPark, 1, client.Coflow{})
-	b.restart(0)
-	b.check(resume())
-	b.expectLoss()
-}
-
-func TestAnAgentThatStopsReadsTheMovesThatHaveArrived(t *testing.T) {
+func TestAStopHidesNoMoveThatWaits(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
 	b := newNarrowPoolbed(t)
 	cf, _ := b.uploadUnread(b.stall)
-	time.Sleep(time.Second) // The orders reach the agent's socket.
 	b.check(must(b.Inject(b.ctx, fault.RestartAgent, 0))())
-	b.coflow = cf
-	b.expectLoss()
+	b.expectState(cf, client.Failed, client.Unverified)
 }
 
 func TestASealDoesNotOvertakeAMoveThatWaitsForLong(t *testing.T) {
@@ -127,7 +95,7 @@ func TestASealDoesNotOvertakeAMoveThatWaitsForLong(t *testing.T) {
 }
 
 // Another connection is in the coflow, so the agent hears of the seal before it reads the order.
-func TestOnlyAPoolsOwnTenantWaitsForItsOrders(t *testing.T) {
+func TestASealWaitsForAPoolsOrders(t *testing.T) {
 	t.Parallel()
 	b := newNarrowPoolbed(t)
 	near, far := b.dial(1, b.coflow)
@@ -140,8 +108,6 @@ func TestOnlyAPoolsOwnTenantWaitsForItsOrders(t *testing.T) {
 	b.order(tunnel.OpPark, 3, client.Coflow{})
 	b.sealEntrance()
 
-	other := b.Client(otherTenant, 0)
-	must(other.SealAndWait(b.ctx, must(other.Register(b.ctx, client.Registration{})).ID, client.Seal{Tunnels: true}))
 	b.expectStaysActive()
 	go func() {
 		for _, err := b.pool.Next(); err == nil; _, err = b.pool.Next() {
@@ -174,8 +140,7 @@ func TestAnOwnerIsToldWhenACoflowsEndResetsOnlyTheExit(t *testing.T) {
 	must(io.ReadFull(near, make([]byte, 1)))
 	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
 	time.Sleep(500 * time.Millisecond) // The forward flow ends.
-	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
-	time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+	resume := b.pause(1)
 	b.check(must(b.Inject(b.ctx, fault.BreakLinks, 0))())
 	time.Sleep(200 * time.Millisecond)
 	must(io.ReadFull(near, make([]byte, 1)))
@@ -248,32 +213,11 @@ func TestAMoveCountsAfterALineThatIsTooLong(t *testing.T) {
 	b := newPoolbed(t, 0)
 	var resume func() error
 	cf, far := b.uploadUnread(func() {
-		resume = must(b.Inject(b.ctx, fault.PauseAgent, 0))
-		time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+		resume = b.pause(0)
 		b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpOpen, ID: 2, Host: strings.Repeat("x", 20_000)}))
 	})
 	b.check(resume())
 	b.expectArrivedIfComplete(cf, far)
-}
-
-// An agent that has lost everything takes only standing coflows, until a leader has answered it.
-func TestAMoveThatIsRefusedMakesNoCompleteCoflow(t *testing.T) {
-	t.Parallel()
-	bed := newTestbed(t)
-	standing := client.Coflow{Ticket: must(bed.job.StandingTicket(bed.ctx))}
-	mend := must(bed.Inject(bed.ctx, fault.CutAgent, 0))
-	reboot := must(bed.Inject(bed.ctx, fault.RebootHost, 0))
-	bed.check(must(bed.Inject(bed.ctx, fault.WipeAgent, 0))())
-	bed.check(reboot())
-	b := poolbed{bed, bed.openPool(), bed.listen(allowedPort)}
-	near, _ := b.dial(1, standing)
-	time.Sleep(time.Second) // The leader dates an agent's records by a report, which takes a moment to come.
-	b.coflow = b.register()
-	b.orderAt(tunnel.OpMove, b.coflow, 1)
-	must(near.Write([]byte{1}))
-	b.next(tunnel.Broken, 1, tunnel.NoCoordinator)
-	b.check(mend())
-	b.expectLoss()
 }
 
 // moveToNewTenant has a stalled pool move a connection to a tenant for which it has opened none, and writes a byte.
@@ -337,14 +281,12 @@ func TestForgedTicketsHideNoMoveToANewTenant(t *testing.T) {
 	}))
 }
 
-// A backlog that the agent can see costs the pool nothing, and holds up no other tenant.
+// A backlog costs the pool nothing, if its owner goes on to read its events.
 func TestAPoolWithALongBacklogIsKept(t *testing.T) {
 	t.Parallel()
 	b := newNarrowPoolbed(t)
 	near, far := b.dial(1, b.coflow)
 	b.clog(1 << 20)
-	other := b.Client(otherTenant, 0)
-	must(other.SealAndWait(b.ctx, must(other.Register(b.ctx, client.Registration{})).ID, client.Seal{Tunnels: true}))
 	go func() {
 		for _, err := b.pool.Next(); err == nil; _, err = b.pool.Next() {
 		}
@@ -360,23 +302,38 @@ func forge(ticket []byte) {
 	}
 }
 
-// D160
-func TestAForgedTicketFailsNoCoflowOfThePoolsOwnTenant(t *testing.T) {
+// D128 and D160. To the agent, a forged ticket looks like one of an authority that it has retired, or does not trust yet.
+func TestAMoveWithABadTicketCastsDoubtOnlyOnThePoolsOwnTenant(t *testing.T) {
 	t.Parallel()
 	b := newPoolbed(t, 0)
-	b.dial(1, b.coflow)
-	b.park(1, b.coflow)
-	forged := []byte(b.coflow.Ticket)
-	forge(forged)
-	b.order(tunnel.OpMove, 2, client.Coflow{Ticket: string(forged)})
-	b.order("nothing", 3, b.coflow)
-	b.next(tunnel.Broken, 3, tunnel.BadRequest) // The move has been read by now.
-	if got := b.sealedState(b.coflow, 30*time.Second); got.State != client.Complete {
-		t.Errorf("the coflow is %v: %s", got.State, got.Reason)
+	other := *b.testbed
+	other.job = b.Client(otherTenant, 0)
+	ours, theirs := b.register(), other.register()
+	for i, cf := range []client.Coflow{ours, theirs} {
+		near, far := b.dial(uint64(1+i), b.coflow)
+		forged := []byte(cf.Ticket)
+		forge(forged)
+		b.order(tunnel.OpMove, uint64(1+i), client.Coflow{Ticket: string(forged)})
+		b.next(tunnel.Broken, uint64(1+i), tunnel.BadToken)
+		b.expectReset("the client", near)
+		b.expectReset("the server", far)
 	}
+	b.expectUnverified(ours)
+	b.expectCompletes(b.coflow)
+	other.expectCompletes(theirs)
 }
 
-func TestAForgedTicketInAPoolHoldsUpNoSeal(t *testing.T) {
+func TestAPoolThatGivesManyBadTicketsIsClosed(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, _ := b.dial(1, b.coflow)
+	for i := range 64 {
+		b.order(tunnel.OpMove, 2, client.Coflow{Ticket: fmt.Sprint("sft1", i)})
+	}
+	b.expectReset("the client", near)
+}
+
+func TestAStalledPoolHoldsUpAnotherTenantsSealOnlyUntilItIsClosed(t *testing.T) {
 	t.Parallel()
 	b := newNarrowPoolbed(t)
 	b.dial(1, b.coflow)

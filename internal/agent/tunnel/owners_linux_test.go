@@ -21,15 +21,13 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
-	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/doctor"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // whilePaused runs f while the kernel completes connections for the agent of h0, which sees none of them.
 func (b *testbed) whilePaused(f func()) {
-	resume := must(b.Inject(b.ctx, fault.PauseAgent, 0))
-	time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+	resume := b.pause(0)
 	f()
 	b.check(resume())
 }
@@ -132,7 +130,7 @@ func TestTheDoctorSaysWhetherPortsAreGuarded(t *testing.T) {
 
 func TestTheDeployedAgentCarriesAProgramThatClosesAtOnce(t *testing.T) {
 	if !ranAsDeployed(t) {
-		closeAtOnce(t)
+		closeAtOnce(t, false)
 	}
 }
 
@@ -272,14 +270,15 @@ func TestAnAgentNeedsNoCapabilityForTunnelsAndPools(t *testing.T) {
 	b.park(1, b.coflow)
 }
 
-func TestAnAgentWithNoCapabilityCarriesAProgramThatClosesAtOnce(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T47", Symptom: "the coflow is failed", Sometimes: true, Parallel: true}) || ranWithoutCapabilities(t) {
-		return
+// T47. On some kernels such an agent cannot tell whose the connection was. It must then neither carry it nor overlook it.
+func TestAnAgentWithNoCapabilityCarriesOrFailsAProgramThatClosesAtOnce(t *testing.T) {
+	t.Parallel()
+	if !ranWithoutCapabilities(t) {
+		closeAtOnce(t, true)
 	}
-	closeAtOnce(t)
 }
 
-func closeAtOnce(t *testing.T) {
+func closeAtOnce(t *testing.T, mayRefuse bool) {
 	b := newTestbed(t)
 	entrance := b.open(b.request())
 	target := b.listen(allowedPort)
@@ -295,9 +294,12 @@ func closeAtOnce(t *testing.T) {
 		b.check(near.Close())
 		time.Sleep(300 * time.Millisecond)
 	})
-	if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
-		t.Errorf("the coflow is %v: %s", cf.State, cf.Reason)
+	if e := must(entrance.Next()); mayRefuse && e.Kind == tunnel.Refused && e.Code == tunnel.ClientFailed {
+		b.expectLoss()
+		return
 	}
+	b.expect(entrance, tunnel.Finished, "")
+	b.expectCompletes(b.coflow)
 }
 
 // strangerComesFirst stands between the clients and the tunnel API of h0. It has another user try each port before its owner hears of it.

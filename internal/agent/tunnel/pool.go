@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,20 +76,18 @@ type pool struct {
 	notifying sync.Mutex
 	claiming  chan struct{} // has an element for each claim that is being made
 	hungUp    atomic.Bool
-	scout     *scout
 
 	admitting     context.Context // ends when the agent hangs up
 	stopAdmitting context.CancelFunc
 
 	// Only the goroutine that applies orders uses these.
-	watch *agent.PoolWatch
-	moved bool // A move has been applied, and may not be in the ledger.
+	tenants    map[coflow.Tenant]coflow.Ticket // for each, the last with which the pool has opened a connection
+	badTickets map[[sha256.Size]byte]error
 
 	// The service's lock guards these. A pool with members is bounded by their quotas,
 	// and an empty pool by the connection limiter.
 	members     map[uint64]*pooledEntrance
 	limiterSlot *connlimit.Slot
-	tenants     []coflow.Tenant // those for which it has opened a connection
 }
 
 // A pooledEntrance is a pooled connection at its entrance.
@@ -97,6 +97,9 @@ type pooledEntrance struct {
 	carrying  sync.WaitGroup // its bindings
 	isWatched bool           // breakIfWaiting has it; the service's lock guards this
 	inGrace   bool           // close has set its timer
+
+	listening     context.Context // ends when no client may connect any more
+	stopListening context.CancelCauseFunc
 
 	// A binding opens its flow only once the one before has been answered, so that the exit gets them in order.
 	lastAnswer       <-chan struct{} // closed when the newest binding has been answered, or has failed
@@ -118,8 +121,6 @@ const (
 	// closingWork is what each other connection that is closing adds to that, up to maxClosingWork. It is over ten times what
 	// closing one takes on a busy machine.
 	closingWork, maxClosingWork = 5 * time.Millisecond, 10 * time.Second
-	// stopGrace is how long a stop waits for last looks. One takes up to three times nextRequestGrace.
-	stopGrace = 2 * time.Second
 	// movedGrace is how long a connection that has been moved keeps its program waiting for a far agent that cannot be dialled.
 	movedGrace = 5 * time.Second
 	// parkGrace is how long an owner has to park a connection whose far agent cannot be dialled, from its last read or write.
@@ -142,12 +143,11 @@ func (s *Service) servePool(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	p := &pool{Service: s, control: control.(*net.TCPConn), owner: owner, limiterSlot: connlimit.SlotOf(r), members: map[uint64]*pooledEntrance{}}
-	p.claiming, p.scout = make(chan struct{}, maxClaiming), newScout()
+	p.claiming = make(chan struct{}, maxClaiming)
+	p.tenants, p.badTickets = map[coflow.Tenant]coflow.Ticket{}, map[[sha256.Size]byte]error{}
 	p.admitting, p.stopAdmitting = context.WithCancel(s.ctx)
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
-	p.orders = newOrderReader(p.control, p.recordMoves)
-	p.orders.begun = bytes.Clone(early)
-	p.watch = s.agent.WatchPool(p.orders.raw)
+	p.orders = newOrderReader(p.control)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.spawn(func() { p.serve(io.MultiReader(bytes.NewReader(early), p.orders)) }) {
@@ -166,9 +166,6 @@ func (p *pool) serve(orders io.Reader) {
 	}
 	spare()
 	p.stopAdmitting()
-	p.recordMoves()
-	p.watch.Close()
-	p.control.CloseWrite() // The survivor may be slow to close its copy.
 	p.control.Close()
 	p.mu.Lock()
 	delete(p.pools, p)
@@ -225,16 +222,9 @@ func (p *pool) hangUp(why error) {
 	}
 	p.mu.Unlock()
 	for _, s := range sockets {
-		s.conn.Close()
+		s.reset()
 	}
 	p.orders.stop()
-}
-
-func (p *pool) recordMoves() {
-	if p.moved {
-		p.moved = false
-		p.agent.AwaitLedger()
-	}
 }
 
 func (p *pool) apply(o Order) error {
@@ -270,11 +260,13 @@ func (p *pool) apply(o Order) error {
 func (m *pooledEntrance) release(offset *uint64) {
 	l := m.last
 	m.endBinding(l, offset)
-	if l.unasked.Load() {
-		if offset == nil {
-			offset = new(m.writtenSoFar())
-		}
+	if !l.unasked.Load() {
+		return
+	}
+	if offset != nil {
 		l.releasedAt.CompareAndSwap(nil, offset)
+	} else if written := m.writtenSoFar(); !l.resetting.Load() && m.ctx.Err() == nil {
+		l.releasedAt.CompareAndSwap(nil, &written)
 	}
 }
 
@@ -282,6 +274,7 @@ func (m *pooledEntrance) release(offset *uint64) {
 // the last binding, the client may write under it until then.
 func (m *pooledEntrance) close(why error) {
 	m.closeAfterBindings(why)
+	m.stopListening(why)
 	if m.last.current.Err() == nil {
 		m.last.unasked.Store(true)
 		m.endBinding(m.last, nil)
@@ -299,7 +292,7 @@ func (m *pooledEntrance) cancelAfterGrace(why error) {
 	mu.Lock()
 	defer mu.Unlock()
 	q, client := m.slot.quota, m.socket
-	if q == nil || client == nil { // It has just ended.
+	if q == nil { // It has just ended.
 		return
 	}
 	q.gracesBegun++
@@ -309,7 +302,7 @@ func (m *pooledEntrance) cancelAfterGrace(why error) {
 		q.gracesOver++
 		others := q.gracesBegun - earlier - 1
 		mu.Unlock()
-		if m.ctx.Err() == nil && client.hasTaken(client.written.Load()) {
+		if m.ctx.Err() == nil && (client == nil || !client.progress().unread) {
 			clock.Pause(m.ctx, min(time.Duration(others)*closingWork, maxClosingWork))
 		}
 		m.cancel(why)
@@ -323,7 +316,7 @@ func (p *pool) admit(o Order) (coflow.Ticket, *budget.Claim, error) {
 	if p.hungUp.Load() {
 		return coflow.Ticket{}, nil, errPoolClosed
 	}
-	ticket, err := p.checkTicket(o.Ticket)
+	ticket, err := p.checkOrder(o)
 	if err != nil {
 		return ticket, nil, err
 	}
@@ -369,12 +362,6 @@ func (p *pool) open(o Order) error {
 	if o.Port == 0 {
 		return errNoPort
 	}
-	if err := p.watch.Add(ticket.Tenant); err != nil {
-		return &Error{AgentFull, "the agent cannot record the pool: " + err.Error()}
-	}
-	if len(p.tenants) == 0 {
-		makeRoom(p.orders.raw, ordersRoom)
-	}
 	m := &pooledEntrance{pooled: pooled{orders: p.orders, onAbandon: make(chan struct{})}}
 	m.slot, err = p.reserve(ticket.Tenant, entering)
 	if err != nil {
@@ -384,8 +371,9 @@ func (p *pool) open(o Order) error {
 		m.slot.release()
 		return p.count(err)
 	}
-	counted := p.agent.OpenConnection(ticket)
+	counted := p.agent.BeginConnection(ticket)
 	m.ctx, m.cancel = context.WithCancelCause(p.ctx)
+	m.listening, m.stopListening = context.WithCancelCause(m.ctx)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.members[o.ID] = m
@@ -393,9 +381,7 @@ func (p *pool) open(o Order) error {
 	if err := p.agent.CheckMembership(); err != nil { // Revoked may have just missed this connection.
 		m.cancel(err)
 	}
-	if !slices.Contains(p.tenants, ticket.Tenant) {
-		p.tenants = append(p.tenants, ticket.Tenant)
-	}
+	p.tenants[ticket.Tenant] = ticket
 	p.limiterSlot.Release()
 	p.startBindingLocked(m, ticket, counted, nil, func(l *binding) (*flowPair, answer, error) { return p.dial(m, l, o, counted) })
 	p.serving.Go(func() {
@@ -419,17 +405,15 @@ func (p *pool) open(o Order) error {
 
 // move ends a connection's binding, and starts the next. The connection is nil if it has ended.
 func (p *pool) move(m *pooledEntrance, o Order) error {
-	p.noteMove(o.Ticket) // The scout passes over what has been applied.
 	if m != nil {
 		m.release(o.Written)
 	}
-	ticket, err := p.checkTicket(o.Ticket)
+	ticket, err := p.checkOrder(o)
 	if err == nil {
 		_, err = p.agent.HoldForOrder(o.Ticket)
 	}
-	p.moved = true
 	if err != nil {
-		p.agent.LoseOrder(o.Ticket, err)
+		p.refuseMove(o, err)
 		return err
 	}
 	counted := p.agent.BeginConnection(ticket)
@@ -439,14 +423,14 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 		return nil
 	}
 	var waiting *budget.Claim
-	if slices.Contains(p.tenants, ticket.Tenant) {
+	if _, own := p.tenants[ticket.Tenant]; own {
 		waiting, err = p.roomForMove(m, ticket.Tenant)
-	} else { // If the orders were lost in a crash, nothing would cast doubt on that tenant.
+	} else {
 		err = &Error{Stale, "the ticket is of a tenant for which this pool has opened no connection: open one with it"}
 	}
 	p.mu.Lock()
 	if err = cmp.Or(err, context.Cause(m.ctx)); err == nil {
-		p.startBindingLocked(m, ticket, counted, waiting, func(l *binding) (*flowPair, answer, error) { return p.follow(m, l, o, counted) })
+		p.startBindingLocked(m, ticket, counted, waiting, func(l *binding) (*flowPair, answer, error) { return p.follow(m, l, o) })
 	}
 	p.mu.Unlock()
 	if err != nil {
@@ -492,8 +476,8 @@ func (p *pool) startBindingLocked(
 		pair, back, err := open(l)
 		if err != nil {
 			m.fail(l, err)
-			if m.socket == nil { // No client has connected. What its server is known to have written has been counted.
-				counted.ClosePort()
+			if m.socket == nil { // No client has connected, and dial has counted what the server may have written.
+				err = nil
 			}
 			close(answered)
 			counted.End(err)
@@ -501,9 +485,6 @@ func (p *pool) startBindingLocked(
 		}
 		defer pair.forget()
 		m.opened = pair.key
-		carrying, carried := context.WithCancel(m.ctx)
-		defer carried()
-		context.AfterFunc(l.current, func() { m.accountIfSlow(carrying, l, pair.key.Flow, counted) })
 		var in *stream.Reader
 		err = m.carryBinding(l, func() (_ *stream.Reader, err error) {
 			defer close(answered)
@@ -515,13 +496,8 @@ func (p *pool) startBindingLocked(
 		}, pair.out)
 		if in != nil && err != nil && !isUnconfirmed(err) {
 			m.interrupted.Store(true)
-			if m.lostNothing(l, pair, err) {
-				err = nil
-			}
 		}
-		if account, done := m.accountOf(l); err != nil && done && l.isWhole() {
-			pair.leaveToLeader(counted, account)
-		}
+		err = outcome(err, func() bool { return m.mayBeWhole(l) })
 		if err != nil && withCode(err).Code == CoflowClosed { // That may be another coflow than this binding's.
 			err = fmt.Errorf("its pooled connection was reset for one of the coflows that it was carrying: %w", err)
 		}
@@ -553,16 +529,19 @@ func (p *pool) dial(m *pooledEntrance, l *binding, o Order, counted *agent.Conne
 	p.pooledEntrances[m.to][m] = true
 	p.mu.Unlock()
 
-	pair, err := p.openFlow(m, l, header{verb: keep, port: o.Port, ticket: o.Ticket, tally: counted.Tally()})
+	pair, err := p.openFlow(m, l, header{verb: keep, port: o.Port, ticket: o.Ticket})
 	if err != nil {
 		return nil, nil, err
 	}
+	m.opened = pair.key
 	back, err := pair.awaitAnswer(o.patience())
 	if err == nil {
-		err = p.accept(m, o.ID, counted)
-		if err != nil && back.HasHadBytes() {
-			counted.Accept().End(errNoClient)
+		if err = p.accept(m, o.ID, counted); err != nil {
+			p.noteAnswer(m, pair.key)
+			counted.End(endUnused(m.ctx, pair.out, back))
 		}
+	} else if !strings.HasSuffix(err.Error(), serverSilent) {
+		counted.End(doubtUnused(err))
 	}
 	if err != nil {
 		m.cancel(err)
@@ -572,12 +551,33 @@ func (p *pool) dial(m *pooledEntrance, l *binding, o Order, counted *agent.Conne
 	return pair, func() (*stream.Reader, error) { return back, nil }, nil
 }
 
+// endUnused ends the first binding of a connection that has had no client, as a park would. That shows whether its server has written.
+func endUnused(ctx context.Context, out *stream.Writer, back *stream.Reader) error {
+	sent := make(chan error, 1)
+	go func() { sent <- out.Close() }()
+	_, err := back.Read(make([]byte, 1))
+	if back.HasHadBytes() {
+		return errNoClient
+	}
+	if err == io.EOF {
+		err = cmp.Or(back.Confirm(ctx), <-sent)
+	}
+	if err != nil {
+		return doubtUnused(err)
+	}
+	return nil
+}
+
+func doubtUnused(why error) error {
+	return agent.Doubt{Why: fmt.Errorf("a pool's open ended with no client, and its server may have written: %w", why)}
+}
+
 // follow opens a later binding.
-func (p *pool) follow(m *pooledEntrance, l *binding, o Order, counted *agent.Connection) (*flowPair, answer, error) {
+func (p *pool) follow(m *pooledEntrance, l *binding, o Order) (*flowPair, answer, error) {
 	if err := context.Cause(m.ctx); err != nil {
 		return nil, nil, err
 	}
-	pair, err := p.openFlow(m, l, header{verb: follow, after: m.answered.Flow, ticket: o.Ticket, tally: counted.Tally()})
+	pair, err := p.openFlow(m, l, header{verb: follow, after: m.answered.Flow, ticket: o.Ticket})
 	return pair, func() (*stream.Reader, error) { return pair.awaitAnswer(o.patience()) }, err
 }
 
@@ -634,8 +634,7 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 	if err != nil {
 		return err
 	}
-	defer port.close()
-	port.begin(counted)
+	port.counted = counted.Accept()
 	p.notify(Event{Kind: Listening, ID: id, Host: port.address().IP.String(), Port: port.address().Port})
 	refuse := func(conn *net.TCPConn, why error) {
 		p.limiter.Refuse("refused a connection to a tunnel", conn.RemoteAddr().String(), p.count(why))
@@ -646,46 +645,30 @@ func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) e
 		p.notify(Event{Kind: Refused, ID: id, From: conn.RemoteAddr().String(), Error: *withCode(why)})
 	}
 	for {
-		conn, err := port.accept(m.ctx)
+		conn, err := port.accept(m.listening)
 		if err != nil {
 			if port.stopTaking() {
 				counted.Accept().End(err)
 			}
-			return cmp.Or(context.Cause(m.ctx), error(&Error{AgentFull, err.Error()}))
+			port.close()
+			port.counted.End(port.doubt())
+			return cmp.Or(context.Cause(m.listening), error(&Error{AgentFull, err.Error()}))
 		}
 		if err = port.admit(conn); err != nil {
 			refuse(conn, err)
 			continue
 		}
-		port.resetRest(refuse)
-		context.AfterFunc(m.ctx, func() { conn.Close() })
+		port.stopTaking()
+		m.carrying.Go(func() { // The connection need not wait for the census.
+			port.resetRest(refuse)
+			port.counted.End(port.doubt())
+		})
 		socket := newSocket(conn, ClientFailed, m.slot.intake)
+		context.AfterFunc(m.ctx, socket.reset)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		m.socket = socket
 		return nil
-	}
-}
-
-// awaitLastLooks comes before a stop. It gives stopGrace to the bindings that have ended unasked, and whose clients have read
-// all of them. Those mostly wait only for checkNothingFollows, and a reset would fail their coflows.
-func (s *Service) awaitLastLooks() {
-	ending := map[*binding]*socket{}
-	s.mu.Lock()
-	for _, toHost := range s.pooledEntrances {
-		for m := range toHost {
-			if m.open > 0 && m.last.unasked.Load() && isClosed(m.last.written) {
-				ending[m.last] = m.socket
-			}
-		}
-	}
-	s.mu.Unlock()
-	ctx, cancel := context.WithTimeout(s.ctx, stopGrace)
-	defer cancel()
-	for l, client := range ending {
-		if client.hasTaken(l.received) {
-			awaitAll(ctx, l.over)
-		}
 	}
 }
 
@@ -730,9 +713,9 @@ func (s *Service) breakIfWaiting(host string, inUse map[*pooledEntrance]*binding
 			m.isWatched = false
 		}
 	}()
-	before := map[*pooledEntrance]activity{}
+	before := map[*pooledEntrance]progress{}
 	for m := range inUse {
-		before[m] = m.socket.activity()
+		before[m] = m.socket.progress()
 	}
 	if !clock.Pause(s.ctx, parkGrace) {
 		return
@@ -740,25 +723,12 @@ func (s *Service) breakIfWaiting(host string, inUse map[*pooledEntrance]*binding
 	reading, cancel := context.WithTimeout(s.ctx, parkGrace) // The agent may have stood still, with a park unread.
 	defer cancel()
 	for m, last := range inUse {
-		now := m.socket.activity()
+		now := m.socket.progress()
 		m.orders.catchUp(reading)
 		if !now.unread && now == before[m] && last.current.Err() == nil && !s.agent.IsLinkedTo(host) {
 			m.fail(last, why)
 		}
 	}
-}
-
-// An activity changes whenever a program reads or writes.
-type activity struct {
-	read, written uint64
-	unread        bool
-}
-
-func (s *socket) activity() (a activity) {
-	a.unread, _ = s.hasUnread()
-	a.read, _ = s.readSoFar()
-	a.written = s.writtenSoFar()
-	return a
 }
 
 // A failed dial makes a host suspect for suspectFor. Flows that wait for its agent dial more often than that.

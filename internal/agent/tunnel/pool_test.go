@@ -216,6 +216,7 @@ func TestPoolTakesItsConnectionsAlong(t *testing.T) {
 	near, far := b.dial(1, b.coflow)
 	b.order(tunnel.OpOpen, 2, b.coflow)
 	b.next(tunnel.Listening, 2, "")
+	b.order(tunnel.OpPark, 1, client.Coflow{})
 	b.pool.Close()
 	b.expectReset("the client", near)
 	b.expectReset("the target", far)

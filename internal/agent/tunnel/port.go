@@ -29,7 +29,8 @@ import (
 //
 // An agent that may not filter its sockets drops no FINs. A connection that has closed before the check is then a loss.
 //
-// While the agent waits for a connection, its survivor has a copy of the port.
+// The kernel keeps nothing of a handshake that was reset, or answered with a SYN cookie. If such a client has sent bytes, the
+// listener has dropped them. So a port whose listener has dropped any segment ends in doubt.
 type localPort struct {
 	listener *net.TCPListener
 	file     *os.File // a copy of the listener, which can be waited for without accepting
@@ -37,11 +38,12 @@ type localPort struct {
 	counted  *agent.Connection
 	census   *census
 	callers  *callers
-	admitted uint32  // how many of its connections have passed admit
-	arrived  uint32  // how many have come to admit, but for those that are taken for another user's
 	owner    *uint32 // nil if any user may connect
 	dropped  tcpFlags
 	unguard  func()
+
+	dropsBefore   uint32 // how many segments the listener had dropped when programs could first connect
+	mayHaveMissed bool   // a connection; this is final once the port has closed
 }
 
 const (
@@ -81,7 +83,10 @@ func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error
 		return nil, &Error{AgentFull, err.Error()}
 	}
 	p.raw, _ = p.file.SyscallConn() // It fails only for a nil file.
-	p.unguard = s.callers.guard(p.address(), owner, s.log)
+	if owner != nil {
+		p.unguard = s.callers.guard(p.address(), *owner, s.log)
+	}
+	p.dropsBefore, _ = dropsOf(p.listener)                 // If the kernel does not tell, the port ends in doubt.
 	if err := dropSegments(p.raw, p.dropped); err != nil { // Only now may programs connect.
 		p.close()
 		return nil, &Error{AgentFull, err.Error()}
@@ -89,19 +94,22 @@ func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error
 	return p, nil
 }
 
-// begin must come before a program is told of the port.
-func (p *localPort) begin(counted *agent.Connection) {
-	p.counted = counted
-	counted.BeginPort(p.raw, p.owner)
-}
-
 func (p *localPort) address() *net.TCPAddr { return p.listener.Addr().(*net.TCPAddr) }
 
 func (p *localPort) close() {
 	p.unguard()
-	p.raw.Control(func(fd uintptr) { syscall.Shutdown(int(fd), syscall.SHUT_RD) }) // The survivor's copy must stop listening too.
 	p.file.Close()
 	p.listener.Close()
+}
+
+var errMissed = &Error{Unconfirmed, "a tunnel's port has dropped a segment or closed on a handshake, so it may have missed a connection"}
+
+// doubt returns nil if the port, which has closed, has accepted every connection to which a program can have written.
+func (p *localPort) doubt() error {
+	if p.mayHaveMissed {
+		return agent.Doubt{Why: errMissed}
+	}
+	return nil
 }
 
 // accept returns the next connection. Once open has ended and none is waiting, it closes the port and returns net.ErrClosed.
@@ -113,10 +121,12 @@ func (p *localPort) accept(open context.Context) (*net.TCPConn, error) {
 			if p.awaitHandshakes() {
 				break
 			}
+			if drops, err := dropsOf(p.listener); err != nil || drops != p.dropsBefore {
+				p.mayHaveMissed = true
+			}
 			p.close()
 			return nil, net.ErrClosed
 		}
-		p.counted.WatchPort(p.raw)
 		err := p.raw.Read(func(fd uintptr) (done bool) { return awaitReadable(int(fd), 0) })
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil, net.ErrClosed
@@ -125,7 +135,6 @@ func (p *localPort) accept(open context.Context) (*net.TCPConn, error) {
 	if open.Err() != nil {
 		p.stopTaking()
 	}
-	p.counted.UnwatchPort()
 	return p.listener.AcceptTCP()
 }
 
@@ -169,29 +178,25 @@ func (p *localPort) awaitHandshakes() (waiting bool) {
 		if waiting {
 			return true
 		} else if time.Since(began) > ackPatience {
-			p.counted.Accept().End(errors.New("its handshake with its port never ended"))
+			p.mayHaveMissed = true
 			break
 		}
 	}
 	return isReadable(p.raw)
 }
 
-// hasHandshakes reports whether a program that may use the port could be in its handshake, or has left one unfinished.
+// hasHandshakes reports whether a program that may use the port could be in its handshake. Other users' are not waited for,
+// but they may have filled the kernel's queue, so that the owner's got a cookie.
 func (p *localPort) hasHandshakes() bool {
-	// The kernel lists no handshake that it has answered with a SYN cookie, or that has been reset. The counts may wrap.
-	if answered := p.callers.answered(p.address()); answered != 0 && int32(answered-p.arrived) > 0 {
-		return true
-	}
-	// A census takes longer with every socket of the host. It is needless if each of the owner's SYNs has become a connection.
-	if p.owner != nil && p.admitted > 0 && p.callers.ownersSYNs(p.address()) == p.admitted {
-		return false
-	}
 	port := p.address().AddrPort()
-	callers, err := p.census.take(port.Addr())
+	all, err := p.census.take(port.Addr())
 	if err != nil {
 		return err != errHidden
 	}
-	return slices.ContainsFunc(callers[port.Port()], func(from netip.AddrPort) bool { return mayBeOwners(from, port, p.owner) })
+	callers := all[port.Port()]
+	owners := slices.ContainsFunc(callers, func(from netip.AddrPort) bool { return mayBeOwners(from, port, p.owner) })
+	p.mayHaveMissed = p.mayHaveMissed || len(callers) > 0 && !owners
+	return owners
 }
 
 // mayBeOwners reports whether a handshake's client is still there, and is not known to be a stranger to its port.
@@ -236,7 +241,6 @@ func losesBytes(refusal error) bool { return refusal == errOwnerUnknown || refus
 
 // admit returns why a connection that has been accepted must be reset, or nil.
 func (p *localPort) admit(conn *net.TCPConn) error {
-	p.arrived++
 	if p.owner != nil {
 		if err := p.checkUser(conn, *p.owner); err != nil {
 			return err
@@ -245,7 +249,6 @@ func (p *localPort) admit(conn *net.TCPConn) error {
 	if mayLackItsStart(conn) {
 		return errStartUnknown
 	}
-	p.admitted++
 	return nil
 }
 
@@ -254,21 +257,16 @@ func (p *localPort) admit(conn *net.TCPConn) error {
 func (p *localPort) checkUser(conn *net.TCPConn, owner uint32) error {
 	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
 	if err != nil {
-		cookie := hadCookie(conn)
 		var noted bool
 		user, noted = p.callers.strangerOf(conn)
 		if !noted {
 			if (&socket{conn: conn}).hungUp() && !hasDropped(conn) { // A FIN that was dropped may have had bytes with it.
-				if cookie && p.callers.hasStrangers(p.address()) { // As another user's, it would hide a handshake of the owner's.
-					p.arrived--
-				}
 				return &Error{WrongUser, "it had ended, with no byte, before the agent could tell whose it was"}
 			}
 			return errOwnerUnknown
 		}
 	}
 	if user != owner {
-		p.arrived--
 		return &Error{WrongUser, fmt.Sprintf("user %d tried a tunnel of user %d", user, owner)}
 	}
 	raw, err := conn.SyscallConn()

@@ -54,12 +54,6 @@ func dropsOf(conn syscall.Conn) (uint32, error) {
 	return memory[unix.SK_MEMINFO_DROPS], nil
 }
 
-// ignoreSegments makes a listener deaf, which takes no capability. It asks for a hop limit that no segment has.
-func ignoreSegments(listener int) error {
-	const highest = 255
-	_ = unix.SetsockoptInt(listener, unix.IPPROTO_IPV6, unix.IPV6_MINHOPCOUNT, highest) // A socket of IPv4 refuses this.
-	return unix.SetsockoptInt(listener, unix.IPPROTO_IP, unix.IP_MINTTL, highest)
-}
 
 // saveSYNs makes a listener keep each connection's first segment, for savedSYN.
 func saveSYNs(raw syscall.RawConn) (err error) {

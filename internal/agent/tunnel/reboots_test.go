@@ -1,9 +1,9 @@
 package tunnel_test
 
 import (
-	"cmp"
-	"context"
 	"errors"
+	"fmt"
+	"net"
 	"path/filepath"
 	"testing"
 	"time"
@@ -17,82 +17,81 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// No lease tells the agent that its ledger is older than the coflow, so only the log can tell the next leader.
-func TestTheLogTellsTheNextLeaderHowOldALedgerIs(t *testing.T) {
-	testenv.Long(t)
+// N62, A18 and A112. A coflow needs a host's word only if its seal names that host, or none.
+func TestARestartLeavesOnlyOlderCoflowsThatNeedItsHostUnverified(t *testing.T) {
 	t.Parallel()
-	for kind, covered := range map[fault.Kind]bool{"": true, fault.KillAgent: true, fault.RebootHost: false} {
-		t.Run("then "+cmp.Or(string(kind), "nothing"), func(t *testing.T) {
-			t.Parallel()
-			b := newTestbed(t)
-			expectForgotten := func(cf client.Coflow) {
-				b.coflow = cf
-				b.sealEntrance()
-				b.expectFailure("has lost its record of connections")
-			}
-			older := b.register()
-			b.suffer(mishap{near: fault.RebootHost}, func() {})
-			expectForgotten(b.coflow) // So the leader has heard the new agent.
-			hear := must(b.Inject(b.ctx, fault.DeafenAgent, 0))
-			younger := b.register()
-			time.Sleep(3 * time.Second) // The leader saves what it knows.
-			b.suffer(mishap{near: kind, outage: true}, func() { b.check(hear()) })
-			b.check(b.AwaitLeases(b.ctx))
-			expectForgotten(older)
-			if !covered {
-				expectForgotten(younger)
-			} else if _, err := b.job.SealAndWait(b.ctx, younger.ID, client.Seal{Tunnels: true}); err != nil {
-				t.Error(err)
-			}
-		})
+	for _, kind := range []fault.Kind{fault.RestartAgent, fault.KillAgent, fault.WipeAgent, fault.RebootHost} {
+		for _, outage := range []bool{false, true} {
+			t.Run(fmt.Sprint(kind, " and a new leader=", outage), func(t *testing.T) {
+				t.Parallel()
+				b := newTestbed(t)
+				h0, h1 := []string{"h0"}, []string{"h1"}
+				cases := []struct {
+					cf       client.Coflow
+					seal     client.Seal
+					want     client.State
+					succeeds bool
+				}{
+					{b.register(), client.Seal{Tunnels: true}, client.Unverified, false},
+					{b.register(), client.Seal{Tunnels: true, Hosts: h0}, client.Unverified, false},
+					{b.register(), client.Seal{Tunnels: true, Hosts: h1}, client.Complete, true},
+					{b.register(), client.Seal{Tunnels: true, AcceptBroken: true}, client.Unverified, true},
+					{b.register(), client.Seal{Tunnels: true, Received: true}, client.Complete, true},
+					{b.register(), client.Seal{}, client.Complete, true},
+				}
+				b.suffer(mishap{near: kind}, func() {})
+				b.check(b.AwaitLeases(b.ctx))
+				younger := b.register()
+				b.suffer(mishap{outage: outage}, func() {})
+				for _, c := range cases {
+					if got, err := b.job.SealAndWait(b.ctx, c.cf.ID, c.seal); got.State != c.want || (err == nil) != c.succeeds {
+						t.Errorf("the seal %+v gave %v and %v, want %v", c.seal, got.State, err, c.want)
+					}
+				}
+				b.expectCompletes(younger)
+			})
+		}
 	}
 }
 
-// No leader hears the rebooted host until the one that registered both coflows is gone.
-func TestALaterLeaderKnowsWhichCoflowsAreYoungerThanAnUnheardReboot(t *testing.T) {
-	testenv.Long(t)
+// A88
+func TestATicketOpensATunnelOnAHostThatHasLostEverythingAndHearsNoLeader(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	speak := must(b.Inject(b.ctx, fault.MuteAgent, 0))
-	b.suffer(mishap{near: fault.RebootHost}, func() {})
-	time.Sleep(3 * time.Second) // A report that is delayed makes the ledger seem younger.
-	younger := b.register()
-	b.suffer(mishap{outage: true}, func() { b.check(speak()) })
-	b.check(b.AwaitLeases(b.ctx))
-	b.sealEntrance()
-	b.expectFailure("has lost its record of connections")
-	if _, err := b.job.SealAndWait(b.ctx, younger.ID, client.Seal{Tunnels: true}); err != nil {
-		t.Error(err)
-	}
+	boot := must(b.Inject(b.ctx, fault.RebootHost, 0))
+	b.check(must(b.Inject(b.ctx, fault.WipeAgent, 0))())
+	b.check(boot())
+	b.coflow = b.register()
+	entrance := b.openOnce()
+	near, far := b.connect(entrance, b.listen(allowedPort))
+	b.finishWell(entrance, near, far)
+	b.check(speak())
+	b.expectUnverified(b.coflow) // Nothing shows that the last agent had gone before the coflow had its ticket.
 }
 
-// h1 has its first agent only under the second leader. Once that has had a lease, a blank successor has a past.
-func TestAHostThatALaterLeaderHearsFirstFailsNoCoflow(t *testing.T) {
-	testenv.Long(t)
+// T105. While no leader runs, an agent of which none ever hears loses an upload. Then the disk of its predecessor returns.
+func TestAnOldDiskHidesNoUploadOfAnAgentInBetween(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, NoAgents: true})
-	job := c.Client(cluster.DefaultTenant, 0)
-	b := &testbed{t, c, ctx, job, must(job.Register(ctx, client.Registration{}))}
-	runAgent := func() *agent.Agent {
-		node := must(config.LoadAgent(config.Overrides{File: filepath.Join(c.Layout.Host("h1"), config.FileName)}))
-		b.check(errors.Join(agent.ForgetMemory(c.Layout.Host("h1")), agent.Forget(node.Paths.Data)))
-		return must(agent.Start(node, agent.Options{}))
-	}
-	second := b.register()
-	for _, turn := range []struct {
-		id   client.ID
-		want client.State
-	}{{b.coflow.ID, client.Complete}, {second.ID, client.Failed}} {
-		b.check(must(b.Inject(ctx, fault.KillCoordinators, 0))())
-		a := runAgent()
-		cf, err := job.SealAndWait(ctx, turn.id, client.Seal{Tunnels: true, Hosts: []string{"h1"}})
-		if cf.State != turn.want {
-			t.Errorf("the coflow is %v (%v), want %v", cf.State, err, turn.want)
-		}
-		b.check(a.Close())
-	}
+	b := newTestbed(t)
+	endOutage := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	startOther := must(b.Inject(b.ctx, fault.RestartAgent, 0))
+	b.check(errors.Join(b.KeepAgentDisk(0), startOther()))
+
+	r := b.request()
+	r.Host, r.Once = cluster.HostName(0), true
+	ip, _, _ := net.SplitHostPort(b.Config.Hosts[0].Address)
+	target := must(net.Listen("tcp", net.JoinHostPort(ip, fmt.Sprint(allowedPort))))
+	defer target.Close()
+	near, far := b.connect(b.open(r), target)
+	must(near.Write(noise(fitsInSocket)))
+	b.check(near.Close())
+
+	startFirst := must(b.Inject(b.ctx, fault.RewindAgent, 0))
+	b.check(errors.Join(agent.ForgetMemory(b.Layout.Host("h0")), startFirst(), endOutage(), b.AwaitLeases(b.ctx)))
+	b.sealEntrance()
+	b.expectEnd(client.Unverified)
+	b.expectReset("the server", far)
 }
 
 // Agents forget the tallies of a coflow that has failed, and a log that has lost its end makes that coflow active again.
@@ -115,25 +114,10 @@ func TestARecoveryCompletesNoCoflowThatHadFailed(t *testing.T) {
 	b.check(start())
 	b.check(b.AwaitLeases(b.ctx))
 	b.sealEntrance()
-	b.expectFailure("restored")
+	b.expectEnd(client.Unverified)
 	for id, accept := range map[client.ID]bool{lenient.ID: true, b.register().ID: false} {
 		if _, err := b.job.SealAndWait(b.ctx, id, client.Seal{Tunnels: true, AcceptBroken: accept}); err != nil {
 			t.Error(err)
 		}
-	}
-}
-
-// The agent is stopped gracefully, with nothing open, and a leader is in contact before and after.
-func TestAPlannedRebootFailsNoCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N62", Symptom: "has lost its record of connections", Parallel: true}) {
-		return
-	}
-	b := newTestbed(t)
-	start := must(b.Inject(b.ctx, fault.RestartAgent, 0))
-	b.check(agent.ForgetMemory(b.Layout.Host("h0")))
-	b.check(start())
-	b.check(b.AwaitLeases(b.ctx))
-	if _, err := b.job.SealAndWait(b.ctx, b.coflow.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}); err != nil {
-		t.Error(err)
 	}
 }

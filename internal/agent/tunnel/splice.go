@@ -30,16 +30,8 @@ func watch(flow interface{ Wait() error }, cancel context.CancelCauseFunc) {
 }
 
 // splice joins a socket to its two flows, which end with ctx. Unless the connection has broken, the socket is then closed cleanly.
-//
-// At an entrance, a broken connection whose client has ended its stream is not reset before lostNothing has been asked. At an exit that is nil.
-func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *stream.Reader, out *stream.Writer, lostNothing func() bool) error {
-	spare := context.AfterFunc(ctx, func() {
-		if lostNothing != nil && isClosed(s.drained) {
-			s.conn.SetWriteDeadline(time.Unix(1, 0))
-		} else {
-			s.conn.Close()
-		}
-	})
+func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *stream.Reader, out *stream.Writer) error {
+	spare := context.AfterFunc(ctx, s.reset)
 	var sent, received error
 	var sending sync.WaitGroup
 	sending.Go(func() { sent = breakOn(s.drain(out), cancel) })
@@ -48,10 +40,7 @@ func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *
 	if spare() {
 		return cmp.Or(s.conn.SetLinger(-1), sent, received)
 	}
-	if lostNothing != nil && isClosed(s.drained) && lostNothing() && s.conn.SetLinger(-1) == nil {
-		return nil
-	}
-	s.conn.Close()
+	s.reset()
 	return context.Cause(ctx)
 }
 
@@ -73,18 +62,14 @@ type socket struct {
 	written    atomic.Uint64 // how many bytes the program has been sent
 	taken      atomic.Uint64 // how many of them it is known to have read
 	noting     atomic.Bool   // noteLater has a timer running
-	onFirst    func()        // unless it is nil, called before the program is sent its first byte
-	lent       atomic.Bool   // A survivor may have a copy.
 
 	peeking sync.Mutex
 	peeked  error // the report of a reset, if openWindow has taken it
 
-	// A pooled connection uses none of these.
-	drained chan struct{} // closed once all of the program's stream has been read
-	filled  chan struct{} // closed once the program has been shown the end of the other's
-	length  uint64        // of the program's stream; set before drained is closed
+	drained atomic.Bool // All of the program's stream has been read. A pooled connection does not use this.
 
-	seenClosed atomic.Bool // whenDone has found that the program has closed.
+	resetting sync.Once
+	atReset   progress // what reset saw last
 
 	// noteLater tells the flow that was last given to the program whenever the program has read beyond told.
 	flow atomic.Pointer[stream.Reader]
@@ -95,7 +80,7 @@ type socket struct {
 // connection a minute after the program had closed, while its last bytes may still wait for their turn.
 // The intake is nil for a socket that will not be read.
 func newSocket(conn *net.TCPConn, fault Code, in *intake) *socket {
-	s := &socket{conn: conn, fault: fault, multipath: offeredMultipath(conn), drained: make(chan struct{}), filled: make(chan struct{})}
+	s := &socket{conn: conn, fault: fault, multipath: offeredMultipath(conn)}
 	if fault == ClientFailed || s.noteTaken() == nil {
 		conn.SetKeepAlive(false)
 	}
@@ -108,16 +93,16 @@ func newSocket(conn *net.TCPConn, fault Code, in *intake) *socket {
 	return s
 }
 
-// reset closes a socket that has not been told to end cleanly.
+// reset closes a socket that has not been told to end cleanly, and first notes how far its program has come.
 func (s *socket) reset() {
-	if raw, err := s.conn.SyscallConn(); err == nil && s.lent.Load() {
-		disconnect(raw)
-	}
-	s.conn.Close()
+	s.resetting.Do(func() {
+		s.atReset = s.progress()
+		s.conn.Close()
+	})
 }
 
 func (s *socket) drain(out *stream.Writer) error {
-	length, err, writeErr := out.RelayUpTo(s.conn, math.MaxUint64)
+	_, err, writeErr := out.RelayUpTo(s.conn, math.MaxUint64)
 	if writeErr != nil {
 		return writeErr
 	}
@@ -128,8 +113,7 @@ func (s *socket) drain(out *stream.Writer) error {
 	if err != nil {
 		return s.failed(err)
 	}
-	s.length = length
-	close(s.drained)
+	s.drained.Store(true)
 	return out.Close()
 }
 
@@ -188,7 +172,6 @@ func (s *socket) fill(ctx context.Context, in *stream.Reader) error {
 	if err := s.conn.CloseWrite(); err != nil {
 		return s.failed(err)
 	}
-	close(s.filled)
 	return confirm(ctx, in, unread)
 }
 
@@ -212,10 +195,6 @@ func (s *socket) awaitStart() error {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
-	if s.onFirst != nil && len(p) > 0 {
-		s.onFirst()
-		s.onFirst = nil
-	}
 	if err := s.awaitStart(); err != nil {
 		return 0, s.failed(err)
 	}

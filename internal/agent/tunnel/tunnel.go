@@ -61,11 +61,9 @@ type Service struct {
 	census       census
 	api          *http.Server
 	limiter      *connlimit.Limiter
-	address      *net.TCPAddr  // the API's
-	answers      *budget.Pool  // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
-	moves        *budget.Pool  // by tenant, the bindings that a pooled connection has open beyond usualBindings
-	searches     *budget.Pool  // by tenant, the bytes of orders that scouts are searching
-	scouting     chan struct{} // has an element for each scout that is reading
+	address      *net.TCPAddr // the API's
+	answers      *budget.Pool // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
+	moves        *budget.Pool // by tenant, the bindings that a pooled connection has open beyond usualBindings
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -92,8 +90,6 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 	s := &Service{
 		agent: a, inPlace: inPlace, session: a.Session(), node: n, log: log, limiter: connlimit.New(log),
 		answers: budget.NewPool(backlogSize, backlogReserve), moves: budget.NewPool(backlogSize, backlogReserve),
-		searches:        budget.NewPool(0, maxSearched),
-		scouting:        make(chan struct{}, maxScouting),
 		entrances:       map[coflow.ID]map[*entrance]bool{},
 		flowPairs:       map[coflow.FlowKey]*flowPair{},
 		exits:           map[coflow.FlowKey]bool{},
@@ -223,7 +219,6 @@ func (s *Service) ownHost() string {
 
 // Close resets every connection. Call it before closing the agent.
 func (s *Service) Close() error {
-	s.awaitLastLooks()
 	s.mu.Lock()
 	s.cancel(&Error{PeerUnreachable, "the agent of " + s.node.Self.Name + " is stopping"})
 	s.mu.Unlock()
@@ -275,11 +270,8 @@ func (s observer) Offered(key coflow.FlowKey, from, text string, hadReader bool)
 	case !s.exits[key]:
 		s.exits[key] = true
 		serve := func() error { return s.connect(key, from, h) }
-		switch h.verb {
-		case follow:
+		if h.verb == follow {
 			serve = s.followLocked(key, from, h)
-		case ask:
-			serve = func() error { return s.compareAccounts(key, h) }
 		}
 		s.spawn(func() { s.exit(key, from, serve) })
 	}

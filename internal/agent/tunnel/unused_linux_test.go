@@ -11,8 +11,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
-	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // K133.
@@ -34,31 +32,15 @@ func TestASecondConnectionToAPoolsPortFailsItsCoflow(t *testing.T) {
 	b.expectLoss()
 }
 
-// K133.
-func TestWhatAServerWroteToAnUnusedOpenFailsItsCoflow(t *testing.T) {
-	t.Parallel()
-	b := newPoolbed(t, 0)
-	b.order(tunnel.OpOpen, 1, b.coflow)
-	b.next(tunnel.Listening, 1, "")
-	must(io.WriteString(b.own(must(b.target.Accept())), "hello"))
-	for must(b.job.Get(b.ctx, b.coflow.ID)).Service == 0 {
-		time.Sleep(10 * time.Millisecond)
-	}
-	time.Sleep(time.Second) // What the entrance's agent has counted reaches its tunnels.
-	b.order(tunnel.OpClose, 1, client.Coflow{})
-	b.expectLoss()
-}
-
 // K133. The entrance never hears the exit's answer.
 func TestWhatAServerWroteToAnUnansweredOpenFailsItsCoflow(t *testing.T) {
 	t.Parallel()
 	b := newPoolbed(t, 0)
 	b.dial(1, b.register()) // The agents are now linked.
-	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
-	time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+	resume := b.pause(1)
 	b.order(tunnel.OpOpen, 2, b.coflow)
 	time.Sleep(time.Second) // The open reaches the exit's socket.
-	replace := b.pause()
+	resumeEntrance := b.pause(0)
 	b.check(resume())
 	b.target.(*net.TCPListener).SetDeadline(time.Now().Add(5 * time.Second))
 	far, err := b.target.Accept()
@@ -66,30 +48,44 @@ func TestWhatAServerWroteToAnUnansweredOpenFailsItsCoflow(t *testing.T) {
 		t.Skip("the exit has not dialled, so nothing can be lost:", err)
 	}
 	must(io.WriteString(b.own(far), "hello"))
-	replace()
+	b.restart(0)
+	b.check(resumeEntrance())
 	b.expectReset("the server", far)
-	b.expectLoss()
+	b.expectState(b.coflow, client.Failed, client.Unverified)
 }
 
-func TestWhatAServerWroteToAnUnusedOpenFailsItsCoflowBeforeItArrives(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K133", Symptom: "the coflow is complete", Sometimes: true, Parallel: true}) {
-		return
-	}
+// K133
+func TestAnUnusedOpenEndsByWhatItsServerHasWritten(t *testing.T) {
+	t.Parallel()
 	b := newPoolbed(t, 0)
-	b.order(tunnel.OpOpen, 1, b.coflow)
-	b.next(tunnel.Listening, 1, "")
-	far := b.own(must(b.target.Accept()))
-	resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
-	time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
-	must(io.WriteString(far, "hello"))
-	b.order(tunnel.OpClose, 1, client.Coflow{})
-	must(b.pool.Next())
-	b.check(resume())
-	b.expectLoss()
+	for _, c := range []struct {
+		greeting     string
+		exitIsPaused bool
+		want         client.State
+	}{
+		{"", false, client.Complete},
+		{"hello", false, client.Failed},
+		{"hello", true, client.Unverified},
+	} {
+		cf := b.register()
+		b.order(tunnel.OpOpen, 1, cf)
+		b.next(tunnel.Listening, 1, "")
+		far := b.own(must(b.target.Accept()))
+		resume := func() error { return nil }
+		if c.exitIsPaused {
+			resume = b.pause(1)
+		}
+		must(io.WriteString(far, c.greeting))
+		b.order(tunnel.OpClose, 1, client.Coflow{})
+		b.next(tunnel.Broken, 1, tunnel.ClientFailed)
+		b.check(resume())
+		b.expectState(cf, c.want)
+		b.expectReset("the server", far)
+	}
 }
 
 // T251. The dial gets in while the exit's agent is paused.
-func TestWhatAServerWroteToAFailedDialFailsItsCoflow(t *testing.T) {
+func TestWhatAServerWroteToAFailedDialLeavesItsCoflowUnverified(t *testing.T) {
 	t.Parallel()
 	for name, then := range map[string]func(far *net.TCPConn){
 		"timed out": func(*net.TCPConn) { time.Sleep(4500 * time.Millisecond) }, // The repeated SYN has taken the rest of 5 s.
@@ -107,8 +103,7 @@ func TestWhatAServerWroteToAFailedDialFailsItsCoflow(t *testing.T) {
 			b.own(must(net.Dial("tcp", target.Addr().String())))
 			b.order(tunnel.OpOpen, 2, b.coflow)
 			time.Sleep(500 * time.Millisecond) // The exit dials.
-			resume := must(b.Inject(b.ctx, fault.PauseAgent, 1))
-			time.Sleep(200 * time.Millisecond) // All of the agent's threads stop.
+			resume := b.pause(1)
 			must(target.Accept()).Close()
 			target.SetDeadline(time.Now().Add(10 * time.Second))
 			far, err := target.Accept()
@@ -122,7 +117,7 @@ func TestWhatAServerWroteToAFailedDialFailsItsCoflow(t *testing.T) {
 			if e := must(b.pool.Next()); e.Code != tunnel.TargetFailed {
 				t.Skipf("the dial has not failed: %+v", e)
 			}
-			b.expectLoss()
+			b.expectUnverified(b.coflow)
 		})
 	}
 }

@@ -57,7 +57,7 @@ func (h *Host) oldestSearch() wire.Fence {
 // HoldForOrder is Hold for an order, which may have been given before a seal that the host has heard of since.
 func (h *Host) HoldForOrder(now coflow.Time, t coflow.Ticket) error {
 	c := h.coflowsByID[t.Coflow]
-	if c == nil || c.state.Ended() || !c.sealedBehind || h.behind[t.Tenant] == 0 {
+	if c == nil || c.state.Ended() || !c.sealedBehind || len(h.searches) == 0 {
 		return h.Hold(now, t)
 	}
 	c.holds++
@@ -71,7 +71,7 @@ func (h *Host) LoseOrder(now coflow.Time, t coflow.Ticket, reason string) {
 	if len(h.coflows) >= 2*coflowsPool && h.AdmitCoflow(t.Coflow, t.Tenant) != nil {
 		return
 	}
-	if c := h.coflowFor(now, t); c.seal == nil || c.sealedBehind && h.behind[t.Tenant] > 0 {
+	if c := h.coflowFor(now, t); c.seal == nil || c.sealedBehind && len(h.searches) > 0 {
 		h.lose(now, c, reason)
 	}
 }

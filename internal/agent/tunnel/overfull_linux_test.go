@@ -35,23 +35,6 @@ func overfill(control *net.TCPConn, order string) {
 	}
 }
 
-func TestASurvivorFindsAMoveBehindAFullSocket(t *testing.T) {
-	t.Parallel()
-	bed := newTestbed(t)
-	control := bed.upgrade(&net.Dialer{})
-	b := poolbed{bed, tunnel.PoolOn(control), bed.listen(allowedPort)}
-	untouched := b.register()
-	var replace func()
-	cf, _ := b.uploadUnread(func() {
-		replace = b.pause()
-		overfill(control, `{"op":"park","id":2}`)
-	})
-	replace()
-	b.coflow = cf
-	b.expectLoss()
-	b.expectCompletes(untouched)
-}
-
 // The agent's socket is full, so the move stays in the owner's for as long as the pool lives.
 func TestAPoolThatHidesItsOrdersHoldsUpNoSealAndLosesNoMove(t *testing.T) {
 	t.Parallel()

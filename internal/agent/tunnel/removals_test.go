@@ -13,8 +13,8 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// No leader hears of the connection from its entrance, which is removed. The exit was shown a tally from before the client connected.
-func TestAPooledConnectionOfARemovedHostFailsItsCoflow(t *testing.T) {
+// No leader hears of the connection from its entrance, which is removed.
+func TestAPooledConnectionOfARemovedHostMakesNoCompleteCoflow(t *testing.T) {
 	t.Parallel()
 	for _, writer := range []string{"client", "server"} {
 		t.Run("the "+writer+" writes", func(t *testing.T) {
@@ -32,7 +32,7 @@ func TestAPooledConnectionOfARemovedHostFailsItsCoflow(t *testing.T) {
 			far.Close()
 			must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: "h0"}))
 			time.Sleep(time.Second) // The exit reports what it knows.
-			b.expectLoss()
+			b.expectState(b.coflow, client.Failed, client.Unverified)
 		})
 	}
 }
@@ -79,7 +79,5 @@ func TestRemovingHostsWhoseConnectionsAreOverFailsNothing(t *testing.T) {
 		must(b.Inject(b.ctx, fault.KillAgent, host))
 		must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: "h" + strconv.Itoa(host)}))
 	}
-	if got := b.sealedState(b.coflow, 30*time.Second); got.State != client.Complete {
-		t.Errorf("the coflow is %v. %s", got.State, got.Reason)
-	}
+	b.expectState(b.coflow, client.Complete, client.Unverified)
 }

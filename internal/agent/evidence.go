@@ -1,0 +1,135 @@
+package agent
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+)
+
+// What an agent knows of connections lives only in its memory. It holds a coflow while a connection may yet be opened,
+// counts each that is open, and says of each that has ended badly whether bytes were lost or it cannot tell.
+// See journal/decisions/an-agent-doubts-what-it-cannot-see.md.
+
+// Hold checks a ticket and keeps its coflow from completing until Release, since this host may yet open tunnels for it.
+func (a *Agent) Hold(ticket string) (coflow.Ticket, error) { return a.hold(ticket, (*host.Host).Hold) }
+
+// HoldForOrder is Hold for a pool's order. A seal that has overtaken the order does not refuse it.
+func (a *Agent) HoldForOrder(ticket string) (coflow.Ticket, error) {
+	return a.hold(ticket, (*host.Host).HoldForOrder)
+}
+
+// LoseOrder follows the refusal of a move, after which its program may have written. The ticket must be genuine, but may
+// have expired. One that has been revoked fails no coflow.
+func (a *Agent) LoseOrder(t coflow.Ticket, why error) {
+	a.lock()
+	defer a.stepAndUnlock()
+	if a.checkTenant(t) == nil {
+		a.core.LoseOrder(a.now, t, refusedMove+why.Error())
+	}
+}
+
+const refusedMove = "the agent refused to move a pooled connection there: "
+
+func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ticket) error) (coflow.Ticket, error) {
+	t, err := a.checkTicket(ticket)
+	if err != nil {
+		return t, err
+	}
+	if err := a.CheckMembership(); err != nil {
+		return t, err
+	}
+	a.lock()
+	defer a.stepAndUnlock()
+	if err := a.checkTenant(t); err != nil {
+		return t, err
+	}
+	if err := take(a.core, a.now, t); err != nil {
+		return t, &stream.Error{Cause: causeOf(err), Text: err.Error()}
+	}
+	return t, nil
+}
+
+// Release undoes Hold.
+func (a *Agent) Release(id coflow.ID) {
+	a.lock()
+	defer a.stepAndUnlock()
+	a.core.Release(a.now, id)
+}
+
+// DelaySeals keeps this host from answering any seal with a lease that it has yet to take, until the result is called.
+func (a *Agent) DelaySeals() (release func()) {
+	a.lock()
+	defer a.unlock()
+	search := a.core.BeginSearch()
+	return func() {
+		a.lock()
+		defer a.stepAndUnlock()
+		a.core.EndSearch(a.now, search)
+	}
+}
+
+// A Doubt ends a connection that may have lost bytes, and is not known to have.
+type Doubt struct{ Why error }
+
+func (d Doubt) Error() string { return d.Why.Error() }
+
+func (d Doubt) Unwrap() error { return d.Why }
+
+// A Connection is a tunnel, a binding or a port that this agent answers for at its entrance. Once it has begun, its coflow
+// completes only if it ends well.
+type Connection struct {
+	agent   *Agent
+	ticket  coflow.Ticket
+	counted *host.Connection
+}
+
+// BeginConnection must come before a program can write to the connection, or else under a hold on its coflow.
+func (a *Agent) BeginConnection(t coflow.Ticket) *Connection {
+	a.lock()
+	defer a.stepAndUnlock()
+	counted := a.core.OpenConnection(a.now, t)
+	a.core.BeginConnection(a.now, counted)
+	return &Connection{agent: a, ticket: t, counted: counted}
+}
+
+// Accept begins a connection that a port has taken.
+func (c *Connection) Accept() *Connection { return c.agent.BeginConnection(c.ticket) }
+
+// End takes nil if the programs have read all that was written, a Doubt if that is not known, and any other error for a
+// loss. Only the first call counts.
+func (c *Connection) End(err error) {
+	a := c.agent
+	a.lock()
+	defer a.stepAndUnlock()
+	switch _, inDoubt := errors.AsType[Doubt](err); {
+	case err == nil || !c.counted.AtStake():
+	case inDoubt:
+		a.core.Lose(a.now, c.ticket, err.Error())
+	default:
+		a.core.Lose(a.now, c.ticket, err.Error())
+	}
+	a.core.EndConnection(a.now, c.counted)
+}
+
+func isForward(header string) bool {
+	verb, _, _ := strings.Cut(header, " ")
+	return verb == DialHeader || verb == KeepHeader || verb == FollowHeader
+}
+
+// loseUnsent follows the failure of a flow from this host. Bytes of a tunnel's client that have not left are lost.
+func (a *Agent) loseUnsent(s *source, err error) {
+	if s.entered != nil && s.bytes.Len() > 0 {
+		a.later(func() { a.core.Lose(a.now, *s.entered, err.Error()) })
+	}
+}
+
+// loseUnsealed follows the failure of a flow to this host. A seal of flows alone resets the tunnels that are open, and
+// waits only for hosts that the leader has heard of. Their entrance may not be one.
+func (a *Agent) loseUnsealed(in *host.Inbound, err error) {
+	if errors.Is(err, host.ErrNotSealed) && isForward(in.Header) {
+		a.later(func() { a.core.LoseInbound(a.now, in, err) })
+	}
+}

@@ -1,0 +1,106 @@
+package tunnel_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+)
+
+// T131. To both agents, a client that has its whole answer and is not parked looks like one that waits for more.
+func TestAFailedDialLeavesTheCoflowOfAnIdleUnparkedConnectionUnverified(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	mend := must(b.CutLinks())
+	b.next(tunnel.Broken, 1, tunnel.PeerUnreachable)
+	b.expectReset("the client", near)
+	b.check(mend())
+	b.expectReset("the server", far)
+	b.expectUnverified(b.coflow)
+}
+
+// prepareCut returns a function that cuts the agents' links, and waits until nothing can slip through.
+func (b poolbed) prepareCut() (cut func() (mend func() error)) {
+	const id = 1000
+	idle := b.register()
+	b.dial(id, idle)
+	b.park(id, idle)
+	return func() func() error {
+		mend := must(b.CutLinks())
+		b.next(tunnel.Broken, id, tunnel.Stale) // A dial has failed.
+		return mend
+	}
+}
+
+// The client's last read and its park both fall into the cut.
+func TestAnOwnerHasTimeToParkInACut(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	must(far.Write([]byte("ab")))
+	must(io.ReadFull(near, make([]byte, 1)))
+	mend := must(b.CutLinks())
+	time.Sleep(500 * time.Millisecond)
+	must(io.ReadFull(near, make([]byte, 1)))
+	time.Sleep(300 * time.Millisecond)
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	time.Sleep(2 * time.Second)
+	b.check(mend())
+	b.expectCompletes(b.coflow)
+}
+
+// The client has nothing to read when the first dials fail, and is never still for long before it parks.
+func TestAFailedDialSparesAClientThatIsBusyUntilItParks(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	mend := must(b.CutLinks())
+	const pieces = 30
+	for range pieces {
+		if _, err := near.Write([]byte{1}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1+pieces)
+	time.Sleep(2 * time.Second)
+	b.check(mend())
+	must(io.ReadFull(far, make([]byte, pieces)))
+	b.expectCompletes(b.coflow)
+}
+
+// The server's last read falls into a cut, in which its agent is killed.
+func TestAnExitsDeathHidesNoWriteThatFollowsItsServersClose(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	must(near.Write(noise(1000)))
+	must(far.Write([]byte("ok")))
+	b.check(far.CloseWrite())
+	time.Sleep(500 * time.Millisecond) // The entrance hears of that end.
+	late, _ := near.Write(noise(5000))
+	must(io.ReadFull(near, make([]byte, 2)))
+	time.Sleep(100 * time.Millisecond)
+	mend := must(b.CutLinks())
+	far.SetReadDeadline(time.Now().Add(time.Second))
+	read, _ := io.Copy(io.Discard, far)
+	b.restart(1)
+	b.check(mend())
+	if read < int64(1000+late) {
+		b.expectLoss()
+	}
+}
+
+func TestAParkedConnectionsServerIsResetWhenItsEntranceRestarts(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	_, far := b.dial(1, b.coflow)
+	b.park(1, b.coflow)
+	b.restart(0)
+	b.check(b.AwaitLeases(b.ctx))
+	far.SetReadDeadline(time.Now().Add(5 * time.Second))
+	b.expectReset("the server", far)
+}

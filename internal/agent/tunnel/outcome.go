@@ -1,0 +1,61 @@
+package tunnel
+
+import (
+	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A connection ends clean if both of its flows were acknowledged. One that a program has broken has lost bytes. This file
+// decides the rest: where an agent or a link has failed, bytes are lost only if this end can see that, and otherwise in doubt.
+
+// A progress is how many bytes a program has certainly read, and how many it has written.
+type progress struct {
+	read, written uint64
+	unread        bool // More are known to wait for it.
+}
+
+func (s *socket) progress() progress {
+	hidden := s.noteTaken()
+	read := s.taken.Load()
+	return progress{read: read, written: s.writtenSoFar(), unread: hidden == nil && read < s.written.Load()}
+}
+
+// isCutOff reports whether an error says only that the connection's other agent is out of reach, or has stopped.
+func isCutOff(err error) bool {
+	code := withCode(err).Code
+	return code == PeerUnreachable || code == Stale
+}
+
+// outcome turns the error that has ended a connection into what its coflow is told. mayBeWhole says whether the client
+// could have had all that it was due.
+func outcome(err error, mayBeWhole func() bool) error {
+	if isUnconfirmed(err) || err != nil && isCutOff(err) && mayBeWhole() {
+		return agent.Doubt{Why: err}
+	}
+	return err
+}
+
+// mayBeWhole reports whether the program of a plain tunnel that has been reset had ended its stream, and read all that came.
+func (s *socket) mayBeWhole() bool { return s.drained.Load() && !s.atReset.unread }
+
+// mayBeWhole reports whether a broken binding had taken all that its program wrote, and the program had read all that came.
+// A client that has its whole answer looks just like one that waits for more, until it is parked.
+func (c *pooled) mayBeWhole(l *binding) bool {
+	c.socket.reset()
+	last := c.socket.atReset
+	hasRead := !last.unread || isClosed(l.written) && last.read >= l.received
+	if isClosed(l.read) {
+		return hasRead && !l.hasLateBytes(last.written)
+	}
+	return hasRead && isClosed(l.mayRead) && last.written <= c.relayed
+}
+
+// reportAtExit tells the leader of a connection that its server or a cut has broken. The entrance may never do that.
+func (s *Service) reportAtExit(t coflow.Ticket, err error, mayBeWhole func() bool) {
+	if err == nil {
+		return
+	}
+	if code := withCode(err).Code; code == PeerUnreachable || code == TargetFailed {
+		s.agent.BeginConnection(t).End(outcome(err, mayBeWhole))
+	}
+}
