@@ -2,53 +2,39 @@
 VERSION ?=
 BUILD = CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/shufflefair/shufflefair/internal/ops/version.stamp=$(VERSION)"
 
-# Many tests start clusters of real processes, so each package under test gets four cores to itself.
-PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
-# Most packages wait for half of their time, so even a small machine takes two at once. The exceptions are these, whose
-# audits are void if the machine stalls.
-AUDITED = ./test/blackbox ./internal/lab/runbench
-# These attack clusters of the plain binary and time the outcome, so their long tests get cores of their own.
-FAULTS = ./test/disks ./test/hostile ./test/members ./test/scale ./test/streams ./test/streams/shaped
-# Some of this package's tests are timed. They run beside those attacks, and the others with everything else.
-PARTLY_TIMED = ./internal/agent/inplace
-UNAUDITED = $$(go list ./test/... ./... | grep -vxF "$$(go list $(AUDITED) $(FAULTS))")
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # lint has vetted the code, so the tests need not do that again.
 GO_TEST = go test -timeout 45m -vet=off
-# The black-box audit builds the binary itself, so Go's cache of results cannot tell when it is out of date.
-TEST_AUDITED = $(GO_TEST) -p $(PACKAGES_AT_ONCE) -count=1
-TEST_UNAUDITED = SHUFFLEFAIR_TEST_TIMED=skip $(GO_TEST) -p $(patsubst 1,2,$(PACKAGES_AT_ONCE))
-# Each test of a known bug adds a line to this file.
-KNOWN_BUGS = $(CURDIR)/bin/known-bugs.txt
-# Without the race detector, even two cores can carry four of a package's tests at once.
-SHORT = -short $(if $(filter 1,$(PACKAGES_AT_ONCE)),-parallel 4)
-# On a machine with over twelve cores, this runs two targets side by side.
-MAKE_BOTH = $(MAKE) --no-print-directory --output-sync=target -j$(if $(filter 1 2 3,$(PACKAGES_AT_ONCE)),1,2)
+# A test of real processes waits for most of its time, so a core can carry several. But these packages' audits are void if
+# the machine stalls, so they run after the others. They build the binary themselves, which Go's cache of results cannot see.
+AUDITED = ./test/blackbox ./internal/lab/runbench
+# The slowest packages start first, so that none is left to run alone at the end.
+SLOWEST = ./internal/agent/tunnel ./internal/agent/inplace ./internal/agent ./internal/ops/cli ./test/e2e ./internal/sched/host
+ALL_BUT = $$(go list $(SLOWEST) ./... | grep -vxF "$$(go list $(1))")
+# These have stages of their own.
+STAGED = $(shell grep 'go test' test/stages | grep -oE ' \./[a-z][a-z0-9/]+')
 
 SPARK_JAR = spark/target/shufflefair-spark.jar
 HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 -m pip --version >/dev/null 2>&1
 NEED_JAVA = a JDK, Maven and pip; on Debian: apt-get install openjdk-17-jdk-headless maven python3-pip
 SHA256SUM = $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
-.PHONY: build lint test test-all test-long test-stress audit short-audited short-unaudited test-go test-faults test-spark spark spark-demo release release-binaries clean
+.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit race-others fetch-spark test-spark spark spark-demo release release-binaries clean
 
 build:
 	$(BUILD) -o bin/shufflefair ./cmd/shufflefair
 
 # test leaves out the race detector, Spark and the tests that call testenv.Long. It needs only Go.
 test: lint
-	@$(MAKE_BOTH) short-unaudited short-audited
+	SHUFFLEFAIR_TEST_TIMED=skip $(GO_TEST) -short -p $$(($(CORES) / 2 + 2)) -parallel 4 $(call ALL_BUT,$(AUDITED))
+	$(GO_TEST) -short -count=1 -p $$((($(CORES) + 3) / 4)) -parallel 4 $(AUDITED)
 
-# test-all is what CI runs.
 test-all: test
 	@$(MAKE) --no-print-directory test-long
 
-# test-long is what test-all adds to test.
-test-long: export SHUFFLEFAIR_TEST_KNOWN_BUGS = $(KNOWN_BUGS)
+# test-long is what test-all adds to test. ONLY may be a regular expression, for the names of the stages to run.
 test-long:
-	@mkdir -p bin && : > $(KNOWN_BUGS)
-	@$(MAKE_BOTH) test-go test-spark
-	@$(MAKE) --no-print-directory test-faults
-	@sort -u $(KNOWN_BUGS)
+	go run ./tools/stages -only '$(ONLY)' test/stages
 
 # test-stress is for a release: adversarial workloads, slow hosts and floods at full size, on real processes.
 # It needs a quiet machine with at least 16 cores, and is not part of test-all.
@@ -67,24 +53,30 @@ lint:
 	go vet ./...
 	go tool -modfile=tools/lint.mod staticcheck ./...
 
-short-unaudited:
-	$(TEST_UNAUDITED) $(SHORT) $(UNAUDITED)
+# These need the tools that .ci/run installs.
+lint-python:
+	ruff check --no-cache .
+	mypy --cache-dir /dev/null
 
-short-audited:
-	$(TEST_AUDITED) $(SHORT) $(AUDITED)
+# Maven compiles spark/src with the compiler's lint as errors. Only these two files are older than that rule.
+lint-java:
+	@unlinted=$$(find . -name '*.java' ! -path './spark/src/*' ! -path '*/spark/testdata/Crowd.java' ! -path '*/spark/testdata/HelperThread.java'); \
+		test -z "$$unlinted" || { echo "move to spark/src, where the compiler's lint sees them: $$unlinted"; exit 1; }
 
-# The simulator's scenarios are not built under the race detector, which would make them twenty times slower.
-test-go:
-	$(TEST_UNAUDITED) -count=1 -race $(UNAUDITED)
-	$(TEST_AUDITED) -race $(AUDITED)
-	$(GO_TEST) -count=1 ./internal/lab/sim
+check-generated:
+	tools/check-generated
 
-test-faults:
-	SHUFFLEFAIR_TEST_TIMED=only tools/test-apart "$(GO_TEST) -count=1 -parallel 8" $(FAULTS) $(PARTLY_TIMED)
+# race-others is the stage for every package that has none of its own.
+race-others:
+	$(GO_TEST) -count=1 -race -p $$(($(CORES) / 2 + 1)) -parallel 4 $(call ALL_BUT,$(STAGED))
+
+# The tests of Spark fetch it before they do anything else.
+fetch-spark:
+	@if $(HAVE_JAVA); then SHUFFLEFAIR_SPARK_JAR=$(SPARK_JAR) $(GO_TEST) -list none ./internal/lab/spark; fi
 
 test-spark:
 	@if $(HAVE_JAVA); then \
-		$(MAKE) spark && SHUFFLEFAIR_SPARK_JAR=$(CURDIR)/$(SPARK_JAR) go test -count=1 -parallel 16 -timeout 60m -v ./internal/lab/spark; \
+		$(MAKE) spark && SHUFFLEFAIR_SPARK_JAR=$(CURDIR)/$(SPARK_JAR) go test -count=1 -parallel 16 -timeout 60m -vet=off ./internal/lab/spark; \
 	else \
 		echo "Skipping the Spark tests, which need $(NEED_JAVA)"; test -z "$$CI"; \
 	fi
