@@ -50,6 +50,7 @@
         <configuration>
           <compilerArgs>
             <arg>-Xlint:all,-options,-path,-processing,-serial</arg>
+            <arg>-Werror</arg>
           </compilerArgs>
         </configuration>
       </plugin>

@@ -33,7 +33,7 @@ var (
 	homes     = map[string]string{}
 	isolation error
 	// room keeps a small machine from starting more JVMs than it can serve before their timeouts.
-	room = make(chan struct{}, max(1, runtime.NumCPU()/4))
+	room = make(chan struct{}, max(1, runtime.NumCPU()/2))
 )
 
 func TestMain(m *testing.M) {
