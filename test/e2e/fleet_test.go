@@ -20,6 +20,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/httpapi"
 	"github.com/shufflefair/shufflefair/internal/agent/inplace"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
@@ -78,7 +79,7 @@ func (f fleet) boot(disk, name, ip string) *machine {
 	inPlace := inplace.Open(node, quiet)
 	a, err := agent.Start(node, agent.Options{WarmLinks: 4, InPlace: inPlace})
 	check(t, err)
-	tunnels, err := tunnel.Start(a, inPlace, node, quiet)
+	tunnels, err := httpapi.Start(a, inPlace, node, quiet)
 	check(t, err)
 	service, err := net.Listen("tcp", net.JoinHostPort(ip, fmt.Sprint(servicePort)))
 	check(t, err)

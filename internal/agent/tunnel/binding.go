@@ -146,7 +146,7 @@ func (c *pooled) fail(l *binding, why error) {
 		return
 	}
 	// A connection is stale if its exit has gone. What the owner must then be told depends on how the earlier bindings end.
-	stale := withCode(why).Code == Stale && c.abandoned.Load() == nil
+	stale := WithCode(why).Code == Stale && c.abandoned.Load() == nil
 	if isClosed(l.mayBreak) || stale || c.ctx.Err() != nil {
 		c.cancel(why)
 		return

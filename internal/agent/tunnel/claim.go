@@ -1,13 +1,10 @@
 package tunnel
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/netip"
 	"slices"
 
@@ -31,35 +28,8 @@ func (c Claim) tuple() clamp.Tuple {
 	return clamp.Tuple{Local: plain(c.Local), Peer: plain(c.Remote)}
 }
 
-// onOwnSocket serves a call that needs to know which user makes it.
-func (s *Service) onOwnSocket(call func(context.Context, Claim, uint32) error) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var c Claim
-		err := decode(w, r, &c)
-		if err == nil && (!c.Local.IsValid() || !c.Remote.IsValid()) {
-			err = &Error{BadRequest, `name the connection by "local" and "remote", such as "10.0.1.1:50712"`}
-		}
-		if err != nil {
-			refuse(w, err)
-			return
-		}
-		caller, _ := netip.ParseAddrPort(r.RemoteAddr)
-		user, err := userOf(caller, s.address.AddrPort())
-		if err != nil {
-			refuse(w, &Error{BadRequest, err.Error()})
-			return
-		}
-		err = call(r.Context(), c, user)
-		if err != nil {
-			refuse(w, err)
-			return
-		}
-		w.Header().Set("Content-Type", "application/json")
-		json.NewEncoder(w).Encode(object{})
-	})
-}
-
-func (s *Service) claim(ctx context.Context, c Claim, user uint32) error {
+// Claim puts a connection of a user into a coflow.
+func (s *Service) Claim(ctx context.Context, c Claim, user uint32) error {
 	err := s.inPlace.Unavailable()
 	if err != nil {
 		return withClaimCode(err)
@@ -99,7 +69,8 @@ func (s *Service) claimOwn(ctx context.Context, c Claim, user uint32) error {
 	return withClaimCode(s.inPlace.Claim(ctx, inplace.Request{Ticket: c.Ticket, Tuple: t, Peer: peer.Host, User: user}))
 }
 
-func (s *Service) release(_ context.Context, c Claim, user uint32) error {
+// Release ends a user's claim.
+func (s *Service) Release(_ context.Context, c Claim, user uint32) error {
 	return withClaimCode(s.inPlace.Release(c.tuple(), user))
 }
 
@@ -120,7 +91,7 @@ func withClaimCode(err error) error {
 			return &Error{code, err.Error()}
 		}
 	}
-	return withCode(err)
+	return WithCode(err)
 }
 
 // InPlace is what /v1/hello says of scheduling in place.
@@ -131,57 +102,11 @@ type InPlace struct {
 	ProbePort uint16 `json:"probe_port,omitempty"` // The doctor connects to this port of another host.
 }
 
-func (s *Service) describeInPlace() InPlace {
+// InPlace says whether this host takes claims.
+func (s *Service) InPlace() InPlace {
 	err := s.inPlace.Unavailable()
 	if err != nil {
 		return InPlace{Reason: err.Error(), Failed: len(s.node.InPlace.Interfaces) > 0}
 	}
 	return InPlace{Enabled: true, ProbePort: s.node.InPlace.Probe()}
-}
-
-// A Caller makes a program's short calls to its agent's API. A refusal is an *Error.
-type Caller struct {
-	API  string
-	HTTP *http.Client // It may be nil.
-}
-
-// Claim returns once both hosts' agents hold the connection.
-func (c Caller) Claim(ctx context.Context, claim Claim) error {
-	return c.call(ctx, "/v1/claim", claim, &object{})
-}
-
-// Release ends a claim, and leaves the connection running.
-func (c Caller) Release(ctx context.Context, claim Claim) error {
-	return c.call(ctx, "/v1/release", claim, &object{})
-}
-
-// InPlace asks whether the agent schedules in place.
-func (c Caller) InPlace(ctx context.Context) (InPlace, error) {
-	var hello struct {
-		InPlace InPlace `json:"in_place"`
-	}
-	err := c.call(ctx, "/v1/hello", object{}, &hello)
-	return hello.InPlace, err
-}
-
-func (c Caller) call(ctx context.Context, path string, in, out any) error {
-	body, _ := json.Marshal(in) // Strings and addresses cannot fail.
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.API+path, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	answer, err := cmp.Or(c.HTTP, direct).Do(request)
-	if err != nil {
-		return err
-	}
-	defer answer.Body.Close()
-	if answer.StatusCode == http.StatusOK {
-		return json.NewDecoder(answer.Body).Decode(out)
-	}
-	refusal := new(Error)
-	err = json.NewDecoder(answer.Body).Decode(refusal)
-	if err != nil {
-		return fmt.Errorf("%s answered %s, and not as an agent would", c.API, answer.Status)
-	}
-	return refusal
 }

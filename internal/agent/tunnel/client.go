@@ -30,7 +30,7 @@ var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // HostName asks the agent at api what the cluster calls its host.
 func HostName(ctx context.Context, api string) (string, error) {
-	answer, err := Caller{API: api}.post(ctx, "/v1/hello", greeting{})
+	answer, err := Caller{API: api}.post(ctx, "/v1/hello", struct{}{})
 	if err != nil {
 		return "", err
 	}
@@ -140,3 +140,57 @@ func (p *Pool) Next() (e Event, err error) {
 
 // Close resets all of the pool's connections.
 func (p *Pool) Close() { p.control.Close() }
+
+// A Caller makes a program's short calls to its agent's API. A refusal is an *Error.
+type Caller struct {
+	API  string
+	HTTP *http.Client // It may be nil.
+}
+
+// Claim returns once both hosts' agents hold the connection.
+func (c Caller) Claim(ctx context.Context, claim Claim) error {
+	return c.call(ctx, "/v1/claim", claim, &struct{}{})
+}
+
+// Release ends a claim, and leaves the connection running.
+func (c Caller) Release(ctx context.Context, claim Claim) error {
+	return c.call(ctx, "/v1/release", claim, &struct{}{})
+}
+
+// InPlace asks whether the agent schedules in place.
+func (c Caller) InPlace(ctx context.Context) (InPlace, error) {
+	var hello struct {
+		InPlace InPlace `json:"in_place"`
+	}
+	err := c.call(ctx, "/v1/hello", struct{}{}, &hello)
+	return hello.InPlace, err
+}
+
+func (c Caller) call(ctx context.Context, path string, in, out any) error {
+	body, _ := json.Marshal(in) // Strings and addresses cannot fail.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.API+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	answer, err := cmp.Or(c.HTTP, direct).Do(request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode == http.StatusOK {
+		return json.NewDecoder(answer.Body).Decode(out)
+	}
+	refusal := new(Error)
+	err = json.NewDecoder(answer.Body).Decode(refusal)
+	if err != nil {
+		return fmt.Errorf("%s answered %s, and not as an agent would", c.API, answer.Status)
+	}
+	return refusal
+}
+
+// Guard asks whether the agent guards its ports. It returns nil if tunnels are off.
+func (c Caller) Guard(ctx context.Context) (*Guard, error) {
+	var hello struct{ Guard *Guard }
+	err := c.call(ctx, "/v1/hello", struct{}{}, &hello)
+	return hello.Guard, err
+}

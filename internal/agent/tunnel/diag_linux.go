@@ -48,12 +48,12 @@ type socketState struct {
 	info *unix.TCPInfo // nil for a socket that is not yet connected, and for the remnant of one that has been closed
 }
 
-// userOf asks the kernel who owns the local TCP socket that is connected from one address to another.
-func userOf(from, to netip.AddrPort) (uint32, error) {
+// UserOf asks the kernel who owns the local TCP socket that is connected from one address to another.
+func UserOf(from, to netip.AddrPort) (uint32, error) {
 	return userBehind(from, to, func(netip.Addr) uint32 { return loopbackIndex })
 }
 
-// userOfOutgoing is userOf for a connection that leads to another host.
+// userOfOutgoing is UserOf for a connection that leads to another host.
 func userOfOutgoing(from, to netip.AddrPort) (uint32, error) {
 	return userBehind(from, to, interfaceWith)
 }

@@ -10,11 +10,12 @@ import (
 	"syscall"
 )
 
-func userOf(_, _ netip.AddrPort) (uint32, error) {
+// UserOf needs Linux.
+func UserOf(_, _ netip.AddrPort) (uint32, error) {
 	return 0, errors.New("only Linux tells which user connected: open the tunnel to any user")
 }
 
-func userOfOutgoing(from, to netip.AddrPort) (uint32, error) { return userOf(from, to) }
+func userOfOutgoing(from, to netip.AddrPort) (uint32, error) { return UserOf(from, to) }
 
 func stateOf(*net.TCPConn) (ownState, error) { return ownState{}, errors.ErrUnsupported }
 

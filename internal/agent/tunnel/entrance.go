@@ -30,6 +30,36 @@ type entrance struct {
 // maxEvents is how far an owner may fall behind before it misses some. The log has refusals too.
 const maxEvents = 256
 
+// shutGrace is how long events go on after the owner has closed the port.
+const shutGrace = time.Second
+
+// ServeEntrance opens a port for a user until ctx ends, and calls tell with its events for as long as that returns true.
+// It returns an error only if there has been no event.
+func (s *Service) ServeEntrance(ctx context.Context, r Request, owner uint32, tell func(Event) bool) error {
+	e, err := s.openEntrance(ctx, r, owner)
+	if err != nil {
+		return err
+	}
+	local := e.port.address()
+	graceOver := make(chan struct{})
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutGrace, func() { close(graceOver) }) })()
+	for event, more := (Event{Kind: Listening, Host: local.IP.String(), Port: local.Port, Entrance: s.node.Self.Name}), true; more; {
+		event.Missed = e.missed.Load()
+		if event.Kind == Closed && errors.Is(context.Cause(e.open), context.Canceled) {
+			event.Error = Error{} // The owner has asked for it.
+		}
+		if !tell(event) {
+			break
+		}
+		select {
+		case event, more = <-e.events:
+		case <-graceOver:
+			return nil
+		}
+	}
+	return nil
+}
+
 // openEntrance takes connections until ctx ends, or the coflow is sealed.
 func (s *Service) openEntrance(ctx context.Context, r Request, owner uint32) (_ *entrance, err error) {
 	ticket, err := s.checkTicket(r.Ticket)
@@ -111,7 +141,7 @@ func (e *entrance) prepare() (err error) {
 	ticket, err := e.agent.Hold(r.Ticket)
 	if err != nil {
 		e.port.close()
-		return withCode(err)
+		return WithCode(err)
 	}
 	e.port.counted = e.agent.BeginConnection(ticket)
 	return nil
@@ -208,7 +238,7 @@ func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
 		event.From = conn.RemoteAddr().String()
 	}
 	if why != nil {
-		event.Error = *withCode(why)
+		event.Error = *WithCode(why)
 	}
 	select {
 	case e.events <- event:

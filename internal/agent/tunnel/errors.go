@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"errors"
-	"net/http"
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -35,18 +34,6 @@ const (
 	SameHost        Code = "same_host"    // the connection passes no port, and needs no claim
 )
 
-func (c Code) status() int {
-	switch c {
-	case BadToken, WrongUser:
-		return http.StatusForbidden
-	case CoflowClosed, Cancelled:
-		return http.StatusConflict
-	case NoCoordinator, NotAdmitted, AgentFull:
-		return http.StatusServiceUnavailable
-	}
-	return http.StatusBadRequest
-}
-
 // An Error is a refusal, or the reason why a connection or an entrance ended.
 type Error struct {
 	Code    Code   `json:"error,omitempty"`
@@ -55,8 +42,8 @@ type Error struct {
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 
-// withCode gives a code to any error from a stream. The far end's own Error arrives as the text of an abort.
-func withCode(err error) *Error {
+// WithCode gives a code to any error from a stream. The far end's own Error arrives as the text of an abort.
+func WithCode(err error) *Error {
 	if e, is := errors.AsType[*Error](err); is {
 		return e
 	}

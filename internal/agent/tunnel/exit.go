@@ -45,7 +45,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	defer func() {
 		cancel(err)
 		if err != nil && h.verb == keep && !mayHaveBytes {
-			refusal := withCode(err)
+			refusal := WithCode(err)
 			err = &Error{refusal.Code, refusal.Message + serverSilent}
 		}
 	}()
@@ -139,7 +139,7 @@ func (s *Service) dialTarget(ctx context.Context, port uint16, in *intake) *targ
 	}}
 	go func() {
 		defer close(d.done)
-		if conn, err := dialInTurn(ctx, dialer, s.ownHost(), port); err != nil {
+		if conn, err := dialInTurn(ctx, dialer, OwnHost(s.node), port); err != nil {
 			d.err, d.wasReset = &Error{TargetFailed, err.Error()}, isReset(err)
 		} else {
 			d.target = newSocket(conn.(*net.TCPConn), TargetFailed, in)
@@ -214,7 +214,7 @@ func (s *Service) keep(k *pooledExit, key coflow.FlowKey, h header, ticket coflo
 	s.mu.Unlock()
 	last := k.awaitEnd()
 	// The entrance may have parked before the coflow ended or the server closed, and then no flow tells it.
-	if code := withCode(context.Cause(k.ctx)).Code; code == CoflowClosed || code == TargetFailed {
+	if code := WithCode(context.Cause(k.ctx)).Code; code == CoflowClosed || code == TargetFailed {
 		s.agent.HangUp(coflow.FlowKey{Coflow: key.Coflow, Flow: last}, from)
 	}
 	return nil

@@ -22,7 +22,7 @@ func (s *socket) progress() progress {
 
 // isCutOff reports whether an error says only that the connection's other agent is out of reach, or has stopped.
 func isCutOff(err error) bool {
-	code := withCode(err).Code
+	code := WithCode(err).Code
 	return code == PeerUnreachable || code == Stale
 }
 
@@ -55,7 +55,7 @@ func (s *Service) reportAtExit(t coflow.Ticket, err error, mayBeWhole func() boo
 	if err == nil {
 		return
 	}
-	if code := withCode(err).Code; code == PeerUnreachable || code == TargetFailed {
+	if code := WithCode(err).Code; code == PeerUnreachable || code == TargetFailed {
 		s.agent.BeginConnection(t).End(outcome(err, mayBeWhole))
 	}
 }

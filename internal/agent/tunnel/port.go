@@ -70,7 +70,7 @@ func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error
 		return errors.Join(resetOnClose(network, address, raw), dropSegments(raw, p.dropped|flagSYN), saveSYNs(raw))
 	}}
 	config.SetMultipathTCP(false) // Such a socket takes no filter.
-	listener, err := config.Listen(s.ctx, "tcp", net.JoinHostPort(s.address.IP.String(), strconv.Itoa(int(number))))
+	listener, err := config.Listen(s.ctx, "tcp", net.JoinHostPort(s.loopback.String(), strconv.Itoa(int(number))))
 	if err != nil && number == 0 {
 		return nil, &Error{AgentFull, err.Error()}
 	} else if err != nil {
@@ -204,7 +204,7 @@ func mayBeOwners(from, port netip.AddrPort, owner *uint32) bool {
 	if owner == nil {
 		return true
 	}
-	user, err := userOf(from, port)
+	user, err := UserOf(from, port)
 	if err != nil {
 		return !errors.Is(err, errHidden)
 	}
@@ -255,7 +255,7 @@ func (p *localPort) admit(conn *net.TCPConn) error {
 // checkUser passes a connection of the owner, and lets its FIN through. Of those that it refuses, errOwnerUnknown marks each
 // that is neither known to be another user's, nor known to have brought no byte.
 func (p *localPort) checkUser(conn *net.TCPConn, owner uint32) error {
-	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
+	user, err := UserOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
 	if err != nil {
 		var noted bool
 		user, noted = p.callers.strangerOf(conn)

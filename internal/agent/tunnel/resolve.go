@@ -101,7 +101,7 @@ func (r *resolver) lookUp(ctx context.Context, given string) []string {
 		return aliases
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	ask := net.DefaultResolver.LookupHost
 	if net.ParseIP(given) != nil {

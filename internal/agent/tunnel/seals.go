@@ -73,7 +73,7 @@ func (p *pool) checkOrder(o Order) (coflow.Ticket, error) {
 		return coflow.Ticket{}, errBadTickets
 	}
 	ticket, err := p.checkTicket(o.Ticket)
-	if err != nil && withCode(err).Code == BadToken {
+	if err != nil && WithCode(err).Code == BadToken {
 		p.badTickets[digest] = err
 		if len(p.badTickets) == maxBadTickets {
 			p.expel(errBadTickets)

@@ -43,7 +43,7 @@ func (s *Service) Stats() Stats {
 func (s *Service) count(err error) error {
 	code := Clean
 	if err != nil {
-		code = withCode(err).Code
+		code = WithCode(err).Code
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

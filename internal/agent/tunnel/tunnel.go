@@ -18,21 +18,15 @@
 package tunnel
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
-	"os"
-	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/agent/inplace"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
@@ -41,29 +35,28 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
-	"github.com/shufflefair/shufflefair/internal/sys/clock"
-	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
 
 // handshakeTimeout is how long one end waits for the other's agent. Opening a flow needs no turn at a gate.
 const handshakeTimeout = 10 * time.Second
 
-// A Service is one agent's entrances and exits, and the local API that opens them.
+// lookupTimeout bounds the look-up of a name in DNS.
+const lookupTimeout = 3 * time.Second
+
+// A Service is one agent's entrances and exits. Package httpapi lets programs open them.
 type Service struct {
-	agent        *agent.Agent
-	inPlace      *inplace.Service
-	session      *stream.Session
-	node         *config.Node[config.Host]
-	coordinators atomic.Pointer[client.Client]
-	log          *slog.Logger
-	names        resolver
-	callers      callers
-	census       census
-	api          *http.Server
-	limiter      *connlimit.Limiter
-	address      *net.TCPAddr // the API's
-	answers      *budget.Pool // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
-	moves        *budget.Pool // by tenant, the bindings that a pooled connection has open beyond usualBindings
+	agent    *agent.Agent
+	inPlace  *inplace.Service
+	session  *stream.Session
+	node     *config.Node[config.Host]
+	log      *slog.Logger
+	names    resolver
+	callers  callers
+	census   census
+	limiter  *connlimit.Limiter
+	loopback net.IP       // where ports are opened
+	answers  *budget.Pool // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
+	moves    *budget.Pool // by tenant, the bindings that a pooled connection has open beyond usualBindings
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -80,15 +73,14 @@ type Service struct {
 	dialFailedAt    map[string]time.Time                // when a dial of each host's agent last failed
 	incarnations    map[string]uint64                   // of the agent to which each host's last link led
 	quotas          map[account]*quota
-	standing        standingTickets
 	outcomes        map[Code]uint64
 	unregistered    uint64 // forward flows that were opened with a standing ticket
 }
 
-// Start serves tunnels for a running agent. Where the operator allows no ports, it only refuses them.
-func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host], log *slog.Logger) (*Service, error) {
+// Start serves tunnels for a running agent, with their ports on a loopback address. Where the operator allows no ports, it only refuses them.
+func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host], loopback net.IP, log *slog.Logger) *Service {
 	s := &Service{
-		agent: a, inPlace: inPlace, session: a.Session(), node: n, log: log, limiter: connlimit.New(log),
+		agent: a, inPlace: inPlace, session: a.Session(), node: n, loopback: loopback, log: log, limiter: connlimit.New(log),
 		answers: budget.NewPool(backlogSize, backlogReserve), moves: budget.NewPool(backlogSize, backlogReserve),
 		entrances:       map[coflow.ID]map[*entrance]bool{},
 		flowPairs:       map[coflow.FlowKey]*flowPair{},
@@ -100,20 +92,15 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		dialFailedAt:    map[string]time.Time{},
 		incarnations:    map[string]uint64{},
 		quotas:          map[account]*quota{},
-		standing:        standingTickets{},
 		outcomes:        map[Code]uint64{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	a.Observe(observer{s})
-	if len(n.TunnelPorts) == 0 && n.Self.TunnelAPI == "" {
-		return s, nil
-	}
-	if err := s.listen(); err != nil {
-		s.Close()
-		return nil, fmt.Errorf("tunnel API: %w", err)
-	}
-	return s, nil
+	return s
 }
+
+// Limiter bounds the connections to the agent's API that hold no tunnel.
+func (s *Service) Limiter() *connlimit.Limiter { return s.limiter }
 
 // DefaultAPI is where programs find their host's agent.
 const DefaultAPI = "127.0.0.1:7404"
@@ -121,98 +108,11 @@ const DefaultAPI = "127.0.0.1:7404"
 // AddressFile is where the agent with this socket leaves the address of its tunnel API.
 func AddressFile(agentSocket string) string { return agentSocket + ".tunnel-api" }
 
-func (s *Service) listen() error {
-	address := cmp.Or(s.node.Self.TunnelAPI, DefaultAPI)
-	if own := s.ownHost(); s.node.Self.TunnelAPI == "" && (own == "localhost" || net.ParseIP(own).IsLoopback()) {
-		address = net.JoinHostPort(own, "0") // several agents share this machine
-	}
-	var err error
-	s.address, err = net.ResolveTCPAddr("tcp", address)
-	if err != nil || !s.address.IP.IsLoopback() {
-		return fmt.Errorf("listen_tunnel_api is %q: set it to a loopback address, such as %s", address, DefaultAPI)
-	}
-	if err := s.useCoordinators(s.node.APIAddresses()); err != nil {
-		return err
-	}
-	s.running.Go(s.followCoordinators)
-	s.running.Go(s.followAuthority)
-	listener, err := net.ListenTCP("tcp", s.address)
-	if err != nil {
-		return err
-	}
-	s.address = listener.Addr().(*net.TCPAddr)
-	s.api = &http.Server{
-		Handler:        s.routes(),
-		ReadTimeout:    handshakeTimeout,
-		IdleTimeout:    time.Minute,
-		MaxHeaderBytes: maxRequest,
-		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
-	}
-	connlimit.GuardWith(s.api, s.admitByUser) // any user of this host can connect, and must not use up the agent's files
-	s.running.Go(func() { s.api.Serve(listener) })
-	s.saveAddress()
-	return nil
-}
-
-// useCoordinators has calls relayed to these addresses from now on. Those that are under way have time to end.
-func (s *Service) useCoordinators(addresses []string) error {
-	next, err := client.New(client.Config{Coordinators: addresses, CurrentCA: s.node.Trust.Roots, CurrentToken: s.node.Trust.Pass})
-	if err != nil {
-		return err
-	}
-	if former := s.coordinators.Swap(next); former != nil {
-		s.running.Go(func() {
-			clock.Pause(s.ctx, relayTimeout)
-			former.Close()
-		})
-	}
-	return nil
-}
-
-// followCoordinators takes up each change to the configuration's list of members, until the service closes.
-func (s *Service) followCoordinators() {
-	defer func() { s.coordinators.Load().Close() }()
-	listed := s.node.APIAddresses()
-	var read os.FileInfo
-	for clock.Pause(s.ctx, time.Second) {
-		file, err := os.Stat(s.node.File)
-		if err != nil || read != nil && os.SameFile(file, read) && file.ModTime().Equal(read.ModTime()) && file.Size() == read.Size() {
-			continue
-		}
-		read = file
-		if now := s.node.Current().APIAddresses(); !slices.Equal(now, listed) && s.useCoordinators(now) == nil {
-			listed = now
-			s.log.Info("the configuration lists other coordinators now", "addresses", now)
-		}
-	}
-}
-
-// admitByUser keeps one user's flood from closing another's connections to the API. Unknown users count as one.
-func (s *Service) admitByUser(conn net.Conn) *connlimit.Slot {
-	user, err := userOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), s.address.AddrPort())
-	if err != nil {
-		return s.limiter.AdmitFrom(conn, nil)
-	}
-	return s.limiter.AdmitFrom(conn, user)
-}
-
-// saveAddress does not stop the agent if the disk is full. The file of an earlier run is most often right.
-func (s *Service) saveAddress() {
-	path, text := AddressFile(s.node.Paths.Socket), s.address.String()+"\n"
-	if old, _ := os.ReadFile(path); string(old) == text {
-		return
-	}
-	if err := durable.WriteFile(path, []byte(text), 0o644); err != nil {
-		_ = os.Remove(path) // Programs must not take their tokens to a port that is no longer ours.
-		s.log.Warn("cannot leave the tunnel API's address beside the socket, so programs must be told it", "address", s.address, "error", err)
-	}
-}
-
-// ownHost is the only machine that an exit dials: the one on which this agent takes its peers' calls.
-func (s *Service) ownHost() string {
-	host, _, _ := net.SplitHostPort(s.node.Self.Listen)
+// OwnHost is the only machine that an exit dials: the one on which this agent takes its peers' calls.
+func OwnHost(n *config.Node[config.Host]) string {
+	host, _, _ := net.SplitHostPort(n.Self.Listen)
 	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host, _, _ = net.SplitHostPort(s.node.Self.Address)
+		host, _, _ = net.SplitHostPort(n.Self.Address)
 	}
 	return host
 }
@@ -222,9 +122,6 @@ func (s *Service) Close() error {
 	s.mu.Lock()
 	s.cancel(&Error{PeerUnreachable, "the agent of " + s.node.Self.Name + " is stopping"})
 	s.mu.Unlock()
-	if s.api != nil {
-		s.api.Close()
-	}
 	s.running.Wait()
 	s.session.Close()
 	s.callers.close()
@@ -288,7 +185,7 @@ func (s observer) Revoked(why error) {
 	defer s.mu.Unlock()
 	for _, entrances := range s.entrances {
 		for e := range entrances {
-			e.shut(withCode(why))
+			e.shut(WithCode(why))
 		}
 	}
 	for p := range s.pools {

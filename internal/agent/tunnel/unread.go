@@ -24,7 +24,7 @@ const notePeriod = 2 * time.Second
 // errUnconfirmed ends a flow whose bytes have all reached a socket that the agent cannot see. The connection goes on.
 var errUnconfirmed = &Error{Unconfirmed, "the agent cannot see whether the receiving program has read its bytes, as when it is in another network namespace, uses Multipath TCP, or has closed and is forgotten"}
 
-func isUnconfirmed(err error) bool { return err != nil && withCode(err).Code == Unconfirmed }
+func isUnconfirmed(err error) bool { return err != nil && WithCode(err).Code == Unconfirmed }
 
 // ownState is what the kernel tells of the agent's own socket.
 type ownState struct {

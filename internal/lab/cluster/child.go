@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/httpapi"
 	"github.com/shufflefair/shufflefair/internal/agent/inplace"
-	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -224,11 +224,11 @@ func (c *child) startAgent(o childConfig, where config.Overrides, log *slog.Logg
 	}
 	c.closers = append(c.closers, a)
 	c.hosts = append(c.hosts, node.Self.Number)
-	tunnels, err := tunnel.Start(a, inPlace, node, log)
+	tunnels, err := httpapi.Start(a, inPlace, node, log)
 	if err := c.keep(tunnels, err); err != nil {
 		return err
 	}
-	return c.keep(metrics.ServeAgent(a, tunnels, node))
+	return c.keep(metrics.ServeAgent(a, tunnels.Tunnels, node))
 }
 
 // keep arranges for a service that has started to be closed when the child stops.

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/httpapi"
 	"github.com/shufflefair/shufflefair/internal/agent/inplace"
-	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
@@ -66,11 +66,11 @@ Without a coordinator it goes on at the floor.`,
 		if err != nil {
 			return err
 		}
-		tunnels, err := tunnel.Start(a, inPlace, node, options.Logger)
+		tunnels, err := httpapi.Start(a, inPlace, node, options.Logger)
 		if err != nil {
 			return errors.Join(err, a.Close())
 		}
-		server, err := metrics.ServeAgent(a, tunnels, node)
+		server, err := metrics.ServeAgent(a, tunnels.Tunnels, node)
 		if err != nil {
 			return errors.Join(err, tunnels.Close(), a.Close())
 		}

@@ -1,0 +1,37 @@
+package httpapi
+
+import (
+	"context"
+
+	"github.com/shufflefair/shufflefair/client"
+)
+
+// A greeting may name a server on this host, to learn at once whether other hosts' tunnels will reach it.
+type greeting struct {
+	Host string `json:"host"` // as those hosts will name it
+	Port uint16 `json:"port"`
+}
+
+func (s *Server) hello(ctx context.Context, caller *client.Client, g greeting) (any, error) {
+	if g != (greeting{}) {
+		if err := s.Tunnels.CheckServer(ctx, g.Host, g.Port); err != nil {
+			return nil, err
+		}
+	}
+	ports := []object{}
+	for _, r := range s.node.TunnelPorts {
+		ports = append(ports, object{"first": r.First, "last": r.Last})
+	}
+	answer := object{"host": s.node.Self.Name, "ports": ports, "in_place": s.Tunnels.InPlace(), "pool_offsets": true}
+	if len(ports) > 0 {
+		answer["guard"] = s.Tunnels.Guard()
+	}
+	if caller != nil {
+		ticket, err := s.standingTicket(ctx, caller)
+		if err != nil {
+			return nil, err
+		}
+		answer["standing_ticket"] = ticket
+	}
+	return answer, nil
+}

@@ -1,0 +1,128 @@
+// Package httpapi is the HTTP API that an agent serves on its loopback interface. Programs in any language open tunnels,
+// pools and claims through it, and have their calls passed on to the coordinators. Package tunnel has a client in Go.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/inplace"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/net/connlimit"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/durable"
+)
+
+// readTimeout is how long a request may take to arrive.
+const readTimeout = 10 * time.Second
+
+// A Server is an agent's API, and the tunnels behind it.
+type Server struct {
+	Tunnels *tunnel.Service
+
+	node         *config.Node[config.Host]
+	log          *slog.Logger
+	address      *net.TCPAddr
+	http         http.Server
+	coordinators atomic.Pointer[client.Client]
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	standing standingTickets
+}
+
+// Start serves tunnels and the API for a running agent. Where the operator has asked for neither, it only refuses other hosts' tunnels.
+func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host], log *slog.Logger) (*Server, error) {
+	address, err := chooseAddress(n)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{Tunnels: tunnel.Start(a, inPlace, n, address.IP, log), node: n, log: log, address: address, standing: standingTickets{}}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	if len(n.TunnelPorts) == 0 && n.Self.TunnelAPI == "" {
+		return s, nil
+	}
+	if err := s.listen(); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("tunnel API: %w", err)
+	}
+	return s, nil
+}
+
+// Close resets every connection. Call it before closing the agent.
+func (s *Server) Close() error {
+	s.stop()
+	s.http.Close()
+	s.running.Wait()
+	return s.Tunnels.Close()
+}
+
+func chooseAddress(n *config.Node[config.Host]) (*net.TCPAddr, error) {
+	text := cmp.Or(n.Self.TunnelAPI, tunnel.DefaultAPI)
+	if own := tunnel.OwnHost(n); n.Self.TunnelAPI == "" && (own == "localhost" || net.ParseIP(own).IsLoopback()) {
+		text = net.JoinHostPort(own, "0") // several agents share this machine
+	}
+	address, err := net.ResolveTCPAddr("tcp", text)
+	if err != nil || !address.IP.IsLoopback() {
+		return nil, fmt.Errorf("listen_tunnel_api is %q: set it to a loopback address, such as %s", text, tunnel.DefaultAPI)
+	}
+	return address, nil
+}
+
+func (s *Server) listen() error {
+	if err := s.useCoordinators(s.node.APIAddresses()); err != nil {
+		return err
+	}
+	s.running.Go(s.followCoordinators)
+	s.running.Go(s.followAuthority)
+	listener, err := net.ListenTCP("tcp", s.address)
+	if err != nil {
+		return err
+	}
+	s.address = listener.Addr().(*net.TCPAddr)
+	s.http = http.Server{
+		Handler:        s.routes(),
+		ReadTimeout:    readTimeout,
+		IdleTimeout:    time.Minute,
+		MaxHeaderBytes: tunnel.MaxRequest,
+		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+	}
+	connlimit.GuardWith(&s.http, s.admitByUser) // any user of this host can connect, and must not use up the agent's files
+	s.running.Go(func() { s.http.Serve(listener) })
+	s.saveAddress()
+	return nil
+}
+
+// admitByUser keeps one user's flood from closing another's connections to the API. Unknown users count as one.
+func (s *Server) admitByUser(conn net.Conn) *connlimit.Slot {
+	user, err := tunnel.UserOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), s.address.AddrPort())
+	if err != nil {
+		return s.Tunnels.Limiter().AdmitFrom(conn, nil)
+	}
+	return s.Tunnels.Limiter().AdmitFrom(conn, user)
+}
+
+// saveAddress does not stop the agent if the disk is full. The file of an earlier run is most often right.
+func (s *Server) saveAddress() {
+	path, text := tunnel.AddressFile(s.node.Paths.Socket), s.address.String()+"\n"
+	if old, _ := os.ReadFile(path); string(old) == text {
+		return
+	}
+	if err := durable.WriteFile(path, []byte(text), 0o644); err != nil {
+		_ = os.Remove(path) // Programs must not take their tokens to a port that is no longer ours.
+		s.log.Warn("cannot leave the tunnel API's address beside the socket, so programs must be told it", "address", s.address, "error", err)
+	}
+}

@@ -1,0 +1,188 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+const relayTimeout = 3 * time.Second // well over a failover
+
+// relay serves a call that goes on to the coordinators with the caller's token, if it gave one. It spares a program
+// the cluster's addresses, its certificate and the search for its leader.
+func relay[In any](s *Server, call func(context.Context, *client.Client, In) (any, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		if err := decode(w, r, &in); err != nil {
+			refuse(w, err)
+			return
+		}
+		var caller *client.Client
+		token, given := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer")
+		if given {
+			caller = s.coordinators.Load().As(strings.TrimSpace(token))
+			defer caller.Close()
+		} else if r.URL.Path != "/v1/hello" {
+			refuse(w, &tunnel.Error{Code: tunnel.BadToken, Message: "no token: send the header 'Authorization: Bearer TOKEN'"})
+			return
+		}
+		ctx := context.WithValue(r.Context(), tokenKey{}, strings.TrimSpace(token))
+		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+		defer cancel()
+		out, err := call(ctx, caller, in)
+		if err != nil {
+			refuse(w, relayed(err))
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		json.NewEncoder(w).Encode(out)
+	})
+}
+
+func relayed(err error) error {
+	switch {
+	case errors.As(err, new(*tunnel.Error)):
+		return err
+	case errors.As(err, new(*client.Refusal)):
+		return &tunnel.Error{Code: tunnel.NotAdmitted, Message: err.Error()}
+	case errors.Is(err, client.ErrDenied):
+		return &tunnel.Error{Code: tunnel.BadToken, Message: "the coordinators refuse the token: " + err.Error()}
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrConflict):
+		return &tunnel.Error{Code: tunnel.CoflowClosed, Message: err.Error()}
+	case errors.Is(err, client.ErrInvalid):
+		return &tunnel.Error{Code: tunnel.BadRequest, Message: err.Error()}
+	}
+	return &tunnel.Error{Code: tunnel.NoCoordinator, Message: "no leader answers among the coordinators: " + err.Error()}
+}
+
+type object = map[string]any
+
+type registration struct {
+	Name      string `json:"name"`
+	Continues string `json:"continues"`
+	IdleMs    uint32 `json:"idle_ms"`
+	Caller    uint64 `json:"caller"`
+}
+
+// register states this host, since the caller may share its name with programs on others.
+func (s *Server) register(ctx context.Context, caller *client.Client, r registration) (any, error) {
+	cf, err := caller.TryRegister(ctx, client.Registration{
+		Name: r.Name, Continues: r.Continues, IdleTimeout: time.Duration(r.IdleMs) * time.Millisecond,
+		Entrances: []string{s.node.Self.Name}, Caller: r.Caller,
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case cf.State == client.Cancelled:
+		return nil, &tunnel.Error{Code: tunnel.Cancelled, Message: fmt.Sprintf("coflow %d was cancelled: %s", cf.ID, cf.Reason)}
+	case cf.State.Ended() || cf.Sealed:
+		return nil, &tunnel.Error{Code: tunnel.CoflowClosed, Message: fmt.Sprintf("coflow %d takes no more tunnels: register under a new name", cf.ID)}
+	case cf.State == client.Queued:
+		return nil, &tunnel.Error{Code: tunnel.NotAdmitted, Message: fmt.Sprintf("coflow %d is queued for admission", cf.ID)}
+	}
+	return object{"id": cf.ID, "ticket": cf.Ticket}, nil
+}
+
+type sealing struct {
+	ID    client.ID `json:"id"`
+	Hosts []string  `json:"hosts"`
+	// AcceptBroken and Received are off by default: client.Seal says why, and when to turn them on.
+	AcceptBroken bool   `json:"accept_broken"`
+	Received     bool   `json:"received"`
+	Caller       uint64 `json:"caller"`
+}
+
+// seal adds this host to a list of hosts, so that an empty list does not read as no list, which stands for all hosts.
+func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (any, error) {
+	if r.Hosts != nil {
+		r.Hosts = append(r.Hosts, s.node.Self.Name)
+	}
+	_, err := caller.Seal(ctx, r.ID, client.Seal{Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller})
+	return object{}, err
+}
+
+type waiting struct {
+	ID client.ID `json:"id"`
+}
+
+// awaitCoflow answers when the coflow has ended, or else with its present state in time for relayTimeout.
+func awaitCoflow(ctx context.Context, caller *client.Client, r waiting) (any, error) {
+	brief, stop := context.WithTimeout(ctx, relayTimeout*2/3)
+	defer stop()
+	cf, err := caller.Wait(brief, r.ID)
+	if cf.State.Ended() {
+		return showOutcome(cf), nil
+	}
+	if brief.Err() != nil {
+		cf, err = caller.Get(ctx, r.ID)
+	}
+	return showOutcome(cf), err
+}
+
+type cancellation struct {
+	ID     client.ID `json:"id"`
+	Name   string    `json:"name"` // for a caller that was never admitted, and so has no ID
+	Reason string    `json:"reason"`
+}
+
+func cancelCoflow(ctx context.Context, caller *client.Client, r cancellation) (any, error) {
+	if r.ID == 0 && r.Name != "" {
+		found, err := caller.Find(ctx, "", r.Name)
+		if err != nil {
+			return nil, err
+		}
+		r.ID = found.ID
+	}
+	cf, err := caller.Cancel(ctx, r.ID, r.Reason)
+	return showOutcome(cf), err
+}
+
+func showOutcome(cf client.Coflow) object {
+	return object{
+		"state": cf.State, "reason": cf.Reason, "accept_broken": cf.AcceptBroken,
+		"service_bytes": cf.Service, "service_is_lower_bound": cf.ServiceIsLowerBound,
+	}
+}
+
+// useCoordinators has calls relayed to these addresses from now on. Those that are under way have time to end.
+func (s *Server) useCoordinators(addresses []string) error {
+	next, err := client.New(client.Config{Coordinators: addresses, CurrentCA: s.node.Trust.Roots, CurrentToken: s.node.Trust.Pass})
+	if err != nil {
+		return err
+	}
+	if former := s.coordinators.Swap(next); former != nil {
+		s.running.Go(func() {
+			clock.Pause(s.ctx, relayTimeout)
+			former.Close()
+		})
+	}
+	return nil
+}
+
+// followCoordinators takes up each change to the configuration's list of members, until the service closes.
+func (s *Server) followCoordinators() {
+	defer func() { s.coordinators.Load().Close() }()
+	listed := s.node.APIAddresses()
+	var read os.FileInfo
+	for clock.Pause(s.ctx, time.Second) {
+		file, err := os.Stat(s.node.File)
+		if err != nil || read != nil && os.SameFile(file, read) && file.ModTime().Equal(read.ModTime()) && file.Size() == read.Size() {
+			continue
+		}
+		read = file
+		if now := s.node.Current().APIAddresses(); !slices.Equal(now, listed) && s.useCoordinators(now) == nil {
+			listed = now
+			s.log.Info("the configuration lists other coordinators now", "addresses", now)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"syscall"
+)
+
+// Guard is what /v1/hello says of the agent's means to keep other users from failing a coflow at a tunnel's port.
+type Guard struct {
+	Enabled bool   `json:"enabled"`
+	Reason  string `json:"reason,omitempty"` // This says why it is not.
+	Denied  bool   `json:"denied,omitempty"` // The agent lacks a capability.
+}
+
+// Guard says whether this host guards its ports.
+func (s *Service) Guard() Guard {
+	switch err := s.callers.unavailable(); {
+	case errors.Is(err, syscall.EPERM):
+		return Guard{Reason: "the agent lacks CAP_BPF or CAP_NET_ADMIN", Denied: true}
+	case err != nil:
+		return Guard{Reason: err.Error()}
+	}
+	return Guard{Enabled: true}
+}
+
+// CheckServer returns why other hosts' tunnels would not reach a server on this host, or nil.
+func (s *Service) CheckServer(ctx context.Context, host string, number uint16) error {
+	self := s.node.Self.Name
+	port := strconv.Itoa(int(number))
+	if !s.node.TunnelPorts.Contains(number) {
+		return &Error{PortNotAllowed, fmt.Sprintf("%s takes no tunnels to port %s, since tunnel_ports is %v", self, port, s.node.TunnelPorts)}
+	}
+	if name, _ := s.names.resolve(ctx, host, s.agent.Hosts()); name != self {
+		return &Error{UnknownHost, fmt.Sprintf("tunnels to %q would not come to this host, %s, whose agent is on %s", host, self, s.node.Self.Address)}
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(OwnHost(s.node), port))
+	if err != nil {
+		return &Error{UnknownHost, fmt.Sprintf("the server does not listen on the address of its host's agent: %v", err)}
+	}
+	return conn.Close()
+}
