@@ -44,12 +44,12 @@ func fetchBulk(ctx context.Context, c *cluster.Cluster, o Options, server net.Li
 		if err != nil {
 			return pipe{}, err
 		}
-		context.AfterFunc(ctx, func() { near.Close() })
+		context.AfterFunc(ctx, func() { reset(near) })
 		far, err := server.Accept()
 		if err != nil {
 			return pipe{}, err
 		}
-		context.AfterFunc(ctx, func() { far.Close() })
+		context.AfterFunc(ctx, func() { reset(far) })
 		return pipe{far, near}, nil
 	}
 	measure := func(ctx context.Context) error {
@@ -97,54 +97,84 @@ func measureTunnel(ctx context.Context, o Options) (b Bulk, err error) {
 	return b, err
 }
 
-// measureInPlace gives each host a network namespace, since the kernel's programs attach to a host's own interface.
-func measureInPlace(ctx context.Context, o Options) (b Connections, err error) {
-	b.Count = o.Streams
-	network, err := netns.New(netns.Config{Hosts: 2, Congestion: o.Congestion})
+// withNamespaces gives each host a network namespace, since the kernel's programs attach to a host's own interface.
+func withNamespaces(ctx context.Context, o cluster.Options, congestion string, use func(*cluster.Cluster, *netns.Network) error) error {
+	network, err := netns.New(netns.Config{Hosts: o.Hosts, Congestion: congestion})
 	if err != nil {
-		return b, err
+		return err
 	}
 	defer network.Close()
 	inPlace, err := cluster.InPlaceOn(network)
 	if err != nil {
-		return b, err
+		return err
 	}
-	edit := func(c *config.Cluster) {
+	o.Network = network
+	o.Edit = func(c *config.Cluster) {
 		c.TunnelPorts = serverPorts
 		c.InPlace = inPlace
 	}
-	err = withCluster(ctx, cluster.Options{Hosts: 2, Capacity: coflow.Rate(o.Capacity), Network: network, Edit: edit}, func(c *cluster.Cluster) error {
+	return withCluster(ctx, o, func(c *cluster.Cluster) error { return use(c, network) })
+}
+
+// peakDuring returns the most that the kernel carried on any port in 100 ms while run ran, over the capacity.
+func peakDuring(ctx context.Context, network *netns.Network, capacity config.Rate, run func() error) (float64, error) {
+	watching, stop := context.WithCancel(ctx)
+	var watcher errgroup.Group
+	var peak coflow.Rate
+	watcher.Go(func() (err error) {
+		peak, err = network.Peak(watching, 100*time.Millisecond)
+		return err
+	})
+	err := run()
+	stop()
+	err = errors.Join(err, watcher.Wait())
+	return report.Round(float64(peak) / float64(capacity)), err
+}
+
+func claim(ctx context.Context, c *cluster.Cluster, host int, ticket string, conn net.Conn) error {
+	caller, err := c.Caller(host)
+	if err != nil {
+		return err
+	}
+	local, remote := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
+	return caller.Claim(ctx, tunnel.Claim{Ticket: ticket, Local: local.AddrPort(), Remote: remote.AddrPort()})
+}
+
+// reset discards what a socket holds. Thousands that were merely closed would keep the machine's TCP short of memory.
+func reset(conn net.Conn) {
+	_ = conn.(*net.TCPConn).SetLinger(0) // It fails only if the connection is closed already.
+	conn.Close()
+}
+
+func measureInPlace(ctx context.Context, o Options) (b Connections, err error) {
+	b.Count = o.Streams
+	options := cluster.Options{Hosts: 2, Capacity: coflow.Rate(o.Capacity)}
+	err = withNamespaces(ctx, options, o.Congestion, func(c *cluster.Cluster, network *netns.Network) error {
 		address := serverAddress(c)
 		server, err := network.Listen(0, address.String())
 		if err != nil {
 			return err
 		}
 		defer server.Close()
-		caller, noCaller := c.Caller(1)
-		ticket, noTicket := newTicket(ctx, c)
-		if noCaller != nil || noTicket != nil {
-			return errors.Join(noCaller, noTicket)
-		}
-		watching, stop := context.WithCancel(ctx)
-		var watcher errgroup.Group
-		watcher.Go(func() error {
-			peak, err := network.Peak(watching, 100*time.Millisecond)
-			b.Peak = report.Round(float64(peak) / float64(o.Capacity))
+		ticket, err := newTicket(ctx, c)
+		if err != nil {
 			return err
-		})
-		b.Bulk, err = fetchBulk(ctx, c, o, server, func(ctx context.Context) (net.Conn, error) {
+		}
+		connect := func(ctx context.Context) (net.Conn, error) {
 			conn, err := network.Dial(ctx, 1, address.String())
 			if err != nil {
 				return nil, err
 			}
-			err = caller.Claim(ctx, tunnel.Claim{Ticket: ticket, Local: conn.LocalAddr().(*net.TCPAddr).AddrPort(), Remote: address})
-			if err != nil {
+			if err = claim(ctx, c, 1, ticket, conn); err != nil {
 				conn.Close()
 			}
 			return conn, err
+		}
+		b.Peak, err = peakDuring(ctx, network, o.Capacity, func() (err error) {
+			b.Bulk, err = fetchBulk(ctx, c, o, server, connect)
+			return err
 		})
-		stop()
-		return errors.Join(err, watcher.Wait())
+		return err
 	})
 	return b, err
 }
