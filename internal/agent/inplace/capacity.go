@@ -15,6 +15,8 @@ import (
 
 const (
 	capacityWindow = 100 * time.Millisecond // The promise of port capacity is over this span.
+	// Grants that have waited this long for TCP's timer leave within that span.
+	dueAfter = capacityWindow - 2*sweepPeriod
 	// A connection that starts to write makes its agents exchange about this many bytes of messages.
 	messagesPerBurst = 256
 
@@ -31,6 +33,7 @@ type wireAccount struct {
 	lead       coflow.Bytes                                 // The lead is the bytes moved, less the bytes granted.
 	history    [capacityWindow/sweepPeriod + 1]coflow.Bytes // These are the lowest leads before each of the last sweeps.
 	mostUnused coflow.Bytes                                 // No connection has held more unused grants since the last sweep.
+	demand     wireDemand                                   // This sums up the connections, as of their last visits.
 }
 
 // A wireCount is one connection's part in the two wireAccounts.
@@ -52,7 +55,7 @@ func (w *wireCount) noteGrant(side coflow.Side, now coflow.Time, unused, part in
 // spans. Grants that are still there after persistPatience are a stalled sender's.
 func (w *wireCount) isDue(side int, now coflow.Time) bool {
 	age := now - w.usableAt[side]
-	return age >= capacityWindow-2*sweepPeriod && age < persistPatience
+	return age >= dueAfter && age < persistPatience
 }
 
 // passesGates reports whether the connection's own grants stand for its bytes. While the other agent is
@@ -109,16 +112,63 @@ type wireDemand struct {
 	due              coflow.Bytes // and so much of that within the span of the promise.
 }
 
-// add counts one connection. TCP's probe needs part, and carries up to whole.
-func (d *wireDemand) add(lead, part, whole int, isDue bool) {
-	d.messages += messagesPerBurst
-	d.unused += coflow.Bytes(max(-lead, 0))
+// demandOf is the demand of one connection. TCP's probe needs part, and carries up to whole.
+func demandOf(lead, part, whole int, isDue bool) wireDemand {
+	d := wireDemand{messages: messagesPerBurst, unused: coflow.Bytes(max(-lead, 0))}
 	if -lead >= part {
-		d.turns += coflow.Bytes(min(-lead, whole))
-		if isDue {
-			d.due += coflow.Bytes(min(-lead, whole))
-		}
+		d.turns = coflow.Bytes(min(-lead, whole))
 	}
+	if isDue {
+		d.due = d.turns
+	}
+	return d
+}
+
+// add adds another demand, or with a sign of -1 takes it away.
+func (d *wireDemand) add(other wireDemand, sign coflow.Bytes) {
+	d.messages += sign * other.messages
+	d.unused += sign * other.unused
+	d.turns += sign * other.turns
+	d.due += sign * other.due
+}
+
+// A census is what one connection has added to the sums of the ports and of its path.
+type census struct {
+	demand [2]wireDemand
+	path   *pathAccount
+	onPath pathCensus
+}
+
+func (c *connection) addCensus(sign int) {
+	for side, demand := range c.census.demand {
+		c.service.wire[side].demand.add(demand, coflow.Bytes(sign))
+	}
+	if path := c.census.path; path != nil {
+		path.census.add(c.census.onPath, sign)
+	}
+}
+
+func (c *connection) leaveCensus() {
+	c.addCensus(-1)
+	c.census = census{}
+}
+
+// enterCensus replaces the connection's part in the sums.
+func (c *connection) enterCensus() {
+	c.leaveCensus()
+	events := c.State().Events
+	leads := c.countWire()
+	c.census.path = c.headStart.path
+	c.census.onPath = c.headStartCensus(leads, events)
+	for side, lead := range leads {
+		if !c.passesGates() || events.Has(endings[side]) {
+			continue
+		}
+		part, whole := c.LeastSendable(coflow.Side(side))
+		isDue := -lead >= part && c.hasCome(c.wire.usableAt[side]+dueAfter) && c.wire.isDue(side, c.service.locked.Now())
+		c.census.demand[side] = demandOf(lead, part, whole, isDue)
+	}
+	c.addCensus(1)
 }
 
 // sweep returns the room that the port must keep, and how much of it is certain to be used.
@@ -134,18 +184,6 @@ func (a *wireAccount) sweep(d wireDemand, headStarts coflow.Bytes, capacity cofl
 
 // reserveForWire tells the gates how much room to keep. It is called in each sweep.
 func (s *Service) reserveForWire() {
-	var demands [2]wireDemand
-	for _, c := range s.byNumber {
-		events := c.State().Events
-		leads := c.countWire()
-		c.enterCensus(leads, events)
-		for side, lead := range leads {
-			if c.passesGates() && !events.Has(endings[side]) {
-				part, whole := c.LeastSendable(coflow.Side(side))
-				demands[side].add(lead, part, whole, c.wire.isDue(side, s.locked.Now()))
-			}
-		}
-	}
 	headStarts := s.closeCensus()
 	_, capacity := s.locked.Core().Terms()
 	for side := range s.wire {
@@ -153,7 +191,7 @@ func (s *Service) reserveForWire() {
 		if len(s.byNumber) == 0 { // The sweeps may stop now, and must leave only the room that is always kept.
 			*a = wireAccount{}
 		}
-		room, certain := a.sweep(demands[side], coflow.Bytes(headStarts[side]), capacity)
+		room, certain := a.sweep(a.demand, coflow.Bytes(headStarts[side]), capacity)
 		s.locked.Core().KeepRoom(coflow.Side(side), room, certain)
 	}
 }

@@ -26,7 +26,7 @@ func TestACrowdsGrantsAreCertainOnlyWhileTCPsTimerIsDue(t *testing.T) {
 			}
 			var demand wireDemand
 			for range crowd {
-				demand.add(-unused, part, whole, each.isDue(int(side), now))
+				demand.add(demandOf(-unused, part, whole, each.isDue(int(side), now)), 1)
 			}
 			room, certain := port.sweep(demand, 0, slowPort)
 			age, burst := now-usableAt, coflow.Bytes(crowd*unused)

@@ -27,7 +27,7 @@ func (a *arrears) repay(n int) {
 	a.overdue = max(a.overdue-n, 0)
 }
 
-// checkArrears ages the arrears, and asks for those that are overdue. Each sweep calls it.
+// checkArrears ages the arrears, and asks for those that are overdue. Each visit calls it.
 func (c *connection) checkArrears(st clamp.State) {
 	now := c.service.locked.Now()
 	if now >= c.arrears.checkAt {
@@ -37,6 +37,9 @@ func (c *connection) checkArrears(st clamp.State) {
 		}
 		c.arrears = arrears{checkAt: now + catchUpPeriod, recent: ungranted, overdue: min(c.arrears.recent, ungranted)}
 		c.askUrgently()
+	}
+	if st.Sent.Since(c.granted) > 0 || c.arrears.recent > 0 {
+		c.visitAt(c.arrears.checkAt)
 	}
 }
 

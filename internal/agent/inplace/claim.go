@@ -230,7 +230,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{})}
 	cl.Outbound = c.nextRuler()
 	c.joinPath(t.Peer)
-	s.byName[cl.name()] = cl
+	s.index(cl)
 	cl.holding = s.locked.Core().Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
 	cl.counted = s.locked.Core().OpenInPlace(s.locked.Now(), ticket)
 	cl.beganAt = s.locked.Now()
@@ -402,9 +402,7 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 	s := cl.conn.service
 	cl.answer(ErrBroken)
 	cl.unsave()
-	if s.byName[cl.name()] == cl {
-		delete(s.byName, cl.name())
-	}
+	s.unindex(cl)
 	s.claims[cl.ticket.Tenant]--
 	s.locked.Core().EndConnection(s.locked.Now(), cl.counted)
 	if cl.holding {

@@ -42,6 +42,8 @@ type connection struct {
 	wire               wireCount
 	recovery           recovery
 	cork               cork
+	schedule           schedule
+	census             census
 
 	heldUntil coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
 	refreshAt coflow.Time
@@ -62,9 +64,17 @@ func (c *connection) current() *claim {
 	return c.claims[len(c.claims)-1]
 }
 
-// update brings the connection's flows up to date with its socket.
+func (c *connection) isForgotten() bool { return c.service.byNumber[c.Number] != c }
+
+// update must follow whatever happens to the connection or its claims.
 func (c *connection) update() {
-	if c.service.byNumber[c.Number] != c {
+	c.stir()
+	c.reconcile()
+}
+
+// reconcile brings the connection's flows up to date with its socket.
+func (c *connection) reconcile() {
+	if c.isForgotten() {
 		return
 	}
 	st := c.State()
@@ -89,7 +99,11 @@ func (c *connection) update() {
 		c.service.forget(c)
 		return
 	}
-	c.Arm(wakeBeyond)
+	if c.schedule.rest > 1 {
+		c.armForAnyPacket(st)
+	} else {
+		c.Arm(wakeBeyond)
+	}
 	if newer := c.State(); newer != st { // A packet passed before the slot was armed, and may be the last.
 		c.adjustHeadStart(newer)
 		c.request(newer)
@@ -214,7 +228,7 @@ func (c *connection) resume() {
 	c.inject(narrowSendWindow | advertiseReceiveWindow)
 }
 
-// check does the periodic work that no packet prompts. Each sweep calls it.
+// check does the periodic work that no packet prompts. Each visit calls it.
 func (c *connection) check() {
 	now := c.service.locked.Now()
 	if now >= c.refreshAt || slices.ContainsFunc(c.claims, (*claim).awaitsReader) {
@@ -261,6 +275,7 @@ func (c *connection) check() {
 	if st.Acked == st.Sent && st.Written.Since(st.Sent) > 0 && c.LetsSend(c.limit(), st) && !c.seemsCorked(st) {
 		c.inject(widenSendWindow)
 		c.noteNudge(st)
+		c.stir()
 	}
 	if st.Sent.Since(c.granted) > escapedAfter && !c.escaped {
 		c.escaped = true

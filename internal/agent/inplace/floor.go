@@ -37,8 +37,8 @@ const (
 // arrivals detect bytes that no agent has announced. Such bytes mean that the sender's agent is paused with its links up,
 // and that its kernel pays the floor.
 type arrivals struct {
-	announcedAt coflow.Time
-	expected    clamp.Seq
+	announcedAt, checkedAt coflow.Time
+	expected               clamp.Seq
 }
 
 func (a *arrivals) expect(now coflow.Time, st clamp.State) {
@@ -46,12 +46,13 @@ func (a *arrivals) expect(now coflow.Time, st clamp.State) {
 	a.expected = st.Received
 }
 
-// unannounced returns how many bytes have come beyond the announcements and the trickle. Call it once in each sweep.
+// unannounced returns how many bytes have come beyond the announcements and the trickle.
 func (a *arrivals) unannounced(now coflow.Time, st clamp.State) int {
 	if now < a.announcedAt+arrivalTime {
 		a.expected = st.Received
 	}
-	a.expected = clamp.Earlier(a.expected.Plus(int(trickle.Over(sweepPeriod))), st.Received)
+	a.expected = clamp.Earlier(a.expected.Plus(int(trickle.Over(now-max(a.checkedAt, a.announcedAt)))), st.Received)
+	a.checkedAt = now
 	return st.Received.Since(a.expected)
 }
 

@@ -57,7 +57,7 @@ type pathAccount struct {
 // lendable is how much both ports have kept room for.
 func (p *pathAccount) lendable() int { return min(p.theirs.Bytes, p.theirs.Bytes/alwaysKept+p.settled) }
 
-// A pathCensus sums up a path's connections during a sweep. The index of an array is a coflow.Side.
+// A pathCensus sums up a path's connections, as of their last visits. The index of an array is a coflow.Side.
 type pathCensus struct {
 	connections int
 	wanted      [2]int // These are the head starts that they could use.
@@ -251,23 +251,30 @@ func (c *connection) writeOffHeadStart() {
 	}
 }
 
-// enterCensus adds a connection that has some lead on each port to its path's census.
-func (c *connection) enterCensus(lead [2]int, events clamp.Events) {
+// headStartCensus is the connection's part in its path's census, given its lead on each port.
+func (c *connection) headStartCensus(lead [2]int, events clamp.Events) pathCensus {
 	h := &c.headStart
-	if h.path == nil {
-		return
-	}
-	census := &h.path.census
-	census.connections++
+	census := pathCensus{connections: 1}
 	for side := range lead {
 		if c.mode == clamp.Watched || events.Has(endings[side]) {
 			continue
 		}
-		census.wanted[side] += c.largestHeadStart()
-		census.used[side] += min(max(lead[side], 0), c.largestHeadStart())
-		if coflow.Side(side) == coflow.Egress && h.settlesAt != 0 && c.service.locked.Now() >= h.settlesAt {
-			census.settled += c.largestHeadStart()
+		census.wanted[side] = c.largestHeadStart()
+		census.used[side] = min(max(lead[side], 0), c.largestHeadStart())
+		if coflow.Side(side) == coflow.Egress && h.settlesAt != 0 && c.hasCome(h.settlesAt) {
+			census.settled = c.largestHeadStart()
 		}
+	}
+	return census
+}
+
+// add adds another census, or with a sign of -1 takes it away.
+func (p *pathCensus) add(other pathCensus, sign int) {
+	p.connections += sign * other.connections
+	p.settled += sign * other.settled
+	for side := range p.wanted {
+		p.wanted[side] += sign * other.wanted[side]
+		p.used[side] += sign * other.used[side]
 	}
 }
 
@@ -282,7 +289,6 @@ func (s *Service) closeCensus() (room [2]int) {
 			path.spent = 0
 		}
 		census := path.census
-		path.census = pathCensus{}
 		path.settled = census.settled
 		s.settled += min(census.settled, path.theirs.Bytes-path.theirs.Bytes/alwaysKept)
 		for side, most := range [2]int{coflow.Egress: path.theirs.Bytes, coflow.Ingress: s.quota.Bytes} {

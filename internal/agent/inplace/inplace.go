@@ -17,6 +17,7 @@
 //
 //	claim.go, accept.go, restore.go    a claim's life on its own host, on the other, and across a restart
 //	connection.go                      one socket: its grants, its limit and its mode
+//	sweep.go                           when a connection is looked at
 //	sender.go, receiver.go             a claim's two flows
 //	inject.go, recovery.go             the packets that make TCP notice a grant, or a path that has healed
 //	count.go                           where a claim's bytes lie in the connection, and how they are counted
@@ -53,8 +54,6 @@ var (
 )
 
 const (
-	// sweepPeriod is how often every connection is looked at, for what no packet announces.
-	sweepPeriod = 10 * time.Millisecond
 	// The kernel takes over this long after the last sweep.
 	heartbeat = 100 * time.Millisecond
 	// maxPerTenant keeps one tenant from filling the kernel's table.
@@ -74,6 +73,7 @@ type Service struct {
 
 	byTuple    map[clamp.Tuple]*connection // This map holds the newest connection with those addresses.
 	byNumber   map[uint32]*connection
+	byCoflow   map[coflow.ID]map[*claim]struct{}
 	byName     map[claimName]*claim
 	claims     map[coflow.Tenant]int
 	lossNotes  map[coflow.ID]uint32
@@ -86,6 +86,7 @@ type Service struct {
 	floor        coflow.Rate    // Each connection gets this much while either of its agents is absent.
 	wire         [2]wireAccount // The index is a coflow.Side.
 	lastNote     uint32         // This is the highest key that a claim's note has had.
+	wheel        timingWheel
 	searchAt     coflow.Time
 	warnAt       coflow.Time
 	stats        Stats
@@ -106,6 +107,7 @@ func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
 		log:        log,
 		byTuple:    map[clamp.Tuple]*connection{},
 		byNumber:   map[uint32]*connection{},
+		byCoflow:   map[coflow.ID]map[*claim]struct{}{},
 		byName:     map[claimName]*claim{},
 		lossNotes:  map[coflow.ID]uint32{},
 		claims:     map[coflow.Tenant]int{},
@@ -234,31 +236,11 @@ func (s *Service) listen() {
 					s.watch(conn)
 				}
 				if c := s.byNumber[number]; c != nil {
-					c.update()
+					c.woken()
 				}
 			}
 		})
 	}
-}
-
-// sweep renews the heartbeat, and looks at every connection.
-func (s *Service) sweep() {
-	if now := s.locked.Now(); now >= s.searchAt { // The wake-up for an intercepted connection can be lost.
-		s.searchAt = now + refreshPeriod
-		for _, conn := range s.kernel.FindAll() {
-			s.watch(conn)
-		}
-		if missed := s.kernel.Missed(); missed > 0 {
-			s.stats.Escaped += missed
-			s.log.Warn("unclaimed connections run unscheduled; list fewer ports in in_place.unclaimed_ports", "connections", missed, "reason", clamp.ErrFull)
-		}
-	}
-	s.renewHeartbeat()
-	for _, c := range s.byNumber {
-		c.check()
-		c.update()
-	}
-	s.reserveForWire()
 }
 
 // renewHeartbeat keeps the kernel from taking over, and catches up with what it has done if it did.
@@ -314,6 +296,7 @@ func (s *Service) watch(conn *clamp.Conn) *connection {
 		s.byTuple[c.Tuple] = c
 	}
 	s.byNumber[c.Number] = c
+	c.stir()
 	return c
 }
 
@@ -323,6 +306,7 @@ func (s *Service) forget(c *connection) {
 	}
 	delete(s.byNumber, c.Number)
 	c.countWire()
+	c.leaveCensus()
 	c.stopFloorFlow()
 	c.writeOffHeadStart()
 	c.Free()
@@ -331,25 +315,38 @@ func (s *Service) forget(c *connection) {
 // Ended implements agent.InPlace. A coflow that is cancelled, fails or is forgotten resets its connections, as it does its tunnels.
 func (s *Service) Ended(id coflow.ID, state coflow.State) {
 	defer s.unsaveLoss(id)
-	for _, c := range s.byNumber {
-		concerned := false
-		for _, cl := range c.claims {
-			switch {
-			case cl.ticket.Coflow != id:
-				continue
-			case cl.closed:
-				cl.abort(nil)
-			case state != coflow.Complete && !cl.isUnclaimed():
-				c.mustReset = true
-				cl.abort(nil)
-			default:
-				cl.abort(fmt.Errorf("its coflow is %v", state))
-			}
-			concerned = true
+	for cl := range s.byCoflow[id] {
+		switch {
+		case cl.closed:
+			cl.abort(nil)
+		case state != coflow.Complete && !cl.isUnclaimed():
+			cl.conn.mustReset = true
+			cl.abort(nil)
+		default:
+			cl.abort(fmt.Errorf("its coflow is %v", state))
 		}
-		if concerned {
-			c.update()
-		}
+		cl.conn.update()
+	}
+}
+
+// index lets a claim be found by its name and by its coflow.
+func (s *Service) index(cl *claim) {
+	id := cl.ticket.Coflow
+	s.byName[cl.name()] = cl
+	if s.byCoflow[id] == nil {
+		s.byCoflow[id] = map[*claim]struct{}{}
+	}
+	s.byCoflow[id][cl] = struct{}{}
+}
+
+func (s *Service) unindex(cl *claim) {
+	id := cl.ticket.Coflow
+	if s.byName[cl.name()] == cl {
+		delete(s.byName, cl.name())
+	}
+	delete(s.byCoflow[id], cl)
+	if len(s.byCoflow[id]) == 0 {
+		delete(s.byCoflow, id)
 	}
 }
 
@@ -358,6 +355,7 @@ type Stats struct {
 	Enabled     bool
 	Connections int
 	Unclaimed   uint64 // So many have been scheduled with no claim.
+	Visits      uint64 // Sweeps have looked at a connection so many times.
 	AtFloor     int    // So many connections lack their other agent.
 	Escaped     uint64 // So many have run on unscheduled, although they were claimed or on a listed port.
 }

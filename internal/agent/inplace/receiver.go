@@ -100,6 +100,7 @@ func (r *receiver) Announced(n coflow.Bytes) {
 	core := c.service.locked.Core()
 	now := c.service.locked.Now()
 	r.announced += n
+	c.stir()
 	c.countGrant(coflow.Ingress, n)
 	core.Count(r.in, n)
 	r.mark(c.State())
@@ -132,7 +133,7 @@ func (r *receiver) checkReader(now coflow.Time) {
 		st := c.State()
 		return st.Read != r.readWas || st.Received.Since(st.Read) <= 0
 	}
-	if r.lateAt != 0 && now >= r.lateAt { // The core was answered before these bytes came, and took them for read.
+	if r.lateAt != 0 && c.hasCome(r.lateAt) { // The core was answered before these bytes came, and took them for read.
 		r.lateAt = 0
 		if r.small || c.State().Read == r.lateWas {
 			c.Refresh()
@@ -144,7 +145,7 @@ func (r *receiver) checkReader(now coflow.Time) {
 			c.service.locked.Core().ProbeUnseen(now, r.in)
 		}
 	}
-	if r.asked && !reads() && now >= r.lookAt {
+	if r.asked && !reads() && c.hasCome(r.lookAt) {
 		r.lookAt = now + readerPeriod
 		c.Refresh()
 	}

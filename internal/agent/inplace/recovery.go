@@ -23,8 +23,8 @@ type recovery struct {
 	advertiseAt coflow.Time
 	acked       clamp.Seq // The peer had acknowledged this much at the last look.
 
-	sent          clamp.Seq   // The connection had sent this much at the last sweep.
-	sentAt        coflow.Time // A sweep last saw that grow at this time.
+	sent          clamp.Seq   // The connection had sent this much at the last visit.
+	sentAt        coflow.Time // A visit last saw that grow at this time.
 	reopened      bool        // The window has been opened again since then.
 	acknowledgeAt coflow.Time
 }
@@ -39,11 +39,11 @@ func (c *connection) attendToWait(st clamp.State) {
 		r.reopened = false
 	}
 	waits := st.Acked == st.Sent && st.Written.Since(st.Sent) > 0
-	if waits && !r.reopened && now >= r.sentAt+reopenAfter && c.HasLargeUnit() {
+	if waits && !r.reopened && c.HasLargeUnit() && c.hasCome(r.sentAt+reopenAfter) {
 		r.reopened = true
 		c.inject(widenSendWindow)
 	}
-	if c.OwesAck() && now >= r.acknowledgeAt {
+	if c.OwesAck() && c.hasCome(r.acknowledgeAt) {
 		r.acknowledgeAt = now + recoveryPeriod/4
 		c.inject(advertiseReceiveWindow)
 	}
@@ -53,6 +53,9 @@ func (c *connection) attendToWait(st clamp.State) {
 func (c *connection) recoverFromLoss(st clamp.State) {
 	now := c.service.locked.Now()
 	if now < c.recovery.dueAt {
+		if st.Acked != st.Sent {
+			c.visitAt(c.recovery.dueAt)
+		}
 		return
 	}
 	if st.Acked == c.recovery.acked && st.Acked != st.Sent {

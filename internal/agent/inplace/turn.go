@@ -72,7 +72,7 @@ func (c *connection) checkTurn(st clamp.State) {
 	case t.openedAt == 0:
 		t.openedAt = now
 		c.inject(widenSendWindow)
-	case now >= t.openedAt+persistPatience && t.size < whole:
+	case t.size < whole && c.hasCome(t.openedAt+persistPatience):
 		t.size = whole
 		t.openedAt = 0
 		c.askUrgently()

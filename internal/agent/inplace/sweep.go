@@ -1,0 +1,133 @@
+package inplace
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A sweep holds the agent's lock, and no byte is granted meanwhile. So it visits only the connections that are due. One
+// to which something happens is due in the next sweep. After that its rests double, up to longestRest. While it rests,
+// the kernel tells of each of its packets, so the ports' accounts never lag by more than a sweep.
+
+const (
+	// sweepPeriod is how often a busy connection is looked at, for what no packet announces.
+	sweepPeriod = 10 * time.Millisecond
+	// longestRest is the most sweeps from one visit of a connection to the next.
+	longestRest = 10
+)
+
+// A timingWheel holds the connections that each of the coming sweeps must visit.
+type timingWheel struct {
+	sweep uint64 // This is the number of the latest sweep.
+	due   [longestRest + 1][]*connection
+}
+
+// A schedule is one connection's place on the wheel.
+type schedule struct {
+	sweep uint64      // That sweep visits the connection. Its entries for other sweeps are void.
+	rest  int         // So many sweeps lie between its last visit and the next, unless something happens.
+	seen  clamp.State // This was its state at the last visit.
+}
+
+// bringForward has a connection visited within so many sweeps.
+func (w *timingWheel) bringForward(c *connection, sweeps int) {
+	sweep := w.sweep + uint64(min(max(sweeps, 1), longestRest))
+	if c.schedule.sweep <= w.sweep || sweep < c.schedule.sweep {
+		c.schedule.sweep = sweep
+		due := &w.due[sweep%uint64(len(w.due))]
+		*due = append(*due, c)
+	}
+}
+
+// advance begins a sweep, and returns the connections that are due in it.
+func (w *timingWheel) advance() []*connection {
+	w.sweep++
+	entries := &w.due[w.sweep%uint64(len(w.due))]
+	due := (*entries)[:0]
+	for _, c := range *entries {
+		if c.schedule.sweep == w.sweep {
+			c.schedule.sweep = 0
+			due = append(due, c)
+		}
+	}
+	*entries = nil
+	return due
+}
+
+// sweep renews the heartbeat, and visits the connections that are due.
+func (s *Service) sweep() {
+	if now := s.locked.Now(); now >= s.searchAt { // The wake-up for an intercepted connection can be lost.
+		s.searchAt = now + refreshPeriod
+		for _, conn := range s.kernel.FindAll() {
+			s.watch(conn)
+		}
+		if missed := s.kernel.Missed(); missed > 0 {
+			s.stats.Escaped += missed
+			s.log.Warn("unclaimed connections run unscheduled; list fewer ports in in_place.unclaimed_ports", "connections", missed, "reason", clamp.ErrFull)
+		}
+	}
+	s.renewHeartbeat()
+	for _, c := range s.wheel.advance() {
+		c.visit()
+	}
+	s.reserveForWire()
+}
+
+func (c *connection) visit() {
+	if c.isForgotten() {
+		return
+	}
+	c.service.stats.Visits++
+	st := c.State()
+	c.schedule.rest = min(max(2*c.schedule.rest, 1), longestRest)
+	if st != c.schedule.seen {
+		c.schedule.rest = 1
+	}
+	c.schedule.seen = st
+	c.check()
+	c.reconcile()
+	if c.isForgotten() {
+		return
+	}
+	c.enterCensus()
+	if c.mustReset || c.floorFlow != nil || c.State() != st {
+		c.schedule.rest = 1
+	}
+	c.service.wheel.bringForward(c, c.schedule.rest)
+}
+
+// stir ends the connection's rest.
+func (c *connection) stir() {
+	c.schedule.rest = 1
+	c.service.wheel.bringForward(c, 1)
+}
+
+// visitAt has the connection visited in the first sweep from some time on. It holds until the next visit.
+func (c *connection) visitAt(at coflow.Time) {
+	wait := at - c.service.locked.Now()
+	c.service.wheel.bringForward(c, int((wait+sweepPeriod-1)/sweepPeriod))
+}
+
+// hasCome reports whether it is some time yet. If not, the connection is visited then.
+func (c *connection) hasCome(at coflow.Time) bool {
+	early := c.service.locked.Now() < at
+	if early {
+		c.visitAt(at)
+	}
+	return !early
+}
+
+// woken follows a wake-up by the kernel. TCP's probes of a closed window change nothing, and end no rest.
+func (c *connection) woken() {
+	if c.schedule.rest > 1 {
+		c.armForAnyPacket(c.schedule.seen)
+		if c.State() == c.schedule.seen && !c.OwesAck() {
+			return
+		}
+	}
+	c.update()
+}
+
+func (c *connection) armForAnyPacket(st clamp.State) { c.Arm(st.Written - 1) }
