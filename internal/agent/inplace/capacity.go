@@ -17,12 +17,14 @@ const (
 	capacityWindow = 100 * time.Millisecond // The promise of port capacity is over this span.
 	// Grants that have waited this long for TCP's timer leave within that span.
 	dueAfter = capacityWindow - 2*sweepPeriod
-	// A connection that starts to write makes its agents exchange about this many bytes of messages.
+	// An idle connection that starts to write makes its agents exchange about this many bytes of messages.
 	messagesPerBurst = 256
 
 	// The next constants bound the room in each 100 ms, so that idle or stalled connections cannot shut the port.
 	mostForMessages = 6 * time.Millisecond
 	mostForUnused   = 12 * time.Millisecond
+	// A remainder leaves only with its connection's next grant, which makes room for it. This covers the grants on their way.
+	mostForRemainders = time.Millisecond
 	// This is for unused grants that leave with TCP's next probe, and this for all of the room.
 	mostForTurns = 50 * time.Millisecond
 	mostRoom     = 75 * time.Millisecond
@@ -30,10 +32,11 @@ const (
 
 // A wireAccount compares what the connections have moved through one port with what they were granted.
 type wireAccount struct {
-	lead       coflow.Bytes                                 // The lead is the bytes moved, less the bytes granted.
-	history    [capacityWindow/sweepPeriod + 1]coflow.Bytes // These are the lowest leads before each of the last sweeps.
-	mostUnused coflow.Bytes                                 // No connection has held more unused grants since the last sweep.
-	demand     wireDemand                                   // This sums up the connections, as of their last visits.
+	lead          coflow.Bytes                                 // The lead is the bytes moved, less the bytes granted.
+	history       [capacityWindow/sweepPeriod + 1]coflow.Bytes // These are the lowest leads before each of the last sweeps.
+	mostUnused    coflow.Bytes                                 // No connection has held more unused grants since the last sweep.
+	room, certain coflow.Bytes                                 // The gate keeps so much.
+	demand        wireDemand                                   // This sums up the connections, as of their last visits.
 }
 
 // A wireCount is one connection's part in the two wireAccounts.
@@ -78,6 +81,11 @@ func (c *connection) countGrant(side coflow.Side, n coflow.Bytes) {
 	a.mostUnused = max(a.mostUnused, coflow.Bytes(unused))
 	part, _ := c.LeastSendable(side)
 	c.wire.noteGrant(side, c.service.locked.Now(), unused, part)
+	if unused > 0 && unused < part {
+		a.room += coflow.Bytes(unused)
+		a.certain += coflow.Bytes(unused)
+		c.service.locked.Core().KeepRoom(side, a.room, a.certain)
+	}
 	a.lead -= n
 	if side == coflow.Ingress {
 		c.wire.inboundLead -= int(n)
@@ -110,14 +118,15 @@ type wireDemand struct {
 	messages, unused coflow.Bytes
 	turns            coflow.Bytes // So much of the unused grants leaves with TCP's next probes,
 	due              coflow.Bytes // and so much of that within the span of the promise.
+	remainders       coflow.Bytes // These grants are too small for TCP to use. They are no part of unused.
 }
 
-// demandOf is the demand of one connection. TCP's probe needs part, and carries up to whole.
+// demandOf is the demand of one connection's unused grants. TCP's probe needs part, and carries up to whole.
 func demandOf(lead, part, whole int, isDue bool) wireDemand {
-	d := wireDemand{messages: messagesPerBurst, unused: coflow.Bytes(max(-lead, 0))}
-	if -lead >= part {
-		d.turns = coflow.Bytes(min(-lead, whole))
+	if -lead < part {
+		return wireDemand{remainders: coflow.Bytes(max(-lead, 0))}
 	}
+	d := wireDemand{unused: coflow.Bytes(-lead), turns: coflow.Bytes(min(-lead, whole))}
 	if isDue {
 		d.due = d.turns
 	}
@@ -127,6 +136,7 @@ func demandOf(lead, part, whole int, isDue bool) wireDemand {
 // add adds another demand, or with a sign of -1 takes it away.
 func (d *wireDemand) add(other wireDemand, sign coflow.Bytes) {
 	d.messages += sign * other.messages
+	d.remainders += sign * other.remainders
 	d.unused += sign * other.unused
 	d.turns += sign * other.turns
 	d.due += sign * other.due
@@ -156,19 +166,27 @@ func (c *connection) leaveCensus() {
 // enterCensus replaces the connection's part in the sums.
 func (c *connection) enterCensus() {
 	c.leaveCensus()
-	events := c.State().Events
+	st := c.State()
 	leads := c.countWire()
 	c.census.path = c.headStart.path
-	c.census.onPath = c.headStartCensus(leads, events)
+	c.census.onPath = c.headStartCensus(leads, st.Events)
 	for side, lead := range leads {
-		if !c.passesGates() || events.Has(endings[side]) {
+		if !c.passesGates() || st.Has(endings[side]) {
 			continue
 		}
 		part, whole := c.LeastSendable(coflow.Side(side))
 		isDue := -lead >= part && c.hasCome(c.wire.usableAt[side]+dueAfter) && c.wire.isDue(side, c.service.locked.Now())
 		c.census.demand[side] = demandOf(lead, part, whole, isDue)
+		if !c.waitsForGrants(st) {
+			c.census.demand[side].messages = messagesPerBurst
+		}
 	}
 	c.addCensus(1)
+}
+
+// waitsForGrants reports whether either direction has a backlog.
+func (c *connection) waitsForGrants(st clamp.State) bool {
+	return st.Written.Since(c.granted) > 0 || slices.ContainsFunc(c.claims, func(cl *claim) bool { return cl.receiver != nil && cl.receiver.in.Backlogged() })
 }
 
 // sweep returns the room that the port must keep, and how much of it is certain to be used.
@@ -177,7 +195,7 @@ func (a *wireAccount) sweep(d wireDemand, headStarts coflow.Bytes, capacity cofl
 	a.history[0] = a.lead - max(a.mostUnused-d.unused, 0)
 	a.mostUnused = 0
 	grown := a.lead - slices.Min(a.history[:])
-	room = grown + headStarts + min(d.messages, capacity.Over(mostForMessages)) +
+	room = grown + headStarts + min(d.messages, capacity.Over(mostForMessages)) + min(d.remainders, capacity.Over(mostForRemainders)) +
 		min(d.turns, capacity.Over(mostForTurns)) + min(d.unused-d.turns, capacity.Over(mostForUnused))
 	return min(room, capacity.Over(mostRoom)), grown + headStarts + d.due
 }
@@ -192,6 +210,7 @@ func (s *Service) reserveForWire() {
 			*a = wireAccount{}
 		}
 		room, certain := a.sweep(a.demand, coflow.Bytes(headStarts[side]), capacity)
+		a.room, a.certain = room, certain
 		s.locked.Core().KeepRoom(coflow.Side(side), room, certain)
 	}
 }

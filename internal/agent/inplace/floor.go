@@ -79,7 +79,8 @@ func (c *connection) keepFloor(st clamp.State) {
 	if cl.isUnclaimed() {
 		tolerated += shortMessage // A head start arrives before its grant.
 	}
-	overrun := c.arrivals.unannounced(s.locked.Now(), st) > tolerated
+	overrun := c.arrivals.unannounced(s.locked.Now(), st) > tolerated &&
+		c.countWire()[coflow.Ingress] > 0 // A slow sender uses its grants late.
 	switch f := c.floorFlow; {
 	case f != nil && !unlinked && f.leaveAt != 0 && s.locked.Now() >= f.leaveAt:
 		c.arrivals.expect(s.locked.Now(), st)

@@ -96,6 +96,9 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 	}
 }
 
+// Backlogged reports whether the sender has bytes for which the reader has room.
+func (in *Inbound) Backlogged() bool { return in.backlogged }
+
 // ReaderIsUnseen says that a reader answers for a program which it cannot see, and which may be resting. For a while, each
 // flow of its coflow that stands still is probed, since any one may be the only one that is read.
 func (in *Inbound) ReaderIsUnseen(now coflow.Time) { in.coflow.unseenUntil = now + longestIdle }
