@@ -133,7 +133,7 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 		switch {
 		case in.probing || in.readTo < in.offset: // Its bytes are on their way to its reader.
 		case probeAll || now-max(in.movedAt, in.backloggedAt) >= patience:
-			h.probe(now, in)
+			h.queueProbe(now, in)
 		case first == nil || in.probesBefore(first):
 			first = in
 		}
@@ -150,7 +150,7 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 	case c.probedAt == 0 && (urgent || now-c.readAt >= firstAfter):
 		c.probedAt = now
 		if first != nil {
-			h.probe(now, first)
+			h.queueProbe(now, first)
 		}
 	}
 }

@@ -81,6 +81,7 @@ type receiver struct {
 	creditedPeers        int          // how many senders hold credit
 	allCredit            coflow.Bytes // how much they hold
 	nextExpiry           coflow.Time
+	probePacer           probePacer
 }
 
 // Attach gives a flow its reader, which holds the bytes below from and has room up to limit.
@@ -254,7 +255,7 @@ func (h *Host) stepReceiver(now coflow.Time) coflow.Time {
 	}
 	g := h.gates[coflow.Ingress]
 	g.Tick(now)
-	return min(h.giveCredit(now), g.Tick(now), h.nextExpiry)
+	return min(h.releaseProbes(now), h.giveCredit(now), g.Tick(now), h.nextExpiry)
 }
 
 // reply sends the sender a message that has only the flow's present state.
