@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -18,7 +19,7 @@ type (
 		OwnPort, PeerPort [2]byte
 		Own, Peer         [16]byte
 		Interface         uint32
-		Cookie            uint64
+		Cookie            [2]uint32
 	}
 	diagRequest struct {
 		Header           unix.NlMsghdr
@@ -197,19 +198,19 @@ func (s *socket) writtenSoFar() uint64 {
 // lookUp fails with errHidden, unless another try may do better.
 func lookUp(from, to netip.AddrPort, device uint32) (socketState, error) {
 	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, Extensions: 1 << (diagInfo - 1), States: ^uint32(0)}
-	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	request.Header = unix.NlMsghdr{Len: uint32(unsafe.Sizeof(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	if from.Addr().Unmap().Is4() {
 		request.Family = unix.AF_INET
 	}
 	id := &request.ID
 	id.Interface = device
-	id.Cookie = ^uint64(0) // any
+	id.Cookie = [2]uint32{^uint32(0), ^uint32(0)} // any
 	binary.BigEndian.PutUint16(id.OwnPort[:], from.Port())
 	binary.BigEndian.PutUint16(id.PeerPort[:], to.Port())
 	copy(id.Own[:], from.Addr().Unmap().AsSlice())
 	copy(id.Peer[:], to.Addr().Unmap().AsSlice())
 
-	answer, err := diagnose(request)
+	answer, err := sharedDiag.ask(request)
 	if err != nil {
 		return answer, hiddenUnlessBrief(err)
 	}
@@ -232,7 +233,7 @@ func hiddenUnlessBrief(err error) error {
 // It fails as lookUp does.
 func handshakesAt(own netip.Addr) (map[uint16][]netip.AddrPort, error) {
 	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: 1 << unix.BPF_TCP_SYN_RECV}
-	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
+	request.Header = unix.NlMsghdr{Len: uint32(unsafe.Sizeof(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
 	own = own.Unmap()
 	if own.Is4() {
 		request.Family = unix.AF_INET
@@ -289,23 +290,41 @@ func sendDiag(request diagRequest) (fd int, err error) {
 	return fd, err
 }
 
-func diagnose(request diagRequest) (answer socketState, err error) {
-	fd, err := sendDiag(request)
-	if err != nil {
-		return answer, err
-	}
-	defer unix.Close(fd)
-	buffer := make([]byte, 1024)
-	length, err := unix.Read(fd, buffer)
-	if err != nil {
-		return answer, err
-	}
-	fixed, err := binary.Decode(buffer, binary.NativeEndian, &answer.diagAnswer)
-	if err == nil && fixed < length {
-		answer.info = infoAmong(buffer[fixed:length])
-	}
-	return answer, err
+// A diagSocket asks the kernel about one socket at a time. Each waiting tunnel needs several look-ups a second, and making a
+// netlink socket costs many times as much as using it.
+type diagSocket struct {
+	mu     sync.Mutex
+	fd     int // It is -1 while the socket is closed.
+	buffer [1024]byte
 }
+
+var sharedDiag = diagSocket{fd: -1}
+
+func (d *diagSocket) ask(request diagRequest) (answer socketState, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.fd < 0 {
+		d.fd, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+		if err != nil {
+			return answer, err
+		}
+	}
+	length := 0
+	if _, err = unix.Write(d.fd, bytesOf(&request)); err == nil {
+		length, err = unix.Read(d.fd, d.buffer[:])
+	}
+	if err != nil { // An answer that is left in the socket would pass for the next one.
+		unix.Close(d.fd)
+		d.fd = -1
+		return answer, err
+	}
+	fixed := copy(bytesOf(&answer.diagAnswer), d.buffer[:length])
+	answer.info = infoAmong(d.buffer[fixed:length])
+	return answer, nil
+}
+
+// bytesOf is the memory of a structure that is laid out as the kernel's is.
+func bytesOf[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
 
 // infoAmong finds tcp_info among an answer's attributes. Its length depends on the kernel.
 func infoAmong(attributes []byte) *unix.TCPInfo {
@@ -313,7 +332,7 @@ func infoAmong(attributes []byte) *unix.TCPInfo {
 		length := min(max(int(binary.NativeEndian.Uint16(attributes)), unix.SizeofNlAttr), len(attributes))
 		if binary.NativeEndian.Uint16(attributes[2:]) == diagInfo {
 			info := new(unix.TCPInfo)
-			copy(unsafe.Slice((*byte)(unsafe.Pointer(info)), unsafe.Sizeof(*info)), attributes[unix.SizeofNlAttr:length])
+			copy(bytesOf(info), attributes[unix.SizeofNlAttr:length])
 			return info
 		}
 		padded := (length + unix.NLA_ALIGNTO - 1) &^ (unix.NLA_ALIGNTO - 1)
