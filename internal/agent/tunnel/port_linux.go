@@ -54,7 +54,6 @@ func dropsOf(conn syscall.Conn) (uint32, error) {
 	return memory[unix.SK_MEMINFO_DROPS], nil
 }
 
-
 // saveSYNs makes a listener keep each connection's first segment, for savedSYN.
 func saveSYNs(raw syscall.RawConn) (err error) {
 	closed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_SAVE_SYN, 1) })
