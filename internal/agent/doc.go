@@ -42,4 +42,7 @@
 //	memory.go     where in the machine's memory they are saved
 //	receipt.go    how a reader proves what it has had
 //	met.go        how each end of a flow learns that the other has come
+//
+// The reasons are in journal/decisions/wake-ups.md, journal/decisions/slow-hosts.md, journal/decisions/gathering-messages.md,
+// journal/decisions/filling-a-fast-port.md and journal/decisions/observing.md.
 package agent

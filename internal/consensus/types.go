@@ -5,6 +5,9 @@
 // The protocol is go.etcd.io/raft's. This package adds what that library leaves to its user: when to stand for
 // election (election.go), what waits for the disk (storage.go), and a guard that keeps a member out of Raft until its
 // disk is known to be current (guard.go, inquiry.go, growth.go, origin.go, moves.go, shutdown.go). What only a leader does is in leader.go.
+//
+// The reasons are in journal/decisions/the-raft-library.md, journal/decisions/failover.md,
+// journal/decisions/forgetful-members.md and journal/decisions/coming-back.md.
 package consensus
 
 import (

@@ -11,6 +11,8 @@
 //
 // A job's calls (coflows.go) are written with callbacks, so that they need no goroutine while they wait. HTTP handlers
 // block on such a callback, and the fast path for the Go client (fastpath.go) does not.
+//
+// The reasons are in journal/decisions/a-crowd-of-calls.md and journal/decisions/hosts-that-come-and-go.md.
 package coordinator
 
 import (

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: current
+
 With `bench control --agents 10000 --coflows 15000`, registrations waited 13 s, although they never take the planner's lock.
 With `--failover`, members lost one election after another. The suspects were admission, the benchmark's own jobs, the
 transport, the collector and Raft's heartbeats. Figures are emulated, and single runs on a shared machine of 32 cores unless

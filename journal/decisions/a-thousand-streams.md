@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 A Spark executor has hundreds or thousands of streams on one connection to its agent. With 1,000 backlogged a port of 25 Gbps was
 [often mostly idle](lending-memory.md#many-streams), and with 5,000 always. We made that a row of `bench link`, with a 10 MB coflow timed beside the busy streams. The first version
 of the row gave that coflow a client of its own, and so missed the worst of it: in the same process it took seconds. All figures are emulated. Those here are single runs on a shared

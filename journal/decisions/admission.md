@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: current
+
 Admission has to stop a flood without ever touching honest load. The two mistakes are not alike. A queued coflow waits
 for a slot whatever its size, so a limit that is a little too low undoes the scheduler; one that is too high costs
 only when somebody floods.

@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 ## Who leads
 
 An agent holds a connection to every member and is told, on each, whether that member leads and in which term. It

@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 The policy was tuned on one generator, and tenants are selfish. We wrote eleven other workloads (`shufflefair workload` lists them) and
 asked two things. No class within its tenant's share should be over 1.5 times slower than under `fair`. And no trick should more than
 double the neighbours' mean slowdown. Figures are mean slowdowns, simulated with `--hosts 32`; the final ones are in

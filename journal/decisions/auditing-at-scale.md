@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: current
+
 ## The problem
 
 The promises are to be checked on three very different runs: a few real processes on one machine, a simulation of 2,000

@@ -1,6 +1,8 @@
 # Rebuilding the count of a dead agent
 
-2027-01-05. [Marks](../bugs/counts/counts-stayed-short-after-reboots.md) have since replaced this design.
+2027-01-05
+
+Status: superseded by [marks](../bugs/counts/counts-stayed-short-after-reboots.md)
 
 A black-box audit killed one host's agent several times, rebooted the host, and then killed the leader. The new leader's count was short by 1.37 s of sending, and in another run by 3.7 s.
 

@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 [The first round](../measurements/the-leaders-bottleneck.md) left a leader that took 4.7 cores at 2,000 hosts, with a staleness p99 of about
 55 ms, and that fell seconds behind at 10,000. Figures here are from `shufflefair bench control` (emulated), single runs on a
 quiet machine unless they say "shared". docs/performance.md has the repeated ones.

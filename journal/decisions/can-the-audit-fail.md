@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 ## The problem
 
 The first simulated runs kept all nine promises at once, under faults. That is either good news or an audit that looks at

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 ## The problem
 
 Lower a host's capacity, lose the coordinators, and restart its agent with an empty or old data directory. It went by its

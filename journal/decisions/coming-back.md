@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 Two cases needed an operator with `--trust-disk`: a graceful restart while one member of three is down, and a power cut that one machine of five does
 not survive. The rule for this work was that nothing which is safe may become unsafe. The first case now recovers. The second does not, and
 [cannot](../../docs/recovery.md#why-the-other-cases-must-wait) under that rule. These are the ways that we weighed, on paper.

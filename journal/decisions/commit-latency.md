@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 *"The library" here is hashicorp/raft, which has since been [replaced](the-raft-library.md).*
 
 A small shuffle waits for the log twice, to register and to complete, and each millisecond adds 0.3 to the slowdown of

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: current
+
 A byte needs two ports, and each port has its own gate. The ideal model matches them centrally and for nothing. We have
 only messages, a round trip of 0.2 ms, and a promise that no gate grants more than 105% in any 100 ms. This entry is about
 how much of the ideal that leaves.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 Each of these left every process running and nothing moving. All figures are from real processes on one machine, with
 the kernel dropping packets in a network namespace where there was a cut.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 The leader used to read silence in two ways. After a minute a silent host had no tunnels, so its coflow completed. And after the same minute it had lost its flows, so its coflow failed.
 Both were guesses. Each of these was reproduced on real processes (emulated, three hosts at 10 Mbps), and is now a test in `test/blackbox/evidence_test.go`:
 

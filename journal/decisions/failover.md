@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 *"The library" here is hashicorp/raft, which has since been [replaced](the-raft-library.md).*
 
 A new leader is due within 1 s, and a busy machine must not cause elections. The timeout sets both: a leader steps down, and

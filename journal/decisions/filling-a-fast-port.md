@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 The aim is 22.5 Gbps through a pair of agents with 2.5 cores in each. This entry takes it from 14 to 19, and [the next](lending-memory.md) the rest of the way. All figures are emulated,
 from `bench link` with 8 streams at 25 Gbps. Two virtual machines of 32 cores appear, and they disagree: an Intel Xeon that
 was shared with other work, and an AMD EPYC that ran nothing else. On the AMD one, figures are medians of three runs.

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: current
+
 A failover must cost a registration under a second, and a `Wait` that has been open for minutes must move as quickly. A
 killed leader is easy, since its connections break. A paused or cut-off one breaks nothing: it only never answers.
 

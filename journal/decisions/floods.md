@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 Every queue had a bound, but the bounds multiplied. A client could have 96 MB of answers waiting and an agent could have 2,048 clients; a request could have 1 MB and a tenant
 65,536 requests. And a bound that all callers share is a lock-out: 2,048 silent connections kept every job from an agent whose `/readyz` passed.
 

@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 *"The library" here is hashicorp/raft, which has since been [replaced](the-raft-library.md).*
 
 Raft assumes that a member remembers what it promised. Let an entry be committed on A and B, wipe B, and cut off A: B and C

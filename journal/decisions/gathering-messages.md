@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 Two faults turned out to be one kind: something that a slow host must work through, and that nothing bounded. One was credit, and the other was packets.
 
 ## Credit that had expired

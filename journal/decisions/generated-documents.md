@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 ## The problem
 
 A reviewer found that half of the documents read like a notebook. They cited 45 commits, and used words that nothing defined. The page on performance had grown to 7,200 words, in which

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 We had claimed a small p99 slowdown 4.7 times shorter than Aalo's. That was Aalo as its paper describes it, with queues that share a port by weight.
 Its released code, and its simulator, serve them in strict priority. In our simulator, on `peak` with 400 hosts, that gives 5.97 where the weights give 14.7
 and we give 3.11. So the lead is 1.9 times. Both are kept, as `aalo-strict` and `aalo`. The strict one is only another case in `policy.Rules.Rank`.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 An autoscaler never calls `host remove`. Its dead hosts stayed for good, failed `doctor`, held their names, and made tunnels to a reused address ambiguous.
 And `join` with a new address said "had joined already" and kept the old one.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 ## The problem
 
 Unmodified programs reached us only through tunnels. A tunnel copies every byte twice on each host, so it took 7 cores for 22 Gbps of a port of 25, and an agent's restart reset it.

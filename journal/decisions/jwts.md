@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 Tokens lasted for ever and had to be handed out by hand, while a company has an issuer already and every pod a service account.
 
 `coreos/go-oidc` checks a JWT. The question was who fetches the keys. Nothing here was measured; the options were weighed on paper.

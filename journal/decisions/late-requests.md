@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 A client was cut from the leader, repeated its registration at a follower, and was refused. Then TCP delivered the first copy, which was
 admitted and held a slot that nobody knew of. Names make a repeat harmless only while the first coflow exists, and a refusal leaves nothing behind.
 Looking for relatives found two more: the copy may arrive after the coflow has ended and been forgotten, and the refusal may come in a later call, as when

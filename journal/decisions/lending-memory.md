@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 After [the first round of work](filling-a-fast-port.md) a pair of agents moved 19 Gbps of 25, on 2.2 cores each, and a lone 10 MB
 took up to 3.7 times as long as over direct TCP. All figures here are emulated, from `bench link` at 25 Gbps. "AMD" is a virtual
 machine that ran nothing else, and "Intel" one that was shared with much other work. The final figures are in

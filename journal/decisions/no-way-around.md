@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 ## The problem
 
 Whoever adopted the scheduler first lost. In earlier experiments, queries with the plugin beside a stock sort were 54% slower than with no plugin at all, because the sort's connections passed no gate.

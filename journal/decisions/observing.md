@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 Following the guide as a new operator showed that there was no way to try the scheduler on a busy network, and no way to turn it off short of moving every job
 back. This entry says how the mode `observe` and `shufflefair report` came to be as they are.
 

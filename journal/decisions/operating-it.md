@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 Documents go stale, and a defence that nobody attacks is a guess. So package `drill` does both to a cluster of real
 processes, under the race detector. All figures here are emulated: three or four hosts at 20 Mbps on a shared 32-core machine.
 

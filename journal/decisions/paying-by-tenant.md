@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: superseded by [the slice by round robin](the-slice-by-round-robin.md)
+
 With [the brake](the-brake.md), a slow host still broke `progress` and `tenant_share` once it could carry under 70% of its ports, although the promises need about a tenth.
 And 5,000 busy streams [could fall to 3 Gbps](a-thousand-streams.md#what-is-left). Both had one cause. The promises are made to tenants and coflows, and we kept them for each *flow*, at three messages about twice a second.
 

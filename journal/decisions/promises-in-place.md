@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 Black-box audits and runs on real machines found that connections in place broke four promises. All figures here are emulated, at 80 Mbps unless they say otherwise.
 
 ## Completion

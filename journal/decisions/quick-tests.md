@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 `make test` took 30 minutes on two cores, half of it Spark. The aim was under 10, from a cold build cache, with no test dropped.
 All runs are real processes on a shared machine with 32 cores. Those on two cores were pinned with `taskset`, at a raised priority.
 

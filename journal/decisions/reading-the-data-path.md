@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 ## The problem
 
 A review found that `gate`, `host` and `agent` used words of their own, and kept a flow's state in rows of booleans. A newcomer could not

@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 Everything worth showing lies in the planner, and the planner's lock is the leader's scarcest thing: a report that completes a
 small shuffle waits for whoever holds it. The figures here are from a shared 32-core machine at a load of 45 to 95.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 ## The problem
 
 On 1,000 real hosts a registration took 69 ms, very likely behind 39,000 reports and leases a second (an earlier experiment). We had aimed at plans that were

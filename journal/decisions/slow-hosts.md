@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 On 200 machines of one core, small shuffles had a p99 slowdown of 19 to 26, where the simulator said 4.4. We had put that down to the
 hosts' one core, without knowing which cost mattered. This is how we found out, and what of it was ours.
 

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: current
+
 The aim: each stage's fetches travel as one coflow, with no change to the job, on two major versions of Spark.
 
 ## Where to cut in

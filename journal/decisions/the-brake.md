@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 On 400 small machines, `progress` and `tenant_share` broke around hosts that were short of their one core, and on 200 our tail was longer than Aalo's
 ([the runs](slow-hosts.md#at-200-and-400-on-a-bad-afternoon)). Gates granted at the configured rate whatever the host could carry, and the surplus queued where no priority reaches.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 A black-box audit found that coflows with tunnels completed up to 5 s before their last read, and that some final counts were short.
 Each finding became a test in `internal/agent/tunnel/completion_test.go` that failed on the old code.
 

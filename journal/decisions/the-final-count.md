@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 A complete coflow should show all the bytes that it delivered. [The black-box audit](../measurements/black-box-audits.md#findings)
 found one that showed 0 of 39,417. Its count was the sum of what receiving agents had reported, whereas it could complete on
 the word of senders, so that a dead receiver would not hold it up for ever. A first repair made a sender's word wait half a

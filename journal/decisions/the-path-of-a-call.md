@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 A 10 MB shuffle needs 3.2 ms on the wire, and pays twice more: for its registration, and for the last acknowledgement to
 become a durable ending and an answer. The seal overlaps the transfer.
 

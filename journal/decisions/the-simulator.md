@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 `peak` on 2,000 hosts is 131 TB, or about 90 million frames, each with a credit, two timers and five events for the audit. It had to run the
 production core, give one result for one seed, and take under 15 minutes.
 

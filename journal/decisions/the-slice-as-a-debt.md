@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: superseded by [the slice by round robin](the-slice-by-round-robin.md)
+
 Every tenant is promised its share of a tenth of every port, over 60 s, and every coflow a byte a second. The obvious way is to serve
 the slice first. In the ideal model that takes small p99 slowdown from 1.77 to 1.90, and 2.12 with a slice of 20% (earlier
 experiments). But a promise over a minute need not be kept in every millisecond, and small shuffles live for milliseconds.

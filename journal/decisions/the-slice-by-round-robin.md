@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 All figures are simulated unless they say otherwise. This replaces [the debt](the-slice-as-a-debt.md), [its patches](paying-by-tenant.md), [the brake](the-brake.md), [bundles](gathering-messages.md) and
 [the signal](who-is-at-fault.md#a-pause-announces-itself).
 

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: current
+
 ## Cutting a network that is only loopback
 
 Partitions must be testable by an ordinary user, and the runs that measure speed must not pay for that. We weighed three ways.

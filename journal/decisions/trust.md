@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 An agent must check a flow's ticket alone, even while there is no leader, and the keys that sign tickets must rotate with
 no downtime. Those two wishes pull against each other: the usual answer to the second is to distribute keys, and a
 distributed key is one more thing that an agent may lack just when the coordinators are gone.

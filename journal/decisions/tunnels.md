@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 A tunnel looks like the easy part: two flows, one each way, and two copy loops. The work was in three places where a flow
 and a socket disagree about what an ending is.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 Across a change of protocol a running transfer failed, and coordinators crossed only by a backup. The tree had five version numbers: 7 between agents, 4 between a
 client and its agent, 1 between agents and coordinators, 2 between members and 3 for the registry's data. The first four were compared for equality. The registry
 wrote its own newest number, so the first entry from an upgraded leader would have halted the other two members.

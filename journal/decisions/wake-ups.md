@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: current
+
 The first run of `peak` on 20 hosts gave a small p99 slowdown of 3.5. The first on 100 hosts gave 2,469, with jobs that
 started up to 2 s late. Nothing was wrong with the policy, and this is how we found what was.
 

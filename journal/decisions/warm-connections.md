@@ -2,6 +2,8 @@
 
 2027-01-05. Everything here is real Spark on one machine of 32 cores, which other work kept at a load of 20 to 110.
 
+Status: current
+
 ## The problem
 
 The plugin opened one connection for each stage and server, and kept it while the stage had tasks. Four complaints had that one cause.

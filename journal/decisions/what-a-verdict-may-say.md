@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: current
+
 ## The problem
 
 Stop the agents for 5 s without telling the audit, and later pause the load generator for 2.5 s. The pause made the run void, a void

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: current
+
 We built both sides of three trade-offs. The losers are small, and stay behind `sim --variant`. Figures are simulated, on `peak` with 400
 hosts at f854f3c, as small p99 slowdown / mean CCT in ms.
 

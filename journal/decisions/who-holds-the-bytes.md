@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: current
+
 A flow must resume at the exact byte after either agent restarts, and an agent must stay under 256 MB with 5,000 open
 streams. Yet a flow that is being served needs about 4 ms of the port in hand, which is 12 MB at 25 Gbps, and which flow is
 served can change at any moment. Twelve megabytes for each of 5,000 is 60 GB.

@@ -2,6 +2,8 @@
 
 2027-01-04, with additions on 2027-01-05
 
+Status: current
+
 `tenant_share` leaves the flows of a faulty host, or of a path over 10 ms, out of their neighbours' crowd. A check knows which faults it injected. A gate has to guess, and either mistake
 breaks the promise: doubt too little and the healthy are short, doubt too much and the doubted are. [Paying both readings](the-brake.md#slow-or-only-queued) had mended the plain cases.
 [The fifth audit](../measurements/black-box-audits.md#the-fifth-audit) and our own reading left four, which we first wrote as tests in virtual time and then as strains of the black-box audit.

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+Status: current
+
 The promises excuse a stall of the machine or the path, if a probe that shares no code with the scheduler has seen it. Our only probe
 slept in the load generator. So when [a link between real machines paused for a second](../measurements/real-machines.md#faults), the audit blamed the
 scheduler and we could not say whether it was right. And 1,000 hosts on one machine broke `progress` when the honest verdict was void.

@@ -118,3 +118,16 @@ func TestEveryJournalEntryIsDatedAndInTheIndex(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryDecisionSaysWhetherItStillHolds(t *testing.T) {
+	decisions, _ := filepath.Glob(filepath.Join(root, "journal", "decisions", "*.md"))
+	if len(decisions) == 0 {
+		t.Fatal("journal/decisions is empty")
+	}
+	status := regexp.MustCompile(`Status: (current|superseded by \[)`)
+	for _, path := range decisions {
+		if !status.MatchString(prose(path)) {
+			t.Errorf(`%s needs "Status: current" or "Status: superseded by [...](...)" after its date`, path)
+		}
+	}
+}

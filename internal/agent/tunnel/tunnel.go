@@ -15,6 +15,8 @@
 //
 // A program that reuses its connections keeps them in a pool instead. A pooled connection travels in one pair of flows
 // after another, each in the coflow that its owner names, and in between it is parked.
+//
+// The reasons are in journal/decisions/the-end-of-a-tunnel.md.
 package tunnel
 
 import (

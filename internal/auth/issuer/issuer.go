@@ -2,6 +2,8 @@
 // the issuer's public keys, and then maps its claims to a tenant or an administrator by the first rule that matches.
 //
 // Identifying a caller never waits for an issuer. An issuer's keys are fetched in the background, and kept while it is down.
+//
+// The reasons are in journal/decisions/jwts.md.
 package issuer
 
 import (

@@ -1,6 +1,8 @@
 // Package trust authenticates everything that enters a cluster. Nodes prove who they are with certificates (mutual TLS),
 // people with bearer tokens, and flows with signed tickets. Certificates and tickets are both signed under the cluster's
 // certificate authority, so an agent needs only that authority's certificate to check them.
+//
+// The reasons are in journal/decisions/trust.md.
 package trust
 
 import (

@@ -8,6 +8,8 @@
 //
 // A Registry reads no clock and depends on no map's order, so the same commands with the same times give the same
 // state on every member. It is not safe for concurrent use.
+//
+// The reasons are in journal/decisions/admission.md and journal/decisions/late-requests.md.
 package registry
 
 import (

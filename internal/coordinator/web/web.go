@@ -1,5 +1,7 @@
 // Package web is the dashboard. The page holds no data and needs no token: it asks the InsightService, with the token
 // that its user gives it, and so shows exactly what that token may see.
+//
+// The reasons are in journal/decisions/seeing-it.md.
 package web
 
 import (

@@ -5,6 +5,9 @@
 // The simulator, a record on one machine and a record from a thousand machines all take this one path.
 //
 // Inside the package every time is on the run's clock, counted from the run's start.
+//
+// The reasons are in journal/decisions/auditing-at-scale.md, journal/decisions/can-the-audit-fail.md and
+// journal/decisions/what-a-verdict-may-say.md.
 package audit
 
 import (

@@ -3,6 +3,8 @@
 // A Cluster starts every node at once, and can inject faults inside them. Its processes are copies of the calling program,
 // which must therefore call RunChild first thing in main or TestMain. A Site runs the plain binary by an operator's commands.
 // Both have addresses that no other cluster on the machine has, and run each node as a Daemon.
+//
+// The reasons are in journal/decisions/the-test-bed.md.
 package cluster
 
 import (

@@ -1,5 +1,7 @@
 // Package probe sees the stalls that the promises excuse: those of a machine, and of the path between two. It knows
 // nothing of the scheduler, and where it is unsure it sees less.
+//
+// The reasons are in journal/decisions/whose-stall-was-it.md.
 package probe
 
 import (

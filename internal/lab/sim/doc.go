@@ -11,4 +11,6 @@
 //
 // faults.go injects faults into both kinds of node, and random.go draws whole runs from a seed. Package audit judges
 // every run.
+//
+// The reasons are in journal/decisions/the-simulator.md and journal/decisions/honest-baselines.md.
 package sim

@@ -1,5 +1,7 @@
 // Package spark runs real Apache Spark beside a lab cluster, with a standalone worker on each host, and compares it
 // with and without the plugin. An application is a Python process that runs the jobs of jobs.py one at a time, as Go asks.
+//
+// The reasons are in journal/decisions/spark-plugin.md.
 package spark
 
 import (

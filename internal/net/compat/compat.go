@@ -8,6 +8,8 @@
 // stored, and writes in its own protocol from the start.
 //
 // CONTRIBUTING.md says how each format grows, and when a change needs a new number.
+//
+// The reasons are in journal/decisions/upgrades.md.
 package compat
 
 import (

@@ -1,4 +1,6 @@
 // Package connlimit keeps a flood of connections from using up a port, and a flood of refusals from using up the log.
+//
+// The reasons are in journal/decisions/floods.md.
 package connlimit
 
 import (

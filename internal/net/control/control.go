@@ -15,6 +15,8 @@
 //
 // Both ends authenticate with certificates. Neither end ever blocks its caller. If the other end does not keep up, the
 // newest report or lease displaces the older ones, and the scheduler notices the gap in their sequence numbers.
+//
+// The reasons are in journal/decisions/agents-link.md and journal/decisions/cuts-and-reboots.md.
 package control
 
 import (

@@ -11,6 +11,8 @@
 //
 // A call is one frame each way, and so one write and one wake-up each way. HTTP/2 writes headers and body apart, and
 // passes each through several goroutines. The price is that nothing can be streamed.
+//
+// The reasons are in journal/decisions/the-path-of-a-call.md and journal/decisions/finding-the-leader.md.
 package rpc
 
 import (

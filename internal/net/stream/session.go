@@ -4,6 +4,9 @@
 //
 // A Session multiplexes any number of Writers, Readers and Listeners over one connection, in the protocol of
 // wire/local.go. When that connection breaks, the session dials again and has each stream introduce itself anew.
+//
+// The reasons are in journal/decisions/who-holds-the-bytes.md, journal/decisions/lending-memory.md and
+// journal/decisions/a-thousand-streams.md.
 package stream
 
 import (

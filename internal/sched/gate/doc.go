@@ -27,4 +27,7 @@
 //
 // bucket.go paces the port and enforces its capacity. Without a lease the gate is at the floor, which halves the port's
 // rate and limits each flow to twice the slice (floor.go). The order stays the same. tuning.go has all the constants.
+//
+// The reasons are in journal/decisions/credit.md, journal/decisions/the-slice-by-round-robin.md and
+// journal/decisions/committing-the-port.md.
 package gate

@@ -3,6 +3,8 @@
 // Every message between hosts carries a timestamp and an echo of the last one received, so each message can time a round
 // trip. A host keeps one Peer for each other host, one QueueDelay for each of its ports, and one Pauses for itself.
 // Package host sizes its windows by the RTTs, and its gates divide the slice by each Peer's Health.
+//
+// The reasons are in journal/decisions/who-is-at-fault.md.
 package health
 
 import (

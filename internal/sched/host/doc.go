@@ -56,4 +56,7 @@
 //	marks.go     attained service, also that of agents which have died
 //	connections.go  tallies, which tell whether every connection has ended well
 //	saved.go     what the next agent takes over
+//
+// The reasons are in journal/decisions/reading-the-data-path.md, journal/decisions/the-brake.md and
+// journal/decisions/catching-up.md.
 package host

@@ -9,6 +9,8 @@
 // Give it a constant and a name in package coflow (settings.go), and an entry in the table definitions below. Its rank
 // function goes in rank.go. The daemons, the simulator and the commands then accept it. Only a policy that needs its own
 // kind of planned rates also touches package plan (rates.go), as NC-DRF does.
+//
+// The reasons are in journal/decisions/attacking-the-policy.md.
 package policy
 
 import (
