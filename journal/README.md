@@ -82,6 +82,7 @@ A new entry starts with a title and a date, and gets a line here.
 - 2027-01-04 [Why the kernel counted more bytes than the gates](measurements/the-kernels-count.md)
 - 2027-01-04 [Probes that tell a stalled machine from a stalled scheduler](decisions/whose-stall-was-it.md)
 - 2027-01-04 [What runs on separate machines showed](measurements/real-machines.md)
+- 2027-01-05 [The figures of release 0.2.0](measurements/release-0.2.0.md)
 - 2027-01-05 [A thousand real hosts](measurements/a-thousand-real-hosts.md)
 - 2027-01-04 [Bugs that tests found only under load](measurements/tests-on-a-crowded-machine.md)
 - 2027-01-05 [A quick test suite, and the long audits on the new core](decisions/quick-tests.md)

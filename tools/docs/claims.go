@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -22,11 +21,9 @@ var tables = map[string]func(*table){
 	"giants":         giants,
 	"attacks":        attacks,
 	"link":           link,
-	"link-again":     linkAgain,
 	"control":        control,
 	"spark":          spark,
 	"real":           realMachines,
-	"real-targets":   realTargets,
 }
 
 var (
@@ -88,26 +85,20 @@ func peakSimulated(t *table) {
 	t.claim("A lone 10 MB, RTT 2 ms: slowdown", t.simulated("lone-2ms").figure("slowdown"), atMost(3.5))
 }
 
-// besidePrevious returns a function that adds a row with one figure, or a sum of figures, of both releases.
-func besidePrevious(t *table, name string) func(label string, goal target, figures ...string) {
+// rowsOf returns a function that adds a row with one figure, or a sum of figures, of the named emulated runs.
+func rowsOf(t *table, name string) func(label string, goal target, figures ...string) {
 	ours := t.emulated(name)
-	previous := t.find(results.Emulated, name, results.Previous)
-	return func(label string, goal target, figures ...string) {
-		t.claim(label, ours.figure(figures...), goal, previous.figure(figures...))
-	}
+	return func(label string, goal target, figures ...string) { t.claim(label, ours.figure(figures...), goal) }
 }
 
 func peakEmulated(t *table) {
-	t.header("100 hosts", "previous release", "shufflefair", "target")
-	previous := t.find(results.Emulated, "peak-100", results.Previous)
-	row := besidePrevious(t, "peak-100")
+	t.header("100 hosts", "shufflefair", "target")
+	row := rowsOf(t, "peak-100")
 	row("Small p50 slowdown", noTarget, "small_p50")
 	row("Small p99 slowdown", atMost(2.7), "small_p99")
 	row("Mean CCT, ms", noTarget, "cct_ms")
-	noRise := atMost(previous.figure("agent_cores").median())
-	noRise.text = "no rise"
-	row("Cores used by all agents", noRise, "agent_cores")
-	t.claim("Processor time lost to the hypervisor, %", t.emulated("peak-100").figure("stolen").times(100), noTarget, previous.figure("stolen").times(100))
+	row("Cores used by all agents", noTarget, "agent_cores")
+	t.claim("Processor time lost to the hypervisor, %", t.emulated("peak-100").figure("stolen").times(100), noTarget)
 }
 
 func busySimulated(t *table) {
@@ -132,23 +123,23 @@ func longPaths(t *table) {
 }
 
 func plainTCP(t *table) {
-	t.header("", "plain TCP", "previous release", "shufflefair", "target")
+	t.header("", "plain TCP", "shufflefair", "target")
 	for _, kind := range []string{"crowded", "habits", "peak"} {
 		name := "shaped-" + kind
-		ours, tcp, previous := t.emulated(name), t.find(results.Emulated, name, "tcp"), t.find(results.Emulated, name, results.Previous)
+		ours, tcp := t.emulated(name), t.find(results.Emulated, name, "tcp")
 		label := "`" + kind + "`: "
-		t.claim(label+"small p99 slowdown", ours.figure("small_p99"), noTarget, tcp.figure("small_p99"), previous.figure("small_p99"))
-		t.claim(label+"mean CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"), previous.figure("cct_ms"))
+		t.claim(label+"small p99 slowdown", ours.figure("small_p99"), noTarget, tcp.figure("small_p99"))
+		t.claim(label+"mean CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"))
 		makespan := atMost(1.05)
 		if kind != "peak" {
 			makespan = noTarget
-			t.claim(label+"mean CCT over TCP's", ours.over(tcp, "cct_ms"), atMost(1), "", previous.over(tcp, "cct_ms"))
+			t.claim(label+"mean CCT over TCP's", ours.over(tcp, "cct_ms"), atMost(1), "")
 		}
-		t.claim(label+"makespan over TCP's", ours.over(tcp, "makespan_ms"), makespan, "", previous.over(tcp, "makespan_ms"))
+		t.claim(label+"makespan over TCP's", ours.over(tcp, "makespan_ms"), makespan, "")
 	}
 	ours, tcp := t.emulated("outside"), t.find(results.Emulated, "outside", "tcp")
-	t.claim("A lone flow beside an unscheduled stream: CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"), series{})
-	t.claim("The same over TCP's", ours.over(tcp, "cct_ms"), atMost(1.2), "", series{})
+	t.claim("A lone flow beside an unscheduled stream: CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"))
+	t.claim("The same over TCP's", ours.over(tcp, "cct_ms"), atMost(1.2), "")
 }
 
 func giants(t *table) {
@@ -192,8 +183,8 @@ func worstClass(ours, others runs) series {
 }
 
 func link(t *table) {
-	t.header("", "previous release", "shufflefair", "target")
-	row := besidePrevious(t, "link")
+	t.header("", "shufflefair", "target")
+	row := rowsOf(t, "link")
 	row("Direct TCP with the same cap: Gbps", noTarget, "direct_gbps")
 	row("8 streams: Gbps", atLeast(22.5), "gbps")
 	row("8 streams: cores of both agents", atMost(5), "sender", "receiver")
@@ -209,29 +200,20 @@ func link(t *table) {
 	row("The same beside 1,000 streams: median ms", noTarget, "busy_small_ms")
 }
 
-// linkAgain repeats the rows of link that later changes to the code could have moved.
-func linkAgain(t *table) {
-	again := t.emulated("link-again")
-	t.header("", "Gbps", "cores of both agents")
-	t.row("8 streams", again.figure("gbps"), again.figure("sender", "receiver"))
-	t.row("8 tunnels", again.figure("tunnel_gbps"), again.figure("tunnel_sender", "tunnel_receiver"))
-	t.row("8 connections in place", again.figure("place_gbps"), again.figure("place_sender", "place_receiver"))
-}
-
 func control(t *table) {
-	t.header("", "previous release", "shufflefair", "target")
-	row := besidePrevious(t, "control-2000")
+	t.header("", "shufflefair", "target")
+	row := rowsOf(t, "control-2000")
 	row("2,000 agents: messages a second into the leader", noTarget, "in")
 	row("2,000 agents: the leader's messages a second, in and out", atMost(25_000), "in", "out")
 	row("2,000 agents: the leader's cores", atMost(1.5), "leader_cores")
 	row("2,000 agents: all coordinators' cores", atMost(3), "all_cores")
 	row("2,000 agents: registration p99, ms", atMost(6), "register_p99_ms")
 	row("2,000 agents: the leader's memory, MB", noTarget, "rss_mb")
-	row = besidePrevious(t, "control-storm")
+	row = rowsOf(t, "control-storm")
 	row("Storm: the leader's cores", noTarget, "leader_cores")
 	row("Storm: registration p99, ms", atMost(10), "register_p99_ms")
 	row("Storm: the leader's memory, MB", noTarget, "rss_mb")
-	row = besidePrevious(t, "control-10000")
+	row = rowsOf(t, "control-10000")
 	row("10,000 agents: the leader's cores", atMost(4), "leader_cores")
 	row("10,000 agents: registration p99, ms", atMost(15), "register_p99_ms")
 	row("10,000 agents: p99 age of the saved byte counts, ms", atMost(700), "unsaved_p99_ms")
@@ -264,21 +246,4 @@ func realMachines(t *table) {
 		t.row("`"+rs[0].Name+"`", plain(float64(rs[0].Hosts)), rs[0].Variant,
 			rs.figure("small_p99"), rs.figure("cct_ms"), rs.figure("register_ms"), rs.figure("stall_ms").times(1e-3))
 	}
-}
-
-func realTargets(t *table) {
-	t.terse = true
-	t.header("", "shufflefair", "target")
-	few, many := t.find(results.Real, "peak-50", "default"), t.find(results.Real, "peak-1000", "default")
-	t.claim("`peak-50`: small p99 slowdown", few.figure("small_p99"), atMost(5))
-	for _, name := range []string{"peak-50", "crowded-50", "habits-50"} {
-		best := math.Min(t.find(results.Real, name, "aalo-strict").figure("cct_ms").median(), t.find(results.Real, name, "fair").figure("cct_ms").median())
-		t.claim("`"+name+"`: mean CCT over the better baseline's", t.find(results.Real, name, "default").figure("cct_ms").times(1/best), atMost(1.05))
-	}
-	t.claim("`peak-1000`: small p99 slowdown", many.figure("small_p99"), atMost(10))
-	t.claim("`peak-1000`: median registration over that of `peak-50`", many.figure("register_ms").times(1/few.figure("register_ms").median()), atMost(1.5))
-	t.claim("`peak-1000`: median completion over that of `peak-50`", many.figure("complete_ms").times(1/few.figure("complete_ms").median()), atMost(1.5))
-	t.claim("`peak-1000`: the leader's cores", many.figure("leader_cores"), noTarget)
-	t.claim("`peak-1000`: the leader's memory, MB", many.figure("leader_rss_mb"), noTarget)
-	t.claim("`peak-1000`: the leader's packets a second", many.figure("leader_packets_per_s"), noTarget)
 }

@@ -231,8 +231,6 @@ func (t *table) caption() string {
 		switch {
 		case r.Kind == results.Ideal:
 			continue
-		case r.Variant == results.Previous:
-			add(&notes, "The previous release is commit `%s`.", r.Commit)
 		case r.Kind == results.Real:
 			add(&sources, "The runs on %s real hosts are of commit `%s`.", plain(float64(r.Hosts)), r.Commit)
 		default:

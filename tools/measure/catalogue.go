@@ -76,16 +76,11 @@ func emulations() []results.Run {
 		}
 		runs = append(runs, run)
 	}
-	// besidePrevious measures this build and the previous release with the same command.
-	besidePrevious := func(name, workload, command string) {
-		add(name, "default", workload, command)
-		add(name, results.Previous, workload, command)
-	}
 	const shaped = "run w.jsonl --scale 250 --links 1"
-	besidePrevious("peak-100", "peak --hosts 100", "run w.jsonl --scale 250")
+	add("peak-100", "default", "peak --hosts 100", "run w.jsonl --scale 250")
 	for _, kind := range []string{"crowded", "habits"} {
 		workload := kind + " --hosts 32 --length 12s"
-		besidePrevious("shaped-"+kind, workload, shaped+" --headroom 0.03")
+		add("shaped-"+kind, "default", workload, shaped+" --headroom 0.03")
 		add("shaped-"+kind, "tcp", workload, shaped+" --plain-tcp cubic")
 	}
 	add("shaped-peak", "default", "peak --hosts 50", shaped+" --headroom 0.03")
@@ -93,9 +88,9 @@ func emulations() []results.Run {
 	const outside = "run w.jsonl --scale 125 --links 1 --queue 20ms --outside 2:1"
 	add("outside", "default", "lone --hosts 4", outside+" --headroom 0.03 --congestion cubic")
 	add("outside", "tcp", "lone --hosts 4", outside+" --plain-tcp cubic")
-	besidePrevious("control-2000", "", "control --agents 2000 --coflows 3000 --duration 10s")
-	besidePrevious("control-storm", "", "control --agents 2000 --coflows 3000 --duration 10s --report-every 10ms")
-	besidePrevious("control-10000", "", "control --agents 10000 --coflows 15000 --duration 8s --failover")
-	besidePrevious("link", "", "link --duration 1500ms --busy 1000 --rounds 100")
+	add("control-2000", "default", "", "control --agents 2000 --coflows 3000 --duration 10s")
+	add("control-storm", "default", "", "control --agents 2000 --coflows 3000 --duration 10s --report-every 10ms")
+	add("control-10000", "default", "", "control --agents 10000 --coflows 15000 --duration 8s --failover")
+	add("link", "default", "", "link --duration 1500ms --busy 1000 --rounds 100")
 	return runs
 }

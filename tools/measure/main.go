@@ -2,7 +2,7 @@
 // repository's root, and then run tools/docs to renew the tables.
 //
 //	go run ./tools/measure list [PATTERN]
-//	go run ./tools/measure run [-jobs N] [-binary FILE] [-previous FILE] [-commit HASH] PATTERN
+//	go run ./tools/measure run [-jobs N] [-binary FILE] [-commit HASH] PATTERN
 //	go run ./tools/measure import -commit HASH [-note TEXT] < LINES
 //	go run ./tools/measure store -name NAME -command TEXT [-variant TEXT] [-commit HASH] [-note TEXT] REPORT...
 //
@@ -79,8 +79,6 @@ func run(args []string) error {
 	jobs := flags.Int("jobs", 1, "how many runs to make at once; more than 1 suits only simulations")
 	binary := flags.String("binary", "bin/shufflefair", "the build to measure")
 	commit := flags.String("commit", checkedOut(), "the commit of that build")
-	previous := flags.String("previous", "", "a build of the previous release; without one, its runs are left out")
-	previousCommit := flags.String("previous-commit", "", "the commit of that build")
 	_ = flags.Parse(args)
 	runs, err := selected(flags.Args())
 	if err != nil {
@@ -90,18 +88,10 @@ func run(args []string) error {
 	var storing sync.Mutex
 	group.SetLimit(*jobs)
 	for _, planned := range runs {
-		measured := *binary
 		planned.Commit = *commit
-		if planned.Variant == results.Previous {
-			measured = *previous
-			planned.Commit = *previousCommit
-		}
-		if measured == "" {
-			continue
-		}
 		group.Go(func() error {
 			began := time.Now()
-			r, err := measure(planned, *binary, measured)
+			r, err := measure(planned, *binary)
 			if err != nil {
 				return fmt.Errorf("%s: %w", label(planned), err)
 			}
@@ -114,16 +104,15 @@ func run(args []string) error {
 	return group.Wait()
 }
 
-// measure makes one run. The workload always comes from the current build, so that both builds play the same file.
-// A run that fails is a result too, and is returned with the reason.
-func measure(planned results.Run, current, measured string) (results.Run, error) {
+// measure makes one run. A run that fails is a result too, and is returned with the reason.
+func measure(planned results.Run, binary string) (results.Run, error) {
 	dir, err := os.MkdirTemp("", "measure")
 	if err != nil {
 		return planned, err
 	}
 	defer os.RemoveAll(dir)
 	if planned.Workload != "" {
-		if _, err := shell(dir, current, planned.Workload); err != nil {
+		if _, err := shell(dir, binary, planned.Workload); err != nil {
 			return planned, err
 		}
 		workload, err := os.ReadFile(filepath.Join(dir, "w.jsonl"))
@@ -133,7 +122,7 @@ func measure(planned results.Run, current, measured string) (results.Run, error)
 		planned.Digest = fmt.Sprintf("%.4x", sha256.Sum256(workload))
 	}
 	// A broken promise or a void run gives an exit code as well as a report, and the report says more.
-	output, failure := shell(dir, measured, planned.Command)
+	output, failure := shell(dir, binary, planned.Command)
 	r, err := trim(output)
 	if err != nil {
 		planned.Failure = cmp.Or(failure, err).Error()
@@ -185,9 +174,11 @@ func shorten(r results.Run) results.Run {
 func importLines(args []string) error {
 	flags := flag.NewFlagSet("import", flag.ExitOnError)
 	commit := flags.String("commit", "", "the commit that was measured")
-	previousCommit := flags.String("previous-commit", "", "the commit of the previous release")
 	note := flags.String("note", "", "a sentence about the machine")
 	_ = flags.Parse(args)
+	if *commit == "" {
+		return errors.New("import needs -commit")
+	}
 	lines, err := results.Decode(os.Stdin)
 	if err != nil {
 		return err
@@ -200,12 +191,6 @@ func importLines(args []string) error {
 		}
 		planned := all[i]
 		planned.Commit = *commit
-		if r.Variant == results.Previous {
-			planned.Commit = *previousCommit
-		}
-		if planned.Commit == "" {
-			return fmt.Errorf("%s needs -commit or -previous-commit", label(planned))
-		}
 		r.Note = *note
 		if err := results.Store(".", describe(r, planned)); err != nil {
 			return err

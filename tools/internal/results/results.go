@@ -29,13 +29,10 @@ const (
 // Kinds lists every kind.
 var Kinds = []string{Simulated, Emulated, Real, Spark, Ideal}
 
-// Previous is the variant of a run that measures the previous release.
-const Previous = "previous"
-
 // A Run is one measurement, trimmed to the figures that the documents use.
 type Run struct {
 	// Name says what was measured, such as "peak-400". Variant tells apart the runs that are compared under one name:
-	// it is a policy, "tcp" for no scheduler, or Previous.
+	// it is a policy, a transport, or "tcp" for no scheduler.
 	Name    string `json:"name"`
 	Variant string `json:"variant"`
 	Seed    int    `json:"seed,omitempty"` // of the workload
