@@ -21,6 +21,8 @@ const (
 	inquiryPeriod    = time.Second
 )
 
+var errReadsHidden = errors.New("a layer above its TCP, such as Multipath or the kernel's TLS, hides what its program has read")
+
 // A membership says to which coflow a claim belongs. If it has no ticket, an agent has made the claim for a connection that
 // nobody claimed, and it belongs to a tenant's standing coflow.
 type membership struct {
@@ -247,6 +249,9 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	if c.mustReset {
 		return nil, fmt.Errorf("%w with its coflow", ErrBroken)
+	}
+	if !ticket.Coflow.Standing() && c.State().Has(clamp.ReadsHidden) {
+		return nil, obstruction{c.service.node.Self.Name, errReadsHidden}
 	}
 	core := c.service.locked.Core()
 	if !ticket.Coflow.Standing() && !core.HasRoomForMarks(ticket.Tenant) {

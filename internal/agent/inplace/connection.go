@@ -2,7 +2,6 @@ package inplace
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -19,8 +18,6 @@ const (
 	refreshPeriod = time.Second
 	// A socket that has ignored its resets for this long is destroyed.
 	resetPatience = 200 * time.Millisecond
-	// A connection that is this far ahead of its grants is not being held by the kernel.
-	escapedAfter = 16 << 20
 )
 
 // A connection is one socket on this host. The agent requests grants for what the program writes, and raises the limit on
@@ -45,11 +42,12 @@ type connection struct {
 	schedule           schedule
 	census             census
 
-	heldUntil coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
-	refreshAt coflow.Time
-	destroyAt coflow.Time // This is 0 until the first reset.
-	mustReset bool        // The coflow has ended badly, its ticket is revoked, or the tenant has too many connections.
-	escaped   bool        // The log has said that the kernel does not hold the connection.
+	heldUntil  coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
+	refreshAt  coflow.Time
+	destroyAt  coflow.Time // This is 0 until the first reset.
+	mustReset  bool        // The coflow has ended badly, its ticket is revoked, or the tenant has too many connections.
+	escaped    bool        // The connection has been counted as an escape.
+	obstructed bool        // The kernel had let it go at the last update.
 
 	// The injector's lock guards these two fields.
 	pendingInjections injection
@@ -78,6 +76,7 @@ func (c *connection) reconcile() {
 		return
 	}
 	st := c.State()
+	c.followObstacle(st)
 	for _, cl := range c.claims {
 		switch {
 		case isBroken(st) && !(cl.isJudged() && cl.Established):
@@ -276,22 +275,5 @@ func (c *connection) check() {
 		c.inject(widenSendWindow)
 		c.noteNudge(st)
 		c.stir()
-	}
-	if st.Sent.Since(c.granted) > escapedAfter && !c.escaped {
-		c.escaped = true
-		c.reportEscape(errors.New("its ACKs do not pass the interfaces in in_place.interfaces"))
-	}
-}
-
-func (c *connection) reportEscape(why error) {
-	c.service.stats.Escaped++
-	c.service.warn("a connection runs unscheduled", c, why)
-}
-
-// warn logs at most once a second, since a program can open connections without end.
-func (s *Service) warn(what string, c *connection, why error) {
-	if now := s.locked.Now(); now >= s.warnAt {
-		s.warnAt = now + time.Second
-		s.log.Warn(what, "connection", c.Tuple, "reason", why)
 	}
 }

@@ -26,6 +26,8 @@
 //	capacity.go, catchup.go            how early bytes count against the ports, and get their grants
 //	floor.go                           what an agent does while the other one is absent
 //	unclaimed.go                       connections that nobody claims
+//	locate.go                          the addresses of the cluster's hosts
+//	escapes.go                         connections that run unscheduled
 //	probe.go                           the server for other hosts' doctors
 package inplace
 
@@ -90,13 +92,12 @@ type Service struct {
 	searchAt     coflow.Time
 	warnAt       coflow.Time
 	stats        Stats
+	diagnosis    Diagnosis
 
 	running  chan struct{} // The channel is closed once the agent may grant.
 	adopted  chan struct{}
 	offers   sync.WaitGroup
 	injector injector
-
-	interfaceComplaint string // Only followInterfaces uses this field.
 }
 
 // Open loads the kernel's programs if the operator has turned them on, and else removes any that are left. If it cannot
@@ -134,6 +135,9 @@ func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
 	}
 	s.kernel = kernel
 	s.identity = kernel.Identity()
+	if dropped := kernel.Dropped(); dropped > 0 {
+		s.reportEscapes(uint64(dropped), errOtherLayout)
+	}
 	s.unclaimedState = newUnclaimedState(n.InPlace, log)
 	kernel.Intercept(n.InPlace.UnclaimedPorts.Contains)
 	log.Info("scheduling connections in place", "interfaces", n.InPlace.Interfaces, "pins", pins)
@@ -177,13 +181,11 @@ func (s *Service) Run(ctx context.Context) {
 	intercepts := len(s.node.InPlace.UnclaimedPorts) > 0
 	if intercepts {
 		s.locateHosts(ctx)
+		helpers.Go(func() { s.watchMisses(ctx) })
 	}
 	helpers.Go(func() {
-		for clock.Pause(ctx, time.Second) {
+		for clock.Pause(ctx, followPeriod) {
 			s.followInterfaces()
-			if intercepts {
-				s.locateHosts(ctx)
-			}
 		}
 	})
 	s.agent.WithLock(s.sweep)
@@ -207,18 +209,6 @@ func (s *Service) Run(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// followInterfaces logs each new kind of failure once.
-func (s *Service) followInterfaces() {
-	complaint := ""
-	if err := s.kernel.FollowInterfaces(); err != nil {
-		complaint = err.Error()
-	}
-	if complaint != "" && complaint != s.interfaceComplaint {
-		s.log.Error("cannot follow the interfaces in in_place.interfaces, so connections may run unscheduled", "error", complaint)
-	}
-	s.interfaceComplaint = complaint
 }
 
 // listen updates each connection for which the kernel wakes the agent.
@@ -276,10 +266,10 @@ func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
 	switch {
 	case errors.Is(err, clamp.ErrNoSocket):
 		return nil, fmt.Errorf("%w, or its addresses are translated on the way: %s has none from %v", ErrBroken, s.node.Self.Name, t)
-	case errors.Is(err, clamp.ErrFull):
+	case errors.Is(err, clamp.NoSlot):
 		return nil, fmt.Errorf("%w on %s: %w", ErrFull, s.node.Self.Name, err)
 	case err != nil:
-		return nil, fmt.Errorf("%w on %s: %w", ErrUnavailable, s.node.Self.Name, err)
+		return nil, obstruction{s.node.Self.Name, err}
 	}
 	s.renewHeartbeat()
 	clock.Wake(s.adopted)

@@ -63,10 +63,6 @@ func (s *Service) sweep() {
 		for _, conn := range s.kernel.FindAll() {
 			s.watch(conn)
 		}
-		if missed := s.kernel.Missed(); missed > 0 {
-			s.stats.Escaped += missed
-			s.log.Warn("unclaimed connections run unscheduled; list fewer ports in in_place.unclaimed_ports", "connections", missed, "reason", clamp.ErrFull)
-		}
 	}
 	s.renewHeartbeat()
 	for _, c := range s.wheel.advance() {

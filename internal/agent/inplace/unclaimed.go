@@ -2,20 +2,14 @@ package inplace
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math"
-	"net"
 	"net/netip"
 	"os/user"
-	"slices"
 	"strconv"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -36,13 +30,8 @@ const (
 	intercepted
 )
 
-const (
-	// A connection runs at the floor if the other host's agent has not taken it up after this long.
-	overdueAfter = 100 * time.Millisecond
-	// The hosts' DNS names are looked up again after this long.
-	relocatePeriod = 10 * time.Minute
-	lookUpTimeout  = 2 * time.Second
-)
+// A connection runs at the floor if the other host's agent has not taken it up after this long.
+const overdueAfter = 100 * time.Millisecond
 
 // noTenant stands in for a default tenant that has been removed, or of which this agent has not heard. The registry never
 // reaches its number, so no agent takes it for revoked. It has the least weight, so as to take no tenant's share.
@@ -53,11 +42,7 @@ type unclaimedState struct {
 	tenants  map[uint32]string // The key is a Unix user.
 	hosts    map[netip.Addr]coflow.Host
 	advances map[coflow.Tenant]*tenantAdvance
-
-	// Only locateHosts uses these three fields.
-	located   []wire.HostEntry
-	names     map[string][]netip.Addr
-	relocated time.Time
+	locator  locator
 }
 
 func newUnclaimedState(p config.InPlace, log *slog.Logger) unclaimedState {
@@ -75,75 +60,6 @@ func newUnclaimedState(p config.InPlace, log *slog.Logger) unclaimedState {
 		c.tenants[uint32(number)] = tenant
 	}
 	return c
-}
-
-// locateHosts brings the addresses of the cluster's hosts up to date. It must not be called with the agent's lock.
-func (s *Service) locateHosts(ctx context.Context) {
-	entries := s.agent.Hosts()
-	if time.Since(s.relocated) >= relocatePeriod {
-		s.relocated = time.Now()
-		s.located = nil
-	}
-	if len(entries) == 0 || len(s.located) == len(entries) && &s.located[0] == &entries[0] {
-		return
-	}
-	var servers []string // These are where agents and coordinators listen, the agents first.
-	for _, entry := range entries {
-		servers = append(servers, entry.Address)
-	}
-	for _, c := range s.node.Coordinators {
-		servers = append(servers, c.API, c.Raft, c.Agents)
-	}
-	found := s.lookUp(ctx, servers)
-	hosts := map[netip.Addr]coflow.Host{}
-	var exempt []netip.AddrPort
-	s.located = entries
-	s.names = map[string][]netip.Addr{}
-	for i, server := range servers {
-		s.names[server] = found[i]
-		_, service, _ := net.SplitHostPort(server)
-		port, _ := strconv.ParseUint(service, 10, 16)
-		for _, address := range found[i] {
-			if i < len(entries) {
-				hosts[address.Unmap()] = entries[i].Host
-			}
-			if port != 0 && s.node.InPlace.UnclaimedPorts.Contains(uint16(port)) {
-				exempt = append(exempt, netip.AddrPortFrom(address, uint16(port)))
-			}
-		}
-	}
-	s.agent.WithLock(func() { s.hosts = hosts })
-	err := s.kernel.SetCluster(slices.Collect(maps.Keys(hosts)), exempt)
-	if err != nil {
-		s.located = nil
-		s.log.Warn("cannot tell the kernel of the hosts, so unclaimed connections may run unscheduled", "error", err)
-	}
-}
-
-// lookUp returns each server's addresses. It keeps those that it knew, unless they are due and it finds newer ones.
-func (s *Service) lookUp(ctx context.Context, servers []string) [][]netip.Addr {
-	found := make([][]netip.Addr, len(servers))
-	var lookUps errgroup.Group
-	lookUps.SetLimit(32)
-	for i, server := range servers {
-		found[i] = s.names[server]
-		if machine, _, _ := net.SplitHostPort(server); machine != "" && (found[i] == nil || s.located == nil) {
-			lookUps.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
-				defer cancel()
-				addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", machine)
-				if err == nil {
-					found[i] = addresses
-				}
-				return err
-			})
-		}
-	}
-	err := lookUps.Wait()
-	if err != nil && ctx.Err() == nil {
-		s.log.Warn("cannot find a host's address, so unclaimed connections to it may run unscheduled", "error", err)
-	}
-	return found
 }
 
 // takeOverIntercepted starts from the state in which the kernel has left a connection that it intercepted.
@@ -167,13 +83,13 @@ func (c *connection) claimForUser() {
 	tenant, known := c.tenantOfUser()
 	if !known {
 		tenant = noTenant
-		s.warn("a connection has no tenant, and so no share", c, fmt.Errorf("this agent knows of no tenant %q", s.node.InPlace.DefaultTenant))
+		s.warn("a connection has no tenant, and so no share", c.Tuple, fmt.Errorf("this agent knows of no tenant %q", s.node.InPlace.DefaultTenant))
 	}
 	t := claimTerms{membership: membership{Tenant: tenant.Tenant, Weight: tenant.Weight}, Serial: c.nextSerial(), Peer: peer, Ours: true, User: c.User()}
 	_, err := c.begin(t, coflow.StandingTicket(tenant.Tenant, tenant.Weight))
 	if err != nil { // Letting it run would reward the tenant for having too many.
 		c.mustReset = true
-		s.warn("reset a connection that cannot be scheduled", c, err)
+		s.warn("reset a connection that cannot be scheduled", c.Tuple, err)
 		return
 	}
 	s.stats.Unclaimed++
@@ -218,5 +134,10 @@ func (cl *claim) failedUnclaimed(err error) {
 		cl.abort(refused)
 		c.interception = notIntercepted
 		c.reportEscape(refused)
+		if !missing {
+			c.service.noteCause(1, refused)
+		} else if !c.State().Has(clamp.FinSeen) {
+			c.service.noteCause(1, errNoPeerSocket)
+		}
 	}
 }

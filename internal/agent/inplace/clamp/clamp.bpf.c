@@ -4,25 +4,13 @@
 //
 // These programs lower the TCP window in the ACKs of chosen connections, and hold back the segments that pass a limit all
 // the same. They queue and copy nothing.
-// layout.go mirrors the structures, and says what each field means.
 
-#include <stdbool.h>
-#include <stddef.h>
-#include <linux/bpf.h>
-#include <linux/if_ether.h>
-#include <linux/in.h>
-#include <linux/ip.h>
-#include <linux/ipv6.h>
-#include <bpf/bpf_core_read.h>
-#include <bpf/bpf_endian.h>
-#include <bpf/bpf_helpers.h>
+#include "holdable.h"
+#include "path.h"
 
-#define MAX_CONNS 32768
 #define STRIDE 12289 // It is odd, and scatters the slots that are taken one after another.
 #define NEXT_PROGRAM -1 // TCX_NEXT, which leaves the packet to whatever else is attached.
 #define REFUSE 2 // TCX_DROP. TCP learns of that at once, and keeps the segment as unsent.
-
-#define WANTS_ERRORS (1ul << 9 | 1ul << 26) // INET_FLAGS_RECVERR and INET_FLAGS_RECVERR6
 
 #define MILLISECOND 1000000ull
 #define SECOND (1000 * MILLISECOND)
@@ -31,281 +19,7 @@
 #define ANSWER_PERIOD (100 * MILLISECOND) // This is shorter than the time between two of TCP's probes.
 #define LEAST_STANDING 4096 // This lets a small request out whole.
 #define HOP_LIMIT 64
-#define CHUNK 256 // A checksum is taken over so many bytes at a time.
 #define TRICKLE 16384 // This many bytes a second may pass a limit on receiving.
-
-enum mode { WATCHED, SENDING, BOTH_WAYS };
-enum event { FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16 };
-enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
-enum held { HELD_BYTES = 1, HELD_ACK = 2 };
-
-struct tuple {
-	__u32 local[4], peer[4];
-	__be16 local_port, peer_port;
-};
-
-struct window {
-	__u64 floor_paid_at, paid_until;
-	__u32 limit, scale, last_ack, held;
-};
-
-struct slot {
-	__u64 ack_and_edge;
-	struct window out, in;
-	__u32 written, sent, peer_seq, read;
-	__u32 events, mode, standing, requested, armed;
-	__u32 taken, user;
-	struct tuple tuple;
-	__u32 generation, receive_window, mss, unused;
-	__u64 acked_total, received_total;
-	__u64 memo[3];
-};
-
-// A tag ties a socket to its slot. Addresses could not, since another connection may have them once this one is gone.
-struct tag {
-	__u32 number, generation;
-};
-
-struct endpoint {
-	__u32 address[4];
-	__be16 port;
-	__u16 unused;
-};
-
-struct heartbeat {
-	__u64 expires, floor, missed;
-	__u32 connections, next_slot;
-	__u64 ports[65536 / 64];
-};
-
-struct socket_info {
-	struct tuple tuple;
-	__u32 found, rcv_nxt, snd_una, backoff;
-};
-
-struct {
-	__uint(type, BPF_MAP_TYPE_HASH);
-	__uint(max_entries, MAX_CONNS);
-	__type(key, struct tuple);
-	__type(value, __u32);
-} slot_numbers SEC(".maps");
-
-struct {
-	__uint(type, BPF_MAP_TYPE_ARRAY);
-	__uint(map_flags, BPF_F_MMAPABLE);
-	__uint(max_entries, MAX_CONNS);
-	__type(key, __u32);
-	__type(value, struct slot);
-} slots SEC(".maps");
-
-struct {
-	__uint(type, BPF_MAP_TYPE_ARRAY);
-	__uint(map_flags, BPF_F_MMAPABLE);
-	__uint(max_entries, 1);
-	__type(key, __u32);
-	__type(value, struct heartbeat);
-} heartbeat SEC(".maps");
-
-struct {
-	__uint(type, BPF_MAP_TYPE_SK_STORAGE);
-	__uint(map_flags, BPF_F_NO_PREALLOC);
-	__type(key, int);
-	__type(value, struct tag);
-} tags SEC(".maps");
-
-// An address with port 0 is a host of the cluster. One with a port is where an agent or a coordinator listens.
-struct {
-	__uint(type, BPF_MAP_TYPE_HASH);
-	__uint(map_flags, BPF_F_NO_PREALLOC);
-	__uint(max_entries, 1 << 17);
-	__type(key, struct endpoint);
-	__type(value, __u8);
-} cluster SEC(".maps");
-
-// An armed slot puts its number here once, so there is room for all of them.
-struct {
-	__uint(type, BPF_MAP_TYPE_RINGBUF);
-	__uint(max_entries, 32 * MAX_CONNS);
-} wakeups SEC(".maps");
-
-// No program reads the notes. They are here so that they last exactly as long as the slots do.
-struct {
-	__uint(type, BPF_MAP_TYPE_HASH);
-	__uint(map_flags, BPF_F_NO_PREALLOC);
-	__uint(max_entries, 4 * MAX_CONNS);
-	__type(key, __u32);
-	__type(value, char[896]);
-} notes SEC(".maps");
-
-// The loader finds these fields in the running kernel by name.
-struct sock_common {
-	volatile __u8 skc_state;
-} __attribute__((preserve_access_index));
-
-struct sock {
-	struct sock_common __sk_common;
-	struct {
-		__u32 val;
-	} sk_uid;
-} __attribute__((preserve_access_index));
-
-struct inet_sock {
-	unsigned long inet_flags;
-} __attribute__((preserve_access_index));
-
-struct inet_connection_sock {
-	__u8 icsk_retransmits, icsk_backoff;
-} __attribute__((preserve_access_index));
-
-struct tcp_options_received {
-	__u16 snd_wscale : 4, rcv_wscale : 4;
-	__u16 mss_clamp;
-} __attribute__((preserve_access_index));
-
-struct tcp_sock {
-	__u32 snd_una, snd_nxt, snd_wnd, write_seq, rcv_nxt, rcv_wnd, copied_seq;
-	__u64 bytes_acked, bytes_received;
-	__u16 advmss;
-	struct tcp_options_received rx_opt;
-} __attribute__((preserve_access_index));
-
-enum { FIN = 1, SYN = 2, RST = 4, ACK = 16 };
-
-struct tcp_header {
-	__be16 source, dest;
-	__be32 seq, ack;
-	__u8 words, flags;
-	__be16 window, check, urgent;
-};
-
-struct segment {
-	struct tuple tuple;
-	struct tcp_header tcp;
-	__u32 tcp_offset, tcp_length, end_seq;
-};
-
-static __always_inline bool after(__u32 a, __u32 b) { return (__s32)(a - b) > 0; }
-
-static __always_inline __u32 later(__u32 a, __u32 b) { return after(a, b) ? a : b; }
-
-// advance moves a sequence number forwards only, although several cores may hold packets of one connection.
-static __always_inline void advance(__u32 *seq, __u32 to)
-{
-	for (int try = 0; try < 4; try++) {
-		__u32 was = *(volatile __u32 *)seq;
-		if (!after(to, was) || __sync_val_compare_and_swap(seq, was, to) == was)
-			return;
-	}
-}
-
-// parse reads a TCP segment's headers, and gives an IPv4 address its mapped IPv6 form.
-static __always_inline bool parse(struct __sk_buff *skb, __u32 link_header, bool incoming, struct segment *s)
-{
-	__u32 *source = incoming ? s->tuple.peer : s->tuple.local;
-	__u32 *dest = incoming ? s->tuple.local : s->tuple.peer;
-	__u32 end = skb->len; // A packet over 64 KB has no length in its IP header.
-
-	if (skb->protocol == bpf_htons(ETH_P_IP)) {
-		struct iphdr ip;
-		if (bpf_skb_load_bytes(skb, link_header, &ip, sizeof ip) || ip.protocol != IPPROTO_TCP || ip.frag_off & bpf_htons(0x1fff))
-			return false;
-		source[2] = dest[2] = bpf_htonl(0xffff);
-		source[3] = ip.saddr;
-		dest[3] = ip.daddr;
-		s->tcp_offset = link_header + 4 * ip.ihl;
-		if (ip.tot_len)
-			end = link_header + bpf_ntohs(ip.tot_len);
-	} else if (skb->protocol == bpf_htons(ETH_P_IPV6)) {
-		struct ipv6hdr ip;
-		if (bpf_skb_load_bytes(skb, link_header, &ip, sizeof ip))
-			return false;
-		__builtin_memcpy(source, &ip.saddr, 16);
-		__builtin_memcpy(dest, &ip.daddr, 16);
-		s->tcp_offset = link_header + sizeof ip;
-		if (ip.payload_len)
-			end = s->tcp_offset + bpf_ntohs(ip.payload_len);
-		struct ipv6_opt_hdr options = {.nexthdr = ip.nexthdr};
-		if (ip.nexthdr == IPPROTO_HOPOPTS && !bpf_skb_load_bytes(skb, s->tcp_offset, &options, sizeof options))
-			s->tcp_offset += 8 * (options.hdrlen + 1);
-		if (options.nexthdr != IPPROTO_TCP)
-			return false;
-	} else {
-		return false;
-	}
-	if (bpf_skb_load_bytes(skb, s->tcp_offset, &s->tcp, sizeof s->tcp))
-		return false;
-	s->tuple.local_port = incoming ? s->tcp.dest : s->tcp.source;
-	s->tuple.peer_port = incoming ? s->tcp.source : s->tcp.dest;
-	s->tcp_length = end - s->tcp_offset;
-	s->end_seq = bpf_ntohl(s->tcp.seq) + s->tcp_length - 4 * (s->tcp.words >> 4) + (s->tcp.flags & FIN);
-	return true;
-}
-
-// find_slot ignores a slot whose socket is gone, since its addresses may now be another connection's.
-static __always_inline struct slot *find_slot(struct tuple *t, __u32 *number)
-{
-	__u32 *found = bpf_map_lookup_elem(&slot_numbers, t);
-	if (!found)
-		return NULL;
-	*number = *found;
-	struct slot *slot = bpf_map_lookup_elem(&slots, number);
-	return slot && !(slot->events & GONE) ? slot : NULL;
-}
-
-// find_socket returns a socket with just those addresses, which the caller must release.
-static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struct tuple *t, bool connecting)
-{
-	struct bpf_sock_tuple key = {};
-	struct bpf_sock *sk;
-
-	if (!t->local[0] && !t->local[1] && t->local[2] == bpf_htonl(0xffff)) {
-		key.ipv4.saddr = t->peer[3];
-		key.ipv4.daddr = t->local[3];
-		key.ipv4.sport = t->peer_port;
-		key.ipv4.dport = t->local_port;
-		sk = bpf_sk_lookup_tcp(skb, &key, sizeof key.ipv4, BPF_F_CURRENT_NETNS, 0);
-	} else {
-		__builtin_memcpy(key.ipv6.saddr, t->peer, 16);
-		__builtin_memcpy(key.ipv6.daddr, t->local, 16);
-		key.ipv6.sport = t->peer_port;
-		key.ipv6.dport = t->local_port;
-		sk = bpf_sk_lookup_tcp(skb, &key, sizeof key.ipv6, BPF_F_CURRENT_NETNS, 0);
-	}
-	if (sk && (sk->state == BPF_TCP_LISTEN || (sk->state == BPF_TCP_SYN_SENT) != connecting)) {
-		bpf_sk_release(sk);
-		return NULL;
-	}
-	return sk;
-}
-
-static __always_inline bool is_shut_for_writing(__u32 state)
-{
-	return 1 << state & (1 << BPF_TCP_FIN_WAIT1 | 1 << BPF_TCP_FIN_WAIT2 | 1 << BPF_TCP_CLOSING | 1 << BPF_TCP_LAST_ACK);
-}
-
-static __always_inline bool is_shut_for_reading(__u32 state)
-{
-	return 1 << state & (1 << BPF_TCP_CLOSE_WAIT | 1 << BPF_TCP_CLOSING | 1 << BPF_TCP_LAST_ACK);
-}
-
-// record_program notes how far the socket's program has written and read. A FIN is not a byte of its own.
-static __always_inline void record_program(struct slot *slot, struct tcp_sock *tp, __u32 write_seq, __u32 state)
-{
-	advance(&slot->written, write_seq - is_shut_for_writing(state));
-	advance(&slot->read, tp->copied_seq);
-	slot->acked_total = tp->bytes_acked;
-	slot->received_total = tp->bytes_received;
-}
-
-// record_unlocked is record_program for a socket that another core may be changing.
-static __always_inline void record_unlocked(struct slot *slot, struct tcp_sock *tp, struct bpf_sock *sk)
-{
-	// A shutdown changes the state first and write_seq second, so they are read in the other order.
-	__u32 write_seq = *(volatile __u32 *)&tp->write_seq;
-	__u32 state = *(volatile __u32 *)&sk->state;
-	if (state != BPF_TCP_CLOSE)
-		record_program(slot, tp, write_seq, state);
-}
 
 // measure notes what the handshake has settled. It takes the largest segment that both ends allow, because TCP starts
 // with smaller ones where the MTU is very large.
@@ -316,29 +30,6 @@ static __always_inline void measure(struct slot *slot, struct tcp_sock *tp)
 	slot->mss = tp->advmss < tp->rx_opt.mss_clamp ? tp->advmss : tp->rx_opt.mss_clamp;
 	__u32 segment = slot->mss + (1 << (slot->out.scale > slot->in.scale ? slot->out.scale : slot->in.scale));
 	slot->standing = segment > LEAST_STANDING ? segment : LEAST_STANDING;
-}
-
-// record_ack keeps the newest ACK. The swap is also a barrier: either this ACK meets the agent's new limit, or the
-// agent finds this ACK and repeats it.
-static __always_inline void record_ack(struct slot *slot, __u32 ack, __u32 edge)
-{
-	for (int try = 0; try < 4; try++) {
-		__u64 was = *(volatile __u64 *)&slot->ack_and_edge;
-		__u32 was_ack = was;
-		if (after(was_ack, ack))
-			return;
-		__u64 widest = was_ack == ack ? later(edge, was >> 32) : edge;
-		if (__sync_val_compare_and_swap(&slot->ack_and_edge, was, widest << 32 | ack) == was)
-			return;
-	}
-}
-
-static __always_inline void wake_agent(struct slot *slot, __u32 number, __u32 events)
-{
-	if (events)
-		__sync_fetch_and_or(&slot->events, events);
-	if ((events || after(slot->written, slot->requested)) && slot->armed && __sync_lock_test_and_set(&slot->armed, 0))
-		bpf_ringbuf_output(&wakeups, &number, sizeof number, 0);
 }
 
 // pay_floor raises a limit in the agent's stead. A connection that waits sends only a probe every 200 ms, so it is
@@ -419,42 +110,6 @@ static __always_inline bool is_held(struct segment *s, struct slot *slot)
 	return after(end, slot->sent) && after(end, *(volatile __u32 *)&slot->out.limit);
 }
 
-static __always_inline struct heartbeat *find_heartbeat(void)
-{
-	__u32 only = 0;
-	return bpf_map_lookup_elem(&heartbeat, &only);
-}
-
-static __always_inline __u16 fold(__u64 sum)
-{
-	for (int round = 0; round < 4; round++)
-		sum = (sum >> 16) + (sum & 0xffff);
-	return sum;
-}
-
-// is_intact checks a segment's checksum, which TCP has yet to do, unless the card or the kernel vouches for it.
-static __always_inline bool is_intact(struct __sk_buff *skb, struct segment *s)
-{
-	if (skb->gso_size || bpf_csum_level(skb, BPF_CSUM_LEVEL_QUERY) >= 0)
-		return true;
-	__u64 sum = bpf_htonl(IPPROTO_TCP + s->tcp_length);
-	for (int word = 0; word < 4; word++) // The prefix of a mapped address adds nothing to such a sum.
-		sum += (__u64)s->tuple.local[word] + s->tuple.peer[word];
-	if (s->tcp.check == fold(sum)) // It has crossed no wire, so its checksum was never completed.
-		return true;
-	for (__u32 done = 0; done < 65536; done += CHUNK) {
-		__be32 chunk[CHUNK / 4] = {};
-		__s64 length = (__s64)s->tcp_length - done;
-		barrier_var(length); // The verifier must see the bounds on the very number that is passed.
-		if (length <= 0)
-			break;
-		if (bpf_skb_load_bytes(skb, s->tcp_offset + done, chunk, length < CHUNK ? length : CHUNK))
-			return false;
-		sum += (__u32)bpf_csum_diff(NULL, 0, chunk, CHUNK, 0);
-	}
-	return fold(sum) == 0xffff;
-}
-
 // is_plausible applies TCP's own tests, so that a forged segment cannot come back as one that the agent repeats.
 static __always_inline bool is_plausible(struct segment *s, struct slot *slot, struct tcp_sock *tp)
 {
@@ -508,7 +163,6 @@ static __always_inline struct slot *take_slot(struct heartbeat *agent, __u32 *nu
 		if (slot && !__sync_val_compare_and_swap(&slot->taken, 0, 1))
 			return slot;
 	}
-	__sync_fetch_and_add(&agent->missed, 1);
 	return NULL;
 }
 
@@ -522,33 +176,21 @@ static __always_inline bool tag_socket(struct bpf_sock *sk, struct slot *slot, _
 	return true;
 }
 
-// is_listed reports whether connections to a server must be scheduled. The cluster's own links never are.
-static __always_inline bool is_listed(struct heartbeat *agent, struct tuple *t)
-{
-	__u16 port = bpf_ntohs(t->peer_port);
-	if (!(agent->ports[port / 64] >> port % 64 & 1))
-		return false;
-	struct endpoint server = {};
-	__builtin_memcpy(server.address, t->peer, sizeof server.address);
-	if (!bpf_map_lookup_elem(&cluster, &server))
-		return false;
-	server.port = t->peer_port;
-	return !bpf_map_lookup_elem(&cluster, &server);
-}
-
 // intercept gives a slot to a connection that this host is opening to a listed port, before it can move a byte. Its windows
 // stay shut until the agent has seen it, or a program could do its work in connections that are too short to be seen.
+// check_connected reports those that it leaves alone.
 static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 {
 	struct heartbeat *agent = find_heartbeat();
-	if (!agent || !is_listed(agent, &s->tuple))
+	if (!agent || classify_server(agent, &s->tuple) != LISTED_SERVER || obstacle_in_segment(skb, s))
 		return;
 	struct bpf_sock *sk = find_socket(skb, &s->tuple, true);
 	if (!sk)
 		return;
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
 	__u32 ack = bpf_ntohl(s->tcp.ack);
-	bool answers = tp && after(ack, tp->snd_una) && !after(ack, tp->write_seq);
+	__u32 interface = skb->ifindex;
+	bool answers = tp && after(ack, tp->snd_una) && !after(ack, tp->write_seq) && !obstacle_now(tp, &interface);
 	__u32 user = tp ? ((struct sock *)tp)->sk_uid.val : 0;
 	__u32 number;
 	struct slot *earlier = answers ? find_slot(&s->tuple, &number) : NULL;
@@ -556,12 +198,13 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 		wake_agent(earlier, number, GONE | ABANDONED);
 	struct slot *slot = answers ? take_slot(agent, &number) : NULL;
 	bool tagged = slot && tag_socket(sk, slot, number);
+	if (answers && !tagged)
+		report_early(agent, sk, &s->tuple, NO_SLOT);
 	bpf_sk_release(sk);
 	if (!slot)
 		return;
 	if (!tagged) {
 		slot->taken = 0;
-		__sync_fetch_and_add(&agent->missed, 1);
 		return;
 	}
 
@@ -576,7 +219,8 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	slot->written = slot->sent = slot->requested = ack;
 	slot->peer_seq = slot->read = peer_seq;
 	slot->events = slot->standing = 0;
-	slot->receive_window = 0;
+	slot->receive_window = slot->obstacle = slot->bypassed = 0;
+	slot->interface = interface;
 	slot->acked_total = slot->received_total = 0;
 	slot->mode = BOTH_WAYS;
 	slot->armed = 1;
@@ -606,8 +250,10 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	bool is_ack = (s.tcp.flags & (SYN | RST | ACK)) == ACK;
 	__u32 ack = bpf_ntohl(s.tcp.ack);
 	__u32 events = 0;
-	if (tp)
+	if (tp) {
 		record_unlocked(slot, tp, sk);
+		notice_signature(skb, &s, slot, tp);
+	}
 	if (tp && is_ack && is_plausible(&s, slot, tp) && is_intact(skb, &s)) {
 		if (slot->receive_window == WINDOW_REOPENED && after(s.end_seq, slot->peer_seq))
 			slot->receive_window = WINDOW_OPEN;
@@ -617,7 +263,7 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	}
 	bpf_sk_release(sk);
 
-	if (is_ack && slot->mode != WATCHED) {
+	if (is_ack && is_limited(slot)) {
 		__u64 now = bpf_ktime_get_ns();
 		pay_floor(&slot->out, slot->ack_and_edge, slot, agent, now);
 		clamp_sending(skb, &s, slot);
@@ -631,7 +277,13 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 {
 	struct segment s = {};
 	__u32 number;
-	struct slot *slot = parse(skb, link_header, false, &s) ? find_slot(&s.tuple, &number) : NULL;
+	if (!parse(skb, link_header, false, &s))
+		return NEXT_PROGRAM;
+	if ((s.tcp.flags & (SYN | RST | ACK)) == SYN) {
+		check_syn(skb, &s.tuple);
+		return NEXT_PROGRAM;
+	}
+	struct slot *slot = find_slot(&s.tuple, &number);
 	struct heartbeat *agent = slot ? find_heartbeat() : NULL;
 	if (!slot || !agent || s.tcp.flags & (SYN | RST))
 		return NEXT_PROGRAM;
@@ -641,6 +293,10 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 	if (!sk || !tp || sk->state == BPF_TCP_LISTEN) // A listener answers for a socket that has just ended.
 		return NEXT_PROGRAM;
 	record_unlocked(slot, tp, sk);
+	notice_signature(skb, &s, slot, tp);
+	slot->interface = skb->ifindex;
+	if (slot->bypassed <= BYPASS_TOLERANCE || slot->obstacle) // Otherwise the agent has yet to hear of it.
+		slot->bypassed = 0;
 	__u32 events = 0;
 	if (!slot->standing) {
 		measure(slot, tp);
@@ -653,7 +309,7 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 
 	__u32 ack = bpf_ntohl(s.tcp.ack);
 	__u64 now = bpf_ktime_get_ns();
-	if (slot->mode != WATCHED && is_held(&s, slot)) {
+	if (is_limited(slot) && is_held(&s, slot)) {
 		pay_floor(&slot->out, slot->sent, slot, agent, now);
 		if (is_held(&s, slot)) {
 			__sync_fetch_and_or(&slot->out.held, ack == slot->in.last_ack ? HELD_BYTES : HELD_BYTES | HELD_ACK);
@@ -670,7 +326,7 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 		events |= FIN_SENT;
 	if (slot->out.held & HELD_ACK)
 		__sync_fetch_and_and(&slot->out.held, ~HELD_ACK);
-	if (slot->mode == BOTH_WAYS || (slot->mode == SENDING && now > agent->expires)) {
+	if (is_limited(slot) && (slot->mode == BOTH_WAYS || now > agent->expires)) {
 		pay_floor(&slot->in, ack, slot, agent, now);
 		clamp_receiving(skb, &s, &slot->in, now);
 	} else {
@@ -691,20 +347,14 @@ SEC("tc") int on_egress_ip(struct __sk_buff *skb) { return egress(skb, 0); }
 // No packet tells how a connection has ended for its program, and no lookup finds the socket afterwards. So the next
 // three programs run on TCP's tracepoints.
 
-static __always_inline struct slot *slot_of(struct sock *sk, __u32 *number)
-{
-	struct tag *tag = bpf_sk_storage_get(&tags, sk, NULL, 0);
-	if (!tag)
-		return NULL;
-	*number = tag->number;
-	struct slot *slot = bpf_map_lookup_elem(&slots, number);
-	return slot && slot->generation == tag->generation && !(slot->events & ABANDONED) ? slot : NULL;
-}
-
 SEC("tp_btf/inet_sock_set_state") int on_state(__u64 *arguments)
 {
 	struct sock *sk = (void *)arguments[0];
 	__u32 from = arguments[1], to = arguments[2], number;
+	if (from == BPF_TCP_SYN_SENT && to == BPF_TCP_ESTABLISHED) {
+		check_connected(sk);
+		return 0;
+	}
 	struct slot *slot = from == BPF_TCP_CLOSE || to == BPF_TCP_CLOSE ? slot_of(sk, &number) : NULL;
 	struct tcp_sock *tp = slot ? bpf_skc_to_tcp_sock(sk) : NULL;
 	if (!slot || !tp)
@@ -714,8 +364,8 @@ SEC("tp_btf/inet_sock_set_state") int on_state(__u64 *arguments)
 		return 0;
 	}
 	record_program(slot, tp, tp->write_seq, from);
-	advance(&slot->peer_seq, tp->rcv_nxt);
-	wake_agent(slot, number, GONE);
+	review_obstacle(slot, tp);
+	wake_agent(slot, number, is_shut_for_writing(from) && tp->snd_nxt == tp->write_seq ? GONE | FIN_SENT : GONE);
 	return 0;
 }
 
@@ -750,7 +400,7 @@ static __noinline void describe(struct socket_info *info, struct tcp_sock *tp)
 	info->rcv_nxt = tp->rcv_nxt;
 	info->snd_una = tp->snd_una;
 	struct inet_connection_sock *icsk = (void *)tp;
-	if (icsk->icsk_retransmits && !(((struct inet_sock *)tp)->inet_flags & WANTS_ERRORS))
+	if (icsk->icsk_retransmits && !wants_errors((void *)tp))
 		info->backoff = icsk->icsk_backoff;
 }
 
@@ -782,12 +432,12 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 		}
 		record_unlocked(slot, tp, sk);
 		record_ack(slot, ack, ack + tp->snd_wnd);
-		advance(&slot->sent, tp->snd_nxt);
-		advance(&slot->peer_seq, tp->rcv_nxt);
-		if (is_new && is_shut_for_writing(state) && after(slot->sent, slot->written))
+		if (is_new)
+			slot->obstacle = obstacle_to_adoption(tp, &slot->interface);
+		else
+			review_obstacle(slot, tp);
+		if (state == BPF_TCP_FIN_WAIT2 || (is_new && is_shut_for_writing(state) && after(slot->sent, slot->written)))
 			__sync_fetch_and_or(&slot->events, FIN_SENT);
-		if (is_shut_for_reading(state))
-			__sync_fetch_and_or(&slot->events, FIN_SEEN);
 		if (!is_new || tag_socket(sk, slot, number))
 			describe(&info, tp);
 	}

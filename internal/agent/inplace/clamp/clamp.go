@@ -15,14 +15,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -38,15 +35,14 @@ var object []byte
 
 // A Kernel is the loaded programs. Its user calls it from one goroutine at a time, except where a method says otherwise.
 type Kernel struct {
-	pins      string
-	devices   []*device
+	pins string
+	path
+	dropped   int // See Dropped.
 	loaded    *ebpf.Collection
 	mappings  [][]byte
 	slots     []slot
 	heartbeat *heartbeat
-	known     []bool                 // These slots have a Conn.
-	addresses map[netip.Addr]*device // These were the interfaces' addresses when one was last missing.
-	detached  bool                   // An interface has been made again, and lacks its programs.
+	known     []bool // These slots have a Conn.
 	ring      *ringbuf.Reader
 	ringFile  *os.File
 }
@@ -58,19 +54,11 @@ func Open(pins string, interfaces []string) (*Kernel, error) {
 		return nil, errors.New("the agent needs Linux")
 	}
 	k := &Kernel{pins: pins}
-	for _, name := range interfaces {
-		found, err := net.InterfaceByName(name)
-		if err != nil {
-			return nil, fmt.Errorf("there is no interface %q: `ip link` lists them", name)
-		}
-		if len(found.HardwareAddr) != macLength && !carriesBareIP(*found) {
-			return nil, fmt.Errorf("%s is neither an Ethernet interface nor an IP tunnel", name)
-		}
-		d := &device{name: name}
-		d.latest.Store(found)
-		k.devices = append(k.devices, d)
+	err := k.findDevices(interfaces)
+	if err != nil {
+		return nil, err
 	}
-	err := k.load()
+	err = k.load()
 	if err == nil {
 		err = k.attach()
 	}
@@ -84,45 +72,6 @@ func Open(pins string, interfaces []string) (*Kernel, error) {
 	return k, nil
 }
 
-// A device is one of the attached interfaces. Its address can change, as a bond's does when it fails over, and so can
-// its index, if it is deleted and made again.
-type device struct {
-	name   string
-	latest atomic.Pointer[net.Interface]
-}
-
-// now returns an interface with index 0 for a nil device.
-func (d *device) now() net.Interface {
-	if d == nil {
-		return net.Interface{}
-	}
-	return *d.latest.Load()
-}
-
-// FollowInterfaces takes in what has changed about the interfaces. It may run beside other calls.
-func (k *Kernel) FollowInterfaces() error {
-	all, err := net.Interfaces()
-	if err != nil {
-		return err
-	}
-	for _, d := range k.devices {
-		i := slices.IndexFunc(all, func(found net.Interface) bool { return found.Name == d.name })
-		if i >= 0 && d.latest.Swap(&all[i]).Index != all[i].Index {
-			k.detached = true
-		}
-	}
-	if k.detached {
-		err = k.attach()
-		k.detached = err != nil
-	}
-	return err
-}
-
-// carriesBareIP reports whether an interface's packets have no link-layer header.
-func carriesBareIP(device net.Interface) bool {
-	return len(device.HardwareAddr) == 0 && device.Flags&net.FlagLoopback == 0
-}
-
 func explain(err error) error {
 	switch {
 	case errors.Is(err, unix.EPERM):
@@ -131,8 +80,6 @@ func explain(err error) error {
 		return fmt.Errorf("check that the agent has CAP_PERFMON, and owns the directory of its pins: %w", err)
 	case errors.Is(err, ebpf.ErrNotSupported):
 		return fmt.Errorf("the agent needs Linux 6.6 or later, built with BTF and CONFIG_BPF_EVENTS: %w", err)
-	case errors.Is(err, ebpf.ErrMapIncompatible):
-		return fmt.Errorf("another release left its maps behind; run `shufflefair in-place remove`: %w", err)
 	}
 	return err
 }
@@ -151,11 +98,10 @@ func (k *Kernel) load() error {
 	}
 	k.loaded = k.inherit(spec)
 	if k.loaded == nil {
-		k.loaded, err = ebpf.NewCollectionWithOptions(spec, ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: k.pins}})
+		err = k.loadAfresh(spec)
 		if err != nil {
 			return err
 		}
-		k.pinPrograms()
 	}
 	k.slots, err = share[slot](k, "slots")
 	if err != nil {
@@ -166,6 +112,10 @@ func (k *Kernel) load() error {
 		return err
 	}
 	k.heartbeat = &heartbeats[0]
+	k.heartbeat.Namespace, err = namespaceCookie()
+	if err != nil {
+		return err
+	}
 	k.known = make([]bool, len(k.slots))
 	return k.openRing()
 }
@@ -196,27 +146,6 @@ func (k *Kernel) openRing() (err error) {
 	err = unix.SetNonblock(fd, true)
 	k.ringFile = os.NewFile(uintptr(fd), "wakeups")
 	return err
-}
-
-// attach replaces a predecessor's programs in their links, so that no packet passes between the two.
-func (k *Kernel) attach() error {
-	hooks := map[string]ebpf.AttachType{"on_ingress": ebpf.AttachTCXIngress, "on_egress": ebpf.AttachTCXEgress}
-	var wanted []string
-	for _, d := range k.devices {
-		device := d.now()
-		for name, hook := range hooks {
-			if carriesBareIP(device) {
-				name += "_ip"
-			}
-			path := filepath.Join(k.pins, fmt.Sprintf("%s%s_%d", linkPrefix, name, device.Index))
-			wanted = append(wanted, path)
-			err := keepAttached(path, link.TCXOptions{Interface: device.Index, Program: k.loaded.Programs[name], Attach: hook, Anchor: link.Head()})
-			if err != nil {
-				return fmt.Errorf("attaching to %s: %w", device.Name, err)
-			}
-		}
-	}
-	return k.detachAllBut(wanted)
 }
 
 // These start the names of the pinned links to interfaces, and to tracepoints.
@@ -267,33 +196,6 @@ func isLinked(path string, program *ebpf.Program) bool {
 	return linkInfo.Program == id
 }
 
-func keepAttached(path string, o link.TCXOptions) error {
-	old, err := link.LoadPinnedLink(path, nil)
-	if err == nil {
-		defer old.Close()
-		if old.Update(o.Program) == nil {
-			return nil
-		}
-		_ = old.Unpin() // Its interface is gone. If the pin stays, the new one fails.
-	}
-	attached, err := link.AttachTCX(o)
-	if err != nil {
-		return err
-	}
-	defer attached.Close()
-	return attached.Pin(path)
-}
-
-func (k *Kernel) detachAllBut(wanted []string) error {
-	paths, err := filepath.Glob(filepath.Join(k.pins, linkPrefix+"*"))
-	for _, path := range paths {
-		if !slices.Contains(wanted, path) {
-			err = errors.Join(err, os.Remove(path))
-		}
-	}
-	return err
-}
-
 // Close leaves the programs at work. No Conn may be used afterwards.
 func (k *Kernel) Close() {
 	k.StopWaiting()
@@ -306,27 +208,6 @@ func (k *Kernel) Close() {
 	if k.loaded != nil {
 		k.loaded.Close()
 	}
-}
-
-// Remove unpins all that Open has pinned in a directory, which detaches the programs, and reports whether there was
-// anything. Each connection learns its peer's true window from the next ACK, for which a waiting one probes.
-func Remove(pins string) (removed bool, err error) {
-	spec, err := ebpf.LoadCollectionSpecFromReader(bytes.NewReader(object))
-	if err != nil {
-		return false, err
-	}
-	entries, err := os.ReadDir(pins)
-	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
-	}
-	for _, entry := range entries {
-		isLink := strings.HasPrefix(entry.Name(), linkPrefix) || strings.HasPrefix(entry.Name(), tracePrefix)
-		if isLink || strings.HasPrefix(entry.Name(), programPrefix) || spec.Maps[entry.Name()] != nil {
-			removed = true
-			err = errors.Join(err, os.Remove(filepath.Join(pins, entry.Name())))
-		}
-	}
-	return removed, err
 }
 
 // Intercept has the kernel hold each connection that this host opens from now on to one of the chosen ports on a
@@ -346,25 +227,32 @@ func (k *Kernel) Intercept(chosen func(port uint16) bool) {
 // SetCluster names the hosts' addresses, and the servers on them whose connections are never intercepted. It may run
 // beside other calls.
 func (k *Kernel) SetCluster(hosts []netip.Addr, exempt []netip.AddrPort) error {
-	cluster := k.loaded.Maps["cluster"]
 	entries := slices.Clone(exempt) // These go first, or their connections could be intercepted meanwhile.
 	for _, host := range hosts {
 		entries = append(entries, netip.AddrPortFrom(host, 0))
 	}
-	wanted := map[endpoint]bool{}
-	for _, entry := range entries {
-		key := endpoint{Address: entry.Addr().As16()}
-		binary.BigEndian.PutUint16(key.Port[:], entry.Port())
+	keys := make([]endpoint, len(entries))
+	for i, entry := range entries {
+		keys[i].Address = entry.Addr().As16()
+		binary.BigEndian.PutUint16(keys[i].Port[:], entry.Port())
+	}
+	return replaceSet(k.loaded.Maps["cluster"], keys)
+}
+
+// replaceSet adds keys to a map in their order, and then deletes all others.
+func replaceSet[K comparable](set *ebpf.Map, keys []K) error {
+	wanted := map[K]bool{}
+	for _, key := range keys {
 		wanted[key] = true
-		err := cluster.Put(key, uint8(0))
+		err := set.Put(key, uint8(0))
 		if err != nil {
 			return err
 		}
 	}
-	var stale []endpoint
-	var key endpoint
+	var stale []K
+	var key K
 	var value uint8
-	old := cluster.Iterate()
+	old := set.Iterate()
 	for old.Next(&key, &value) {
 		if !wanted[key] {
 			stale = append(stale, key)
@@ -372,7 +260,7 @@ func (k *Kernel) SetCluster(hosts []netip.Addr, exempt []netip.AddrPort) error {
 	}
 	err := old.Err()
 	for _, key := range stale {
-		err = errors.Join(err, cluster.Delete(key))
+		err = errors.Join(err, set.Delete(key))
 	}
 	return err
 }
@@ -384,9 +272,6 @@ func (k *Kernel) Heartbeat(until coflow.Time, floor coflow.Rate, connections int
 	k.heartbeat.Connections.Store(uint32(connections))
 	return coflow.Time(k.heartbeat.Expires.Swap(uint64(until)))
 }
-
-// Missed returns how many connections the kernel has not intercepted since the last call, for want of a free slot.
-func (k *Kernel) Missed() uint64 { return k.heartbeat.Missed.Swap(0) }
 
 // Wait blocks until armed connections have news, and appends their slots' numbers. It may run beside other calls, and
 // returns io.EOF after StopWaiting.
@@ -411,21 +296,3 @@ func (k *Kernel) Wait(numbers []uint32) ([]uint32, error) {
 
 // StopWaiting ends Wait.
 func (k *Kernel) StopWaiting() { k.ringFile.Close() }
-
-// interfaceOf finds the attached interface that has a local address.
-func (k *Kernel) interfaceOf(local netip.Addr) (*device, error) {
-	if k.addresses[local] == nil {
-		k.addresses = map[netip.Addr]*device{}
-		for _, d := range k.devices {
-			addresses, _ := d.latest.Load().Addrs() // An interface that is gone has none.
-			for _, address := range addresses {
-				prefix, _ := netip.ParsePrefix(address.String())
-				k.addresses[prefix.Addr()] = d
-			}
-		}
-	}
-	if device := k.addresses[local]; device != nil {
-		return device, nil
-	}
-	return nil, fmt.Errorf("%v is not an address of the interfaces in in_place.interfaces", local)
-}

@@ -24,6 +24,7 @@ func TestGoAndCAgreeOnEveryLayout(t *testing.T) {
 		"window":      reflect.TypeFor[window](),
 		"slot":        reflect.TypeFor[slot](),
 		"heartbeat":   reflect.TypeFor[heartbeat](),
+		"miss":        reflect.TypeFor[miss](),
 		"socket_info": reflect.TypeFor[socketInfo](),
 	}
 	for name, inGo := range shared {

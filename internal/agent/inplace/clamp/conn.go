@@ -4,23 +4,26 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// Why a connection cannot be adopted.
-var (
-	ErrNoSocket = errors.New("no such connection")
-	ErrFull     = errors.New("the kernel's table of connections is full")
-)
+// ErrNoSocket says that the host has no socket with a connection's addresses.
+var ErrNoSocket = errors.New("no such connection")
 
 // stride mirrors clamp.bpf.c.
 const stride = 12289
 
 // A slot that the kernel has taken is ready when its handshake ends, or after this long if that never does.
 const handshakeTime = time.Second
+
+// searchedInterfaces bounds the search for a socket. A host's own interfaces come before those of its containers.
+const searchedInterfaces = 16
 
 // A Conn is a connection that the kernel watches.
 type Conn struct {
@@ -29,7 +32,6 @@ type Conn struct {
 
 	kernel *Kernel
 	slot   *slot
-	device *device // The device is nil if the connection's address has left the attached interfaces.
 }
 
 // Find returns the connection in a slot that the kernel or an earlier process has taken. It returns each one once.
@@ -42,9 +44,7 @@ func (k *Kernel) Find(number uint32) *Conn {
 		return nil
 	}
 	k.known[number] = true
-	c := &Conn{Tuple: s.Tuple.parse(), Number: number, kernel: k, slot: s}
-	c.device, _ = k.interfaceOf(c.Local.Addr())
-	return c
+	return &Conn{Tuple: s.Tuple.parse(), Number: number, kernel: k, slot: s}
 }
 
 // FindAll is Find for every slot.
@@ -58,12 +58,8 @@ func (k *Kernel) FindAll() (conns []*Conn) {
 }
 
 // Adopt starts to watch a connected socket, unless the kernel has intercepted it. An earlier Conn with the same addresses
-// must be Gone.
+// must be Gone. If the connection cannot be held, the error is or wraps an Obstacle, and nothing has touched it.
 func (k *Kernel) Adopt(t Tuple) (*Conn, error) {
-	device, err := k.interfaceOf(t.Local.Addr())
-	if err != nil {
-		return nil, err
-	}
 	var number uint32
 	numbers := k.loaded.Maps["slot_numbers"]
 	if numbers.Lookup(t.key(), &number) == nil {
@@ -71,13 +67,16 @@ func (k *Kernel) Adopt(t Tuple) (*Conn, error) {
 			return intercepted, nil
 		}
 	}
-	number, err = k.takeSlot()
+	number, err := k.takeSlot()
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Tuple: t, Number: number, kernel: k, slot: &k.slots[number], device: device}
+	c := &Conn{Tuple: t, Number: number, kernel: k, slot: &k.slots[number]}
 	c.slot.Tuple = t.key()
-	info, err := c.inspect()
+	info, err := c.search()
+	if err == nil {
+		err = c.Obstacle()
+	}
 	if err == nil {
 		c.slot.In.Limit.Store(uint32(info.RcvNxt))
 		err = numbers.Put(t.key(), number)
@@ -104,11 +103,12 @@ func (k *Kernel) takeSlot() (number uint32, err error) {
 			s.Standing = 0
 			s.Events.Store(0)
 			s.ReceiveWindow.Store(0)
+			s.Bypassed = 0
 			s.Mode.Store(uint32(Watched))
 			return number, nil
 		}
 	}
-	return 0, ErrFull
+	return 0, NoSlot
 }
 
 // Free stops watching the connection.
@@ -124,6 +124,23 @@ func (c *Conn) Free() {
 	c.slot.Taken.Store(0)
 }
 
+// search is the first inspect. It tries the attached interfaces, and then the others.
+func (c *Conn) search() (info socketInfo, err error) {
+	var candidates []net.Interface
+	for _, d := range c.kernel.devices {
+		candidates = append(candidates, d.now())
+	}
+	all := *c.kernel.all.Load()
+	for _, device := range append(candidates, all[:min(len(all), searchedInterfaces)]...) {
+		c.slot.Interface.Store(uint32(device.Index))
+		info, err = c.inspect()
+		if err == nil {
+			break
+		}
+	}
+	return info, err
+}
+
 func (c *Conn) inspect() (info socketInfo, err error) {
 	if Events(c.slot.Events.Load()).Has(Gone) { // Its addresses may be another connection's by now.
 		return info, fmt.Errorf("%w from %v", ErrNoSocket, c.Tuple)
@@ -131,7 +148,10 @@ func (c *Conn) inspect() (info socketInfo, err error) {
 	info.Tuple = c.key()
 	packet, _ := binary.Append(make([]byte, ethernetHeader), binary.NativeEndian, info) // Its size is fixed.
 	// A socket that is bound to an interface is found only by a packet from there.
-	err = run(c.kernel.loaded.Programs["inspect"], packet, c.Number, c.device.now().Index)
+	err = run(c.kernel.loaded.Programs["inspect"], packet, c.Number, int(c.slot.Interface.Load()))
+	if errors.Is(err, unix.ENODEV) {
+		err = run(c.kernel.loaded.Programs["inspect"], packet, c.Number, 0)
+	}
 	if err == nil {
 		_, err = binary.Decode(packet[ethernetHeader:], binary.NativeEndian, &info)
 	}
@@ -223,6 +243,12 @@ func (c *Conn) LetsSend(limit Seq, s State) bool {
 
 // User owns a connection that was Intercepted.
 func (c *Conn) User() uint32 { return c.slot.User }
+
+// Intercept has an adopted connection pass for one that the kernel has Intercepted, also with the next agent.
+func (c *Conn) Intercept(user uint32) {
+	c.slot.User = user
+	c.slot.Events.Or(uint32(Intercepted))
+}
 
 // IsHeld reports whether the kernel has held a segment back since the last Widen or Narrow.
 func (c *Conn) IsHeld() bool { return c.slot.Out.Held.Load()&heldBytes != 0 }

@@ -83,7 +83,7 @@ func (c *Conn) Abort() {
 // Destroy ends a connection that ignores Abort, as one with a socket filter can. Its program gets ECONNABORTED.
 func (c *Conn) Destroy() {
 	if !c.State().Has(Gone) {
-		_ = destroy(c.Tuple, c.device.now().Index) // The caller sees whether it is Gone.
+		_ = destroy(c.Tuple, int(c.slot.Interface.Load())) // The caller sees whether it is Gone.
 	}
 }
 
@@ -104,10 +104,10 @@ func (c *Conn) inject(s segment) {
 	c.receive(ipPacket(c.Peer.Addr(), c.Local.Addr(), protocolTCP, s.encode(c.Tuple)))
 }
 
-// receive has an IP packet arrive on the connection's interface.
+// receive has an IP packet arrive on the connection's interface, unless the connection has an Obstacle.
 func (c *Conn) receive(packet []byte) {
-	device := c.device.now()
-	if device.Index == 0 || c.State().Has(Gone) {
+	device, listed := c.kernel.listed(c.slot.Interface.Load())
+	if !listed || c.slot.Obstacle.Load() != 0 || c.State().Has(Gone) {
 		return
 	}
 	frame := make([]byte, ethernetHeader, ethernetHeader+len(packet))

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 )
 
-// The types in this file are shared with clamp.bpf.c, and a test compares the two layouts.
+// The types in this file are shared with state.h, and a test compares the two layouts.
 
 // A Seq is a TCP sequence number, which wraps around.
 type Seq uint32
@@ -40,6 +40,7 @@ const (
 	Gone        // The connection has ended, by a close, a reset or a time-out. Its program may still read what had arrived.
 	Abandoned   // It is Gone, and its program has closed the socket too.
 	Intercepted // This host opened it to a listed port, and the kernel has held it both ways from the start.
+	ReadsHidden // A layer above TCP, such as Multipath or the kernel's TLS, takes bytes from the socket before the program does.
 )
 
 // Has reports whether any of the given events has happened.
@@ -107,10 +108,12 @@ type slot struct {
 	Generation    atomic.Uint32 // Only a socket whose tag has this number belongs to the slot.
 	ReceiveWindow atomic.Uint32 // This is windowReopened, or one of two other states that only the kernel uses.
 	MSS           uint32        // No segment of the connection is larger.
-	_             uint32
+	Obstacle      atomic.Uint32 // While there is one, no program alters or refuses a segment.
 	AckedTotal    atomic.Int64
 	ReceivedTotal atomic.Int64
-	_             [3]uint64 // Earlier releases have used these, and a pinned map keeps its layout.
+	Interface     atomic.Uint32 // This is the index of the one that the connection uses.
+	Bypassed      uint32        // TCP has sent so many bytes beyond the limit since the programs last saw a segment leave.
+	_             [2]uint64     // A slot fills whole cache lines.
 }
 
 type endpoint struct {
@@ -125,10 +128,18 @@ const windowReopened = 2
 type heartbeat struct {
 	Expires     atomic.Uint64 // From this time on the monotonic clock, the kernel pays the floor.
 	Floor       atomic.Uint64 // The connections then share this many bytes a second, in each direction.
-	Missed      atomic.Uint64 // So many connections have found no free slot.
+	Unreported  atomic.Uint64 // So many misses have found their queue full.
+	Namespace   uint64        // This is the cookie of the agent's network namespace. The tracepoints see all of them.
 	Connections atomic.Uint32
 	NextSlot    atomic.Uint32
 	Ports       [65536 / 64]uint64 // It has a bit for each port whose connections the kernel intercepts.
+}
+
+type miss struct {
+	Tuple     tuple
+	User      uint32
+	Obstacle  Obstacle
+	Interface uint32
 }
 
 type socketInfo struct {

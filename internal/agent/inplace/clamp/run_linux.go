@@ -2,7 +2,9 @@ package clamp
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"runtime"
+	"syscall"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -92,4 +94,56 @@ func isPrivileged() bool {
 	}
 	const needed = 1<<unix.CAP_BPF | 1<<unix.CAP_PERFMON | 1<<unix.CAP_NET_ADMIN
 	return (uint64(sets[1].Effective)<<32|uint64(sets[0].Effective))&needed == needed
+}
+
+// namespaceCookie names this process's network namespace.
+func namespaceCookie() (uint64, error) {
+	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(fd)
+	return unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
+}
+
+func isOnBPFFileSystem(dir string) bool {
+	var fs unix.Statfs_t
+	return unix.Statfs(dir, &fs) == nil && uint32(fs.Type) == unix.BPF_FS_MAGIC
+}
+
+// routeRequest is an RTM_GETROUTE message of rtnetlink(7), up to its address.
+type routeRequest struct {
+	Header      unix.NlMsghdr
+	Route       unix.RtMsg
+	Destination unix.RtAttr
+}
+
+// routeTo returns the index of the interface by which packets to an address leave.
+func routeTo(to netip.Addr) (index uint32, found bool) {
+	address := to.AsSlice()
+	request := routeRequest{Route: unix.RtMsg{Family: unix.AF_INET6, Dst_len: uint8(to.BitLen())}}
+	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request) + len(address)), Type: unix.RTM_GETROUTE, Flags: unix.NLM_F_REQUEST}
+	request.Destination = unix.RtAttr{Len: uint16(unix.SizeofRtAttr + len(address)), Type: unix.RTA_DST}
+	if to.Is4() {
+		request.Route.Family = unix.AF_INET
+	}
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
+	if err != nil {
+		return 0, false
+	}
+	defer unix.Close(fd)
+	message, _ := binary.Append(nil, binary.NativeEndian, request) // Its size is fixed.
+	_, _ = unix.Write(fd, append(message, address...))             // The kernel answers during the call, or the read fails.
+	answer := make([]byte, 4096)
+	n, _ := unix.Read(fd, answer)
+	routes, _ := syscall.ParseNetlinkMessage(answer[:max(n, 0)])
+	for _, route := range routes {
+		attributes, _ := syscall.ParseNetlinkRouteAttr(&route) // An answer that there is no route has none.
+		for _, a := range attributes {
+			if a.Attr.Type == unix.RTA_OIF {
+				return binary.NativeEndian.Uint32(a.Value), true
+			}
+		}
+	}
+	return 0, false
 }

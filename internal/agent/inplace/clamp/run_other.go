@@ -4,6 +4,7 @@ package clamp
 
 import (
 	"errors"
+	"net/netip"
 
 	"github.com/cilium/ebpf"
 )
@@ -15,3 +16,9 @@ func run(*ebpf.Program, []byte, uint32, int) error { return errors.ErrUnsupporte
 func destroy(Tuple, int) error { return errors.ErrUnsupported }
 
 func isPrivileged() bool { return false }
+
+func namespaceCookie() (uint64, error) { return 0, errors.ErrUnsupported }
+
+func isOnBPFFileSystem(string) bool { return false }
+
+func routeTo(netip.Addr) (uint32, bool) { return 0, false }

@@ -1,0 +1,57 @@
+package clamp
+
+import "fmt"
+
+// An Obstacle is why a connection cannot be held. The kernel alters and refuses no segment of such a connection, and
+// nothing is injected into it. holdable.h and path.h find the obstacles.
+type Obstacle uint32
+
+// The obstacles.
+const (
+	// Multipath probes a closed window with a byte that only its option marks as no data. An ACK without that option makes
+	// both ends fall back to plain TCP, and the byte is then delivered.
+	Multipath Obstacle = 1 + iota
+	// A Signed segment is dropped if its window has been lowered, and so is an injected one.
+	Signed
+	// IPsec hides the segments from the programs, and its policy drops injected ones.
+	IPsec
+	// A socket under Repair has its sequence numbers set by its program.
+	Repair
+	UnlistedInterface
+	Bypassed
+	Translated
+	NoSlot
+	// UnknownHost is a server that SetCluster has not named. It may be outside the cluster, or a host that has moved.
+	UnknownHost
+)
+
+var obstacleTexts = map[Obstacle]string{
+	Multipath:         "it uses Multipath TCP: have its client use plain TCP, or set net.mptcp.enabled to 0",
+	Signed:            "its segments are signed, with TCP-MD5 or TCP-AO",
+	IPsec:             "IPsec transforms its packets",
+	Repair:            "its socket is being saved or restored, with TCP_REPAIR",
+	UnlistedInterface: "its packets use an interface that is not in in_place.interfaces",
+	Bypassed:          "its packets miss the agent's programs, by another interface or through another tcx program in front",
+	Translated:        "its addresses are translated, or its socket is in another network namespace",
+	NoSlot:            "the kernel's table of connections is full",
+	UnknownHost:       "it was opened before the agent knew that address of its server's host",
+}
+
+func (o Obstacle) Error() string { return obstacleTexts[o] }
+
+// explain names the interface, if that is the obstacle.
+func (p *path) explain(o Obstacle, index uint32) error {
+	switch o {
+	case 0:
+		return nil
+	case UnlistedInterface:
+		return fmt.Errorf("%w: %s", o, p.nameOf(index))
+	}
+	return o
+}
+
+// Obstacle returns nil while the kernel can hold the connection. A signature is noticed with its first segment, and all
+// else by Refresh and when the connection ends.
+func (c *Conn) Obstacle() error {
+	return c.kernel.explain(Obstacle(c.slot.Obstacle.Load()), c.slot.Interface.Load())
+}

@@ -1,0 +1,260 @@
+package clamp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
+)
+
+// This file keeps the programs on the packets' path, and tells of the connections that went around them. Its half in the
+// kernel is path.h.
+
+// A path is the interfaces to which the programs are attached.
+type path struct {
+	devices   []*device
+	all       atomic.Pointer[[]net.Interface] // The host had these at the last look.
+	insisting atomic.Bool
+
+	attaching sync.Mutex              // It guards the fields below.
+	detached  bool                    // An interface has been made again, and lacks its programs.
+	overtaken map[ebpf.ProgramID]bool // The programs have moved in front of these since the last Insist.
+}
+
+// A device is one of the attached interfaces. Its address can change, as a bond's does when it fails over, and so can
+// its index, if it is deleted and made again.
+type device struct {
+	name   string
+	latest atomic.Pointer[net.Interface]
+}
+
+func (d *device) now() net.Interface { return *d.latest.Load() }
+
+// carriesBareIP reports whether an interface's packets have no link-layer header.
+func carriesBareIP(device net.Interface) bool {
+	return len(device.HardwareAddr) == 0 && device.Flags&net.FlagLoopback == 0
+}
+
+func (p *path) findDevices(names []string) error {
+	for _, name := range names {
+		found, err := net.InterfaceByName(name)
+		if err != nil {
+			return fmt.Errorf("there is no interface %q: `ip link` lists them", name)
+		}
+		if len(found.HardwareAddr) != macLength && !carriesBareIP(*found) {
+			return fmt.Errorf("%s is neither an Ethernet interface nor an IP tunnel", name)
+		}
+		d := &device{name: name}
+		d.latest.Store(found)
+		p.devices = append(p.devices, d)
+	}
+	return p.lookAtInterfaces()
+}
+
+func (p *path) lookAtInterfaces() error {
+	all, err := net.Interfaces()
+	if err != nil {
+		return err
+	}
+	p.all.Store(&all)
+	for _, d := range p.devices {
+		i := slices.IndexFunc(all, func(found net.Interface) bool { return found.Name == d.name })
+		if i >= 0 && d.latest.Swap(&all[i]).Index != all[i].Index {
+			p.detached = true
+		}
+	}
+	return nil
+}
+
+// listed finds an attached interface by its index.
+func (p *path) listed(index uint32) (device net.Interface, found bool) {
+	for _, d := range p.devices {
+		if device := d.now(); device.Index == int(index) {
+			return device, true
+		}
+	}
+	return net.Interface{}, false
+}
+
+func (p *path) nameOf(index uint32) string {
+	for _, device := range *p.all.Load() {
+		if device.Index == int(index) {
+			return device.Name
+		}
+	}
+	if device, err := net.InterfaceByIndex(int(index)); err == nil {
+		return device.Name
+	}
+	return fmt.Sprint("number ", index)
+}
+
+// A hook is one direction of one interface.
+type hook struct {
+	link.TCXOptions
+	device, pin string
+}
+
+func (k *Kernel) hooks() (hooks []hook) {
+	for _, d := range k.devices {
+		device := d.now()
+		for name, direction := range map[string]ebpf.AttachType{"on_ingress": ebpf.AttachTCXIngress, "on_egress": ebpf.AttachTCXEgress} {
+			if carriesBareIP(device) {
+				name += "_ip"
+			}
+			hooks = append(hooks, hook{
+				TCXOptions: link.TCXOptions{Interface: device.Index, Program: k.loaded.Programs[name], Attach: direction, Anchor: link.Head()},
+				device:     device.Name,
+				pin:        filepath.Join(k.pins, fmt.Sprintf("%s%s_%d", linkPrefix, name, device.Index)),
+			})
+		}
+	}
+	return hooks
+}
+
+// attach replaces a predecessor's programs in their links, so that no packet passes between the two.
+func (k *Kernel) attach() error {
+	var pins []string
+	var indices []uint32
+	for _, h := range k.hooks() {
+		pins = append(pins, h.pin)
+		indices = append(indices, uint32(h.Interface))
+		if h.updateLink() == nil {
+			continue
+		}
+		err := h.attachFirst()
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(replaceSet(k.loaded.Maps["interfaces"], indices), k.detachAllBut(pins))
+}
+
+func (h hook) updateLink() error {
+	old, err := link.LoadPinnedLink(h.pin, nil)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	return old.Update(h.Program)
+}
+
+// attachFirst detaches the program if need be, since a hook takes it only once. The packets that pass meanwhile are like
+// any others that go around.
+func (h hook) attachFirst() error {
+	if old, err := link.LoadPinnedLink(h.pin, nil); err == nil {
+		_ = errors.Join(old.Detach(), old.Unpin(), old.Close()) // If the link or its pin stays, the new one fails.
+	}
+	attached, err := link.AttachTCX(h.TCXOptions)
+	if err != nil {
+		return fmt.Errorf("attaching to %s: %w", h.device, err)
+	}
+	defer attached.Close()
+	return attached.Pin(h.pin)
+}
+
+// inFront returns the programs that get a packet before this one does, and can keep it from this one.
+func (h hook) inFront() (others []ebpf.ProgramID, err error) {
+	info, err := h.Program.Info()
+	if err != nil {
+		return nil, err
+	}
+	own, _ := info.ID() // Every kernel that can run the programs tells it.
+	attached, err := link.QueryPrograms(link.QueryOptions{Target: h.Interface, Attach: h.Attach})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", h.device, err)
+	}
+	for _, program := range attached.Programs {
+		if program.ID == own {
+			return others, nil
+		}
+		others = append(others, program.ID)
+	}
+	return nil, fmt.Errorf("the agent's programs have been detached from %s: restart the agent", h.device)
+}
+
+func (k *Kernel) detachAllBut(wanted []string) error {
+	paths, err := filepath.Glob(filepath.Join(k.pins, linkPrefix+"*"))
+	for _, path := range paths {
+		if !slices.Contains(wanted, path) {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
+
+// An Overtaking is a move of the programs in front of another tool's.
+type Overtaking struct {
+	Interface string
+	Programs  []ebpf.ProgramID
+}
+
+// FollowInterfaces takes in what has changed about the interfaces, and keeps the programs first on each. They pass every
+// packet on, so the others lose nothing. A tool that takes the first place back keeps it until the next Insist, or the
+// two would change places for ever. It may run beside other calls.
+func (k *Kernel) FollowInterfaces() (moves []Overtaking, err error) {
+	k.attaching.Lock()
+	defer k.attaching.Unlock()
+	if k.insisting.Swap(false) || k.overtaken == nil {
+		k.overtaken = map[ebpf.ProgramID]bool{}
+	}
+	err = k.lookAtInterfaces()
+	if err == nil && k.detached {
+		err = k.attach()
+		k.detached = err != nil
+	}
+	for _, h := range k.hooks() {
+		others, failure := h.inFront()
+		if slices.ContainsFunc(others, func(id ebpf.ProgramID) bool { return !k.overtaken[id] }) {
+			failure = h.attachFirst()
+			k.detached = k.detached || failure != nil
+			moves = append(moves, Overtaking{h.device, others})
+		}
+		err = cmp.Or(err, failure)
+	}
+	for _, move := range moves {
+		for _, id := range move.Programs {
+			k.overtaken[id] = true
+		}
+	}
+	return moves, err
+}
+
+// Insist has FollowInterfaces overtake every other program again. It may run beside other calls.
+func (k *Kernel) Insist() { k.insisting.Store(true) }
+
+// CheckRoute returns an Obstacle if packets to an address leave by an interface that lacks the programs. It may run beside
+// other calls.
+func (k *Kernel) CheckRoute(to netip.Addr) error {
+	const loopback = 1
+	index, found := routeTo(to)
+	if _, listed := k.listed(index); !found || listed || index == loopback {
+		return nil
+	}
+	return k.explain(UnlistedInterface, index)
+}
+
+// A Miss is a connection that this host has opened to one of the ports to Intercept, and that the kernel does not hold.
+type Miss struct {
+	Tuple
+	User  uint32
+	Cause error // It is or wraps an Obstacle.
+}
+
+// Misses returns those since the last call, and how many more found no room in the queue. It may run beside other calls.
+func (k *Kernel) Misses() (misses []Miss, more uint64) {
+	queue := k.loaded.Maps["misses"]
+	var m miss
+	for len(misses) < int(queue.MaxEntries()) && queue.LookupAndDelete(nil, &m) == nil {
+		misses = append(misses, Miss{m.Tuple.parse(), m.User, k.explain(m.Obstacle, m.Interface)})
+	}
+	return misses, k.heartbeat.Unreported.Swap(0)
+}

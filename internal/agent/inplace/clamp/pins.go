@@ -1,0 +1,113 @@
+package clamp
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/btf"
+	"github.com/cilium/ebpf/link"
+)
+
+// A build takes over another's maps, and with them its connections, only if it lays them out alike. The kernel compares
+// only their sizes, and shows their types only to CAP_SYS_ADMIN. So an empty directory among the pins names the layout.
+
+// loadAfresh loads the programs. It keeps the pinned maps if it can, and otherwise removes all that is pinned.
+func (k *Kernel) loadAfresh(spec *ebpf.CollectionSpec) error {
+	err := checkTCX()
+	if err != nil { // Whatever is pinned stays, for an agent that can use it.
+		return err
+	}
+	layout := filepath.Join(k.pins, layoutName(spec))
+	options := ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: k.pins}}
+	_, err = os.Stat(layout)
+	if err == nil {
+		k.loaded, err = ebpf.NewCollectionWithOptions(spec, options)
+	}
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ebpf.ErrMapIncompatible) {
+		k.dropped = countKeys(filepath.Join(k.pins, "slot_numbers"))
+		_, err = Remove(k.pins)
+		if err == nil {
+			err = os.Mkdir(layout, 0o700)
+		}
+		if err == nil {
+			k.loaded, err = ebpf.NewCollectionWithOptions(spec, options)
+		}
+	}
+	if err == nil {
+		k.pinPrograms()
+	}
+	return err
+}
+
+// Dropped returns how many connections Open has let go, because another build's maps held them.
+func (k *Kernel) Dropped() int { return k.dropped }
+
+// checkTCX tries the newest thing that the programs need. The verifier of an older kernel would not name the cause.
+func checkTCX() error {
+	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Type: ebpf.SchedCLS, Instructions: asm.Instructions{asm.Mov.Imm(asm.R0, 0), asm.Return()}})
+	if err != nil {
+		return err
+	}
+	defer program.Close()
+	const noInterface = math.MaxInt32
+	_, err = link.AttachTCX(link.TCXOptions{Interface: noInterface, Program: program, Attach: ebpf.AttachTCXIngress})
+	if errors.Is(err, ebpf.ErrNotSupported) {
+		return err
+	}
+	return nil
+}
+
+func layoutName(spec *ebpf.CollectionSpec) string {
+	digest := sha256.New()
+	for _, name := range slices.Sorted(maps.Keys(spec.Maps)) {
+		m := spec.Maps[name]
+		fmt.Fprintln(digest, name, uint32(m.Type), m.KeySize, m.ValueSize, m.MaxEntries, m.Flags)
+		describeFields(digest, m.Key)
+		describeFields(digest, m.Value)
+	}
+	return fmt.Sprintf("layout_%x", digest.Sum(nil)[:8])
+}
+
+func describeFields(w io.Writer, t btf.Type) {
+	if structure, ok := t.(*btf.Struct); ok {
+		for _, field := range structure.Members {
+			fmt.Fprintln(w, field.Name, field.Offset)
+			describeFields(w, field.Type)
+		}
+	}
+}
+
+// countKeys returns 0 if there is no such map.
+func countKeys(pin string) (n int) {
+	m, err := ebpf.LoadPinnedMap(pin, nil)
+	if err != nil {
+		return 0
+	}
+	defer m.Close()
+	for key, _ := m.NextKeyBytes(nil); key != nil && n < int(m.MaxEntries()); key, _ = m.NextKeyBytes(key) {
+		n++
+	}
+	return n
+}
+
+// Remove unpins all that any build has pinned in a host's directory, which detaches the programs, and reports whether there was
+// anything. Each connection learns its peer's true window from the next ACK, for which a waiting one probes.
+func Remove(pins string) (removed bool, err error) {
+	entries, err := os.ReadDir(pins)
+	if errors.Is(err, os.ErrNotExist) || err == nil && !isOnBPFFileSystem(pins) {
+		return false, nil
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, os.Remove(filepath.Join(pins, entry.Name())))
+	}
+	return len(entries) > 0, err
+}

@@ -1,0 +1,176 @@
+// SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
+//
+// Reading a socket of the running kernel.
+
+#pragma once
+
+#include "state.h"
+
+#define AF_INET 2
+#define SOCK_DONE (1ul << 1) // TCP has taken the peer's FIN.
+
+// The loader finds these fields in the running kernel by name.
+struct net {
+	__u64 net_cookie;
+} __attribute__((preserve_access_index));
+
+struct net_device {
+	int ifindex;
+} __attribute__((preserve_access_index));
+
+struct dst_entry {
+	struct net_device *dev;
+	void *xfrm;
+} __attribute__((preserve_access_index));
+
+struct sock_common {
+	__be32 skc_daddr, skc_rcv_saddr;
+	__be16 skc_dport;
+	__u16 skc_num, skc_family;
+	volatile __u8 skc_state;
+	struct {
+		struct net *net;
+	} skc_net;
+	struct in6_addr skc_v6_daddr, skc_v6_rcv_saddr;
+	unsigned long skc_flags;
+} __attribute__((preserve_access_index));
+
+struct sock {
+	struct sock_common __sk_common;
+	struct dst_entry *sk_dst_cache;
+	int sk_rx_dst_ifindex;
+	struct {
+		__u32 val;
+	} sk_uid;
+} __attribute__((preserve_access_index));
+
+struct ipv6_pinfo {
+	__u16 recverr : 1; // Linux 6.7 moved this to inet_flags.
+} __attribute__((preserve_access_index));
+
+struct inet_sock {
+	struct ipv6_pinfo *pinet6;
+	unsigned long inet_flags;
+	__u8 recverr : 1; // Linux 6.6 moved this to inet_flags.
+} __attribute__((preserve_access_index));
+
+struct inet_connection_sock {
+	void *icsk_ulp_ops;
+	__u8 icsk_retransmits, icsk_backoff;
+} __attribute__((preserve_access_index));
+
+struct tcp_options_received {
+	__u16 snd_wscale : 4, rcv_wscale : 4;
+	__u16 mss_clamp;
+} __attribute__((preserve_access_index));
+
+struct tcp_sock {
+	__u32 snd_una, snd_nxt, snd_wnd, write_seq, rcv_nxt, rcv_wnd, copied_seq;
+	__u64 bytes_acked, bytes_received;
+	__u16 advmss;
+	struct tcp_options_received rx_opt;
+	__u8 repair : 1;
+	bool is_mptcp;
+	void *md5sig_info, *ao_info;
+} __attribute__((preserve_access_index));
+
+// IS_SET tests a field that a kernel has only with some option, or in some versions.
+#define IS_SET(field) (bpf_core_field_exists(field) && (field))
+#define HAS_BIT(s, field) __builtin_preserve_field_info((s)->field, BPF_FIELD_EXISTS)
+
+// find_socket returns a socket with just those addresses, which the caller must release.
+static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struct tuple *t, bool connecting)
+{
+	struct bpf_sock_tuple key = {};
+	struct bpf_sock *sk;
+
+	if (!t->local[0] && !t->local[1] && t->local[2] == bpf_htonl(0xffff)) {
+		key.ipv4.saddr = t->peer[3];
+		key.ipv4.daddr = t->local[3];
+		key.ipv4.sport = t->peer_port;
+		key.ipv4.dport = t->local_port;
+		sk = bpf_sk_lookup_tcp(skb, &key, sizeof key.ipv4, BPF_F_CURRENT_NETNS, 0);
+	} else {
+		__builtin_memcpy(key.ipv6.saddr, t->peer, 16);
+		__builtin_memcpy(key.ipv6.daddr, t->local, 16);
+		key.ipv6.sport = t->peer_port;
+		key.ipv6.dport = t->local_port;
+		sk = bpf_sk_lookup_tcp(skb, &key, sizeof key.ipv6, BPF_F_CURRENT_NETNS, 0);
+	}
+	if (sk && (sk->state == BPF_TCP_LISTEN || (sk->state == BPF_TCP_SYN_SENT) != connecting)) {
+		bpf_sk_release(sk);
+		return NULL;
+	}
+	return sk;
+}
+
+static __always_inline bool is_shut_for_writing(__u32 state)
+{
+	return 1 << state & (1 << BPF_TCP_FIN_WAIT1 | 1 << BPF_TCP_FIN_WAIT2 | 1 << BPF_TCP_CLOSING | 1 << BPF_TCP_LAST_ACK);
+}
+
+static __always_inline struct tuple tuple_of(struct sock *sk)
+{
+	struct sock_common *common = &sk->__sk_common;
+	struct tuple t = {.local_port = bpf_htons(common->skc_num), .peer_port = common->skc_dport};
+	if (common->skc_family == AF_INET) {
+		t.local[2] = t.peer[2] = bpf_htonl(0xffff);
+		t.local[3] = common->skc_rcv_saddr;
+		t.peer[3] = common->skc_daddr;
+	} else if (bpf_core_field_exists(common->skc_v6_daddr)) {
+		bpf_core_read(t.local, sizeof t.local, &common->skc_v6_rcv_saddr);
+		bpf_core_read(t.peer, sizeof t.peer, &common->skc_v6_daddr);
+	}
+	return t;
+}
+
+// wants_errors reports whether the socket has IP_RECVERR or IPV6_RECVERR.
+static __always_inline bool wants_errors(struct inet_sock *inet)
+{
+	const int recverr = 9, recverr6 = 26; // INET_FLAGS_RECVERR and INET_FLAGS_RECVERR6
+	if (bpf_core_field_exists(inet->inet_flags) && inet->inet_flags & (1ul << recverr | 1ul << recverr6))
+		return true;
+	if (HAS_BIT(inet, recverr) && BPF_CORE_READ_BITFIELD_PROBED(inet, recverr))
+		return true;
+	struct ipv6_pinfo *ipv6 = bpf_core_field_exists(inet->pinet6) ? inet->pinet6 : NULL;
+	return HAS_BIT(ipv6, recverr) && ipv6 && BPF_CORE_READ_BITFIELD_PROBED(ipv6, recverr);
+}
+
+// record_progress notes what TCP has sent and received. The packets have normally told all of that already. But the fate
+// of a connection's bytes must be known even if its packets go around the programs.
+static __always_inline void record_progress(struct slot *slot, struct tcp_sock *tp)
+{
+	__u32 sent = tp->snd_nxt, ack = tp->snd_una;
+	bool has_fin = ((struct sock *)tp)->__sk_common.skc_flags & SOCK_DONE;
+	barrier(); // The slot is read after the socket, and the numbers after the event that they go with.
+	__u32 allowed = later(slot->sent, slot->out.limit);
+	if (slot->mode != WATCHED && after(sent, allowed))
+		slot->bypassed += sent - allowed;
+	advance(&slot->sent, sent);
+	if (after(ack, slot->ack_and_edge))
+		record_ack(slot, ack, ack + tp->snd_wnd);
+	advance(&slot->peer_seq, tp->rcv_nxt);
+	__u32 events = (has_fin ? FIN_SEEN : 0) | (((struct inet_connection_sock *)tp)->icsk_ulp_ops ? READS_HIDDEN : 0);
+	if (events & ~slot->events)
+		__sync_fetch_and_or(&slot->events, events);
+}
+
+// record_program notes how far the socket's program has written and read. A FIN is not a byte of its own.
+static __always_inline void record_program(struct slot *slot, struct tcp_sock *tp, __u32 write_seq, __u32 state)
+{
+	advance(&slot->written, write_seq - is_shut_for_writing(state));
+	advance(&slot->read, tp->copied_seq);
+	slot->acked_total = tp->bytes_acked;
+	slot->received_total = tp->bytes_received;
+	record_progress(slot, tp);
+}
+
+// record_unlocked is record_program for a socket that another core may be changing.
+static __always_inline void record_unlocked(struct slot *slot, struct tcp_sock *tp, struct bpf_sock *sk)
+{
+	// A shutdown changes the state first and write_seq second, so they are read in the other order.
+	__u32 write_seq = *(volatile __u32 *)&tp->write_seq;
+	__u32 state = *(volatile __u32 *)&sk->state;
+	if (state != BPF_TCP_CLOSE)
+		record_program(slot, tp, write_seq, state);
+}

@@ -1,0 +1,197 @@
+package inplace
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// A connection escapes if it runs unscheduled although it is claimed, or on a listed port. Each escape is counted and
+// logged, and its cause is kept for the doctor. The connection is scheduled again as soon as that is possible. Meanwhile its claim
+// stands, and its bytes are counted and acknowledged as any others are.
+
+const (
+	// missPeriod is how often the agent asks the kernel for the connections that it could not intercept.
+	missPeriod = 50 * time.Millisecond
+	// followPeriod is how often the agent looks at the interfaces, and at the order of their programs.
+	followPeriod = time.Second
+	keptCauses   = 16
+)
+
+var (
+	errUnreported   = errors.New("the kernel could not hold them, and they were too many to note each one's cause")
+	errOtherLayout  = errors.New("another release held them, and its programs have been replaced")
+	errNoPeerSocket = errors.New("its server's host has no such socket, as when its addresses are translated on the way")
+)
+
+// An Escape is one cause for which connections have run unscheduled.
+type Escape struct {
+	Cause       string    `json:"cause"`
+	Connections uint64    `json:"connections"`
+	Latest      time.Time `json:"latest"`
+}
+
+// A Diagnosis says why traffic has run unscheduled on this host, or would.
+type Diagnosis struct {
+	Escapes []Escape `json:"escapes,omitempty"` // The latest comes first.
+	Faults  []string `json:"faults,omitempty"`  // These would let a connection escape now.
+	// Overtaken tells of the last time that another tool's program was found in front of the agent's.
+	Overtaken   string    `json:"overtaken,omitempty"`
+	OvertakenAt time.Time `json:"overtaken_at,omitzero"`
+}
+
+// Diagnose looks at the interfaces, and at the route to each host.
+func (s *Service) Diagnose(ctx context.Context) (d Diagnosis) {
+	if s.kernel == nil {
+		return d
+	}
+	s.followInterfaces()
+	s.locateHosts(context.WithoutCancel(ctx))
+	var hosts map[netip.Addr]coflow.Host
+	s.agent.WithLock(func() {
+		d, hosts = s.diagnosis, s.hosts
+		d.Escapes, d.Faults = slices.Clone(d.Escapes), slices.Clone(d.Faults)
+	})
+	for _, address := range slices.SortedFunc(maps.Keys(hosts), netip.Addr.Compare) {
+		if err := s.kernel.CheckRoute(address); err != nil {
+			d.Faults = append(d.Faults, fmt.Sprintf("a connection to %v cannot be scheduled, because %v", address, err))
+		}
+	}
+	return d
+}
+
+// followInterfaces logs each new kind of failure once.
+func (s *Service) followInterfaces() {
+	moves, err := s.kernel.FollowInterfaces()
+	var faults []string
+	if err != nil {
+		faults = []string{err.Error()}
+	}
+	s.agent.WithLock(func() {
+		d := &s.diagnosis
+		for _, move := range moves {
+			s.log.Warn("another tcx program ran before the agent's, which has moved in front again", "interface", move.Interface, "programs", move.Programs)
+			d.Overtaken = fmt.Sprintf("the tcx programs with the IDs %v ran before the agent's on %s", move.Programs, move.Interface)
+			d.OvertakenAt = time.Now()
+		}
+		if err != nil && !slices.Equal(faults, d.Faults) {
+			s.log.Error("cannot follow the interfaces in in_place.interfaces, so connections may run unscheduled", "error", err)
+		}
+		d.Faults = faults
+	})
+}
+
+// watchMisses keeps the hosts' addresses up to date, and attends to the connections that the kernel has not intercepted.
+func (s *Service) watchMisses(ctx context.Context) {
+	<-s.running
+	for clock.Pause(ctx, missPeriod) {
+		misses, more := s.kernel.Misses()
+		for batch := range slices.Chunk(s.locator.sift(misses), 64) {
+			s.agent.WithLock(func() {
+				for _, m := range batch {
+					s.interceptLate(m)
+				}
+			})
+		}
+		if more > 0 {
+			s.agent.WithLock(func() { s.reportEscapes(more, errUnreported) })
+		}
+		s.locateHosts(ctx)
+	}
+}
+
+// interceptLate counts a connection that has begun unscheduled, and schedules the rest of it if it can.
+func (s *Service) interceptLate(m clamp.Miss) {
+	if errors.Is(m.Cause, clamp.Bypassed) || errors.Is(m.Cause, clamp.UnknownHost) {
+		c, err := s.adopt(m.Tuple)
+		if obstructed, found := errors.AsType[obstruction](err); found {
+			m.Cause = obstructed.cause
+		}
+		if err == nil && c.interception == notIntercepted {
+			c.Intercept(m.User)
+			c.interception = intercepted
+			c.escaped = true
+			c.update()
+		}
+	}
+	s.stats.Escaped++
+	s.noteCause(1, m.Cause)
+	s.warn("a connection runs unscheduled", m.Tuple, m.Cause)
+}
+
+// An obstruction is the refusal of a connection that the kernel cannot hold.
+type obstruction struct {
+	host  string
+	cause error
+}
+
+func (o obstruction) Error() string {
+	return fmt.Sprintf("%v on %s: %v", ErrUnavailable, o.host, o.cause)
+}
+func (o obstruction) Unwrap() []error { return []error{ErrUnavailable, o.cause} }
+
+// followObstacle keeps the books of a connection that the kernel has let go, and takes it back afterwards. As with the
+// floor, no grants are requested for the bytes that have left meanwhile.
+func (c *connection) followObstacle(st clamp.State) {
+	obstacle := c.Obstacle()
+	if c.mode == clamp.Watched || obstacle == nil && !c.obstructed {
+		return
+	}
+	if ahead := clamp.Earlier(st.Sent, st.Written).Since(c.requested); ahead > 0 {
+		c.requested = c.requested.Plus(ahead)
+		c.granted = c.granted.Plus(ahead)
+		c.restartWireCount()
+	}
+	switch {
+	case obstacle == nil:
+		c.resume()
+	case !c.escaped:
+		c.escaped = true
+		c.service.noteCause(1, obstacle)
+		c.reportEscape(obstacle)
+	default:
+		c.service.noteCause(0, obstacle)
+	}
+	c.obstructed = obstacle != nil
+}
+
+// noteCause keeps the cause of so many more escapes, which the operator can remove.
+func (s *Service) noteCause(connections uint64, cause error) {
+	if errors.Is(cause, clamp.Bypassed) {
+		s.kernel.Insist()
+	}
+	kept := s.diagnosis.Escapes
+	latest := Escape{Cause: cause.Error(), Connections: cmp.Or(connections, 1), Latest: time.Now()}
+	if i := slices.IndexFunc(kept, func(e Escape) bool { return e.Cause == latest.Cause }); i >= 0 {
+		latest.Connections = kept[i].Connections + connections
+		kept = slices.Delete(kept, i, i+1)
+	}
+	s.diagnosis.Escapes = slices.Insert(kept[:min(len(kept), keptCauses-1)], 0, latest)
+}
+
+func (s *Service) reportEscapes(connections uint64, cause error) {
+	s.stats.Escaped += connections
+	s.log.Warn("connections run unscheduled", "connections", connections, "reason", cause)
+}
+
+func (c *connection) reportEscape(why error) {
+	c.service.stats.Escaped++
+	c.service.warn("a connection runs unscheduled", c.Tuple, why)
+}
+
+// warn logs at most once a second, since a program can open connections without end.
+func (s *Service) warn(what string, connection clamp.Tuple, why error) {
+	if now := s.locked.Now(); now >= s.warnAt {
+		s.warnAt = now + time.Second
+		s.log.Warn(what, "connection", connection, "reason", why)
+	}
+}
