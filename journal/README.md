@@ -60,6 +60,7 @@ A new entry starts with a title and a date, and gets a line here.
 - 2027-01-05 [Scheduling a program's own connection with BPF](decisions/in-place.md)
 - 2027-01-05 [Scheduling connections that no program claims](decisions/no-way-around.md)
 - 2027-01-05 [Keeping the same promises in place as for streams](decisions/promises-in-place.md)
+- 2027-01-08 [Connections that cannot be held, and traffic that misses the programs](decisions/what-cannot-be-held.md)
 
 ## Operations and security
 

@@ -10,10 +10,12 @@ import (
 type greeting struct {
 	Host string `json:"host"` // as those hosts will name it
 	Port uint16 `json:"port"`
+
+	Diagnose bool `json:"diagnose"` // The doctor asks why connections in place run unscheduled.
 }
 
 func (s *Server) hello(ctx context.Context, caller *client.Client, g greeting) (any, error) {
-	if g != (greeting{}) {
+	if g.Host != "" || g.Port != 0 {
 		if err := s.Tunnels.CheckServer(ctx, g.Host, g.Port); err != nil {
 			return nil, err
 		}
@@ -22,7 +24,7 @@ func (s *Server) hello(ctx context.Context, caller *client.Client, g greeting) (
 	for _, r := range s.node.TunnelPorts {
 		ports = append(ports, object{"first": r.First, "last": r.Last})
 	}
-	answer := object{"host": s.node.Self.Name, "ports": ports, "in_place": s.Tunnels.InPlace(), "pool_offsets": true}
+	answer := object{"host": s.node.Self.Name, "ports": ports, "in_place": s.Tunnels.InPlace(ctx, g.Diagnose), "pool_offsets": true}
 	if len(ports) > 0 {
 		answer["guard"] = s.Tunnels.Guard()
 	}

@@ -85,7 +85,7 @@ func (l *locator) recognize() {
 
 // locateHosts brings the addresses of the cluster's hosts up to date. It must not be called with the agent's lock.
 func (s *Service) locateHosts(ctx context.Context) {
-	l := &s.locator
+	l := s.locator
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	entries := s.agent.Hosts()

@@ -42,11 +42,11 @@ type unclaimedState struct {
 	tenants  map[uint32]string // The key is a Unix user.
 	hosts    map[netip.Addr]coflow.Host
 	advances map[coflow.Tenant]*tenantAdvance
-	locator  locator
+	locator  *locator
 }
 
 func newUnclaimedState(p config.InPlace, log *slog.Logger) unclaimedState {
-	c := unclaimedState{tenants: map[uint32]string{}, advances: map[coflow.Tenant]*tenantAdvance{}}
+	c := unclaimedState{tenants: map[uint32]string{}, advances: map[coflow.Tenant]*tenantAdvance{}, locator: &locator{}}
 	for name, tenant := range p.Users {
 		known, err := user.Lookup(name)
 		if err == nil {

@@ -100,13 +100,19 @@ type InPlace struct {
 	Reason    string `json:"reason,omitempty"`     // This says why it is not.
 	Failed    bool   `json:"failed,omitempty"`     // The operator has turned it on, and it does not work.
 	ProbePort uint16 `json:"probe_port,omitempty"` // The doctor connects to this port of another host.
+
+	Diagnosis inplace.Diagnosis `json:"diagnosis,omitzero"`
 }
 
 // InPlace says whether this host takes claims.
-func (s *Service) InPlace() InPlace {
+func (s *Service) InPlace(ctx context.Context, diagnose bool) InPlace {
 	err := s.inPlace.Unavailable()
 	if err != nil {
 		return InPlace{Reason: err.Error(), Failed: len(s.node.InPlace.Interfaces) > 0}
 	}
-	return InPlace{Enabled: true, ProbePort: s.node.InPlace.Probe()}
+	state := InPlace{Enabled: true, ProbePort: s.node.InPlace.Probe()}
+	if diagnose {
+		state.Diagnosis = s.inPlace.Diagnose(ctx)
+	}
+	return state
 }

@@ -157,12 +157,12 @@ func (c Caller) Release(ctx context.Context, claim Claim) error {
 	return c.call(ctx, "/v1/release", claim, &struct{}{})
 }
 
-// InPlace asks whether the agent schedules in place.
+// InPlace asks whether the agent schedules in place, and for its diagnosis.
 func (c Caller) InPlace(ctx context.Context) (InPlace, error) {
 	var hello struct {
 		InPlace InPlace `json:"in_place"`
 	}
-	err := c.call(ctx, "/v1/hello", struct{}{}, &hello)
+	err := c.call(ctx, "/v1/hello", map[string]bool{"diagnose": true}, &hello)
 	return hello.InPlace, err
 }
 

@@ -22,6 +22,9 @@ import (
 // stillFor is how long the test connection must go without moving, once its credit is used up.
 const stillFor = 500 * time.Millisecond
 
+// remembered is how long an escape fails the check, since its cause may be gone.
+const remembered = 10 * time.Minute
+
 var errNotHeld = errors.New("it ran on past its credit")
 
 // inPlace sends as fast as it can to another agent's probe port, which gives only a little credit.
@@ -38,6 +41,7 @@ func (e *examination) inPlace(ctx context.Context) {
 	defer cancel()
 	state, err := agent.InPlace(ctx)
 	peers := slices.DeleteFunc(slices.Clone(e.status.GetHosts()), func(h *apiv1.Host) bool { return h.Name == e.Host || !h.Live || h.Draining })
+	escapes := explainEscapes(state.Diagnosis, time.Now())
 	switch {
 	case err != nil:
 		e.addFinding(check, Failed, "the agent's API does not answer: %v", err)
@@ -45,6 +49,8 @@ func (e *examination) inPlace(ctx context.Context) {
 		e.addFinding(check, Failed, "%s; programs use tunnels meanwhile", state.Reason)
 	case !state.Enabled:
 		e.addFinding(check, Skipped, "%s", state.Reason)
+	case len(escapes) > 0:
+		e.addFinding(check, Failed, "%s", strings.Join(escapes, "; "))
 	case e.Host == "" || len(peers) == 0 || len(e.status.AdminTokenIds) > 0:
 		e.addFinding(check, Skipped, "a test connection needs a tenant's token, this host's name and another live host")
 	default:
@@ -56,9 +62,27 @@ func (e *examination) inPlace(ctx context.Context) {
 		}
 		e.addFinding(check, OK, "a greedy connection to %s moved the %s that it was granted, and stopped", peer.Name, inplace.ProbeCredit.Rounded())
 	}
+	if d := state.Diagnosis; time.Since(d.OvertakenAt) < remembered {
+		e.addFinding("order of programs", Warning, "%s, so the agent has moved in front again: have that tool attach last", d.Overtaken)
+	}
 	if state.Enabled && usesBBR() {
 		e.addFinding("congestion control", Warning, "under BBR, connections in place can stall after a network outage: set net.ipv4.tcp_congestion_control to cubic")
 	}
+}
+
+// explainEscapes says why connections would run unscheduled now, and why some have done so lately.
+func explainEscapes(d inplace.Diagnosis, now time.Time) []string {
+	const shownFaults = 3
+	lines := slices.Clone(d.Faults[:min(len(d.Faults), shownFaults)])
+	if more := len(d.Faults) - len(lines); more > 0 {
+		lines = append(lines, fmt.Sprintf("%d more faults are not shown", more))
+	}
+	for _, escape := range d.Escapes {
+		if age := now.Sub(escape.Latest); age < remembered {
+			lines = append(lines, fmt.Sprintf("a connection ran unscheduled %v ago (%d in all), because %s", age.Round(time.Second), escape.Connections, escape.Cause))
+		}
+	}
+	return lines
 }
 
 // usesBBR reports whether this host's new connections use BBR. If the setting cannot be read, there is nothing to warn of.

@@ -4,6 +4,7 @@ import "fmt"
 
 // An Obstacle is why a connection cannot be held. The kernel alters and refuses no segment of such a connection, and
 // nothing is injected into it. holdable.h and path.h find the obstacles.
+// The reasons are in journal/decisions/what-cannot-be-held.md.
 type Obstacle uint32
 
 // The obstacles.
