@@ -57,3 +57,15 @@ func TestBytesThatHavePassedAndHeadStartsAreCertain(t *testing.T) {
 		}
 	}
 }
+
+// Room that grew with the backlog made a port carry less than arrived, so the backlog never drained.
+func TestWaitingConnectionsKeepLittleOfAPort(t *testing.T) {
+	const crowd, remainder, part, whole = 1000, 1000, 2048, 9216
+	var demand wireDemand
+	for range crowd {
+		demand.add(demandOf(-remainder, part, whole, false), 1)
+	}
+	if room, _ := new(wireAccount).sweep(demand, 0, slowPort); room > slowPort.Over(capacityWindow)/50 {
+		t.Errorf("%d bytes of each %d are kept for grants that TCP cannot use", room, slowPort.Over(capacityWindow))
+	}
+}

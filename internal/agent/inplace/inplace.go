@@ -345,6 +345,7 @@ type Stats struct {
 	Enabled     bool
 	Connections int
 	Unclaimed   uint64 // So many have been scheduled with no claim.
+	Sweeps      uint64
 	Visits      uint64 // Sweeps have looked at a connection so many times.
 	AtFloor     int    // So many connections lack their other agent.
 	Escaped     uint64 // So many have run on unscheduled, although they were claimed or on a listed port.
@@ -355,6 +356,7 @@ func (s *Service) Stats() (stats Stats) {
 	s.agent.WithLock(func() {
 		stats = s.stats
 		stats.Enabled = s.kernel != nil
+		stats.Sweeps = s.wheel.sweep
 		stats.Connections = len(s.byNumber)
 	})
 	return stats
