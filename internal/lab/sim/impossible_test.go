@@ -7,29 +7,45 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// docs/guarantees.md shows that no scheduler can pass these together with their twins, which are named here.
+// docs/guarantees.md shows that no scheduler can keep every promise both in these and in their twins, which are named here.
+// So each may break only the promises that the document names, and only as far as it says.
 
 // Its twin is TestATenantWithOnlyANoisyHost with -slice 0.4, where the same stops are no fault.
 func TestBriefStopsThatAreAFaultAtTheFloorWithTheWidestSlice(t *testing.T) {
 	testenv.Long(t)
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G34", Symptom: "tenant_share +BROKEN", Parallel: true}) {
-		return
-	}
-	playScriptWithSlice(t, 0.4, testbed{6, 100 * coflow.Mbps, mixedWeights, []round{{"kill-all noisy-host excuse", 65 * time.Second, 1}}}, mixedLoad)
+	r := runScript(t, 0.4, testbed{6, 100 * coflow.Mbps, mixedWeights, []round{{"kill-all noisy-host excuse", 65 * time.Second, 1}}}, mixedLoad)
+	expectAtWorst(t, r, map[string]float64{report.TenantShare: 15}) // in seconds: the tenant keeps three quarters of its share
 }
 
 // Its twin is the same run without lower-capacity, in which the agent must serve its share.
 func TestAnEmptyDiskWithNobodyToTellOfALoweredCapacity(t *testing.T) {
 	testenv.Long(t)
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G35", Symptom: "port_capacity +BROKEN", Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	c := scenario(t, "peak", 4, 20*time.Second, 1,
 		"cut-agent:1@5s+20s,cut-agent:2@5s+20s,cut-agent:3@5s+20s,lower-capacity:0@6s+18s,cut-agent:0@8s+15s,wipe-agent:0@9s")
 	c.Workload.ScaleDown(250)
-	play(t, c)
+	r, err := Run(t.Context(), c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The agent keeps to the floor of its former capacity, which is half of that and a bucket.
+	expectAtWorst(t, r, map[string]float64{report.PortCapacity: 0.55 / fault.LoweredTo, report.Floor: 1 / fault.LoweredTo})
+}
+
+// expectAtWorst demands that all coflows finish, and that every promise holds but for those with a limit here.
+func expectAtWorst(t *testing.T, r *report.Report, limits map[string]float64) {
+	t.Helper()
+	if r.Unfinished > 0 {
+		t.Errorf("%d coflows did not finish", r.Unfinished)
+	}
+	for promise, verdict := range r.Promises {
+		if limit, limited := limits[promise]; verdict.Void || verdict.Fails() && (!limited || verdict.Worst > limit) {
+			t.Errorf("%s: %+v", promise, verdict)
+		}
+	}
 }

@@ -65,6 +65,15 @@ func playScript(t *testing.T, st testbed, load func(*script)) {
 }
 
 func playScriptWithSlice(t *testing.T, slice float64, st testbed, load func(*script)) {
+	r := runScript(t, slice, st, load)
+	if err := r.Err(); err != nil {
+		r.Findings.Print(t.Output())
+		t.Error(err)
+	}
+}
+
+// runScript leaves the verdicts to its caller.
+func runScript(t *testing.T, slice float64, st testbed, load func(*script)) *report.Report {
 	t.Parallel()
 	s := newScript(t, slice, st)
 	s.open++
@@ -86,10 +95,7 @@ func playScriptWithSlice(t *testing.T, slice float64, st testbed, load func(*scr
 			t.Errorf("the run is no evidence for %s", promise)
 		}
 	}
-	if err := r.Err(); err != nil {
-		r.Findings.Print(t.Output())
-		t.Error(err)
-	}
+	return r
 }
 
 func newScript(t *testing.T, slice float64, st testbed) *script {
