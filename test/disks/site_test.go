@@ -18,8 +18,6 @@ import (
 
 const apiPort, raftPort, agentsPort, peersPort, metricsPort = cluster.APIPort, cluster.RaftPort, cluster.AgentsPort, cluster.PeersPort, cluster.MetricsPort
 
-const tunnelPort = metricsPort + 1
-
 // A site is a cluster.Site and its test. The short names keep the scenarios easy to read.
 type site struct {
 	*testing.T
