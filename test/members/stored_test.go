@@ -1,0 +1,153 @@
+//go:build linux
+
+package members
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// The binaries of these commits wrote the files in testdata/stored, by write.sh. Never write them again with a later build.
+const release020 = "e726fda"
+
+var storingReleases = []string{"8d5730e", "089a240", release020}
+
+func stored(release, file string) string { return filepath.Join("testdata", "stored", release, file) }
+
+func TestAReleasesBackupRestoresWhole(t *testing.T) {
+	t.Parallel()
+	for _, release := range storingReleases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			s := newSuccessorOf(t, release)
+			s.run("restore", stored(release, "backup"), "--yes", "--config", s.config("c0"))
+			s.start("c0")
+			s.expectAllThatWasShownBy(release)
+			s.start("h0", "h1", "h2")
+			s.finishStoredCoflows()
+		})
+	}
+}
+
+func TestAReleasesDisksOpenWhole(t *testing.T) {
+	t.Parallel()
+	s := newSuccessorOf(t, release020)
+	s.must(exec.Command("tar", "-xzf", stored(release020, "disks.tar.gz"), "--no-same-owner", "-C", s.Path()).Run())
+	s.start("c0")
+	s.expectAllThatWasShownBy(release020)
+	s.kill("c0")
+	s.start("c0") // Its log now has entries of both releases.
+	s.expectAllThatWasShownBy(release020)
+
+	s.start("h0", "h1", "h2")
+	if end := s.awaitEnd("stream-unreported"); end.State != "complete" {
+		t.Errorf("the coflow whose acknowledgement only the agents had saved is %+v", end)
+	}
+	if !eventually(30*time.Second, func() bool { return s.awaitEnd("stream-unreported").ServiceBytes == 100_000 }) {
+		t.Errorf("the count that only the agents had saved is lost: %+v", s.awaitEnd("stream-unreported"))
+	}
+	s.finishStoredCoflows()
+	for _, host := range []string{"h0", "h1"} {
+		if log := s.log(host); strings.Contains(log, "ignoring") {
+			t.Errorf("%s has not read all of its files:\n%s", host, log)
+		}
+	}
+}
+
+// newSuccessorOf returns a site with fresh certificates, whose callers have the tokens that the release gave out.
+func newSuccessorOf(t *testing.T, release string) *site {
+	s := newSite(t, 1, 3)
+	s.must(os.WriteFile(s.Path("admin.token"), s.read(stored(release, "admin.token")), 0o600))
+	s.must(os.WriteFile(s.Path("tenants", "ads.token"), s.read(stored(release, "ads.token")), 0o600))
+	return s
+}
+
+func (s *site) expectAllThatWasShownBy(release string) {
+	s.Helper()
+	var shown map[string]any
+	s.must(json.Unmarshal(s.read(stored(release, "shown.json")), &shown))
+	s.awaitHealth(1)
+	for command, then := range shown {
+		var now any
+		s.must(json.Unmarshal([]byte(s.run(strings.Fields(command+" --json")...)), &now))
+		s.expectToInclude(command, now, then)
+	}
+}
+
+// expectToInclude compares JSON values. Objects may have gained fields.
+func (s *site) expectToInclude(path string, now, then any) {
+	s.Helper()
+	switch then := then.(type) {
+	case map[string]any:
+		fields, _ := now.(map[string]any)
+		for key, value := range then {
+			s.expectToInclude(path+"."+key, fields[key], value)
+		}
+	case []any:
+		items, _ := now.([]any)
+		if len(items) != len(then) {
+			s.Fatalf("%s has %d items, and had %d", path, len(items), len(then))
+		}
+		for i, item := range then {
+			s.expectToInclude(fmt.Sprintf("%s[%d]", path, i), items[i], item)
+		}
+	default:
+		if now != then {
+			s.Errorf("%s is %v, and was %v", path, now, then)
+		}
+	}
+}
+
+// finishStoredCoflows shows that seals and acknowledgements have come over, and that connections which died with the old
+// agents do not count as delivered.
+func (s *site) finishStoredCoflows() {
+	s.run("seal", "stream-open", "--tenant", "ads", "--flows", "1")
+	s.sendAsAds("stream-half", "1")
+	s.sendAsAds("stream-sealed", "0")
+	for _, name := range []string{"stream-open", "stream-half", "stream-sealed"} {
+		if end := s.awaitEnd(name); end.State != "complete" {
+			s.Errorf("%s is %+v", name, end)
+		}
+	}
+	s.run("seal", "tunnel-open", "--tenant", "ads", "--tunnels", "--hosts", "h0")
+	for _, name := range []string{"tunnel-open", "tunnel-sealed"} {
+		if end := s.awaitEnd(name); end.State != "failed" && end.State != "unverified" {
+			s.Errorf("%s lost its connection, and is %+v", name, end)
+		}
+	}
+	s.awaitEnd("tunnel-unanswered")
+}
+
+func (s *site) sendAsAds(coflow, flow string) {
+	s.Helper()
+	on := func(host string, command ...string) []string {
+		eventually(30*time.Second, func() bool { _, err := os.Stat(s.Socket(host)); return err == nil })
+		return append(command, "--coflow", coflow, "--flow", flow, "--timeout", "30s", "--agent", s.Socket(host), "--token-file", s.Path("tenants", "ads.token"))
+	}
+	receiver := s.Command(on("h1", "recv")...)
+	s.must(receiver.Start())
+	s.run(on("h0", "send", s.config("h0"), "--to", "h1")...)
+	s.must(receiver.Wait())
+}
+
+type ending struct {
+	State, Reason string
+	ServiceBytes  int `json:"service_bytes"`
+}
+
+func (s *site) awaitEnd(coflow string) (end ending) {
+	s.Helper()
+	if !eventually(30*time.Second, func() bool {
+		s.must(json.Unmarshal([]byte(s.run("show", coflow, "--tenant", "ads", "--json")), &end))
+		return end.State != "active"
+	}) {
+		s.Fatalf("%s has not ended", coflow)
+	}
+	return end
+}
