@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"internal/sched/gate"},
 	{"internal/sched/policy"},
 	{"internal/net/wire", "internal/sched/trace"},
-	{"internal/coflow", "internal/net/bufchain", "internal/net/compat", "proto/shufflefair/store"},
+	{"internal/coflow", "internal/net/bufchain", "internal/net/compat", "internal/net/machine", "proto/shufflefair/store"},
 }
 
 // The cores are given time and messages and return decisions, which is what lets the simulator run the real ones.

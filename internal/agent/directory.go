@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
@@ -125,7 +126,7 @@ func (a *Agent) takeDirectory(received wire.Directory) {
 		for peer, l := range links {
 			was, knew := old.byNumber[peer]
 			impostor := l.conn != nil && d.checkRevoked(l.certified) != nil
-			if d.isRevoked(peer) || impostor || knew && d.byNumber[peer].Address != was.Address {
+			if d.isRevoked(peer) || impostor || knew && !machine.SameAddress(d.byNumber[peer].Address, was.Address) {
 				a.dropLink(l, errMoved)
 			}
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -145,7 +146,7 @@ func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
 	}
 	_, isRenewal := caller.(renewing)
 	if isRenewal {
-		turn := a.renewals.Claim(machineOf(origin(r)))
+		turn := a.renewals.Claim(machine.Of(origin(r)))
 		defer turn.Release()
 		if !turn.Try(1) {
 			a.refuse(w, r, caller)

@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -138,7 +139,7 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 	}
 	h, known := s.HostNamed(self.Name)
 	// Anyone can learn a host's public key, so a repeated join gets the same answer and changes nothing.
-	retried := h.JoinKey == sha256.Sum256(key) && h.Address == self.Address && h.Capacity == coflow.Rate(self.Capacity)
+	retried := h.JoinKey == sha256.Sum256(key) && machine.SameAddress(h.Address, self.Address) && h.Capacity == coflow.Rate(self.Capacity)
 	switch {
 	case invitation.Host != "" && invitation.Host != self.Name:
 		return h, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("this token admits only host %s", invitation.Host))
@@ -165,7 +166,7 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 	h.JoinKey = sha256.Sum256(key)
 	h.ExpiredAt = 0
 	h.Displaced = false
-	h.NameInDNS = invitation.Host == "" && (len(inDNS) > 0 || self.Name == machineOf(self.Address))
+	h.NameInDNS = invitation.Host == "" && (len(inDNS) > 0 || machine.Canonical(self.Name) == machine.Of(self.Address))
 	return h, nil
 }
 
@@ -174,21 +175,16 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 // catches only mistakes and plain attempts. Agents stop the rest when they resolve the name; see Host.NameInDNS.
 func checkNewName(s *registry.Setup, self config.Host, inDNS []string) error {
 	const advice = "choose another name, or have an administrator allow it with `shufflefair token invite --host %[1]s`"
-	own := machineOf(self.Address)
-	if net.ParseIP(self.Name) != nil && self.Name != own {
+	name, own := machine.Canonical(self.Name), machine.Of(self.Address)
+	if _, isIP := machine.IP(name); isIP && name != own {
 		return fmt.Errorf("the name %s is not this host's address: "+advice, self.Name)
 	}
 	for _, h := range s.Hosts {
-		if other := machineOf(h.Address); !h.Vacated() && other != own && (other == self.Name || slices.Contains(inDNS, other)) {
+		if other := machine.Of(h.Address); !h.Vacated() && other != own && (other == name || slices.Contains(inDNS, other)) {
 			return fmt.Errorf("the name %[1]s stands for the machine of host %[2]s: "+advice, self.Name, h.Name)
 		}
 	}
 	return nil
-}
-
-func machineOf(address string) string {
-	machine, _, _ := net.SplitHostPort(address)
-	return machine
 }
 
 // addressesOf asks DNS briefly. Most hosts' names are unknown to it, which is no error.

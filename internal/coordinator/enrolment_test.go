@@ -20,6 +20,7 @@ func TestANewcomerCannotBeNamedAfterAnotherMachine(t *testing.T) {
 		{"a.rack", "10.0.1.2:7503", []string{"10.0.1.2"}, true}, // a second agent on that machine
 		{"10.0.1.2", "10.0.1.3:7403", nil, false},
 		{"10.0.1.9", "10.0.1.3:7403", nil, false}, // a machine that may join later
+		{"B.Rack.", "10.0.1.3:7403", nil, false},
 		{"b.rack", "10.0.1.3:7403", nil, false},
 		{"a.rack", "10.0.1.3:7403", []string{"10.0.1.2"}, false},
 	} {

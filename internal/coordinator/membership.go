@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -25,7 +26,7 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 	if err := s.checkLonePorts(); err != nil {
 		return nil, err
 	}
-	m := replica.Member{Name: request.Name, Address: request.Address}
+	m := s.asKnown(replica.Member{Name: request.Name, Address: request.Address})
 	newcomer := s.showMember(ctx, m)
 	if newcomer.Name != m.Name || newcomer.AgentsAddress == "" {
 		return nil, fmt.Errorf("%w: no coordinator named %s answers at %s: start it first, and give its raft address", replica.ErrRefused, m.Name, m.Address)
@@ -58,6 +59,20 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 		err = errors.Join(err, s.listMember(ctx, m.Name, former, "could not move member "+m.Name))
 	}
 	return &apiv1.AddMemberResponse{}, err
+}
+
+// asKnown spells a member's address as the roster does, or else the configuration. Another spelling would count as a move.
+func (s membershipService) asKnown(m replica.Member) replica.Member {
+	known := s.replica.Members()
+	for _, listed := range s.node.Current().Coordinators {
+		known = append(known, replica.Member{Name: listed.Name, Address: listed.Raft})
+	}
+	for _, other := range known {
+		if other.Name == m.Name && machine.SameAddress(other.Address, m.Address) {
+			return other
+		}
+	}
+	return m
 }
 
 // checkListed refuses a second member that the first one's configuration does not list. If the first lost its disk, nothing

@@ -19,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
@@ -72,7 +73,7 @@ func (s *Server) Close() error {
 
 func chooseAddress(n *config.Node[config.Host]) (*net.TCPAddr, error) {
 	text := cmp.Or(n.Self.TunnelAPI, tunnel.DefaultAPI)
-	if own := tunnel.OwnHost(n); n.Self.TunnelAPI == "" && (own == "localhost" || net.ParseIP(own).IsLoopback()) {
+	if own := tunnel.OwnHost(n); n.Self.TunnelAPI == "" && machine.IsLoopback(own) {
 		text = net.JoinHostPort(own, "0") // several agents share this machine
 	}
 	address, err := net.ResolveTCPAddr("tcp", text)

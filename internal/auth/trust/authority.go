@@ -11,11 +11,11 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 )
 
 // APIName is in every coordinator's certificate and in no agent's, so that a client can check a coordinator at any address.
@@ -111,8 +111,8 @@ func (a *Authority) certify(id Identity, key *ecdsa.PublicKey, addresses []strin
 		addresses = append([]string{APIName, "localhost", "127.0.0.1", "::1"}, addresses...)
 		slices.Sort(addresses)
 		for _, address := range slices.Compact(addresses) {
-			if ip := net.ParseIP(address); ip != nil {
-				template.IPAddresses = append(template.IPAddresses, ip)
+			if ip, isIP := machine.IP(address); isIP {
+				template.IPAddresses = append(template.IPAddresses, ip.AsSlice())
 			} else {
 				template.DNSNames = append(template.DNSNames, address)
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 )
 
 // A host that falls silent may be dead or merely cut off, and nobody can tell which. So it leaves in two steps:
@@ -51,7 +52,7 @@ func (a *Absences) Changes(s *Setup, now, wall coflow.Time, live func(coflow.Hos
 		began, wasSilent := a.since[h.ID]
 		switch {
 		case live(h.ID):
-			occupied[h.Address] = true
+			occupied[machine.WithPort(h.Address)] = true
 		case wasSilent:
 			since[h.ID] = began
 		default:
@@ -69,7 +70,7 @@ func (a *Absences) Changes(s *Setup, now, wall coflow.Time, live func(coflow.Hos
 		began, silent := since[h.ID]
 		gone := silent && now-began >= limits.ExpireHosts
 		overdue := gone && h.Joined()
-		displaced := silent && h.Address != "" && occupied[h.Address] && now-began >= displaceAfter
+		displaced := silent && h.Address != "" && occupied[machine.WithPort(h.Address)] && now-began >= displaceAfter
 		switch {
 		case h.Expired() && !silent:
 			h.ExpiredAt = 0
