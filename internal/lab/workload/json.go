@@ -9,18 +9,44 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"reflect"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
+// Counts are read as floats, since many programs write 8 as 8.0.
 type headerJSON struct {
-	Hosts   int                `json:"hosts"`
+	Hosts   float64            `json:"hosts"`
 	Link    float64            `json:"link_mbps"`
 	Tenants map[string]float64 `json:"tenants"`
+	Racks   *racksJSON         `json:"racks,omitempty"`
+	// History and a coflow's Job are hints that a scheduler may use. No policy does, so they change no result.
+	History map[string]map[string][]float64 `json:"history,omitempty"`
+}
+
+type racksJSON struct {
+	Hosts  float64 `json:"hosts"`
+	Uplink float64 `json:"uplink_mbps"`
+}
+
+// checkRacks refuses uplinks that could ever hold a flow back, since no run models them.
+func (h *headerJSON) checkRacks() error {
+	if h.Racks == nil {
+		return nil
+	}
+	size := h.Racks.Hosts
+	if size < 1 || !isWhole(size) || h.Racks.Uplink <= 0 {
+		return errors.New(`racks needs a whole number of hosts and a rate, both above 0, such as {"hosts": 40, "uplink_mbps": 1000000}`)
+	}
+	if most := min(size, h.Hosts-size) * h.Link; h.Racks.Uplink < most {
+		return fmt.Errorf("racks: oversubscribed uplinks are not modelled, so the result would be wrong: leave racks out, or raise uplink_mbps to %.0f", math.Ceil(most))
+	}
+	return nil
 }
 
 type coflowJSON struct {
@@ -28,13 +54,14 @@ type coflowJSON struct {
 	Tenant string     `json:"tenant"`
 	At     *float64   `json:"at_ms"`
 	Class  string     `json:"class,omitempty"`
+	Job    string     `json:"job,omitempty"`
 	Flows  []flowJSON `json:"flows"`
 }
 
 // A flowJSON's required fields are pointers, because 0 is a fine value for each.
 type flowJSON struct {
-	Src     *int     `json:"src"`
-	Dst     *int     `json:"dst"`
+	Src     *float64 `json:"src"`
+	Dst     *float64 `json:"dst"`
 	Bytes   *float64 `json:"bytes"`
 	After   float64  `json:"after_ms,omitempty"`
 	Produce float64  `json:"produce_mbps,omitempty"`
@@ -92,30 +119,50 @@ func readJSON(lines []line) (*Workload, error) {
 	return w, checkSequence(w.Coflows, lines)
 }
 
+// decodeStrictly reads one object, and refuses a field that it does not know: ignoring that might change the result.
+func decodeStrictly(text []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(into)
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		wanted := map[reflect.Kind]string{reflect.Float64: "a number", reflect.String: "a string", reflect.Slice: "an array"}
+		return fmt.Errorf("%s has a JSON %s: give %s", cmp.Or(wrong.Field, "the line"), wrong.Value, cmp.Or(wanted[wrong.Type.Kind()], "an object"))
+	}
+	switch {
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return errors.New("unexpected end of the line: put each JSON object on one line")
+	case err != nil:
+		return errors.New(strings.TrimPrefix(err.Error(), "json: "))
+	case decoder.InputOffset() < int64(len(text)):
+		return fmt.Errorf("%.20q follows the object: put each JSON object on a line of its own", text[decoder.InputOffset():])
+	}
+	return nil
+}
+
 func decodeHeader(text []byte) (*Workload, error) {
 	var h headerJSON
-	switch err := json.Unmarshal(text, &h); {
+	switch err := decodeStrictly(text, &h); {
 	case err != nil:
 		return nil, err
-	case h.Hosts < 2 || h.Hosts > maxHosts:
-		return nil, fmt.Errorf("hosts is %d: the first line describes the cluster, with 2 to %d hosts", h.Hosts, maxHosts)
+	case h.Hosts < 2 || h.Hosts > maxHosts || !isWhole(h.Hosts):
+		return nil, fmt.Errorf("hosts is %g: the first line describes the cluster, with a whole number of hosts from 2 to %d", h.Hosts, maxHosts)
 	case h.Link < 0.001 || h.Link > 1e9:
 		return nil, fmt.Errorf("link_mbps is %g: give the ports' speed, such as 25000", h.Link)
 	case len(h.Tenants) == 0:
 		return nil, errors.New(`no tenants: give names and weights, such as "tenants": {"ads": 3}`)
 	}
-	w := &Workload{Hosts: h.Hosts, Link: coflow.Rate(h.Link) * coflow.Mbps, Scale: 1, Tenants: sortedTenants(h.Tenants)}
+	w := &Workload{Hosts: int(h.Hosts), Link: coflow.Rate(h.Link) * coflow.Mbps, Scale: 1, Tenants: sortedTenants(h.Tenants)}
 	for _, t := range w.Tenants {
 		if t.Name == "" || t.Weight <= 0 {
 			return nil, fmt.Errorf("tenant %q has weight %g: each needs a name and a weight above 0", t.Name, t.Weight)
 		}
 	}
-	return w, nil
+	return w, h.checkRacks()
 }
 
 func (w *Workload) decodeCoflow(text []byte) (Coflow, error) {
 	var j coflowJSON
-	if err := json.Unmarshal(text, &j); err != nil {
+	if err := decodeStrictly(text, &j); err != nil {
 		return Coflow{}, err
 	}
 	tenant, known := w.tenantIndex(j.Tenant)
@@ -151,10 +198,10 @@ func (f flowJSON) check(hosts int) error {
 	switch {
 	case f.Src == nil || f.Dst == nil || f.Bytes == nil:
 		return errors.New("it needs src, dst and bytes")
-	case min(*f.Src, *f.Dst) < 0 || max(*f.Src, *f.Dst) >= hosts:
-		return fmt.Errorf("it goes from host %d to host %d, but the hosts are 0 to %d", *f.Src, *f.Dst, hosts-1)
+	case min(*f.Src, *f.Dst) < 0 || max(*f.Src, *f.Dst) >= float64(hosts) || !isWhole(*f.Src) || !isWhole(*f.Dst):
+		return fmt.Errorf("it goes from host %g to host %g, but the hosts are the whole numbers from 0 to %d", *f.Src, *f.Dst, hosts-1)
 	case *f.Src == *f.Dst:
-		return fmt.Errorf("src and dst are both %d: a flow joins two different hosts", *f.Src)
+		return fmt.Errorf("src and dst are both %g: a flow joins two different hosts", *f.Src)
 	case *f.Bytes < 0 || *f.Bytes > maxBytes:
 		return fmt.Errorf("bytes is %g: give 0 to %g", *f.Bytes, maxBytes)
 	case f.After < 0 || f.After > maxMillis:
@@ -171,7 +218,7 @@ func (f flowJSON) check(hosts int) error {
 func (w *Workload) Write(to io.Writer) error {
 	out := bufio.NewWriter(to)
 	enc := json.NewEncoder(out)
-	h := headerJSON{Hosts: w.Hosts, Link: float64(w.Link / coflow.Mbps), Tenants: map[string]float64{}}
+	h := headerJSON{Hosts: float64(w.Hosts), Link: float64(w.Link / coflow.Mbps), Tenants: map[string]float64{}}
 	for _, t := range w.Tenants {
 		h.Tenants[t.Name] = t.Weight
 	}
@@ -182,7 +229,7 @@ func (w *Workload) Write(to io.Writer) error {
 		j := coflowJSON{ID: c.ID, Tenant: w.Tenants[c.Tenant].Name, At: new(toMillis(c.At)), Class: c.Class}
 		for _, f := range c.Flows {
 			j.Flows = append(j.Flows, flowJSON{
-				Src: new(int(f.Src)), Dst: new(int(f.Dst)), Bytes: new(float64(f.Bytes)),
+				Src: new(float64(f.Src)), Dst: new(float64(f.Dst)), Bytes: new(float64(f.Bytes)),
 				After: toMillis(f.After), Produce: float64(f.Produce / coflow.Mbps), RetryAt: float64(f.RetryAt),
 			})
 		}

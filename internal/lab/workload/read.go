@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strconv"
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/textfile"
 )
 
 // These bounds keep a damaged file from overflowing a count or exhausting memory.
@@ -51,7 +53,7 @@ func Read(r io.Reader) (*Workload, error) {
 		}
 		in = bufio.NewReader(unzipped)
 	}
-	text, err := io.ReadAll(in)
+	text, err := io.ReadAll(textfile.NewReader(in))
 	if err != nil {
 		return nil, err
 	}
@@ -71,8 +73,8 @@ func Read(r io.Reader) (*Workload, error) {
 func readBenchmark(lines []line) (*Workload, error) {
 	head := fields{rest: strings.Fields(string(lines[0].text))}
 	w := &Workload{Link: benchmarkLink, Scale: 1, Tenants: []Tenant{{benchmarkTenant, 1}}}
-	w.Hosts = int(head.number("the number of ports", 1, maxHosts))
-	count := int(head.number("the number of coflows", 0, maxTracedFlows))
+	w.Hosts = head.whole("the number of ports", 1, maxHosts)
+	count := head.whole("the number of coflows", 0, maxTracedFlows)
 	if err := head.end(); err != nil {
 		return nil, lines[0].wrap(err)
 	}
@@ -99,12 +101,12 @@ func benchmarkCoflow(text string, hosts, room int) (Coflow, error) {
 	}
 	f := fields{rest: words[1:]}
 	c := Coflow{ID: words[0], At: fromMillis(f.number("the arrival time", 0, maxMillis))}
-	mappers := make([]coflow.Host, int(f.number("the number of mappers", 1, float64(len(words)))))
+	mappers := make([]coflow.Host, f.whole("the number of mappers", 1, len(words)))
 	for i := range mappers {
-		mappers[i] = coflow.Host(f.number("a mapper's port", 0, float64(hosts-1)))
+		mappers[i] = coflow.Host(f.whole("a mapper's port", 0, hosts-1))
 	}
-	for range int(f.number("the number of reducers", 1, float64(min(len(words), room/len(mappers))))) {
-		dst := coflow.Host(f.number("a reducer's port", 0, float64(hosts-1)))
+	for range f.whole("the number of reducers", 1, min(len(words), room/len(mappers))) {
+		dst := coflow.Host(f.whole("a reducer's port", 0, hosts-1))
 		share := f.number("a reducer's megabytes", 0, maxBytes/1e6) * 1e6 / float64(len(mappers))
 		for _, src := range mappers {
 			c.Flows = append(c.Flows, Flow{Src: src, Dst: dst, Bytes: coflow.Bytes(share + 0.5)})
@@ -135,6 +137,17 @@ func (f *fields) number(what string, low, high float64) float64 {
 	f.rest = f.rest[1:]
 	return value
 }
+
+func (f *fields) whole(what string, low, high int) int {
+	value := f.number(what, float64(low), float64(high))
+	if !isWhole(value) {
+		f.err = fmt.Errorf("%s is %g: give a whole number", what, value)
+		return low
+	}
+	return int(value)
+}
+
+func isWhole(x float64) bool { return x == math.Trunc(x) }
 
 func (f *fields) end() error {
 	if f.err == nil && len(f.rest) > 0 {

@@ -57,23 +57,54 @@ func TestErrorsSayWhereAndWhat(t *testing.T) {
 	}
 	const flow = `{"src": 0, "dst": 1, "bytes": 1}`
 	for want, text := range map[string]string{
-		"empty":                             "\n",
-		"line 1: neither":                   "hello",
-		"line 1: link_mbps":                 `{"hosts": 2}`,
-		"line 1: tenant \"a\" has weight":   `{"hosts": 2, "link_mbps": 1, "tenants": {"a": 0}}`,
-		"line 2: unexpected end":            head + `{"id": "a"`,
-		"line 2: tenant \"x\"":              head + `{"id": "a", "tenant": "x"}`,
-		"line 2: the coflow has no flows":   head + job("a", "0", ""),
-		"line 2: flow 0: it needs":          head + job("a", "0", `{"src": 0, "dst": 1}`),
-		"line 2: flow 1: it goes from":      head + job("a", "0", flow+`, {"src": 0, "dst": 4, "bytes": 1}`),
-		"line 2: flow 0: src and dst":       head + job("a", "0", `{"src": 1, "dst": 1, "bytes": 1}`),
-		"line 4: id \"a\" was used":         head + job("a", "0", flow) + "\n" + job("a", "0", flow),
-		"line 3: it arrives at 1ms":         head + job("a", "2", flow) + job("b", "1", flow),
-		"line 1: it announces 2":            "3 2\n1 0 1 2 1 2:1.0\n",
-		"line 2: a reducer's port is \"3\"": "3 1\n1 0 1 2 1 3:1.0\n",
+		"empty":                                          "\n",
+		"line 1: neither":                                "hello",
+		"line 1: link_mbps":                              `{"hosts": 2}`,
+		"line 1: tenant \"a\" has weight":                `{"hosts": 2, "link_mbps": 1, "tenants": {"a": 0}}`,
+		"line 2: unexpected end":                         head + `{"id": "a"`,
+		"line 2: tenant \"x\"":                           head + `{"id": "a", "tenant": "x"}`,
+		"line 2: the coflow has no flows":                head + job("a", "0", ""),
+		"line 2: flow 0: it needs":                       head + job("a", "0", `{"src": 0, "dst": 1}`),
+		"line 2: flow 1: it goes from":                   head + job("a", "0", flow+`, {"src": 0, "dst": 4, "bytes": 1}`),
+		"line 2: flow 0: src and dst":                    head + job("a", "0", `{"src": 1, "dst": 1, "bytes": 1}`),
+		"line 4: id \"a\" was used":                      head + job("a", "0", flow) + "\n" + job("a", "0", flow),
+		"line 3: it arrives at 1ms":                      head + job("a", "2", flow) + job("b", "1", flow),
+		`line 1: unknown field "rack"`:                   `{"hosts": 2, "link_mbps": 1, "tenants": {"a": 1}, "rack": 1}`,
+		`line 2: unknown field "after"`:                  head + job("a", "0", `{"src": 0, "dst": 1, "bytes": 1, "after": 5}`),
+		"line 1: racks: oversubscribed":                  `{"hosts": 8, "link_mbps": 10, "tenants": {"a": 1}, "racks": {"hosts": 4, "uplink_mbps": 39}}`,
+		"line 1: racks needs":                            `{"hosts": 8, "link_mbps": 10, "tenants": {"a": 1}, "racks": {"hosts": 8}}`,
+		"line 1: hosts is 8.5":                           `{"hosts": 8.5}`,
+		"line 1: hosts has a JSON string: give a number": `{"hosts": "8"}`,
+		"line 2: flow 0: it goes from host 0.5":          head + job("a", "0", `{"src": 0.5, "dst": 1, "bytes": 1}`),
+		`line 2: "{}" follows`:                           head + "{}{}",
+		"line 2: a mapper's port is 1.7":                 "3 1\n1 0 1 1.7 1 2:1.0\n",
+		"line 1: it announces 2":                         "3 2\n1 0 1 2 1 2:1.0\n",
+		"line 2: a reducer's port is \"3\"":              "3 1\n1 0 1 2 1 3:1.0\n",
 	} {
 		if _, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}
+
+func TestWhatChangesNoResultIsAccepted(t *testing.T) {
+	const plain = `{"hosts": 8, "link_mbps": 10, "tenants": {"a": 1}}
+{"id": "x", "tenant": "a", "at_ms": 0, "flows": [{"src": 0, "dst": 7, "bytes": 1}]}`
+	want, err := Read(strings.NewReader(plain))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, edit := range [][2]string{
+		{`{`, "\ufeff{"},
+		{`8`, `8.0`},
+		{`7`, `7.0`},
+		{`8`, `8, "racks": {"hosts": 4, "uplink_mbps": 40}`},
+		{`8`, `8, "racks": {"hosts": 8, "uplink_mbps": 1}`},
+		{`8`, `8, "history": {"a": {"etl/3": [9, 12]}}`},
+		{`"x"`, `"x", "job": "etl/3"`},
+	} {
+		if got, err := Read(strings.NewReader(strings.Replace(plain, edit[0], edit[1], 1))); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("with %s it is %+v: %v", edit[1], got, err)
 		}
 	}
 }
