@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
+	"github.com/shufflefair/shufflefair/internal/sys/textfile"
 )
 
 // The files in a node's directory of credentials. A key shares a file with its certificate, so one rename replaces both.
@@ -66,15 +67,15 @@ func (c Credentials) equal(other Credentials) bool {
 }
 
 func readCredentials(dir string) (c Credentials, err error) {
-	c.Roots, err = os.ReadFile(filepath.Join(dir, RootsFile))
+	c.Roots, err = textfile.Read(filepath.Join(dir, RootsFile))
 	if err != nil {
 		return c, err
 	}
-	c.Node, err = os.ReadFile(filepath.Join(dir, NodeFile))
+	c.Node, err = textfile.Read(filepath.Join(dir, NodeFile))
 	if err != nil {
 		return c, err
 	}
-	c.Authority, err = os.ReadFile(filepath.Join(dir, AuthorityFile))
+	c.Authority, err = textfile.Read(filepath.Join(dir, AuthorityFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return c, nil
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
+	"github.com/shufflefair/shufflefair/internal/sys/textfile"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -123,7 +124,7 @@ func issueCoordinator(_ context.Context, n *localNode, args []string) error {
 		return err
 	}
 	credentials.Roots = n.Roots()
-	text, err := os.ReadFile(n.file)
+	text, err := textfile.Read(n.file)
 	if err != nil {
 		return err
 	}
@@ -197,7 +198,7 @@ func signWithAuthority(ctx context.Context, n *localNode, args []string) error {
 }
 
 func readAuthority(path string) (*trust.Authority, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, badInput(err)
 	}

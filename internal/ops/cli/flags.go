@@ -20,6 +20,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/textfile"
 )
 
 // The keys of annotations.
@@ -101,7 +102,7 @@ func (c *connection) resolve() (err error) {
 	if len(c.Coordinators) == 0 || c.caFile == "" {
 		return badInputf("no cluster to call: pass --config, or both --coordinators and --ca")
 	}
-	c.CA, err = os.ReadFile(c.caFile)
+	c.CA, err = textfile.Read(c.caFile)
 	if err != nil {
 		return badInputf("reading the CA certificate: %w", err)
 	}
@@ -119,7 +120,7 @@ func (c *connection) resolve() (err error) {
 
 // currentCA lets a long command outlive a replacement of the authority. While the file is unusable, its first text serves.
 func (c *connection) currentCA() []byte {
-	text, _ := os.ReadFile(c.caFile)
+	text, _ := textfile.Read(c.caFile)
 	if _, err := trust.ClientTLS(text); err != nil {
 		return c.CA
 	}

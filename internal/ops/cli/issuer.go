@@ -5,13 +5,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/textfile"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -72,7 +72,7 @@ func readIfNamed(path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	return string(text), badInput(err)
 }
 

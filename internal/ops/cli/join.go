@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,6 +24,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
+	"github.com/shufflefair/shufflefair/internal/sys/textfile"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -40,7 +42,10 @@ func newJoinCommand() *cobra.Command {
 
 Run it before every start of the agent. A host that has joined already needs no token and no coordinator for that: it takes the
 address that is given, and the cluster follows when the agent starts. A host joins anew if it has been removed, if its credentials are
-damaged or have expired, or if it has missed a replacement of the authority.`,
+damaged or have expired, or if it has missed a replacement of the authority.
+
+With --config, it also brings this host's configuration up to date with that file: its tunnel_ports, max_tunnels, encrypt_payload,
+[in_place] and [[coordinators]]. A key that you have edited on this host keeps its value until that file changes it.`,
 		Example: "  shufflefair join --coordinators c1.example.com:7400 --ca ca.pem --token-file join.token --address 10.0.1.17",
 		Args:    cobra.NoArgs,
 	}
@@ -56,6 +61,9 @@ damaged or have expired, or if it has missed a replacement of the authority.`,
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
 		j.wanted.Address = withPort(j.wanted.Address, defaultAgentPort, 0)
 		outcome, err := j.run(ctx, c)
+		if err == nil {
+			err = j.followClusterFile()
+		}
 		if err != nil {
 			return nil, nil, err
 		}
@@ -77,6 +85,55 @@ type joiner struct {
 }
 
 func (j *joiner) file() string { return filepath.Join(j.dir, config.FileName) }
+
+// followedFile is a copy of the cluster's file, as it was when this host last took its changes.
+func (j *joiner) followedFile() string { return filepath.Join(j.dir, "followed.toml") }
+
+// followClusterFile takes over what has changed in the file that --config names.
+func (j *joiner) followClusterFile() error {
+	path := j.cmd.Flag("config").Value.String()
+	if path == "" || isSameFile(path, j.file()) {
+		return nil
+	}
+	now, errNow := config.Read(path)
+	own, errOwn := config.Read(j.file())
+	if err := errors.Join(errNow, errOwn); err != nil {
+		return badInput(err)
+	}
+	if now.Name != own.Name {
+		return badInputf("%s describes cluster %q, and this host belongs to %q: pass another --config or --dir", path, now.Name, own.Name)
+	}
+	was, err := config.Read(j.followedFile())
+	if err != nil { // The host has its list of coordinators from the leader, and the file's may be older.
+		was = config.Default(now.Name)
+		was.Coordinators = now.Coordinators
+	}
+	if changed := own.Follow(was, now); len(changed) > 0 {
+		if err := saveConfig(j.file(), own); err != nil {
+			return err
+		}
+		fmt.Fprintf(j.cmd.ErrOrStderr(), "Took %s from %s.\n", strings.Join(changed, ", "), path)
+	}
+	return saveConfig(j.followedFile(), now)
+}
+
+func isSameFile(path, other string) bool {
+	a, errA := os.Stat(path)
+	b, errB := os.Stat(other)
+	return errA == nil && errB == nil && os.SameFile(a, b)
+}
+
+// saveConfig writes nothing if the file is up to date, so that a host with a full disk still starts.
+func saveConfig(path string, c *config.Cluster) error {
+	text, err := c.Text()
+	if err != nil {
+		return badInputf("%s: %w", path, err)
+	}
+	if old, _ := os.ReadFile(path); bytes.Equal(old, text) {
+		return nil
+	}
+	return durable.WriteFile(path, text, 0o644)
+}
 
 // run joins or moves the host, and returns the words that say what has happened, such as "has joined".
 func (j *joiner) run(ctx context.Context, c *client.Client) (outcome string, err error) {
@@ -111,11 +168,7 @@ func (j *joiner) run(ctx context.Context, c *client.Client) (outcome string, err
 	}
 	self := &cluster.Hosts[slices.IndexFunc(cluster.Hosts, func(h config.Host) bool { return h.Name == was.Name })]
 	self.Address = j.wanted.Address
-	text, err := cluster.Text()
-	if err != nil {
-		return "", badInput(err)
-	}
-	return fmt.Sprintf("has moved from %s to %s", was.Address, self.Address), durable.WriteFile(j.file(), text, 0o644)
+	return fmt.Sprintf("has moved from %s to %s", was.Address, self.Address), saveConfig(j.file(), cluster)
 }
 
 // wasRemoved reports whether a leader refuses the node's certificate.
@@ -127,7 +180,7 @@ func wasRemoved(ctx context.Context, node *config.Node[config.Host]) bool {
 
 // missedNewAuthority reports whether a coordinator that --ca vouches for is signed by an authority that the node lacks.
 func (j *joiner) missedNewAuthority(ctx context.Context, node *config.Node[config.Host]) bool {
-	given, err := os.ReadFile(j.cmd.Flag("ca").Value.String())
+	given, err := textfile.Read(j.cmd.Flag("ca").Value.String())
 	if err != nil || bytes.Equal(given, node.Trust.Roots()) {
 		return false
 	}
@@ -174,7 +227,7 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 		}
 	}
 	// The certificate goes first and comes last, so that a crash leaves a host that joins again, and never a mixture.
-	if err := os.RemoveAll(filepath.Join(j.dir, trust.NodeFile)); err != nil {
+	if err := errors.Join(os.RemoveAll(filepath.Join(j.dir, trust.NodeFile)), os.RemoveAll(j.followedFile())); err != nil {
 		return "", err
 	}
 	if err := durable.WriteFile(j.file(), []byte(answer.Configuration), 0o644); err != nil {

@@ -3,18 +3,16 @@
 package config
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/textfile"
 )
 
 // The file's name, and its default place.
@@ -60,12 +58,11 @@ type Settings struct {
 	// The mode observe counts traffic and holds none back, so that `shufflefair report` can say what enforcing would gain. It
 	// is off because it suspends the promises about rates, and is slow: on `crowded`, mean CCT was about 1,400 ms, against 531
 	// when enforcing. Turn it on while jobs are first moved over. See journal/decisions/observing.md.
-	Mode    Mode     `toml:"mode,omitempty"`
-	Policy  Policy   `toml:"policy"`
-	Slice   float64  `toml:"slice"`
-	Lease   Duration `toml:"lease"`
-	Scale   float64  `toml:"scale"`
-	Variant int      `toml:"variant,omitempty"` // Older files have this key. It must be 0.
+	Mode   Mode     `toml:"mode,omitempty"`
+	Policy Policy   `toml:"policy"`
+	Slice  float64  `toml:"slice"`
+	Lease  Duration `toml:"lease"`
+	Scale  float64  `toml:"scale"`
 }
 
 // SettingsOf converts s to the file's form.
@@ -134,7 +131,7 @@ func Default(name string) *Cluster {
 
 // Read reads and checks a file.
 func Read(path string) (*Cluster, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w: pass --config, or write a configuration with `shufflefair init`", err)
 	}
@@ -159,39 +156,10 @@ func Load(path string) (*Cluster, error) {
 	return c, nil
 }
 
-// Parse reads and checks a file's text. A key that it does not know is an error, since it is most likely a typo.
-func Parse(text []byte) (*Cluster, error) {
-	c := Default("")
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
-		return nil, locate(err)
-	}
-	if err := c.Validate(); err != nil {
-		return nil, err
-	}
-	return c, nil
-}
-
-// locate adds a line number to the parser's error.
-func locate(err error) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %s: check its spelling against docs/reference/configuration.md", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return fmt.Errorf("line %d: %s", line, strings.TrimPrefix(bad.Error(), "toml: "))
-	}
-	return err
-}
-
 // ForJoiningHost returns the configuration of a host that joins. It lists no other host, since the leader will send those.
 func (c *Cluster) ForJoiningHost(self Host, settings coflow.Settings) *Cluster {
 	own := Default(c.Name)
-	own.EncryptPayload = c.EncryptPayload
-	own.TunnelPorts = c.TunnelPorts
-	own.Coordinators = c.Coordinators
-	own.MaxTunnels = c.MaxTunnels
-	own.InPlace = c.InPlace
+	own.Follow(Default(c.Name), c)
 	own.Settings = SettingsOf(settings)
 	own.Hosts = []Host{self}
 	own.Settings.Mode = 0 // An agent takes its mode only from the coordinators.

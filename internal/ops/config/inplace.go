@@ -9,7 +9,7 @@ import (
 // The defaults of InPlace.
 const (
 	DefaultPins      = "/sys/fs/bpf/shufflefair"
-	DefaultProbePort = 7406
+	DefaultProbePort = 7407
 )
 
 // InPlace lets agents schedule programs' own connections. It is off while it lists no interface.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 )
 
 // Overrides are one node's flags and environment. Whatever is not empty wins over the file.
@@ -118,7 +119,7 @@ func (n *Node[Self]) CheckOpenListener(address string) error {
 		return nil
 	}
 	host, _, err := split(address)
-	if err == nil && !n.Exposed && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+	if err == nil && !n.Exposed && !machine.IsLoopback(host) {
 		return fmt.Errorf("%s would answer anyone on the network, with no credentials: bind 127.0.0.1, or pass --insecure-listen", address)
 	}
 	return err
@@ -128,7 +129,7 @@ func (n *Node[Self]) CheckOpenListener(address string) error {
 // their own name to loopback.
 func bindFor(address string) string {
 	host, port, _ := net.SplitHostPort(address)
-	if host == "localhost" || net.ParseIP(host) != nil {
+	if _, isIP := machine.IP(host); isIP || machine.IsLoopback(host) {
 		return address
 	}
 	return ":" + port

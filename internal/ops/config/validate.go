@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 )
 
 // maxProblems keeps one mistake, repeated for thousands of hosts, from burying the others.
@@ -20,9 +23,6 @@ func (c *Cluster) Validate() error {
 	v := validation{owners: map[string]string{}}
 	v.note("cluster", trust.CheckName(c.Name))
 	v.note("settings", c.Settings.Core().Validate())
-	if c.Settings.Variant != 0 {
-		v.note("settings", errors.New("the variants of the policy have been removed: delete the key variant, or set it to 0"))
-	}
 	if a := c.Admission; a.MaxActive < 0 || a.MaxQueued < 0 {
 		v.note("admission", errNegative)
 	}
@@ -50,7 +50,7 @@ func (c *Cluster) Validate() error {
 			v.note(where, fmt.Errorf("number is %d: set it to at most %d", host.Number, coflow.MaxHost))
 		}
 		v.dialled(where+" address", host.Address)
-		v.bound(where, host.Listen, host.Metrics)
+		v.bound(where, host.Listen, host.Metrics, host.TunnelAPI)
 		v.note(where, host.Capacity.check())
 	}
 	for _, tenant := range c.Tenants {
@@ -105,7 +105,7 @@ func (v *validation) dialled(where, address string) {
 		v.note(where, err)
 		return
 	}
-	v.unique(where, address)
+	v.unique(where, machine.WithPort(address))
 }
 
 func (v *validation) bound(where string, addresses ...string) {
@@ -119,7 +119,7 @@ func (v *validation) bound(where string, addresses ...string) {
 // CheckAddress says whether other machines could dial address.
 func CheckAddress(address string) error {
 	host, port, err := split(address)
-	if err == nil && (host == "" || port == 0 || net.ParseIP(host).IsUnspecified()) {
+	if ip, _ := machine.IP(host); err == nil && (host == "" || port == 0 || ip.IsUnspecified()) {
 		return fmt.Errorf("others cannot dial %q: give a host and a port here, and put a wildcard in the matching listen setting", address)
 	}
 	return err
@@ -133,5 +133,10 @@ func split(address string) (host string, port uint64, err error) {
 	if err != nil {
 		return "", 0, fmt.Errorf("%q is not an address: write it like node1.example.com:7400", address)
 	}
+	if _, isIP := machine.IP(host); !isIP && host != "" && (!dnsName.MatchString(host) || strings.Trim(host, "0123456789.") == "") {
+		return "", 0, fmt.Errorf("%q is neither an IP address nor a DNS name: look for a space, a stray character or a wrong number", host)
+	}
 	return host, port, nil
 }
+
+var dnsName = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)

@@ -53,7 +53,15 @@ func (r *Rate) Set(text string) error {
 			}
 		}
 	}
-	return fmt.Errorf("%q is not a rate: write it like 25Gbps or 100Mbps", text)
+	return fmt.Errorf("%q is not a rate%s: write it like 25Gbps or 100Mbps", text, lackOfUnit(text))
+}
+
+// lackOfUnit names that cause, if the text is a bare number.
+func lackOfUnit(text string) string {
+	if _, err := strconv.ParseFloat(strings.ReplaceAll(text, "_", ""), 64); err != nil {
+		return ""
+	}
+	return ", as it has no unit"
 }
 
 func (r Rate) check() error {
@@ -82,7 +90,7 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d)
 func (d *Duration) UnmarshalText(text []byte) error {
 	parsed, err := time.ParseDuration(string(text))
 	if err != nil {
-		return fmt.Errorf("%q is not a duration: write it like 2s or 10m", text)
+		return fmt.Errorf("%q is not a duration%s: write it like 2s or 10m", text, lackOfUnit(string(text)))
 	}
 	*d = Duration(parsed)
 	return nil

@@ -1,0 +1,47 @@
+package config
+
+import (
+	"fmt"
+	"reflect"
+)
+
+// Follow makes in a joined host's configuration the changes that the cluster's file has had, from was to now, and returns
+// their keys. A key that is the same in both keeps the host's own value, which an operator may have edited.
+func (c *Cluster) Follow(was, now *Cluster) (changed []string) {
+	own, before, after := c.agentKeys(), was.agentKeys(), now.agentKeys()
+	for i, key := range own {
+		if before[i].differs(after[i]) && key.differs(after[i]) {
+			key.field().Set(after[i].field())
+			changed = append(changed, key.name)
+		}
+	}
+	return changed
+}
+
+// An agentKey is a key that all agents take from the cluster's file.
+type agentKey struct {
+	name  string
+	value any // points at the field
+}
+
+func (k agentKey) field() reflect.Value { return reflect.ValueOf(k.value).Elem() }
+
+// differs compares the values as printed, so that an empty list equals none.
+func (k agentKey) differs(other agentKey) bool {
+	return fmt.Sprint(k.field()) != fmt.Sprint(other.field())
+}
+
+func (c *Cluster) agentKeys() []agentKey {
+	return []agentKey{
+		{"encrypt_payload", &c.EncryptPayload},
+		{"tunnel_ports", &c.TunnelPorts},
+		{"max_tunnels", &c.MaxTunnels},
+		{"coordinators", &c.Coordinators},
+		{"in_place.interfaces", &c.InPlace.Interfaces},
+		{"in_place.pins", &c.InPlace.Pins},
+		{"in_place.probe_port", &c.InPlace.ProbePort},
+		{"in_place.unclaimed_ports", &c.InPlace.UnclaimedPorts},
+		{"in_place.users", &c.InPlace.Users},
+		{"in_place.default_tenant", &c.InPlace.DefaultTenant},
+	}
+}
