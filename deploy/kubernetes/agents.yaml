@@ -16,6 +16,9 @@ spec:
       labels: {app.kubernetes.io/name: shufflefair-agent}
     spec:
       nodeSelector: {shufflefair/agent: "true"}
+      # The label alone says which nodes get an agent. Jobs also run on tainted ones.
+      tolerations:
+        - operator: Exists
       # It owns the node's ports, so it uses the node's network.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
@@ -25,6 +28,7 @@ spec:
         runAsUser: 0 # directories on the node belong to root
         seccompProfile: {type: RuntimeDefault}
       initContainers:
+        # This also gives a node that has joined whatever has changed in the ConfigMap.
         - name: join
           image: shufflefair
           args:
