@@ -8,6 +8,8 @@ GO_TEST = go test -timeout 45m -vet=off
 # A test of real processes waits for most of its time, so a core can carry several. But these packages' audits are void if
 # the machine stalls, so they run after the others. They build the binary themselves, which Go's cache of results cannot see.
 AUDITED = ./test/blackbox ./internal/lab/runbench
+# Each audited cluster gets four cores.
+CLUSTERS_AT_ONCE = $$((($(CORES) + 3) / 4))
 # The slowest packages start first, so that none is left to run alone at the end.
 SLOWEST = ./internal/agent/tunnel ./internal/agent/inplace ./internal/agent ./internal/ops/cli ./test/e2e ./internal/sched/host
 ALL_BUT = $$(go list $(SLOWEST) ./... | grep -vxF "$$(go list $(1))")
@@ -27,7 +29,7 @@ build:
 # test leaves out the race detector, Spark and the tests that call testenv.Long. It needs only Go.
 test: lint
 	SHUFFLEFAIR_TEST_TIMED=skip $(GO_TEST) -short -p $$(($(CORES) / 2 + 2)) -parallel 4 $(call ALL_BUT,$(AUDITED))
-	$(GO_TEST) -short -count=1 -p $$((($(CORES) + 3) / 4)) -parallel 4 $(AUDITED)
+	$(GO_TEST) -short -count=1 -p $(CLUSTERS_AT_ONCE) -parallel 4 $(AUDITED)
 
 test-all: test
 	@$(MAKE) --no-print-directory test-long
@@ -39,7 +41,7 @@ test-long:
 # test-stress is for a release: adversarial workloads, slow hosts and floods at full size, on real processes.
 # It needs a quiet machine with at least 16 cores, and is not part of test-all.
 test-stress:
-	go test -count=1 -v -parallel $(PACKAGES_AT_ONCE) -timeout 3h ./test/blackbox -long -strain
+	go test -count=1 -v -parallel $(CLUSTERS_AT_ONCE) -timeout 3h ./test/blackbox -long -strain
 	go test -count=1 -v -timeout 1h ./test/e2e -run 'Floods|Replaced' -long
 
 # audit checks the promises from outside: one run under random faults, and then the scripted stories. See test/audit/README.md.
