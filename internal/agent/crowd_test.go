@@ -63,13 +63,13 @@ func TestSlowHandshakesDoNotMultiply(t *testing.T) {
 
 // All agents share one thread, so that they starve no other test. They have no links, as after a reset, and each pair has a coflow.
 func TestCoflowsMoveWhileCrowdedAgentsOpenAllTheirLinks(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A89", Symptom: "coflows have had no byte", Sometimes: true, Parallel: true}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A89", Symptom: "coflows have had no byte", Parallel: true}) {
 		return
 	}
 	const limit = 2 * time.Second // The promise excuses the first second after a fault.
-	hosts := 56
+	hosts := 56                   // No core makes all their handshakes within the limit.
 	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		hosts = 20 // A handshake then takes ten times as long.
+		hosts = 32 // A handshake then takes ten times as long.
 	}
 	b := newTestbed(t, hosts)
 	runtime.GOMAXPROCS(1) // The test has a process of its own.

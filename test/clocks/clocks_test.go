@@ -302,16 +302,18 @@ func TestATicketOutlastsTheCorrectionOfTheLeadersClock(t *testing.T) {
 }
 
 func TestAStandingTicketOutlastsAJumpOfTheLeadersClock(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N82", Symptom: "expired ticket", Sometimes: true, Parallel: true}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N82", Symptom: "expired ticket", Parallel: true}) {
 		return
 	}
 	s := newSite(t)
 	ticket := must(s.job.StandingTicket(s.ctx))
 	s.setClocks(15*day, everyone...)
-	time.Sleep(2 * time.Second)
-	entrance, err := tunnel.Open(s.ctx, must(s.TunnelAPI(0)), tunnel.Request{Ticket: ticket, Host: "h1", Port: serverPort})
-	s.check(err)
-	entrance.Close()
+	// The ticket must work both before and after the agent hears what the leader's clock says.
+	for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(100 * time.Millisecond) {
+		entrance, err := tunnel.Open(s.ctx, must(s.TunnelAPI(0)), tunnel.Request{Ticket: ticket, Host: "h1", Port: serverPort})
+		s.check(err)
+		entrance.Close()
+	}
 }
 
 // A48

@@ -3,6 +3,7 @@
 package hostile
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -41,18 +43,49 @@ func TestATenantsValidCallsDeposeNoLeader(t *testing.T) {
 	})
 }
 
-// Bob does the same over HTTP/2, with 60 calls at a time on each of 50 connections.
+// Bob does the same over HTTP/2. A leader withstands 50 such connections at times, but never 500.
 func TestATenantsValidCallsOverHTTP2DeposeNoLeader(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X100", Symptom: "has lost its term", Sometimes: true}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X100", Symptom: "has lost its term"}) {
 		return
 	}
 	t.Setenv("GOMAXPROCS", "1") // for the nodes
 	s := newSite(t, 3, 1, 100*coflow.Mbps)
 	leader, err := s.Leader(t.Context())
 	check(t, err)
+	s.keepsItsTerm(leader, s.callsOverHTTP2(t.Context(), leader, 500))
+}
+
+// Whether or not the leader keeps its term, every coflow that ann was given must survive, and she must be served once bob stops.
+func TestATenantsValidCallsOverHTTP2LoseNobodysCoflow(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "1") // for the nodes
+	s := newSite(t, 3, 1, 100*coflow.Mbps)
+	leader, err := s.Leader(t.Context())
+	check(t, err)
+	flood, stop := context.WithCancel(t.Context())
+	defer stop()
+	ann, given := s.Client("ann", 0), []client.Coflow{s.register("ann")}
+	s.callsOverHTTP2(flood, leader, 50)()
+	time.AfterFunc(3*time.Second, stop)
+	for ; flood.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if cf, err := ann.Register(flood, client.Registration{}); err == nil {
+			given = append(given, cf)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for _, cf := range given {
+		_, err := ann.Get(ctx, cf.ID)
+		check(t, err)
+	}
+	_, err = ann.Register(ctx, client.Registration{})
+	check(t, err)
+}
+
+// callsOverHTTP2 opens bob's connections to a member. From start until ctx ends, he keeps 60 calls in progress on each.
+func (s site) callsOverHTTP2(ctx context.Context, member, connections int) (start func()) {
 	ask := func(over *http.Transport) error {
-		url := "https://" + s.Config.Coordinators[leader].API + apiv1.CoflowServiceGetStandingTicketProcedure
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url, nil)
+		url := "https://" + s.Config.Coordinators[member].API + apiv1.CoflowServiceGetStandingTicketProcedure
+		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
 		request.Header = http.Header{"Content-Type": {"application/proto"}, "Authorization": {"Bearer " + s.Secrets.TenantTokens["bob"]}}
 		response, err := over.RoundTrip(request)
 		if err == nil {
@@ -62,19 +95,19 @@ func TestATenantsValidCallsOverHTTP2DeposeNoLeader(t *testing.T) {
 		return err
 	}
 	var conns []*http.Transport
-	for range 50 {
+	for range connections {
 		conn := &http.Transport{ForceAttemptHTTP2: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
-		check(t, ask(conn))
+		check(s.t, ask(conn))
 		conns = append(conns, conn)
 	}
-	s.keepsItsTerm(leader, func() {
+	return func() {
 		for i := range 60 * len(conns) {
 			go func() {
 				for ask(conns[i%len(conns)]) == nil {
 				}
 			}()
 		}
-	})
+	}
 }
 
 // keepsItsTerm starts a flood, and fails if there is an election within three seconds.

@@ -380,8 +380,9 @@ func TestCallsThatComeFasterThanTheyAreRefusedAreBounded(t *testing.T) {
 }
 
 // A stranger asks for the dashboard 8,000 times on each of a thousand connections at once, and reads the answers.
+// About two such waves in three take too much memory, so he sends up to twelve.
 func TestRequestsOnManyHTTP2ConnectionsAtOnceAreBounded(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X89", Symptom: "and may have 600", Sometimes: true}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X89", Symptom: "and may have 600"}) {
 		return
 	}
 	t.Setenv("GOMAXPROCS", "2") // for the nodes
@@ -391,15 +392,20 @@ func TestRequestsOnManyHTTP2ConnectionsAtOnceAreBounded(t *testing.T) {
 	for stream := range uint32(8000) {
 		attack = appendH2Frame(attack, headers, endStreamAndHeaders, 2*stream+1, []byte{0x82, 0x87, 0x84}) // GET https /
 	}
-	var conns []net.Conn
-	for range 1000 {
-		conn := s.toAPI(0, "h2")
-		check(t, conn.(*tls.Conn).Handshake())
-		conns = append(conns, conn)
+	for wave := 0; wave < 12 && !t.Failed(); wave++ {
+		var conns []net.Conn
+		for range 1000 {
+			conn := s.toAPI(0, "h2")
+			check(t, conn.(*tls.Conn).Handshake())
+			conns = append(conns, conn)
+		}
+		for _, conn := range conns {
+			go func() { _, _ = io.Copy(io.Discard, conn) }()
+			go func() { _, _ = conn.Write(attack) }()
+		}
+		besiege(t, s.MemberPID(0), 30, func(int) { time.Sleep(100 * time.Millisecond) })
+		for _, conn := range conns {
+			conn.(*tls.Conn).NetConn().Close()
+		}
 	}
-	for _, conn := range conns {
-		go func() { _, _ = io.Copy(io.Discard, conn) }()
-		go func() { _, _ = conn.Write(attack) }()
-	}
-	besiege(t, s.MemberPID(0), 30, func(int) { time.Sleep(100 * time.Millisecond) })
 }
