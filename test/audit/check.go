@@ -253,16 +253,24 @@ func (a *attempt) leftUnheard(t int64) bool {
 		(left(a.Send) && (a.written() > 0 || a.Recv.GivenUp) || left(a.Recv) && a.Pull && a.Send.GivenUp)
 }
 
+// lostBytes says whether a connection took bytes from its writer that its reader never got. The last write may have failed,
+// and a reader that was killed may have had no time to record its last read.
+func (a *attempt) lostBytes() bool {
+	return a.connection() && a.Recv.Err != "" && a.Recv.Err != killed && len(a.Writes) > 0 && a.read() < a.Writes[len(a.Writes)-1].Off
+}
+
 func (v *verdict) completeAfterAck(p string) {
-	var rightly int
+	var rightly, unverified int
 	for name, calls := range v.calls {
 		i := slices.IndexFunc(calls, func(k call) bool { return k.State == client.Complete })
 		sealed := slices.ContainsFunc(calls, func(k call) bool { return k.Sealed })
 		if final := calls[len(calls)-1]; final.State == client.Failed && v.doomed(name) != never {
 			v.checked[p]++
-			if f := v.failures[name]; f.forgotten {
-				v.allow("record-lost", p, f.seen, "%s failed (%s), though no fault had broken a connection of it", name, final.Detail)
-				continue
+			if !slices.ContainsFunc(v.attempts[name], func(a *attempt) bool { return !a.wentWell() }) {
+				v.fail(p, v.failures[name].seen, "%s failed (%s), though its programs had all their bytes", name, final.Detail)
+			}
+			if v.Seals[name].AcceptBroken {
+				v.fail(p, v.failures[name].seen, "%s failed (%s), though its job accepts broken connections", name, final.Detail)
 			}
 			rightly++
 			if final.Detail == "" {
@@ -275,16 +283,17 @@ func (v *verdict) completeAfterAck(p string) {
 			v.fail(p, calls[0].From, "%s is %v at the end %s; of its attempts, %d had arrived and %d had not", name, final.State, final.Detail,
 				count(v.attempts[name], true), count(v.attempts[name], false))
 		}
+		if end, _ := v.ending(name); end.State == client.Unverified {
+			v.checked[p]++
+			unverified++
+			v.unverified(p, end)
+		}
 		if i < 0 {
 			continue
 		}
 		v.checked[p]++
-		first, sealing := calls[i], never
-		for _, k := range calls {
-			if strings.HasPrefix(k.Op, "seal") {
-				sealing = min(sealing, k.From)
-			}
-		}
+		first, sealing := calls[i], v.firstAsked(name, "seal")
+		madeUpFor := v.Seals[name].AcceptBroken && v.Seals[name].Received
 		if sealing >= first.To {
 			v.fail(p, first.To, "%s was complete before it was sealed", name)
 			continue
@@ -302,6 +311,8 @@ func (v *verdict) completeAfterAck(p string) {
 			switch whole := a.Recv.Err == "" && a.taken() != never; {
 			case a.leftUnheard(sealing) && !arrived(a.ID, a.Number+1):
 				v.fail(p, first.To, "%v: a program wrote to it and left with no error before the seal, and the coflow is complete though its peer got nothing", a)
+			case a.firstByte() <= sealing && a.lostBytes() && !madeUpFor:
+				v.fail(p, first.To, "%v: it lost bytes, and its coflow is complete without the job's word: writer %q, reader %q", a, a.Send.Err, a.Recv.Err)
 			case a.firstByte() > sealing || arrived(a.ID, a.Number):
 			case a.connection() && whole:
 				v.fail(p, first.To, "%v: its coflow was complete %.3f s before its last byte was taken%s", a, s(a.taken()-first.To),
@@ -317,7 +328,7 @@ func (v *verdict) completeAfterAck(p string) {
 			}
 		}
 	}
-	v.worst[p] = fmt.Sprintf("%d coflows failed after a fault had broken a connection", rightly)
+	v.worst[p] = fmt.Sprintf("%d coflows failed after a fault had broken a connection, and %d ended unverified", rightly, unverified)
 }
 
 // durable checks linearizability. A coflow only ever moves forwards, so it is enough that no answer is behind one that had
@@ -426,173 +437,4 @@ func (v *verdict) noSilentDrop(p string) {
 		}
 	}
 	v.worst[p] = fmt.Sprintf("%d queued, %d refused", queued, refused)
-}
-
-// away is when one of a flow's agents may have been out of contact with the leader.
-func (v *verdict) away(a *attempt) spans {
-	const reconnect = 2 * sec // how long after a fault that may last
-	key := [2]string{hostName(a.Src), hostName(a.Dst)}
-	if _, ok := v.excuses[key]; !ok {
-		var list spans
-		for _, f := range v.Faults {
-			if slices.Contains(f.Unsure, a.Src) || slices.Contains(f.Unsure, a.Dst) {
-				list = append(list, span{f.From, f.To + reconnect})
-			}
-		}
-		v.excuses[key] = list.merged()
-	}
-	return v.excuses[key]
-}
-
-// contact is the end of the latest whole second before t in which both agents were in contact with a leader.
-func (v *verdict) contact(a *attempt, t int64) int64 {
-	for _, gap := range slices.Backward(v.away(a)) {
-		if gap.from < t && t <= gap.to+sec {
-			t = gap.from
-		}
-	}
-	return t
-}
-
-// rollback holds every answer to what the promise would demand if the leader had been lost just before it.
-func (v *verdict) rollback(p string) {
-	const framing = 64 // at most, for a connection: our key, its answer, and the agents' own bytes
-	worst := int64(0)
-	for name, calls := range v.calls {
-		flows := v.attempts[name]
-		if len(flows) == 0 {
-			continue
-		}
-		// In place, a final count need not be exact. It is held to the same bounds as any other.
-		inexact := when(flows[0].Via == inPlace, "final-in-place")
-		var told [5]bool // one report of each kind is enough for a coflow
-		tell := func(kind int, exception string, at int64, format string, args ...any) {
-			if !told[kind] {
-				v.blame(exception, p, at, format, args...)
-			}
-			told[kind] = true
-		}
-		shown := make([]int64, len(calls)+1)
-		for i, k := range calls {
-			shown[i+1] = max(shown[i], k.Service)
-			if k.Answer != "ok" {
-				continue
-			}
-			v.checked[p]++
-			if was := shown[sort.Search(i, func(j int) bool { return calls[j].To >= k.From })]; k.Service < was {
-				v.fail(p, k.To, "%s: the count fell from %d to %d", name, was, k.Service)
-			}
-			sent := int64(0)
-			for _, a := range flows {
-				sent += a.writtenBy(k.To)
-				if a.Via == viaPool {
-					sent += framing * int64(1+len(a.Writes)) // it may be moved after each write
-				} else if a.connection() {
-					sent += framing
-				}
-			}
-			if k.Service > sent {
-				tell(0, "", k.To, "%s: the count is %d, and only %d had been written", name, k.Service, sent)
-			}
-			if k.State == client.Complete {
-				sizes := func(but func(*attempt) bool) (sum int64) {
-					whole := map[uint64]int64{}
-					for _, a := range flows {
-						if (a.Success != 0 || a.Half && a.EOF != 0) && !but(a) {
-							whole[a.ID] = a.read()
-						}
-					}
-					for _, n := range whole {
-						sum += n
-					}
-					return sum
-				}
-				if due := sizes(func(a *attempt) bool { return v.sizeMayBeLost(a, calls) }); k.Service < due {
-					tell(1, inexact, k.To, "%s is complete with a count of %d, and its flows have %d", name, k.Service, due)
-				} else if due := sizes(func(*attempt) bool { return false }); k.Service < due {
-					tell(2, cmp.Or(inexact, "size-lost"), k.To, "%s is complete with a count of %d, and its flows have %d", name, k.Service, due)
-				}
-			}
-			// An end makes the count final, so it is held to a time at which the coflow had not ended.
-			open := k.From
-			if k.State == client.Failed && v.doomed(name) != never {
-				open = min(open, v.doomed(name))
-			} else if k.State == client.Complete && inexact != "" {
-				open = min(open, v.lastRead(name))
-			} else if k.State.Ended() {
-				continue
-			}
-			delivered := func(lag int64, proved bool) (n int64) {
-				for _, a := range flows {
-					t := open
-					if proved {
-						t = min(t, v.proofLost(a))
-					}
-					n += a.readBy(v.contact(a, t) - lag)
-				}
-				return n
-			}
-			if due := delivered(sec, true); due > k.Service {
-				tell(4, "", open, "%s: %s shows %d, and %d had been read a second before", name, k.Op, k.Service, due)
-			} else if due := delivered(sec, false); due > k.Service {
-				tell(3, "proof-lost", open, "%s: %s shows %d, and %d had been read a second before", name, k.Op, k.Service, due)
-			}
-			for worst < 5*sec && delivered(worst, true) > k.Service {
-				worst += 10 * ms
-			}
-		}
-	}
-	v.worst[p] = fmt.Sprintf("a count was at most %.2f s behind", s(worst))
-}
-
-// lastRead is when a complete coflow's last byte was read, leaving out any that were read after it was seen to be complete.
-func (v *verdict) lastRead(name string) (t int64) {
-	calls := v.calls[name]
-	seen := calls[slices.IndexFunc(calls, func(k call) bool { return k.State == client.Complete })].To
-	for _, a := range v.attempts[name] {
-		if taken := a.taken(); taken <= seen {
-			t = max(t, taken)
-		}
-	}
-	return t
-}
-
-// sizeMayBeLost says whether no agent may have been left to tell a connection's size before its coflow ended: its entrance
-// lost its disk, and its exit was away. A stream has no such excuse, since its acknowledgement has its size.
-func (v *verdict) sizeMayBeLost(a *attempt, calls []call) bool {
-	ended := calls[slices.IndexFunc(calls, func(k call) bool { return k.State.Ended() })].To
-	away := func(h int, wiped bool) bool {
-		return slices.ContainsFunc(v.Faults, func(f *fault) bool {
-			return f.From < ended && a.Send.Started < f.To+2*sec && len(f.Unsure) < v.Plan.Hosts && slices.Contains(f.Unsure, h) &&
-				(!wiped || slices.Contains(f.Wiped, h))
-		})
-	}
-	exit := a.Src + a.Dst - a.entrance()
-	return a.connection() && away(a.entrance(), true) && away(exit, false)
-}
-
-// proofLost is when nothing was left to show what a flow had delivered. Both its hosts lost their agents and their disks,
-// with no second of contact for the later one in between, and its reader failed or exited before it could show a receipt.
-// A connection has no receipt.
-func (v *verdict) proofLost(a *attempt) int64 {
-	for _, f := range v.Faults {
-		gone := a.Recv.Err != "" || a.Mortal || a.connection() || slices.Contains(f.Workers, a.Recv.Worker)
-		if !gone || !slices.Contains(f.Wiped, a.Dst) || a.Recv.Finished >= f.To+sec {
-			continue
-		}
-		for _, g := range v.Faults {
-			if !slices.Contains(g.Wiped, a.Src) || g.To < a.Send.Started {
-				continue
-			}
-			later, heard := a.Src, false
-			if g.From < f.From {
-				later = a.Dst
-			}
-			v.away(&attempt{Spec: flow{Src: later, Dst: later}}).outside(min(f.From, g.From), max(f.From, g.From), func(from, to int64) { heard = heard || to-from > sec })
-			if !heard {
-				return min(f.From, g.From)
-			}
-		}
-	}
-	return never
 }

@@ -4,7 +4,6 @@ package main
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -15,8 +14,6 @@ import (
 type failure struct {
 	seen  int64 // the end of the first answer that said so
 	cause int64 // when the fault began that broke one of its connections, or never
-	// forgotten says that none is known to have broken, and that the cause is the reboot of a host which the seal asked.
-	forgotten bool
 }
 
 // findFailures looks for the cause of each failure. Only a fault that began before the failure was seen can be one, so
@@ -28,51 +25,6 @@ func (v *verdict) findFailures() {
 		}
 	}
 	v.findCauses()
-	for name, f := range v.failures {
-		if at := v.forgottenAt(name, f.seen); f.cause == never && at != never {
-			v.failures[name] = failure{f.seen, at, true}
-		}
-	}
-	v.findCauses()
-}
-
-// forgottenAt is when the host rebooted that a coflow's failure blames for a lost record, or never. The coflow must be
-// older than that host's next agent, and the seal must have named that host or none.
-func (v *verdict) forgottenAt(name string, seen int64) int64 {
-	calls := v.calls[name]
-	var host int
-	if _, err := fmt.Sscanf(calls[len(calls)-1].Detail, "host h%d has lost its record of connections", &host); err != nil {
-		return never
-	}
-	named, sealed := v.Entrances[name]
-	if !sealed || len(named) > 0 && !slices.Contains(named, hostName(host)) {
-		return never
-	}
-	const transit = 50 * ms // A leader cannot know how long the agent's word of its age was under way.
-	for _, f := range v.Faults {
-		if len(f.Workers) == 0 || !slices.Contains(f.Agents, host) || f.From > seen {
-			continue
-		}
-		back := f.To
-		if i := slices.IndexFunc(v.Returns[host], func(at int64) bool { return at > f.From }); i >= 0 {
-			back = max(back, v.Returns[host][i])
-		}
-		if v.registered(name)-transit <= back {
-			return f.From
-		}
-	}
-	return never
-}
-
-// registered is when a coflow was first asked for.
-func (v *verdict) registered(name string) int64 {
-	at := never
-	for _, k := range v.calls[name] {
-		if k.Op == "try" || strings.HasPrefix(k.Op, "register") {
-			at = min(at, k.From)
-		}
-	}
-	return at
 }
 
 func (v *verdict) findCauses() {

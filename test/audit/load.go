@@ -57,6 +57,7 @@ func (c *cluster) do(op, tenant, name string, f func(*client.Client) (client.Cof
 		k.Answer, k.ID = "provisional", uint64(cf.ID)
 	} else if k.Answer == "ok" {
 		k.ID, k.State, k.Sealed, k.Flows, k.Service, k.Detail = uint64(cf.ID), cf.State, cf.Sealed, cf.Flows, cf.Service, cf.Reason
+		k.LowerBound = cf.ServiceIsLowerBound
 	}
 	c.add(k)
 	return cf, err
@@ -69,7 +70,7 @@ func (c *cluster) add(k call) {
 }
 
 var states = map[string]client.State{"STATE_QUEUED": client.Queued, "STATE_ACTIVE": client.Active,
-	"STATE_COMPLETE": client.Complete, "STATE_CANCELLED": client.Cancelled, "STATE_FAILED": client.Failed}
+	"STATE_COMPLETE": client.Complete, "STATE_CANCELLED": client.Cancelled, "STATE_FAILED": client.Failed, "STATE_UNVERIFIED": client.Unverified}
 
 // ask records a call to one chosen member, which may be a deposed leader or one that has lost its disk.
 func (c *cluster) ask(n *node, method, tenant, name string) {
@@ -82,6 +83,8 @@ func (c *cluster) ask(n *node, method, tenant, name string) {
 			State        string
 			Reason       string
 			Sealed       bool
+
+			ServiceIsLowerBound bool
 		}
 	}
 	k := call{Op: strings.ToLower(method) + "@" + n.name, Tenant: tenant, Name: name, From: now(), Answer: "unknown"}
@@ -89,6 +92,7 @@ func (c *cluster) ask(n *node, method, tenant, name string) {
 	k.To = now()
 	if cf := a.Coflow; status == 200 {
 		k.Answer, k.ID, k.State, k.Sealed, k.Flows, k.Service, k.Detail = "ok", cf.ID, states[cf.State], cf.Sealed, cf.Flows, cf.ServiceBytes, cf.Reason
+		k.LowerBound = cf.ServiceIsLowerBound
 	} else if a.Code == "not_found" {
 		k.Answer = "absent"
 	}
@@ -103,7 +107,8 @@ func (l *load) name(tenant, kind string) string {
 	return name
 }
 
-// job runs one coflow as a framework would. Its fate is "", "watched", or "cancelled".
+// job runs one coflow as a framework would. Its fate is "", "watched", "cancelled", or "vouched" if it seals as
+// Spark does: it accepts broken connections, and gives the receivers' word if every flow has arrived in the end.
 func (l *load) job(tenant, kind, fate string, flows ...flow) {
 	name, ctx := l.name(tenant, kind), l.ctx
 	var twin sync.WaitGroup
@@ -122,7 +127,10 @@ func (l *load) job(tenant, kind, fate string, flows ...flow) {
 	twin.Wait()
 	ended := make(chan struct{})
 	go func() {
-		l.do("wait", tenant, name, func(c *client.Client) (client.Coflow, error) { return c.Wait(ctx, cf.ID) })
+		end, err := l.do("wait", tenant, name, func(c *client.Client) (client.Coflow, error) { return c.Wait(ctx, cf.ID) })
+		if err == nil && end.State != client.Complete && (end.State != client.Unverified || fate != "vouched") {
+			l.note("complete_after_ack", "%s is %v, and Wait reported a success", name, end.State)
+		}
 		close(ended)
 	}()
 	var all sync.WaitGroup
@@ -147,10 +155,16 @@ func (l *load) job(tenant, kind, fate string, flows ...flow) {
 	}
 	var moving sync.WaitGroup
 	var underWay sync.WaitGroup
+	var arrived atomic.Int64
 	for id, f := range flows {
 		underWay.Add(1)
 		begun := sync.OnceFunc(underWay.Done)
-		moving.Go(func() { l.flow(cf, uint64(id), f, ended, begun); begun() })
+		moving.Go(func() {
+			if l.flow(cf, uint64(id), f, ended, begun) {
+				arrived.Add(1)
+			}
+			begun()
+		})
 	}
 	seal := client.FirstFlows(len(flows))
 	if flows[0].connection() {
@@ -160,8 +174,12 @@ func (l *load) job(tenant, kind, fate string, flows ...flow) {
 				seal.Hosts = append(seal.Hosts, hostName(f.entrance()))
 			}
 		}
+		if fate == "vouched" {
+			moving.Wait()
+			seal.AcceptBroken, seal.Received = true, arrived.Load() == int64(len(flows))
+		}
 		l.mu.Lock()
-		l.Entrances[name] = seal.Hosts
+		l.Seals[name] = seal
 		l.mu.Unlock()
 	}
 	if flows[0].Early {
@@ -195,8 +213,8 @@ func (l *load) within(d time.Duration, c <-chan struct{}) bool {
 }
 
 // flow repeats a flow with a higher attempt until it has arrived, or the coflow has ended. It calls begun if the flow
-// is Early, and what should be its last attempt has delivered a byte.
-func (l *load) flow(cf client.Coflow, id uint64, f flow, ended chan struct{}, begun func()) {
+// is Early, and what should be its last attempt has delivered a byte. It reports whether the flow has arrived.
+func (l *load) flow(cf client.Coflow, id uint64, f flow, ended chan struct{}, begun func()) bool {
 	elsewhere := func() {
 		if !f.connection() && f.Until == 0 && f.Flaw == "" {
 			f.Src, f.Dst = rand.IntN(l.Plan.Hosts), rand.IntN(l.Plan.Hosts)
@@ -227,7 +245,7 @@ func (l *load) flow(cf client.Coflow, id uint64, f flow, ended chan struct{}, be
 		case <-recv.done:
 			first, other = recv, send
 		case <-l.ctx.Done():
-			return
+			return false
 		}
 		// A pool's client can leave before its server has seen the key. If the connection then breaks, the server cannot know.
 		if first == send && send.Err == "" && f.Via == viaPool && !f.Pull {
@@ -253,7 +271,7 @@ func (l *load) flow(cf client.Coflow, id uint64, f flow, ended chan struct{}, be
 		}
 		if first.Err == "" && l.within(time.Hour, other.done) && send.Err == "" && (!f.Half || recv.Err == "") {
 			if !f.Again || redo {
-				return
+				return true
 			}
 			elsewhere()
 			f.Reader, redo, owed = "last", true, true
@@ -264,13 +282,14 @@ func (l *load) flow(cf client.Coflow, id uint64, f flow, ended chan struct{}, be
 			other.abort()
 		}
 		if strings.HasPrefix(first.Err, "ended") || f.connection() && (number == 3 || f.Early) && f.Until == 0 {
-			return
+			return false
 		}
 		l.within(200*time.Millisecond, ended)
 		if rand.IntN(2) == 0 {
 			elsewhere()
 		}
 	}
+	return false
 }
 
 // every starts f about perSecond times a second, with at most limit at once.
@@ -367,9 +386,9 @@ func (l *load) start() {
 		l.job("slow", "tunnel", "", f)
 	})
 	// Connections in either direction, often half-closed and read late, whose coflows are often sealed while they run.
-	connections := func(via string) func(*rand.Rand) {
+	connections := func(via, fate string) func(*rand.Rand) {
 		return func(r *rand.Rand) {
-			flows, early := make([]flow, 1+r.IntN(2)), r.IntN(3) > 0
+			flows, early := make([]flow, 1+r.IntN(2)), r.IntN(3) > 0 && fate == ""
 			for i := range flows {
 				f := pair(r, size(r, 0.0002, 0.04))
 				f.Via, f.Early, f.Pull, f.Reader = via, early, r.IntN(2) == 0, []string{"slow", "last", ""}[r.IntN(3)]
@@ -379,13 +398,16 @@ func (l *load) start() {
 				}
 				flows[i] = f
 			}
-			l.job("slow", strings.ReplaceAll(via, " ", "-"), "", flows...)
+			l.job("slow", strings.ReplaceAll(via, " ", "-"), fate, flows...)
 		}
 	}
-	l.every(6, 5, 40, connections(viaTunnel))
-	l.every(7, 8, 40, connections(viaPool))
+	l.every(6, 5, 40, connections(viaTunnel, ""))
+	l.every(7, 8, 40, connections(viaPool, ""))
+	l.every(20, 2, 20, connections(viaTunnel, "vouched"))
+	l.every(21, 2, 20, connections(viaPool, "vouched"))
 	if l.Plan.InPlace {
-		l.every(8, 5, 100, connections(inPlace))
+		l.every(8, 5, 100, connections(inPlace, ""))
+		l.every(22, 2, 20, connections(inPlace, "vouched"))
 	}
 	// A task dies after its last byte, and is run again elsewhere: before the seal, after it, or after the completion.
 	l.every(9, 5, 40, func(r *rand.Rand) {

@@ -31,6 +31,13 @@ type plan struct {
 
 func (p plan) port() float64 { return float64(p.Mbps) * 1e6 / 8 }
 
+func (p plan) everyHost() (all []int) {
+	for h := range p.Hosts {
+		all = append(all, h)
+	}
+	return all
+}
+
 func broken(format string, args ...any) {
 	fmt.Printf("audit: BROKEN: "+format+"\n", args...)
 	os.Exit(2)
@@ -129,7 +136,7 @@ func (c *cluster) lookAtAll() {
 		for _, cf := range list {
 			delete(unseen, [2]string{tenant, cf.Name})
 			c.add(call{Op: "last", Tenant: tenant, Name: cf.Name, From: from, To: now(), Answer: "ok", Detail: cf.Reason,
-				ID: uint64(cf.ID), State: cf.State, Sealed: cf.Sealed, Flows: cf.Flows, Service: cf.Service})
+				ID: uint64(cf.ID), State: cf.State, Sealed: cf.Sealed, Flows: cf.Flows, Service: cf.Service, LowerBound: cf.ServiceIsLowerBound})
 		}
 	}
 	for key := range unseen {
@@ -195,8 +202,11 @@ func (c *cluster) gather() {
 func (r *record) dump(path string) {
 	var text strings.Builder
 	for _, k := range r.Calls {
-		fmt.Fprintf(&text, "%.4f %.4f %s %s %s id=%d %v sealed=%v flows=%d service=%d %s\n",
-			s(k.From-r.Start), s(k.To-r.Start), k.Name, k.Op, k.Answer, k.ID, k.State, k.Sealed, k.Flows, k.Service, k.Detail)
+		fmt.Fprintf(&text, "%.4f %.4f %s %s %s id=%d %v sealed=%v flows=%d service=%d%s %s\n",
+			s(k.From-r.Start), s(k.To-r.Start), k.Name, k.Op, k.Answer, k.ID, k.State, k.Sealed, k.Flows, k.Service, when(k.LowerBound, "+"), k.Detail)
+	}
+	for name, seal := range r.Seals {
+		fmt.Fprintf(&text, "%s has the seal %+v\n", name, seal)
 	}
 	for _, a := range r.Attempts {
 		fmt.Fprintf(&text, "%s %v first byte %s, taken %s; %s ended %s %q; %s ended %s %q\n", r.when(a.Recv.Started), a, r.when(a.firstByte()), r.when(a.taken()),

@@ -72,13 +72,6 @@ func (c *cluster) begin(f fault, format string, args ...any) (end func()) {
 	return func() { f.To = now() }
 }
 
-func (c *cluster) everyHost() (all []int) {
-	for h := range c.agents {
-		all = append(all, h)
-	}
-	return all
-}
-
 // serving notes it if a registration gets no answer, though only a minority is at fault.
 func (c *cluster) serving(while string) {
 	from, name := now(), fmt.Sprint("probe-", now())
@@ -109,8 +102,8 @@ func (c *cluster) addMember(m *node, startsBefore int) {
 }
 
 func (n *nemesis) onCoordinators() deck {
-	everyone := fault{Unsure: n.everyHost()}
-	outage := fault{Unsure: n.everyHost(), Leaseless: n.everyHost()}
+	everyone := fault{Unsure: n.Plan.everyHost()}
+	outage := fault{Unsure: n.Plan.everyHost(), Leaseless: n.Plan.everyHost()}
 	copies := map[*node]string{}
 	// with waits for a healthy cluster, and gives f the members, the leader first, and the largest minority of them.
 	with := func(f func(members, minority []*node)) func() {
@@ -385,7 +378,7 @@ func (n *nemesis) together() deck {
 			if leader := n.well(30 * sec); leader == nil {
 				n.note("availability", "all coordinators have run and been connected for 30 s, and are not well")
 			} else {
-				defer n.begin(fault{Unsure: n.everyHost()}, "%s, with the leader %s", what, leader.name)()
+				defer n.begin(fault{Unsure: n.Plan.everyHost()}, "%s, with the leader %s", what, leader.name)()
 				f(leader, n.busyHosts())
 			}
 		}

@@ -68,7 +68,7 @@ func plant(r *record, honest *verdict) (missed []string) {
 	calm := new(attempt)
 	if i := slices.IndexFunc(r.Attempts, func(a *attempt) bool {
 		return a.Via == viaTunnel && a.Success != 0 && a.wentWell() && a.Size > 1 && !a.Early && len(honest.attempts[a.Name]) == 1 && complete(a) &&
-			honest.excused(a).overlap(a.Send.Started-sec, a.ended()+sec) == 0
+			!honest.Seals[a.Name].AcceptBroken && honest.excused(a).overlap(a.Send.Started-sec, a.ended()+sec) == 0
 	}); i >= 0 {
 		calm = r.Attempts[i]
 	}
@@ -80,12 +80,12 @@ func plant(r *record, honest *verdict) (missed []string) {
 		f.From, f.To = calm.Send.Started, calm.ended()
 		return func(r *record) { r.Faults = append(slices.Clip(r.Faults), &f) }
 	}
-	// fails makes that coflow fail instead, and then spoils the record further.
-	fails := func(reason string, more ...func(*record)) func(*record) {
+	// ends gives a complete coflow another ending, and then spoils the record further.
+	ends := func(name string, state client.State, reason string, more ...func(*record)) func(*record) {
 		return func(r *record) {
 			for i, k := range r.Calls {
-				if k.Name == calm.Name && k.State == client.Complete {
-					r.Calls[i].State, r.Calls[i].Detail = client.Failed, reason
+				if k.Name == name && k.State == client.Complete {
+					r.Calls[i].State, r.Calls[i].Detail = state, reason
 				}
 			}
 			for _, spoil := range more {
@@ -93,26 +93,48 @@ func plant(r *record, honest *verdict) (missed []string) {
 			}
 		}
 	}
+	fails := func(reason string, more ...func(*record)) func(*record) {
+		return ends(calm.Name, client.Failed, reason, more...)
+	}
+	unverified := func(reason string, more ...func(*record)) func(*record) {
+		return ends(calm.Name, client.Unverified, reason, more...)
+	}
+	finalCount := func(name string, bytes int64, lowerBound bool, more ...func(*record)) func(*record) {
+		return ends(name, client.Complete, "", append(more, func(r *record) {
+			for i, k := range r.Calls {
+				if k.Name == name {
+					r.Calls[i].Service, r.Calls[i].LowerBound = min(k.Service, bytes), lowerBound
+				}
+			}
+		})...)
+	}
+	noFaults := func(r *record) { r.Faults = nil }
+	stream := new(attempt)
+	if i := slices.IndexFunc(r.Attempts, good); i >= 0 {
+		stream = r.Attempts[i]
+	}
 	own, other := fault{Agents: []int{calm.Dst}}, fault{}
 	for h := range r.Plan.Hosts {
 		if h != calm.Src && h != calm.Dst {
 			other.Agents = append(other.Agents, h)
 		}
 	}
-	// A host that the run did not have is blamed for a lost record. It has no fault but the one that is planted.
+	// A host that the run did not have has no fault but the one that is planted.
 	bystander := r.Plan.Hosts
-	forgot := "host " + hostName(bystander) + " has lost its record of connections"
 	reboots := func(after int64) func(*record) {
 		at, hosts := honest.registered(calm.Name)+after, []int{bystander}
 		return func(r *record) {
 			r.Faults = append(slices.Clip(r.Faults), &fault{From: at, To: at, Agents: hosts, Unsure: hosts, Workers: workersOf(hosts)})
 		}
 	}
-	sealNames := func(hosts ...string) func(*record) {
+	sealed := func(seal client.Seal) func(*record) {
 		return func(r *record) {
-			r.Entrances = maps.Clone(r.Entrances)
-			r.Entrances[calm.Name] = hosts
+			r.Seals = maps.Clone(r.Seals)
+			r.Seals[calm.Name] = seal
 		}
+	}
+	allRestart := func(r *record) {
+		r.Faults = append(slices.Clip(r.Faults), &fault{From: r.Start, To: honest.last, Agents: r.Plan.everyHost(), Unsure: r.Plan.everyHost()})
 	}
 	type defect struct {
 		promise, name string
@@ -131,9 +153,30 @@ func plant(r *record, honest *verdict) (missed []string) {
 			a.Reads, a.Recv.Err = append(a.Reads, event{Off: a.Size - 1}), "reset"
 		})},
 		{"complete_after_ack", "complete though a connection delivered nothing", onCalm(func(a *attempt) { a.Reads, a.Recv.Err = nil, "reset" })},
-		{"complete_after_ack", "a lost record with no reboot", fails(forgot, sealNames())},
-		{"complete_after_ack", "a lost record that the seal did not ask for", fails(forgot, reboots(ms), sealNames(hostName(calm.entrance())))},
-		{"complete_after_ack", "a record that was lost before the registration", fails(forgot, reboots(-200*ms), sealNames())},
+		{"complete_after_ack", "complete though a connection broke with bytes under way", onCalm(func(a *attempt) {
+			a.Writes, a.Send.Err, a.Recv.Err = append(a.Writes, event{From: a.ended(), Off: a.Size + 1, N: 1}), "reset", "reset"
+		})},
+		{"complete_after_ack", "a failure for a death that lost nothing", fails("lost", near(own))},
+		{"complete_after_ack", "a failure for a bystander's reboot", fails("lost", reboots(ms), sealed(client.Seal{}))},
+		{"complete_after_ack", "a failure for a loss that was accepted", fails("lost", broke, near(own), sealed(client.Seal{AcceptBroken: true}))},
+		{"complete_after_ack", "unverified with no fault", unverified("unheard", noFaults, sealed(client.Seal{}))},
+		{"complete_after_ack", "unverified with no reason", unverified("", near(own))},
+		{"complete_after_ack", "unverified for a host that the seal did not ask", unverified("unheard", noFaults, reboots(ms), sealed(connectionSeal(calm.Spec)))},
+		{"complete_after_ack", "unverified for a reboot long before", unverified("unheard", noFaults, reboots(-2200*ms), sealed(client.Seal{}))},
+		{"complete_after_ack", "unverified despite the receivers' word", unverified("unheard", near(own), sealed(client.Seal{Received: true}))},
+		{"complete_after_ack", "unverified streams", ends(stream.Name, client.Unverified, "unheard", allRestart)},
+		{"registration_durable", "unverified after complete", answer(lastOf("tunnel"), func(k *call) { k.State = client.Unverified })},
+		{"service_rollback", "a final count that lacks a byte, and does not say so", finalCount(calm.Name, calm.Size-1, false, allRestart)},
+		{"service_rollback", "the same of an unverified coflow", finalCount(calm.Name, calm.Size-1, false, allRestart, unverified("unheard"))},
+		{"service_rollback", "a lower bound with no fault", finalCount(calm.Name, never, true, noFaults)},
+		{"service_rollback", "a lower bound that lacks an acknowledged stream", finalCount(stream.Name, stream.Size-1, true, allRestart)},
+		{"service_rollback", "lower bounds that stay at nothing", func(r *record) {
+			for i, k := range r.Calls {
+				if strings.HasPrefix(k.Name, "steady") && !k.State.Ended() {
+					r.Calls[i].Service, r.Calls[i].LowerBound = 0, true
+				}
+			}
+		}},
 		{"exactly_once", "a clean end one byte early", flows(good, func(a *attempt) { a.EOFAt-- })},
 		{"exactly_once", "success before the last read", flows(good, func(a *attempt) { a.Success = a.taken() - 1 })},
 		{"exactly_once", "an end that hangs", flows(good, func(a *attempt) { a.Recv.Finished = 0 })},
@@ -200,7 +243,7 @@ func plant(r *record, honest *verdict) (missed []string) {
 			continue
 		}
 		planted++
-		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Faults: r.Faults, Deaths: r.Deaths, Returns: r.Returns, Entrances: r.Entrances, Stalls: r.Stalls, Notes: r.Notes}
+		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Faults: r.Faults, Deaths: r.Deaths, Returns: r.Returns, Seals: r.Seals, Stalls: r.Stalls, Notes: r.Notes}
 		d.spoil(spoiled)
 		if !slices.ContainsFunc(judge(spoiled, d.promise).found[d.promise], func(text string) bool {
 			return !slices.Contains(honest.found[d.promise], text)

@@ -96,6 +96,7 @@ type call struct {
 	Sealed           bool
 	Flows            uint64
 	Service          int64
+	LowerBound       bool // the answer says that Service may be short
 }
 
 // An end is the sending or the receiving task of an attempt.
@@ -142,18 +143,18 @@ type fault struct {
 }
 
 type record struct {
-	mu        sync.Mutex
-	Plan      plan
-	Start     int64
-	Began     time.Time // the same, by the clock of the logs
-	Calls     []call
-	Attempts  []*attempt
-	Faults    []*fault
-	Deaths    map[int][]int64     // by host: when its agent was killed or told to stop
-	Returns   map[int][]int64     // by host: when its agent had started after a reboot
-	Entrances map[string][]string // by name, for coflows of connections: the hosts that the seal named
-	Stalls    map[string][]event  // by worker
-	Notes     []finding           // what the driver saw for itself
+	mu       sync.Mutex
+	Plan     plan
+	Start    int64
+	Began    time.Time // the same, by the clock of the logs
+	Calls    []call
+	Attempts []*attempt
+	Faults   []*fault
+	Deaths   map[int][]int64        // by host: when its agent was killed or told to stop
+	Returns  map[int][]int64        // by host: when its agent had started after a reboot
+	Seals    map[string]client.Seal // by name, for coflows of connections
+	Stalls   map[string][]event     // by worker
+	Notes    []finding              // what the driver saw for itself
 }
 
 type finding struct{ Promise, Text string }

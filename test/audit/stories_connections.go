@@ -14,18 +14,23 @@ func connectionSeal(f flow) client.Seal {
 }
 
 // unreadLastByte seals a coflow whose reader rests before its last byte, and notes it if the coflow does not wait.
-func (c *cluster) unreadLastByte(name string, f flow, meanwhile func()) {
+// After a restart of one of its agents it may be unverified instead, but the connection must then go on to its end.
+func (c *cluster) unreadLastByte(name string, f flow, restarted ...*node) {
 	f.Size, f.Reader, f.Dawdle = 20000, "last", 4*sec
 	cf := c.register("small", name)
 	send, recv := c.move(cf, 0, 0, f)
 	recv.await(f.Size - 1)
 	sleep(300 * ms)
-	meanwhile()
+	c.restart(restarted...)
 	ended, err := c.clients["small"].SealAndWait(soon(20), cf.ID, connectionSeal(f))
 	had := recv.bytes()
 	c.say("%s: the coflow is %v (%v) when the reader has %d of %d bytes; then writer %q, reader %q", name, ended.State, err, had, f.Size, send.outcome(10), recv.outcome(10))
 	if err == nil && had < f.Size && (recv.Err == "" || send.Err == "") {
 		c.note("complete_after_ack", "%s: complete before the reader had taken the last byte", name)
+	} else if len(restarted) > 0 && strings.HasPrefix(c.stateOf(cf), "unverified ") {
+		if send.outcome(1) != "ok" || recv.outcome(1) != "ok" || recv.bytes() != f.Size {
+			c.note("exactly_once", "%s: the connection did not outlive its unverified coflow", name)
+		}
 	} else if err != nil {
 		c.note("complete_after_ack", "%s: the coflow is %s 20 s after its seal", name, c.stateOf(cf))
 	}
@@ -35,7 +40,7 @@ func halfClosed(via string) func(*cluster) {
 	return func(c *cluster) {
 		for _, f := range []flow{{}, {Pull: true}, {Half: true}, {Half: true, Pull: true}} {
 			f.Src, f.Dst, f.Via = 0, 1, via
-			c.unreadLastByte(fmt.Sprintf("%s, pulled %v, half-closed %v", via, f.Pull, f.Half), f, func() {})
+			c.unreadLastByte(fmt.Sprintf("%s, pulled %v, half-closed %v", via, f.Pull, f.Half), f)
 		}
 	}
 }
@@ -43,7 +48,7 @@ func halfClosed(via string) func(*cluster) {
 func restartBeforeLastByte(c *cluster) {
 	for _, half := range []bool{false, true} {
 		for h := range 2 {
-			c.unreadLastByte(fmt.Sprintf("half-closed %v, and h%d's agent restarts", half, h), flow{Src: 0, Dst: 1, Via: inPlace, Half: half}, func() { c.restart(c.agents[h]) })
+			c.unreadLastByte(fmt.Sprintf("half-closed %v, and h%d's agent restarts", half, h), flow{Src: 0, Dst: 1, Via: inPlace, Half: half}, c.agents[h])
 		}
 	}
 }
@@ -76,7 +81,7 @@ func closedWhileDead(c *cluster) {
 	patience := soon(70)
 	for _, cf := range all {
 		jobs.Wait(patience, cf.ID)
-		if c.stateOf(cf) != "complete" {
+		if state := c.stateOf(cf); state != "complete" && !strings.HasPrefix(state, "unverified ") {
 			c.note("complete_after_ack", "%s: both programs succeeded, and 70 s after the agent's return the sealed coflow is %s", cf.Name, c.stateOf(cf))
 		}
 	}
@@ -118,7 +123,7 @@ func parkedTooSoon(c *cluster) {
 }
 
 // brokenTunnel restarts an agent after a writer has closed its tunnel without an error, and before the reader has it all.
-// The coflow must fail with a reason, or else deliver every byte.
+// The coflow must fail or be unverified, with a reason, or else deliver every byte.
 func brokenTunnel(c *cluster) {
 	for h := range 2 {
 		f := flow{Src: 0, Dst: 1, Size: 1 << 20, Via: viaTunnel, Half: true, Reader: "slow"}
@@ -133,8 +138,11 @@ func brokenTunnel(c *cluster) {
 		state := c.stateOf(cf)
 		if state == "complete" && writer == "ok" && recv.bytes() < f.Size {
 			c.note("complete_after_ack", "%s: complete, and the writer saw no error, but %d bytes never arrived", cf.Name, f.Size-recv.bytes())
-		} else if state != "complete" && !strings.HasPrefix(state, "failed ") {
-			c.note("complete_after_ack", "%s: 70 s later the sealed coflow is %s, and neither complete nor failed with a reason", cf.Name, state)
+		} else if state != "complete" && !strings.HasPrefix(state, "failed ") && !strings.HasPrefix(state, "unverified ") {
+			c.note("complete_after_ack", "%s: 70 s later the sealed coflow is %s, and has not ended with a reason", cf.Name, state)
+		}
+		if reader == "ok" && recv.bytes() < f.Size {
+			c.note("exactly_once", "%s: a clean end after %d of %d bytes", cf.Name, recv.bytes(), f.Size)
 		}
 	}
 }

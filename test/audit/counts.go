@@ -1,0 +1,231 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/shufflefair/shufflefair/client"
+)
+
+// away is when one of a flow's agents may have been out of contact with the leader.
+func (v *verdict) away(a *attempt) spans {
+	const reconnect = 2 * sec // how long after a fault that may last
+	key := [2]string{hostName(a.Src), hostName(a.Dst)}
+	if _, ok := v.excuses[key]; !ok {
+		var list spans
+		for _, f := range v.Faults {
+			if slices.Contains(f.Unsure, a.Src) || slices.Contains(f.Unsure, a.Dst) {
+				list = append(list, span{f.From, f.To + reconnect})
+			}
+		}
+		v.excuses[key] = list.merged()
+	}
+	return v.excuses[key]
+}
+
+func (v *verdict) hostAway(h int) spans { return v.away(&attempt{Spec: flow{Src: h, Dst: h}}) }
+
+// contact is the end of the latest whole second before t in which both agents were in contact with a leader.
+func (v *verdict) contact(a *attempt, t int64) int64 {
+	for _, gap := range slices.Backward(v.away(a)) {
+		if gap.from < t && t <= gap.to+sec {
+			t = gap.from
+		}
+	}
+	return t
+}
+
+// rollback holds every answer to what the promise would demand if the leader had been lost just before it.
+func (v *verdict) rollback(p string) {
+	const framing = 64 // at most, for a connection: our key, its answer, and the agents' own bytes
+	worst, finals, flagged := int64(0), 0, 0
+	for name, calls := range v.calls {
+		flows := v.attempts[name]
+		if len(flows) == 0 {
+			continue
+		}
+		end, ended := v.ending(name)
+		if finished(end.State) {
+			finals++
+			if end.LowerBound {
+				flagged++
+			}
+		}
+		told := map[string]bool{} // one report of each kind is enough for a coflow
+		tell := func(at int64, format string, args ...any) {
+			if !told[format] {
+				v.fail(p, at, format, args...)
+			}
+			told[format] = true
+		}
+		openUntil := never
+		if ended {
+			openUntil = v.openUntil(end)
+		}
+		shown := make([]int64, len(calls)+1)
+		for i, k := range calls {
+			shown[i+1] = max(shown[i], k.Service)
+			if k.Answer != "ok" {
+				continue
+			}
+			v.checked[p]++
+			if was := shown[sort.Search(i, func(j int) bool { return calls[j].To >= k.From })]; k.Service < was {
+				v.fail(p, k.To, "%s: the count fell from %d to %d", name, was, k.Service)
+			}
+			sent := int64(0)
+			for _, a := range flows {
+				sent += a.writtenBy(k.To)
+				if a.Via == viaPool {
+					sent += framing * int64(1+len(a.Writes)) // it may be moved after each write
+				} else if a.connection() {
+					sent += framing
+				}
+			}
+			if k.Service > sent {
+				tell(k.To, "%s: the count is %d, and only %d had been written", name, k.Service, sent)
+			}
+			if finished(k.State) {
+				if due := v.finalCount(k, end, openUntil); k.Service < due {
+					tell(k.To, "%s is %v with a count of %d%s, and its flows have %d", name, k.State, k.Service, when(k.LowerBound, " or more"), due)
+				}
+				if k.LowerBound && !v.troubled(end) {
+					tell(k.To, "%s met no fault, and its final count is only a lower bound", name)
+				}
+			}
+			// An end makes the count final, so it is held to a time at which the coflow had not ended.
+			open := k.From
+			if k.State.Ended() {
+				open = min(open, openUntil)
+			}
+			delivered := func(lag int64, proved bool) (n int64) {
+				for _, a := range flows {
+					t := open
+					if proved {
+						t = min(t, v.proofLost(a))
+					}
+					n += a.readBy(v.contact(a, t) - lag)
+				}
+				return n
+			}
+			if due := delivered(sec, true); due > k.Service {
+				tell(open, "%s: %s shows %d, and %d had been read a second before", name, k.Op, k.Service, due)
+			} else if due := delivered(sec, false); due > k.Service && !k.LowerBound {
+				tell(open, "%s: %s shows %d, and does not say that it is a lower bound, though %d had been read a second before", name, k.Op, k.Service, due)
+			}
+			for worst < 5*sec && delivered(worst, true) > k.Service {
+				worst += 10 * ms
+			}
+		}
+	}
+	v.worst[p] = fmt.Sprintf("a count was at most %.2f s behind; %d of %d final counts were lower bounds", s(worst), flagged, finals)
+}
+
+// openUntil is the latest time at which a coflow cannot yet have come to its end.
+func (v *verdict) openUntil(end call) int64 {
+	switch end.State {
+	case client.Failed:
+		if at := v.doomed(end.Name); at != never {
+			return at
+		}
+		return 0 // complete_after_ack reports it
+	case client.Cancelled:
+		return v.firstAsked(end.Name, "cancel")
+	}
+	at := v.firstAsked(end.Name, "seal")
+	for _, k := range v.calls[end.Name] {
+		if k.State == client.Active {
+			at = max(at, k.From)
+		}
+	}
+	if end.State == client.Unverified {
+		return at
+	}
+	flows := v.attempts[end.Name]
+	for _, a := range flows {
+		first := !slices.ContainsFunc(flows, func(b *attempt) bool { return b.ID == a.ID && b.taken() < a.taken() })
+		if taken := a.taken(); taken <= end.To && (first || a.connection()) {
+			at = max(at, taken)
+		}
+	}
+	return at
+}
+
+// finalCount is the least that an answer may show for a coflow that has run its course. Unless it says that it is a lower
+// bound, that is every attempt which had arrived by the end, and all but the last second of the others, whether or not their
+// agents were in contact. Even a lower bound has the size of each flow whose end the leader must have heard of.
+func (v *verdict) finalCount(k, end call, openUntil int64) (sum int64) {
+	sizes, read := map[uint64]int64{}, map[uint64]int64{}
+	for _, a := range v.attempts[k.Name] {
+		arrived := a.Success != 0 || a.Half && a.EOF != 0
+		if arrived && a.ended() <= openUntil {
+			read[a.ID] += a.read()
+		} else {
+			read[a.ID] += a.readBy(openUntil - sec)
+		}
+		unheard := k.LowerBound && (a.Via == inPlace || v.Seals[k.Name].Received || v.sizeMayBeLost(a, end.To))
+		if arrived && k.State == client.Complete && !unheard {
+			sizes[a.ID] = a.read()
+		}
+	}
+	for id, n := range read {
+		if k.LowerBound {
+			n = 0
+		}
+		sum += max(n, sizes[id])
+	}
+	return sum
+}
+
+// troubled says whether anything happened during a coflow's life that could hide some of its bytes from a leader.
+func (v *verdict) troubled(end call) bool {
+	if end.State == client.Unverified || slices.ContainsFunc(v.attempts[end.Name], func(a *attempt) bool { return !a.wentWell() || a.Number > 0 }) {
+		return true
+	}
+	hosts, from := v.ownHosts(end.Name), v.registered(end.Name)
+	if seal, ofConnections := v.Seals[end.Name]; ofConnections && len(seal.Hosts) == 0 {
+		hosts = v.Plan.everyHost()
+	}
+	return slices.ContainsFunc(hosts, func(h int) bool { return v.hostAway(h).overlap(from, end.To) > 0 })
+}
+
+// sizeMayBeLost says whether no agent may have been left to tell a connection's size before its coflow ended: its entrance
+// lost its disk, and its exit was away. A stream has no such excuse, since its acknowledgement has its size.
+func (v *verdict) sizeMayBeLost(a *attempt, ended int64) bool {
+	away := func(h int, wiped bool) bool {
+		return slices.ContainsFunc(v.Faults, func(f *fault) bool {
+			return f.From < ended && a.Send.Started < f.To+2*sec && len(f.Unsure) < v.Plan.Hosts && slices.Contains(f.Unsure, h) &&
+				(!wiped || slices.Contains(f.Wiped, h))
+		})
+	}
+	exit := a.Src + a.Dst - a.entrance()
+	return a.connection() && away(a.entrance(), true) && away(exit, false)
+}
+
+// proofLost is when nothing was left to show what a flow had delivered. Both its hosts lost their agents and their disks,
+// with no second of contact for the later one in between, and its reader failed or exited before it could show a receipt.
+// A connection has no receipt.
+func (v *verdict) proofLost(a *attempt) int64 {
+	for _, f := range v.Faults {
+		gone := a.Recv.Err != "" || a.Mortal || a.connection() || slices.Contains(f.Workers, a.Recv.Worker)
+		if !gone || !slices.Contains(f.Wiped, a.Dst) || a.Recv.Finished >= f.To+sec {
+			continue
+		}
+		for _, g := range v.Faults {
+			if !slices.Contains(g.Wiped, a.Src) || g.To < a.Send.Started {
+				continue
+			}
+			later, heard := a.Src, false
+			if g.From < f.From {
+				later = a.Dst
+			}
+			v.hostAway(later).outside(min(f.From, g.From), max(f.From, g.From), func(from, to int64) { heard = heard || to-from > sec })
+			if !heard {
+				return min(f.From, g.From)
+			}
+		}
+	}
+	return never
+}
