@@ -3,7 +3,7 @@ VERSION ?=
 BUILD = CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/shufflefair/shufflefair/internal/ops/version.stamp=$(VERSION)"
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-# lint has vetted the code, so the tests need not do that again.
+# lint vets the code, so the tests need not do that again.
 GO_TEST = go test -timeout 45m -vet=off
 # A test of real processes waits for most of its time, so a core can carry several. But these packages' audits are void if
 # the machine stalls, so they run after the others. They build the binary themselves, which Go's cache of results cannot see.
@@ -26,15 +26,15 @@ SHA256SUM = $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 build:
 	$(BUILD) -o bin/shufflefair ./cmd/shufflefair
 
-# test leaves out the race detector, Spark and the tests that call testenv.Long. It needs only Go.
-test: lint
+# test leaves out the linters, the race detector, Spark and the tests that call testenv.Long. It needs only Go.
+test:
 	SHUFFLEFAIR_TEST_TIMED=skip $(GO_TEST) -short -p $$(($(CORES) / 2 + 2)) -parallel 4 $(call ALL_BUT,$(AUDITED))
 	$(GO_TEST) -short -count=1 -p $(CLUSTERS_AT_ONCE) -parallel 4 $(AUDITED)
 
-test-all: test
+test-all: lint test
 	@$(MAKE) --no-print-directory test-long
 
-# test-long is what test-all adds to test. ONLY may be a regular expression, for the names of the stages to run.
+# test-long is what test-all adds to lint and test. ONLY may be a regular expression, for the names of the stages to run.
 test-long:
 	go run ./tools/stages -only '$(ONLY)' test/stages
 
