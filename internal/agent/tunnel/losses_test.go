@@ -124,7 +124,7 @@ func TestNoMishapFailsACoflowWhoseConnectionHasEndedWell(t *testing.T) {
 			b := newTestbed(t)
 			entrance := b.openOnce()
 			near, far := b.connect(entrance, b.listen(allowedPort))
-			time.Sleep(time.Second) // A checkpoint shows the connection as open.
+			b.awaitCheckpoint()
 			b.suffer(m, func() {
 				b.finishWell(entrance, near, far)
 				time.Sleep(time.Second) // The exit hears of the end a moment after the entrance.
@@ -252,7 +252,7 @@ func TestNoLossOfItsEntrancesRecordsHidesAnUploadThatNobodyElseSaw(t *testing.T)
 				near, far := b.connect(entrance, target)
 				b.finishWell(entrance, near, far)
 				target.Close()
-				time.Sleep(time.Second) // A checkpoint has that connection.
+				b.awaitCheckpoint()
 				b.check(b.KeepAgentDisk(0))
 				undo := []func() error{must(b.Inject(b.ctx, fault.KillCoordinators, 0))}
 				undo = append(undo, upload(b))
@@ -433,4 +433,10 @@ func TestASealOfFlowsAloneWaitsForARegisteredEntrance(t *testing.T) {
 			}
 		})
 	}
+}
+
+// awaitCheckpoint returns once the log has the two bytes that connect sends. A leader shows no count before then.
+func (b *testbed) awaitCheckpoint() {
+	b.Helper()
+	b.await("a checkpoint had the connection", func() bool { return must(b.job.Get(b.ctx, b.coflow.ID)).Service >= 2 })
 }

@@ -102,7 +102,7 @@ func TestWhatAServerWroteToAFailedDialLeavesItsCoflowUnverified(t *testing.T) {
 			must(target.SyscallConn()).Control(func(fd uintptr) { b.check(unix.Listen(int(fd), 0)) })
 			b.own(must(net.Dial("tcp", target.Addr().String())))
 			b.order(tunnel.OpOpen, 2, b.coflow)
-			time.Sleep(500 * time.Millisecond) // The exit dials.
+			b.awaitDials(target, 1)
 			resume := b.pause(1)
 			must(target.Accept()).Close()
 			target.SetDeadline(time.Now().Add(10 * time.Second))
