@@ -38,3 +38,5 @@ require (
 	github.com/rivo/uniseg v0.4.7 // indirect
 	golang.org/x/oauth2 v0.37.0 // indirect
 )
+
+tool github.com/cilium/ebpf/cmd/bpf2go

@@ -67,6 +67,7 @@ type Agent struct {
 	alarmAt    coflow.Time
 	leasedAt   coflow.Time // when the last lease came
 	met        []*source   // have heard of their readers since the last step
+	inPlace    InPlace     // nil until it has been restored
 	deferred   []func()    // calls into the core that came up while it was running
 	unflushed  []*outlet   // have had frames queued since the last step
 	corked     []*outlet   // hold bytes that may wait for more, until uncorkAt

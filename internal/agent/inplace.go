@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,10 +9,10 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
-// A flow in place stands for one direction of a program's own connection. To the core it is a flow like any other, but
-// its bytes never pass through an agent: its Data goes to the peer as a Grant, which has no payload.
+// A flow in place stands for one direction of a program's own connection. Its bytes never pass through an agent.
 
 // InPlaceHeader starts the header of every flow in place.
 const InPlaceHeader = "in-place "
@@ -27,21 +26,23 @@ type InPlace interface {
 	// Offered tells of a flow in place that has no reader. It should be accepted or refused.
 	Offered(key coflow.FlowKey, from coflow.Host, header string)
 	Ended(id coflow.ID, state coflow.State)
+	// Collect tells the core what the kernel has done. It comes before each step, and before all else if HasSlept.
+	Collect()
+	HasSlept() bool
+	// Stepped returns what must be done once the lock is released, or nil.
+	Stepped() (afterUnlock func())
 }
 
 // A Valve is the Owner of an outbound flow in place.
 type Valve interface {
-	// Granted says that both gates have let the flow's bytes pass up to an offset.
-	Granted(upTo coflow.Bytes)
-	// Rewound says that what was supplied is void, and that some bytes may be granted again.
-	Rewound()
-	Ended(error)
+	SendEnded(error)
 }
 
 // A Meter is the Owner of an inbound flow in place.
 type Meter interface {
-	// Announced says that the sender has been granted n more bytes.
-	Announced(n coflow.Bytes)
+	lane.Lane
+	// Announced follows each message, which may have raised the flow's Announced.
+	Announced()
 	// Asked wants a call of the core's Answered, once the program is seen to read.
 	Asked()
 	Finished()
@@ -82,9 +83,6 @@ func (l *Locked) Linked(peer coflow.Host) bool {
 	return out != nil && out.conn != nil || in != nil && in.conn != nil
 }
 
-// HostCount is how many hosts the cluster has, or 0 if this agent has not heard.
-func (l *Locked) HostCount() int { return len(l.directory.hosts) }
-
 // Tenant finds a tenant by its name.
 func (l *Locked) Tenant(name string) (wire.TenantEntry, bool) {
 	i := slices.IndexFunc(l.directory.Tenants, func(t wire.TenantEntry) bool { return t.Name == name })
@@ -111,7 +109,7 @@ func (l *Locked) Accept(t coflow.Ticket, key coflow.FlowKey, limit coflow.Bytes,
 		return nil, err
 	}
 	in.Owner = m
-	in.Metered = true
+	l.core.ReceiveOn(l.now, in, m)
 	(*Agent)(l).releaseInboundClaim(in) // It is no longer an offer, and flows in place have a bound of their own.
 	(*Agent)(l).withdrawOffer(key)
 	return in, nil
@@ -130,6 +128,7 @@ func (a *Agent) startInPlace() {
 	}
 	a.lock()
 	p.Restore(a, (*Locked)(a))
+	a.inPlace = p
 	a.unlock()
 	a.running.Go(func() {
 		<-a.caughtUp
@@ -142,38 +141,9 @@ type inPlaceShell struct{ *shell }
 
 func (s inPlaceShell) later(f func()) { (*Agent)(s.shell).later(f) }
 
-func (s inPlaceShell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
-	if m.Kind == wire.Data {
-		valve, inPlace := out.Owner.(Valve)
-		if inPlace {
-			grant := *m
-			grant.Kind = wire.Grant
-			(*Agent)(s.shell).sendToPeer(peer, &grant)
-			upTo := m.Offset + m.Bytes
-			s.later(func() { valve.Granted(upTo) })
-			return
-		}
-	}
-	s.shell.Send(peer, m, out)
-}
-
-func (s inPlaceShell) Seek(out *host.Outbound, offset coflow.Bytes) {
-	if valve, inPlace := out.Owner.(Valve); inPlace {
-		s.later(valve.Rewound)
-	} else {
-		s.shell.Seek(out, offset)
-	}
-}
-
-func (s inPlaceShell) Acked(out *host.Outbound, offset coflow.Bytes) {
-	if _, inPlace := out.Owner.(Valve); !inPlace {
-		s.shell.Acked(out, offset)
-	}
-}
-
 func (s inPlaceShell) SendEnded(out *host.Outbound, err error) {
 	if valve, inPlace := out.Owner.(Valve); inPlace {
-		s.later(func() { valve.Ended(err) })
+		s.later(func() { valve.SendEnded(err) })
 		return
 	}
 	if err != nil {
@@ -226,25 +196,15 @@ func (s inPlaceShell) Ended(id coflow.ID, state coflow.State) {
 	}
 }
 
-var errWrongCarrier = errors.New("the peer confused a flow in place with one that has payload")
-
 // receive gives the core a peer's message, and the flow's reader what comes of it.
 func (a *Agent) receive(peer coflow.Host, f *peerFrame) error {
-	granted := f.Kind == wire.Grant
-	if granted {
-		f.Kind = wire.Data
-	}
 	in := a.core.Receive(a.now, peer, &f.Message)
 	if in == nil {
 		return nil
 	}
-	meter, inPlace := in.Owner.(Meter)
-	switch {
-	case inPlace != granted:
-		return errors.Join(wire.ErrMalformed, errWrongCarrier)
-	case inPlace:
-		meter.Announced(f.Bytes)
-	default:
+	if meter, inPlace := in.Owner.(Meter); inPlace {
+		meter.Announced()
+	} else {
 		in.Owner.(*sink).deliver(&f.payload, f.Ready > f.Offset+f.Bytes)
 	}
 	return nil

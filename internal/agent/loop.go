@@ -14,6 +14,9 @@ import (
 func (a *Agent) lock() {
 	a.mu.Lock()
 	a.now = clock.Now()
+	if a.inPlace != nil && a.ctx.Err() == nil && a.inPlace.HasSlept() {
+		a.inPlace.Collect()
+	}
 }
 
 // unlock releases the lock without stepping the core, so that a batch of frames costs one step. A caller that has fed
@@ -28,6 +31,9 @@ func (a *Agent) stepAndUnlock() {
 	if a.ctx.Err() != nil {
 		a.mu.Unlock()
 		return
+	}
+	if a.inPlace != nil {
+		a.inPlace.Collect()
 	}
 	a.introduceReaders()
 	a.runDeferred()
@@ -51,9 +57,16 @@ func (a *Agent) stepAndUnlock() {
 	}
 	clear(a.unflushed)
 	a.unflushed = a.unflushed[:0]
+	var inject func()
+	if a.inPlace != nil {
+		inject = a.inPlace.Stepped()
+	}
 	a.mu.Unlock()
 	for _, c := range conns {
 		c.Flush()
+	}
+	if inject != nil {
+		inject()
 	}
 }
 

@@ -28,15 +28,11 @@ type header struct {
 	Ruler       ruler         // This measures the bytes that the sending host sends.
 	Mark        coflow.FlowID // This is the number of their mark.
 	From        coflow.Bytes  // The flow begins at this offset in them.
-	Quota       quota         // The sending host keeps room for so much of the receiving host's head starts.
+	Key         uint32        // The receiving host must put this into its signals.
 }
 
 // Offered implements agent.InPlace. A ticket's signature is checked without the agent's lock.
 func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
-	if standIn := s.floorFlows[key]; standIn != nil {
-		standIn.accept(key)
-		return
-	}
 	s.offers.Go(func() {
 		<-s.running
 		var h header

@@ -78,6 +78,7 @@ type claim struct {
 
 	arrived     coflow.Bytes // The core has been told that so many inbound bytes have arrived.
 	countedFrom coflow.Bytes // It may have heard of those below this before the claim was taken up again.
+	busiest     coflow.Bytes // This is the most that its flows have had in their lane.Terms.
 
 	noteKey uint32 // The kernel keeps the claim under this key. It is 0 if the kernel does not.
 	// awaitsInbound is true until the program has read the other host's bytes, or the claim is aborted.
@@ -231,7 +232,6 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	s.claims[ticket.Tenant]++
 	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{})}
 	cl.Outbound = c.nextRuler()
-	c.joinPath(t.Peer)
 	s.index(cl)
 	cl.holding = s.locked.Core().Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
 	cl.counted = s.locked.Core().OpenInPlace(s.locked.Now(), ticket)
@@ -257,7 +257,7 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	if !ticket.Coflow.Standing() && !core.HasRoomForMarks(ticket.Tenant) {
 		return nil, fmt.Errorf("%w: %s has too many of the tenant's to report; try again in a moment", ErrFull, c.service.node.Self.Name)
 	}
-	// A claim's bytes must not wait behind a debt of the lowest queue, so that is written off.
+	// A claim's bytes must not wait behind those of the lowest queue, so it takes those along.
 	if old := c.current(); old != nil && old.isUnclaimed() {
 		old.abort(nil)
 	} else if old != nil {
@@ -277,26 +277,14 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 		return nil, err
 	}
 	cl.start()
+	cl.sender.isNew = true
 	return cl, nil
 }
 
 // start has a current claim take the connection's bytes.
 func (cl *claim) start() {
-	c := cl.conn
 	cl.sender = &sender{claim: cl, awaits: true}
-	c.serial = cl.Serial
-	if cl.isUnclaimed() {
-		c.writeOffHeadStart()
-		c.headStart.tenant = c.service.advanceOf(cl.Tenant)
-		c.headStart.quietAt = c.State().Sent
-	} else if c.headStart.tenant != nil {
-		c.writeOffHeadStart()
-		c.headStart.tenant = nil
-	}
-	if c.mode != clamp.Watched {
-		c.LimitSending(c.limit())
-		c.inject(widenSendWindow)
-	}
+	cl.conn.serial = cl.Serial
 }
 
 // A claimName is how the other host refers to a claim. Its addresses alone may be a newer connection's too.
@@ -385,12 +373,6 @@ func (cl *claim) abort(why error) {
 	if cl.sender != nil {
 		cl.sender.abort(why)
 	}
-	if cl.isUnclaimed() && c.current() == nil {
-		c.writeOffHeadStart()
-		unused := max(c.granted.Since(c.State().Sent), 0) // The next claim must count its first bytes too.
-		c.granted = c.granted.Plus(-unused)
-		c.requested = c.requested.Plus(-unused)
-	}
 	if cl.receiver != nil {
 		cl.receiver.abort(why)
 	}
@@ -434,11 +416,8 @@ func (cl *claim) awaitsLateAnswer() bool {
 	return cl.Ours && cl.Established && cl.isJudged() && cl.conn.State().Has(clamp.Gone) && !locked.Core().ForgivesLosses(locked.Now(), cl.ticket)
 }
 
-func (cl *claim) holdsWindow() bool { return !cl.closed || cl.sender != nil && !cl.sender.isGranted() }
-
-func (cl *claim) needsGrants() bool {
-	s := cl.sender
-	return !cl.closed || s != nil && (s.reached < cl.Size || s.granted < s.ready)
+func (cl *claim) holdsWindow() bool {
+	return !cl.closed || cl.sender != nil && cl.sender.stage != finished
 }
 
 func (cl *claim) awaitsReader() bool {

@@ -43,12 +43,7 @@ func (s *sender) mark(st clamp.State, final bool) {
 	if cl.Mark == 0 {
 		return
 	}
-	sent := cl.sentOffset(st.Sent, st)
-	if s.stage == open {
-		sent = min(sent, cl.sentOffset(st.Written, st))
-	} else {
-		sent = min(sent, cl.Size)
-	}
+	sent := s.sent(st)
 	if sent > s.marked || final {
 		s.marked = max(s.marked, sent)
 		locked := cl.conn.service.locked

@@ -139,17 +139,11 @@ func (o obstruction) Error() string {
 }
 func (o obstruction) Unwrap() []error { return []error{ErrUnavailable, o.cause} }
 
-// followObstacle keeps the books of a connection that the kernel has let go, and takes it back afterwards. As with the
-// floor, no grants are requested for the bytes that have left meanwhile.
-func (c *connection) followObstacle(st clamp.State) {
+// followObstacle counts a connection that the kernel has let go, and takes it back afterwards.
+func (c *connection) followObstacle() {
 	obstacle := c.Obstacle()
 	if c.mode == clamp.Watched || obstacle == nil && !c.obstructed {
 		return
-	}
-	if ahead := clamp.Earlier(st.Sent, st.Written).Since(c.requested); ahead > 0 {
-		c.requested = c.requested.Plus(ahead)
-		c.granted = c.granted.Plus(ahead)
-		c.restartWireCount()
 	}
 	switch {
 	case obstacle == nil:

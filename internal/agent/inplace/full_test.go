@@ -14,7 +14,7 @@ import (
 
 // fillTable marks each of a host's slots as taken, which is quicker than opening that many connections.
 func (b *testbed) fillTable(host int) {
-	const takenAt = 108 // This is the offset of taken in clamp's slot.
+	const takenAt = 0 // This is the offset of taken in clamp's slot.
 	slots := must(ebpf.LoadPinnedMap(filepath.Join(b.Config.InPlace.PinsOf(cluster.HostName(host)), "slots"), nil))
 	defer slots.Close()
 	slot := make([]byte, slots.ValueSize())

@@ -1,34 +1,32 @@
 // Package inplace schedules programs' own TCP connections, with no byte copied. It runs inside an agent.
 //
-// A program connects to its server as usual, and claims the connection for a coflow. Each direction then becomes an
-// ordinary flow of both hosts' cores, and where a flow would send a frame, its agent widens the connection's window:
+// A program connects to its server as usual, and claims the connection for a coflow. Each direction then becomes a flow of
+// both hosts' cores, with a lane (package lane). The two kernels exchange its asks and credit inside the connection:
 //
-//	client ===================== its own connection ===================== server
+//	client ============== its own connection, and the kernels' signals ============== server
 //	   | claim
-//	 agent    opens a flow: the ticket and the addresses  ->   agent: checks the port, and adopts the socket
-//	                                                      <-   opens a flow for the way back
-//	          asks for the backlog, gets credit, grants   <->  the same
+//	 agent    opens a flow: the ticket, the addresses, a key  ->   agent: checks the port, and adopts the socket
+//	                                                          <-   opens a flow for the way back
+//	          tells of the slice, the count and the end       <->  the same
 //
-// Package clamp enforces the windows in the kernel. While an agent is down, the kernel keeps its claims and lets its
+// Package clamp is the kernel's half. While an agent is down, the kernel keeps its claims and lets its
 // connections run at the floor, so a restart breaks nothing.
 //
-// The kernel holds back each byte that has not been granted. The one exception is a head start, for which both gates keep
-// room.
-//
 //	claim.go, accept.go, restore.go    a claim's life on its own host, on the other, and across a restart
-//	connection.go                      one socket: its grants, its limit and its mode
+//	connection.go                      one socket, and its mode
+//	lanes.go                           what the core sees of a connection
 //	sweep.go                           when a connection is looked at
 //	sender.go, receiver.go             a claim's two flows
 //	inject.go, recovery.go             the packets that make TCP notice a grant, or a path that has healed
 //	count.go                           where a claim's bytes lie in the connection, and how they are counted
-//	headstart.go                       which bytes may leave before their grants
-//	turn.go                            how a starved connection keeps moving
-//	capacity.go, catchup.go            how early bytes count against the ports, and get their grants
 //	floor.go                           what an agent does while the other one is absent
 //	unclaimed.go                       connections that nobody claims
 //	locate.go                          the addresses of the cluster's hosts
 //	escapes.go                         connections that run unscheduled
 //	probe.go                           the server for other hosts' doctors
+//
+// The reasons are in journal/decisions/in-place.md, journal/decisions/in-band.md, journal/decisions/no-way-around.md and
+// journal/decisions/promises-in-place.md.
 package inplace
 
 import (
@@ -62,7 +60,7 @@ const (
 	maxPerTenant = 8192
 )
 
-// A Service is one agent's connections in place. The agent's lock guards all that changes, except for the injector.
+// A Service is one agent's connections in place. The agent's lock guards all that changes.
 type Service struct {
 	node        *config.Node[config.Host]
 	log         *slog.Logger
@@ -73,26 +71,22 @@ type Service struct {
 	agent  *agent.Agent
 	locked *agent.Locked
 
-	byTuple    map[clamp.Tuple]*connection // This map holds the newest connection with those addresses.
-	byNumber   map[uint32]*connection
-	byCoflow   map[coflow.ID]map[*claim]struct{}
-	byName     map[claimName]*claim
-	claims     map[coflow.Tenant]int
-	lossNotes  map[coflow.ID]uint32
-	floorFlows map[coflow.FlowKey]*floorFlow
-	paths      map[coflow.Host]*pathAccount
+	byTuple   map[clamp.Tuple]*connection // This map holds the newest connection with those addresses.
+	byNumber  map[uint32]*connection
+	byCoflow  map[coflow.ID]map[*claim]struct{}
+	byName    map[claimName]*claim
+	claims    map[coflow.Tenant]int
+	lossNotes map[coflow.ID]uint32
 	unclaimedState
-	budget, lent int            // Head starts may take so many bytes of each port, and so many are lent on the egress port.
-	settled      int            // The egress port has long kept room for so much, besides what it always keeps.
-	quota        quota          // This is each other host's part of the ingress port's budget.
-	floor        coflow.Rate    // Each connection gets this much while either of its agents is absent.
-	wire         [2]wireAccount // The index is a coflow.Side.
-	lastNote     uint32         // This is the highest key that a claim's note has had.
-	wheel        timingWheel
-	searchAt     coflow.Time
-	warnAt       coflow.Time
-	stats        Stats
-	diagnosis    Diagnosis
+	floor       coflow.Rate // Each connection gets this much while either of its agents is absent.
+	lastNote    uint32      // This is the highest key that a claim's note has had.
+	wheel       timingWheel
+	changed     []uint32 // scratch for Collect
+	collectedAt coflow.Time
+	searchAt    coflow.Time
+	warnAt      coflow.Time
+	stats       Stats
+	diagnosis   Diagnosis
 
 	running  chan struct{} // The channel is closed once the agent may grant.
 	adopted  chan struct{}
@@ -104,19 +98,16 @@ type Service struct {
 // load them, it logs why, and the service refuses every claim with that reason.
 func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
 	s := &Service{
-		node:       n,
-		log:        log,
-		byTuple:    map[clamp.Tuple]*connection{},
-		byNumber:   map[uint32]*connection{},
-		byCoflow:   map[coflow.ID]map[*claim]struct{}{},
-		byName:     map[claimName]*claim{},
-		lossNotes:  map[coflow.ID]uint32{},
-		claims:     map[coflow.Tenant]int{},
-		floorFlows: map[coflow.FlowKey]*floorFlow{},
-		paths:      map[coflow.Host]*pathAccount{},
-		running:    make(chan struct{}),
-		adopted:    make(chan struct{}, 1),
-		injector:   injector{wake: make(chan struct{}, 1)},
+		node:      n,
+		log:       log,
+		byTuple:   map[clamp.Tuple]*connection{},
+		byNumber:  map[uint32]*connection{},
+		byCoflow:  map[coflow.ID]map[*claim]struct{}{},
+		byName:    map[claimName]*claim{},
+		lossNotes: map[coflow.ID]uint32{},
+		claims:    map[coflow.Tenant]int{},
+		running:   make(chan struct{}),
+		adopted:   make(chan struct{}, 1),
 	}
 	pins := n.InPlace.PinsOf(n.Self.Name)
 	if len(n.InPlace.Interfaces) == 0 {
@@ -150,6 +141,8 @@ func (s *Service) Unavailable() error { return s.unavailable }
 // Close leaves the connections to the kernel's floor. Call it after closing the agent.
 func (s *Service) Close() error {
 	s.offers.Wait()
+	s.injector.delivering.Lock()
+	defer s.injector.delivering.Unlock()
 	if s.kernel != nil {
 		s.kernel.Close()
 	}
@@ -163,6 +156,7 @@ func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
 	if s.kernel == nil {
 		return
 	}
+	l.Core().UseKernel(s.kernel)
 	l.Core().InheritKernel(s.identity)
 	for _, conn := range s.kernel.FindAll() {
 		s.watch(conn)
@@ -191,9 +185,6 @@ func (s *Service) Run(ctx context.Context) {
 	s.agent.WithLock(s.sweep)
 	close(s.running)
 	defer s.kernel.StopWaiting()
-	for range 1 + int(coflow.Rate(s.node.Self.Capacity)/ratePerWorker) {
-		helpers.Go(func() { s.injector.deliver(ctx) })
-	}
 	helpers.Go(func() { s.serveProbes(ctx) })
 	helpers.Go(s.listen)
 	for clock.Pause(ctx, sweepPeriod) {
@@ -211,25 +202,10 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// listen updates each connection for which the kernel wakes the agent.
+// listen steps the core whenever the kernel asks for that.
 func (s *Service) listen() {
-	var numbers []uint32
-	for {
-		var err error
-		numbers, err = s.kernel.Wait(numbers[:0])
-		if err != nil {
-			return
-		}
-		s.agent.WithLock(func() {
-			for _, number := range numbers {
-				if conn := s.kernel.Find(number); conn != nil {
-					s.watch(conn)
-				}
-				if c := s.byNumber[number]; c != nil {
-					c.woken()
-				}
-			}
-		})
+	for s.kernel.Wait() == nil {
+		s.agent.WithLock(func() {})
 	}
 }
 
@@ -237,13 +213,10 @@ func (s *Service) listen() {
 func (s *Service) renewHeartbeat() {
 	settings, capacity := s.locked.Core().Terms()
 	floor := capacity * coflow.Rate(floorOfSlice*min(settings.Slice, widestSlice))
-	if settings.Mode == coflow.Observe { // Then neither the floor nor the pace of injections may hold a connection back.
+	if settings.Mode == coflow.Observe { // Then the floor may not hold a connection back.
 		floor = unheldFloor
-		capacity = max(2*capacity, unheldFloor)
 	}
 	s.floor = floor / coflow.Rate(max(len(s.byNumber), 1))
-	s.injector.setCapacity(capacity)
-	s.setQuota(capacity)
 	now := s.locked.Now()
 	expired := s.kernel.Heartbeat(now+heartbeat, floor, len(s.byNumber))
 	if expired < clock.Now() {
@@ -280,7 +253,7 @@ func (s *Service) watch(conn *clamp.Conn) *connection {
 	c := &connection{Conn: conn, service: s}
 	st := c.State()
 	if st.Has(clamp.Intercepted) {
-		c.takeOverIntercepted(st)
+		c.takeOverIntercepted()
 	}
 	if s.byTuple[c.Tuple] == nil || !st.Has(clamp.Gone) {
 		s.byTuple[c.Tuple] = c
@@ -295,10 +268,9 @@ func (s *Service) forget(c *connection) {
 		delete(s.byTuple, c.Tuple)
 	}
 	delete(s.byNumber, c.Number)
-	c.countWire()
-	c.leaveCensus()
-	c.stopFloorFlow()
-	c.writeOffHeadStart()
+	c.leaveFloor()
+	deliver(c.Conn, c.pendingInjections&^destroySocket) // TCP must learn that it is free.
+	c.pendingInjections = 0
 	c.Free()
 }
 

@@ -6,30 +6,23 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
-
-// A reader always has room, as far as its agent is concerned. Its own window tells the sender how much it has.
-const unlimited coflow.Bytes = 1 << 59
 
 // stragglerPatience is how long after the end of their flow the last segments of an ended connection may arrive.
 const stragglerPatience = 2 * time.Second
 
-const (
-	// readerPeriod is how often a socket is looked at while the core waits for its program to read.
-	readerPeriod = 100 * time.Millisecond
-	// lateTurn is how long after their grant the bytes that leave with TCP's probe have normally been read.
-	lateTurn = 250 * time.Millisecond
-)
+// readerPeriod is how often a socket is looked at while the core waits for its program to read.
+const readerPeriod = 100 * time.Millisecond
 
 // A receiver is the agent.Meter of a flow that comes to this host. It confirms the flow once the program has read the
 // last byte from its socket, since a TCP ACK says only that the kernel has it.
 type receiver struct {
-	claim      *claim
+	tenure
 	in         *host.Inbound
 	ruler      ruler
 	markNumber coflow.FlowID
 	from       coflow.Bytes // The flow begins at this offset in the claim.
-	limit      coflow.Bytes
 	announced  coflow.Bytes
 	finished   bool        // The sender has announced its last byte.
 	taken      bool        // The program has read that byte.
@@ -37,12 +30,10 @@ type receiver struct {
 	read       clamp.Seq   // The program had read up to here at the last look.
 	overdueAt  coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
 
-	asked   bool      // The core wants to know whether the program reads.
-	readWas clamp.Seq // It had read up to here when the core asked.
-	lookAt  coflow.Time
-	lateAt  coflow.Time // A grant's bytes have arrived by then, even if they wait for TCP's timer. It is 0 if none are due.
-	small   bool        // That grant may be a probe.
-	lateWas clamp.Seq   // The program had read up to here when they were announced.
+	asked      bool      // The core wants to know whether the program reads.
+	readWas    clamp.Seq // It had read up to here when the core asked.
+	askedAbout coflow.Bytes
+	lookAt     coflow.Time
 }
 
 // end is the offset in the claim up to which the sender has announced bytes.
@@ -51,11 +42,13 @@ func (r *receiver) end() coflow.Bytes { return r.from + r.announced }
 // receive replaces the claim's inbound flow, which its sender must have given up.
 func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	s := cl.conn.service
-	r := &receiver{claim: cl, ruler: h.Ruler, markNumber: h.Mark, from: h.From, gone: h.Gone, limit: unlimited}
+	r := &receiver{ruler: h.Ruler, markNumber: h.Mark, from: h.From, gone: h.Gone}
+	r.tenure = tenure{claim: cl, side: coflow.Ingress, notify: func(now coflow.Time) { s.locked.Core().LookIn(now, r.in) }}
+	limit := lane.Unlimited // The reader's own window tells the sender how much room it has.
 	if !cl.Ours && cl.conn.Local.Port() == s.node.InPlace.Probe() {
-		r.limit = ProbeCredit + coflow.Bytes(cl.conn.WindowUnit()) // TCP cannot use a part of a unit.
+		limit = ProbeCredit
 	}
-	r.in, err = s.locked.Accept(cl.ticket, key, r.limit, r)
+	r.in, err = s.locked.Accept(cl.ticket, key, limit, r)
 	if err != nil {
 		cl.abort(err)
 		return err
@@ -68,8 +61,10 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		cl.countedFrom = r.from
 		r.in.BeganElsewhere()
 	}
-	r.sizeProbe()
-	cl.conn.hearQuota(h.Quota)
+	r.Announced()
+	if cl.conn.Pair(h.Key) {
+		cl.conn.inject(advertiseReceiveWindow | pingPeer) // The kernel addresses its signals like the ACK that this causes.
+	}
 	if !cl.Established && cl.refusal == nil {
 		cl.Established = true
 		if cl.isJudged() {
@@ -83,44 +78,18 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	return nil
 }
 
-// sizeProbe has the next probe grant just what the sender lacks, since the port must keep room for any more.
-func (r *receiver) sizeProbe() {
-	c := r.claim.conn
-	size := c.turnSize(coflow.Ingress)
-	_, whole := c.LeastSendable(coflow.Ingress)
-	if unused := -c.wire.inboundLead; unused > 0 && unused < size {
-		size -= unused
-	}
-	r.in.ProbeSize = coflow.Bytes(size)
-	r.in.ProbesAreSlow = whole > largestProbe
-}
-
-func (r *receiver) Announced(n coflow.Bytes) {
-	c := r.claim.conn
-	core := c.service.locked.Core()
-	now := c.service.locked.Now()
-	r.announced += n
-	c.stir()
-	c.countGrant(coflow.Ingress, n)
-	core.Count(r.in, n)
-	r.mark(c.State())
-	core.Taken(now, r.in, r.announced, r.limit)
-	c.arrivals.expect(now, c.State())
-	if r.lateAt == 0 { // An announcement can overtake its bytes.
-		r.lateAt, r.small, r.lateWas = now+arrivalTime, int(n) <= largestProbe, c.State().Read
-		if _, whole := c.LeastSendable(coflow.Ingress); int(n) < whole && r.in.ProbesAreSlow {
-			r.lateAt, r.small = now+lateTurn, true
-		}
-	}
-	if c.floorFlow != nil {
-		c.stopFloorFlow()
-		c.setMode()
+func (r *receiver) Announced() {
+	if n := r.in.Announced() - r.announced; n > 0 {
+		r.announced += n
+		r.claim.conn.service.locked.Core().Count(r.in, n)
+		r.mark(r.claim.conn.State())
 	}
 }
 
 func (r *receiver) Asked() {
 	r.asked = true
 	r.readWas = r.claim.conn.State().Read
+	r.askedAbout = r.in.Arrived()
 	r.lookAt = 0
 	r.checkReader(r.claim.conn.service.locked.Now())
 }
@@ -133,25 +102,13 @@ func (r *receiver) checkReader(now coflow.Time) {
 		st := c.State()
 		return st.Read != r.readWas || st.Received.Since(st.Read) <= 0
 	}
-	if r.lateAt != 0 && c.hasCome(r.lateAt) { // The core was answered before these bytes came, and took them for read.
-		r.lateAt = 0
-		if r.small || c.State().Read == r.lateWas {
-			c.Refresh()
-		}
-		// An empty socket shows no reader while bytes are lost, or have yet to be sent.
-		part, _ := c.LeastSendable(coflow.Ingress)
-		stillDue := c.State().Read == r.lateWas && -c.countWire()[coflow.Ingress] >= part
-		if r.small && !reads() || stillDue {
-			c.service.locked.Core().ProbeUnseen(now, r.in)
-		}
-	}
 	if r.asked && !reads() && c.hasCome(r.lookAt) {
 		r.lookAt = now + readerPeriod
 		c.Refresh()
 	}
 	if r.asked && reads() {
 		r.asked = false
-		c.service.locked.Core().Answered(now, r.in, r.announced)
+		c.service.locked.Core().Answered(now, r.in, r.askedAbout)
 	}
 }
 

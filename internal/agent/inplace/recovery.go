@@ -13,8 +13,8 @@ const (
 	recoveryPeriod = 200 * time.Millisecond
 	// A window update is repeated less often than the sender's persist timer runs out, since each one restarts that timer.
 	advertisePeriod = 800 * time.Millisecond
-	// The kernel closes a window whose unit is large. That must open again before TCP probes it, and begins to back off.
-	reopenAfter = 50 * time.Millisecond
+	// The window of a connection that waits must be shut before TCP tries to send through its last unit.
+	shutAfter = 50 * time.Millisecond
 )
 
 // A recovery is what the agent needs in order to repeat segments that a connection has lost.
@@ -25,7 +25,7 @@ type recovery struct {
 
 	sent          clamp.Seq   // The connection had sent this much at the last visit.
 	sentAt        coflow.Time // A visit last saw that grow at this time.
-	reopened      bool        // The window has been opened again since then.
+	shut          bool        // The window has been shut since then.
 	acknowledgeAt coflow.Time
 }
 
@@ -36,12 +36,16 @@ func (c *connection) attendToWait(st clamp.State) {
 	if st.Sent != r.sent {
 		r.sent = st.Sent
 		r.sentAt = now
-		r.reopened = false
+		r.shut = false
 	}
 	waits := st.Acked == st.Sent && st.Written.Since(st.Sent) > 0
-	if waits && !r.reopened && c.HasLargeUnit() && c.hasCome(r.sentAt+reopenAfter) {
-		r.reopened = true
-		c.inject(widenSendWindow)
+	// An ACK that narrows the window can overtake the one that widens it. TCP would then wait for its next probe.
+	if waits && (c.LetsSend(st) || c.IsHeld()) {
+		c.inject(prompt)
+	}
+	if waits && !r.shut && c.hasCome(r.sentAt+shutAfter) {
+		r.shut = true
+		c.inject(narrowSendWindow)
 	}
 	if c.OwesAck() && c.hasCome(r.acknowledgeAt) {
 		r.acknowledgeAt = now + recoveryPeriod/4

@@ -101,8 +101,6 @@ func (s *Service) restoreClaims() {
 
 // restore takes over one claim. The kernel goes on holding the connection meanwhile.
 func (c *connection) restore(key uint32, saved savedClaim) {
-	c.granted = c.State().Sent
-	c.requested = c.granted
 	if old := c.current(); old != nil && !saved.Closed {
 		old.close()
 	}

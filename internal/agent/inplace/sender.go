@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
 // reopenPeriod is the least time between two flows of one sender.
@@ -20,47 +21,43 @@ type stage uint8
 
 const (
 	open     stage = iota // Whatever the program writes is this sender's.
-	draining              // The sender's last byte is known, and has yet to be requested or acknowledged by the peer's TCP.
+	draining              // The sender's last byte is known, and has yet to be acknowledged by the peer's TCP.
 	finished              // The flow has been told where it ends.
 )
 
 // A sender is the direction of a claim that leaves this host. If its flow fails, the sender opens another for the bytes
-// that have not been granted. So no offset has to survive a restart of either agent.
+// that have not been sent. So no offset has to survive a restart of either agent.
 type sender struct {
-	claim   *claim
-	awaits  bool // The sender does not answer a flow of the other host, and so expects one in return.
-	stage   stage
-	reached coflow.Bytes // The claim's bytes below this offset are the sender's, or have left without it.
-	more    bool         // The socket holds further bytes of the claim, and the peer has room for them.
-	marked  coflow.Bytes // The core has been told that so many have been sent.
+	claim  *claim
+	awaits bool // The sender does not answer a flow of the other host, and so expects one in return.
+	stage  stage
+	isNew  bool         // The claim has had no flow yet, under any agent.
+	marked coflow.Bytes // The core has been told that so many have been sent.
 
-	flow           *outflow // The flow is nil after a failure, until reopenAt.
-	reopenAt       coflow.Time
-	ready, granted coflow.Bytes // These are offsets in the present flow, or in the next.
+	flow     *outflow // The flow is nil after a failure, until reopenAt.
+	reopenAt coflow.Time
 }
 
 // An outflow is the agent.Valve of one of a sender's flows. It may be called after the sender has given it up.
 type outflow struct {
-	*sender
-	out  *host.Outbound
-	from coflow.Bytes // The receiver takes the flow to begin at this offset in the claim.
-	gone bool         // See header.
+	tenure
+	sender *sender
+	out    *host.Outbound
+	from   coflow.Bytes // The receiver takes the flow to begin at this offset in the claim.
+	gone   bool         // See header.
 }
 
 func (s *sender) drain(st clamp.State) {
 	if s.stage == open {
 		s.stage = draining
-		s.claim.Size = s.claim.sentOffset(st.Written, st)
+		s.claim.Size = max(s.claim.sentOffset(st.Written, st), 0)
 	}
 }
 
-func (s *sender) isGranted() bool { return s.stage == finished && s.granted == s.ready }
-
-// request takes this sender's part of the bytes up to reach. The flow ends only when the peer's TCP has all of them, and
-// any FIN, or when the connection has ended.
-func (s *sender) request(st clamp.State, reach clamp.Seq) {
+// follow brings the sender up to date. Its flow ends only when the peer's TCP has all its bytes, and any FIN, or when the
+// connection has ended.
+func (s *sender) follow(st clamp.State) {
 	cl := s.claim
-	ready, stage, more := s.ready, s.stage, s.more
 	if st.Has(clamp.FinSent) {
 		s.drain(st)
 	}
@@ -71,64 +68,37 @@ func (s *sender) request(st clamp.State, reach clamp.Seq) {
 			return
 		}
 	}
-	if s.stage != finished {
-		s.take(st, reach)
+	if s.stage == draining && (st.Acked.Since(s.end(st)) >= 0 || cl.sentOffset(st.Acked, st) > cl.Size+1 || st.Has(clamp.Gone)) {
+		s.stage = finished
 	}
-	if s.stage == finished {
-		s.reached, s.more = cl.Size, false
-	}
-	if s.isMisplaced() || s.mustRestateQuota() || s.hidesReset(st) {
+	if s.hidesReset(st) {
 		s.dropFlow("a newer flow replaces it")
 		s.reopenAt = 0
 	}
-	switch {
-	case s.flow == nil:
-		s.open()
-	case s.ready != ready || s.stage != stage || s.more != more:
-		s.flow.supply()
+	if s.flow == nil {
+		s.open(st)
+	}
+	if f, locked := s.flow, cl.conn.service.locked; f != nil && s.stage == finished {
+		locked.Core().FinishLane(locked.Now(), f.out, cl.Size-f.from)
 	}
 }
 
-func (s *sender) take(st clamp.State, reach clamp.Seq) {
+// end is what the peer must acknowledge of a sender that is draining.
+func (s *sender) end(st clamp.State) clamp.Seq {
+	if st.Has(clamp.FinSent) {
+		return st.Sent
+	}
+	return s.claim.Outbound.Start + clamp.Seq(s.claim.Size)
+}
+
+// sent is how many of the claim's bytes have left.
+func (s *sender) sent(st clamp.State) coflow.Bytes {
 	cl := s.claim
-	c := cl.conn
-	last := cl.sentOffset(st.Written, st)
-	upTo := cl.sentOffset(reach, st)
-	if s.stage == draining {
-		last = cl.Size
-		upTo = min(upTo, last)
+	sent := cl.sentOffset(clamp.Earlier(st.Sent, st.Written), st)
+	if s.stage != open {
+		sent = min(sent, cl.Size)
 	}
-	requested := cl.sentOffset(c.requested, st)
-	if n := upTo - requested; n > 0 {
-		s.ready += n
-		c.requested = c.requested.Plus(int(n))
-		requested = upTo
-	}
-	s.reached = max(min(requested, last), 0)
-	s.more = requested >= 0 && min(last, cl.sentOffset(st.Edge, st)) > requested
-	finUnacked := st.Has(clamp.FinSent) && st.Acked != st.Sent
-	delivered := requested >= last && cl.sentOffset(st.Acked, st) >= last && !finUnacked
-	if s.stage == draining && (delivered || st.Has(clamp.Gone)) {
-		s.stage = finished
-	}
-}
-
-// isMisplaced reports whether the flow must be replaced, because bytes have left at the floor without passing through it.
-// The receiver finds the claim's end from the flow's offset and size. So these may lag for a moment, but must never lie
-// beyond the claim's bytes, and must be exact at the end.
-func (s *sender) isMisplaced() bool {
-	if s.flow == nil || !s.claim.isJudged() {
-		return false
-	}
-	c := s.claim.conn
-	lag := s.reached - (s.flow.from + s.ready)
-	return lag < 0 || lag > 0 && (s.stage == finished || c.floorFlow == nil && c.service.locked.Now() >= s.reopenAt)
-}
-
-// mustRestateQuota reports whether the flow must be replaced, so that a new header tells the other host of a change.
-func (s *sender) mustRestateQuota() bool {
-	c := s.claim.conn
-	return s.flow != nil && s.stage == open && s.claim.isAnswered() && c.headStart.path.told != c.service.quota
+	return max(sent, 0)
 }
 
 // hidesReset reports whether the flow's end would pass for a release, although the socket has been reset. The reset may be lost.
@@ -136,7 +106,7 @@ func (s *sender) hidesReset(st clamp.State) bool {
 	return s.flow != nil && !s.flow.gone && isBroken(st) && s.claim.awaitsLateAnswer()
 }
 
-func (s *sender) open() {
+func (s *sender) open(st clamp.State) {
 	cl := s.claim
 	locked := cl.conn.service.locked
 	if locked.Now() < s.reopenAt {
@@ -145,8 +115,11 @@ func (s *sender) open() {
 	s.reopenAt = locked.Now() + reopenPeriod
 	h := header{
 		membership: cl.membership, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
-		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, Mark: cl.Mark, From: s.reached - s.ready,
-		Quota: cl.conn.service.quota, Gone: cl.awaitsLateAnswer(),
+		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, Mark: cl.Mark,
+		Key: cl.conn.Key(), Gone: cl.awaitsLateAnswer(),
+	}
+	if !s.isNew {
+		h.From = s.sent(st)
 	}
 	text, _ := json.Marshal(h) // Strings and numbers cannot fail.
 	out, err := locked.Core().Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(text))
@@ -154,11 +127,11 @@ func (s *sender) open() {
 		s.failed(err)
 		return
 	}
-	cl.conn.headStart.path.told = h.Quota
+	s.isNew = false
 	s.flow = &outflow{sender: s, out: out, from: h.From, gone: h.Gone}
-	out.Metered = true
+	s.flow.tenure = tenure{claim: cl, side: coflow.Egress, notify: func(now coflow.Time) { locked.Core().LookOut(now, out) }}
 	out.Owner = s.flow
-	s.flow.supply()
+	locked.Core().SendOn(out, s.flow)
 }
 
 // newKey draws from the IDs of tunnels, so that a coflow counts a claim as it does a tunnel.
@@ -166,46 +139,22 @@ func newKey(t coflow.Ticket) coflow.FlowKey {
 	return coflow.FlowKey{Coflow: t.Coflow, Flow: coflow.FirstTunnelFlow | coflow.FlowID(rand.Uint64())}
 }
 
-func (f *outflow) supply() {
-	locked := f.claim.conn.service.locked
-	f.out.HasMore(f.more)
-	locked.Core().Supply(locked.Now(), f.out, f.ready, f.stage == finished)
+func (f *outflow) Look() lane.State {
+	s := f.tenure.Look()
+	s.Own = f.sender.sent(f.claim.conn.State()) - f.from
+	return s
 }
 
-func (f *outflow) Granted(upTo coflow.Bytes) {
-	if f.flow != f || upTo <= f.granted {
+func (f *outflow) SendEnded(err error) {
+	s := f.sender
+	if s.flow != f {
 		return
 	}
-	c := f.claim.conn
-	before := c.State()
-	c.countGrant(coflow.Egress, upTo-f.granted)
-	c.grant(int(upTo - f.granted))
-	c.beginTurn(before)
-	f.granted = upTo
-	if c.requested == c.State().Written { // No packet shows what was written behind a full window.
-		c.Refresh()
-	}
-	c.update()
-	c.askUrgently()
-}
-
-func (f *outflow) Rewound() {
-	if f.flow == f {
-		f.supply()
-	}
-}
-
-func (f *outflow) Ended(err error) {
-	if f.flow != f {
-		return
-	}
-	f.flow = nil
-	f.ready -= f.granted
-	f.granted = 0
+	s.flow = nil
 	if err == nil {
-		f.leave()
+		s.leave()
 	} else {
-		f.failed(err)
+		s.failed(err)
 	}
 	f.claim.conn.update()
 }
@@ -240,21 +189,15 @@ func (s *sender) abort(why error) {
 	s.leave()
 }
 
-// dropFlow keeps what is not yet granted for the next flow.
 func (s *sender) dropFlow(reason string) {
 	if f := s.flow; f != nil {
 		s.flow = nil
-		s.ready -= s.granted
-		s.granted = 0
 		locked := s.claim.conn.service.locked
 		locked.Core().AbortSend(locked.Now(), f.out, reason)
 	}
 }
 
-// leave passes what is not yet granted on to the connection's next claim.
 func (s *sender) leave() {
-	c := s.claim.conn
-	s.mark(c.State(), true)
-	c.requested = c.requested.Plus(int(s.granted - s.ready))
+	s.mark(s.claim.conn.State(), true)
 	s.claim.sender = nil
 }

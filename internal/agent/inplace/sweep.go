@@ -7,9 +7,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// A sweep holds the agent's lock, and no byte is granted meanwhile. So it visits only the connections that are due. One
-// to which something happens is due in the next sweep. After that its rests double, up to longestRest. While it rests,
-// the kernel tells of each of its packets, so the ports' accounts never lag by more than a sweep.
+// A sweep holds the agent's lock, so it visits only the connections that are due. One to which something happens is due
+// in the next sweep. After that its rests double, up to longestRest.
 
 const (
 	// sweepPeriod is how often a busy connection is looked at, for what no packet announces.
@@ -68,7 +67,7 @@ func (s *Service) sweep() {
 	for _, c := range s.wheel.advance() {
 		c.visit()
 	}
-	s.reserveForWire()
+	s.locked.Core().KeepRoomForFloor(s.floor * coflow.Rate(s.stats.AtFloor))
 }
 
 func (c *connection) visit() {
@@ -87,8 +86,7 @@ func (c *connection) visit() {
 	if c.isForgotten() {
 		return
 	}
-	c.enterCensus()
-	if c.mustReset || c.floorFlow != nil || c.State() != st {
+	if c.mustReset || c.State() != st {
 		c.schedule.rest = 1
 	}
 	c.service.wheel.bringForward(c, c.schedule.rest)
@@ -114,16 +112,3 @@ func (c *connection) hasCome(at coflow.Time) bool {
 	}
 	return !early
 }
-
-// woken follows a wake-up by the kernel. TCP's probes of a closed window change nothing, and end no rest.
-func (c *connection) woken() {
-	if c.schedule.rest > 1 {
-		c.armForAnyPacket(c.schedule.seen)
-		if c.State() == c.schedule.seen && !c.OwesAck() {
-			return
-		}
-	}
-	c.update()
-}
-
-func (c *connection) armForAnyPacket(st clamp.State) { c.Arm(st.Written - 1) }

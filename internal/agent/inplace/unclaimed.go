@@ -39,14 +39,13 @@ var noTenant = wire.TenantEntry{Tenant: math.MaxUint32, Weight: 0.001}
 
 // An unclaimedState maps Unix users to tenants, and addresses to hosts.
 type unclaimedState struct {
-	tenants  map[uint32]string // The key is a Unix user.
-	hosts    map[netip.Addr]coflow.Host
-	advances map[coflow.Tenant]*tenantAdvance
-	locator  *locator
+	tenants map[uint32]string // The key is a Unix user.
+	hosts   map[netip.Addr]coflow.Host
+	locator *locator
 }
 
 func newUnclaimedState(p config.InPlace, log *slog.Logger) unclaimedState {
-	c := unclaimedState{tenants: map[uint32]string{}, advances: map[coflow.Tenant]*tenantAdvance{}, locator: &locator{}}
+	c := unclaimedState{tenants: map[uint32]string{}, locator: &locator{}}
 	for name, tenant := range p.Users {
 		known, err := user.Lookup(name)
 		if err == nil {
@@ -63,14 +62,10 @@ func newUnclaimedState(p config.InPlace, log *slog.Logger) unclaimedState {
 }
 
 // takeOverIntercepted starts from the state in which the kernel has left a connection that it intercepted.
-func (c *connection) takeOverIntercepted(st clamp.State) {
+func (c *connection) takeOverIntercepted() {
 	c.interception = awaitingPeer
 	c.mode = clamp.BothWays
 	c.SetMode(c.mode)
-	c.granted = st.Sent
-	c.requested = st.Sent
-	c.restartWireCount()
-	c.arrivals.expect(c.service.locked.Now(), st)
 }
 
 func (c *connection) claimForUser() {

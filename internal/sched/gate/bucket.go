@@ -56,7 +56,7 @@ const (
 // windows enforce the promise port_capacity exactly. The bucket alone would not, since it grants returned credit again
 // and cannot know when a sender uses its credit.
 type windows struct {
-	credit   slidingSum // granted by an ingress gate, also if it came back
+	credit   slidingSum // granted, also if it came back
 	payload  slidingSum // sent, or arrived. With the credit that is out, it bounds what senders can have released.
 	overhead slidingSum // the agents' own messages, which on a slow port are 1 to 4% of it
 }
@@ -71,6 +71,14 @@ func (w *windows) opensAt(now coflow.Time, n, held coflow.Bytes, limit coflow.Ra
 	w.overhead.advance(now)
 	room := limit.Over(window) - n
 	return max(w.credit.fallsTo(now, room), w.payload.fallsTo(now, room-held-min(w.overhead.total, limit.Over(maxOverhead))))
+}
+
+// room is the most n for which opensAt would return now.
+func (w *windows) room(now coflow.Time, held coflow.Bytes, limit coflow.Rate) coflow.Bytes {
+	w.overhead.advance(now)
+	w.credit.advance(now)
+	w.payload.advance(now)
+	return limit.Over(window) - max(w.credit.total, w.payload.total+held+min(w.overhead.total, limit.Over(maxOverhead)))
 }
 
 // A slidingSum adds up the bytes of a span that ends now, in a ring of slots.

@@ -34,6 +34,9 @@ func (g *Gate) NewCoflow(now coflow.Time, t coflow.Ticket) Coflow {
 // Queue returns the coflow's queue: the leader's choice, or a lower one if this port knows of more attained service.
 func (c *Coflow) Queue() uint8 { return c.queue }
 
+// Attained is what the port has granted the coflow, with any service that it has inherited.
+func (c *Coflow) Attained() coflow.Bytes { return c.bytes }
+
 // ThrottledTo is the lower queue in which the coflow is served because its tenant has used its allowance, or else 0.
 func (c *Coflow) ThrottledTo() uint8 {
 	if c.tenant == nil || c.tenant.ranksAs[c.queue] <= c.queue {

@@ -29,9 +29,10 @@ type Flow struct {
 	entries [needs]entry // its places in the gate's priority queues
 
 	probeEntry entry        // its place among its tenant's large probes
-	probeLeads bool         // no other of its coflow's was waiting when that probe took its place
 	probeBytes coflow.Bytes // the most that the latest probe may carry
-	probedAt   coflow.Time  // when the first of its series of large probes was granted, or the last was answered; or 0
+
+	follower Follower     // nil unless the flow is a lane's
+	segment  coflow.Bytes // the least grant that such a flow can use
 
 	paused      bool // by the floor's limit on one flow
 	pausedUntil coflow.Time
@@ -116,12 +117,8 @@ func (g *Gate) Probe(f *Flow, peer coflow.Host) { g.ProbeFor(0, f, peer, ProbeSi
 // ProbeFor is Probe for a grant of up to n bytes. One that is larger than ProbeSize takes its turn; see probes.go.
 func (g *Gate) ProbeFor(now coflow.Time, f *Flow, peer coflow.Host, n coflow.Bytes) {
 	f.probeBytes = n
-	// A segment can take several probes, which are of no use until all are there. So those that follow keep the first one's place.
-	follows := f.state.LargeProbeAt != 0 && (f.state.Probed || now-f.probedAt < probeSeries)
-	if n > ProbeSize && !follows {
+	if n > ProbeSize && !f.AwaitsLargeProbe() {
 		f.state.LargeProbeAt = f.coflow.placeLargeProbe(now)
-		f.probeLeads = f.state.LargeProbeAt == now
-		f.probedAt = 0
 	}
 	if n <= ProbeSize { // A slow port must have room to probe all its coflows, a few times in a second.
 		f.state.LargeProbeAt = 0
@@ -132,7 +129,7 @@ func (g *Gate) ProbeFor(now coflow.Time, f *Flow, peer coflow.Host, n coflow.Byt
 	g.refresh(f)
 }
 
-// largeProbes counts a coflow's large probes that wait. The count may be too high for probeSeries.
+// largeProbes counts a coflow's large probes that wait. The count may be too high for probeCensus.
 type largeProbes struct {
 	waiting   int
 	countedAt coflow.Time
@@ -141,7 +138,7 @@ type largeProbes struct {
 // placeLargeProbe puts a probe back for each of its coflow's that are waiting, since progress is promised to coflows.
 func (c *Coflow) placeLargeProbe(now coflow.Time) coflow.Time {
 	p := &c.largeProbes
-	if now-p.countedAt >= probeSeries {
+	if now-p.countedAt >= probeCensus {
 		*p = largeProbes{countedAt: now}
 		for _, f := range c.flows {
 			if f.state.Probed && f.state.LargeProbeAt != 0 {
@@ -199,6 +196,9 @@ func (g *Gate) refresh(f *Flow) {
 	// that has no room for both its share and the healthier flows'.
 	s.Yields = f.health < Suspect && g.tight()
 	f.rank = g.terms.Rules.Rank(s)
+	if f.follower != nil {
+		g.tellFollower(f)
+	}
 	for need := range needs {
 		g.requeue(f, need)
 	}

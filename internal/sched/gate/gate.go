@@ -187,21 +187,22 @@ func (g *Gate) SpareRoom() coflow.Bytes { return (g.bucket.rate - g.sliceRate())
 // Grant charges n bytes to a flow. OpensAt must have allowed them.
 func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {
 	g.countForProbes(f, n)
-	g.Granted += n
 	g.bucket.take(now, n, g.Urgent(f))
-	if g.side == coflow.Ingress {
-		g.windows.credit.add(now, n)
-	} else {
-		g.windows.payload.add(now, n)
-	}
 	if g.terms.Floor {
 		g.pause(now, f, n)
 	}
+	g.account(now, f, n)
+}
+
+// account follows a grant, whether the gate or a kernel has made it.
+func (g *Gate) account(now coflow.Time, f *Flow, n coflow.Bytes) {
+	g.Granted += n
+	g.windows.credit.add(now, n)
+	if g.side == coflow.Egress && f.follower == nil {
+		g.windows.payload.add(now, n)
+	}
 	if f.state.Reserved {
 		f.state.VirtualClock += g.share(f).Time(n)
-	}
-	if f.state.Probed && f.probedAt == 0 {
-		f.probedAt = now
 	}
 	f.state.Probed = false
 	f.entries[NeedGrant].since = g.nextTurn()
@@ -230,7 +231,7 @@ func (g *Gate) Refund(f *Flow, n coflow.Bytes) {
 	g.charge(f, -n)
 }
 
-// Arrived tells an ingress gate that bytes which it had granted have arrived.
+// Arrived tells a gate that bytes which it had granted have passed: any on an ingress port, and a lane's on either.
 func (g *Gate) Arrived(now coflow.Time, n coflow.Bytes) { g.windows.payload.add(now, n) }
 
 // Overhead tells a gate of bytes that have passed its port without a grant: the agents' own messages.

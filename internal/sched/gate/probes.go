@@ -30,15 +30,6 @@ type probeTurns struct {
 // AwaitsLargeProbe reports whether the flow waits for the grant of a probe that is larger than ProbeSize.
 func (f *Flow) AwaitsLargeProbe() bool { return f.state.Probed && f.state.LargeProbeAt != 0 }
 
-// ProbeAnswered says that a flow's sender has used or returned a probe. If it lacks more, it says so next. That keeps the
-// probe's place however slow the sender was, or the flow would wait for the whole queue again. A coflow's further
-// probes do lose theirs, or they would gather at the head of the queue.
-func (f *Flow) ProbeAnswered(now coflow.Time) {
-	if f.probeLeads {
-		f.probedAt = now
-	}
-}
-
 // ranksAsLargeProbe reports whether a flow waits only in its tenant's queue. One with overdue bytes waits in the slice too.
 func (g *Gate) ranksAsLargeProbe(f *Flow) bool {
 	return f.state.IsLargeProbe() && g.terms.Rules.Promises()

@@ -83,7 +83,7 @@ func (g *Gate) SetBuffered(f *Flow, upTo coflow.Bytes, more bool) {
 	if more {
 		f.end = math.MaxInt64
 	}
-	short := g.side == coflow.Egress && more && upTo-f.moved < g.frame/2
+	short := g.side == coflow.Egress && f.follower == nil && more && upTo-f.moved < g.frame/2
 	if short != f.state.Short {
 		f.state.Short = short
 		g.refresh(f)
@@ -264,6 +264,7 @@ func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Byte
 	if f.deficit <= 0 || to <= from {
 		return 0
 	}
+	to = max(to, min(f.moved+f.segment, limit, f.end)) // A lane would be granted that much anyway.
 	f.ours = to
 	f.deficit -= float64(to - from)
 	f.paidUntil = now + g.share(f).Time(coflow.Bytes(max(-f.deficit, 0)))

@@ -31,8 +31,8 @@ const (
 	planPeriod = 20 * time.Millisecond
 	// ProbeSize is the most that a probe carries. Thousands of flows may be probed at once.
 	ProbeSize coflow.Bytes = 32
-	// probeSeries is for how long after the answer to a large probe further ones count as its continuation.
-	probeSeries = ReviewPeriod / 2
+	// probeCensus is how often a coflow's large probes are counted afresh.
+	probeCensus = ReviewPeriod / 2
 )
 
 // The capacity limit.

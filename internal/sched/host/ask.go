@@ -32,6 +32,14 @@ const (
 	blocked
 )
 
+// credited is the state after credit has come.
+func (s askState) credited() askState {
+	if s == blocked {
+		return trying
+	}
+	return streaming
+}
+
 // A commitment is a flow's part of its sender's window.
 type commitment struct {
 	askState askState
@@ -58,6 +66,9 @@ func (h *Host) refreshOutbound(now coflow.Time, out *Outbound) {
 	if out.awaiting() {
 		pending = out.asked() - out.offset
 	}
+	if out.isStuck() {
+		pending = 0
+	}
 	if pending > 0 && f.Short() && !f.InSlice() && !f.Probed() {
 		pending = g.Frame(f) // Its agent will fetch that much once it is served, and has no memory to do so for thousands.
 	}
@@ -69,8 +80,8 @@ func (h *Host) refreshOutbound(now coflow.Time, out *Outbound) {
 			h.timed = append(h.timed, out)
 		}
 	}
-	g.SetWaiting(f, gate.NeedGrant, out.credit > 0 && out.ready > out.offset)
-	mayAsk := out.askState != blocked && out.phase != backingOff
+	g.SetWaiting(f, gate.NeedGrant, out.hasUngrantedCredit())
+	mayAsk := out.askState != blocked && out.phase != backingOff && !out.isStuck()
 	g.SetWaiting(f, gate.NeedAsk, mayAsk && out.asked() < min(out.ready, out.offset+h.askWindow(out), f.RankEnds()))
 }
 
@@ -92,17 +103,26 @@ func (h *Host) askWindow(out *Outbound) coflow.Bytes {
 	} else if out.askState == streaming || f.InSlice() {
 		span = flowWindow + out.RTT()
 	}
-	return max(g.Frame(f), g.FlowRate().Over(span+g.Stretch()))
+	return h.spanOfFlow(out, span)
 }
 
-// hasRoom reports whether the port can commit to more for a flow. Commitments to lower classes do not count.
-func (h *Host) hasRoom(f *gate.Flow) bool {
+// spanOfFlow is what a flow can send in some time, and at least a frame.
+func (h *Host) spanOfFlow(out *Outbound, span time.Duration) coflow.Bytes {
 	g := h.gates[coflow.Egress]
-	var total coflow.Bytes
-	for _, n := range h.committed[:g.Class(f)+1] {
-		total += n
+	return max(g.Frame(&out.gated), g.FlowRate().Over(span+g.Stretch()))
+}
+
+// hasRoom reports whether the port can commit to more for a flow.
+func (h *Host) hasRoom(f *gate.Flow) bool { return h.askRoom(h.gates[coflow.Egress].Class(f)) >= 0 }
+
+// askRoom is what is left of the port's window for a class. Commitments to lower classes do not count.
+func (h *Host) askRoom(class gate.Class) coflow.Bytes {
+	g := h.gates[coflow.Egress]
+	room := g.Rate().Over(h.portWindow(coflow.Egress, class, sendWindow+g.Stretch()))
+	for _, n := range h.committed[:class+1] {
+		room -= n
 	}
-	return total <= g.Rate().Over(h.portWindow(coflow.Egress, g.Class(f), sendWindow+g.Stretch()))
+	return room
 }
 
 // askForCredit has the best flows ask for more, for as long as the port has room to commit.
@@ -120,8 +140,13 @@ func (h *Host) askFrame(now coflow.Time, out *Outbound) {
 	if !out.awaiting() {
 		out.askedAt = now
 	}
-	out.want = min(out.asked()+g.Frame(f), out.ready, f.RankEnds())
+	want := min(out.asked()+g.Frame(f), out.ready, f.RankEnds())
 	g.Asked(f)
+	if out.lane != nil {
+		h.askOnLane(now, out, want)
+		return
+	}
+	out.want = want
 	if out.credit == 0 { // Otherwise the ask travels with the flow's next frame.
 		h.scheduleAsk(out)
 	}
@@ -150,18 +175,16 @@ func (h *Host) takeCredit(now coflow.Time, out *Outbound, m *wire.Message) {
 	}
 	out.credit += m.Bytes
 	if m.Flags&wire.Probe != 0 {
-		h.gates[coflow.Egress].ProbeFor(now, &out.gated, out.Peer, min(m.Bytes, LargestProbe))
+		h.gates[coflow.Egress].Probe(&out.gated, out.Peer)
 		if out.want > out.offset+out.credit {
 			return
 		}
 	}
 	out.askedAt = now
 	if out.askState == blocked {
-		out.askState = trying
 		out.want = out.offset + out.credit
-	} else {
-		out.askState = streaming
 	}
+	out.askState = out.askState.credited()
 }
 
 // sendFrames asks and sends for as long as the port has room, and returns when it will have room again.
@@ -170,8 +193,14 @@ func (h *Host) sendFrames(now coflow.Time) coflow.Time {
 	h.askForCredit(now)
 	for f := g.First(gate.NeedGrant); f != nil; f = g.First(gate.NeedGrant) {
 		out := f.Owner.(*Outbound)
+		if out.lane != nil {
+			if opens := h.sendOnLane(now, out); opens > now {
+				return opens
+			}
+			continue
+		}
 		n := min(out.credit, out.ready-out.offset, g.Quota(f))
-		if opens := g.OpensAt(now, f, n, 0); opens > now {
+		if opens := h.opensAt(now, &out.flow, n); opens > now {
 			return opens
 		}
 		h.sendFrame(now, out, n)
@@ -185,9 +214,7 @@ func (h *Host) sendFrame(now coflow.Time, out *Outbound, n coflow.Bytes) {
 	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
 	h.grant(now, &out.flow, n)
 	h.advance(now, &out.flow, n)
-	if out.Uncounted {
-		h.markStirred(now, out.coflow)
-	} else if out.offset > out.furthest {
+	if out.offset > out.furthest {
 		out.coflow.addService(coflow.Egress, min(n, out.offset-out.furthest))
 		out.furthest = out.offset
 	}
@@ -217,8 +244,11 @@ func (h *Host) askDeadline(out *Outbound) coflow.Time {
 }
 
 func (h *Host) creditDeadline(out *Outbound) coflow.Time {
-	if out.credit == 0 {
+	if out.credit == 0 || out.isStuck() {
 		return coflow.Never
+	}
+	if out.lane != nil && out.lane.unsent > 0 { // Its TCP may be waiting for ACKs.
+		return out.creditAt + creditHold + h.expectedRTT(&out.flow) + 2*h.gates[coflow.Egress].Stretch()
 	}
 	return out.creditAt + creditHold + 2*h.gates[coflow.Egress].Stretch()
 }
@@ -242,15 +272,13 @@ func (h *Host) expireDeadlines(now coflow.Time) {
 // returnCredit hands a flow's credit back. A flow that has not moved for a while keeps enough for a probe, because its
 // receiver cannot send one while the flow has credit for all its bytes.
 func (h *Host) returnCredit(now coflow.Time, out *Outbound) {
+	if out.lane != nil {
+		h.returnLaneCredit(now, out)
+		return
+	}
 	g := h.gates[coflow.Egress]
 	n := out.credit
 	out.dropCredit()
-	if out.gated.AwaitsLargeProbe() { // A few bytes would be of no use, and would go before the slice. It keeps its place here.
-		h.sendState(now, out, wire.Return, n)
-		h.CatchUp(now, out, min(n, LargestProbe))
-		h.refreshOutbound(now, out)
-		return
-	}
 	if out.gated.Probed() || now-out.movedAt >= probeAllAfter {
 		g.Probe(&out.gated, out.Peer)
 		out.credit = min(n, g.Quota(&out.gated), out.ready-out.offset)

@@ -29,6 +29,12 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 	g := h.gates[coflow.Ingress]
 	for f := g.First(gate.NeedGrant); f != nil; f = g.First(gate.NeedGrant) {
 		in := f.Owner.(*Inbound)
+		if in.lane != nil {
+			if opens := h.creditLane(now, in); opens > now {
+				return opens
+			}
+			continue
+		}
 		granted := in.offset + in.credit
 		probe := f.Probed()
 		if h.congested(in.peer) && !probe { // More credit would only lengthen the queue that the sender's is stuck in.
@@ -46,10 +52,10 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		if !probe && h.observing && h.allCredit >= maxSharedCredit {
 			n = min(n, minSharedWindow)
 		}
-		if !probe && h.inWindow > 0 && h.inWindow+n > h.creditLimit(f) {
+		if !probe && h.inWindow > 0 && h.inWindow+n > h.creditLimit(g.Class(f)) {
 			return coflow.Never // Only credit that is used, returned or expires makes room.
 		}
-		if opens := g.OpensAt(now, f, n, h.live+min(h.late, g.SpareRoom())); opens > now {
+		if opens := h.opensAt(now, &in.flow, n); opens > now {
 			return opens
 		}
 		h.grantCredit(now, in, n)
@@ -79,21 +85,21 @@ func (h *Host) peerWindow() coflow.Bytes {
 	return min(max(h.terms.Capacity.Over(health.PromisedRTT), minPeerWindow), maxPeerWindow)
 }
 
-// creditLimit is the most that may be in the port's window once a flow has had its credit.
-func (h *Host) creditLimit(f *gate.Flow) coflow.Bytes {
+// creditLimit is the most that may be in the port's window once a flow of a class has had its credit.
+func (h *Host) creditLimit(class gate.Class) coflow.Bytes {
 	g := h.gates[coflow.Ingress]
 	window := creditWindow + 2*g.Stretch() // One long frame is on its way while the next is granted.
-	if g.Urgent(f) {
+	if class != gate.BulkClass {
 		window += urgentCredit + g.Stretch()
 	}
-	return h.gateTerms.Capacity.Over(h.portWindow(coflow.Ingress, g.Class(f), window))
+	return h.gateTerms.Capacity.Over(h.portWindow(coflow.Ingress, class, window))
 }
 
-// recallCredit asks for the credit that large coflows have not used yet, to make way for a new coflow. It skips slow
-// paths, on which that would come too late.
+// recallCredit asks for the credit that large coflows have not used yet, to make way for a new coflow. It skips lanes and
+// slow paths, on which that would come too late.
 func (h *Host) recallCredit(now coflow.Time) {
 	for _, in := range h.credited {
-		if in.live > 0 && !in.recalled && in.gated.Queue() >= recallFrom && !in.gated.InSlice() && in.peer.RTT.Smoothed < creditHold {
+		if in.live > 0 && in.lane == nil && !in.recalled && in.gated.Queue() >= recallFrom && !in.gated.InSlice() && in.peer.RTT.Smoothed < creditHold {
 			in.recalled = true
 			m := h.receiverState(in, wire.Ack)
 			m.Flags |= wire.Recall
@@ -114,14 +120,7 @@ func (h *Host) grantCredit(now coflow.Time, in *Inbound, n coflow.Bytes) {
 	}
 	h.traceBytes(now, trace.Granted, coflow.Ingress, &in.flow, 0, n)
 	h.grant(now, &in.flow, n)
-	if in.live == 0 {
-		in.creditAt = now
-		h.nextExpiry = min(h.nextExpiry, h.expiry(in))
-	}
-	if !in.listed {
-		in.listed = true
-		h.credited = append(h.credited, in)
-	}
+	h.watchCredit(now, in)
 	in.credit += n
 	in.stalled = false
 	in.peer.Await(now)
@@ -137,6 +136,18 @@ func (h *Host) grantCredit(now coflow.Time, in *Inbound, n coflow.Bytes) {
 	h.refreshInbound(now, in)
 }
 
+// watchCredit comes before a flow gets live credit, which may expire.
+func (h *Host) watchCredit(now coflow.Time, in *Inbound) {
+	if in.live == 0 {
+		in.creditAt = now
+		h.nextExpiry = min(h.nextExpiry, h.expiry(in))
+	}
+	if !in.listed {
+		in.listed = true
+		h.credited = append(h.credited, in)
+	}
+}
+
 // expiry is when a flow's live credit expires.
 func (h *Host) expiry(in *Inbound) coflow.Time {
 	return in.creditAt + h.expectedRTT(&in.flow) + creditTTL
@@ -147,6 +158,7 @@ func (h *Host) expireCredit(now coflow.Time) {
 	h.credited = slices.DeleteFunc(h.credited, func(in *Inbound) bool {
 		if now >= h.expiry(in) {
 			h.countCredit(now, in, 0)
+			h.repeatCredit(now, in)
 		}
 		in.listed = in.live > 0
 		if in.listed {
@@ -171,7 +183,9 @@ func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
 	h.live += in.live - was.live
 	h.late += in.late - was.late
 	h.inWindow += in.inWindow - was.inWindow
-	p.expired += in.expired - was.expired
+	if in.lane == nil { // A lane has a connection of its own, so its trouble says little of the others.
+		p.expired += in.expired - was.expired
+	}
 	hadCredit := p.credit > 0
 	h.allCredit += in.credit - was.live - was.expired
 	p.credit += in.credit - was.live - was.expired

@@ -20,7 +20,7 @@ type flow struct {
 	Owner  any           // for the shell
 	Writer coflow.Writer // a sender's shell sets it before the next Step
 	Reader coflow.Reader // likewise, if the writer has met one under an earlier agent
-	// Metered says that the flow's frames are only grants. The shells call Count and Mark for what they stand for.
+	// Metered says that the flow has a lane. The shells call Count and Mark for its bytes.
 	Metered bool
 	flowMark
 
@@ -28,6 +28,7 @@ type flow struct {
 	token  uint64 // of the ticket that it was opened with
 	peer   *peer  // nil on the receiving side until a sender has opened the flow
 	gated  gate.Flow
+	lane   *laneEnd // nil unless the flow is in place
 	side   coflow.Side
 	index  int  // in flows.all
 	ended  bool // the shell has had its last call about the flow
@@ -263,11 +264,15 @@ func (h *Host) reviewFlow(now coflow.Time, f *flow) {
 	}
 }
 
-// grant charges n bytes to a flow at its gate, and tells the leader if that demotes its coflow.
 func (h *Host) grant(now coflow.Time, f *flow, n coflow.Bytes) {
+	h.charge(now, f, n, (*gate.Gate).Grant)
+}
+
+// charge charges n bytes to a flow at its gate, and tells the leader if that demotes its coflow.
+func (h *Host) charge(now coflow.Time, f *flow, n coflow.Bytes, as func(*gate.Gate, coflow.Time, *gate.Flow, coflow.Bytes)) {
 	gated := &f.coflow.ports[f.side].gated
 	queue := gated.Queue()
-	h.gates[f.side].Grant(now, &f.gated, n)
+	as(h.gates[f.side], now, &f.gated, n)
 	if gated.Queue() != queue {
 		h.markRankChanged(now, f.coflow)
 	}

@@ -82,6 +82,7 @@ type Host struct {
 	startedAt coflow.Time
 
 	gates [2]*gate.Gate // by side
+	lanes laneBook
 
 	// Each of these groups of fields belongs to one part of the package.
 	lease
@@ -170,6 +171,7 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 		h.gates[coflow.Egress].TimerLate(now - h.nextStep)
 		h.gates[coflow.Ingress].TimerLate(now - h.nextStep)
 	}
+	h.collectTokens()
 	if now >= h.leaseEnds {
 		h.expireLease(now)
 	}
@@ -177,7 +179,7 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 		h.review(now)
 	}
 	h.advertiseBoth(now, (*gate.Gate).ServeNewFlows)
-	next = min(h.stepReceiver(now), h.stepSender(now))
+	next = h.lend(now, min(h.stepReceiver(now), h.stepSender(now)))
 	h.gates[coflow.Egress].Overhead(now, h.headers)
 	h.headers = 0
 	if now >= h.nextReport {

@@ -43,9 +43,3 @@ func (h *Host) LinkCarried(now coflow.Time, link [2]coflow.Bytes) {
 
 // shared reports whether the link carries outside traffic in either direction. A round trip crosses both.
 func (o *outside) shared() bool { return o.rates != [2]coflow.Rate{} }
-
-// KeepRoom has a port leave n bytes of every 100 ms for connections in place, whose bytes can pass before their grants.
-// Of those, certain have passed or are about to.
-func (h *Host) KeepRoom(side coflow.Side, n, certain coflow.Bytes) {
-	h.gates[side].KeepRoom(n, certain)
-}

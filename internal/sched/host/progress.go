@@ -87,30 +87,17 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 	in.readerState = reading
 	in.readerAskedAt = 0
 	h.refreshInbound(now, in)
-	if was != resting {
-		return
+	if was == resting {
+		in.backloggedAt = now // A flow is not backlogged while its reader rests, so a new backlog begins here.
 	}
-	in.backloggedAt = now // A flow is not backlogged while its reader rests, so a new backlog begins here.
-	if in.linked() {
+	if in.linked() && (was == resting || was == untried && in.lane != nil) { // Otherwise the next credit tells the sender.
 		h.reply(now, in, wire.Ack)
 	}
 }
 
-// Backlogged reports whether the sender has bytes for which the reader has room.
-func (in *Inbound) Backlogged() bool { return in.backlogged }
-
 // ReaderIsUnseen says that a reader answers for a program which it cannot see, and which may be resting. For a while, each
 // flow of its coflow that stands still is probed, since any one may be the only one that is read.
 func (in *Inbound) ReaderIsUnseen(now coflow.Time) { in.coflow.unseenUntil = now + longestIdle }
-
-// ProbeUnseen is ReaderIsUnseen for news that comes too late to wait for the next review.
-func (h *Host) ProbeUnseen(now coflow.Time, in *Inbound) {
-	isNews := now >= in.coflow.unseenUntil
-	in.ReaderIsUnseen(now)
-	if isNews && !in.ended && h.terms.Rules.Promises() {
-		h.probeIfStalled(now, in.coflow)
-	}
-}
 
 // probeIfStalled probes a coflow whose readers have had nothing for a while.
 func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
@@ -138,16 +125,12 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 			first = in
 		}
 	}
-	firstAfter := probeAfter
-	if waiting > 1 && first != nil && first.ProbesAreSlow { // There must be time for two such probes, one after the other.
-		firstAfter -= gate.ReviewPeriod
-	}
 	switch {
 	case waiting == 0:
 		c.markRead(now)
 	case probeAll:
 		h.latest.Stall = max(h.latest.Stall, now-c.readAt)
-	case c.probedAt == 0 && (urgent || now-c.readAt >= firstAfter):
+	case c.probedAt == 0 && (urgent || now-c.readAt >= probeAfter):
 		c.probedAt = now
 		if first != nil {
 			h.queueProbe(now, first)
@@ -175,33 +158,10 @@ func (h *Host) probeTime() time.Duration {
 // probe puts a flow before all others for a few bytes of credit.
 func (h *Host) probe(now coflow.Time, in *Inbound) {
 	in.probing = true
-	h.gates[coflow.Ingress].ProbeFor(now, &in.gated, in.Peer, min(in.ProbeSize, LargestProbe))
+	size := gate.ProbeSize
+	if in.lane != nil {
+		size = in.least()
+	}
+	h.gates[coflow.Ingress].ProbeFor(now, &in.gated, in.Peer, size)
 	h.refreshInbound(now, in)
-}
-
-// endProbing follows each message that uses or returns credit.
-func (in *Inbound) endProbing(now coflow.Time) {
-	if in.probing {
-		in.gated.ProbeAnswered(now)
-	}
-	in.probing = false
-}
-
-// LargestProbe is the most that one probe grants.
-const LargestProbe = unaskedCredit
-
-// CatchUp asks the receiver for a probe of up to n bytes. A connection in place needs that for bytes that it has sent
-// ahead of their grants, which its coflow's count lacks until then, and to top up a grant that is too small to use.
-func (h *Host) CatchUp(now coflow.Time, out *Outbound, n coflow.Bytes) {
-	if !out.ended && out.phase == resumed && out.credit == 0 {
-		h.sendState(now, out, wire.Ask, n)
-	}
-}
-
-// hearCatchUp answers an Ask that has Bytes.
-func (h *Host) hearCatchUp(now coflow.Time, in *Inbound, n coflow.Bytes) {
-	if in.hasReader() && in.credit == 0 {
-		in.probing = true
-		h.gates[coflow.Ingress].ProbeFor(now, &in.gated, in.Peer, min(n, LargestProbe))
-	}
 }

@@ -35,10 +35,6 @@ type Inbound struct {
 	readerProgress
 	naps   naps
 	Header string // from the sender's shell
-	// ProbeSize is the least grant that the sender can use, up to LargestProbe. The shell may set it.
-	ProbeSize coflow.Bytes
-	// ProbesAreSlow says that a probe's bytes leave some 200 ms after their grant. The shell may set it.
-	ProbesAreSlow bool
 
 	phase    receivePhase
 	finished bool // every byte has arrived, so the flow waits only for Confirm
@@ -284,7 +280,7 @@ func (h *Host) receiverState(in *Inbound, kind wire.Kind) *wire.Message {
 	return m
 }
 
-// hearSender takes a message from a flow's sender. It returns the flow if it has accepted payload for it.
+// hearSender takes a message from a flow's sender. It returns the flow if it has accepted payload for it, or if the flow has a lane.
 func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
 	in := h.inbound.byKey[m.Key]
 	switch {
@@ -299,7 +295,8 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		return nil
 	case in == nil || in.Peer != peer || !in.linked():
 		return nil
-	case m.Kind != wire.Ask && (m.Offset != in.offset || m.Bytes <= 0 || m.Bytes > in.credit):
+	case in.lane != nil && m.Kind == wire.Ask:
+	case m.Kind != wire.Ask && (in.lane != nil || m.Offset != in.offset || m.Bytes <= 0 || m.Bytes > in.credit):
 		h.failInbound(now, in, fmt.Errorf("%w: %d bytes at offset %d, with credit for %d at %d",
 			ErrProtocol, m.Bytes, m.Offset, in.credit, in.offset))
 		return nil
@@ -307,23 +304,19 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 		return nil // The sender has not heard Resume yet.
 	case m.Kind == wire.Data:
 		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
-		if !in.Metered {
-			h.Count(in, m.Bytes)
-		}
+		h.Count(in, m.Bytes)
 		if in.isWatchedForNaps(now, m.Bytes) {
 			h.served = append(h.served, in)
 		}
 		h.advance(now, &in.flow, m.Bytes)
 		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
-		in.endProbing(now)
+		in.probing = false
 		in.reopened = false
 	case m.Kind == wire.Return:
 		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
 		h.gates[coflow.Ingress].Refund(&in.gated, m.Bytes)
 		in.credit -= m.Bytes
-		in.endProbing(now)
-	case m.Kind == wire.Ask && m.Bytes > 0:
-		h.hearCatchUp(now, in, m.Bytes)
+		in.probing = false
 	}
 	h.countCredit(now, in, min(in.live, in.credit))
 	h.takeSenderState(now, in, m)
@@ -331,7 +324,7 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 	if m.Flags&wire.Ping != 0 {
 		h.reply(now, in, wire.Ack)
 	}
-	if m.Kind != wire.Data {
+	if m.Kind != wire.Data && in.lane == nil {
 		return nil
 	}
 	return in
@@ -339,6 +332,16 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 
 // takeSenderState notes what a sender tells in every message.
 func (h *Host) takeSenderState(now coflow.Time, in *Inbound, m *wire.Message) {
+	if in.lane != nil {
+		h.takeLaneState(now, in, m)
+	} else {
+		in.takeAsk(now, m)
+	}
+	h.gates[coflow.Ingress].Hear(now, &in.gated, m.Reserved, m.Share)
+	h.hearBusiest(in.coflow, m.Busiest)
+}
+
+func (in *Inbound) takeAsk(now coflow.Time, m *wire.Message) {
 	if in.want <= in.offset+in.credit {
 		in.askedAt = now
 	}
@@ -346,8 +349,6 @@ func (h *Host) takeSenderState(now coflow.Time, in *Inbound, m *wire.Message) {
 	in.want = min(m.Want, m.Ready)
 	in.fin = m.Flags&wire.Fin != 0
 	in.more = m.Flags&wire.More != 0
-	h.gates[coflow.Ingress].Hear(now, &in.gated, m.Reserved, m.Share)
-	h.hearBusiest(in.coflow, m.Busiest)
 }
 
 // hearOpen links a flow to its sender, or refuses it.
@@ -395,7 +396,7 @@ func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) {
 	h.takeSenderState(now, in, m)
 	if in.hasReader() {
 		in.tellMet()
-		h.answerOpen(now, in, m.Offset == in.offset)
+		h.answerOpen(now, in, m.Offset == in.offset || in.lane != nil)
 	} else {
 		in.Reader = m.Reader
 		in.offset = m.Offset
@@ -467,6 +468,9 @@ func (h *Host) reviewInbound(now coflow.Time, in *Inbound) {
 	if in.late > 0 { // It may have grown too old.
 		h.countCredit(now, in, in.live)
 	}
+	if in.usesLane() {
+		h.reviewInboundLane(now, in)
+	}
 	stalled := !in.hasReader() || in.limit <= in.offset && in.ready > in.offset
 	unacked := in.held-in.acked >= minAckBytes || in.held > in.acked && !in.backlogged
 	if in.linked() && (stalled != in.stalled || unacked) {
@@ -524,6 +528,7 @@ func (h *Host) failInbound(now coflow.Time, in *Inbound, err error) {
 }
 
 func (h *Host) endInbound(now coflow.Time, in *Inbound, err error) {
+	h.closeInboundLane(now, in)
 	h.writeOff(now, in)
 	h.inbound.remove(in)
 	if in.hasReader() {

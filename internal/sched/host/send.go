@@ -34,7 +34,6 @@ type Outbound struct {
 	flow
 	commitment
 	Delivered coflow.Bytes // the size that its receiver has confirmed, or 0 if that could not prove one
-	Uncounted bool         // the flow only takes room on the ports, and adds nothing to its coflow's count
 
 	phase       sendPhase
 	reopenAt    coflow.Time // when backingOff ends
@@ -216,6 +215,9 @@ func (h *Host) sendState(now coflow.Time, out *Outbound, kind wire.Kind, n coflo
 		}
 		out.phase = awaitingResume
 	}
+	if out.lane != nil {
+		out.describeLane(m)
+	}
 	out.toldReady = out.ready
 	out.finSent = out.fin
 	out.maxWant = max(out.maxWant, out.want)
@@ -274,23 +276,30 @@ func (h *Host) hearResume(now coflow.Time, out *Outbound, m *wire.Message) {
 	out.hadReader = true
 	out.Reader = cmp.Or(out.Reader, m.Reader)
 	out.tellMet()
-	if m.Offset != out.offset {
+	if m.Offset != out.offset && out.lane == nil {
 		h.seek(out, m.Offset)
 	}
 	if out.gated.Unmatched() { // The receiver took no reservation while it had no reader.
 		h.scheduleAsk(out)
 	}
 	h.refreshOutbound(now, out)
+	if out.lane != nil {
+		h.resumeLane(now, out, m.Incarnation)
+	}
 }
 
 func (h *Host) hearCreditOrAck(now coflow.Time, out *Outbound, m *wire.Message) {
+	if out.lane != nil {
+		h.hearLaneReceiver(now, out, m)
+		return
+	}
 	if err := out.checkCreditOrAck(m); err != nil {
 		h.failOutbound(now, out, err)
 		return
 	}
 	if m.Kind == wire.Credit {
 		h.takeCredit(now, out, m)
-	} else if m.Flags&wire.Recall != 0 && out.credit > 0 && !out.gated.AwaitsLargeProbe() { // A probe outranks the new coflow.
+	} else if m.Flags&wire.Recall != 0 && out.credit > 0 {
 		h.returnCredit(now, out)
 	}
 	if m.Flags&wire.Ping != 0 {
@@ -369,6 +378,9 @@ func (h *Host) reviewSender(now coflow.Time) {
 			h.failOutbound(now, out, fmt.Errorf("%w: it has not answered for %v", ErrPeerLost, h.config.PeerTimeout))
 			return
 		}
+		if out.usesLane() {
+			h.reviewOutboundLane(now, out)
+		}
 		out.noteIfStalled(now)
 		h.refreshOutbound(now, out)
 		h.reviewFlow(now, &out.flow)
@@ -444,6 +456,7 @@ func (h *Host) failOutbound(now coflow.Time, out *Outbound, err error) {
 }
 
 func (h *Host) endOutbound(now coflow.Time, out *Outbound, err error) {
+	h.closeOutboundLane(now, out)
 	out.dropCredit()
 	h.commit(out, 0, 0)
 	h.outbound.remove(out)

@@ -1,25 +1,24 @@
 // Package clamp holds a program's own TCP connection to a limit, by having the kernel lower the window in its ACKs.
 // A segment that would pass the limit all the same is refused on its way out, so TCP keeps it as unsent. The bytes wait
-// in the program's socket, and nothing copies them.
+// in the program's socket, and nothing copies them. The kernel also raises limits, as package lane describes.
 //
 // The programs, their maps and their attachments are pinned, so they outlive the process that loaded them. While that
 // process's heartbeat is overdue, the kernel raises each limit at a floor rate by itself.
 package clamp
 
-//go:generate sh -c "clang -target bpfel -mcpu=v3 -O2 -g -Wall -Werror -fdebug-compilation-dir=. -I/usr/include/$(uname -m)-linux-gnu -c clamp.bpf.c -o clamp.bpf.o && llvm-strip -g clamp.bpf.o"
+//go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs -type signal -type socket_info -type mode -type event -type held -type prompt_option -type obstacle -type receive_window -type lanes -type terms -type budget -type rank bpf clamp.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
 
 import (
-	"bytes"
-	_ "embed"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -28,23 +27,23 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
-
-//go:embed clamp.bpf.o
-var object []byte
 
 // A Kernel is the loaded programs. Its user calls it from one goroutine at a time, except where a method says otherwise.
 type Kernel struct {
 	pins string
 	path
-	dropped   int // See Dropped.
-	loaded    *ebpf.Collection
-	mappings  [][]byte
-	slots     []slot
-	heartbeat *heartbeat
-	known     []bool // These slots have a Conn.
-	ring      *ringbuf.Reader
-	ringFile  *os.File
+	dropped  int // See Dropped.
+	loaded   *ebpf.Collection
+	mappings [][]byte
+	slots    []bpfSlot
+	agent    *bpfAgent
+	read     [lane.Stages]reading
+	known    []bool // These slots have a Conn.
+	ring     *ringbuf.Reader
+	record   ringbuf.Record
+	ringFile *os.File
 }
 
 // Open takes over the maps and programs that are pinned in a directory, or loads them, and attaches to the named interfaces
@@ -85,7 +84,7 @@ func explain(err error) error {
 }
 
 func (k *Kernel) load() error {
-	spec, err := ebpf.LoadCollectionSpecFromReader(bytes.NewReader(object))
+	spec, err := loadBpf()
 	if err != nil {
 		return err
 	}
@@ -103,16 +102,20 @@ func (k *Kernel) load() error {
 			return err
 		}
 	}
-	k.slots, err = share[slot](k, "slots")
+	k.slots, err = share[bpfSlot](k, "slots")
 	if err != nil {
 		return err
 	}
-	heartbeats, err := share[heartbeat](k, "heartbeat")
+	agents, err := share[bpfAgent](k, "agents")
 	if err != nil {
 		return err
 	}
-	k.heartbeat = &heartbeats[0]
-	k.heartbeat.Namespace, err = namespaceCookie()
+	k.agent = &agents[0]
+	atomic.StoreUint64(&k.agent.LendsUntil, 0) // This agent's gates know nothing of what an earlier one has lent.
+	if k.agent.Secret == [2]uint32{} {
+		k.agent.Secret = [2]uint32{rand.Uint32(), rand.Uint32()}
+	}
+	k.agent.Namespace, err = namespaceCookie()
 	if err != nil {
 		return err
 	}
@@ -134,17 +137,17 @@ func share[T any](k *Kernel, name string) ([]T, error) {
 // openRing hands the ring to Go's own poller. The library would wait in a system call, which keeps the only thread of
 // a small agent from its other work.
 func (k *Kernel) openRing() (err error) {
-	wakeups := k.loaded.Maps["wakeups"]
-	k.ring, err = ringbuf.NewReader(wakeups)
+	bell := k.loaded.Maps["bell"]
+	k.ring, err = ringbuf.NewReader(bell)
 	if err != nil {
 		return err
 	}
-	fd, err := unix.FcntlInt(uintptr(wakeups.FD()), unix.F_DUPFD_CLOEXEC, 0)
+	fd, err := unix.FcntlInt(uintptr(bell.FD()), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
 	err = unix.SetNonblock(fd, true)
-	k.ringFile = os.NewFile(uintptr(fd), "wakeups")
+	k.ringFile = os.NewFile(uintptr(fd), "bell")
 	return err
 }
 
@@ -213,14 +216,14 @@ func (k *Kernel) Close() {
 // Intercept has the kernel hold each connection that this host opens from now on to one of the chosen ports on a
 // host that SetCluster has named.
 func (k *Kernel) Intercept(chosen func(port uint16) bool) {
-	for word := range k.heartbeat.Ports {
+	for word := range k.agent.Ports {
 		var bits uint64
 		for bit := range 64 {
 			if chosen(uint16(64*word + bit)) {
 				bits |= 1 << bit
 			}
 		}
-		k.heartbeat.Ports[word] = bits
+		k.agent.Ports[word] = bits
 	}
 }
 
@@ -231,10 +234,9 @@ func (k *Kernel) SetCluster(hosts []netip.Addr, exempt []netip.AddrPort) error {
 	for _, host := range hosts {
 		entries = append(entries, netip.AddrPortFrom(host, 0))
 	}
-	keys := make([]endpoint, len(entries))
+	keys := make([]bpfEndpoint, len(entries))
 	for i, entry := range entries {
-		keys[i].Address = entry.Addr().As16()
-		binary.BigEndian.PutUint16(keys[i].Port[:], entry.Port())
+		keys[i] = endpointOf(entry)
 	}
 	return replaceSet(k.loaded.Maps["cluster"], keys)
 }
@@ -268,30 +270,24 @@ func replaceSet[K comparable](set *ebpf.Map, keys []K) error {
 // Heartbeat says that the agent raises the limits until a time, and what rate so many connections are to share from then on.
 // It returns the time that the last call gave.
 func (k *Kernel) Heartbeat(until coflow.Time, floor coflow.Rate, connections int) (previous coflow.Time) {
-	k.heartbeat.Floor.Store(uint64(floor))
-	k.heartbeat.Connections.Store(uint32(connections))
-	return coflow.Time(k.heartbeat.Expires.Swap(uint64(until)))
+	atomic.StoreUint64(&k.agent.Floor, uint64(floor))
+	atomic.StoreUint32(&k.agent.Connections, uint32(connections))
+	return coflow.Time(atomic.SwapUint64(&k.agent.Expires, uint64(until)))
 }
 
-// Wait blocks until armed connections have news, and appends their slots' numbers. It may run beside other calls, and
-// returns io.EOF after StopWaiting.
-func (k *Kernel) Wait(numbers []uint32) ([]uint32, error) {
+// Wait blocks until the kernel needs the agent to call Changed. It may run beside other calls, and returns io.EOF after StopWaiting.
+func (k *Kernel) Wait() error {
 	raw, err := k.ringFile.SyscallConn()
 	if err == nil {
 		err = raw.Read(func(uintptr) bool { return k.ring.AvailableBytes() > 0 })
 	}
 	if err != nil {
-		return numbers, io.EOF
+		return io.EOF
 	}
-	var record ringbuf.Record
-	for k.ring.AvailableBytes() > 0 && len(numbers) < len(k.slots) {
-		err := k.ring.ReadInto(&record)
-		if err != nil {
-			return numbers, err
-		}
-		numbers = append(numbers, binary.NativeEndian.Uint32(record.RawSample))
+	for err == nil && k.ring.AvailableBytes() > 0 {
+		err = k.ring.ReadInto(&k.record)
 	}
-	return numbers, nil
+	return err
 }
 
 // StopWaiting ends Wait.

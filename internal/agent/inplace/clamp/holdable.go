@@ -1,6 +1,9 @@
 package clamp
 
-import "fmt"
+import (
+	"fmt"
+	"sync/atomic"
+)
 
 // An Obstacle is why a connection cannot be held. The kernel alters and refuses no segment of such a connection, and
 // nothing is injected into it. holdable.h and path.h find the obstacles.
@@ -11,19 +14,19 @@ type Obstacle uint32
 const (
 	// Multipath probes a closed window with a byte that only its option marks as no data. An ACK without that option makes
 	// both ends fall back to plain TCP, and the byte is then delivered.
-	Multipath Obstacle = 1 + iota
+	Multipath = Obstacle(bpfObstacleMULTIPATH)
 	// A Signed segment is dropped if its window has been lowered, and so is an injected one.
-	Signed
+	Signed = Obstacle(bpfObstacleSIGNED)
 	// IPsec hides the segments from the programs, and its policy drops injected ones.
-	IPsec
+	IPsec = Obstacle(bpfObstacleIPSEC)
 	// A socket under Repair has its sequence numbers set by its program.
-	Repair
-	UnlistedInterface
-	Bypassed
-	Translated
-	NoSlot
+	Repair            = Obstacle(bpfObstacleREPAIR)
+	UnlistedInterface = Obstacle(bpfObstacleUNLISTED_INTERFACE)
+	Bypassed          = Obstacle(bpfObstacleBYPASSED)
+	Translated        = Obstacle(bpfObstacleTRANSLATED)
+	NoSlot            = Obstacle(bpfObstacleNO_SLOT)
 	// UnknownHost is a server that SetCluster has not named. It may be outside the cluster, or a host that has moved.
-	UnknownHost
+	UnknownHost = Obstacle(bpfObstacleUNKNOWN_HOST)
 )
 
 var obstacleTexts = map[Obstacle]string{
@@ -54,5 +57,5 @@ func (p *path) explain(o Obstacle, index uint32) error {
 // Obstacle returns nil while the kernel can hold the connection. A signature is noticed with its first segment, and all
 // else by Refresh and when the connection ends.
 func (c *Conn) Obstacle() error {
-	return c.kernel.explain(Obstacle(c.slot.Obstacle.Load()), c.slot.Interface.Load())
+	return c.kernel.explain(Obstacle(atomic.LoadUint32(&c.slot.Obstacle)), atomic.LoadUint32(&c.slot.Interface))
 }

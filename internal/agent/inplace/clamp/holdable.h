@@ -12,7 +12,7 @@
 
 enum option { OPTION_END, OPTION_NOP, OPTION_MD5 = 19, OPTION_AO = 29, OPTION_MULTIPATH = 30 };
 
-// obstacle_in_options reads the options of a TCP header of so many words. It is global, so that it is verified only once.
+// obstacle_in_options reads the options of a TCP header of so many words.
 __noinline enum obstacle obstacle_in_options(struct __sk_buff *skb, __u32 tcp_offset, __u32 words)
 {
 	__u32 at = tcp_offset + sizeof(struct tcp_header), end = tcp_offset + 4 * words;

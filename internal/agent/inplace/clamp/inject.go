@@ -5,8 +5,11 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // A TCP learns of a window only from a segment. The methods in this file hand it one in the peer's name, which never
@@ -16,6 +19,7 @@ const (
 	macLength      = 6
 	ethernetHeader = 14
 	ipv4Header     = 20
+	ipv6Header     = 40
 	icmpHeader     = 8
 	tcpHeader      = 20
 	etherTypeIPv4  = 0x0800
@@ -38,26 +42,37 @@ type segment struct {
 // afterwards ignore the window in an older one.
 func (c *Conn) lastAck() segment {
 	s := c.State()
-	units := max(s.Edge.Since(s.Acked), 0) >> c.slot.Out.Scale
-	return segment{seq: Seq(c.slot.PeerSeq.Load()), ack: s.Acked, flags: flagACK, window: uint16(min(units, math.MaxUint16))}
+	units := max(s.Edge.Since(s.Acked), 0) >> c.slot.Scale[coflow.Egress]
+	return segment{seq: Seq(atomic.LoadUint32(&c.slot.PeerSeq)), ack: s.Acked, flags: flagACK, window: uint16(min(units, math.MaxUint16))}
 }
 
-// Widen makes a higher limit on sending take effect at once. TCP does its sending during the call.
-func (c *Conn) Widen() {
-	if c.IsHeld() { // Otherwise TCP would try the same segment again.
-		c.Narrow()
-	} else {
-		c.inject(c.lastAck())
+// A Prompting says what else a Prompt is for.
+type Prompting struct {
+	Narrow bool // TCP's window may be too wide.
+	Ping   bool // The other host must send a signal in return.
+}
+
+// Prompt makes new limits take effect at once: it sends the other host a signal, and TCP an ACK, if those have anything
+// to learn. TCP does its sending during the call.
+func (c *Conn) Prompt(p Prompting) {
+	options := bpfPromptOption(c.Number)
+	if p.Narrow {
+		options |= bpfPromptOptionPROMPT_NARROW
 	}
+	if p.Ping {
+		options |= bpfPromptOptionPROMPT_PING
+	}
+	_ = c.run("prompt", c.frame(make([]byte, ethernetHeader+ipv6Header+tcpHeader)), uint32(options))
 }
 
-// Narrow makes a lower limit on sending take effect at once. A repeated ACK can shrink a window only by closing it.
-func (c *Conn) Narrow() {
-	c.slot.Out.Held.And(^uint32(heldBytes))
-	closing := c.lastAck()
-	closing.window = 0
-	c.inject(closing)
-	c.inject(c.lastAck())
+// frame fills in the type of an Ethernet frame.
+func (c *Conn) frame(b []byte) []byte {
+	etherType := uint16(etherTypeIPv6)
+	if c.Local.Addr().Is4() {
+		etherType = etherTypeIPv4
+	}
+	network.PutUint16(b[2*macLength:], etherType)
+	return b
 }
 
 // Advertise makes a higher limit on receiving take effect at once. TCP answers a byte that it already has with an ACK,
@@ -66,7 +81,7 @@ func (c *Conn) Advertise() {
 	info, err := c.inspect()
 	if err == nil {
 		s := c.lastAck()
-		s.seq = info.RcvNxt - 1
+		s.seq = Seq(info.RcvNxt) - 1
 		s.payload = []byte{0}
 		c.inject(s)
 	}
@@ -76,14 +91,14 @@ func (c *Conn) Advertise() {
 func (c *Conn) Abort() {
 	info, err := c.inspect()
 	if err == nil {
-		c.inject(segment{seq: info.RcvNxt, flags: flagRST})
+		c.inject(segment{seq: Seq(info.RcvNxt), flags: flagRST})
 	}
 }
 
 // Destroy ends a connection that ignores Abort, as one with a socket filter can. Its program gets ECONNABORTED.
 func (c *Conn) Destroy() {
 	if !c.State().Has(Gone) {
-		_ = destroy(c.Tuple, int(c.slot.Interface.Load())) // The caller sees whether it is Gone.
+		_ = destroy(c.Tuple, int(atomic.LoadUint32(&c.slot.Interface))) // The caller sees whether it is Gone.
 	}
 }
 
@@ -94,7 +109,7 @@ func (c *Conn) UndoBackoff() {
 	if err != nil {
 		return
 	}
-	lost := ipPacket(c.Local.Addr(), c.Peer.Addr(), protocolTCP, segment{seq: info.SndUna}.encode(c.Mirror()))
+	lost := ipPacket(c.Local.Addr(), c.Peer.Addr(), protocolTCP, segment{seq: Seq(info.SndUna)}.encode(c.Mirror()))
 	for range info.Backoff {
 		c.receive(noRoute(c.Tuple, lost))
 	}
@@ -106,18 +121,13 @@ func (c *Conn) inject(s segment) {
 
 // receive has an IP packet arrive on the connection's interface, unless the connection has an Obstacle.
 func (c *Conn) receive(packet []byte) {
-	device, listed := c.kernel.listed(c.slot.Interface.Load())
-	if !listed || c.slot.Obstacle.Load() != 0 || c.State().Has(Gone) {
+	device, listed := c.kernel.listed(atomic.LoadUint32(&c.slot.Interface))
+	if !listed || atomic.LoadUint32(&c.slot.Obstacle) != 0 || c.State().Has(Gone) {
 		return
 	}
 	frame := make([]byte, ethernetHeader, ethernetHeader+len(packet))
 	copy(frame, device.HardwareAddr)
-	etherType := uint16(etherTypeIPv6)
-	if c.Local.Addr().Is4() {
-		etherType = etherTypeIPv4
-	}
-	network.PutUint16(frame[2*macLength:], etherType)
-	_ = run(c.kernel.loaded.Programs["inject"], append(frame, packet...), uint32(device.Index), 0)
+	_ = run(c.kernel.loaded.Programs["inject"], append(c.frame(frame), packet...), uint32(device.Index), 0)
 }
 
 var network = binary.BigEndian

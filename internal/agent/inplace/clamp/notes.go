@@ -25,11 +25,11 @@ func (k *Kernel) Identity() uint64 {
 
 // SetNote adds or replaces a note.
 func (k *Kernel) SetNote(key uint32, text []byte) error {
-	var n note
-	if copy(n[:], text) < len(text) {
+	n := make([]byte, k.loaded.Maps["notes"].ValueSize())
+	if copy(n, text) < len(text) {
 		return fmt.Errorf("a note of %d bytes is too long", len(text))
 	}
-	return k.loaded.Maps["notes"].Put(key, n[:])
+	return k.loaded.Maps["notes"].Put(key, n)
 }
 
 // DeleteNote removes a note, if there is one.

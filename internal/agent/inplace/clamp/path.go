@@ -252,9 +252,9 @@ type Miss struct {
 // Misses returns those since the last call, and how many more found no room in the queue. It may run beside other calls.
 func (k *Kernel) Misses() (misses []Miss, more uint64) {
 	queue := k.loaded.Maps["misses"]
-	var m miss
+	var m bpfMiss
 	for len(misses) < int(queue.MaxEntries()) && queue.LookupAndDelete(nil, &m) == nil {
-		misses = append(misses, Miss{m.Tuple.parse(), m.User, k.explain(m.Obstacle, m.Interface)})
+		misses = append(misses, Miss{m.Tuple.parse(), m.User, k.explain(Obstacle(m.Obstacle), m.Interface)})
 	}
-	return misses, k.heartbeat.Unreported.Swap(0)
+	return misses, atomic.SwapUint64(&k.agent.Unreported, 0)
 }

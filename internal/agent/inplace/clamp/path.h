@@ -52,7 +52,7 @@ static __always_inline void review_obstacle(struct slot *slot, struct tcp_sock *
 enum server { UNLISTED_SERVER, LISTED_SERVER, LISTED_PORT_ELSEWHERE };
 
 // classify_server says whether connections to a server must be scheduled. The cluster's own links never are.
-static __always_inline enum server classify_server(struct heartbeat *agent, struct tuple *t)
+static __always_inline enum server classify_server(struct agent *agent, struct tuple *t)
 {
 	__u16 port = bpf_ntohs(t->peer_port);
 	if (!(agent->ports[port / 64] >> port % 64 & 1))
@@ -65,14 +65,14 @@ static __always_inline enum server classify_server(struct heartbeat *agent, stru
 	return bpf_map_lookup_elem(&cluster, &server) ? LISTED_SERVER : LISTED_PORT_ELSEWHERE;
 }
 
-static __always_inline void report(struct heartbeat *agent, struct miss *miss)
+static __always_inline void report(struct agent *agent, struct miss *miss)
 {
 	if (bpf_map_push_elem(&misses, miss, 0) && miss->obstacle != UNKNOWN_HOST)
 		__sync_fetch_and_add(&agent->unreported, 1);
 }
 
 // report_early reports a connection before its handshake ends, and only once if it has a socket here.
-static __always_inline void report_early(struct heartbeat *agent, struct bpf_sock *sk, struct tuple *t, enum obstacle obstacle)
+static __always_inline void report_early(struct agent *agent, struct bpf_sock *sk, struct tuple *t, enum obstacle obstacle)
 {
 	struct tag *tag = sk ? bpf_sk_storage_get(&tags, sk, NULL, BPF_SK_STORAGE_GET_F_CREATE) : NULL;
 	if (tag && tag->number == REPORTED)
@@ -85,7 +85,7 @@ static __always_inline void report_early(struct heartbeat *agent, struct bpf_soc
 // check_syn reports a connection that leaves for a listed server with addresses that no socket of this host has.
 static __always_inline void check_syn(struct __sk_buff *skb, struct tuple *t)
 {
-	struct heartbeat *agent = find_heartbeat();
+	struct agent *agent = find_agent();
 	if (!agent || classify_server(agent, t) != LISTED_SERVER)
 		return;
 	struct bpf_sock *sk = find_socket(skb, t, true);
@@ -102,7 +102,7 @@ static __always_inline void check_syn(struct __sk_buff *skb, struct tuple *t)
 // check_connected reports a connection to a listed port whose handshake has ended with no slot, whatever the cause.
 static __always_inline void check_connected(struct sock *sk)
 {
-	struct heartbeat *agent = find_heartbeat();
+	struct agent *agent = find_agent();
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
 	__u32 number;
 	if (!agent || !tp || sk->__sk_common.skc_net.net->net_cookie != agent->namespace || slot_of(sk, &number))

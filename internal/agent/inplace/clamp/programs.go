@@ -18,7 +18,7 @@ const programPrefix = "program_"
 
 // programPin names the object too, so that no other build takes the program for its own.
 func (k *Kernel) programPin(name string) string {
-	sum := sha256.Sum256(object)
+	sum := sha256.Sum256(_BpfBytes)
 	return filepath.Join(k.pins, fmt.Sprintf("%s%s_%x", programPrefix, name, sum[:8]))
 }
 

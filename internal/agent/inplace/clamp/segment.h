@@ -82,6 +82,22 @@ static __always_inline __u16 fold(__u64 sum)
 	return sum;
 }
 
+__noinline int sum_bytes(struct __sk_buff *skb, __u32 offset, __u32 size)
+{
+	__u64 sum = 0;
+	for (__u32 done = 0; done < 65536; done += CHUNK) {
+		__be32 chunk[CHUNK / 4] = {};
+		__s64 length = (__s64)size - done;
+		barrier_var(length); // The verifier must see the bounds on the very number that is passed.
+		if (length <= 0)
+			break;
+		if (bpf_skb_load_bytes(skb, offset + done, chunk, length < CHUNK ? length : CHUNK))
+			break;
+		sum += (__u32)bpf_csum_diff(NULL, 0, chunk, CHUNK, 0);
+	}
+	return fold(sum);
+}
+
 // is_intact checks a segment's checksum, which TCP has yet to do, unless the card or the kernel vouches for it.
 static __always_inline bool is_intact(struct __sk_buff *skb, struct segment *s)
 {
@@ -92,15 +108,5 @@ static __always_inline bool is_intact(struct __sk_buff *skb, struct segment *s)
 		sum += (__u64)s->tuple.local[word] + s->tuple.peer[word];
 	if (s->tcp.check == fold(sum)) // It has crossed no wire, so its checksum was never completed.
 		return true;
-	for (__u32 done = 0; done < 65536; done += CHUNK) {
-		__be32 chunk[CHUNK / 4] = {};
-		__s64 length = (__s64)s->tcp_length - done;
-		barrier_var(length); // The verifier must see the bounds on the very number that is passed.
-		if (length <= 0)
-			break;
-		if (bpf_skb_load_bytes(skb, s->tcp_offset + done, chunk, length < CHUNK ? length : CHUNK))
-			return false;
-		sum += (__u32)bpf_csum_diff(NULL, 0, chunk, CHUNK, 0);
-	}
-	return fold(sum) == 0xffff;
+	return fold(sum + (__u32)sum_bytes(skb, s->tcp_offset, s->tcp_length)) == 0xffff;
 }

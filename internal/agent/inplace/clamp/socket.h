@@ -8,6 +8,8 @@
 
 #define AF_INET 2
 #define SOCK_DONE (1ul << 1) // TCP has taken the peer's FIN.
+#define LEAST_REACH 16384
+#define MOST_REACH (32 << 20)
 
 // The loader finds these fields in the running kernel by name.
 struct net {
@@ -39,6 +41,7 @@ struct sock {
 	struct sock_common __sk_common;
 	struct dst_entry *sk_dst_cache;
 	int sk_rx_dst_ifindex;
+	unsigned long sk_pacing_rate;
 	struct {
 		__u32 val;
 	} sk_uid;
@@ -57,17 +60,16 @@ struct inet_sock {
 struct inet_connection_sock {
 	void *icsk_ulp_ops;
 	__u8 icsk_retransmits, icsk_backoff;
+	__u32 icsk_user_timeout;
 } __attribute__((preserve_access_index));
 
 struct tcp_options_received {
 	__u16 snd_wscale : 4, rcv_wscale : 4;
-	__u16 mss_clamp;
 } __attribute__((preserve_access_index));
 
 struct tcp_sock {
-	__u32 snd_una, snd_nxt, snd_wnd, write_seq, rcv_nxt, rcv_wnd, copied_seq;
+	__u32 snd_una, snd_nxt, snd_wnd, write_seq, rcv_nxt, rcv_wnd, copied_seq, mss_cache;
 	__u64 bytes_acked, bytes_received;
-	__u16 advmss;
 	struct tcp_options_received rx_opt;
 	__u8 repair : 1;
 	bool is_mptcp;
@@ -143,7 +145,7 @@ static __always_inline void record_progress(struct slot *slot, struct tcp_sock *
 	__u32 sent = tp->snd_nxt, ack = tp->snd_una;
 	bool has_fin = ((struct sock *)tp)->__sk_common.skc_flags & SOCK_DONE;
 	barrier(); // The slot is read after the socket, and the numbers after the event that they go with.
-	__u32 allowed = later(slot->sent, slot->out.limit);
+	__u32 allowed = later(slot->sent, slot->lanes.limit[SEND]);
 	if (slot->mode != WATCHED && after(sent, allowed))
 		slot->bypassed += sent - allowed;
 	advance(&slot->sent, sent);
@@ -163,6 +165,26 @@ static __always_inline void record_program(struct slot *slot, struct tcp_sock *t
 	slot->acked_total = tp->bytes_acked;
 	slot->received_total = tp->bytes_received;
 	record_progress(slot, tp);
+}
+
+// measure notes the sizes in which TCP sends. They change with the path, and with the widest window that it has seen.
+static __always_inline void measure(struct slot *slot, struct tcp_sock *tp)
+{
+	if (!slot->mss) {
+		slot->scale[EGRESS] = BPF_CORE_READ_BITFIELD(tp, rx_opt.snd_wscale);
+		slot->scale[INGRESS] = BPF_CORE_READ_BITFIELD(tp, rx_opt.rcv_wscale);
+	}
+	__u32 mss = tp->mss_cache ?: 1, unit = 1 << slot->scale[EGRESS];
+	slot->lanes.segment = (mss + unit - 1) & -unit;
+	slot->reach = least(LEAST_REACH + 2 * mss + (((struct sock *)tp)->sk_pacing_rate >> 9), MOST_REACH);
+	slot->impatient = ((struct inet_connection_sock *)tp)->icsk_user_timeout;
+	slot->mss = mss;
+}
+
+// record_ready notes how far TCP would soon send if it had the grants. Any more would lie unused, and keep the ports idle.
+static __always_inline void record_ready(struct slot *slot)
+{
+	advance(&slot->lanes.ready, earlier(earlier(slot->written, slot->ack_and_edge >> 32), slot->sent + slot->reach));
 }
 
 // record_unlocked is record_program for a socket that another core may be changing.

@@ -1,6 +1,6 @@
 // SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
 //
-// The maps that the programs and the agent share. layout.go mirrors the structures, and says what each field means.
+// The maps that the programs and the agent share. bpf2go generates Go's view of the structures.
 
 #pragma once
 
@@ -16,11 +16,22 @@
 #include <bpf/bpf_helpers.h>
 
 #define MAX_CONNS 32768
+#define MILLISECOND 1000000ull
+#define SECOND (1000 * MILLISECOND)
 
+// FRESH reads or writes what another core may be using.
+#define FRESH(x) (*(volatile typeof(x) *)&(x))
+
+enum side { EGRESS, INGRESS, SIDES };
+enum stage { ASK, CREDIT, SEND, STAGES }; // Package lane describes them.
 enum mode { WATCHED, SENDING, BOTH_WAYS };
 enum event { FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16, READS_HIDDEN = 32 };
+// A window is reopened if the socket has advertised zero and then more, and has received nothing since.
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
-enum held { HELD_BYTES = 1, HELD_ACK = 2 };
+enum held {
+	HELD_BYTES = 1, // A segment was held back, so TCP's window is wider than the limit.
+	HELD_ACK = 2,   // That segment had a new ACK, and no other has left since.
+};
 enum obstacle { NO_OBSTACLE, MULTIPATH, SIGNED, IPSEC, REPAIR, UNLISTED_INTERFACE, BYPASSED, TRANSLATED, NO_SLOT, UNKNOWN_HOST };
 
 struct tuple {
@@ -28,22 +39,92 @@ struct tuple {
 	__be16 local_port, peer_port;
 };
 
-struct window {
-	__u64 floor_paid_at, paid_until;
-	__u32 limit, scale, last_ack, held;
+// A signal is all that one end of a connection tells the other. Each replaces the ones before. It is in network order.
+struct signal {
+	__u8 kind, length;
+	__be16 experiment;
+	__be32 key;
+	__be32 ready, want; // These are of the lane that the author sends,
+	__be32 credit;      // and this is of the other.
+	__be16 want_epoch, credit_epoch;
+	__be16 segment; // This is in units of SEGMENT_UNIT.
+	__be16 flags;
+	__be32 gossip[2];
 };
 
+struct rank {
+	__u64 level, order;
+};
+
+// These are lane.Terms. The window is 0 while no flow has the lane.
+struct terms {
+	struct rank rank;
+	__u32 urgent, window, standing, unused;
+};
+
+// These are the two lanes of a connection. An epoch is the high half of its word, and a sequence number the low half.
+// A sender begins a new epoch when it returns credit.
+struct lanes {
+	__u32 limit[STAGES];
+	__u32 spent[STAGES]; // The kernel has raised each limit by so much from its budget, since the agent looked.
+	__u32 ready, their_ready;     // The sender's TCP could send up to here,
+	__u32 segment, their_segment; // and sends nothing but its last bytes through a smaller window than this.
+	__u64 credit, their_want;     // These have epochs.
+	struct terms terms[SIDES];
+	__u32 returned; // The peer has returned so much credit since then.
+
+	__u32 key, their_key; // A signal must have the key of its addressee. It is 0 until the agents have exchanged them.
+	__u32 in_band;        // Signals get through, both ways.
+	__u32 told_ready, told_want, told_credit, told_epoch;
+	__u64 told_at;
+	__u64 pinged_at; // The peer has owed an answer since then, unless this is 0.
+	__u64 gossip, their_gossip;
+
+	__u64 floor_from; // The agent has left the connection to the floor at this time, unless it is 0.
+	__u64 floor_paid_at[STAGES];
+};
+
+// A slot is one connection.
 struct slot {
-	__u64 ack_and_edge;
-	struct window out, in;
-	__u32 written, sent, peer_seq, read;
-	__u32 events, mode, standing, requested, armed;
-	__u32 taken, user;
+	__u32 taken;        // Both the kernel and the agent take slots.
+	__u32 generation;   // Only a socket whose tag has this number belongs to the slot.
+	__u64 ack_and_edge; // The peer's newest ACK is the low half, and the true end of its window the high half.
+	__u32 written, read;  // The program had come so far when a packet last passed. Once the socket is GONE, read is exact.
+	__u32 sent, peer_seq; // Each end has sent up to here.
+	__u32 reach;          // At its own pace, TCP sends so many bytes in about 2 ms.
+	__u32 events, mode, held;
+	__u32 obstacle; // While there is one, no program alters, refuses or makes a segment.
+	__u32 awaits_ack, awaited; // The agent is to be woken once the peer has acknowledged this much.
+	enum receive_window receive_window;
+	struct lanes lanes;
+
+	__u32 mss;          // It is 0 until the handshake has ended.
+	__u32 scale[SIDES]; // Each window counts in units of two to this power.
+	__u32 last_ack[SIDES], last_window; // These were in the last ACKs for each direction, and the last that left.
+	__u32 impatient; // The socket has a TCP_USER_TIMEOUT.
+	__u32 user;      // A connection that was intercepted is this user's.
+	__u64 answered_until, trickled_until;
+	__s64 acked_total, received_total;
 	struct tuple tuple;
-	__u32 generation, receive_window, mss, obstacle;
-	__u64 acked_total, received_total;
-	__u32 interface, bypassed;
-	__u64 padding[2];
+	__u32 interface; // This is the index of the one that the connection uses.
+	__u32 bypassed;  // TCP has sent so many bytes beyond the limit since the programs last saw a segment leave.
+	__u32 addressed; // A segment has left, with these link-layer addresses.
+	__u8 next_hop[ETH_ALEN], own_address[ETH_ALEN];
+} __attribute__((aligned(64))); // A slot fills whole cache lines.
+
+// This is a lane.Budget. The amounts are totals since the maps were made, and an array is by urgency.
+struct budget {
+	__s64 spent;   // A grant is added to this before it is made,
+	__s64 settled; // and to this once the agent can find it in its slot.
+	__s64 passed;
+	__s64 most_spent[2], most_unused[2];
+	__s64 free_at[2];
+	__s64 due;
+	struct rank bar;
+	__u64 rate;
+	__u32 depth, lead, stretch;
+	__u32 frame[2];
+	__u32 first;
 };
 
 // A tag ties a socket to its slot. Addresses could not, since another connection may have them once this one is gone.
@@ -57,10 +138,19 @@ struct endpoint {
 	__u16 unused;
 };
 
-struct heartbeat {
-	__u64 expires, floor, unreported, namespace;
+// This is what the agent and the kernel share besides the slots.
+struct agent {
+	struct budget budgets[STAGES];
+	__u64 lends_until; // The budgets are void from this time on the monotonic clock,
+	__u64 expires;     // and from this one the kernel pays the floor.
+	__u64 floor;       // The connections then share so many bytes a second, each way.
+	__u64 unreported;  // So many misses have found their queue full.
+	__u64 namespace;   // This is the cookie of the agent's network namespace. The tracepoints see all of them.
+	__u32 secret[2];   // This marks the packets that the programs pass to each other.
 	__u32 connections, next_slot;
-	__u64 ports[65536 / 64];
+	__u32 rung, unused;            // The bell has rung since the agent last looked.
+	__u64 changed[MAX_CONNS / 64]; // It has a bit for each slot that has news,
+	__u64 ports[65536 / 64];       // and this for each port whose connections the kernel intercepts.
 };
 
 struct miss {
@@ -70,7 +160,8 @@ struct miss {
 
 struct socket_info {
 	struct tuple tuple;
-	__u32 found, rcv_nxt, snd_una, backoff;
+	__u32 found, rcv_nxt, snd_una;
+	__u32 backoff; // TCP has doubled its retransmission timeout so often. It is 0 for a socket with IP_RECVERR.
 };
 
 struct {
@@ -93,8 +184,8 @@ struct {
 	__uint(map_flags, BPF_F_MMAPABLE);
 	__uint(max_entries, 1);
 	__type(key, __u32);
-	__type(value, struct heartbeat);
-} heartbeat SEC(".maps");
+	__type(value, struct agent);
+} agents SEC(".maps");
 
 struct {
 	__uint(type, BPF_MAP_TYPE_SK_STORAGE);
@@ -112,11 +203,11 @@ struct {
 	__type(value, __u8);
 } cluster SEC(".maps");
 
-// An armed slot puts its number here once, so there is room for all of them.
+// Any record wakes the agent.
 struct {
 	__uint(type, BPF_MAP_TYPE_RINGBUF);
-	__uint(max_entries, 32 * MAX_CONNS);
-} wakeups SEC(".maps");
+	__uint(max_entries, 65536);
+} bell SEC(".maps");
 
 // The programs are attached to the interfaces with these indices.
 struct {
@@ -145,14 +236,26 @@ static __always_inline bool after(__u32 a, __u32 b) { return (__s32)(a - b) > 0;
 
 static __always_inline __u32 later(__u32 a, __u32 b) { return after(a, b) ? a : b; }
 
-// advance moves a sequence number forwards only, although several cores may hold packets of one connection.
-static __always_inline void advance(__u32 *seq, __u32 to)
+static __always_inline __u32 earlier(__u32 a, __u32 b) { return after(a, b) ? b : a; }
+
+static __always_inline __s64 least(__s64 a, __s64 b) { return a < b ? a : b; }
+
+static __always_inline __s64 most(__s64 a, __s64 b) { return a > b ? a : b; }
+
+// since is how far a lies beyond b. It is negative if a comes first.
+static __always_inline __s64 since(__u32 a, __u32 b) { return (__s32)(a - b); }
+
+// advance moves a sequence number forwards only, although several cores may hold packets of one connection. It returns by how much.
+static __always_inline __u32 advance(__u32 *seq, __u32 to)
 {
-	for (int try = 0; try < 4; try++) {
-		__u32 was = *(volatile __u32 *)seq;
-		if (!after(to, was) || __sync_val_compare_and_swap(seq, was, to) == was)
-			return;
+	for (int try = 0; try < 3; try++) {
+		__u32 was = FRESH(*seq);
+		if (!after(to, was))
+			break;
+		if (__sync_val_compare_and_swap(seq, was, to) == was)
+			return to - was;
 	}
+	return 0;
 }
 
 // find_slot ignores a slot whose socket is gone, since its addresses may now be another connection's.
@@ -181,18 +284,36 @@ static __always_inline void record_ack(struct slot *slot, __u32 ack, __u32 edge)
 	}
 }
 
-static __always_inline void wake_agent(struct slot *slot, __u32 number, __u32 events)
-{
-	if (events)
-		__sync_fetch_and_or(&slot->events, events);
-	if ((events || after(slot->written, slot->requested)) && slot->armed && __sync_lock_test_and_set(&slot->armed, 0))
-		bpf_ringbuf_output(&wakeups, &number, sizeof number, 0);
-}
-
-static __always_inline struct heartbeat *find_heartbeat(void)
+static __always_inline struct agent *find_agent(void)
 {
 	__u32 only = 0;
-	return bpf_map_lookup_elem(&heartbeat, &only);
+	return bpf_map_lookup_elem(&agents, &only);
+}
+
+static __always_inline struct slot *slot_at(__u32 number) { return bpf_map_lookup_elem(&slots, &number); }
+
+// mark_changed has the agent look at a slot in its next step.
+static __always_inline void mark_changed(struct agent *agent, __u32 number)
+{
+	__u64 word = number / 64, bit = 1ull << number % 64;
+	barrier_var(word); // The verifier must see the bound on the very number that is used.
+	__u64 *bits = &agent->changed[word % (MAX_CONNS / 64)];
+	if (!(FRESH(*bits) & bit))
+		__sync_fetch_and_or(bits, bit);
+}
+
+// wake_agent is global, as are the other large functions with several callers, so that it is verified only once.
+__noinline int wake_agent(__u32 number, __u32 events)
+{
+	struct agent *agent = find_agent();
+	struct slot *slot = slot_at(number);
+	if (!agent || !slot)
+		return 0;
+	__sync_fetch_and_or(&slot->events, events);
+	mark_changed(agent, number);
+	if (!FRESH(agent->rung) && !__sync_lock_test_and_set(&agent->rung, 1))
+		bpf_ringbuf_output(&bell, &number, sizeof number, BPF_RB_FORCE_WAKEUP);
+	return 0;
 }
 
 static __always_inline struct slot *slot_of(void *sk, __u32 *number)

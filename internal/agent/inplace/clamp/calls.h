@@ -1,0 +1,125 @@
+// SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
+//
+// The programs that the agent runs, each on a packet of its own making.
+
+#pragma once
+
+#include "intercept.h"
+
+// describe is not inlined, so that the object says how a socket_info is laid out.
+static __noinline void describe(struct socket_info *info, struct tcp_sock *tp)
+{
+	info->found = 1;
+	info->rcv_nxt = tp->rcv_nxt;
+	info->snd_una = tp->snd_una;
+	struct inet_connection_sock *icsk = (void *)tp;
+	if (icsk->icsk_retransmits && !wants_errors((void *)tp))
+		info->backoff = icsk->icsk_backoff;
+}
+
+// inspect is run on a packet that holds a socket_info. It fills that in, and brings the socket's slot up to
+// date. A slot that the agent has just taken is seen by no other program yet.
+SEC("tc") int inspect(struct __sk_buff *skb)
+{
+	struct socket_info info;
+	__u32 number = skb->mark;
+	struct slot *slot = bpf_map_lookup_elem(&slots, &number);
+	if (!slot || bpf_skb_load_bytes(skb, ETH_HLEN, &info, sizeof info))
+		return 0;
+	struct bpf_sock *sk = find_socket(skb, &info.tuple, false);
+	if (!sk) {
+		if (!slot->mss) // Its handshake has never ended.
+			__sync_fetch_and_or(&slot->events, GONE | ABANDONED);
+		return 0;
+	}
+	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
+	bool is_new = !slot->mss && slot->mode == WATCHED;
+	if (tp) {
+		__u32 state = sk->state;
+		__u32 ack = tp->snd_una;
+		if (is_new) {
+			slot->ack_and_edge = (__u64)ack << 32 | ack;
+			slot->written = slot->sent = ack - 1;
+			slot->peer_seq = slot->read = tp->copied_seq;
+		}
+		record_unlocked(slot, tp, sk);
+		record_ack(slot, ack, ack + tp->snd_wnd);
+		if (is_new)
+			begin_lanes(slot, slot->sent, slot->peer_seq);
+		if (is_new || slot->mss)
+			measure(slot, tp);
+		record_ready(slot);
+		if (is_new)
+			slot->obstacle = obstacle_to_adoption(tp, &slot->interface);
+		else
+			review_obstacle(slot, tp);
+		if (state == BPF_TCP_FIN_WAIT2 || (is_new && is_shut_for_writing(state) && after(slot->sent, slot->written)))
+			__sync_fetch_and_or(&slot->events, FIN_SENT);
+		if (!is_new || tag_socket(sk, slot, number))
+			describe(&info, tp);
+	}
+	bpf_sk_release(sk);
+	bpf_skb_store_bytes(skb, ETH_HLEN, &info, sizeof info, 0);
+	return 0;
+}
+
+// inject has a packet arrive on the interface that its mark names. It then takes the same way
+// as the peer's packets, through ingress and the firewall. The kernel takes off the Ethernet header where there is none.
+SEC("tc") int inject(struct __sk_buff *skb)
+{
+	__u32 interface = skb->mark;
+	skb->mark = 0;
+	return bpf_clone_redirect(skb, interface, BPF_F_INGRESS);
+}
+
+enum prompt_option { PROMPT_NARROW = 1 << 16, PROMPT_PING = 1 << 17 }; // These go with the slot's number.
+
+// prompt does what the connection's next packet would, and brings TCP's window up to date. TCP does its sending during the call.
+SEC("tc") int prompt(struct __sk_buff *skb)
+{
+	__u32 options = skb->mark, number = options % MAX_CONNS;
+	struct slot *slot = slot_at(number);
+	skb->mark = 0;
+	if (!slot || !slot->mss || slot->events & GONE)
+		return 0;
+	struct tuple tuple = slot->tuple;
+	struct bpf_sock *sk = find_socket(skb, &tuple, false);
+	if (!sk)
+		return 0;
+	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
+	__u32 known_edge = 0;
+	if (tp) {
+		record_unlocked(slot, tp, sk);
+		measure(slot, tp);
+		known_edge = FRESH(tp->snd_una);
+		known_edge += FRESH(tp->snd_wnd);
+	}
+	bpf_sk_release(sk);
+	pump(skb, ETH_HLEN, number, options & PROMPT_PING ? PING : 0, true);
+	__u64 newest = FRESH(slot->ack_and_edge);
+	__u32 edge = newest + (repeated_window(slot, number, newest) << slot->scale[EGRESS]);
+	bool narrower = options & PROMPT_NARROW && after(known_edge, edge);
+	if (narrower || after(edge, known_edge) || slot->held & HELD_BYTES)
+		show_window(skb, ETH_HLEN, slot, number, narrower);
+	return 0;
+}
+
+// write_signal puts a connection's signal into the packet, for the agent to relay.
+SEC("tc") int write_signal(struct __sk_buff *skb)
+{
+	struct slot *slot = slot_at(skb->mark);
+	struct signal s;
+	if (!slot)
+		return 0;
+	compose(&slot->lanes, &s, 0);
+	return bpf_skb_store_bytes(skb, ETH_HLEN, &s, sizeof s, 0);
+}
+
+// read_signal takes a signal that the agents have relayed. If that is news, the kernels' own may not be getting through.
+SEC("tc") int read_signal(struct __sk_buff *skb)
+{
+	struct slot *slot = slot_at(skb->mark);
+	if (slot && hear(skb, ETH_HLEN, skb->mark) & NEWS)
+		slot->lanes.in_band = false;
+	return 0;
+}

@@ -1,0 +1,54 @@
+// SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
+//
+// No packet tells how a connection has ended for its program, and no lookup finds the socket afterwards. So these programs
+// run on TCP's tracepoints.
+
+#pragma once
+
+#include "path.h"
+
+SEC("tp_btf/inet_sock_set_state") int on_state(__u64 *arguments)
+{
+	struct sock *sk = (void *)arguments[0];
+	__u32 from = arguments[1], to = arguments[2], number;
+	if (from == BPF_TCP_SYN_SENT && to == BPF_TCP_ESTABLISHED) {
+		check_connected(sk);
+		return 0;
+	}
+	struct slot *slot = from == BPF_TCP_CLOSE || to == BPF_TCP_CLOSE ? slot_of(sk, &number) : NULL;
+	struct tcp_sock *tp = slot ? bpf_skc_to_tcp_sock(sk) : NULL;
+	if (!slot || !tp)
+		return 0;
+	if (from == BPF_TCP_CLOSE) { // The program may use its socket for another connection.
+		wake_agent(number, to == BPF_TCP_CLOSE ? GONE : GONE | ABANDONED);
+		return 0;
+	}
+	record_program(slot, tp, tp->write_seq, from);
+	review_obstacle(slot, tp);
+	wake_agent(number, is_shut_for_writing(from) && tp->snd_nxt == tp->write_seq ? GONE | FIN_SENT : GONE);
+	return 0;
+}
+
+// on_read runs after each read of any TCP socket. A program can still read what had arrived when its connection ended.
+SEC("tp_btf/tcp_rcv_space_adjust") int on_read(__u64 *arguments)
+{
+	struct sock *sk = (void *)arguments[0];
+	__u32 number;
+	struct slot *slot = sk->__sk_common.skc_state == BPF_TCP_CLOSE ? slot_of(sk, &number) : NULL;
+	struct tcp_sock *tp = slot ? bpf_skc_to_tcp_sock(sk) : NULL;
+	if (!slot || !tp || !tp->bytes_received) // A disconnect clears that, and moves copied_seq past what it discards.
+		return 0;
+	advance(&slot->read, tp->copied_seq);
+	wake_agent(number, GONE);
+	return 0;
+}
+
+// on_destroy does not look at copied_seq, which TCP also moves past the bytes that it discards.
+SEC("tp_btf/tcp_destroy_sock") int on_destroy(__u64 *arguments)
+{
+	__u32 number;
+	struct slot *slot = slot_of((void *)arguments[0], &number);
+	if (slot)
+		wake_agent(number, GONE | ABANDONED);
+	return 0;
+}

@@ -1,0 +1,42 @@
+// SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
+//
+// The floor, at which the kernel raises a connection's limits while either of its agents is absent. The signals go on, so
+// a living agent at the other end sees ordinary asks and credit.
+
+#pragma once
+
+#include "state.h"
+
+#define FLOOR_STEP (10 * MILLISECOND)
+#define FLOOR_DEPTH (200 * MILLISECOND)
+
+static __always_inline __u64 floor_begins(struct agent *agent, struct slot *slot) { return slot->lanes.floor_from ?: agent->expires; }
+
+// is_alone reports whether this host must limit a connection both ways, because neither asks nor credit can come.
+static __always_inline bool is_alone(struct agent *agent, struct slot *slot, __u64 now)
+{
+	return now > floor_begins(agent, slot) && !slot->lanes.in_band;
+}
+
+// pay_floor raises a limit towards an offset. A connection that waits sends only a probe every 200 ms, so it is paid for
+// that long at once.
+__noinline int pay_floor(__u32 number, __u64 stage, __u32 moved, __u32 to, __u32 segment)
+{
+	struct agent *agent = find_agent();
+	struct slot *slot = slot_at(number);
+	if (!agent || !slot || stage >= STAGES)
+		return 0;
+	struct lanes *l = &slot->lanes;
+	__u64 now = bpf_ktime_get_ns(), paid_at = most(l->floor_paid_at[stage], floor_begins(agent, slot));
+	if (now < paid_at + FLOOR_STEP)
+		return 0;
+	l->floor_paid_at[stage] = now;
+	__u64 floor = agent->floor / (agent->connections ?: 1);
+	__u64 deepest = floor * FLOOR_DEPTH / SECOND;
+	__u64 paid = floor * least(now - paid_at, FLOOR_DEPTH) / SECOND;
+	// Crowded connections would all have saved up for a segment at the same moment. So they draw lots for whole ones.
+	if (deepest < segment)
+		paid = bpf_get_prandom_u32() % segment < paid ? segment : 0;
+	__u64 unused = later(l->limit[stage], moved) - moved;
+	return advance(&l->limit[stage], earlier(to, moved + least(unused + paid, segment + deepest)));
+}

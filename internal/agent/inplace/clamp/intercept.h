@@ -1,0 +1,87 @@
+// SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
+//
+// Catching the connections that this host opens to listed ports.
+
+#pragma once
+
+#include "lane.h"
+#include "path.h"
+#include "window.h"
+
+#define STRIDE 12289 // It is odd, and scatters the slots that are taken one after another.
+#define FIRST_REQUEST 4096 // With no agent, a new connection may move this much at once.
+
+// take_slot goes round the table as the agent does, so that a slot rests for as long as possible after it is freed.
+static __always_inline struct slot *take_slot(struct agent *agent, __u32 *number)
+{
+	for (int try = 0; try < 256; try++) {
+		*number = __sync_fetch_and_add(&agent->next_slot, 1) * STRIDE % MAX_CONNS;
+		struct slot *slot = bpf_map_lookup_elem(&slots, number);
+		if (slot && !__sync_val_compare_and_swap(&slot->taken, 0, 1))
+			return slot;
+	}
+	return NULL;
+}
+
+static __always_inline bool tag_socket(struct bpf_sock *sk, struct slot *slot, __u32 number)
+{
+	struct tag *tag = bpf_sk_storage_get(&tags, sk, NULL, BPF_SK_STORAGE_GET_F_CREATE);
+	if (!tag)
+		return false;
+	tag->number = number;
+	tag->generation = ++slot->generation;
+	return true;
+}
+
+// intercept gives a slot to a connection that this host is opening to a listed port, before it can move a byte. Its windows
+// stay shut until the agent has seen it, or a program could do its work in connections that are too short to be seen.
+// check_connected reports those that it leaves alone.
+static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
+{
+	struct agent *agent = find_agent();
+	if (!agent || classify_server(agent, &s->tuple) != LISTED_SERVER || obstacle_in_segment(skb, s))
+		return;
+	struct bpf_sock *sk = find_socket(skb, &s->tuple, true);
+	if (!sk)
+		return;
+	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
+	__u32 ack = bpf_ntohl(s->tcp.ack);
+	__u32 interface = skb->ifindex;
+	bool answers = tp && after(ack, tp->snd_una) && !after(ack, tp->write_seq) && !obstacle_now(tp, &interface);
+	__u32 user = tp ? ((struct sock *)tp)->sk_uid.val : 0;
+	__u32 number;
+	if (answers && find_slot(&s->tuple, &number)) // TCP did not take the SYN-ACK before this one.
+		wake_agent(number, GONE | ABANDONED);
+	struct slot *slot = answers ? take_slot(agent, &number) : NULL;
+	bool tagged = slot && tag_socket(sk, slot, number);
+	if (answers && !tagged)
+		report_early(agent, sk, &s->tuple, NO_SLOT);
+	bpf_sk_release(sk);
+	if (!slot)
+		return;
+	if (!tagged) {
+		slot->taken = 0;
+		return;
+	}
+
+	__u64 now = bpf_ktime_get_ns();
+	__u32 room = now > agent->expires ? FIRST_REQUEST : 0;
+	__u32 peer_seq = bpf_ntohl(s->tcp.seq) + 1;
+	begin_lanes(slot, ack, peer_seq);
+	slot->lanes.limit[SEND] += room;
+	slot->lanes.limit[CREDIT] += room;
+	slot->trickled_until = now + SECOND + FLOOR_DEPTH;
+	slot->ack_and_edge = (__u64)(ack + bpf_ntohs(s->tcp.window)) << 32 | ack;
+	slot->written = slot->sent = ack;
+	slot->peer_seq = slot->read = peer_seq;
+	slot->events = slot->mss = slot->awaits_ack = 0;
+	slot->receive_window = slot->obstacle = slot->bypassed = 0;
+	slot->interface = interface;
+	slot->acked_total = slot->received_total = 0;
+	slot->mode = BOTH_WAYS;
+	slot->user = user;
+	slot->tuple = s->tuple;
+	__sync_fetch_and_add(&agent->connections, 1);
+	bpf_map_update_elem(&slot_numbers, &s->tuple, &number, BPF_ANY);
+	lower_window(skb, s, room);
+}

@@ -1,0 +1,130 @@
+package clamp
+
+import (
+	"encoding/binary"
+	"math"
+	"sync/atomic"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
+)
+
+// This file is the agent's half of lane.h. The side of a connection's lane is the port that it passes on this host.
+
+// A LaneState is a lane.State in sequence numbers.
+type LaneState struct {
+	Ready   Seq
+	Limits  [lane.Stages]Seq
+	Segment coflow.Bytes
+	Gossip  uint64
+}
+
+func loadSeq(p *uint32) Seq { return Seq(atomic.LoadUint32(p)) }
+
+// Lane costs no system call.
+func (c *Conn) Lane(side coflow.Side) LaneState {
+	l := &c.slot.Lanes
+	s := LaneState{Gossip: atomic.LoadUint64(&l.TheirGossip)}
+	if side == coflow.Ingress {
+		s.Limits[lane.Credit] = loadSeq(&l.Limit[lane.Credit])
+		s.Limits[lane.Ask] = Seq(atomic.LoadUint64(&l.TheirWant))
+		s.Limits[lane.Send] = s.Limits[lane.Credit]
+		s.Ready, s.Segment = loadSeq(&l.TheirReady), coflow.Bytes(atomic.LoadUint32(&l.TheirSegment))
+		return s
+	}
+	s.Limits[lane.Send] = loadSeq(&l.Limit[lane.Send])
+	s.Limits[lane.Credit] = Seq(atomic.LoadUint64(&l.Credit))
+	s.Limits[lane.Ask] = loadSeq(&l.Limit[lane.Ask])
+	s.Ready, s.Segment = loadSeq(&l.Ready), coflow.Bytes(atomic.LoadUint32(&l.Segment))
+	return s
+}
+
+// Account returns what the kernel has granted a lane from a budget since the last call, and what its sender has returned.
+func (c *Conn) Account(side coflow.Side) (spent, returned coflow.Bytes) {
+	take := func(count *uint32) coflow.Bytes {
+		if atomic.LoadUint32(count) == 0 {
+			return 0
+		}
+		return coflow.Bytes(atomic.SwapUint32(count, 0))
+	}
+	if side == coflow.Ingress {
+		returned = take(&c.slot.Lanes.Returned)
+	}
+	return take(&c.slot.Lanes.Spent[lane.Granting(side)]), returned
+}
+
+// Raise is lane.Lane's. It takes effect with the next packet or Prompt.
+func (c *Conn) Raise(s lane.Stage, from, to Seq) bool {
+	return atomic.CompareAndSwapUint32(&c.slot.Lanes.Limit[s], uint32(from), uint32(to))
+}
+
+// Return is lane.Lane's. It holds further bytes back at once.
+func (c *Conn) Return(to Seq) coflow.Bytes {
+	l, s := &c.slot.Lanes, c.Lane(coflow.Egress)
+	credit := Earlier(s.Limits[lane.Credit], to)
+	c.beginEpoch(Earlier(Later(s.Limits[lane.Ask], credit), to), credit)
+	for {
+		limit := loadSeq(&l.Limit[lane.Send])
+		if limit.Since(to) <= 0 || c.Raise(lane.Send, limit, to) {
+			return coflow.Bytes(max(limit.Since(to), 0))
+		}
+	}
+}
+
+// StopAt leaves the connection no ask, credit or grant beyond an offset, and none below it to make up for.
+func (c *Conn) StopAt(sent Seq) {
+	c.beginEpoch(sent, sent)
+	atomic.StoreUint32(&c.slot.Lanes.Limit[lane.Send], uint32(sent))
+}
+
+func (c *Conn) beginEpoch(want, credit Seq) {
+	l := &c.slot.Lanes
+	atomic.StoreUint32(&l.Limit[lane.Ask], uint32(want))
+	epoch := uint16(atomic.LoadUint64(&l.Credit)>>32) + 1
+	atomic.StoreUint64(&l.Credit, uint64(epoch)<<32|uint64(credit))
+}
+
+// SetTerms is lane.Lane's. The kernel passes the gossip on to the other host.
+func (c *Conn) SetTerms(side coflow.Side, t lane.Terms, gossip uint64) {
+	terms := bpfTerms{
+		Rank:   rankOf(t.Rank),
+		Window: uint32(min(t.Window, math.MaxInt32/8)), Standing: uint32(t.Standing),
+	}
+	if t.Urgent {
+		terms.Urgent = 1
+	}
+	c.slot.Lanes.Terms[side] = terms // A mix of the old and the new can only misplace one grant.
+	if gossip != 0 {
+		atomic.StoreUint64(&c.slot.Lanes.Gossip, gossip)
+	}
+}
+
+func rankOf(r lane.Rank) bpfRank { return bpfRank{Level: uint64(r.Level), Order: r.Order} }
+
+// Key is what the other host's signals must have. Programs must not learn it.
+func (c *Conn) Key() uint32 { return c.slot.Lanes.Key }
+
+// Pair takes the other host's Key, and reports whether that is new.
+func (c *Conn) Pair(key uint32) bool { return atomic.SwapUint32(&c.slot.Lanes.TheirKey, key) != key }
+
+// InBand reports whether the two kernels hear each other's signals.
+func (c *Conn) InBand() bool {
+	return atomic.LoadUint32(&c.slot.Lanes.InBand) != 0 && atomic.LoadUint32(&c.slot.Obstacle) == 0
+}
+
+// Signal is lane.Lane's.
+func (c *Conn) Signal() string {
+	packet := make([]byte, ethernetHeader+binary.Size(bpfSignal{}))
+	_ = run(c.kernel.loaded.Programs["write_signal"], packet, c.Number, 0) // The other host ignores an empty one.
+	return string(packet[ethernetHeader:])
+}
+
+// Hear is lane.Lane's.
+func (c *Conn) Hear(signal string) {
+	_ = run(c.kernel.loaded.Programs["read_signal"], append(make([]byte, ethernetHeader), signal...), c.Number, 0) // It is repeated.
+}
+
+// LeaveToFloor has the kernel pay the connection the floor from some time on, as if this agent were absent. 0 undoes that.
+func (c *Conn) LeaveToFloor(from coflow.Time) {
+	atomic.StoreUint64(&c.slot.Lanes.FloorFrom, uint64(from))
+}

@@ -1,0 +1,154 @@
+// SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
+//
+// Moving a connection's lanes through their three stages, whenever one of its packets passes. Package lane describes them.
+
+#pragma once
+
+#include "budget.h"
+#include "floor.h"
+#include "holdable.h"
+#include "signal.h"
+
+#define PING_PERIOD (100 * MILLISECOND)
+#define CHEAP_COPY 16384 // A larger packet is copied for a signal only if a lane would otherwise stand still.
+#define FAR_BEHIND (1 << 28)
+
+// begin_lanes starts both lanes with nothing asked for or granted.
+static __always_inline void begin_lanes(struct slot *slot, __u32 sent, __u32 received)
+{
+	struct lanes *l = &slot->lanes;
+	__u64 now = bpf_ktime_get_ns();
+	__builtin_memset(l, 0, sizeof *l);
+	l->credit = l->limit[ASK] = l->limit[SEND] = l->ready = l->told_ready = l->told_want = sent;
+	l->their_want = l->limit[CREDIT] = l->their_ready = l->told_credit = slot->last_ack[INGRESS] = received;
+	l->floor_paid_at[ASK] = l->floor_paid_at[CREDIT] = l->floor_paid_at[SEND] = now;
+	l->key = bpf_get_prandom_u32() | 1;
+	slot->held = slot->addressed = 0;
+}
+
+// keep_up follows bytes that pass with no grant, before the sequence numbers wrap around.
+static __always_inline void keep_up(struct slot *slot)
+{
+	struct lanes *l = &slot->lanes;
+	if (since(slot->sent, l->credit) > FAR_BEHIND) {
+		l->credit = (l->credit & ~0xffffffffull) | slot->sent;
+		l->limit[ASK] = l->limit[SEND] = l->told_ready = slot->sent;
+	}
+	if (since(slot->peer_seq, l->their_want) > FAR_BEHIND) {
+		l->their_want = (l->their_want & ~0xffffffffull) | slot->peer_seq;
+		l->limit[CREDIT] = l->their_ready = slot->peer_seq;
+	}
+}
+
+// is_worth_a_signal reports whether a lane should tell of so many more bytes, while it has so many in hand.
+static __always_inline bool is_worth_a_signal(__s64 more, __s64 unused, __u32 segment)
+{
+	return more > 0 && (4 * more >= unused || unused < segment);
+}
+
+enum outcome { RAISED = 1, NEEDS_AGENT = 2 };
+
+// serve raises one limit as far as the stage before it allows, if the budget or the floor has the bytes.
+__noinline int serve(__u32 number, __u64 stage)
+{
+	struct agent *agent = find_agent();
+	struct slot *slot = slot_at(number);
+	if (!agent || !slot || stage >= STAGES)
+		return 0;
+	struct lanes *l = &slot->lanes;
+	bool receives = stage == CREDIT;
+	struct terms *terms = receives ? &l->terms[INGRESS] : &l->terms[EGRESS];
+	__u32 moved = receives ? slot->peer_seq : slot->sent;
+	__u32 ready = receives ? l->their_ready : l->ready;
+	__u32 segment = receives && l->their_segment ? l->their_segment : l->segment;
+	__u32 allowed = receives ? l->their_want : l->credit;
+	__u32 limit = FRESH(l->limit[stage]), from = later(limit, moved);
+
+	if (bpf_ktime_get_ns() > floor_begins(agent, slot)) {
+		if (receives && since(moved, limit) > segment) // The peer's kernel no longer holds it.
+			l->in_band = false;
+		__u32 to = l->in_band && stage != ASK ? earlier(ready, allowed) : receives ? moved + FAR_BEHIND : ready;
+		return after(to, from) && pay_floor(number, stage, moved, to, segment) ? RAISED : 0;
+	}
+	if (!terms->window)
+		return 0;
+	struct budget *b = &agent->budgets[stage];
+	if (stage == ASK) // A large coflow's receiver may be busy, so it is tried with a frame.
+		allowed = moved + least(terms->window, terms->urgent ? terms->window : most(since(allowed, moved), 0) + most(b->frame[false], segment));
+	__u32 to = earlier(ready + terms->standing, allowed);
+	if (stage == ASK ? !is_worth_a_signal(since(to, from), since(from, moved), segment) : !after(to, from))
+		return 0;
+	int n = spend(number, stage, limit, from, to);
+	from += n;
+	bool stands = after(earlier(ready, to), from) && since(from, moved) < segment;
+	return (n ? RAISED : 0) | (stands && outranks(&terms->rank, &b->bar) ? NEEDS_AGENT : 0);
+}
+
+// has_news reports whether the peer lacks something that it needs.
+static __always_inline bool has_news(struct slot *slot)
+{
+	struct lanes *l = &slot->lanes;
+	if (l->limit[ASK] != l->told_want || l->limit[CREDIT] != l->told_credit || epoch_of(l->credit) != l->told_epoch)
+		return true;
+	__u32 credit = later(l->credit, slot->sent);
+	bool seems_served = since(l->told_ready, credit) < l->segment;
+	return slot->mode != WATCHED && seems_served && after(l->ready, credit) &&
+	       is_worth_a_signal(since(l->ready, l->told_ready), since(credit, slot->sent), l->segment);
+}
+
+// tell sends a signal if one is due, and reports whether the agent must see to it instead.
+__noinline int tell(struct __sk_buff *skb, __u32 link_header, __u32 number, __u32 flags, __u32 can_copy)
+{
+	struct agent *agent = find_agent();
+	struct slot *slot = slot_at(number);
+	if (!agent || !slot || !slot->lanes.their_key)
+		return false;
+	struct lanes *l = &slot->lanes;
+	__u64 now = bpf_ktime_get_ns();
+	bool sender_stands = after(l->ready, l->credit) && since(l->credit, slot->sent) < l->segment && slot->mode != WATCHED;
+	bool receiver_stands = after(l->their_ready, slot->peer_seq) && since(l->told_credit, slot->peer_seq) < l->their_segment;
+	bool is_quiet = now >= l->told_at + PING_PERIOD;
+	if (slot->obstacle || (l->pinged_at && now > l->pinged_at + PING_PERIOD))
+		l->in_band = false;
+	if (is_quiet && sender_stands && now > floor_begins(agent, slot)) // No agent makes up for a signal that was lost.
+		flags |= PING;
+	if (!flags && !has_news(slot))
+		return false;
+	if (!l->in_band && !flags && !is_quiet)
+		return true;
+	if (!flags && skb->len > CHEAP_COPY && !sender_stands && !receiver_stands)
+		return false;
+	if (!can_copy || !slot->addressed)
+		return true;
+	if (!l->in_band)
+		flags |= PING;
+	if (flags & PING && !l->pinged_at)
+		l->pinged_at = now;
+	l->told_at = now;
+	l->told_epoch = epoch_of(l->credit);
+	l->told_ready = l->ready;
+	l->told_want = l->limit[ASK];
+	l->told_credit = l->limit[CREDIT];
+	send_copy(skb, link_header, number, SIGNAL, flags);
+	return !l->in_band;
+}
+
+// pump does all that a connection's lanes can do now, and reports whether it has raised the limit on sending.
+__noinline int pump(struct __sk_buff *skb, __u32 link_header, __u32 number, __u32 flags, __u32 can_copy)
+{
+	struct agent *agent = find_agent();
+	struct slot *slot = slot_at(number);
+	if (!agent || !slot)
+		return false;
+	record_ready(slot);
+	keep_up(slot);
+	int others = slot->events & FIN_SEEN ? 0 : serve(number, CREDIT), sending = 0;
+	if (slot->mode != WATCHED && !(slot->events & FIN_SENT)) {
+		others |= serve(number, ASK);
+		sending = serve(number, SEND);
+	}
+	mark_changed(agent, number);
+	if (tell(skb, link_header, number, flags, can_copy) || (others | sending) & NEEDS_AGENT)
+		wake_agent(number, 0);
+	return sending & RAISED;
+}

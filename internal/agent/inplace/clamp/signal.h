@@ -1,0 +1,100 @@
+// SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
+//
+// Signals carry asks and credit between the two kernels. Each is a segment of the connection itself, so it passes the same
+// firewalls. It has no payload, and one experimental option (RFC 6994). Neither TCP sees it, and no other segment changes.
+
+#pragma once
+
+#include "packet.h"
+
+#define OPTION_EXPERIMENT 253
+#define EXPERIMENT 0x5f1a
+#define SEGMENT_UNIT 4
+#define LONGEST_LEAP (1 << 29) // No offset in a signal lies further ahead.
+#define LATE_EPOCHS 8          // A signal is never overtaken by more returns of credit.
+
+enum signal_flag { PING = 1, PONG = 2 };
+
+static __always_inline __u16 epoch_of(__u64 word) { return word >> 32; }
+
+static __always_inline void compose(struct lanes *l, struct signal *s, __u32 flags)
+{
+	// Whoever begins an epoch lowers the limit first, so the two are read in the other order.
+	__u16 want_epoch = epoch_of(FRESH(l->credit)), credit_epoch = epoch_of(FRESH(l->their_want));
+	__u64 gossip = FRESH(l->gossip);
+	*s = (struct signal){
+		.kind = OPTION_EXPERIMENT, .length = sizeof *s, .experiment = bpf_htons(EXPERIMENT), .key = bpf_htonl(l->their_key),
+		.ready = bpf_htonl(l->ready), .want = bpf_htonl(FRESH(l->limit[ASK])), .credit = bpf_htonl(FRESH(l->limit[CREDIT])),
+		.want_epoch = bpf_htons(want_epoch), .credit_epoch = bpf_htons(credit_epoch),
+		.segment = bpf_htons((l->segment + SEGMENT_UNIT - 1) / SEGMENT_UNIT), .flags = bpf_htons(flags),
+		.gossip = {bpf_htonl(gossip >> 32), bpf_htonl(gossip)},
+	};
+}
+
+// become_signal makes an ACK that is one byte out of date. So a TCP ignores it, if a firewall has removed the option.
+__noinline int become_signal(struct __sk_buff *skb, __u32 link_header, __u32 number, __u32 flags)
+{
+	struct slot *slot = slot_at(number);
+	if (!slot)
+		return false;
+	struct bare_segment s = {
+		.tcp = {.seq = bpf_htonl(slot->sent), .ack = bpf_htonl(slot->last_ack[INGRESS] - 1), .window = bpf_htons(slot->last_window)},
+	};
+	compose(&slot->lanes, &s.signal, flags);
+	return rebuild(skb, link_header, slot, false, &s.tcp, sizeof s);
+}
+
+static __always_inline bool is_signal(struct __sk_buff *skb, struct segment *s)
+{
+	__be32 start = 0;
+	if (s->tcp.words >> 4 != sizeof(struct bare_segment) / 4 || s->tcp_length != sizeof(struct bare_segment))
+		return false;
+	bpf_skb_load_bytes(skb, s->tcp_offset + sizeof s->tcp, &start, sizeof start);
+	return start == bpf_htonl(OPTION_EXPERIMENT * 0x1000000u | sizeof(struct signal) << 16 | EXPERIMENT);
+}
+
+// advance_in_epoch is advance for a word with an epoch. It reports whether it has changed the word.
+static __always_inline bool advance_in_epoch(__u64 *word, __u16 epoch, __u32 to)
+{
+	for (int try = 0; try < 3; try++) {
+		__u64 was = FRESH(*word);
+		if (epoch_of(was) != epoch || !after(to, was))
+			break;
+		if (__sync_val_compare_and_swap(word, was, (__u64)epoch << 32 | to) == was)
+			return true;
+	}
+	return false;
+}
+
+// hear_want takes back any credit beyond the want if its epoch is new.
+static __always_inline bool hear_want(struct lanes *l, __u16 epoch, __u32 want)
+{
+	if ((__u16)(epoch_of(l->their_want) - epoch) < LATE_EPOCHS)
+		return advance_in_epoch(&l->their_want, epoch, want);
+	__u32 limit = FRESH(l->limit[CREDIT]);
+	if (after(limit, want) && __sync_val_compare_and_swap(&l->limit[CREDIT], limit, want) == limit)
+		__sync_fetch_and_add(&l->returned, limit - want);
+	FRESH(l->their_want) = (__u64)epoch << 32 | want;
+	return true;
+}
+
+enum heard { FORGED = 4, NEWS = 8 }; // These go with the signal's flags.
+
+// hear takes the signal at an offset in the packet.
+__noinline int hear(struct __sk_buff *skb, __u32 offset, __u32 number)
+{
+	struct slot *slot = slot_at(number);
+	struct signal s;
+	if (!slot || bpf_skb_load_bytes(skb, offset, &s, sizeof s))
+		return FORGED;
+	struct lanes *l = &slot->lanes;
+	__u32 ready = bpf_ntohl(s.ready), want = bpf_ntohl(s.want), credit = bpf_ntohl(s.credit);
+	if (bpf_ntohl(s.key) != l->key || since(later(ready, want), slot->peer_seq) > LONGEST_LEAP || since(credit, slot->sent) > LONGEST_LEAP)
+		return FORGED;
+	l->their_segment = SEGMENT_UNIT * bpf_ntohs(s.segment);
+	l->their_gossip = (__u64)bpf_ntohl(s.gossip[0]) << 32 | bpf_ntohl(s.gossip[1]);
+	advance(&l->their_ready, ready);
+	bool news = hear_want(l, bpf_ntohs(s.want_epoch), want);
+	news |= advance_in_epoch(&l->credit, bpf_ntohs(s.credit_epoch), credit);
+	return (bpf_ntohs(s.flags) & (PING | PONG)) | (news ? NEWS : 0);
+}

@@ -1,0 +1,95 @@
+// SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
+//
+// Holding TCP to a limit, by lowering the window in the ACKs that it gets.
+
+#pragma once
+
+#include "floor.h"
+#include "holdable.h"
+#include "packet.h"
+
+#define TRICKLE 16384 // This many bytes a second may pass a limit on receiving.
+
+static __always_inline void lower_window(struct __sk_buff *skb, struct segment *s, __u32 units)
+{
+	if (units >= bpf_ntohs(s->tcp.window))
+		return;
+	__be16 window = bpf_htons(units);
+	bpf_l4_csum_replace(skb, s->tcp_offset + offsetof(struct tcp_header, check), s->tcp.window, window, sizeof window);
+	bpf_skb_store_bytes(skb, s->tcp_offset + offsetof(struct tcp_header, window), &window, sizeof window, 0);
+}
+
+// send_window returns the most units that an ACK may offer. That is more than the limit in two cases, which is_held covers.
+__noinline int send_window(__u32 number, __u32 ack)
+{
+	struct agent *agent = find_agent();
+	struct slot *slot = slot_at(number);
+	if (!agent || !slot || !is_limited(slot))
+		return 0xffff;
+	__u32 scale = slot->scale[EGRESS], segment = slot->lanes.segment;
+	__u32 edge = FRESH(slot->lanes.limit[SEND]);
+	if (!after(slot->ack_and_edge >> 32, edge))
+		return 0xffff;
+	if (!after(slot->written, edge)) // Only a segment shows the program's next write.
+		edge = later(edge, slot->written + segment);
+	if (since(edge, ack) >= segment)
+		return least((edge - ack) >> scale, 0xffff);
+	// Through one unit, TCP tries a segment every 200 ms and never backs off. That drives the floor, and keeps a
+	// TCP_USER_TIMEOUT away. But each segment that is held shrinks the congestion window.
+	bool repeated = ack == slot->last_ack[EGRESS];
+	if (repeated && (slot->impatient || bpf_ktime_get_ns() > agent->expires))
+		return 1;
+	// An ACK that shuts the window could overtake one that opens it. So only a repeated ACK shuts it, unless TCP would use the unit at once.
+	return !repeated && 1 << scale < slot->mss;
+}
+
+// repeated_window is the window with which the peer's newest ACK is to be repeated.
+static __always_inline __u32 repeated_window(struct slot *slot, __u32 number, __u64 ack_and_edge)
+{
+	__u32 ack = ack_and_edge;
+	return least((later(ack_and_edge >> 32, ack) - ack) >> slot->scale[EGRESS], send_window(number, ack));
+}
+
+// become_ack repeats the newest ACK that has arrived. The socket itself may not have got to that yet, and would afterwards
+// ignore the window in an older one.
+__noinline int become_ack(struct __sk_buff *skb, __u32 link_header, __u32 number, __u32 purpose)
+{
+	struct slot *slot = slot_at(number);
+	if (!slot || slot->events & GONE)
+		return false;
+	__u64 newest = FRESH(slot->ack_and_edge);
+	struct tcp_header tcp = {.seq = bpf_htonl(slot->peer_seq), .ack = bpf_htonl(newest)};
+	if (purpose == WINDOW_UPDATE)
+		tcp.window = bpf_htons(repeated_window(slot, number, newest));
+	return rebuild(skb, link_header, slot, true, &tcp, sizeof tcp);
+}
+
+// show_window tells TCP of a new limit. A repeated ACK can narrow a window only by shutting it. That is needed after a
+// segment was held, or TCP would try the same one again.
+static __always_inline void show_window(struct __sk_buff *skb, __u32 link_header, struct slot *slot, __u32 number, bool narrower)
+{
+	if (narrower || slot->held & HELD_BYTES) {
+		__sync_fetch_and_and(&slot->held, ~HELD_BYTES);
+		send_copy(skb, link_header, number, SHUT_WINDOW, 0);
+	}
+	send_copy(skb, link_header, number, WINDOW_UPDATE, 0);
+}
+
+// is_held reports whether a segment has new bytes beyond the limit.
+static __always_inline bool is_held(struct segment *s, struct slot *slot)
+{
+	__u32 end = s->end_seq - (s->tcp.flags & FIN);
+	return is_limited(slot) && after(end, slot->sent) && after(end, FRESH(slot->lanes.limit[SEND]));
+}
+
+// receive_window is for a host that limits what it receives by itself. At the limit the window stays open by one unit. TCP
+// then sends that much with each probe, whereas behind a closed window it backs off for minutes. A program that writes
+// little at a time could use the unit on every round trip, so what passes the limit is held to a rate.
+static __always_inline __u32 receive_window(struct slot *slot, __u32 ack, __u64 now)
+{
+	__u32 limit = FRESH(slot->lanes.limit[CREDIT]), scale = slot->scale[INGRESS];
+	__s64 passed = since(ack, later(limit, slot->last_ack[INGRESS]));
+	if (passed > 0)
+		slot->trickled_until = most(slot->trickled_until, now) + least(passed, 1 << scale) * SECOND / TRICKLE;
+	return (later(limit, ack) - ack) >> scale ?: slot->trickled_until <= now + SECOND;
+}

@@ -1,0 +1,72 @@
+package gate
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
+)
+
+// A kernel grants lanes their bytes between two steps, from a budget that the gate lends it. A lane's bytes pass when
+// its TCP chooses, so on either port they count against the capacity once as granted, and again as Arrived.
+
+// A Follower is an Owner that tells a kernel of its flow's rank.
+type Follower interface {
+	Ranked(rank lane.Rank, urgent bool)
+}
+
+// Follow makes a flow a lane's.
+func (g *Gate) Follow(f *Flow, follower Follower) {
+	f.follower = follower
+	g.refresh(f)
+}
+
+// tellFollower leaves out probes and the slice, whose ranks end at an offset.
+func (g *Gate) tellFollower(f *Flow) {
+	rank := f.rank
+	if s := &f.state; s.Probed || s.Reserved {
+		probed, reserved, overdue := s.Probed, s.Reserved, s.Overdue
+		s.Probed, s.Reserved, s.Overdue = false, false, false
+		rank = g.terms.Rules.Rank(s)
+		s.Probed, s.Reserved, s.Overdue = probed, reserved, overdue
+	}
+	f.follower.Ranked(lane.Rank{Level: rank.Level, Order: rank.Coflow}, g.terms.Rules.Urgent(rank.Level))
+}
+
+// Align says up to which offset a lane has grants that it can use, and what the least is that it can use.
+func (g *Gate) Align(f *Flow, granted, segment coflow.Bytes) {
+	f.segment = segment
+	if granted != f.granted {
+		f.granted = granted
+		g.refresh(f)
+	}
+}
+
+// Spent charges n bytes that the kernel has granted. It has taken their tokens itself.
+func (g *Gate) Spent(now coflow.Time, f *Flow, n coflow.Bytes) { g.account(now, f, n) }
+
+// Taken says by how much the kernel has moved the bucket's FreeAt.
+func (g *Gate) Taken(by [2]time.Duration) {
+	g.bucket.free += by[0]
+	g.bucket.urgentFree += by[1]
+}
+
+// Lend returns what a kernel may do for a need, with no limit on its Window, and the first flow that waits. Held is as for OpensAt.
+func (g *Gate) Lend(now coflow.Time, need Need, held coflow.Bytes) (b lane.Budget, first *Flow) {
+	unlimited := [2]coflow.Bytes{lane.Unlimited, lane.Unlimited}
+	b = lane.Budget{Bar: lane.Last, Frame: [2]coflow.Bytes{g.bulkFrame, g.frame}, Room: unlimited, Window: unlimited}
+	if first = g.First(need); first != nil {
+		b.Bar = lane.Rank{Level: first.rank.Level, Order: first.rank.Coflow}
+		if g.terms.Rules.WeightedLevels() { // Ranks alone do not say whose turn it is.
+			b.Bar = lane.Rank{}
+		}
+	}
+	if need == NeedGrant {
+		k := &g.bucket
+		b.Bucket = lane.Bucket{Rate: k.rate, FreeAt: [2]coflow.Time{k.free, k.urgentFree}, Depth: k.depth, Lead: urgentLead, Stretch: k.stretch}
+		for urgency, limit := range [2]coflow.Rate{bulkLimit, urgentLimit} {
+			b.Room[urgency] = g.windows.room(now, held+g.kept, g.terms.Capacity*limit)
+		}
+	}
+	return b, first
+}

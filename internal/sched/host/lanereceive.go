@@ -1,0 +1,137 @@
+package host
+
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
+)
+
+// This file is to a lane what credit.go is to a stream.
+
+// ReceiveOn gives a flow that has just got its reader its lane. The kernel may serve it if the reader's limit is lane.Unlimited.
+func (h *Host) ReceiveOn(now coflow.Time, in *Inbound, l lane.Lane) {
+	h.openLane(&in.flow, l)
+	if in.fin {
+		h.finishInboundLane(now, in, in.ready)
+	}
+}
+
+// Announced is how many bytes the sender has said were the flow's own. Once the flow is finished, that is its size.
+func (in *Inbound) Announced() coflow.Bytes { return in.lane.announced }
+
+// Arrived is the offset up to which the flow's bytes have come.
+func (in *Inbound) Arrived() coflow.Bytes { return in.offset }
+
+// LookIn must follow any change to an inbound flow's lane, before the next step.
+func (h *Host) LookIn(now coflow.Time, in *Inbound) {
+	if !in.usesLane() {
+		return
+	}
+	l := in.lane
+	was := h.look(now, &in.flow)
+	moved := l.Moved > was.Moved
+	if moved || l.Limits[lane.Ask] != was.Limits[lane.Ask] {
+		in.askedAt = now
+	}
+	live := in.credit
+	if !moved && l.Returned == 0 {
+		live = max(live-in.expired, 0)
+	}
+	if live > 0 {
+		h.watchCredit(now, in)
+	}
+	h.countCredit(now, in, live)
+	if moved || l.Returned > 0 || in.credit == 0 && !in.gated.Probed() {
+		in.probing = false
+	}
+	if !l.InBand && in.linked() && l.mustRelay(lane.Credit) {
+		h.relayCredit(now, in, wire.Ack, 0)
+	}
+	h.refreshInbound(now, in)
+	if in.limit >= lane.Unlimited {
+		in.publishTerms(lane.Unlimited)
+	}
+}
+
+// creditLane gives the first flow at the ingress gate its credit. If the port has no room, it returns when it will.
+func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
+	g, f := h.gates[coflow.Ingress], &in.gated
+	most, probe := in.lane.Limits[lane.Ask], f.Probed()
+	switch silence := in.peer.Silence(now); {
+	case probe:
+		most = in.ready
+	case silence > creditTTL+h.expectedRTT(&in.flow) && silence < now-in.askedAt:
+		g.SetWaiting(f, gate.NeedGrant, false) // Its host may be gone. Each review tries again.
+		return now
+	case h.inWindow > 0 && h.inWindow+min(g.Quota(f), in.want-in.offset-in.credit) > h.creditLimit(g.Class(f)):
+		return coflow.Never
+	}
+	if opens = h.grantLane(now, &in.flow, min(most, max(in.limit, in.offset+in.least()))); opens > now {
+		return opens
+	}
+	probe = probe && in.probing
+	h.LookIn(now, in)
+	if probe {
+		in.peer.Await(now)
+		h.relayCredit(now, in, wire.Credit, wire.Probe)
+	}
+	return now
+}
+
+func (h *Host) relayCredit(now coflow.Time, in *Inbound, kind wire.Kind, flags wire.Flags) {
+	m := h.receiverState(in, kind)
+	m.Flags |= flags
+	m.Text = in.lane.relay(lane.Credit)
+	h.transmit(now, in.Peer, in.peer, m, nil)
+}
+
+// repeatCredit follows the expiry of a lane's credit. The signal that gave it, or one that returned it, may have been lost.
+func (h *Host) repeatCredit(now coflow.Time, in *Inbound) {
+	if in.usesLane() && in.expired > 0 && in.linked() {
+		in.peer.Await(now)
+		h.relayCredit(now, in, wire.Ack, wire.Ping)
+	}
+}
+
+// takeLaneState is the part of takeSenderState that differs for a lane.
+func (h *Host) takeLaneState(now coflow.Time, in *Inbound, m *wire.Message) {
+	l := in.lane
+	if l.over {
+		return
+	}
+	l.announced = max(l.announced, m.Offset)
+	if m.Kind == wire.Ask && m.Text != "" {
+		l.Hear(m.Text)
+	}
+	if m.Kind == wire.Open {
+		l.relayed = [2]coflow.Bytes{}
+	}
+	h.LookIn(now, in)
+	if m.Flags&wire.Fin != 0 {
+		h.finishInboundLane(now, in, m.Ready)
+	}
+}
+
+func (h *Host) finishInboundLane(now coflow.Time, in *Inbound, size coflow.Bytes) {
+	h.closeInboundLane(now, in)
+	h.addToShare(in, 0)
+	in.lane.announced = size
+	in.offset, in.ready, in.want, in.reviewed, in.readTo = size, size, size, size, min(in.readTo, size)
+	in.fin = true
+}
+
+func (h *Host) closeInboundLane(now coflow.Time, in *Inbound) {
+	if in.usesLane() {
+		h.look(now, &in.flow)
+		in.credit = 0 // The lane's next flow takes it over.
+		h.countCredit(now, in, 0)
+		h.closeLane(&in.flow)
+	}
+}
+
+func (h *Host) reviewInboundLane(now coflow.Time, in *Inbound) {
+	if h.reviewStanding(now, &in.flow) && in.linked() {
+		h.relayCredit(now, in, wire.Ack, wire.Recall)
+	}
+}

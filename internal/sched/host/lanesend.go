@@ -1,0 +1,213 @@
+package host
+
+import (
+	"fmt"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
+)
+
+// This file is to a lane what ask.go is to a stream.
+
+// SendOn gives a flow that has just been opened its lane. The shell then calls LookOut and FinishLane instead of Supply.
+func (h *Host) SendOn(out *Outbound, l lane.Lane) { h.openLane(&out.flow, l) }
+
+// LookOut must follow any change to an outbound flow's lane, before the next step.
+func (h *Host) LookOut(now coflow.Time, out *Outbound) {
+	if !out.usesLane() {
+		return
+	}
+	l := out.lane
+	wasAwaiting, hadCredit := out.awaiting(), out.credit > 0
+	was := h.look(now, &out.flow)
+	if l.Own > was.Own {
+		out.coflow.addService(coflow.Egress, l.Own-was.Own)
+	}
+	credited := l.Limits[lane.Credit] > was.Limits[lane.Credit]
+	if credited {
+		out.askState = out.askState.credited()
+	}
+	if credited || !wasAwaiting {
+		out.askedAt = now
+	}
+	if out.asked() == out.offset {
+		out.askState = trying
+	}
+	if !hadCredit || l.Limits[lane.Send] > was.Limits[lane.Send] {
+		out.creditAt = now
+	}
+	l.isStuck = l.isStuck && l.Moved == was.Moved && l.Limits == was.Limits && out.credit > 0
+	h.countUnsent(l, out.usable(lane.Send))
+	if !l.InBand && l.mustRelay(lane.Ask) {
+		h.scheduleRelay(out)
+	}
+	h.refreshOutbound(now, out)
+	span := flowWindow
+	if l.terms.Urgent {
+		span = sendWindow
+	}
+	out.publishTerms(max(h.spanOfFlow(out, span+out.RTT()), 2*l.Segment))
+}
+
+func (h *Host) countUnsent(l *laneEnd, n coflow.Bytes) {
+	h.lanes.unsent -= l.unsent
+	h.lanes.stuck -= l.stuck
+	l.unsent, l.stuck = n, 0
+	if l.isStuck {
+		l.unsent, l.stuck = 0, n
+	}
+	h.lanes.unsent += l.unsent
+	h.lanes.stuck += l.stuck
+}
+
+// isStuck reports whether the flow's lane waits for its own TCP, and so needs nothing of its port.
+func (out *Outbound) isStuck() bool { return out.lane != nil && out.lane.isStuck }
+
+// hasUngrantedCredit reports whether the flow waits for its egress port.
+func (out *Outbound) hasUngrantedCredit() bool {
+	if l := out.lane; l != nil {
+		return out.credit > l.unsent+l.stuck
+	}
+	return out.credit > 0 && out.ready > out.offset
+}
+
+func (h *Host) askOnLane(now coflow.Time, out *Outbound, want coflow.Bytes) {
+	l := out.lane
+	l.Raise(lane.Ask, l.Limits[lane.Ask], max(out.usefulLimit(want), l.Limits[lane.Ask]))
+	h.LookOut(now, out)
+}
+
+func (h *Host) sendOnLane(now coflow.Time, out *Outbound) (opens coflow.Time) {
+	opens = h.grantLane(now, &out.flow, out.lane.Limits[lane.Credit])
+	if opens <= now {
+		h.LookOut(now, out)
+	}
+	return opens
+}
+
+// returnLaneCredit is returnCredit for a lane. It also takes back the grants that TCP has not used, as after a loss, or
+// they would all leave together when the path heals. Such a lane keeps a segment, by which it shows when it can go on.
+func (h *Host) returnLaneCredit(now coflow.Time, out *Outbound) {
+	l := out.lane
+	stuck := l.unsent > 0
+	kept := max(l.Limits[lane.Send], out.offset)
+	switch {
+	case stuck:
+		kept = out.offset + out.least()
+	case out.gated.Probed() || now-out.movedAt >= probeAllAfter:
+		kept = out.offset + out.least()
+		h.gates[coflow.Egress].ProbeFor(now, &out.gated, out.Peer, out.least())
+	}
+	h.returnBeyond(now, out, kept)
+	out.creditAt = now
+	l.isStuck = stuck
+	h.LookOut(now, out)
+}
+
+// returnBeyond gives up a lane's asks, credit and grants beyond an offset.
+func (h *Host) returnBeyond(now coflow.Time, out *Outbound, kept coflow.Bytes) {
+	l := out.lane
+	if max(l.Limits[lane.Ask], l.Limits[lane.Credit], l.Limits[lane.Send]) <= kept {
+		return
+	}
+	if n := l.Return(kept); n > 0 {
+		h.gates[coflow.Egress].Refund(&out.gated, n)
+	}
+	if !l.InBand {
+		h.scheduleRelay(out)
+	}
+	out.askState = trying
+	h.LookOut(now, out)
+}
+
+func (h *Host) scheduleRelay(out *Outbound) {
+	out.lane.relayDue = true
+	h.scheduleAsk(out)
+}
+
+// describeLane completes a sender's message.
+func (out *Outbound) describeLane(m *wire.Message) {
+	l := out.lane
+	if !l.over {
+		m.Offset, m.Ready, m.Want = l.Own, l.Own, l.Own
+		if l.relayDue && m.Kind != wire.Open {
+			m.Text = l.relay(lane.Ask)
+		}
+	}
+	l.announced = m.Offset
+}
+
+// resumeLane has the flow say again what its receiver may have missed.
+func (h *Host) resumeLane(now coflow.Time, out *Outbound, receiver uint64) {
+	l := out.lane
+	if l.receiver != 0 && l.receiver != receiver { // It would count the flow's bytes again.
+		h.failOutbound(now, out, fmt.Errorf("%w: its receiver has restarted", ErrAborted))
+		return
+	}
+	l.receiver = receiver
+	l.relayed = [2]coflow.Bytes{}
+	if l.announced > 0 || out.fin {
+		h.scheduleAsk(out)
+	}
+	h.LookOut(now, out)
+}
+
+// hearLaneReceiver takes a Credit or an Ack.
+func (h *Host) hearLaneReceiver(now coflow.Time, out *Outbound, m *wire.Message) {
+	if m.Flags&wire.Ping != 0 {
+		h.scheduleRelay(out)
+	}
+	if !out.usesLane() {
+		return
+	}
+	if m.Text != "" {
+		out.lane.Hear(m.Text)
+	}
+	h.LookOut(now, out)
+	if m.Flags&wire.Recall != 0 {
+		h.returnStanding(now, out)
+	}
+	if m.Flags&wire.Probe != 0 && out.hasUngrantedCredit() {
+		h.gates[coflow.Egress].ProbeFor(now, &out.gated, out.Peer, out.least())
+	}
+}
+
+// reviewOutboundLane announces the flow's bytes, and repeats the signal of a lane that stands still, which may have been lost.
+func (h *Host) reviewOutboundLane(now coflow.Time, out *Outbound) {
+	l := out.lane
+	if l.Own != l.announced {
+		h.scheduleAsk(out)
+	}
+	if out.backlogged && now-max(out.movedAt, out.backloggedAt) >= gate.ReviewPeriod/2 && l.mustRelay(lane.Ask) {
+		h.scheduleRelay(out)
+	}
+	if h.reviewStanding(now, &out.flow) {
+		h.returnStanding(now, out)
+	}
+}
+
+func (h *Host) returnStanding(now coflow.Time, out *Outbound) {
+	if l := out.lane; max(l.Limits[lane.Credit], l.Limits[lane.Send]) > out.ready {
+		h.returnBeyond(now, out, out.ready)
+	}
+}
+
+// FinishLane says that a flow has sent all its bytes, and how many those were.
+func (h *Host) FinishLane(now coflow.Time, out *Outbound, size coflow.Bytes) {
+	if out.usesLane() {
+		h.closeOutboundLane(now, out)
+		out.offset = size
+		out.dropCredit()
+		h.supply(now, out, size, true)
+	}
+}
+
+func (h *Host) closeOutboundLane(now coflow.Time, out *Outbound) {
+	if out.usesLane() {
+		h.LookOut(now, out)
+		h.countUnsent(out.lane, 0)
+		h.closeLane(&out.flow)
+	}
+}

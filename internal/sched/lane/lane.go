@@ -1,0 +1,128 @@
+// Package lane is the contract between a host's core and a kernel that holds programs' own connections.
+//
+// A lane is one direction of a connection. Its bytes take the same three steps as a stream's, and each step raises a limit:
+//
+//	Ask     the sender commits its port, and asks for credit up to an offset
+//	Credit  the receiver grants its ingress port
+//	Send    the sender grants its egress port, and TCP sends
+//
+// The two kernels tell each other of their limits in signals, which travel inside the connection. Where those do not get
+// through, the cores relay them.
+//
+// Either the kernel or the core can raise a limit. After each step, the core lends the kernel a Budget for each stage.
+// Whenever a packet of a lane passes, the kernel raises the lane's limits if the lane outranks all that waits in the core
+// and the budget has room. So no process has to wake. Otherwise the lane waits at the gate, like any other flow. The core
+// alone knows what a rank means.
+//
+// The reasons are in journal/decisions/in-band.md.
+package lane
+
+import (
+	"math"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
+)
+
+// A Stage is one of a lane's three limits.
+type Stage uint8
+
+// The stages.
+const (
+	Ask Stage = iota
+	Credit
+	Send
+	Stages
+)
+
+// Granting is the stage that grants a port.
+func Granting(side coflow.Side) Stage {
+	if side == coflow.Ingress {
+		return Credit
+	}
+	return Send
+}
+
+// A State is what one host knows of a lane. Its offsets count from where the lane stood when the flow got it.
+type State struct {
+	Moved  coflow.Bytes         // The bytes up to here have passed this host's port.
+	Ready  coflow.Bytes         // The sender's TCP could send up to here.
+	Limits [Stages]coflow.Bytes // One may lie below Moved. A receiver does not know Send.
+	// TCP sends nothing but its last bytes through a window that is smaller than Segment.
+	Segment coflow.Bytes
+	// Own is how many of the flow's bytes its sender has sent. A lane also carries those of the flows before and after it.
+	Own coflow.Bytes
+	// Since the last look, the kernel has Spent so much of this port's budget, and the sender has Returned so much credit.
+	Spent, Returned coflow.Bytes
+	Busiest         coflow.Bytes // from the other host's Terms
+	InBand          bool         // signals get through
+}
+
+// A Rank is a policy.Rank without the turn within a coflow.
+type Rank struct {
+	Level policy.Level
+	Order uint64
+}
+
+// Last comes after the rank of any flow.
+var Last = Rank{Level: math.MaxUint8}
+
+// Terms tell the kernel what it may do for a lane. With the zero value it does nothing.
+type Terms struct {
+	Rank   Rank
+	Urgent bool
+	Window coflow.Bytes // A sender asks for no more than this beyond what has moved.
+	// Standing is how far grants may reach beyond Ready, so that the program's next write leaves at once.
+	Standing coflow.Bytes
+	Busiest  coflow.Bytes // as in wire.Message
+}
+
+// A Lane is one host's end. Its methods must not call the core.
+type Lane interface {
+	Look() State
+	// Raise moves a limit, unless the kernel has moved it since the look that showed from.
+	Raise(s Stage, from, to coflow.Bytes) bool
+	// Return lowers a sender's three limits to an offset, and reports how much that has taken off Send. Any credit that is
+	// on its way becomes void.
+	Return(to coflow.Bytes) coflow.Bytes
+	SetTerms(Terms)
+	// Signal returns what the kernel would tell the other end now, and Hear takes that there.
+	Signal() string
+	Hear(signal string)
+}
+
+// A Bucket is a port's token bucket. An array is by urgency, with the urgent flows' value second.
+type Bucket struct {
+	Rate   coflow.Rate
+	FreeAt [2]coflow.Time // By then the port has carried all grants, and the urgent ones.
+	Depth  time.Duration  // So much idle time is made up for.
+	// An urgent flow may run Lead ahead of the urgent grants, and Stretch further ahead of the others.
+	Lead, Stretch time.Duration
+}
+
+// Unlimited is an amount that no kernel can spend.
+const Unlimited coflow.Bytes = 1 << 60
+
+// A Budget is what the kernel may do at one stage until the core's next step. Arrays are as in Bucket.
+type Budget struct {
+	// A lane must outrank Bar, which is the rank of the first flow that waits. It may equal that if it is First, or after Due.
+	Bar   Rank
+	First Lane
+	Due   coflow.Time
+
+	Frame  [2]coflow.Bytes // A grant may overdraw the bucket and Window by this, or by a segment.
+	Room   [2]coflow.Bytes // So much may be granted in all,
+	Window [2]coflow.Bytes // and so much more than passes meanwhile.
+	Bucket                 // Asks need no tokens.
+}
+
+// A Kernel spends budgets. Its methods must not call the core.
+type Kernel interface {
+	// Taken returns by how much the kernel has moved a port's FreeAt since the last call.
+	Taken(coflow.Side) [2]time.Duration
+	// Withdraw takes n bytes out of a port's Room. It returns how much the kernel may have spent that no look has shown.
+	Withdraw(side coflow.Side, n coflow.Bytes) (unseen coflow.Bytes)
+	// Lend replaces the budgets, which are void from some time on.
+	Lend(now, until coflow.Time, budgets *[Stages]Budget)
+}
