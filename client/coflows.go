@@ -48,12 +48,12 @@ type Coflow struct {
 	Flows     uint64 `json:"flows"`           // how many the seal names
 	Tunnels   bool   `json:"tunnels"`         // the seal also takes in every tunnel
 	Width     int    `json:"width"`           // how many hosts the job stated
-	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint, or in all once complete
+	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint; it never falls
 	Inherited int64  `json:"inherited_bytes"` // see Registration.Continues
 
 	// AcceptBroken says that the seal has that word, so its job takes Unverified for a success.
 	AcceptBroken bool `json:"accept_broken,omitempty"`
-	// ServiceIsLowerBound says that Service may lack bytes which only an unheard host knows of.
+	// ServiceIsLowerBound is set until about a second after the end, and for good if a fault may have cost Service some bytes.
 	ServiceIsLowerBound bool `json:"service_is_lower_bound,omitempty"`
 
 	// Provisional says that the registration is not yet durable; see Registration.Provisional and Durable.

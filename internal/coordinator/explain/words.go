@@ -25,10 +25,14 @@ func (e *Evidence) queued() string {
 func (e *Evidence) ended() string {
 	c := e.Coflow
 	took := (c.EndedAt - c.RegisteredAt).Round(time.Millisecond)
-	if c.State != coflow.Complete {
-		return fmt.Sprintf("It ended as %v after %v, having delivered %s: %s.", c.State, took, c.Service.Rounded(), c.Reason)
+	delivered := c.Service.Rounded()
+	if c.LowerBound {
+		delivered = "at least " + delivered
 	}
-	text := fmt.Sprintf("It is complete: %s in %v.", c.Service.Rounded(), took)
+	if c.State != coflow.Complete {
+		return fmt.Sprintf("It ended as %v after %v, having delivered %s: %s.", c.State, took, delivered, c.Reason)
+	}
+	text := fmt.Sprintf("It is complete: %s in %v.", delivered, took)
 	if waited := (c.AdmittedAt - c.RegisteredAt).Round(time.Millisecond); waited > 0 {
 		text += fmt.Sprintf(" Of that, it waited %v to be admitted.", waited)
 	}

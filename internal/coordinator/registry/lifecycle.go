@@ -24,18 +24,19 @@ const (
 // A Coflow is the part of a coflow's record that callers may see. Its times come from the commands, and are zero until
 // the event has happened.
 type Coflow struct {
-	ID        coflow.ID
-	Tenant    coflow.Tenant
-	Name      string
-	State     coflow.State
-	Reason    string       // why it was cancelled or failed
-	Width     uint32       // how many hosts the job stated
-	Inherited coflow.Bytes // busiest-port service taken over from an earlier coflow
-	Service   coflow.Bytes // the delivered bytes, as of the last checkpoint or the ending. It never falls.
-	Busiest   coflow.Bytes // the most through one port, once ended
-	Sealed    bool
-	Tunnels   bool   // The seal includes the coflow's tunnels, which Flows does not count.
-	Flows     uint64 // how many the seal names
+	ID         coflow.ID
+	Tenant     coflow.Tenant
+	Name       string
+	State      coflow.State
+	Reason     string       // why it was cancelled or failed
+	Width      uint32       // how many hosts the job stated
+	Inherited  coflow.Bytes // busiest-port service taken over from an earlier coflow
+	Service    coflow.Bytes // the delivered bytes, as of the last checkpoint or the ending. It never falls.
+	Busiest    coflow.Bytes // the most through one port, once ended
+	LowerBound bool         // The coflow has ended, and Service is not known to be exact.
+	Sealed     bool
+	Tunnels    bool   // The seal includes the coflow's tunnels, which Flows does not count.
+	Flows      uint64 // how many the seal names
 
 	RegisteredAt, AdmittedAt, EndedAt coflow.Time
 }
@@ -43,11 +44,15 @@ type Coflow struct {
 // Provisional reports whether c's registration has yet to be committed. The registry itself holds no such coflow.
 func (c Coflow) Provisional() bool { return c.RegisteredAt == coflow.Never }
 
-// A record is all that is kept of a coflow. Once it has ended it never changes, so snapshots share it.
+// ServiceIsLowerBound reports whether more than Service may have been delivered.
+func (c Coflow) ServiceIsLowerBound() bool { return c.State == coflow.Active || c.LowerBound }
+
+// A record is all that is kept of a coflow. Once it has ended it is replaced and never changed, so snapshots share it.
 type record struct {
 	Coflow
 	digest       uint64     // of the seal. It tells a retry from a different seal after the seal itself has been dropped.
 	highestEnded coflow.ID  // the highest ID among this coflow and those of its tenant that ended before it
+	endNumber    int        // how many of its tenant's coflows this registry has kept that ended before it
 	live         *liveState // nil once ended
 
 	// entrances are the sorted hosts at which the coflow's registrations may open tunnels. The seal fixes them. They outlast
@@ -244,6 +249,7 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	r.countLists(c, -1)
 	if c.State == coflow.Active {
 		r.countActive(a, c, -1)
+		c.LowerBound = true
 	} else {
 		r.dequeue(a, c)
 	}
@@ -283,12 +289,26 @@ type Checkpoint []plan.Progress
 
 func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 	for _, p := range saved {
-		if c := r.coflows[p.Coflow]; c != nil && c.State == coflow.Active {
+		switch c := r.coflows[p.Coflow]; {
+		case c == nil:
+		case c.State == coflow.Active:
 			c.live.progress.Merge(p)
 			c.Service = c.live.progress.Service()
+		case c.LowerBound && (p.Exact || p.Service() > c.Service):
+			r.raiseFinalCount(*c, p)
 		}
 	}
 	return Coflow{}, nil
+}
+
+// raiseFinalCount puts a changed copy of an ended coflow's record in its place.
+func (r *Registry) raiseFinalCount(c record, p plan.Progress) {
+	c.Service = max(c.Service, p.Service())
+	c.LowerBound = !p.Exact
+	a := r.tenants[c.Tenant]
+	a.ended[c.endNumber-a.ended[0].endNumber] = &c
+	a.named[c.Name] = &c
+	r.coflows[c.ID] = &c
 }
 
 func (l *liveState) copyProgress(id coflow.ID) plan.Progress {

@@ -172,7 +172,7 @@ func checkProgress(t *rapid.T, r *Registry, seen map[coflow.ID]Coflow) {
 		switch {
 		case err != nil:
 			is.State = r.StateOf(id)
-		case is.State < was.State || was.State.Ended() && is != was || is.Service < was.Service || was.Sealed && is.Flows != was.Flows:
+		case is.State < was.State || was.State.Ended() && is != withLateCount(was, is) || is.Service < was.Service || was.Sealed && is.Flows != was.Flows:
 			t.Fatalf("%+v became %+v", was, is)
 		case is.State == coflow.Complete && !is.Sealed, is.State > coflow.Complete && is.Reason == "":
 			t.Fatalf("it ended as %+v", is)
@@ -193,4 +193,12 @@ func checkPlanner(t *rapid.T, r *Registry, m *mirror) {
 		!slices.Equal(sealed, slices.Sorted(maps.Keys(m.sealed))) || !reflect.DeepEqual(m.cluster, r.setup.cluster()) {
 		t.Fatalf("with %v active and %v sealed, the observer has %+v", active, sealed, m)
 	}
+}
+
+// withLateCount is all that an ended coflow may become: only a count that is a lower bound may change.
+func withLateCount(was, is Coflow) Coflow {
+	if was.LowerBound {
+		was.Service, was.LowerBound = is.Service, is.LowerBound
+	}
+	return was
 }

@@ -82,7 +82,9 @@ type tenantState struct {
 func (a *tenantState) keepEnded(c *record) {
 	c.highestEnded = c.ID
 	if len(a.ended) > 0 {
-		c.highestEnded = max(c.ID, a.ended[len(a.ended)-1].highestEnded)
+		last := a.ended[len(a.ended)-1]
+		c.highestEnded = max(c.ID, last.highestEnded)
+		c.endNumber = last.endNumber + 1
 	}
 	a.ended = append(a.ended, c)
 	a.endedEntrances += len(c.entrances)

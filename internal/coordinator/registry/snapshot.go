@@ -190,7 +190,7 @@ func encodeRecord(r *record) *storev1.Coflow {
 		Id: uint64(r.ID), Tenant: uint32(r.Tenant), Name: r.Name, State: uint32(r.State), Reason: r.Reason, Width: r.Width,
 		Inherited: int64(r.Inherited), Service: int64(r.Service), Busiest: int64(r.Busiest), Sealed: r.Sealed, Tunnels: r.Tunnels, Flows: r.Flows,
 		RegisteredAt: int64(r.RegisteredAt), AdmittedAt: int64(r.AdmittedAt), EndedAt: int64(r.EndedAt), SealDigest: r.digest,
-		Entrances: convert[uint32](r.entrances),
+		Entrances: convert[uint32](r.entrances), LowerBound: r.LowerBound,
 	}
 	if l := r.live; l != nil {
 		out.Unfinished = &storev1.Unfinished{
@@ -207,6 +207,7 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 		Reason: in.Reason, Width: in.Width, Sealed: in.Sealed, Tunnels: in.Tunnels, Flows: in.Flows,
 		Inherited: coflow.Bytes(in.Inherited), Service: coflow.Bytes(in.Service), Busiest: coflow.Bytes(in.Busiest),
 		RegisteredAt: coflow.Time(in.RegisteredAt), AdmittedAt: coflow.Time(in.AdmittedAt), EndedAt: coflow.Time(in.EndedAt),
+		LowerBound: in.LowerBound,
 	}}
 	if u := in.Unfinished; u != nil {
 		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}

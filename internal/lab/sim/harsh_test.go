@@ -94,9 +94,7 @@ func TestHarshRunsWithExtras(t *testing.T) {
 }
 
 func TestATicketThatIsRedeemedLateHasItsCountAtOnce(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C135", Symptom: "was shown with 0 bytes of service", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	playHarsh(t, 443)
 }
 

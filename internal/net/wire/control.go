@@ -29,6 +29,8 @@ type Report struct {
 	Unsearched Fence
 	// MoreAcks lists the tenants of which some acknowledgements, marks or rows have had to wait for a later report.
 	MoreAcks []coflow.Tenant
+	// Uncounted lists ended coflows whose bytes still moved here when the host stopped counting them.
+	Uncounted []coflow.ID
 
 	Coflows []HostCoflow
 	Acks    []Acked       // Any that do not fit follow in the next reports, even after a full one.

@@ -17,6 +17,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
 	r.Behind, r.Spared, r.MoreAcks = nil, nil, nil // Each report may keep its own, which are nearly always empty.
+	r.Uncounted = nil
 	return decode(src, r, (*Report).walk)
 }
 
@@ -49,6 +50,7 @@ func (r *Report) walk(f *fields) {
 	boolean(f, 50, &r.Prompt)
 	list(f, 52, &r.MoreAcks, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 	boolean(f, 60, &r.Crowded)
+	list(f, 61, &r.Uncounted, func(id *coflow.ID, f *fields) { integer(f, 1, id) })
 }
 
 func (t *TenantRecords) walk(f *fields) {

@@ -51,7 +51,7 @@ func TestTheCoflowCommands(t *testing.T) {
 		{admin, "cancel b --tenant ads --reason maintenance", exitOK, "is cancelled: maintenance."},
 		{tenant, "wait b", exitFailed, "maintenance"},
 		{tenant, "seal a --flows 0", exitOK, "Coflow #1"},
-		{tenant, "wait #1", exitOK, "is complete: 0 B in"},
+		{tenant, "wait #1", exitOK, "is complete: at least 0 B in"},
 		{tenant, "show c", exitOK, "queued for"},
 		{tenant, "show 99", exitUsage, "no coflow 99"},
 		{c.TenantToken("search"), "show a", exitUsage, "no coflow named"},

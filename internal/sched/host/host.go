@@ -209,6 +209,7 @@ func (h *Host) review(now coflow.Time) {
 	h.reviewReceiver(now)
 	h.reviewFormerRetries(now)
 	h.forgetOldMarks()
+	h.dropFinalCounts(now)
 	if h.terms.Rules.Promises() {
 		for _, c := range h.coflows {
 			h.probeIfStalled(now, c)

@@ -211,8 +211,7 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	}
 	for _, e := range l.Ended {
 		if c := h.coflowsByID[e.Coflow]; c != nil && !c.state.Ended() && e.State.Ended() {
-			h.dropAcks(c)
-			h.dropMarks(c)
+			wasOpen := c.open() > 0
 			c.dropTallies()
 			c.state = e.State
 			if c.state == coflow.Forgotten && c.outlived {
@@ -223,6 +222,7 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 			c.terms.Rates = [2]coflow.Rate{}
 			h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
 			h.closeEnded(now, c)
+			h.beginFinalCount(c, wasOpen)
 		}
 	}
 }

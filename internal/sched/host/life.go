@@ -33,6 +33,7 @@ func (h *Host) EnterLife(now coflow.Time, life coflow.Life) (forgot bool) {
 		}
 	}
 	h.coflows = nil
+	h.finalCounts = nil
 	clear(h.coflowsByID)
 	h.oldDeliveries = deliveries{}
 	h.closed = closedCoflows{}

@@ -31,14 +31,14 @@ const (
 
 // A marker is what a host keeps of marks, apart from each coflow's own.
 type marker struct {
-	untoldMarks      []*mark // those that have risen since they were last reported, the oldest first
-	unsavedMarks     []*mark
-	withOverdueMarks []*hostCoflow
-	marksOf          map[coflow.Tenant]int // how many each tenant's coflows keep
-	allMarks         int
-	answeredAt       coflow.Time // A leader has read all reports up to the one that was made then.
-	savesLateAt      coflow.Time // when a leader last said that it had not saved them all
-	sweptAt          coflow.Time // answeredAt, when marks were last forgotten
+	untoldMarks  []*mark // those that have risen since they were last reported, the oldest first
+	unsavedMarks []*mark
+	finalCounts  []finalCount
+	marksOf      map[coflow.Tenant]int // how many each tenant's coflows keep
+	allMarks     int
+	answeredAt   coflow.Time // A leader has read all reports up to the one that was made then.
+	savesLateAt  coflow.Time // when a leader last said that it had not saved them all
+	sweptAt      coflow.Time // answeredAt, when marks were last forgotten
 	summer
 }
 
@@ -46,7 +46,7 @@ type marker struct {
 type coflowMarks struct {
 	byKey   map[coflow.FlowKey]*mark
 	all     []*mark       // the same and some forgotten ones, since a map's order would make runs differ
-	overdue bool          // Some have not fitted the last report, or their tenant's rate.
+	inPlace bool          // Some are of connections in place.
 	issued  coflow.FlowID // how many numbers NewMark has given out
 	entered coflow.Bytes  // what the tunnels that enter at this agent have carried, both ways
 	coflowSums
@@ -194,11 +194,11 @@ func markNumber(a, b uint64) coflow.FlowID {
 }
 
 // hurryMark puts an ended flow's mark into the report that tells of the end, which may complete the coflow.
-// A sum can go on standing in for the mark of a tunnel that has ended well.
+// A sum can go on standing in for the mark of a tunnel that has ended well, and for all that end with their coflow.
 func (f *flow) hurryMark(err error) {
 	if f.mark != nil && f.mark.due != told {
 		f.mark.due = withNextReport
-		f.mark.pressing = f.mark.pressing || f.shared == 0 || f.Metered || err != nil
+		f.mark.pressing = f.mark.pressing || (f.shared == 0 || f.Metered || err != nil) && !f.coflow.state.Ended()
 	}
 }
 
@@ -225,6 +225,7 @@ func (h *Host) HasRoomForMarks(tenant coflow.Tenant) bool {
 func (h *Host) MarkSent(now coflow.Time, t coflow.Ticket, number coflow.FlowID, to coflow.Host, bytes coflow.Bytes, final bool) {
 	if c := h.coflowFor(now, t); c.isCounted() && number >= coflow.FirstTunnelFlow {
 		m := h.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: number})
+		c.marks.inPlace = true
 		h.mayWait(m, to, coflow.Egress)
 		h.mergeMark(m, wire.Mark{Bytes: bytes, Sink: wire.HostSink(to), Final: final})
 	}
@@ -233,6 +234,7 @@ func (h *Host) MarkSent(now coflow.Time, t coflow.Ticket, number coflow.FlowID, 
 // MarkArrived says that so many bytes of a connection in place have arrived, of which the last n have never been named before.
 func (h *Host) MarkArrived(in *Inbound, number coflow.FlowID, bytes, n coflow.Bytes) {
 	if c := in.coflow; c.isCounted() && number >= coflow.FirstTunnelFlow {
+		c.marks.inPlace = true
 		c.marks.ofHost.bytes += n
 		in.mark = h.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: number})
 		h.mayWait(in.mark, in.Peer, coflow.Ingress)
@@ -358,11 +360,6 @@ func (h *Host) takeMarks(now coflow.Time, full, counts bool) (marks []wire.Mark,
 			}
 		}
 	}
-	for _, c := range h.withOverdueMarks {
-		c.marks.overdue = false
-		h.markChanged(c)
-	}
-	h.withOverdueMarks = nil
 	crowded := h.isCrowded()
 	h.untoldMarks = slices.DeleteFunc(h.untoldMarks, func(m *mark) bool {
 		if m.forgotten {
@@ -389,17 +386,13 @@ func (h *Host) takeMarks(now coflow.Time, full, counts bool) (marks []wire.Mark,
 	return marks, more
 }
 
-// postponeMark keeps a mark for the next report that has room. Until then its sum is told, and its coflow does not complete.
+// postponeMark keeps a mark for the next report that has room. Until then its sum is told.
 func (h *Host) postponeMark(m *mark) {
 	m.due = withNextReport
 	m.pressing = true
 	m.needSum()
-	if c := m.coflow; !c.marks.overdue {
-		h.ackPace.noteWaiting(m.tenant)
-		c.marks.overdue = true
-		h.withOverdueMarks = append(h.withOverdueMarks, c)
-		h.markChanged(c)
-	}
+	h.ackPace.noteWaiting(m.tenant)
+	h.markChanged(m.coflow)
 }
 
 // Telling the next agent.
@@ -431,7 +424,7 @@ func (h *Host) SaveMarks(marks []SavedMark) []SavedMark {
 func (h *Host) AllMarks() (marks []SavedMark) {
 	for _, c := range h.coflows {
 		for _, m := range c.marks.all {
-			if !m.forgotten {
+			if !m.forgotten && c.isCounted() {
 				marks = append(marks, SavedMark{h.life, m.tenant, m.Mark})
 			}
 		}

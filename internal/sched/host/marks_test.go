@@ -304,7 +304,7 @@ func TestMarksAreBoundedForEachTenantUntilALeaderHasSavedThem(t *testing.T) {
 	}
 }
 
-func TestABacklogOfMarksIsSpreadOverReportsAndHoldsItsCoflow(t *testing.T) {
+func TestABacklogOfMarksIsSpreadOverReportsThatSaySo(t *testing.T) {
 	const marks = 2*marksPerReport + 1
 	s := newTestNet(t, 1)
 	h := s.hosts[0]
@@ -315,14 +315,11 @@ func TestABacklogOfMarksIsSpreadOverReportsAndHoldsItsCoflow(t *testing.T) {
 		h.reports = nil
 		h.LeaderChanged(s.now)
 		s.run(Heartbeat)
-		told, held := 0, false
+		told := 0
 		for _, r := range h.reports {
 			told += len(r.Marks)
-			if len(r.Coflows) > 0 {
-				held = r.Coflows[0].Held
-			}
-			if len(r.Marks) > marksPerReport || held != (told < marks) {
-				t.Fatalf("one report has %d marks; after %d, held is %v", len(r.Marks), told, held)
+			if more := len(r.MoreAcks) > 0; len(r.Marks) > marksPerReport || more != (told < marks) {
+				t.Fatalf("one report has %d marks; after %d, more is %v", len(r.Marks), told, more)
 			}
 		}
 		if told != marks {

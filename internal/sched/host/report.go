@@ -157,5 +157,6 @@ func (h *Host) report(now coflow.Time) {
 		h.holdUntil = max(now+reportGap, h.pace.Urgent(now))
 		h.reportBy(now)
 	}
+	h.tellFinalCounts(r)
 	h.shell.Report(r)
 }

@@ -31,8 +31,7 @@ func TestASenderReportsADeliveryWithItsNextReport(t *testing.T) {
 		if !slices.Equal(receiver.acks(), want) || sender.acknowledged() {
 			t.Fatalf("the receiver has said %v and the sender %v", receiver.acks(), sender.acks())
 		}
-		if ends {
-			want = nil
+		if ends { // The final count may still lack the size.
 			sender.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: coflow.Complete}} })
 		}
 		s.run(Heartbeat)

@@ -38,7 +38,9 @@ func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 	h.changed = slices.DeleteFunc(h.changed, func(c *hostCoflow) bool {
 		eventful--
 		switch tenant := c.ticket.Tenant; {
-		case c.state.Ended() || c.id.Standing():
+		case c.id.Standing():
+		case c.state.Ended():
+			r.Marks = h.appendSums(r.Marks, c, r.Full, true)
 		case paced && !h.ackPace.allowsRows(tenant):
 			if safe := c.told.held || c.told.open && !c.isHeld(); !safe {
 				c.tellRow(now, r, true)
@@ -60,7 +62,7 @@ func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 }
 
 // isHeld reports whether the coflow must not complete, even if it has no flow here.
-func (c *hostCoflow) isHeld() bool { return c.holds > 0 || c.tallies.queued > 0 || c.marks.overdue }
+func (c *hostCoflow) isHeld() bool { return c.holds > 0 || c.tallies.queued > 0 }
 
 func (c *hostCoflow) tellRow(now coflow.Time, r *wire.Report, held bool) {
 	row := wire.HostCoflow{

@@ -69,10 +69,14 @@ func (c *crowd) open(firstFlow coflow.FlowID) {
 	}
 }
 
-func (c *crowd) failOver() {
-	c.leader = plan.New(c.now, plan.Config{})
+func (c *crowd) elect() {
+	c.leader = plan.New(c.now, plan.Config{Term: 3})
 	c.leader.Configure(c.now, plan.Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: port, 1: port}})
-	c.leader.Admit(c.now, plan.Admission{Ticket: ticket, Progress: c.saved})
+}
+
+func (c *crowd) failOver() {
+	c.elect()
+	c.leader.Admit(c.now, plan.Admission{Ticket: ticket, Progress: c.saved, Inherited: true})
 	for _, a := range c.hosts {
 		a.LeaderChanged(c.now)
 	}
@@ -379,7 +383,7 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 				t.Errorf("%d marks of another tenant were told", n)
 			}
 			last := receiver.reports[len(receiver.reports)-1]
-			if !slices.Equal(last.MoreAcks, []coflow.Tenant{ticket.Tenant}) || !receiver.coflowsByID[ticket.Coflow].marks.overdue {
+			if !slices.Equal(last.MoreAcks, []coflow.Tenant{ticket.Tenant}) {
 				t.Errorf("the leader was told that the tenants %v have more", last.MoreAcks)
 			}
 
@@ -387,7 +391,7 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 			c.run(Heartbeat)
 			_, highest, _ := toldOf(receiver, ticket.Coflow)
 			maps.DeleteFunc(highest, func(_ coflow.FlowID, n coflow.Bytes) bool { return n != rounds })
-			if len(highest) != flows || receiver.coflowsByID[ticket.Coflow].marks.overdue {
+			if len(highest) != flows || len(receiver.reports[len(receiver.reports)-1].MoreAcks) > 0 {
 				t.Errorf("at a higher rate, %d of the last marks were told", len(highest))
 			}
 		})
@@ -399,40 +403,6 @@ func (c *crowd) leaseAsAmongThousands() {
 	for _, a := range c.hosts {
 		a.lease(func(l *wire.Lease) { l.MarkBudget, l.AckRate = 65, 500 })
 	}
-}
-
-// Only the sender knows how far the aborted attempts had come, and their marks wait for its rate.
-func TestAFinalCountHasTheMarksThatWaitedForTheirRate(t *testing.T) {
-	const batches = 50
-	c := &crowd{testNet: newTestNet(t, 2)}
-	c.failOver()
-	c.leaseAsAmongThousands()
-	for batch := range coflow.FlowID(batches) {
-		c.open((1 + batch) * crowdFlows)
-		c.write()
-	}
-	c.replaceReceiver()
-	c.leaseAsAmongThousands()
-	c.open(0)
-	c.write()
-	c.finish(c.flows)
-	c.leader.Seal(c.now, ticket.Coflow, coflow.Seal{Flows: coflow.FirstFlows(crowdFlows)})
-	for range 50 {
-		c.run(100 * ms)
-		c.leaseAsAmongThousands()
-		for _, a := range c.hosts {
-			c.leader.Hear(c.now, a.reports...)
-			a.reports = nil
-		}
-		c.leader.Plan(c.now, func(*wire.Lease) {})
-		if ends := c.leader.Endings(); len(ends) > 0 {
-			if want := coflow.Bytes((1 + batches) * crowdFlows * crowdBytes); ends[0].State != coflow.Complete || ends[0].Service != want {
-				t.Errorf("it is %v with a count of %d, want %d", ends[0].State, ends[0].Service, want)
-			}
-			return
-		}
-	}
-	t.Error("it has not ended")
 }
 
 // Each coflow has one flow, which moves a byte in each heartbeat.
@@ -467,38 +437,4 @@ func TestATenantsCoflowsKeepToARate(t *testing.T) {
 	if rows > int(marksAndAcks) {
 		t.Errorf("one host has told %d rows of one tenant in %v", rows, rounds*Heartbeat)
 	}
-}
-
-// The same, with no rate: the sender has more such marks than a report has room for.
-func TestAFinalCountHasTheMarksThatDidNotFitAReport(t *testing.T) {
-	testenv.Long(t)
-	const batches = marksPerReport/crowdFlows + 10
-	c := &crowd{testNet: newTestNet(t, 2)}
-	c.failOver()
-	for batch := range coflow.FlowID(batches) {
-		c.open((1 + batch) * crowdFlows)
-		c.write()
-	}
-	c.replaceReceiver()
-	c.open(0)
-	c.write()
-	c.finish(c.flows)
-	c.hosts[0].reports, c.hosts[1].reports = nil, nil
-	c.failOver()
-	c.leader.Seal(c.now, ticket.Coflow, coflow.Seal{Flows: coflow.FirstFlows(crowdFlows)})
-	for range 3000 {
-		c.run(ms)
-		for _, a := range c.hosts {
-			c.leader.Hear(c.now, a.reports...)
-			a.reports = nil
-		}
-		c.leader.Plan(c.now, func(*wire.Lease) {})
-		if ends := c.leader.Endings(); len(ends) > 0 {
-			if want := coflow.Bytes((1 + batches) * crowdFlows * crowdBytes); ends[0].State != coflow.Complete || ends[0].Service != want {
-				t.Errorf("it is %v with a count of %d, want %d", ends[0].State, ends[0].Service, want)
-			}
-			return
-		}
-	}
-	t.Error("it has not ended")
 }

@@ -23,6 +23,7 @@ type Progress struct {
 	FoldedBytes coflow.Bytes
 	Sinks       []SinkBytes  // After a Merge, they are sorted.
 	WithSums    coflow.Bytes // the attained service, if the sinks' sums have made it more than the marks come to
+	Exact       bool         // The coflow has ended, and its count lacks nothing. See finalcounts.go.
 	Busiest     coflow.Bytes // the most through one port
 	Counts      []Count      // sorted by host and then by incarnation
 	Acked       coflow.FlowSet
@@ -63,6 +64,7 @@ func uniteLike(like, set, more coflow.FlowSet) coflow.FlowSet {
 // Merge folds in a checkpoint. Order and repetition do not matter.
 func (p *Progress) Merge(more Progress) {
 	p.mergeMarks(more)
+	p.Exact = p.Exact || more.Exact
 	p.Busiest = max(p.Busiest, more.Busiest)
 	if len(more.Counts) > 0 { // The list is made anew, since snapshots share it.
 		all := slices.Concat(p.Counts, more.Counts)
@@ -146,6 +148,7 @@ func (p *Planner) checkpoint(shardsToSave int) []Progress {
 			saved[i] = unsaved[i].save()
 		}
 	})
+	saved = p.saveFinalCounts(saved)
 	slices.SortFunc(saved, func(a, b Progress) int { return cmp.Compare(a.Coflow, b.Coflow) })
 	return saved
 }

@@ -25,6 +25,8 @@ type coflowShard struct {
 	coflows map[coflow.ID]*activeCoflow
 	early   map[coflow.ID]*earlyReports
 
+	finalCounts finalCounts
+
 	// The next Plan deals with these coflows.
 	toScore, sealed, ended []*activeCoflow
 
@@ -118,6 +120,7 @@ func (s *coflowShard) queueUpdates(now coflow.Time) {
 		}
 	}
 	for _, c := range s.ended {
+		s.finalCounts.announce(now, c.ticket.Coflow)
 		for hc := range c.hosts.all {
 			u := c.addUpdate(hc)
 			u.ended = c.ended

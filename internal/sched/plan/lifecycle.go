@@ -102,6 +102,7 @@ func (p *Planner) Endings() (found []Ending) {
 // receiver has died or is cut off.
 func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 	if c.isDoomed() {
+		c.marks.lacking = true
 		return
 	}
 	isAwaitedRetry := ack.Attempt > 0 && (c.seal == nil || c.seal.Flows.Has(ack.Flow))
@@ -113,7 +114,7 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 		c.retries.noteReader(ack, c.shard.planner.hosts[ack.Receiver])
 	}
 	if ack.Stage == wire.Delivered {
-		c.markDelivery(ack)
+		c.applyMark(c.marks.sizeOf(ack))
 		c.countDelivery(now, ack)
 	}
 	if c.hasTooManyFlows() {

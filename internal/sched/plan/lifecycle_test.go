@@ -151,10 +151,6 @@ func TestACoflowWaitsForARetryOfAFlowThatWasDelivered(t *testing.T) {
 				l.pass(2 * ackGracePeriod)
 				l.want(coflow.Active, "")
 				l.report(2, ending)
-				if ending.Acks[0].Attempt == 2 { // The second attempt's count may yet come (C130).
-					l.want(coflow.Active, "")
-					l.beat(600*time.Millisecond, 2)
-				}
 				l.want(coflow.Complete, "")
 			}
 		})
@@ -295,29 +291,6 @@ func TestALaterAttemptWithTwoReceiversFailsItsCoflow(t *testing.T) {
 		l.report(2, attempt(0, attempts[1], wire.Delivered, 2))
 		l.want(coflow.Failed, "received by both")
 	}
-}
-
-// Neither host of the second attempt reaches the leader until after the seal.
-func TestAFinalCountHasARetryThatTheLeaderHadNotHeardOf(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A111", Symptom: "it completed with 100 bytes"}) {
-		return
-	}
-	l := newTerm(t, Progress{})
-	l.report(1, ack(0, 1))
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	l.beat(2*time.Second, 1)
-	retry := ack(0, 2)
-	retry.Acks[0].Attempt = 1
-	l.report(2, retry)
-	l.wantComplete(2 * flowSize)
-}
-
-func TestAnAttemptThatNeverMovedDelaysItsCoflowOnlyBriefly(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	l.report(2, attempt(0, 1, wire.Delivered, 2))
-	l.beat(600*time.Millisecond, 2)
-	l.want(coflow.Complete, "")
 }
 
 func TestAFlowThatIsDeliveredAgainCountsOnceTowardsTheLimit(t *testing.T) {

@@ -139,7 +139,8 @@ type marks struct {
 	open    map[markKey]openMark
 	unsaved []markKey
 	folded  coflow.FlowSet
-	folding int // how many of the open ones are of delivered flows, which the next checkpoint folds
+	folding int  // how many of the open ones are of delivered flows, which the next checkpoint folds
+	lacking bool // Some bytes may be in no mark that will ever be heard.
 
 	sinks        map[wire.Sink]*sink
 	unsavedSinks []*sink
@@ -310,7 +311,7 @@ func (m *marks) restore(saved Progress) {
 
 // applyMark takes in a mark from either end.
 func (c *activeCoflow) applyMark(mark wire.Mark) {
-	if c.isDoomed() || !c.marks.raise(mark) {
+	if !c.marks.raise(mark) {
 		return
 	}
 	c.unsaved = true
@@ -319,14 +320,13 @@ func (c *activeCoflow) applyMark(mark wire.Mark) {
 	}
 }
 
-// markDelivery takes an acknowledgement's size for a final mark. Without a size only marks can count the flow, however late
-// they come. A reader needs no receipt to claim a size of 0, so that leaves a mark that has risen as it is.
-func (c *activeCoflow) markDelivery(ack wire.Acked) {
-	switch {
-	case ack.Unproved:
-	case ack.Bytes > 0 || c.marks.open[markKey{flow: ack.Flow}].bytes == 0:
-		c.applyMark(wire.Mark{Flow: ack.Flow, Attempt: ack.Attempt, Bytes: ack.Bytes, Sink: wire.HostSink(ack.Receiver), Final: true})
+// sizeOf makes a final mark of a delivery's size, or else one that raises nothing. Without a size only marks can count the flow,
+// however late they come. A reader needs no receipt to claim a size of 0, so that leaves a mark that has risen as it is.
+func (m *marks) sizeOf(ack wire.Acked) wire.Mark {
+	if ack.Stage != wire.Delivered || ack.Unproved || ack.Bytes == 0 && m.open[markKey{flow: ack.Flow}].bytes > 0 {
+		return wire.Mark{}
 	}
+	return wire.Mark{Flow: ack.Flow, Attempt: ack.Attempt, Bytes: ack.Bytes, Sink: wire.HostSink(ack.Receiver), Final: true}
 }
 
 // marksPatience is over twice as long as the marks of a shuffle among 2,000 hosts take at their tenant's rate.

@@ -51,6 +51,7 @@ type Planner struct {
 
 	polledAt           coflow.Time // A seal waits for a report that every host has made at or after this time.
 	highestID          coflow.ID   // of all that have been admitted
+	plannedAt          coflow.Time
 	nextHousekeeping   coflow.Time
 	nextRates          coflow.Time
 	nextMissing        coflow.Time
@@ -201,6 +202,7 @@ func (p *Planner) End(id coflow.ID, state coflow.State) {
 	c.shard.ended = append(c.shard.ended, c)
 	delete(c.shard.coflows, id)
 	c.shard.rememberEnd(id, state)
+	c.shard.finalCounts.add(c)
 	if state != coflow.Complete {
 		p.closures.note(c.ticket)
 	}
@@ -209,6 +211,7 @@ func (p *Planner) End(id coflow.ID, state coflow.State) {
 // Plan brings the order of coflows up to date, and emits the leases that are due.
 // A lease is valid only during its call of emit. Calls for different hosts may overlap if Config has a Spread.
 func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
+	p.plannedAt = now
 	if now >= p.nextHousekeeping {
 		p.keepHouse(now)
 	}

@@ -38,6 +38,7 @@ func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
 		s := p.hostShardOf(r.Host)
 		s.reports = append(s.reports, r)
 		rows += Rows(r)
+		p.noteUncounted(r.Uncounted)
 	}
 	p.runShards(rows/dispatchesPerRow, func(shard int) {
 		s := p.hostShards[shard]
@@ -139,7 +140,7 @@ func (s *coflowShard) applyRows(now coflow.Time, shard int) {
 			if c := coflows[i]; c != nil {
 				c.applyRow(now, &rows[i])
 			} else {
-				s.applyInactiveRow(&rows[i])
+				s.applyInactiveRow(now, &rows[i])
 			}
 		}
 	}
@@ -147,12 +148,13 @@ func (s *coflowShard) applyRows(now coflow.Time, shard int) {
 }
 
 // applyInactiveRow deals with a row about a coflow that has ended, or has not been admitted yet.
-func (s *coflowShard) applyInactiveRow(r *row) {
+func (s *coflowShard) applyInactiveRow(now coflow.Time, r *row) {
 	state := s.stateOf(r.reported.Coflow)
 	if !state.Ended() { // The coflow may have a provisional ticket, or a newer leader may have admitted it.
 		s.keepEarlyRow(*r)
 		return
 	}
+	s.finalCounts.announce(now, r.reported.Coflow)
 	u := s.addUpdate(r.host, r.hostID, r.reported.Coflow)
 	u.ended = state
 	if r.reported.Held || state != coflow.Complete {
@@ -166,6 +168,8 @@ func (s *coflowShard) applyMarks(shard int) {
 		for _, mark := range b.marks {
 			if c := s.coflows[mark.Coflow]; c != nil {
 				c.applyMark(mark)
+			} else if count := s.finalCounts.byID[mark.Coflow]; count != nil {
+				count.marks.raise(mark)
 			} else {
 				s.keepEarlyMark(mark)
 			}
@@ -198,6 +202,8 @@ func (s *coflowShard) applyAcks(now coflow.Time, shard int) {
 				}
 				if c := s.coflows[ack.Coflow]; c != nil {
 					c.acknowledge(now, ack)
+				} else if count := s.finalCounts.byID[ack.Coflow]; count != nil {
+					count.marks.raise(count.marks.sizeOf(ack))
 				} else {
 					s.keepEarlyAck(ack)
 				}

@@ -114,7 +114,8 @@ type Coflow struct {
 	Tunnels bool `protobuf:"varint,16,opt,name=tunnels,proto3" json:"tunnels,omitempty"`
 	// The seal has accept_broken, so its job takes the state unverified for a success.
 	AcceptBroken bool `protobuf:"varint,17,opt,name=accept_broken,json=acceptBroken,proto3" json:"accept_broken,omitempty"`
-	// More may have been delivered than service_bytes promises, since a host that would know has not been heard.
+	// More may have been delivered than service_bytes says. It is set from admission until about a second after the end,
+	// when every host has reported. It stays set if a fault may have cost the count some bytes.
 	ServiceIsLowerBound bool `protobuf:"varint,18,opt,name=service_is_lower_bound,json=serviceIsLowerBound,proto3" json:"service_is_lower_bound,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

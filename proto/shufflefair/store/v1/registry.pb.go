@@ -974,7 +974,9 @@ type Progress struct {
 	// The number, the folded bytes and the highest sum of each sink, in turn.
 	Sinks []uint64 `protobuf:"varint,34,rep,packed,name=sinks" json:"sinks,omitempty"`
 	// The attained service, if the sinks' sums have made it more than the marks come to.
-	WithSums      int64 `protobuf:"varint,35,opt,name=with_sums,json=withSums" json:"with_sums,omitempty"`
+	WithSums int64 `protobuf:"varint,35,opt,name=with_sums,json=withSums" json:"with_sums,omitempty"`
+	// The coflow has ended, and its count lacks nothing.
+	Exact         bool `protobuf:"varint,36,opt,name=exact" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1114,13 @@ func (x *Progress) GetWithSums() int64 {
 		return x.WithSums
 	}
 	return 0
+}
+
+func (x *Progress) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
 }
 
 type Tally struct {
@@ -2794,6 +2803,7 @@ type Coflow struct {
 	Unfinished    *Unfinished `protobuf:"bytes,16,opt,name=unfinished" json:"unfinished,omitempty"`
 	Tunnels       bool        `protobuf:"varint,17,opt,name=tunnels" json:"tunnels,omitempty"`
 	Entrances     []uint32    `protobuf:"varint,18,rep,packed,name=entrances" json:"entrances,omitempty"`
+	LowerBound    bool        `protobuf:"varint,30,opt,name=lower_bound,json=lowerBound" json:"lower_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2954,6 +2964,13 @@ func (x *Coflow) GetEntrances() []uint32 {
 	return nil
 }
 
+func (x *Coflow) GetLowerBound() bool {
+	if x != nil {
+		return x.LowerBound
+	}
+	return false
+}
+
 type Unfinished struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hosts         []uint32               `protobuf:"varint,1,rep,packed,name=hosts" json:"hosts,omitempty"`
@@ -3106,7 +3123,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18\x05 \x01(\x03R\abusiest\"F\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
-	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xd5\x03\n" +
+	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xeb\x03\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
@@ -3123,7 +3140,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\ffolded_bytes\x18  \x01(\x03R\vfoldedBytes\x12\x18\n" +
 	"\abusiest\x18! \x01(\x03R\abusiest\x12\x14\n" +
 	"\x05sinks\x18\" \x03(\x04R\x05sinks\x12\x1b\n" +
-	"\twith_sums\x18# \x01(\x03R\bwithSums\"\xd9\x01\n" +
+	"\twith_sums\x18# \x01(\x03R\bwithSums\x12\x14\n" +
+	"\x05exact\x18$ \x01(\bR\x05exact\"\xd9\x01\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -3265,7 +3283,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x1c\n" +
-	"\tunvouched\x18\x04 \x01(\bR\tunvouched\"\x84\x04\n" +
+	"\tunvouched\x18\x04 \x01(\bR\tunvouched\"\xa5\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -3289,7 +3307,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"unfinished\x18\x10 \x01(\v2 .shufflefair.store.v1.UnfinishedR\n" +
 	"unfinished\x12\x18\n" +
 	"\atunnels\x18\x11 \x01(\bR\atunnels\x12\x1c\n" +
-	"\tentrances\x18\x12 \x03(\rR\tentrances\"\xd7\x01\n" +
+	"\tentrances\x18\x12 \x03(\rR\tentrances\x12\x1f\n" +
+	"\vlower_bound\x18\x1e \x01(\bR\n" +
+	"lowerBound\"\xd7\x01\n" +
 	"\n" +
 	"Unfinished\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x12\n" +

@@ -1,0 +1,61 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// A coflow may end before this host has told all of its counts. The next reports then have the rest, and the host keeps
+// them until the leader has read those reports. See finalcounts.go in package plan.
+
+// A finalCount is an ended coflow whose marks and acknowledgements the leader may still need.
+type finalCount struct {
+	coflow    *hostCoflow
+	toldAt    coflow.Time // of the first report that left none of them untold, or Never
+	uncounted bool        // See wire.Report.Uncounted.
+}
+
+// beginFinalCount follows the news of a coflow's end, and the failure of its flows.
+func (h *Host) beginFinalCount(c *hostCoflow, wasOpen bool) {
+	h.countAcks(c, -c.acks.count)
+	for _, m := range c.marks.all {
+		if m.due != told {
+			m.due = withNextReport
+		}
+	}
+	h.markChanged(c)
+	cutShort := c.marks.inPlace && wasOpen && c.state != coflow.Complete // The kernel may be ahead of the marks.
+	h.finalCounts = append(h.finalCounts, finalCount{c, coflow.Never, c.outlived || cutShort})
+}
+
+// tellFinalCounts comes last in the making of a report.
+func (h *Host) tellFinalCounts(r *wire.Report) {
+	for i := range h.finalCounts {
+		f := &h.finalCounts[i]
+		if r.Full {
+			f.toldAt = coflow.Never
+			f.uncounted = f.uncounted || h.coflowsByID[f.coflow.id] != f.coflow // It is forgotten, so the report repeats nothing of it.
+		}
+		if f.toldAt == coflow.Never && !slices.Contains(r.MoreAcks, f.coflow.ticket.Tenant) {
+			f.toldAt = r.SentAt
+			if f.uncounted {
+				r.Uncounted = append(r.Uncounted, f.coflow.id)
+			}
+		}
+	}
+}
+
+// dropFinalCounts forgets those that the leader has read, or has stopped waiting for.
+func (h *Host) dropFinalCounts(now coflow.Time) {
+	h.finalCounts = slices.DeleteFunc(h.finalCounts, func(f finalCount) bool {
+		c := f.coflow
+		if h.answeredAt < f.toldAt && now < c.endedAt+marksKeptFor {
+			return false
+		}
+		h.dropAcks(c)
+		h.dropMarks(c)
+		return true
+	})
+}

@@ -1,0 +1,149 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// No count delays an ending, so a coflow's last marks may come after its end. The planner goes on adding them up, and
+// checkpoints carry the rise. The count is exact once every host has told all that it has, since any of them may have
+// carried an attempt that nobody else knows of. See journal/decisions/a-count-rises-after-the-end.md.
+
+// finalCountPatience is how long after its end a coflow's count may rise. It then stays a lower bound for good.
+const finalCountPatience = 10 * time.Second
+
+// A finalCount is what is kept of a coflow between its end and its exact count.
+type finalCount struct {
+	coflow  coflow.ID
+	tenant  coflow.Tenant
+	birth   birth
+	marks   marks
+	saved   coflow.Bytes // as of the last checkpoint since the end
+	endedAt coflow.Time
+	// lastRowAt is endedAt, or when a host last reported the coflow. Any later lease tells its host of the end.
+	lastRowAt coflow.Time
+}
+
+// finalCounts are those of one coflow shard.
+type finalCounts struct {
+	byID map[coflow.ID]*finalCount
+	all  []*finalCount // the oldest first
+}
+
+// add takes a coflow whose end is durable. The next Plan gives it a time.
+func (f *finalCounts) add(c *activeCoflow) {
+	count := &finalCount{
+		coflow: c.ticket.Coflow, tenant: c.ticket.Tenant, birth: c.birth(), marks: c.marks,
+		endedAt: coflow.Never, lastRowAt: coflow.Never,
+	}
+	if f.byID == nil {
+		f.byID = map[coflow.ID]*finalCount{}
+	}
+	f.byID[count.coflow] = count
+	f.all = append(f.all, count)
+}
+
+// announce notes that some host is about to be told of a coflow's end.
+func (f *finalCounts) announce(now coflow.Time, id coflow.ID) {
+	if count := f.byID[id]; count != nil {
+		count.endedAt = min(count.endedAt, now)
+		count.lastRowAt = now
+	}
+}
+
+// marksOf returns those of an active coflow, or of one whose final count may rise, or else nil.
+func (s *coflowShard) marksOf(id coflow.ID) *marks {
+	if c := s.coflows[id]; c != nil {
+		return &c.marks
+	}
+	if count := s.finalCounts.byID[id]; count != nil {
+		return &count.marks
+	}
+	return nil
+}
+
+// noteUncounted takes a host's word that it has stopped counting some coflows while their bytes still moved.
+func (p *Planner) noteUncounted(ids []coflow.ID) {
+	for _, id := range ids {
+		if m := p.coflowShardOf(id).marksOf(id); m != nil {
+			m.lacking = true
+		}
+	}
+}
+
+// allHeardSince returns a time after which every host has made a report that the planner has, with all earlier ones.
+func (p *Planner) allHeardSince() coflow.Time {
+	since := coflow.Never
+	for _, h := range p.sortedHosts {
+		if !h.synced {
+			return 0
+		}
+		since = min(since, h.freshAt)
+	}
+	return since
+}
+
+// hasUntoldCounts reports whether any host's last report has left out some of a tenant's acknowledgements, marks or rows.
+func (p *Planner) hasUntoldCounts(tenant coflow.Tenant) bool {
+	return slices.ContainsFunc(p.hostShards[:], func(s *hostShard) bool { return s.withMoreAcks[tenant] > 0 })
+}
+
+// saveFinalCounts appends the counts that have risen or become exact, and forgets those that will not change again.
+func (p *Planner) saveFinalCounts(saved []Progress) []Progress {
+	heardSince, turnover := p.allHeardSince(), p.lastTurnover()
+	room := p.config.tenantMemory // for all tenants together
+	for _, s := range p.coflowShards {
+		s.finalCounts.all = slices.DeleteFunc(s.finalCounts.all, func(c *finalCount) bool {
+			size := c.marks.memory() + c.marks.folding*markSize // Nothing is folded after the end.
+			givenUp := p.plannedAt-c.endedAt >= finalCountPatience || size > max(room, smallCoflow)
+			if !givenUp {
+				room -= size
+			}
+			allTold := heardSince > c.lastRowAt && !p.hasUntoldCounts(c.tenant)
+			exact := allTold && !givenUp && !c.marks.lacking && !turnover.follows(c.birth)
+			if service := c.marks.withSums(); service > c.saved || exact {
+				c.saved = service
+				saved = append(saved, Progress{Coflow: c.coflow, WithSums: service, Exact: exact})
+			}
+			if allTold || givenUp {
+				delete(s.finalCounts.byID, c.coflow)
+			}
+			return allTold || givenUp
+		})
+	}
+	return saved
+}
+
+// A birth places a coflow's first ticket among the starts of agents.
+type birth struct {
+	id         coflow.ID
+	ticketedAt coflow.Time
+	dated      bool
+	revived    bool
+}
+
+func (c *activeCoflow) birth() birth { return birth{c.ticket.Coflow, c.ticketedAt, c.dated, c.revived} }
+
+// A turnover is the start of an agent or the removal of a host. What the agent before it had yet to tell may be lost.
+type turnover records
+
+func (p *Planner) lastTurnover() turnover {
+	last := wholeRecords
+	for _, h := range p.sortedHosts {
+		if own := h.records.worse(h.formerRecords); own.from != 1 {
+			last = last.worse(own)
+		}
+	}
+	for _, v := range p.vanished {
+		last = last.worse(records{begin: coflow.Never, from: v.Before})
+	}
+	return turnover(last)
+}
+
+// follows reports whether the coflow may have had a ticket before the turnover.
+func (t turnover) follows(b birth) bool {
+	younger := t.from != 0 && b.id >= t.from || b.dated && b.ticketedAt >= t.begin
+	return b.revived || !younger
+}

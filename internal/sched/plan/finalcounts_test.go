@@ -1,0 +1,128 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+const exact, lowerBound = true, false
+
+// completeAtOnce seals the coflow with one flow, which must complete it with no wait, and makes that durable.
+func (l *term) completeAtOnce() {
+	l.t.Helper()
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.want(coflow.Complete, "")
+	l.End(1, coflow.Complete)
+}
+
+func (l *term) wantFinalCount(service coflow.Bytes, isExact bool) {
+	l.t.Helper()
+	if l.saved.Service() != service || l.saved.Exact != isExact {
+		l.t.Fatalf("the count is %d, and exact is %v; want %d and %v", l.saved.Service(), l.saved.Exact, service, isExact)
+	}
+}
+
+func delivered(attempt uint32, receiver coflow.Host) wire.Report {
+	r := ack(0, receiver)
+	r.Acks[0].Attempt = attempt
+	return r
+}
+
+// moved is a receiver's report of an attempt that has not been delivered.
+func moved(attempt uint32, receiver coflow.Host, n coflow.Bytes, open uint32) wire.Report {
+	r := receiving(n, open)
+	r.Marks = []wire.Mark{{Coflow: 1, Attempt: attempt, Bytes: n, Sink: wire.HostSink(receiver)}}
+	return r
+}
+
+// S42, C130 and A111. Host 1 tells its last word only after the end.
+func TestACountRisesAfterTheEnd(t *testing.T) {
+	for name, story := range map[string]struct {
+		first, delivery, last wire.Report
+		more                  coflow.Bytes
+	}{
+		"an attempt that was aborted just before":   {wire.Report{}, delivered(1, 2), moved(0, 1, 40, 0), 40},
+		"the last bytes of such an attempt":         {moved(0, 1, 10, 1), delivered(1, 2), moved(0, 1, 40, 0), 40},
+		"one of the retry's own receiver":           {moved(0, 1, 10, 1), delivered(1, 1), moved(0, 1, 40, 0), 40},
+		"one between two deliveries":                {delivered(0, 2), delivered(2, 2), moved(1, 1, 40, 0), flowSize + 40},
+		"a retry that the leader had not heard of":  {wire.Report{}, delivered(0, 2), delivered(1, 1), flowSize},
+		"marks that waited for their tenant's rate": {wire.Report{MoreAcks: []coflow.Tenant{0}}, delivered(1, 2), moved(0, 1, 7, 0), 7},
+		"a flow whose size was not proved":          {wire.Report{}, wire.Report{Acks: []wire.Acked{{Coflow: 1, Unproved: true}}}, moved(0, 0, flowSize, 0), 0},
+	} {
+		for _, away := range []time.Duration{0, finalCountPatience - 2*time.Second} {
+			t.Run(name+", after "+away.String(), func(t *testing.T) {
+				l := newTerm(t, Progress{})
+				l.report(1, story.first)
+				l.report(2, story.delivery)
+				l.completeAtOnce()
+				l.beat(away, 0, 2)
+				if l.saved.Exact {
+					t.Fatal("the count is exact without host 1")
+				}
+				l.report(1, story.last)
+				l.pass(CheckpointPeriod)
+				l.wantFinalCount(flowSize+story.more, lowerBound)
+				l.beat(time.Second, 0, 1, 2)
+				l.wantFinalCount(flowSize+story.more, exact)
+			})
+		}
+	}
+}
+
+func TestACancelledCoflowsCountBecomesExact(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(1, moved(0, 1, 10, 1))
+	l.End(1, coflow.Cancelled)
+	l.report(1, moved(0, 1, 40, 1))
+	l.beat(time.Second, 0, 1, 2)
+	l.wantFinalCount(40, exact)
+}
+
+func TestACountIsNotExactWhileAHostHasMoreToTell(t *testing.T) {
+	for name, more := range map[string]wire.Report{
+		"its tenant is beyond its rate": {MoreAcks: []coflow.Tenant{0}},
+		"it has not heard of the end":   {Coflows: []wire.HostCoflow{{Coflow: 1}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.report(2, delivered(0, 2))
+			l.completeAtOnce()
+			for range 30 {
+				l.report(1, more)
+				l.beat(100*time.Millisecond, 0, 2)
+			}
+			l.wantFinalCount(flowSize, lowerBound)
+			for range 10 {
+				l.report(1, wire.Report{MoreAcks: []coflow.Tenant{7}})
+				l.beat(100*time.Millisecond, 0, 2)
+			}
+			l.wantFinalCount(flowSize, exact)
+		})
+	}
+}
+
+func TestACountThatNobodyCanKnowStaysALowerBound(t *testing.T) {
+	for name, fault := range map[string]func(*term){
+		"N110: a host is away for too long": func(l *term) {
+			l.beat(time.Minute, 0, 2)
+			l.report(1, moved(1, 1, 40, 0))
+		},
+		"C113: a retry outlives the end": func(l *term) { l.report(1, wire.Report{Uncounted: []coflow.ID{1}}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.beat(time.Second, 0, 1, 2)
+			l.report(2, delivered(0, 2))
+			l.completeAtOnce()
+			fault(l)
+			l.beat(time.Second, 0, 1, 2)
+			l.wantFinalCount(flowSize, lowerBound)
+			if left := l.coflowShardOf(1).finalCounts; len(left.all)+len(left.byID) > 0 {
+				t.Error("the planner has kept the count")
+			}
+		})
+	}
+}
