@@ -11,7 +11,7 @@ import (
 
 // What an agent knows of connections lives only in its memory. It holds a coflow while a connection may yet be opened,
 // counts each that is open, and says of each that has ended badly whether bytes were lost or it cannot tell.
-// See journal/decisions/an-agent-doubts-what-it-cannot-see.md.
+// See journal/decisions/one-rule-for-completion.md.
 
 // Hold checks a ticket and keeps its coflow from completing until Release, since this host may yet open tunnels for it.
 func (a *Agent) Hold(ticket string) (coflow.Ticket, error) { return a.hold(ticket, (*host.Host).Hold) }
@@ -63,11 +63,11 @@ func (a *Agent) Release(id coflow.ID) {
 func (a *Agent) DelaySeals() (release func()) {
 	a.lock()
 	defer a.unlock()
-	search := a.core.BeginSearch()
+	delay := a.core.DelaySeals()
 	return func() {
 		a.lock()
 		defer a.stepAndUnlock()
-		a.core.EndSearch(a.now, search)
+		a.core.ResumeSeals(a.now, delay)
 	}
 }
 
@@ -107,7 +107,7 @@ func (c *Connection) End(err error) {
 	switch _, inDoubt := errors.AsType[Doubt](err); {
 	case err == nil || !c.counted.AtStake():
 	case inDoubt:
-		a.core.Lose(a.now, c.ticket, err.Error())
+		a.core.Doubt(a.now, c.ticket, err.Error())
 	default:
 		a.core.Lose(a.now, c.ticket, err.Error())
 	}

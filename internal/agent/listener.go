@@ -62,7 +62,7 @@ func (l *listener) tellClaimed(in *host.Inbound) {
 }
 
 func (l *listener) coflowEnded(state coflow.State) {
-	if state == coflow.Complete {
+	if state.Finished() {
 		l.closeLater()
 	} else {
 		l.endWith(state)

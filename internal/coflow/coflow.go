@@ -129,6 +129,9 @@ const (
 // Ended reports whether the coflow can carry no more flows.
 func (s State) Ended() bool { return s >= Complete }
 
+// Finished reports whether the coflow has run its course: every flow in its seal has arrived, and nothing was cut short.
+func (s State) Finished() bool { return s == Complete || s == Unverified }
+
 var stateNames = []string{"unknown", "queued", "active", "complete", "cancelled", "failed", "unverified", "forgotten"}
 
 func (s State) String() string {
@@ -181,9 +184,19 @@ type Seal struct {
 	// Hosts are those on which a tunnel's entrance may have been opened, in order. A tunnel needs no coordinator, so the
 	// leader cannot know them by itself: if none are named, it must hear from every host of the cluster.
 	Hosts []Host
-	// AcceptBroken lets the coflow complete although connections of it have broken. The job has retried them, or has its answer.
+	// AcceptBroken turns a known loss into a doubt. The job has retried what broke, or has its answer.
 	AcceptBroken bool
-	// Unspoken are the Hosts for which AcceptBroken does not hold yet, in order. Other callers have registered the coflow's
+	// Strict are the Hosts for which AcceptBroken does not hold yet, in order. Other callers have registered the coflow's
 	// name there, and must give that word themselves. The registry fills it in.
-	Unspoken []Host
+	Strict []Host
+	// Received is the whole job's word that its receivers have everything. It removes every doubt.
+	Received bool
+	// Vouched are the hosts whose only callers have given that word for themselves, in order. The registry fills it in.
+	Vouched []Host
+}
+
+// AcceptsLossOn reports whether AcceptBroken holds for a host.
+func (s *Seal) AcceptsLossOn(h Host) bool {
+	_, strict := slices.BinarySearch(s.Strict, h)
+	return s.AcceptBroken && !strict
 }

@@ -82,23 +82,6 @@ func (t *term) checkpoint() {
 	}
 }
 
-// saveDatings saves how far back the hosts' ledgers go, until the term ends. A host's later ledger replaces its earlier
-// one, so these proposals do not overlap.
-func (t *term) saveDatings() {
-	taken := make(chan registry.Date, 1)
-	for clock.Pause(t.ctx, plan.CheckpointPeriod) {
-		var news registry.Date
-		t.post(func(p *plan.Planner, _ coflow.Time) { taken <- p.Datings() })
-		select {
-		case news = <-taken:
-		case <-t.ctx.Done():
-		}
-		if len(news) > 0 && t.insist(registry.Encode(t.Setup().Protocol(), wallTime(), news)) {
-			t.post(func(p *plan.Planner, now coflow.Time) { p.SavedDatings(now, news) })
-		}
-	}
-}
-
 // cut divides a checkpoint into at most maxPieces pieces.
 func cut(progress []plan.Progress) [][]plan.Progress {
 	if len(progress) == 0 {

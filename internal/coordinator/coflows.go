@@ -113,7 +113,8 @@ func (c call) writeRegistration(reg registry.Register, leave func(), done reply)
 	if reg.ID == 0 { // A ticket that is being redeemed is of unknown age.
 		reg.Asked = c.term.clocks.passed(readOwnClock())
 	}
-	reg, provisional, applied := c.term.provisionals.propose(c.term.state, reg, c.provisional)
+	// A ticket that overtook an agent's start would leave its coflow unverified.
+	reg, provisional, applied := c.term.provisionals.propose(c.term.state, reg, c.provisional && c.term.starting.Load() == 0)
 	var answered atomic.Bool
 	c.submit(reg, func(found registry.Coflow, err error) {
 		leave()
@@ -211,7 +212,7 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 			return registry.Coflow{}, nil, err
 		}
 		if found, exists := r.Named(tenant, request.Name); exists {
-			again := registry.Register{Tenant: tenant, Name: request.Name, Entrances: entrances, Generation: generation}
+			again := registry.Register{Tenant: tenant, Name: request.Name, Entrances: entrances, Caller: request.Caller, Generation: generation}
 			if !r.AddsEntrance(again) {
 				return found, nil, nil
 			}
@@ -225,7 +226,7 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 		}
 		reg := registry.Register{
 			Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Continues: request.Continues,
-			Entrances: entrances, Generation: generation,
+			Entrances: entrances, Caller: request.Caller, Generation: generation,
 		}
 		err = unknownHost
 		if request.ProvisionalTicket != "" { // The ticket holds even if one of the stated hosts has left since.
@@ -299,8 +300,8 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 		done, abandon = c.startWaitWithSeal(&waiter{coflow: coflow.ID(request.Id), isProvisional: isProvisional, maxDelay: maxDelay}, done)
 	}
 	slices.Sort(hosts)
-	seal := registry.Seal{By: c.by, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{
-		Flows: flows, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts), AcceptBroken: request.AcceptBroken,
+	seal := registry.Seal{By: c.by, Caller: request.Caller, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{
+		Flows: flows, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts), AcceptBroken: request.AcceptBroken, Received: request.Received,
 	}}
 	c.readOrWrite(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		seal := seal
@@ -435,7 +436,7 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 	}
 	for _, state := range request.States {
 		if state < apiv1.State_STATE_QUEUED || state > apiv1.State_STATE_UNVERIFIED {
-			return nil, invalid("state %d: use queued, active, complete, cancelled or failed", state)
+			return nil, invalid("state %d: use queued, active, complete, cancelled, failed or unverified", state)
 		} else if !slices.Contains(query.States, coflow.State(state)) {
 			query.States = append(query.States, coflow.State(state))
 		}
@@ -565,7 +566,7 @@ func (c *Coordinator) show(cf registry.Coflow, err error) (*apiv1.Coflow, error)
 		Id: uint64(cf.ID), Tenant: tenant.Name, Name: cf.Name, State: apiv1.State(cf.State), Reason: cf.Reason,
 		Provisional: cf.Provisional(), Sealed: cf.Sealed, Tunnels: cf.Tunnels, Flows: cf.Flows, Width: cf.Width, ServiceBytes: int64(cf.Service), InheritedBytes: int64(cf.Inherited),
 		RegisteredAt: when(cf.RegisteredAt), AdmittedAt: when(cf.AdmittedAt), EndedAt: when(cf.EndedAt),
-		ServiceIsLowerBound: cf.ServiceIsLowerBound(),
+		ServiceIsLowerBound: cf.ServiceIsLowerBound(), AcceptBroken: cf.AcceptBroken,
 	}, nil
 }
 

@@ -109,7 +109,7 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 		self.Number = h.ID
 		change.Hosts = []registry.Host{h}
 		if namesake, known := old.HostNamed(self.Name); known && namesake.ID != h.ID {
-			change.RemoveHosts, change.Unvouched = []coflow.Host{namesake.ID}, true
+			change.RemoveHosts = []coflow.Host{namesake.ID}
 		}
 		if err == nil && time.Since(queued) > numberPatience && outrunsClock(old, change, replica.Era()) {
 			return errNumbersScarce

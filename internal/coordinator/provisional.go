@@ -11,8 +11,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/sched/plan"
-	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -20,7 +18,6 @@ import (
 type provisionals struct {
 	mu       sync.Mutex // taken under the registry's lock
 	proposer *registry.Proposer
-	issued   registry.IssueTimes
 	pending  map[coflow.ID]*pendingRegistration
 }
 
@@ -34,17 +31,12 @@ type pendingRegistration struct {
 // It does not wait for the log, since the term can do all else meanwhile. If the entry is lost, the first registration does its work.
 func (t *term) reserveProvisionalIDs() {
 	proposer, reserve := registry.NewProposer(t.number)
-	var first coflow.ID
 	t.state.read(func(r *registry.Registry) {
-		first, reserve = r.NextTermsFirstID(), proposer.SkipTo(unusedID(r.LastID(), time.Now()))
+		reserve = proposer.SkipTo(unusedID(r.LastID(), time.Now()))
 	})
 	t.provisionals.proposer = proposer
 	t.provisionals.pending = map[coflow.ID]*pendingRegistration{}
-	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), reserve), First: true, Done: func(_ any, err error) {
-		if err == nil {
-			t.post(func(p *plan.Planner, _ coflow.Time) { p.SetFirstID(first) })
-		}
-	}})
+	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), reserve), First: true, Done: func(any, error) {}})
 }
 
 // propose returns the entry for a registration, and a function to call with the entry's outcome and whether its ticket was
@@ -58,7 +50,6 @@ func (p *provisionals) propose(m *stateMachine, reg registry.Register, wanted bo
 		reg, provisional = p.proposer.Propose(r, wallTime(), reg, wanted)
 		if provisional != nil {
 			p.pending[provisional.ID] = &pendingRegistration{tenant: provisional.Tenant}
-			p.issued.Note(r, provisional.ID, clock.Now())
 		}
 	})
 	return reg, provisional, func(found registry.Coflow, err error, ticketed bool) {
@@ -77,13 +68,6 @@ func (p *provisionals) propose(m *stateMachine, reg registry.Register, wanted bo
 			then(found, err)
 		}
 	}
-}
-
-// ticketedAt returns since when a coflow that is being admitted may have had a ticket.
-func (p *provisionals) ticketedAt(id coflow.ID) coflow.Time {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.issued.Admit(id, clock.Now())
 }
 
 // holds reports whether the caller has a provisional ticket for a coflow that may not be in the registry yet. Call it

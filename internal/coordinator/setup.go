@@ -31,7 +31,7 @@ func seed(file *config.Cluster, protocol compat.Protocol) registry.Configure {
 			Active: file.Admission.MaxActive, TenantQueued: file.Admission.MaxQueued,
 			IdleFor: time.Duration(file.Admission.AbandonAfter), RetainFor: time.Duration(file.Admission.KeepEnded),
 		},
-		Admins: stored(file.AdminTokens), MarkUnheard: true,
+		Admins: stored(file.AdminTokens),
 	}
 	for i, t := range file.Tenants {
 		c.Tenants = append(c.Tenants, registry.Tenant{
@@ -52,7 +52,7 @@ func (t *term) reconfigure(ctx context.Context, edit func(*registry.Setup, *regi
 		return nil, err
 	}
 	before := t.Setup()
-	change := registry.Configure{Revision: before.Revision, MarkUnheard: true}
+	change := registry.Configure{Revision: before.Revision}
 	if err := edit(before, &change); err != nil {
 		return nil, err
 	}

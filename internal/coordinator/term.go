@@ -32,6 +32,8 @@ const (
 	// maxEndings bounds the proposals of endings in flight. When a slow disk reaches the bound, further endings wait in
 	// the planner.
 	maxEndings = 4096
+	// maxStarts is the same bound for agents' starts.
+	maxStarts = 4096
 )
 
 // A term is everything that exists only while this member leads.
@@ -66,6 +68,7 @@ type term struct {
 
 	ticketOffset atomic.Int64 // See ticketLag.
 	lateSaves    atomic.Int64 // how many checkpoints have waited for the log for over plan.LateSave
+	starting     atomic.Int64 // how many proposals of agents' starts are in flight
 	monitoring   monitoring
 	recorder     recorder
 	waiters      waiters
@@ -109,7 +112,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	epoch := c.Setup().Epoch
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
-	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread, AgesFollow: true}
+	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
 	config.SavesAreLate = t.savesAreLate
 	c.state.read(func(r *registry.Registry) { config.ClosedUpTo, t.lastInherited = r.ClosedUpTo(), r.LastID() })
 	t.countsSaved = make(chan struct{})
@@ -124,9 +127,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	c.agentServer.Lead(c.Setup().Life(), epoch, number)
 	c.log.Info("leading", "term", number, "prepared_in", clock.Now()-t.began)
 
-	t.workers.Go(t.ageInherited)
 	t.workers.Go(t.checkpoint)
-	t.workers.Go(t.saveDatings)
 	t.workers.Go(t.housekeeping)
 	t.workers.Go(t.adjustBackoff)
 	t.workers.Go(t.survey)
@@ -152,26 +153,19 @@ func (t *term) propose(ctx context.Context, command registry.Command) (registry.
 	return result.(outcome).coflow, result.(outcome).err
 }
 
-// Configure, Admit, Seal, End and Applied make a term the registry's observer.
+// Configure, Started, Admit, Seal, End and Applied make a term the registry's observer.
 
 func (t *term) Configure(c plan.Cluster) {
 	t.recorder.follow(c.Observes())
 	t.post(func(p *plan.Planner, now coflow.Time) { p.Configure(now, c) })
 }
 
+func (t *term) Started(s plan.Start) {
+	t.post(func(p *plan.Planner, _ coflow.Time) { p.Started(s) })
+}
+
 func (t *term) Admit(a plan.Admission) {
-	ticketedAt := t.provisionals.ticketedAt(a.Ticket.Coflow) // The client may have its answer before the planner runs.
-	// A leader may apply its successor's entries just before its term ends, and cannot tell how old those are.
-	a.Redeemed = a.Redeemed || t.state.registry.HasLeaderAfter(t.number)
-	asked, _ := t.state.registry.Asked(a.Ticket.Coflow)
-	proposedAt, known := askedAt(readOwnClock(), asked)
-	t.post(func(p *plan.Planner, now coflow.Time) {
-		a.Age, a.Proposed = now-ticketedAt, coflow.Never
-		if known && proposedAt >= t.began {
-			a.Proposed = now - proposedAt
-		}
-		p.Admit(now, a)
-	})
+	t.post(func(p *plan.Planner, now coflow.Time) { p.Admit(now, a) })
 	t.noteChange(a.Ticket.Coflow)
 }
 
@@ -252,12 +246,25 @@ func (t *term) runPlanner(use plannerTask) {
 	t.planner.Hear(now, reports...)
 	clear(in)
 	t.spare = in[:0]
+	t.proposeStarts()
 	t.proposeEndings()
 	if use != nil {
 		use(t.planner, clock.Now())
+		t.proposeStarts()
 		t.proposeEndings()
 	}
 	t.load.busy += clock.Now() - now
+}
+
+// proposeStarts does not retry, because the planner repeats a start that the log has not recorded.
+func (t *term) proposeStarts() {
+	starts := t.planner.Starts()
+	if len(starts) == 0 || t.starting.Load() >= maxStarts {
+		return
+	}
+	t.starting.Add(1)
+	entry := registry.Encode(t.Setup().Protocol(), wallTime(), registry.Starts(starts))
+	t.replica.Submit(replica.Proposal{Entry: entry, First: true, Done: func(any, error) { t.starting.Add(-1) }})
 }
 
 // proposeEndings does not retry a proposal that fails, because the planner repeats any ending that does not become durable.

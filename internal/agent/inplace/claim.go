@@ -234,7 +234,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	c.joinPath(t.Peer)
 	s.index(cl)
 	cl.holding = s.locked.Core().Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
-	cl.counted = s.locked.Core().OpenInPlace(s.locked.Now(), ticket)
+	cl.counted = s.locked.Core().OpenConnection(s.locked.Now(), ticket)
 	cl.beganAt = s.locked.Now()
 	cl.inquireAt = cl.beganAt + inquiryPeriod
 	at := len(c.claims)

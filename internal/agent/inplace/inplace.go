@@ -163,7 +163,6 @@ func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
 	if s.kernel == nil {
 		return
 	}
-	l.Core().InheritKernel(s.identity)
 	for _, conn := range s.kernel.FindAll() {
 		s.watch(conn)
 	}
@@ -309,7 +308,7 @@ func (s *Service) Ended(id coflow.ID, state coflow.State) {
 		switch {
 		case cl.closed:
 			cl.abort(nil)
-		case state != coflow.Complete && !cl.isUnclaimed():
+		case !state.Finished() && !cl.isUnclaimed():
 			cl.conn.mustReset = true
 			cl.abort(nil)
 		default:

@@ -85,7 +85,6 @@ func (a *Absences) Changes(s *Setup, now, wall coflow.Time, live func(coflow.Hos
 			change.Hosts = append(change.Hosts, h)
 		case h.Expired() && overdue && wall-h.ExpiredAt >= limits.RemoveHosts:
 			change.RemoveHosts = append(change.RemoveHosts, h.ID)
-			change.Unvouched = true
 		}
 	}
 	return change, len(change.Hosts)+len(change.RemoveHosts) > 0

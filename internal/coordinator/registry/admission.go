@@ -76,6 +76,7 @@ type Register struct {
 	Idle      time.Duration // replaces Limits.IdleFor, unless 0
 	Continues string        // the name of a coflow whose attained service this one inherits, if it is still kept
 	Entrances []coflow.Host // where the caller may open tunnels; a retry adds its own to the coflow's
+	Caller    uint64        // tells this caller from others who share the name, unless it is 0
 
 	Generation coflow.Generation // must be the tenant's, unless it is 0
 
@@ -84,6 +85,8 @@ type Register struct {
 	Reserve Reserve // This takes effect first, even if the registration is refused.
 	// Asked has times that the members' clocks had passed before the coflow had any ticket.
 	Asked []Reading
+	// Turnover is what the log had reached when the provisional ticket was given out, or 0 if this entry only redeems it.
+	Turnover plan.Turnover
 }
 
 func (reg Register) hostSet() []coflow.Host {
@@ -105,8 +108,8 @@ func (r *Registry) Check(now coflow.Time, reg Register) error {
 		return fmt.Errorf("%w idle timeout %v: give at most %v", ErrInvalid, reg.Idle, MaxIdle)
 	}
 	a := r.tenants[tenant.ID]
-	if r.AddsEntrance(reg) && a.named[reg.Name].Sealed {
-		return fmt.Errorf("%w: coflow %d is sealed, and would not wait for this host's tunnels: register under a new name", ErrConflict, a.named[reg.Name].ID)
+	if c := a.named[reg.Name]; c != nil && c.Sealed && !c.State.Ended() && c.lacksEntrance(reg) {
+		return fmt.Errorf("%w: coflow %d is sealed, and would not wait for this host's tunnels: register under a new name", ErrConflict, c.ID)
 	}
 	if a.named[reg.Name] != nil || reg.ID != 0 {
 		return nil
@@ -128,17 +131,6 @@ func (r *Registry) Check(now coflow.Time, reg Register) error {
 	return nil
 }
 
-// AddsEntrance reports whether reg brings a new host to an unfinished coflow. Its caller must not have the ticket
-// before that is durable.
-func (r *Registry) AddsEntrance(reg Register) bool {
-	a := r.tenants[reg.Tenant]
-	if a == nil {
-		return false
-	}
-	c := a.named[reg.Name]
-	return c != nil && !c.State.Ended() && len(union(c.entrances, reg.Entrances)) > len(c.entrances)
-}
-
 func validName(name string) bool {
 	return name != "" && len(name) <= MaxName && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
 }
@@ -152,8 +144,11 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	if c := a.named[reg.Name]; c != nil {
 		if r.AddsEntrance(reg) {
 			r.countLists(c, -1)
-			c.entrances = union(c.entrances, reg.Entrances)
+			c.addEntrances(reg)
 			r.countLists(c, +1)
+			if c.Sealed && c.State == coflow.Active {
+				r.observer.Seal(c.ID, c.live.seal)
+			}
 		}
 		return c.Coflow, nil
 	}
@@ -168,9 +163,8 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	c := &record{
 		Coflow: Coflow{ID: id, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
 		live:   &liveState{hosts: hosts, idle: reg.Idle, asked: reg.Asked},
-
-		entrances: union(nil, reg.Entrances),
 	}
+	c.addEntrances(reg)
 	if earlier := a.named[reg.Continues]; earlier != nil {
 		c.Inherited = earlier.Inherited + earlier.busiestPort()
 	}
@@ -178,10 +172,12 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	r.live[c.ID] = c
 	a.named[c.Name] = c
 	tenant, _ := r.setup.Tenant(reg.Tenant)
-	if reg.ID != 0 || len(a.queued) == 0 && r.hasRoom(tenant, hosts, 0) {
-		// A provisional ticket's own entry reserves its ID. Any other has come later.
-		r.admit(now, a, c, reg.ID != 0 && !slices.Contains(reg.Reserve.IDs, id))
-	} else {
+	switch {
+	case reg.ID != 0:
+		r.admit(now, a, c, reg.Turnover)
+	case len(a.queued) == 0 && r.hasRoom(tenant, hosts, 0):
+		r.admit(now, a, c, r.turnover)
+	default:
 		c.State = coflow.Queued
 		a.queued = append(a.queued, c)
 		r.counts.Queued++
@@ -252,7 +248,7 @@ func (r *Registry) admitQueued(now coflow.Time) {
 		c := next.queued[0]
 		r.dequeue(next, c)
 		r.countLists(c, -1)
-		r.admit(now, next, c, false)
+		r.admit(now, next, c, r.turnover)
 		r.countLists(c, +1)
 	}
 }
@@ -281,22 +277,23 @@ func (r *Registry) dequeue(a *tenantState, c *record) {
 	r.counts.Queued--
 }
 
-func (r *Registry) admit(now coflow.Time, a *tenantState, c *record, redeemed bool) {
+func (r *Registry) admit(now coflow.Time, a *tenantState, c *record, ticketed plan.Turnover) {
+	c.live.turnover = ticketed
 	c.State = coflow.Active
 	c.AdmittedAt = now
 	r.countActive(a, c, +1)
-	r.announce(c, false, redeemed)
+	r.announce(c, false)
 }
 
 // announce tells the observer of an active coflow, which is inherited if it was admitted before the observer came.
-func (r *Registry) announce(c *record, inherited, redeemed bool) {
+func (r *Registry) announce(c *record, inherited bool) {
 	r.observer.Admit(plan.Admission{
 		Ticket:    r.setup.Ticket(c.Coflow),
 		Hosts:     c.live.hosts,
 		Idle:      c.live.idle,
 		Progress:  c.live.copyProgress(c.ID),
 		Inherited: inherited,
-		Redeemed:  redeemed,
+		Turnover:  c.live.turnover,
 		Revived:   c.ID < r.intactFrom,
 	})
 	if c.Sealed {

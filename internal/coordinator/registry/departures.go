@@ -14,10 +14,10 @@ const maxDepartures = 16_384
 // A departure is a host that has been removed. Seals go by names, so it is remembered while a coflow is unfinished that it may
 // have served: a seal may still name it, and a host that takes its name cannot answer for it.
 type departure struct {
-	host      coflow.Host
-	name      string
-	before    coflow.ID // Coflows from this one on were registered after the removal, but for those with provisional tickets.
-	unvouched bool      // as in Configure
+	host   coflow.Host
+	name   string
+	before coflow.ID // Coflows from this one on were registered after the removal, but for those with provisional tickets.
+	number plan.Turnover
 }
 
 // noteDepartures comes before a change of the setup takes effect. It makes the list anew, since snapshots share it.
@@ -28,7 +28,11 @@ func (r *Registry) noteDepartures(c Configure) {
 	all := slices.Clone(r.departures)
 	for _, id := range c.RemoveHosts {
 		if h, known := r.setup.Host(id); known {
-			all = append(all, departure{id, h.Name, r.lastID + 1, c.Unvouched})
+			if r.turnover > 0 { // Until the first start it stays 0, as it is in a snapshot of protocol 11.
+				r.turnover++
+			}
+			delete(r.starts, id)
+			all = append(all, departure{id, h.Name, r.lastID + 1, r.turnover})
 		}
 	}
 	oldest := r.lastID + 1 // A provisional ticket may have been given out for that.
@@ -68,21 +72,20 @@ func (r *Registry) WithFormerNumbers(s Seal) Seal {
 	return s
 }
 
-// vanished lists the departures that nobody has vouched for.
-func (r *Registry) vanished() (all []plan.Vanished) {
+// cluster is what a planner is configured with.
+func (r *Registry) cluster() plan.Cluster {
+	c := r.setup.cluster()
 	for _, d := range r.departures {
-		if d.unvouched {
-			namesake, replaced := r.setup.HostNamed(d.name)
-			all = append(all, plan.Vanished{Host: d.host, Before: d.before, Replaced: replaced, By: namesake.ID})
-		}
+		c.Removals = append(c.Removals, plan.Removal{Host: d.host, Number: d.number})
+		c.Names[d.host] = d.name
 	}
-	return all
+	return c
 }
 
 func encodeDeparture(d departure) *storev1.Departure {
-	return &storev1.Departure{Host: uint32(d.host), Name: d.name, Before: uint64(d.before), Unvouched: d.unvouched}
+	return &storev1.Departure{Host: uint32(d.host), Name: d.name, Before: uint64(d.before), Number: uint64(d.number)}
 }
 
 func decodeDeparture(d *storev1.Departure) departure {
-	return departure{coflow.Host(d.Host), d.Name, coflow.ID(d.Before), d.Unvouched}
+	return departure{coflow.Host(d.Host), d.Name, coflow.ID(d.Before), plan.Turnover(d.Number)}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
@@ -25,7 +26,7 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		out.Kind = &storev1.Command_Register{Register: &storev1.Register{
 			Tenant: uint32(c.Tenant), Name: c.Name, Hosts: convert[uint32](c.Hosts), Idle: int64(c.Idle),
 			Continues: c.Continues, Generation: uint64(c.Generation), Id: uint64(c.ID), Reserve: encodeReserve(c.Reserve),
-			Entrances: convert[uint32](c.Entrances), Asked: each(c.Asked, encodeReading),
+			Entrances: convert[uint32](c.Entrances), Asked: each(c.Asked, encodeReading), Caller: c.Caller, Turnover: uint64(c.Turnover),
 		}}
 	case Reserve:
 		out.Kind = &storev1.Command_Reserve{Reserve: encodeReserve(c)}
@@ -33,7 +34,7 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		out.Kind = &storev1.Command_Fence{Fence: encodeFence(c)}
 	case Seal:
 		out.Kind = &storev1.Command_Seal{Seal: &storev1.SealCommand{
-			Tenant: uint32(c.By.Tenant), Admin: c.By.Admin, Coflow: uint64(c.Coflow), Seal: encodeSeal(c.Seal),
+			Tenant: uint32(c.By.Tenant), Admin: c.By.Admin, Coflow: uint64(c.Coflow), Seal: encodeSeal(c.Seal), Caller: c.Caller,
 		}}
 	case Cancel:
 		out.Kind = &storev1.Command_Cancel{Cancel: &storev1.Cancel{
@@ -43,8 +44,8 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		out.Kind = &storev1.Command_End{End: &storev1.End{Endings: each(c, encodeEnding)}}
 	case Checkpoint:
 		out.Kind = &storev1.Command_Checkpoint{Checkpoint: &storev1.Checkpoint{Coflows: each(c, encodeProgress)}}
-	case Date:
-		out.Kind = &storev1.Command_Date{Date: &storev1.Date{Datings: each(c, encodeDating)}}
+	case Starts:
+		out.Kind = &storev1.Command_Starts{Starts: &storev1.Starts{All: each(c, encodeStart)}}
 	case Expire:
 		out.Kind = &storev1.Command_Expire{Expire: &storev1.Expire{SpareQueued: c.SpareQueued, SpareEnded: c.SpareEnded}}
 	case Configure:
@@ -102,7 +103,7 @@ func (d *decoder) command(in *storev1.Command) Command {
 		return Register{
 			Tenant: coflow.Tenant(c.Tenant), Name: c.Name, Hosts: convert[coflow.Host](c.Hosts), Idle: time.Duration(c.Idle),
 			Continues: c.Continues, Generation: coflow.Generation(c.Generation), ID: coflow.ID(c.Id), Reserve: decodeReserve(c.Reserve),
-			Entrances: convert[coflow.Host](c.Entrances), Asked: each(c.Asked, decodeReading),
+			Entrances: convert[coflow.Host](c.Entrances), Asked: each(c.Asked, decodeReading), Caller: c.Caller, Turnover: plan.Turnover(c.Turnover),
 		}
 	case *storev1.Command_Reserve:
 		return decodeReserve(kind.Reserve)
@@ -110,7 +111,7 @@ func (d *decoder) command(in *storev1.Command) Command {
 		return decodeFence(kind.Fence)
 	case *storev1.Command_Seal:
 		c := kind.Seal
-		return Seal{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Seal: d.seal(c.Seal)}
+		return Seal{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Seal: d.seal(c.Seal), Caller: c.Caller}
 	case *storev1.Command_Cancel:
 		c := kind.Cancel
 		return Cancel{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Reason: c.Reason}
@@ -119,7 +120,9 @@ func (d *decoder) command(in *storev1.Command) Command {
 	case *storev1.Command_Checkpoint:
 		return Checkpoint(each(kind.Checkpoint.Coflows, d.progress))
 	case *storev1.Command_Date:
-		return Date(each(kind.Date.GetDatings(), decodeDating))
+		return Starts(nil)
+	case *storev1.Command_Starts:
+		return Starts(each(kind.Starts.GetAll(), decodeStart))
 	case *storev1.Command_Expire:
 		return Expire{kind.Expire.GetSpareQueued(), kind.Expire.GetSpareEnded()}
 	case *storev1.Command_Configure:
@@ -170,14 +173,14 @@ func decodeReserve(x *storev1.Reserve) Reserve {
 func encodeSeal(s coflow.Seal) *storev1.Seal {
 	return &storev1.Seal{
 		Flows: encodeFlows(s.Flows), Tunnels: s.Tunnels, Hosts: convert[uint32](s.Hosts), AcceptBroken: s.AcceptBroken,
-		Unspoken: convert[uint32](s.Unspoken),
+		Strict: convert[uint32](s.Strict), Received: s.Received, Vouched: convert[uint32](s.Vouched),
 	}
 }
 
 func (d *decoder) seal(s *storev1.Seal) coflow.Seal {
 	return coflow.Seal{
 		Flows: d.flows(s.GetFlows()), Tunnels: s.GetTunnels(), Hosts: convert[coflow.Host](s.GetHosts()), AcceptBroken: s.GetAcceptBroken(),
-		Unspoken: convert[coflow.Host](s.GetUnspoken()),
+		Strict: convert[coflow.Host](s.GetStrict()), Received: s.GetReceived(), Vouched: convert[coflow.Host](s.GetVouched()),
 	}
 }
 
@@ -237,7 +240,6 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 			return &storev1.Retry{Flow: uint64(r.Flow), Begun: r.Begun, Over: r.Over}
 		}),
 		Tallies:     each(p.Tallies, encodeTally),
-		Excused:     convert[uint32](p.Excused),
 		IdleVersion: p.Idle.Version, IdleFor: int64(p.Idle.For), IdleSealed: p.Idle.Sealed,
 	}
 }
@@ -250,24 +252,23 @@ func (d *decoder) progress(p *storev1.Progress) plan.Progress {
 		Retries: each(p.GetRetries(), func(r *storev1.Retry) plan.Retry {
 			return plan.Retry{Flow: coflow.FlowID(r.Flow), Begun: r.Begun, Over: r.Over}
 		}),
-		Tallies: each(p.GetTallies(), decodeTally),
-		Excused: convert[coflow.Host](p.GetExcused()),
+		Tallies: each(p.GetTallies(), d.tally),
 		Idle:    plan.Idleness{Version: p.GetIdleVersion(), For: time.Duration(p.GetIdleFor()), Sealed: p.GetIdleSealed()},
 	}
 }
 
-func encodeTally(t coflow.Tally) *storev1.Tally {
+func encodeTally(r verdict.Record) *storev1.Tally {
 	return &storev1.Tally{
-		Host: uint32(t.Host), Incarnation: t.Incarnation, Kernel: t.Kernel,
-		Opened: t.Opened, Begun: t.Begun, Over: t.Over, Unused: t.Unused, Bytes: int64(t.Bytes), Loss: t.Loss,
+		Host: uint32(r.Host), Outcome: uint32(r.Outcome), Cause: r.Cause, Bytes: int64(r.Bytes), Answered: r.Answered, Version: r.Version,
 	}
 }
 
-func decodeTally(t *storev1.Tally) coflow.Tally {
-	return coflow.Tally{
-		Host: coflow.Host(t.Host), Incarnation: t.Incarnation, Kernel: t.Kernel,
-		Opened: t.Opened, Begun: t.Begun, Over: t.Over, Unused: t.Unused, Bytes: coflow.Bytes(t.Bytes), Loss: t.Loss,
+func (d *decoder) tally(t *storev1.Tally) verdict.Record {
+	tally := coflow.Tally{Outcome: narrow[coflow.Outcome](d, t.Outcome), Cause: t.Cause, Bytes: coflow.Bytes(t.Bytes)}
+	if tally.Outcome == coflow.Clean && tally.Cause != "" { // Protocol 11 stored a loss so.
+		tally.Outcome = coflow.Lost
 	}
+	return verdict.Record{Host: coflow.Host(t.Host), Tally: tally, Answered: t.Answered, Version: t.Version}
 }
 
 func (d *decoder) marks(numbers []uint64) []plan.Mark {

@@ -35,8 +35,6 @@ func encodeConfigure(c Configure) *storev1.Configure {
 			return &storev1.AddedMember{Name: m.Name, Agents: m.Agents}
 		})}
 	}
-	out.MarkUnheard = c.MarkUnheard
-	out.Unvouched = c.Unvouched
 	out.Calls = each(c.Calls, func(a AdminCall) *storev1.AdminCall { return &storev1.AdminCall{Id: a.ID, Token: a.Token} })
 	out.Expiries = encodeExpiries(c.Expiries)
 	out.Revoked = encodeExpiries(c.Revoked)
@@ -73,8 +71,6 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 	if in.Added != nil {
 		c.Added = new(each(in.Added.All, func(m *storev1.AddedMember) Member { return Member{Name: m.Name, Agents: m.Agents} }))
 	}
-	c.MarkUnheard = in.MarkUnheard
-	c.Unvouched = in.Unvouched
 	c.Calls = each(in.Calls, func(a *storev1.AdminCall) AdminCall { return AdminCall{ID: a.Id, Token: a.Token} })
 	c.Expiries = d.expiries(in.Expiries)
 	c.Revoked = d.expiries(in.Revoked)

@@ -59,3 +59,42 @@ func TestASealOfFlowsTakesInTheRegisteredEntrances(t *testing.T) {
 		apply(t, r, 0, seal)
 	}
 }
+
+func TestACallerVouchesOnlyForTheEntrancesThatItHasToItself(t *testing.T) {
+	r := newCluster(t, Limits{}, 4, 1)
+	register := func(caller uint64, at ...coflow.Host) Command {
+		return Register{Name: "shared", Entrances: at, Caller: caller}
+	}
+	seal := func(caller uint64, received bool) Command {
+		return Seal{Coflow: 1, Caller: caller, Seal: coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}, Received: received}}
+	}
+	for i, step := range []struct {
+		command Command
+		vouched []coflow.Host
+		byJob   bool
+	}{
+		{command: register(7, 0, 1)},
+		{command: register(7, 0, 1)},
+		{command: register(8, 1, 2)},
+		{command: register(0, 3)},
+		{command: register(8, 3)},
+		{command: seal(8, false)},
+		{seal(7, true), []coflow.Host{0}, false},
+		{seal(9, true), []coflow.Host{0}, false},
+		{seal(8, true), []coflow.Host{0, 2}, false},
+		{register(9, 0), []coflow.Host{2}, false},
+		{seal(7, true), []coflow.Host{2}, false},
+		{seal(0, true), []coflow.Host{2}, true},
+	} {
+		apply(t, r, 0, step.command)
+		restored, err := Restore(r.Snapshot().Encode())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := observe(restored).sealed[1]; !slices.Equal(got.Vouched, step.vouched) || got.Received != step.byJob {
+			t.Errorf("after step %d the planner is told %+v", i, got)
+		}
+		restored.Replay(nil)
+		r = restored
+	}
+}

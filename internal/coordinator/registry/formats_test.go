@@ -34,18 +34,18 @@ func TestFormatsArePinned(t *testing.T) {
 	pinCommand[Cancel](t, "cancel")
 	pinCommand[End](t, "end")
 	pinCommand[Checkpoint](t, "checkpoint")
-	pinCommand[Date](t, "date")
+	pinCommand[Starts](t, "starts") // The first samples are protocol 11's Date entries, which are read as empty.
 	pinCommand[Expire](t, "expire")
 	pinCommand[Configure](t, "configure")
 
 	live := &record{Coflow: compattest.Filled[Coflow](), digest: 1001, live: &liveState{
 		hosts: []coflow.Host{1002}, idle: 1003, seal: compattest.Filled[coflow.Seal](), progress: compattest.Filled[plan.Progress](),
-		asked: []Reading{{1011, 1012}},
+		asked: []Reading{{1011, 1012}}, turnover: 1013, soleCallers: []soleCaller{{1014, 1015}},
 	}}
 	snapshot := &Snapshot{
 		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, reserved: []reservation{{1006, 1007}},
 		live: []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
-		datings: compattest.Filled[[]plan.Dating](), intactFrom: 1010,
+		starts: compattest.Filled[[]plan.Start](), turnover: 1016, intactFrom: 1010,
 	}
 	snapshot.setup.protocol = compat.Newest
 	compattest.Pin(t, "snapshot", snapshot, (*Snapshot).Encode, decodeSnapshot)

@@ -42,6 +42,7 @@ type mirror struct {
 	active   map[coflow.ID]plan.Admission
 	sealed   map[coflow.ID]coflow.Seal
 	ended    map[coflow.ID]coflow.State
+	starts   []plan.Start
 	mistakes []string
 }
 
@@ -58,6 +59,8 @@ func (m *mirror) expect(ok bool, what string, id coflow.ID) {
 }
 
 func (m *mirror) Configure(c plan.Cluster) { m.cluster = c }
+
+func (m *mirror) Started(s plan.Start) { m.starts = append(m.starts, s) }
 
 func (m *mirror) Admit(a plan.Admission) {
 	id := a.Ticket.Coflow

@@ -28,7 +28,7 @@ type Coflow struct {
 	Tenant     coflow.Tenant
 	Name       string
 	State      coflow.State
-	Reason     string       // why it was cancelled or failed
+	Reason     string       // why it was cancelled, has failed or is unverified
 	Width      uint32       // how many hosts the job stated
 	Inherited  coflow.Bytes // busiest-port service taken over from an earlier coflow
 	Service    coflow.Bytes // the delivered bytes, as of the last checkpoint or the ending. It never falls.
@@ -37,6 +37,8 @@ type Coflow struct {
 	Sealed     bool
 	Tunnels    bool   // The seal includes the coflow's tunnels, which Flows does not count.
 	Flows      uint64 // how many the seal names
+	// AcceptBroken is that of the seal. It outlasts the seal, since it tells clients what Unverified means to the job.
+	AcceptBroken bool
 
 	RegisteredAt, AdmittedAt, EndedAt coflow.Time
 }
@@ -60,46 +62,16 @@ type record struct {
 	entrances []coflow.Host
 }
 
-// withEntrances adds the registered hosts to those that a seal names, since whoever seals may not know of the others who
-// hold the name. A seal of tunnels that names none stands for all hosts already. One of flows alone would ask no host, and
-// so takes in the registered hosts' tunnels, unless it repeats one that an earlier build has stored without them.
-func (c *record) withEntrances(s Seal) Seal {
-	if !s.Seal.Tunnels && len(c.entrances) > 0 && (c.Tunnels || !c.Sealed) {
-		s.Seal.Tunnels, s.Seal.Hosts = true, c.entrances
-	}
-	if len(s.Seal.Hosts) > 0 && len(c.entrances) > 0 {
-		if s.Seal.AcceptBroken {
-			s.Seal.Unspoken = without(c.entrances, s.Seal.Hosts)
-		}
-		s.Seal.Hosts = union(s.Seal.Hosts, c.entrances)
-	}
-	return s
-}
-
-// without returns a new slice, or nil if that would be empty.
-func without(all, some []coflow.Host) (rest []coflow.Host) {
-	for _, h := range all {
-		if _, found := slices.BinarySearch(some, h); !found {
-			rest = append(rest, h)
-		}
-	}
-	return rest
-}
-
-// union returns a new, sorted slice.
-func union(a, b []coflow.Host) []coflow.Host {
-	all := slices.Concat(a, b)
-	slices.Sort(all)
-	return slices.Clone(slices.Compact(all)) // The repeats must not keep their memory.
-}
-
 // A liveState is what is kept of a coflow only until it ends.
 type liveState struct {
 	hosts    []coflow.Host
 	idle     time.Duration
 	seal     coflow.Seal
 	progress plan.Progress
-	asked    []Reading // See Register.
+	asked    []Reading     // See Register.
+	turnover plan.Turnover // See plan.Admission.
+
+	soleCallers []soleCaller // by host
 }
 
 // A Caller is the one on whose behalf a coflow is read or changed.
@@ -128,6 +100,7 @@ type Seal struct {
 	By     Caller
 	Coflow coflow.ID
 	Seal   coflow.Seal
+	Caller uint64 // as in Register. Unless it is 0, the seal's Received speaks only for that caller.
 }
 
 var sealTable = crc64.MakeTable(crc64.ECMA)
@@ -165,6 +138,8 @@ func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 		return Coflow{}, fmt.Errorf("%w seal: its hosts say where tunnels were opened, so name them only in a seal of tunnels", ErrInvalid)
 	case s.Seal.AcceptBroken && !s.Seal.Tunnels:
 		return Coflow{}, fmt.Errorf("%w seal: only a seal of tunnels can accept broken connections", ErrInvalid)
+	case s.Seal.Received && !s.Seal.Tunnels:
+		return Coflow{}, fmt.Errorf("%w seal: only a seal of tunnels can say that its receivers have everything", ErrInvalid)
 	case s.Seal.Flows.Len() > plan.MaxFlows:
 		return Coflow{}, fmt.Errorf("%w seal: it names %d flows and may name %d: divide the work among several coflows",
 			ErrInvalid, s.Seal.Flows.Len(), plan.MaxFlows)
@@ -181,30 +156,20 @@ func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 	return c.Coflow, nil
 }
 
-// SpeaksForMore reports whether a seal that CheckSeal takes for a retry accepts the broken connections of further hosts.
-func (r *Registry) SpeaksForMore(s Seal) bool {
-	c := r.coflows[s.Coflow]
-	return c != nil && !c.State.Ended() && len(without(c.live.seal.Unspoken, s.Seal.Hosts)) < len(c.live.seal.Unspoken)
-}
-
 func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 	found, err := r.CheckSeal(s)
 	if err != nil || found.Sealed && !r.SpeaksForMore(s) {
 		return found, err
 	}
 	c := r.coflows[s.Coflow]
-	own := s.Seal.Hosts
-	s = c.withEntrances(s)
-	if c.Sealed {
-		s.Seal.Unspoken = without(c.live.seal.Unspoken, own)
-	}
+	s.Seal = c.sealAfter(s)
 	c.Sealed = true
 	c.Flows = s.Seal.Flows.Len()
 	c.digest = s.digest()
 	r.countLists(c, -1)
 	c.live.seal = s.Seal
 	r.countLists(c, +1)
-	c.Tunnels = s.Seal.Tunnels
+	c.Tunnels, c.AcceptBroken = s.Seal.Tunnels, s.Seal.AcceptBroken
 	if c.State == coflow.Active {
 		r.observer.Seal(c.ID, s.Seal)
 	}
@@ -236,7 +201,7 @@ type End []plan.Ending
 func (endings End) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	for _, e := range endings {
 		c := r.coflows[e.Coflow]
-		if c != nil && c.State == coflow.Active && (e.State == coflow.Failed || e.State == coflow.Complete && c.Sealed) {
+		if c != nil && c.State == coflow.Active && (e.State == coflow.Failed || e.State.Finished() && c.Sealed) {
 			r.end(now, c, e)
 		}
 	}
@@ -316,7 +281,7 @@ func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
 		Coflow: id, Marks: slices.Clone(l.progress.Marks), Folded: l.progress.Folded, FoldedBytes: l.progress.FoldedBytes,
 		Sinks: l.progress.Sinks, WithSums: l.progress.WithSums,
 		Busiest: l.progress.Busiest, Counts: l.progress.Counts, Acked: slices.Clone(l.progress.Acked),
-		Retries: l.progress.Retries, Tallies: l.progress.Tallies, Excused: l.progress.Excused, Idle: l.progress.Idle,
+		Retries: l.progress.Retries, Tallies: l.progress.Tallies, Idle: l.progress.Idle,
 	}
 }
 

@@ -57,9 +57,6 @@ func (x Reserve) apply(r *Registry, now coflow.Time) (Coflow, error) {
 // HasHadLeader reports whether any leader has committed the Reserve that begins its term.
 func (r *Registry) HasHadLeader() bool { return r.reservingTerm != 0 }
 
-// HasLeaderAfter is like HasHadLeader, for the terms after one.
-func (r *Registry) HasLeaderAfter(term uint64) bool { return r.reservingTerm > term }
-
 // NextTermsFirstID returns an ID above all that earlier leaders can have given out, and not above any that a new one will.
 func (r *Registry) NextTermsFirstID() coflow.ID {
 	if !r.HasHadLeader() {
@@ -140,7 +137,7 @@ func (p *Proposer) Propose(r *Registry, now coflow.Time, reg Register, wanted bo
 	}
 	id := last + coflow.ID(p.withoutID) + 1
 	if wanted && reg.ID == 0 && id <= r.lastID+MaxProvisional && p.canAdmit(r, now, reg) {
-		reg.ID = id
+		reg.ID, reg.Turnover = id, r.turnover
 		p.issued = append(p.issued, id)
 		p.unused[reg.Tenant] = append(p.unused[reg.Tenant], id)
 		provisional = &Coflow{
@@ -189,28 +186,4 @@ func (p *Proposer) count(reg Register, change int) {
 	if reg.ID == 0 {
 		p.withoutID += change
 	}
-}
-
-// IssueTimes says when one leader gave out the provisional tickets that are not yet admitted, in order of their IDs. A
-// ticket works from then on, however long its commit takes.
-type IssueTimes []reservation
-
-// Note adds a ticket that a Proposer has just issued. Any clock will do.
-func (t *IssueTimes) Note(r *Registry, id coflow.ID, now coflow.Time) {
-	t.dropUpTo(r.lastID)
-	*t = append(*t, reservation{id, now})
-}
-
-// Admit returns since when a coflow that is admitted now, or one with a higher ID, may have had a ticket.
-func (t *IssueTimes) Admit(id coflow.ID, now coflow.Time) (since coflow.Time) {
-	t.dropUpTo(id - 1)
-	if len(*t) > 0 {
-		now = (*t)[0].at
-	}
-	t.dropUpTo(id)
-	return now
-}
-
-func (t *IssueTimes) dropUpTo(id coflow.ID) {
-	*t = slices.DeleteFunc(*t, func(x reservation) bool { return x.id <= id })
 }

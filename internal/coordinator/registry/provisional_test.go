@@ -148,20 +148,22 @@ func TestAProvisionalTicketIsGoodOnceAndNotForEver(t *testing.T) {
 
 type admissions struct {
 	Observer
-	redeemed map[coflow.ID]bool
+	turnovers map[coflow.ID]plan.Turnover
 }
 
 func (a admissions) Admit(admitted plan.Admission) {
-	a.redeemed[admitted.Ticket.Coflow] = admitted.Redeemed
+	a.turnovers[admitted.Ticket.Coflow] = admitted.Turnover
 }
 
 func TestThePlannerLearnsWhichTicketsAreOlderThanTheirAdmission(t *testing.T) {
 	r := newCluster(t, Limits{}, 1, 1)
 	p := lead(t, r, 1)
-	seen := admissions{r.observer, map[coflow.ID]bool{}}
+	seen := admissions{r.observer, map[coflow.ID]plan.Turnover{}}
+	apply(t, r, 0, Starts{{Incarnation: 1}})
 	r.observer = seen
 	prompt, _ := p.Propose(r, 0, Register{Name: "a"}, true)
 	lost, _ := p.Propose(r, 0, Register{Name: "b"}, true)
+	apply(t, r, 0, Starts{{Incarnation: 2}}) // It overtakes the registration.
 	apply(t, r, 0, prompt)
 	first := r.NextTermsFirstID()
 	next := lead(t, r, 2)
@@ -169,7 +171,7 @@ func TestThePlannerLearnsWhichTicketsAreOlderThanTheirAdmission(t *testing.T) {
 		reg, _ = next.Propose(r, 0, reg, false)
 		apply(t, r, 0, reg)
 	}
-	if want := map[coflow.ID]bool{prompt.ID: false, lost.ID: true, first: false}; !maps.Equal(seen.redeemed, want) {
-		t.Errorf("got %v, want %v", seen.redeemed, want)
+	if want := map[coflow.ID]plan.Turnover{prompt.ID: 1, lost.ID: 0, first: 2}; !maps.Equal(seen.turnovers, want) {
+		t.Errorf("got %v, want %v", seen.turnovers, want)
 	}
 }

@@ -1,7 +1,7 @@
 // Package registry is the state machine that the coordinators replicate: what the operator has set, and the life of
 // every coflow from admission to compaction.
 //
-//	Register -> Queued -> Active -> Complete, Cancelled or Failed -> Forgotten
+//	Register -> Queued -> Active -> Complete, Unverified, Cancelled or Failed -> Forgotten
 //
 // Each entry of the log is a Command. Admission is in admission.go and provisional.go, a coflow's later life in
 // lifecycle.go, and the operator's settings in setup.go. The leader's planner follows the changes as an Observer.
@@ -33,7 +33,7 @@ var (
 	ErrForeign = fmt.Errorf("%w", ErrNotFound)
 )
 
-// A Command is one entry of the replicated log: a Register, Fence, Reserve, Seal, Cancel, End, Checkpoint, Date, Expire or Configure.
+// A Command is one entry of the replicated log: a Register, Fence, Reserve, Seal, Cancel, End, Checkpoint, Starts, Expire or Configure.
 // The registry may keep its slices.
 type Command interface {
 	apply(r *Registry, now coflow.Time) (Coflow, error)
@@ -43,6 +43,7 @@ type Command interface {
 // apply commands.
 type Observer interface {
 	Configure(plan.Cluster)
+	Started(plan.Start)
 	Admit(plan.Admission)
 	Seal(coflow.ID, coflow.Seal) // only after Admit
 	End(coflow.ID, coflow.State) // also for a coflow that was never admitted
@@ -60,7 +61,8 @@ type Registry struct {
 	counts        Counts
 	lists         [2]int    // by pool, what all tenants hold; see lists.go
 	intactFrom    coflow.ID // The log may have lost the ends of coflows with lower IDs.
-	datings       map[coflow.Host]plan.Dating
+	starts        map[coflow.Host]plan.Start
+	turnover      plan.Turnover
 	departures    []departure // the oldest first
 	observer      Observer
 }
@@ -100,6 +102,7 @@ func New() *Registry {
 		coflows:  map[coflow.ID]*record{},
 		live:     map[coflow.ID]*record{},
 		tenants:  map[coflow.Tenant]*tenantState{},
+		starts:   map[coflow.Host]plan.Start{},
 		observer: noObserver{},
 	}
 }
@@ -117,9 +120,12 @@ func (r *Registry) Replay(o Observer) {
 		return
 	}
 	o.Configure(r.cluster())
+	for _, s := range r.sortedStarts() {
+		o.Started(s)
+	}
 	for _, c := range slices.SortedFunc(maps.Values(r.live), byID) {
 		if c.State == coflow.Active {
-			r.announce(c, true, false)
+			r.announce(c, true)
 		}
 	}
 }
@@ -162,7 +168,7 @@ func (r *Registry) ClosedUpTo() coflow.ID {
 	const newest = 1 << 14
 	id := r.lastID
 	for ; id > 0 && r.lastID-id < newest; id-- {
-		if state := r.StateOf(id); state.Ended() && state != coflow.Complete {
+		if state := r.StateOf(id); state.Ended() && !state.Finished() {
 			break
 		}
 	}
@@ -222,7 +228,7 @@ func (r *Registry) List(q Query) []Coflow {
 		offer(c)
 	}
 	for t, a := range r.tenants {
-		if q.By.Owns(t) && (wanted(coflow.Complete) || wanted(coflow.Cancelled) || wanted(coflow.Failed)) {
+		if q.By.Owns(t) && (len(q.States) == 0 || slices.ContainsFunc(q.States, coflow.State.Ended)) {
 			for i := len(a.ended) - 1; i >= 0 && a.ended[i].highestEnded > cutoff; i-- {
 				offer(a.ended[i])
 			}
@@ -241,6 +247,7 @@ func byID(a, b *record) int { return cmp.Compare(a.ID, b.ID) }
 type noObserver struct{}
 
 func (noObserver) Configure(plan.Cluster)      {}
+func (noObserver) Started(plan.Start)          {}
 func (noObserver) Admit(plan.Admission)        {}
 func (noObserver) Seal(coflow.ID, coflow.Seal) {}
 func (noObserver) End(coflow.ID, coflow.State) {}

@@ -149,6 +149,10 @@ func fill(v reflect.Value) {
 		v.Set(reflect.ValueOf(compat.Newest))
 		return
 	}
+	if v.Type() == reflect.TypeFor[coflow.Outcome]() {
+		v.Set(reflect.ValueOf(coflow.InDoubt))
+		return
+	}
 	switch v.Kind() {
 	case reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
@@ -181,7 +185,7 @@ func filled[T any]() (v T) {
 }
 
 func everyCommand() []Command {
-	return []Command{filled[Register](), filled[Fence](), filled[Seal](), filled[Cancel](), filled[End](), filled[Checkpoint](), filled[Date](), filled[Expire](), filled[Configure]()}
+	return []Command{filled[Register](), filled[Fence](), filled[Seal](), filled[Cancel](), filled[End](), filled[Checkpoint](), filled[Starts](), filled[Expire](), filled[Configure]()}
 }
 
 // This fails when someone adds a field and forgets its encoding.
@@ -191,7 +195,7 @@ func TestEveryFieldIsEncoded(t *testing.T) {
 			t.Errorf("%+v came back as %+v, %v", command, decoded, err)
 		}
 	}
-	live := &record{Coflow: filled[Coflow](), digest: 2, live: &liveState{[]coflow.Host{3}, 4, filled[coflow.Seal](), filled[plan.Progress](), filled[[]Reading]()}}
+	live := &record{Coflow: filled[Coflow](), digest: 2, live: &liveState{[]coflow.Host{3}, 4, filled[coflow.Seal](), filled[plan.Progress](), filled[[]Reading](), 6, []soleCaller{{7, 8}}}}
 	snapshot := &Snapshot{setup: filled[*Setup](), lastID: 5, live: []*record{live}, ended: []*record{{}}, fences: filled[[]Fence]()}
 	if decoded, err := decodeSnapshot(snapshot.Encode()); err != nil || !reflect.DeepEqual(decoded, snapshot) {
 		t.Errorf("the snapshot came back as %+v, %v", decoded, err)

@@ -195,12 +195,6 @@ type Configure struct {
 	Issuers  *[]Issuer
 	Calls    []AdminCall // added
 
-	// MarkUnheard has the hosts that are added marked as plan.Dating says. Earlier builds' entries lack it, since their
-	// leaders gave leases without a word in the log.
-	MarkUnheard bool
-	// Unvouched says that the hosts are removed for their silence, or for a namesake, with no operator's word that they had no connection.
-	Unvouched bool
-
 	Tenants       []Tenant // added, or replaced by ID
 	Hosts         []Host   // likewise
 	RemoveTenants []coflow.Tenant
@@ -231,7 +225,6 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		r.intactFrom = r.NextTermsFirstID()
 	}
 	r.noteDepartures(c)
-	r.markUnheard(c)
 	r.setSetup(next)
 	r.observer.Configure(r.cluster())
 	r.admitQueued(now)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
@@ -18,7 +19,8 @@ type Snapshot struct {
 	reservingTerm uint64
 	live, ended   []*record
 	fences        []Fence // one for each tenant
-	datings       []plan.Dating
+	starts        []plan.Start
+	turnover      plan.Turnover
 	intactFrom    coflow.ID
 	departures    []departure
 }
@@ -27,7 +29,7 @@ type Snapshot struct {
 func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
 		setup: r.setup, lastID: r.lastID, reserved: slices.Clone(r.reserved), reservingTerm: r.reservingTerm,
-		ended: make([]*record, 0, r.counts.Ended), datings: r.sortedDatings(), intactFrom: r.intactFrom,
+		ended: make([]*record, 0, r.counts.Ended), starts: r.sortedStarts(), turnover: r.turnover, intactFrom: r.intactFrom,
 		departures: r.departures,
 	}
 	for _, t := range r.setup.Tenants {
@@ -63,8 +65,8 @@ func (s *Snapshot) Encode() []byte {
 	data := appendHeader(make([]byte, 0, 100*len(s.ended)+512*len(s.live)), s.setup.Protocol()) // The capacity is an estimate.
 	data = appendMessage(data, &storev1.Registry{
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), IntactFrom: uint64(s.intactFrom),
-		ReservingTerm: s.reservingTerm, Reserved: each(s.reserved, encodeReservation), Datings: each(s.datings, encodeDating),
-		Departures: each(s.departures, encodeDeparture),
+		ReservingTerm: s.reservingTerm, Reserved: each(s.reserved, encodeReservation), Starts: each(s.starts, encodeStart),
+		Departures: each(s.departures, encodeDeparture), Turnover: uint64(s.turnover),
 	})
 	// Protobuf messages that are laid end to end merge, so the many ended coflows need not all be converted at once.
 	// One that is unfinished may have millions of ranges.
@@ -99,9 +101,9 @@ func Restore(data []byte) (*Registry, error) {
 	r.departures = s.departures
 	r.reserved = s.reserved
 	r.reservingTerm = s.reservingTerm
-	r.datings = map[coflow.Host]plan.Dating{}
-	for _, d := range s.datings {
-		r.datings[d.Host] = d
+	r.turnover = s.turnover
+	for _, start := range s.starts {
+		r.starts[start.Host] = start
 	}
 	for _, f := range s.fences {
 		a := r.tenants[f.Tenant]
@@ -127,6 +129,7 @@ func (r *Registry) insert(c *record) bool {
 	r.coflows[c.ID] = c
 	a.named[c.Name] = c
 	if c.live != nil {
+		c.live.progress.Tallies = verdict.Merge(nil, c.live.progress.Tallies) // Protocol 11 had several for one host.
 		r.countLists(c, +1)
 	}
 	switch c.State {
@@ -137,7 +140,7 @@ func (r *Registry) insert(c *record) bool {
 	case coflow.Active:
 		r.live[c.ID] = c
 		r.countActive(a, c, +1)
-	case coflow.Complete, coflow.Cancelled, coflow.Failed:
+	case coflow.Complete, coflow.Cancelled, coflow.Failed, coflow.Unverified:
 		a.keepEnded(c)
 		r.counts.Ended++
 		for a.endedEntrances > maxEndedEntrances { // An earlier release had no such bound.
@@ -171,8 +174,8 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 	s := &Snapshot{
 		setup: d.setup(in.Setup), lastID: coflow.ID(in.LastId), fences: each(in.Fences, decodeFence),
 		live: each(in.Live, d.record), ended: each(in.Ended, d.record), intactFrom: coflow.ID(in.IntactFrom),
-		reservingTerm: in.ReservingTerm, reserved: each(in.Reserved, decodeReservation), datings: each(in.Datings, decodeDating),
-		departures: each(in.Departures, decodeDeparture),
+		reservingTerm: in.ReservingTerm, reserved: each(in.Reserved, decodeReservation), starts: each(in.Starts, decodeStart),
+		departures: each(in.Departures, decodeDeparture), turnover: plan.Turnover(in.Turnover),
 	}
 	return s, d.err
 }
@@ -190,12 +193,12 @@ func encodeRecord(r *record) *storev1.Coflow {
 		Id: uint64(r.ID), Tenant: uint32(r.Tenant), Name: r.Name, State: uint32(r.State), Reason: r.Reason, Width: r.Width,
 		Inherited: int64(r.Inherited), Service: int64(r.Service), Busiest: int64(r.Busiest), Sealed: r.Sealed, Tunnels: r.Tunnels, Flows: r.Flows,
 		RegisteredAt: int64(r.RegisteredAt), AdmittedAt: int64(r.AdmittedAt), EndedAt: int64(r.EndedAt), SealDigest: r.digest,
-		Entrances: convert[uint32](r.entrances), LowerBound: r.LowerBound,
+		Entrances: convert[uint32](r.entrances), LowerBound: r.LowerBound, AcceptBroken: r.AcceptBroken,
 	}
 	if l := r.live; l != nil {
 		out.Unfinished = &storev1.Unfinished{
 			Hosts: convert[uint32](l.hosts), Idle: int64(l.idle), Seal: encodeSeal(l.seal), Progress: encodeProgress(l.progress),
-			Asked: each(l.asked, encodeReading),
+			Asked: each(l.asked, encodeReading), Turnover: uint64(l.turnover), SoleCallers: each(l.soleCallers, encodeSoleCaller),
 		}
 	}
 	return out
@@ -205,13 +208,15 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 	r := &record{digest: in.SealDigest, entrances: convert[coflow.Host](in.Entrances), Coflow: Coflow{
 		ID: coflow.ID(in.Id), Tenant: coflow.Tenant(in.Tenant), Name: in.Name, State: narrow[coflow.State](d, in.State),
 		Reason: in.Reason, Width: in.Width, Sealed: in.Sealed, Tunnels: in.Tunnels, Flows: in.Flows,
-		Inherited: coflow.Bytes(in.Inherited), Service: coflow.Bytes(in.Service), Busiest: coflow.Bytes(in.Busiest),
+		AcceptBroken: in.AcceptBroken || in.Unfinished.GetSeal().GetAcceptBroken(),
+		Inherited:    coflow.Bytes(in.Inherited), Service: coflow.Bytes(in.Service), Busiest: coflow.Bytes(in.Busiest),
 		RegisteredAt: coflow.Time(in.RegisteredAt), AdmittedAt: coflow.Time(in.AdmittedAt), EndedAt: coflow.Time(in.EndedAt),
 		LowerBound: in.LowerBound,
 	}}
 	if u := in.Unfinished; u != nil {
 		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}
 		r.live.asked = each(u.Asked, decodeReading)
+		r.live.turnover, r.live.soleCallers = plan.Turnover(u.Turnover), each(u.SoleCallers, decodeSoleCaller)
 	}
 	return r
 }

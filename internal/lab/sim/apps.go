@@ -137,7 +137,7 @@ func (m *machine) connect(s *source) {
 	if s.begun {
 		open = m.core.TakeOver
 	}
-	out, err := open(m.local, s.ticket, s.key, s.spec.Dst, s.acked, s.header())
+	out, err := open(m.local, s.ticket, s.key, s.spec.Dst, s.acked, "")
 	if err != nil {
 		m.endSource(s, err)
 		return
@@ -274,9 +274,6 @@ func (m *machine) attach(s *sink) {
 	if err != nil {
 		m.endSink(s, err)
 		return
-	}
-	if isTunnel(s.key) {
-		m.core.Witness(m.local, m.tickets.of(s.key.Coflow), shownTally(in))
 	}
 	m.core.Proven(in)
 	if s.held > 0 {

@@ -47,7 +47,6 @@ type leader struct {
 	member      int
 	planner     *plan.Planner
 	proposer    *registry.Proposer
-	issued      registry.IssueTimes
 	provisional map[coflow.ID]func(registry.Coflow, error) // who waits for each provisional registration that is not yet applied
 	gone        bool
 	handingOver bool
@@ -124,17 +123,11 @@ func (c *control) lead(member int, term uint64) {
 	c.terms = term
 	l := &leader{c: c, term: term, member: member}
 	l.planner = plan.New(c.now, plan.Config{
-		Term: l.term, FirstID: c.registry.NextTermsFirstID(), ClosedUpTo: c.registry.ClosedUpTo(), StateOf: c.registry.StateOf, Expects: c.registry.Expects,
+		Term: l.term, ClosedUpTo: c.registry.ClosedUpTo(), StateOf: c.registry.StateOf, Expects: c.registry.Expects,
 	})
 	c.latest = l
 	c.leader = l
 	c.registry.Replay(l)
-	l.planner.SetAges(func(id coflow.ID) (coflow.Time, bool) {
-		if asked, _ := c.registry.Asked(id); len(asked) > 0 {
-			return asked[0].At, true
-		}
-		return 0, false
-	})
 	proposer, reserve := registry.NewProposer(l.term)
 	l.proposer = proposer
 	l.provisional = map[coflow.ID]func(registry.Coflow, error){}
@@ -150,9 +143,6 @@ func (c *control) lead(member int, term uint64) {
 	l.every(plan.CheckpointPeriod, func() {
 		if part := l.planner.Checkpoint(); len(part) > 0 {
 			l.insist(registry.Checkpoint(part))
-		}
-		if news := l.planner.Datings(); len(news) > 0 {
-			l.insist(registry.Date(news))
 		}
 		if c.registry.Due(c.now) {
 			l.propose(registry.Expire{}, nil)
@@ -251,6 +241,9 @@ func (l *leader) send(scratch *wire.Lease) {
 }
 
 func (l *leader) proposeEndings() {
+	if starts := l.planner.Starts(); len(starts) > 0 {
+		l.propose(registry.Starts(starts), nil)
+	}
 	if endings := l.planner.Endings(); len(endings) > 0 {
 		l.propose(registry.End(endings), nil)
 	}
@@ -259,9 +252,11 @@ func (l *leader) proposeEndings() {
 // Configure implements registry.Observer.
 func (l *leader) Configure(cluster plan.Cluster) { l.planner.Configure(l.c.now, cluster) }
 
+// Started implements registry.Observer.
+func (l *leader) Started(s plan.Start) { l.planner.Started(s) }
+
 // Admit implements registry.Observer.
 func (l *leader) Admit(a plan.Admission) {
-	a.Age = l.c.now - l.issued.Admit(a.Ticket.Coflow, l.c.now)
 	l.planner.Admit(l.c.now, a)
 	l.c.changed(a.Ticket.Coflow)
 }

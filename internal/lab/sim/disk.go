@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
@@ -16,15 +15,6 @@ type disk struct {
 	directory *registry.Setup
 	synced    savedAcks
 	appended  savedAcks // since then. The page cache keeps them through a kill, but not through a loss of power.
-}
-
-// A ledger is what an agent leaves of its connections. The real one is in the machine's memory, and so is never old.
-// Here a lost disk takes it along, as a new machine would.
-type ledger struct {
-	tallies []host.SavedTally
-	since   coflow.Time // The tallies are all that have been made since then, on the world's clock.
-	from    coflow.ID
-	name    uint64
 }
 
 // savedAcks are a part of the agent's file of acknowledgements and marks. Its copy in memory needs no model: after a kill the

@@ -272,7 +272,6 @@ func (l *leader) register(a registerRequest, answer func(registry.Coflow, error)
 	}
 	reg, early := l.proposer.Propose(l.c.registry, l.c.now, a.Register, a.provisional)
 	if early != nil {
-		l.issued.Note(l.c.registry, reg.ID, l.c.now)
 		l.provisional[reg.ID] = func(registry.Coflow, error) {}
 		answer(*early, nil)
 	}

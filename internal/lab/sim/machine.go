@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -326,14 +325,6 @@ func (m *machine) start() {
 	m.learnWeights()
 	m.core.RestoreMarks(m.local, slices.Concat(m.disk.synced.marks, m.disk.appended.marks))
 	m.core.RestoreAcks(m.local, slices.Concat(m.disk.synced.acks, m.disk.appended.acks))
-	m.ledger.since = min(m.ledger.since, m.now)
-	m.core.RestoreTallies(m.local, m.ledger.tallies, m.local-(m.now-m.ledger.since))
-	m.core.CoverFrom(m.ledger.from)
-	m.ledger.name = cmp.Or(m.ledger.name, incarnation)
-	m.core.NameLedger(m.ledger.name)
-	if m.deaths == 0 { // The run begins with hosts that a leader has vouched for.
-		m.core.CoverFrom(1)
-	}
 	m.reattach()
 }
 

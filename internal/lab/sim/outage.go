@@ -19,7 +19,6 @@ var errAgentLost = errors.New("this host's agent is gone")
 
 // An outage is what a machine keeps track of while its agent is down, and across its restarts.
 type outage struct {
-	ledger    ledger
 	off       int         // faults in force under which the whole host is down
 	offSince  coflow.Time // when the host last went down
 	downSince coflow.Time // when the agent last stopped
@@ -40,7 +39,6 @@ func (m *machine) goDown(f fault.Fault) {
 		if kind == fault.RestartAgent {
 			m.saveAcks()
 		}
-		m.ledger = ledger{m.core.AllTallies(), m.now - (m.local - m.core.RecordsBegin()), m.core.RecordsFrom(), m.ledger.name}
 		m.stopAgent(wholeHost)
 	}
 	if f.CostsTasks() {
@@ -49,13 +47,11 @@ func (m *machine) goDown(f fault.Fault) {
 	switch {
 	case wholeHost:
 		m.disk.appended = savedAcks{}
-		m.ledger = ledger{since: coflow.Never}
 		m.powerOff()
 	case kind == fault.RestartAgent: // the tasks go on listening, so only the agent's disk can prevent a second delivery
 		clear(m.confirmed)
 	case kind == fault.WipeAgent || kind == fault.RewindAgent:
 		m.disk = disk{}
-		m.ledger = ledger{since: coflow.Never}
 		if old, kept := m.oldDisks[f]; kept {
 			m.disk = old
 		}

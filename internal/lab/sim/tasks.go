@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"fmt"
-
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
@@ -35,30 +33,11 @@ func (m *machine) closeTunnel(s *source, err error) {
 	m.core.Release(m.local, s.key.Coflow)
 }
 
-// tallyFormat is that of a tunnel's header, which shows the exit its entrance's tally.
-const tallyFormat = "%d %d %d %d"
-
-func (s *source) header() string {
-	if s.connection == nil {
-		return ""
-	}
-	t := s.connection.Tally()
-	return fmt.Sprintf(tallyFormat, t.Incarnation, t.Opened, t.Begun, t.Unused)
-}
-
-// shownTally returns the tally that came with a tunnel.
-func shownTally(in *host.Inbound) coflow.Tally {
-	t := coflow.Tally{Host: in.Peer}
-	fmt.Sscanf(in.Header, tallyFormat, &t.Incarnation, &t.Opened, &t.Begun, &t.Unused)
-	return t
-}
-
 // leaveTunnel does what an exit does once a connection is over.
 func (m *machine) leaveTunnel(in *host.Inbound, err error) {
 	if err != nil {
 		m.core.LoseInbound(m.local, in, err)
 	}
-	m.core.Witnessed(m.local, in.Key.Coflow, shownTally(in), err == nil)
 }
 
 // A fate says when a reader dies, and where it is retried.

@@ -23,10 +23,8 @@ type Report struct {
 	Prompt      bool        // flows wait for a lease that answers this report
 	Crowded     bool        // the host is over its MarkBudget, and may be withholding marks
 
-	// Behind lists the tenants whose programs had given orders before that lease came, which the agent has yet to read.
-	Behind []coflow.Tenant
-	// Unsearched, unless it is zero, says that Behind may be incomplete for this lease and the later ones.
-	Unsearched Fence
+	// Unread, unless it is zero, says that programs had given orders before this lease came, which the agent has yet to read.
+	Unread Fence
 	// MoreAcks lists the tenants of which some acknowledgements, marks or rows have had to wait for a later report.
 	MoreAcks []coflow.Tenant
 	// Uncounted lists ended coflows whose bytes still moved here when the host stopped counting them.
@@ -38,48 +36,16 @@ type Report struct {
 	Shares  []Share       // about once a second
 	Marks   []Mark        // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
 
-	Tallies     []CoflowTally // as Marks. A coflow is Held while some of its tallies or marks have yet to follow.
-	Kernel      uint64        // the Kernel in this agent's tallies of connections in place, or 0
-	RecordsAge  time.Duration // The host has every tally that its agents have made for this long. 0 says nothing.
-	RecordsFrom coflow.ID     // A leader has said that they cover this coflow and all with higher IDs. 0 says nothing.
-	Ledger      uint64        // the same for all agents whose records are the same ones, with the same beginning
-	Blank       bool          // The agent has found no trace of an earlier one, and has yet to get a lease.
-
-	// Spared says for which tenants the records go further back than RecordsAge and RecordsFrom say. It is mostly empty.
-	Spared []TenantRecords
+	Tallies []CoflowTally // as Marks. A coflow is Held while its tally or some of its marks have yet to follow.
+	Uptime  time.Duration // of the agent. 0 says nothing.
 }
 
-// OtherTenants stands in a list for all tenants that it does not name.
-const OtherTenants = ^coflow.Tenant(0)
-
-// TenantRecords are RecordsAge and RecordsFrom for one tenant, or for OtherTenants.
-type TenantRecords struct {
-	Tenant coflow.Tenant
-	Age    time.Duration
-	From   coflow.ID
-}
-
-// A CoflowTally is a tally of one coflow's connections: the reporting agent's own, a predecessor's, or that of a tunnel's
-// entrance which may have died.
+// A CoflowTally is the reporting agent's tally of one coflow's connections.
 type CoflowTally struct {
 	Coflow coflow.ID
 	coflow.Tally
-	// For an entrance's tally, Witness is the incarnation of the exit that was shown it, and Finished is how many of its
-	// tunnels have ended well there. What different exits have finished adds up.
-	Witness, Finished uint64
-	// Ends, unless it is 0, makes this an account of one binding of a pooled connection, and Witness its digest.
-	// If the binding's two ends give the same account, it counts as finished.
-	Ends Ends `json:",omitempty"`
+	Open bool // Some have yet to end.
 }
-
-// Ends is a set of a tunnel's ends.
-type Ends uint8
-
-// The ends.
-const (
-	Entrance Ends = 1 << iota
-	Exit
-)
 
 // A Mark says that so many bytes of one attempt at a flow have been sent. Either end may say so, at any time and in any
 // order. From coflow.FirstTunnelFlow on, Flow is no flow's, but a number that both ends have agreed on for connections.
@@ -208,7 +174,6 @@ type Lease struct {
 	ReportGap   time.Duration // the least time between reports of changes; it also lengthens the heartbeat
 	Backoff     time.Duration // the least time between any two reports, while the leader is overloaded
 	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, as many marks and twice as many rows; or 0 for any number
-	RecordsFrom coflow.ID     // what the agent may report from now on, or 0
 	MarkBudget  uint32        // A host that has more flows or marks than this reports sums in their place. 0 is no limit.
 	KeepMarks   bool          // The leader is late in saving what it has been told, so the host must forget no mark.
 	HighestID   coflow.ID     // of the coflows that the leader has scheduled
@@ -255,7 +220,7 @@ type CoflowTerms struct {
 	Rates  [2]coflow.Rate // by side
 }
 
-// Sealed tells a host which flows a coflow may have. The seal's Hosts concern only the leader, which leaves them out.
+// Sealed tells a host which flows a coflow may have. Its lists of hosts and its Received concern only the leader, which leaves them out.
 type Sealed struct {
 	Coflow coflow.ID
 	Seal   coflow.Seal

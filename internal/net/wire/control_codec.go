@@ -16,8 +16,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
-	r.Behind, r.Spared, r.MoreAcks = nil, nil, nil // Each report may keep its own, which are nearly always empty.
-	r.Uncounted = nil
+	r.MoreAcks, r.Uncounted = nil, nil // Each report may keep its own, which are nearly always empty.
 	return decode(src, r, (*Report).walk)
 }
 
@@ -37,41 +36,21 @@ func (r *Report) walk(f *fields) {
 	list(f, 13, &r.Shares, (*Share).walk)
 	rows(f, 15, &r.Marks, (*Mark).pack, (*Mark).unpack) // Number 14 is reserved as an example of a field that is not known.
 	list(f, 16, &r.Tallies, (*CoflowTally).walk)
-	integer(f, 17, &r.Kernel)
-	integer(f, 18, &r.RecordsAge)
-	boolean(f, 19, &r.Blank)
-	integer(f, 20, &r.RecordsFrom)
-	integer(f, 21, &r.Ledger)
+	integer(f, 18, &r.Uptime)
 	integer(f, 24, &r.Busy)
 	boolean(f, 25, &r.Draining)
-	list(f, 40, &r.Behind, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
-	list(f, 41, &r.Spared, (*TenantRecords).walk)
-	nested(f, 42, &r.Unsearched, (*Fence).walk)
+	nested(f, 42, &r.Unread, (*Fence).walk)
 	boolean(f, 50, &r.Prompt)
 	list(f, 52, &r.MoreAcks, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 	boolean(f, 60, &r.Crowded)
 	list(f, 61, &r.Uncounted, func(id *coflow.ID, f *fields) { integer(f, 1, id) })
 }
 
-func (t *TenantRecords) walk(f *fields) {
-	integer(f, 1, &t.Tenant)
-	integer(f, 2, &t.Age)
-	integer(f, 3, &t.From)
-}
-
 func (t *CoflowTally) walk(f *fields) {
 	integer(f, 1, &t.Coflow)
-	integer(f, 2, &t.Host)
-	integer(f, 3, &t.Incarnation)
-	integer(f, 4, &t.Kernel)
-	integer(f, 5, &t.Opened)
-	integer(f, 6, &t.Begun)
-	integer(f, 7, &t.Over)
-	integer(f, 8, &t.Unused)
-	text(f, 9, &t.Loss)
-	integer(f, 10, &t.Witness)
-	integer(f, 11, &t.Finished)
-	integer(f, 12, &t.Ends)
+	text(f, 9, &t.Cause)
+	integer(f, 13, &t.Outcome)
+	boolean(f, 14, &t.Open)
 	integer(f, 30, &t.Bytes)
 }
 
@@ -214,7 +193,6 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 14, &l.Revision)
 	boolean(f, 15, &l.Prompt)
 	integer(f, 16, &l.Backoff)
-	integer(f, 24, &l.RecordsFrom)
 	list(f, 50, &l.Closed, (*Closed).walk)
 	integer(f, 51, &l.ClosedUpTo)
 	integer(f, 52, &l.WallClock)
@@ -223,7 +201,7 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 55, &l.TicketLag)
 	integer(f, 60, &l.MarkBudget)
 	integer(f, 61, &l.HighestID)
-	list(f, 62, &l.Missing, func(h *coflow.Host, f *fields) { integer(f, 1, h) })
+	list(f, 62, &l.Missing, walkHost)
 	boolean(f, 70, &l.KeepMarks)
 }
 
@@ -272,10 +250,14 @@ func (s *Sealed) walk(f *fields) {
 	integer(f, 1, &s.Coflow)
 	list(f, 2, &s.Seal.Flows, walkFlowRange)
 	boolean(f, 3, &s.Seal.Tunnels)
-	list(f, 4, &s.Seal.Hosts, func(h *coflow.Host, f *fields) { integer(f, 1, h) })
+	list(f, 4, &s.Seal.Hosts, walkHost)
 	boolean(f, 5, &s.Seal.AcceptBroken)
-	list(f, 6, &s.Seal.Unspoken, func(h *coflow.Host, f *fields) { integer(f, 1, h) })
+	list(f, 6, &s.Seal.Strict, walkHost)
+	boolean(f, 7, &s.Seal.Received)
+	list(f, 8, &s.Seal.Vouched, walkHost)
 }
+
+func walkHost(h *coflow.Host, f *fields) { integer(f, 1, h) }
 
 func walkFlowRange(r *coflow.FlowRange, f *fields) {
 	integer(f, 1, &r.First)

@@ -74,7 +74,7 @@ func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 		&Report{Coflows: []HostCoflow{{}}, Acks: []Acked{}, Marks: []Mark{}, Shares: []Share{}, Tallies: []CoflowTally{}},
 		&Lease{
 			Settings: coflow.DefaultSettings(), Tenants: []TenantTerms{{}}, Coflows: []CoflowTerms{{}},
-			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Hosts: []coflow.Host{}, Unspoken: []coflow.Host{}}}}, Ended: []Ended{}, Closed: []Closed{}, AckRates: []AckRate{},
+			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Hosts: []coflow.Host{}, Strict: []coflow.Host{}, Vouched: []coflow.Host{}}}}, Ended: []Ended{}, Closed: []Closed{}, AckRates: []AckRate{},
 			Missing: []coflow.Host{},
 		},
 	}

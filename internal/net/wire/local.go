@@ -194,7 +194,7 @@ func (m *Local) ReadFrame(from Source, payload *bufchain.Chain) error {
 	lengths := [...]uint16{little.Uint16(h[8:]), little.Uint16(h[10:]), little.Uint16(h[12:])}
 	switch {
 	case !compat.Supported().Holds(m.Protocol):
-		return errUnspoken(m.Protocol)
+		return errStrict(m.Protocol)
 	case m.Op < OpSend || m.Op > OpMissing:
 		return fmt.Errorf("%w: unknown op %d", ErrMalformed, m.Op)
 	case !parseOffsets(h[44:], &m.Offset, &m.Limit, &m.Bytes):

@@ -53,7 +53,7 @@ func (m *Message) InRange() bool {
 // ErrDamaged says that a Data message is good and its payload is not. The next frame can still be read.
 var ErrDamaged = fmt.Errorf("%w: its payload fails the checksum", ErrMalformed)
 
-func errUnspoken(p compat.Protocol) error {
+func errStrict(p compat.Protocol) error {
 	return fmt.Errorf("%w: it is in version %d of the protocol, and this build speaks %v", ErrMalformed, p, compat.Supported())
 }
 
@@ -148,7 +148,7 @@ func (m *Message) ReadFrame(from Source, payload *bufchain.Chain) error {
 	}
 	switch {
 	case !compat.Supported().Holds(m.Protocol):
-		return errUnspoken(m.Protocol)
+		return errStrict(m.Protocol)
 	case m.Kind < Open || m.Kind > Hangup:
 		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, m.Kind)
 	case !m.parseNumbers(h[36:]) || !m.InRange():

@@ -22,7 +22,7 @@ type hostCoflow struct {
 	holds        int           // calls of Hold that have not been released
 	busiestHeard coflow.Bytes  // from peers; see gossip.go
 	acks         coflowAcks
-	tallies      coflowTallies
+	tally        keptTally
 	marks        coflowMarks
 	progress
 
@@ -40,7 +40,7 @@ type hostCoflow struct {
 	state coflow.State     // Unknown until it has ended
 
 	doubtedUntil coflow.Time // see doubt.go; 0 if no flow has waited
-	sealedBehind bool        // The seal came while its tenant may have had orders unread. See FallBehind.
+	sealedBehind bool        // The seal came while orders were unread. See DelaySeals.
 
 	endedAt      coflow.Time
 	activeAt     coflow.Time // when it ended or last took a late retry; for a standing coflow, when it was last in use
@@ -163,7 +163,7 @@ func (h *Host) admit(c *hostCoflow, key coflow.FlowKey, side coflow.Side, open i
 	case h.tooManyAcks(c), c.ticketed && c.isCounted() && !h.HasRoomForMarks(c.ticket.Tenant):
 		err = fmt.Errorf("%w to remember for this tenant; try again when some of its coflows have ended", ErrTooManyFlows)
 	default:
-		if c.state == coflow.Complete && key.Attempt > 0 { // The agent may be killed before its next review.
+		if c.state.Finished() && key.Attempt > 0 { // The agent may be killed before its next review.
 			h.noteOutlived(c)
 		}
 		return nil
@@ -236,7 +236,7 @@ func (h *Host) Release(now coflow.Time, id coflow.ID) {
 // flow, and the coflow can complete before the job has noticed. The task's successor must still get its bytes.
 // Only the leader knows for how long the coflow is kept, and it is asked again once the retries here have paused for linger.
 func (c *hostCoflow) takeRetry(now coflow.Time, key coflow.FlowKey) bool {
-	if c.state != coflow.Complete || key.Attempt == 0 {
+	if !c.state.Finished() || key.Attempt == 0 {
 		return false
 	}
 	c.activeAt = now
@@ -246,12 +246,12 @@ func (c *hostCoflow) takeRetry(now coflow.Time, key coflow.FlowKey) bool {
 
 // awaitsDone reports whether a flow's coflow has completed, and the flow may lack only its Done.
 func (h *Host) awaitsDone(now coflow.Time, out *Outbound) bool {
-	return out.coflow.state == coflow.Complete && now < out.coflow.endedAt+h.config.PeerTimeout && (out.fin || out.takenOver)
+	return out.coflow.state.Finished() && now < out.coflow.endedAt+h.config.PeerTimeout && (out.fin || out.takenOver)
 }
 
 // outlivesCoflow reports whether a flow goes on although its coflow has ended. Only a retry's receiver gives it up.
 func (h *Host) outlivesCoflow(now coflow.Time, f *flow) bool {
-	retry := f.coflow.state == coflow.Complete && f.Key.Attempt > 0
+	retry := f.coflow.state.Finished() && f.Key.Attempt > 0
 	if in, receiving := f.gated.Owner.(*Inbound); receiving {
 		patience := linger
 		if in.phase == senderExpected {

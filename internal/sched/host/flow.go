@@ -224,7 +224,7 @@ func (h *Host) needsPing(now coflow.Time, f *flow) bool {
 // unwatched reports whether a flow has a link and has outlived its coflow. A frozen agent keeps its links up, and no leader
 // will abandon that coflow, so the flow itself must notice.
 func (f *flow) unwatched() bool {
-	return f.coflow.state == coflow.Complete && f.peer != nil && f.lostAt == coflow.Never
+	return f.coflow.state.Finished() && f.peer != nil && f.lostAt == coflow.Never
 }
 
 // setMoving keeps count of the flows that make up a coflow's width. A pipelined flow, whose backlog comes and goes, is

@@ -143,7 +143,6 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		acknowledger: acknowledger{finished: map[coflow.Tenant]int{}},
 		marker:       marker{marksOf: map[coflow.Tenant]int{}},
 		formerHolds:  map[coflow.ID]int{},
-		tallier:      tallier{recordsBegin: now - 1, ledger: c.Incarnation},
 		coflowsByID:  map[coflow.ID]*hostCoflow{},
 		peers:        map[coflow.Host]*peer{},
 		pauses:       health.NewPauses(now),

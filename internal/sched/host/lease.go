@@ -53,6 +53,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 		h.LeaderChanged(now)
 	}
 	h.hearOfSums(now, l)
+	h.repeatLossesAfterRestore(now, l)
 	h.fence = l.Fence
 	h.pace.Hear(l)
 	if h.ackPace.hear(l) {
@@ -64,11 +65,9 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	if l.KeepMarks {
 		h.savesLateAt = now
 	}
-	if l.Prompt && len(h.searches) == 0 { // A search's end brings a report, and an earlier one would only bring another prompt.
+	if l.Prompt && len(h.sealDelays) == 0 { // A delay's end brings a report, and an earlier one would only bring another prompt.
 		h.reportBy(h.pace.Urgent(now))
 	}
-	h.CoverFrom(l.RecordsFrom)
-	h.blank = false
 	h.applyNews(now, l)
 	h.settleDoubts(now, l)
 
@@ -202,7 +201,7 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	for _, s := range l.Sealed {
 		if c := h.coflowsByID[s.Coflow]; c != nil && c.seal == nil {
 			c.seal = &coflow.Seal{Flows: slices.Clone(s.Seal.Flows), Tunnels: s.Seal.Tunnels, AcceptBroken: s.Seal.AcceptBroken}
-			c.sealedBehind = h.behind[c.ticket.Tenant] > 0 || len(h.searches) > 0
+			c.sealedBehind = len(h.sealDelays) > 0
 			h.failFlows(now, c, ErrNotSealed, func(f *flow) bool { return !c.allows(f.Key.Flow) })
 			h.shell.Sealed(c.id, *c.seal)
 		} else if c != nil && s.Seal.AcceptBroken { // The caller on this host has given its word too.
@@ -212,11 +211,11 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	for _, e := range l.Ended {
 		if c := h.coflowsByID[e.Coflow]; c != nil && !c.state.Ended() && e.State.Ended() {
 			wasOpen := c.open() > 0
-			c.dropTallies()
 			c.state = e.State
 			if c.state == coflow.Forgotten && c.outlived {
 				c.state = coflow.Complete
 			}
+			h.keepLoss(c)
 			c.endedAt = now
 			c.activeAt = now
 			c.terms.Rates = [2]coflow.Rate{}

@@ -55,7 +55,6 @@ func (h *Host) LinkDown(now coflow.Time, peer coflow.Host, side coflow.Side) {
 	if side == coflow.Egress {
 		h.lostReceiver(now, peer)
 	} else {
-		h.relayTalliesOf(now, peer)
 		h.lostSender(now, peer)
 	}
 }

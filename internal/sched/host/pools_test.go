@@ -15,8 +15,8 @@ func TestAnOrderKeepsToTheBoundOnCoflows(t *testing.T) {
 		}
 	}
 	h.LoseOrder(0, next, "it was refused")
-	if saved := h.SaveTallies(); len(saved) != 1 || saved[0].Coflow != next.Coflow || saved[0].Loss == "" {
-		t.Errorf("the refusal has left the tallies %v", saved)
+	if told, _ := h.takeTallies(false); len(told) != 1 || told[0].Coflow != next.Coflow || told[0].Outcome != coflow.Lost {
+		t.Errorf("the refusal has left the tallies %v", told)
 	}
 }
 
@@ -27,7 +27,7 @@ func TestATenantsRefusedOrdersHideNoOtherTenantsLoss(t *testing.T) {
 	}
 	h.LoseOrder(0, coflow.Ticket{Coflow: 1, Tenant: 1, Weight: 1}, "it was refused")
 	h.LoseOrder(0, coflow.Ticket{Coflow: 2, Tenant: 2, Weight: 1}, "it was refused")
-	if saved := h.SaveTallies(); len(saved) != 1 || saved[0].Coflow != 2 || saved[0].Loss == "" {
-		t.Errorf("the refusals have left the tallies %v", saved)
+	if told, _ := h.takeTallies(false); len(told) != 1 || told[0].Coflow != 2 || told[0].Outcome != coflow.Lost {
+		t.Errorf("the refusals have left the tallies %v", told)
 	}
 }

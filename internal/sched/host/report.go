@@ -17,10 +17,9 @@ const readsMatterAfter = time.Second / 2
 
 // A reporter makes a host's reports. A report has only what has changed since the last, unless it is a full one.
 type reporter struct {
-	changed  []*hostCoflow         // those that belong in the next report, first those that have waited longest
-	behind   map[coflow.Tenant]int // see FallBehind
-	searches map[wire.Fence]int    // see BeginSearch
-	shares   []wire.Share          // what each tenant has received and been entitled to
+	changed    []*hostCoflow      // those that belong in the next report, first those that have waited longest
+	sealDelays map[wire.Fence]int // see DelaySeals
+	shares     []wire.Share       // what each tenant has received and been entitled to
 
 	seq        uint64
 	full       bool        // the next report must be a full one
@@ -116,14 +115,11 @@ func (h *Host) report(now coflow.Time) {
 	h.seq++
 	r := &wire.Report{
 		Host: h.config.Host, Incarnation: h.config.Incarnation, Seq: h.seq, SentAt: now, Lease: h.fence,
-		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Kernel: h.kernel,
-		RecordsAge: now - h.recordsBegin, RecordsFrom: h.recordsFrom, Ledger: h.ledger, Blank: h.blank,
+		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Uptime: now - h.startedAt + 1,
 	}
 	r.Prompt = h.hasDoubts()
 	r.Crowded = h.isCrowded()
-	r.Behind = h.tenantsBehind()
-	r.Unsearched = h.oldestSearch()
-	r.Spared = h.reportSpared(now)
+	r.Unread = h.oldestSealDelay()
 	var counts bool
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())
 	h.ackPace.begin(now)

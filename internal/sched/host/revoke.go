@@ -35,7 +35,7 @@ func (h *Host) Revoke(now coflow.Time, revoked func(coflow.Ticket) bool) {
 type closedCoflows [2]map[coflow.ID]coflow.State
 
 func (c *closedCoflows) add(id coflow.ID, state coflow.State) {
-	if state == coflow.Complete { // A late retry is still let in, and the leader ends it if need be.
+	if state.Finished() { // A late retry is still let in, and the leader ends it if need be.
 		return
 	}
 	if c[0] == nil || len(c[0]) >= maxClosed {

@@ -62,7 +62,7 @@ func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 }
 
 // isHeld reports whether the coflow must not complete, even if it has no flow here.
-func (c *hostCoflow) isHeld() bool { return c.holds > 0 || c.tallies.queued > 0 }
+func (c *hostCoflow) isHeld() bool { return c.holds > 0 || c.tally.open > 0 || c.tally.queued }
 
 func (c *hostCoflow) tellRow(now coflow.Time, r *wire.Report, held bool) {
 	row := wire.HostCoflow{

@@ -22,14 +22,14 @@ type throng struct {
 	rows    int
 	last    map[coflow.ID]wire.HostCoflow
 	counted map[coflow.ID]coflow.Bytes
-	tallies map[coflow.ID]coflow.Tally
+	tallies map[coflow.ID]wire.CoflowTally
 	waited  map[coflow.Tenant]bool
 }
 
 func newThrong(t *testing.T) *throng {
 	s := &throng{
 		testNet: newTestNet(t, 2), last: map[coflow.ID]wire.HostCoflow{}, counted: map[coflow.ID]coflow.Bytes{},
-		tallies: map[coflow.ID]coflow.Tally{}, waited: map[coflow.Tenant]bool{},
+		tallies: map[coflow.ID]wire.CoflowTally{}, waited: map[coflow.Tenant]bool{},
 	}
 	s.beat()
 	return s
@@ -79,7 +79,7 @@ func (s *throng) beat() {
 			s.counted[m.Coflow] = max(s.counted[m.Coflow], m.Bytes)
 		}
 		for _, tally := range r.Tallies {
-			s.tallies[tally.Coflow] = tally.Tally
+			s.tallies[tally.Coflow] = tally
 		}
 		for _, tenant := range r.MoreAcks {
 			s.waited[tenant] = true
@@ -159,7 +159,7 @@ func TestEventsKeepToTheRateAndNoCoflowLooksOverTooSoon(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newThrong(t)
 			looksOver := func(id coflow.ID) bool {
-				return !s.last[id].Held && s.last[id].Ports[coflow.Ingress].Open == 0 && s.tallies[id].Settled()
+				return !s.last[id].Held && s.last[id].Ports[coflow.Ingress].Open == 0 && !s.tallies[id].Open
 			}
 			for round := range rounds {
 				if round == 1 { // Each coflow's first row is free.
@@ -186,7 +186,7 @@ func TestEventsKeepToTheRateAndNoCoflowLooksOverTooSoon(t *testing.T) {
 				s.beat()
 			}
 			for n := range coflows {
-				if id := ticketOf(tenant, n).Coflow; !looksOver(id) || name == "connections" && s.tallies[id].Over != rounds {
+				if id := ticketOf(tenant, n).Coflow; !looksOver(id) || name == "connections" && s.tallies[id].Coflow != id {
 					t.Fatalf("the last word of coflow %d is %+v and %+v", id, s.last[id], s.tallies[id])
 				}
 			}

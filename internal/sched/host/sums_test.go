@@ -282,6 +282,8 @@ func TestATallyHasWhatItsTunnelsCarriedBothWays(t *testing.T) {
 	c := newCrowd(t, coflow.FirstTunnelFlow)
 	entrance, exit := c.hosts[0], c.hosts[1]
 	counted := [...]*Connection{entrance.OpenConnection(c.now, ticket), exit.OpenConnection(c.now, ticket)}
+	entrance.BeginConnection(c.now, counted[0])
+	exit.BeginConnection(c.now, counted[1])
 	key := numbered(coflow.FirstTunnelFlow + crowdFlows)
 	answer, err := exit.Open(c.now, ticket, key, 0, 0, Back+" 1")
 	if err == nil {

@@ -125,10 +125,10 @@ func (p *Planner) renew(now coflow.Time, r *wire.Report) {
 		return
 	}
 	// After a failover the host is unknown. It can still have a lease, since one that names no coflow changes no priority.
-	// Once an agent has been heard, only noteRecords may see its successor first, or that would inherit its records.
 	if h.session == 0 && h.leases == 0 && h.renews == 0 {
 		h.incarnation = r.Incarnation
 		h.configured = r.Capacity
+		p.hostShardOf(h.id).proposeStart(h)
 	}
 	if r.Incarnation == h.incarnation && r.SentAt-max(h.answers, h.renews) >= p.rules.Lease/4 {
 		h.renews = r.SentAt

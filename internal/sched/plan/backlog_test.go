@@ -70,31 +70,25 @@ func TestALeaseIsRenewedWhileItsHostsReportWaits(t *testing.T) {
 func TestARenewalHidesNoReboot(t *testing.T) {
 	for name, before := range map[string]func(l *term){
 		"the leader has never heard the host": func(*term) {},
-		"it has heard the last agent, and given it no lease": func(l *term) {
-			l.join(0)
-			l.logStalls = true
-			l.report(0, wire.Report{RecordsAge: time.Hour, RecordsFrom: 1})
+		"it has given the last agent up": func(l *term) {
+			l.report(0, wire.Report{})
 			l.pass(2 * hostTimeout)
-			l.logStalls = false
-			l.saveDatings()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newTerm(t, Progress{})
 			before(l)
 			l.pass(time.Second)
-			rebooted := l.now
-			l.incarnations[0], l.ledgers[0], l.seq[0] = 7, 7, 0
+			l.incarnations[0], l.seq[0] = 7, 0
 			var backlog Backlog
-			backlog.Add(new(Bundle).Set(&wire.Report{Incarnation: 7, Ledger: 7, Seq: 1, SentAt: time.Minute, Full: true, RecordsAge: 1}))
+			backlog.Add(new(Bundle).Set(&wire.Report{Incarnation: 7, Seq: 1, SentAt: time.Minute, Full: true}))
 			l.Renew(l.now, &backlog)
 			l.pass(Period)
-			told := l.leases[0].RecordsFrom // The agent repeats this from now on.
 			l.Seal(l.now, 1, ofHost0)
 			for range 10 {
-				l.report(0, wire.Report{RecordsAge: l.now - rebooted, RecordsFrom: told})
+				l.report(0, wire.Report{})
 			}
-			l.want(coflow.Failed, forgotten)
+			l.want(coflow.Unverified, restarted)
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 )
 
 // CheckpointPeriod is how often Checkpoint must be called.
@@ -27,9 +28,8 @@ type Progress struct {
 	Busiest     coflow.Bytes // the most through one port
 	Counts      []Count      // sorted by host and then by incarnation
 	Acked       coflow.FlowSet
-	Retries     []Retry        // sorted by flow
-	Tallies     []coflow.Tally // sorted
-	Excused     []coflow.Host  // sorted: those that have had nothing open since a seal of tunnels
+	Retries     []Retry          // sorted by flow
+	Tallies     []verdict.Record // sorted by host
 	Idle        Idleness
 }
 
@@ -73,12 +73,9 @@ func (p *Progress) Merge(more Progress) {
 	}
 	p.Acked = uniteLike(p.Folded, p.Acked, more.Acked)
 	p.Retries = mergeRetries(p.Retries, more.Retries)
-	p.Tallies = mergeTallies(p.Tallies, more.Tallies)
+	p.Tallies = verdict.Merge(p.Tallies, more.Tallies)
 	if more.Idle.Version > p.Idle.Version {
 		p.Idle = more.Idle
-	}
-	if len(more.Excused) > 0 { // The list is made anew, since snapshots share it.
-		p.Excused = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.Excused, more.Excused))))
 	}
 }
 
@@ -160,14 +157,12 @@ func (c *activeCoflow) save() Progress {
 		Busiest: c.busiest,
 		Acked:   coflow.SetOf(c.newAcks),
 		Retries: c.retries.save(),
-		Tallies: c.tallies.save(),
-		Excused: c.newExcused,
+		Tallies: c.evidence.Save(),
 		Idle:    c.savedIdleness,
 	}
 	c.marks.save(&changed)
 	c.settled.Acked = uniteLike(c.marks.folded, c.settled.Acked, changed.Acked)
 	c.newAcks = nil
-	c.newExcused = nil
 	c.unsaved = false
 	return changed
 }

@@ -29,6 +29,8 @@ type coflowShard struct {
 
 	// The next Plan deals with these coflows.
 	toScore, sealed, ended []*activeCoflow
+	// inquiring are the sealed coflows that may have had connections. See answers.go.
+	inquiring []*activeCoflow
 
 	rows       []row            // scratch
 	updates    [shards][]update // by host shard
@@ -125,7 +127,7 @@ func (s *coflowShard) queueUpdates(now coflow.Time) {
 			u := c.addUpdate(hc)
 			u.ended = c.ended
 			u.coflowsDelta = -1
-			if c.ended != coflow.Complete && hc.open() > 0 { // The host must abort its flows.
+			if !c.ended.Finished() && hc.open() > 0 { // The host must abort its flows.
 				u.urgency = atOnce
 			}
 		}

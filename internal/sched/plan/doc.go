@@ -1,7 +1,7 @@
 // Package plan is the leader's core. Agents' reports go in, and leases, endings and checkpoints come out.
 //
 // The planner adds up each coflow's attained service over all hosts, places the coflow in a priority queue, and gives
-// rates to the large ones. It also decides when a coflow is complete or abandoned. It reads no clock, and holds nothing
+// rates to the large ones. It also asks package verdict how each coflow ends. It reads no clock, and holds nothing
 // that the agents and the registry cannot tell a new leader again.
 //
 // The work goes in three steps:
@@ -9,7 +9,7 @@
 //   - Hear applies reports to the coflows that they mention (reports.go, marks.go, retry.go).
 //   - Plan scores the coflows that have changed, plans rates, and emits the leases that are due (coflowshard.go, rates.go,
 //     hostshard.go). The pace of leases and reports is set in pace.go.
-//   - Endings and Checkpoint return what the leader must commit (lifecycle.go, tunnels.go, checkpoint.go).
+//   - Starts, Endings and Checkpoint return what the leader must commit (starts.go, lifecycle.go, answers.go, checkpoint.go).
 //
 // Coflows are divided among coflow shards, and hosts among host shards. A host shard splits its reports into one batch
 // for each coflow shard. A coflow shard applies its batches, and queues updates for hosts. The host shards then turn those

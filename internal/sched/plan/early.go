@@ -18,7 +18,7 @@ type earlyReports struct {
 	rows     map[coflow.Host]row // the latest from each host
 	acks     []wire.Acked
 	marks    []wire.Mark
-	tallies  []wire.CoflowTally
+	tallies  []hostTally
 	overflow bool // Some acknowledgements, marks or tallies were dropped.
 	age      time.Duration
 }
@@ -56,7 +56,7 @@ func (s *coflowShard) keepEarlyMark(mark wire.Mark) {
 	}
 }
 
-func (s *coflowShard) keepEarlyTally(tally wire.CoflowTally) {
+func (s *coflowShard) keepEarlyTally(tally hostTally) {
 	switch early := s.earlyReportsOf(tally.Coflow); {
 	case early == nil:
 	case len(early.tallies) < maxEarlyRows:
@@ -105,7 +105,7 @@ func (c *activeCoflow) applyEarlyReports(now coflow.Time) {
 		c.applyMark(mark)
 	}
 	for _, tally := range early.tallies {
-		c.applyTally(now, tally)
+		c.applyTally(tally)
 	}
 	for _, ack := range early.acks {
 		c.acknowledge(now, ack)

@@ -18,7 +18,7 @@ const finalCountPatience = 10 * time.Second
 type finalCount struct {
 	coflow  coflow.ID
 	tenant  coflow.Tenant
-	birth   birth
+	birth   Turnover // See Admission.Turnover.
 	marks   marks
 	saved   coflow.Bytes // as of the last checkpoint since the end
 	endedAt coflow.Time
@@ -35,9 +35,10 @@ type finalCounts struct {
 // add takes a coflow whose end is durable. The next Plan gives it a time.
 func (f *finalCounts) add(c *activeCoflow) {
 	count := &finalCount{
-		coflow: c.ticket.Coflow, tenant: c.ticket.Tenant, birth: c.birth(), marks: c.marks,
+		coflow: c.ticket.Coflow, tenant: c.ticket.Tenant, birth: c.turnover, marks: c.marks,
 		endedAt: coflow.Never, lastRowAt: coflow.Never,
 	}
+	count.marks.lacking = count.marks.lacking || c.revived
 	if f.byID == nil {
 		f.byID = map[coflow.ID]*finalCount{}
 	}
@@ -102,7 +103,7 @@ func (p *Planner) saveFinalCounts(saved []Progress) []Progress {
 				room -= size
 			}
 			allTold := heardSince > c.lastRowAt && !p.hasUntoldCounts(c.tenant)
-			exact := allTold && !givenUp && !c.marks.lacking && !turnover.follows(c.birth)
+			exact := allTold && !givenUp && !c.marks.lacking && turnover <= c.birth // What a former agent had yet to tell is lost.
 			if service := c.marks.withSums(); service > c.saved || exact {
 				c.saved = service
 				saved = append(saved, Progress{Coflow: c.coflow, WithSums: service, Exact: exact})
@@ -114,36 +115,4 @@ func (p *Planner) saveFinalCounts(saved []Progress) []Progress {
 		})
 	}
 	return saved
-}
-
-// A birth places a coflow's first ticket among the starts of agents.
-type birth struct {
-	id         coflow.ID
-	ticketedAt coflow.Time
-	dated      bool
-	revived    bool
-}
-
-func (c *activeCoflow) birth() birth { return birth{c.ticket.Coflow, c.ticketedAt, c.dated, c.revived} }
-
-// A turnover is the start of an agent or the removal of a host. What the agent before it had yet to tell may be lost.
-type turnover records
-
-func (p *Planner) lastTurnover() turnover {
-	last := wholeRecords
-	for _, h := range p.sortedHosts {
-		if own := h.records.worse(h.formerRecords); own.from != 1 {
-			last = last.worse(own)
-		}
-	}
-	for _, v := range p.vanished {
-		last = last.worse(records{begin: coflow.Never, from: v.Before})
-	}
-	return turnover(last)
-}
-
-// follows reports whether the coflow may have had a ticket before the turnover.
-func (t turnover) follows(b birth) bool {
-	younger := t.from != 0 && b.id >= t.from || b.dated && b.ticketedAt >= t.begin
-	return b.revived || !younger
 }

@@ -36,24 +36,17 @@ type host struct {
 	crowded   bool
 	busy      uint32
 
-	id                   coflow.Host
-	session              uint32 // rises whenever the agent restarts, or is given up as silent
-	incarnation          uint64
-	seq                  uint64      // of the last report
-	answers              coflow.Time // when that report was sent, on the agent's clock
-	renews               coflow.Time // the same for a newer report that is still in the backlog, or 0
-	heardAt              coflow.Time // when the last report came, or else when the host was configured
-	sessionAt            coflow.Time // when the session's first report came
-	kernel               uint64      // as in a report
-	formerRecords        records     // the worst of its earlier agents in this term
-	spared, formerSpared spared      // the same two for each tenant, where they differ
-	records              records
-	ledger               uint64      // as in a report
-	ledgerAfter          coflow.Time // The ledger before this one was still kept then. It is 0 if this leader never heard one.
-	kept                 records     // what the agent or the log has of records.from
-	awaitsID             bool        // The host is in its shard's awaitingID.
-	unheard              bool        // No leader has given the host a lease, and none may yet. See Dating.
-	hasPast              bool        // This leader has heard an agent there that was not blank.
+	id            coflow.Host
+	session       uint32 // rises whenever the agent restarts, or is given up as silent
+	incarnation   uint64
+	seq           uint64      // of the last report
+	answers       coflow.Time // when that report was sent, on the agent's clock
+	renews        coflow.Time // the same for a newer report that is still in the backlog, or 0
+	heardAt       coflow.Time // when the last report came, or else when the host was configured
+	sessionAt     coflow.Time // when the session's first report came
+	startedAt     coflow.Time // of its agent, or 0 if that is not known
+	recorded      Start       // the last that the log has
+	startProposed bool
 
 	// These describe the last lease.
 	leasedAt  coflow.Time
@@ -71,8 +64,6 @@ type host struct {
 	freshAt, markerAt coflow.Time
 	markerLease       uint64      // 0 if the next lease is to be the marker
 	polledAt          coflow.Time // A seal waits for a report that the host has made at or after this time.
-	// behind has what stands for freshAt with the tenants whose orders the agent has yet to read.
-	behind map[coflow.Tenant]coflow.Time
 
 	capacity   coflow.Rate // as the operator has set it, or 0
 	configured coflow.Rate // the capacity in the agent's own configuration
@@ -109,7 +100,7 @@ type hostShard struct {
 	batches      [shards]batch         // by coflow shard
 	lostHosts    bool                  // A session has ended since the last sweep.
 	withMoreAcks map[coflow.Tenant]int // how many of its hosts have each tenant in moreAcks
-	awaitingID   []*host               // See dateRecords.
+	starts       []Start               // See Planner.Starts.
 
 	withMoreSeals  *host       // the last host whose lease could not take all of its seals
 	nextExtraLease coflow.Time // when such a host may next be given a lease for them
@@ -154,8 +145,7 @@ func (u *update) apply() {
 		h.terms = append(h.terms, u.terms)
 	}
 	if u.seal != nil {
-		_, unspoken := slices.BinarySearch(u.seal.Unspoken, h.id)
-		told := coflow.Seal{Flows: u.seal.Flows, Tunnels: u.seal.Tunnels, AcceptBroken: u.seal.AcceptBroken && !unspoken}
+		told := coflow.Seal{Flows: u.seal.Flows, Tunnels: u.seal.Tunnels, AcceptBroken: u.seal.AcceptsLossOn(h.id)}
 		h.sealed = append(h.sealed, wire.Sealed{Coflow: id, Seal: told})
 	}
 	if u.ended.Ended() {
@@ -174,10 +164,6 @@ func (s *hostShard) emitLeases(now coflow.Time, emit func(*wire.Lease)) {
 		}
 		if h := scheduled.host; scheduled.due == h.due {
 			h.due = coflow.Never
-			if h.unheard {
-				h.dropOutdatedTerms()
-				return true
-			}
 			h.leasedAt = now
 			lease := s.buildLease(now, h)
 			if Check(lease) == nil {
@@ -236,9 +222,6 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Closed:      p.closures.appendNewer(l.Closed[:0], h.closures),
 		ClosedUpTo:  p.config.ClosedUpTo,
 	}
-	if h.session != 0 { // A renewal may precede the host's first report, and nothing is known of its records until then.
-		l.RecordsFrom = h.records.from
-	}
 	if h.crowded {
 		l.Missing = p.missing
 	}
@@ -253,13 +236,6 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 	}
 	h.takeTerms(l)
 	return l
-}
-
-// dropOutdatedTerms keeps each coflow's latest terms, for a lease that has to wait.
-func (h *host) dropOutdatedTerms() {
-	slices.Reverse(h.terms)
-	slices.SortStableFunc(h.terms, func(a, b terms) int { return cmp.Compare(a.Coflow, b.Coflow) })
-	h.terms = slices.CompactFunc(h.terms, func(a, b terms) bool { return a.Coflow == b.Coflow })
 }
 
 // takeTerms moves each coflow's latest terms into a lease. Terms with rates are also kept for the next lease, so that

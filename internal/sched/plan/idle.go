@@ -44,6 +44,7 @@ func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
 	c.noteIdleness(now, limit)
 	awaitsReports := c.inherited && now < c.shard.planner.startedAt+ackGracePeriod
 	if limit > 0 && now-c.activeAt >= limit && !awaitsReports && !c.mayHaveStirredUntold(now, limit) {
+		c.judge(now, true)
 		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", limit, c.missingEvidence()))
 	}
 }

@@ -35,27 +35,17 @@ type lifecycle struct {
 	seal      *coflow.Seal
 	idle      time.Duration // See Admission.
 	inherited bool          // See Admission.
-	revived   bool          // See Admission.
 
-	ticketedAt coflow.Time
-	dated      bool // The coflow has had no ticket before ticketedAt.
-	inOrder    bool // Nor has any with a higher ID before orderedAt.
-	orderedAt  coflow.Time
-
-	// settled has the acknowledgements that are in checkpoints, and the hosts that those excuse.
+	// settled has the acknowledgements that are in checkpoints.
 	settled Progress
 	newAcks []coflow.FlowID // the flows that have been acknowledged since the last checkpoint
 
-	acked         uint64 // how many flows are in settled and newAcks together
-	unsized       uint64 // how many of those only a checkpoint has named
-	awaitedFlows  uint64 // how many of the seal's flows nobody has acknowledged
-	receivers     receivers
-	retries       retries
-	awaitedHosts  []awaitedHost
-	tallies       tallies
-	unexcused     []awaitedHost // the hosts that the seal has asked, and that a later leader would have to ask again
-	sealedTooLate bool          // The seal names no hosts, and one had vanished before it could be asked.
-	newExcused    []coflow.Host // the hosts that have left that list since the last checkpoint
+	acked        uint64 // how many flows are in settled and newAcks together
+	unsized      uint64 // how many of those only a checkpoint has named
+	awaitedFlows uint64 // how many of the seal's flows nobody has acknowledged
+	receivers    receivers
+	retries      retries
+	inquiry
 
 	marks         marks
 	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without marks
@@ -64,16 +54,17 @@ type lifecycle struct {
 	ending        *Ending  // set once the end has been found, though it may not be durable yet
 }
 
-// Seal tells the planner which flows complete a coflow. A second call can only shorten the seal's Unspoken.
+// Seal tells the planner which flows complete a coflow. A second call can only change what the job accepts or vouches for.
 func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	c := p.activeCoflow(id)
 	if c == nil {
 		return
 	}
 	again := c.seal != nil
-	c.seal = &coflow.Seal{Flows: s.Flows, Tunnels: s.Tunnels, AcceptBroken: s.AcceptBroken, Unspoken: s.Unspoken} // Agents need no hosts.
+	c.seal = &s
 	c.shard.sealed = append(c.shard.sealed, c)
 	if again {
+		c.list()
 		return
 	}
 	if !c.savedIdleness.Sealed { // Otherwise this leader is only being told of an old seal.
@@ -82,11 +73,8 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	c.retries.restrictTo(s.Flows)
 	acked := c.settled.Acked.Union(coflow.SetOf(c.newAcks))
 	c.awaitedFlows = acked.Union(s.Flows).Len() - acked.Len()
-	if s.Tunnels {
-		c.awaitHosts(now, s.Hosts)
-		p.sealing = append(p.sealing, c)
-	}
-	c.completeIfAcked(now)
+	c.askHosts(now)
+	c.judgeStreams(now)
 }
 
 // Endings returns the endings that have been found since the last call.
@@ -121,7 +109,7 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 		c.end(coflow.Failed, fmt.Sprintf(
 			"it has too many flows: use at most %d in one coflow, number them densely, and give under a million of them an attempt above 0", MaxFlows))
 	}
-	c.completeIfAcked(now)
+	c.judgeStreams(now)
 }
 
 func (c *activeCoflow) hasTooManyFlows() bool {
@@ -131,7 +119,7 @@ func (c *activeCoflow) hasTooManyFlows() bool {
 // isDoomed reports whether no news can change the coflow's ending. A completion stays open to news until it is durable,
 // since the log may refuse it for a long time.
 func (c *activeCoflow) isDoomed() bool {
-	return c.ending != nil && (c.ending.State != coflow.Complete || c.hasTooManyFlows())
+	return c.ending != nil && (!c.ending.State.Finished() || c.hasTooManyFlows())
 }
 
 // countDelivery counts a flow towards the seal once, however many of its attempts arrive.
@@ -167,15 +155,10 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 // flowBlocks measures the memory that the coflow's flows take. A retry takes about as much as a block.
 func (c *activeCoflow) flowBlocks() int { return c.receivers.usedBlocks() + len(c.retries.byFlow) }
 
-// completeIfAcked is for a seal without tunnels. One that has tunnels is completed by finishSealing.
-// Such a seal asks no host, and resets any connection that the coflow has after all. Those that are known still count.
-func (c *activeCoflow) completeIfAcked(now coflow.Time) {
-	switch {
-	case c.seal == nil || c.seal.Tunnels:
-	case c.tallies.lost != nil:
-		c.failIfLost()
-	case c.allAcked(now) && c.tallies.unsettled() == nil:
-		c.end(coflow.Complete, "")
+// judgeStreams spares a coflow without connections the wait for the next Plan.
+func (c *activeCoflow) judgeStreams(now coflow.Time) {
+	if !c.listed && c.awaitedFlows == 0 {
+		c.judge(now, false)
 	}
 }
 
@@ -217,6 +200,7 @@ func (p *Planner) keepHouse(now coflow.Time) {
 		if h.inContact && now-h.heardAt >= hostTimeout {
 			p.hostShardOf(h.id).endSession(h)
 		}
+		p.proposeStartAgain(h)
 	}
 	p.sweepLostHosts(now)
 	for _, c := range p.active {
@@ -226,10 +210,7 @@ func (p *Planner) keepHouse(now coflow.Time) {
 			continue
 		}
 		c.dropGoneRetries()
-		c.completeIfAcked(now)
-		c.excuseHosts(func(awaitedHost) bool { return true })
-		c.judgeTallies()
-		c.failIfForgotten()
+		c.judge(now, false)
 		c.failIfAbandoned(now)
 	}
 	p.limitMemory()
@@ -243,8 +224,8 @@ func (c *activeCoflow) reviewCompletion() {
 		c.ending.Service, c.ending.Busiest = c.service(), c.busiest
 	default:
 		c.ending = nil
-		if c.seal.Tunnels {
-			c.shard.planner.sealing = append(c.shard.planner.sealing, c)
+		if c.seal.Tunnels || c.evidence.Len() > 0 {
+			c.list()
 		}
 	}
 }

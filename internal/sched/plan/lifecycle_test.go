@@ -29,8 +29,8 @@ func TestHostsThatAreCutOffKeepTheirTunnelsCoflowActive(t *testing.T) {
 		hosts  []coflow.Host
 		reason string
 	}{
-		"the seal names them": {[]coflow.Host{0}, "host 0 took part, and has been silent"},
-		"it names no hosts":   {nil, "name the hosts of the tunnels in the seal"},
+		"the seal names them": {[]coflow.Host{0}, "host 0 cannot show"},
+		"it names no hosts":   {nil, "silent until the idle time-out"},
 	} {
 		sealed := func(t *testing.T) *term {
 			l := newTerm(t, Progress{})
@@ -55,7 +55,7 @@ func TestHostsThatAreCutOffKeepTheirTunnelsCoflowActive(t *testing.T) {
 		t.Run(name+", and they stay away", func(t *testing.T) {
 			l := sealed(t)
 			l.beat(62*time.Second, 2)
-			l.want(coflow.Failed, c.reason)
+			l.want(coflow.Unverified, c.reason)
 		})
 	}
 }
@@ -89,16 +89,6 @@ func TestALateReportOfADeadAgentDoesNotCloseItsSuccessorsTunnels(t *testing.T) {
 	l.Hear(l.now, &wire.Report{Host: 0, Incarnation: 1, Seq: 1, Full: true})
 	l.pass(2 * housekeepingPeriod)
 	l.want(coflow.Active, "")
-}
-
-func TestRemovingAHostExcusesItOnlyIfItIsNotKnownToHaveTakenPart(t *testing.T) {
-	for want, hosts := range map[coflow.State][]coflow.Host{coflow.Complete: nil, coflow.Failed: {0, 2}} {
-		l := newTerm(t, Progress{})
-		l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: hosts})
-		l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}})
-		l.beat(2*time.Second, 0, 1)
-		l.want(want, "")
-	}
 }
 
 func TestSilenceFailsACoflowOnlyOnceItIsAbandoned(t *testing.T) {
@@ -366,4 +356,36 @@ func TestACoflowMayRetryAllOfItsFlows(t *testing.T) {
 	}
 	l.report(1, report)
 	l.want(coflow.Active, "")
+}
+
+func TestARetryIsOverOnceNoHostHasItsReader(t *testing.T) {
+	for name, c := range map[string]struct {
+		failOver, returns bool
+		beating           []coflow.Host
+		want              coflow.State
+	}{
+		"its agent has lost its disk":        {beating: []coflow.Host{1}, want: coflow.Complete},
+		"also after a failover":              {failOver: true, beating: []coflow.Host{0, 1, 2}, want: coflow.Complete},
+		"but not if the reader has returned": {returns: true, beating: []coflow.Host{0, 1, 2}, want: coflow.Active},
+		"nor while its host is silent":       {beating: []coflow.Host{0, 2}, want: coflow.Active},
+		"or any host, after a failover":      {failOver: true, beating: []coflow.Host{0, 1}, want: coflow.Active},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			waiting := wire.Report{Acks: []wire.Acked{{Coflow: 1, Attempt: 1, Stage: wire.Begun, Receiver: 1}, {Coflow: 1, Receiver: 2}}}
+			l.report(1, waiting)
+			if c.failOver {
+				l = l.failOver()
+			}
+			l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+			l.restart(1, wire.Report{})
+			if c.returns {
+				l.report(1, waiting)
+			}
+			l.beat(readerPatience/2, c.beating...)
+			l.want(coflow.Active, "")
+			l.beat(2*readerPatience, c.beating...)
+			l.want(c.want, "")
+		})
+	}
 }

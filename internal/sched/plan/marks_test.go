@@ -200,7 +200,7 @@ func TestLeasesShareOutTheMarksAndNameAFewMissingHosts(t *testing.T) {
 		for now, seq := Period, uint64(1); now < 2*wire.Heartbeat+missingPeriod; now, seq = now+missingPeriod, seq+1 {
 			for h := range coflow.Host(hosts) {
 				if seq == 1 || h < hosts-silent {
-					p.Hear(now, &wire.Report{Host: h, Seq: seq, SentAt: now, Full: seq == 1, Crowded: true, RecordsAge: time.Hour})
+					p.Hear(now, &wire.Report{Host: h, Seq: seq, SentAt: now, Full: seq == 1, Crowded: true, Uptime: time.Hour})
 				}
 			}
 			p.Plan(now, func(l *wire.Lease) {
@@ -231,20 +231,17 @@ func TestAFinalCountWaitsForAnExitWhoseEntranceHasLostItsMarks(t *testing.T) {
 	}
 }
 
-// The entrances have only their ledgers, and the exit is never heard.
+// The entrances tell no marks, and the exit is never heard.
 func TestATallyStandsInForTheMarksOfItsTunnels(t *testing.T) {
-	finished := func(entrance coflow.Host, bytes coflow.Bytes) wire.Report {
-		tally := coflow.Tally{Host: entrance, Incarnation: 9, Opened: 1, Begun: 1, Over: 1, Bytes: bytes}
-		return wire.Report{Tallies: []wire.CoflowTally{{Coflow: 1, Tally: tally}}}
-	}
+	finished := func(bytes coflow.Bytes) wire.Report { return tallied(coflow.Tally{Bytes: bytes}) }
 	l := newTerm(t, Progress{})
 	l.report(0, ack(0, 0))
 	l.mark(0, wire.Mark{Flow: coflow.FirstTunnelFlow, Bytes: 3, Sink: wire.TunnelSink(2, 0)})
-	l.report(0, finished(0, 7))
-	l.report(0, finished(0, 7))
+	l.report(0, finished(7))
+	l.report(0, finished(7))
 	l.wantService(flowSize + 7)
 	l = l.nextLeader()
-	l.report(1, finished(1, 20))
+	l.report(1, finished(20))
 	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0, 1}})
 	l.beat(2*ackGracePeriod, 0, 1)
 	l.wantComplete(flowSize + 27)

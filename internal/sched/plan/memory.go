@@ -27,14 +27,14 @@ const (
 	sinkSize      = 100
 	retrySize     = 100
 	hostSize      = 200
-	awaitedSize   = 24
+	questionSize  = 16
 	tallySize     = 300
 )
 
 // memory estimates what the coflow takes, in bytes.
 func (c *activeCoflow) memory() int {
 	return c.receivers.memory() + c.marks.memory() + len(c.settled.Acked)*rangeSize + len(c.retries.byFlow)*retrySize +
-		cap(c.hosts.entries)*hostSize + (cap(c.awaitedHosts)+cap(c.unexcused))*awaitedSize + len(c.tallies.all)*tallySize
+		cap(c.hosts.entries)*hostSize + cap(c.questions)*questionSize + c.evidence.Len()*tallySize
 }
 
 // limitMemory fails the largest coflows of the tenant that holds most, until all are within their bounds.

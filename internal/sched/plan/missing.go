@@ -35,8 +35,8 @@ func (p *Planner) findMissing(now coflow.Time) {
 		if h.seq == 0 { // It may still be looking for this leader.
 			silence -= ackGracePeriod
 		}
-		rebooted := h.records.begin > 0 && h.records.begin <= now && now-h.records.begin < missingFor
-		if silence > silentAfter && silence < missingFor || rebooted {
+		restarted := h.startedAt > 0 && now-h.startedAt < missingFor
+		if silence > silentAfter && silence < missingFor || restarted {
 			missing = append(missing, h.id)
 		} else if silence >= missingFor && len(longSilent) < maxMissing { // It may be cut off, and still be receiving.
 			longSilent = append(longSilent, h.id)

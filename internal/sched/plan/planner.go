@@ -8,6 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 )
 
 const (
@@ -36,8 +37,7 @@ type Planner struct {
 	idle      time.Duration
 	backoff   time.Duration // See SetBackoff.
 	startedAt coflow.Time
-	datings   map[coflow.Host]Dating // as of the last Configure
-	vanished  []Vanished             // likewise
+	removals  []Removal
 
 	coflowShards [shards]*coflowShard
 	hostShards   [shards]*hostShard
@@ -45,7 +45,6 @@ type Planner struct {
 	hosts       map[coflow.Host]*host
 	sortedHosts []*host         // the same hosts, by number
 	active      []*activeCoflow // of all shards, in no order
-	sealing     []*activeCoflow // the coflows that are sealed with tunnels, and still wait for hosts to report
 	closures    closures
 	missing     []coflow.Host // See findMissing.
 
@@ -118,8 +117,8 @@ func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 }
 
 func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
-	p.datings = cluster.Datings
-	p.vanished = cluster.Vanished
+	p.removals = cluster.Removals
+	p.takeLastAnswers()
 	p.sortedHosts = slices.DeleteFunc(p.sortedHosts, func(h *host) bool {
 		_, kept := cluster.Hosts[h.id]
 		if !kept {
@@ -131,8 +130,7 @@ func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 	for id, capacity := range cluster.Hosts {
 		h := p.hosts[id]
 		if h == nil {
-			h = &host{id: id, heardAt: now, due: coflow.Never, records: wholeRecords, formerRecords: wholeRecords, kept: wholeRecords}
-			h.unheard = p.datings[id].Unheard
+			h = &host{id: id, heardAt: now, due: coflow.Never}
 			p.hosts[id] = h
 			p.sortedHosts = append(p.sortedHosts, h)
 		}
@@ -140,6 +138,7 @@ func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 		h.mode = cluster.Modes[id]
 	}
 	slices.SortFunc(p.sortedHosts, func(a, b *host) int { return cmp.Compare(a.id, b.id) })
+	p.sweepLostHosts(now)
 }
 
 func (p *Planner) weightOf(t coflow.Ticket) float64 { return cmp.Or(p.weights[t.Tenant], t.Weight) }
@@ -158,11 +157,10 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 		statedHosts: a.Hosts,
 		index:       len(p.active),
 		admittedAt:  now,
-		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, dated: !a.Inherited && !a.Redeemed, ticketedAt: now - a.Age},
+		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited},
 	}
-	c.revived = a.Revived
-	c.orderedAt = now - max(a.Age, a.Proposed)
-	p.dateRecords(now, c)
+	c.turnover, c.revived = a.Turnover, a.Revived
+	p.highestID = max(p.highestID, id)
 	c.restore(now, a.Progress)
 	shard.coflows[id] = c
 	p.active = append(p.active, c)
@@ -174,10 +172,9 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 func (c *activeCoflow) restore(now coflow.Time, saved Progress) {
 	c.settled.Merge(Progress{Acked: saved.Acked})
 	c.retries.restore(saved.Retries)
-	c.settled.Excused = saved.Excused
 	c.savedIdleness = saved.Idle
 	c.activeAt -= saved.Idle.For
-	c.tallies.restore(now, saved.Tallies)
+	c.evidence = verdict.Restore(saved.Tallies)
 	c.marks.restore(saved)
 	c.formerService = saved.Service()
 	c.acked = c.settled.Acked.Len()
@@ -203,7 +200,7 @@ func (p *Planner) End(id coflow.ID, state coflow.State) {
 	delete(c.shard.coflows, id)
 	c.shard.rememberEnd(id, state)
 	c.shard.finalCounts.add(c)
-	if state != coflow.Complete {
+	if !state.Finished() {
 		p.closures.note(c.ticket)
 	}
 }
@@ -229,7 +226,7 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	if now >= p.nextMissing {
 		p.findMissing(now)
 	}
-	p.finishSealing(now)
+	p.pursueInquiries(now)
 	p.emitLeases(now, emit)
 }
 

@@ -24,19 +24,19 @@ type term struct {
 	now          coflow.Time
 	seq          [3]uint64
 	incarnations [3]uint64
-	ledgers      [3]uint64
 	leases       [3]wire.Lease
 	saved        Progress
 	found        []Ending
-	datings      []Dating // as the log has them, the latest last
-	logStalls    bool     // No dating is saved.
+	starts       []Start // as the log has them, the latest last
+	logStalls    bool    // No start is recorded.
 }
 
 func newTerm(t *testing.T, saved Progress) *term {
 	l := &term{t: t, saved: saved}
 	l.Planner = New(0, Config{Term: 1, StateOf: func(id coflow.ID) coflow.State { return map[coflow.ID]coflow.State{2: coflow.Cancelled}[id] }})
 	l.Configure(0, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort, 2: wholePort}})
-	l.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}, Idle: 10 * time.Minute, Progress: saved})
+	l.record(Start{Host: 0}, Start{Host: 1}, Start{Host: 2})
+	l.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}, Idle: 10 * time.Minute, Progress: saved, Turnover: 3})
 	return l
 }
 
@@ -44,7 +44,6 @@ func (l *term) report(h coflow.Host, r wire.Report) {
 	l.seq[h]++
 	r.Host = h
 	r.Incarnation = l.incarnations[h]
-	r.Ledger = l.ledgers[h]
 	r.Seq = l.seq[h]
 	r.Full = l.seq[h] == 1
 	r.Lease = l.leases[h].Fence
@@ -52,16 +51,19 @@ func (l *term) report(h coflow.Host, r wire.Report) {
 		r.SentAt = time.Duration(r.Seq-1) * time.Second // so that each is due a lease
 	}
 	l.Hear(l.now, &r)
-	if heard := l.hosts[h]; heard != nil && heard.unheard && !l.logStalls {
-		l.saveDatings()
+	if !l.logStalls {
+		l.record(l.Starts()...)
 	}
 	l.pass(Period)
 }
 
-func (l *term) saveDatings() {
-	news := l.Datings()
-	l.datings = append(l.datings, news...)
-	l.SavedDatings(l.now, news)
+// record does with starts what the log would.
+func (l *term) record(starts ...Start) {
+	for _, s := range starts {
+		s.Number = Turnover(len(l.starts) + 1)
+		l.starts = append(l.starts, s)
+		l.Started(s)
+	}
 }
 
 func (l *term) pass(span time.Duration) {

@@ -21,7 +21,13 @@ type batch struct {
 	rows    []row
 	marks   []wire.Mark
 	acks    []wire.Acked
-	tallies []wire.CoflowTally
+	tallies []hostTally
+}
+
+// A hostTally is a tally, and the host that has reported it.
+type hostTally struct {
+	wire.CoflowTally
+	host coflow.Host
 }
 
 // prefetchRows is how many rows fit a processor's first cache, together with the state that they touch.
@@ -33,7 +39,9 @@ func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
 		return
 	}
 	rows := 0
-	p.excuseBeforeReboots(reports)
+	if slices.ContainsFunc(reports, p.isFromNewAgent) {
+		p.takeLastAnswers()
+	}
 	for _, r := range reports {
 		s := p.hostShardOf(r.Host)
 		s.reports = append(s.reports, r)
@@ -56,7 +64,6 @@ func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 	if h == nil {
 		return
 	}
-	s.noteRecords(now, h, r)
 	if !h.inContact || r.Incarnation != h.incarnation {
 		s.beginSession(now, h, r.Incarnation)
 	}
@@ -77,7 +84,7 @@ func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 	}
 	for _, tally := range r.Tallies {
 		b := &s.batches[tally.Coflow%shards]
-		b.tallies = append(b.tallies, tally)
+		b.tallies = append(b.tallies, hostTally{tally, h.id})
 	}
 	for _, ack := range r.Acks {
 		b := &s.batches[ack.Coflow%shards]
@@ -102,18 +109,17 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	h.busy = r.Busy
 	h.draining = r.Draining
 	h.crowded = r.Crowded
-	h.kernel = r.Kernel
+	if r.Uptime > 0 {
+		h.startedAt = now - r.Uptime
+	}
 	h.configured = r.Capacity
 	h.totals = r.Ports
 	if len(r.Shares) > 0 {
 		h.shares = append(h.shares[:0], r.Shares...)
 	}
-	if h.synced {
-		h.noteBehind(r.Behind)
-	}
 	marker := s.planner.fence(h.markerLease)
-	searched := r.Unsearched == wire.Fence{} || r.Unsearched.Compare(marker) > 0
-	if h.synced && h.markerLease != 0 && r.Lease.Compare(marker) >= 0 && searched {
+	ordersRead := r.Unread == wire.Fence{} || r.Unread.Compare(marker) > 0
+	if h.synced && h.markerLease != 0 && r.Lease.Compare(marker) >= 0 && ordersRead {
 		h.freshAt = h.markerAt
 		h.markerLease = 0
 	}
@@ -123,7 +129,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 func (s *coflowShard) applyReports(now coflow.Time, shard int) {
 	s.applyRows(now, shard)
 	s.applyMarks(shard)
-	s.applyTallies(now, shard)
+	s.applyTallies(shard)
 	s.applyAcks(now, shard)
 }
 
@@ -157,7 +163,7 @@ func (s *coflowShard) applyInactiveRow(now coflow.Time, r *row) {
 	s.finalCounts.announce(now, r.reported.Coflow)
 	u := s.addUpdate(r.host, r.hostID, r.reported.Coflow)
 	u.ended = state
-	if r.reported.Held || state != coflow.Complete {
+	if r.reported.Held || !state.Finished() {
 		u.urgency = urgent
 	}
 }
@@ -178,12 +184,12 @@ func (s *coflowShard) applyMarks(shard int) {
 	}
 }
 
-func (s *coflowShard) applyTallies(now coflow.Time, shard int) {
+func (s *coflowShard) applyTallies(shard int) {
 	for _, hosts := range s.planner.hostShards {
 		b := &hosts.batches[shard]
 		for _, tally := range b.tallies {
 			if c := s.coflows[tally.Coflow]; c != nil {
-				c.applyTally(now, tally)
+				c.applyTally(tally)
 			} else {
 				s.keepEarlyTally(tally)
 			}
@@ -320,12 +326,14 @@ func (s *hostShard) beginSession(now coflow.Time, h *host, incarnation uint64) {
 	s.endSession(h)
 	if incarnation != h.incarnation {
 		h.renews = 0
+		h.freshAt, h.markerLease = 0, 0
 	}
 	h.inContact = true
 	h.sessionAt = now
 	h.incarnation = incarnation
 	h.seq = 0
 	h.synced = false
+	s.proposeStart(h)
 }
 
 // endSession voids all that a host has reported. Finding the host's entries takes a look at every coflow, so that is left
@@ -365,8 +373,8 @@ func (c *activeCoflow) dropHost(now coflow.Time, hc *hostCoflow) {
 	if hc.session == 0 {
 		return
 	}
-	if hc.open() > 0 { // Forgetting the host's flows does not end them.
-		c.awaitedHosts = append(c.awaitedHosts, awaitedHost{host: hc.id, since: now})
+	if hc.open() > 0 {
+		c.askAgain(now, hc.id)
 	}
 	c.setPorts(hc, &[2]wire.PortCoflow{}, false)
 	c.addUpdate(hc).coflowsDelta = -1

@@ -9,10 +9,6 @@ import (
 // Config is fixed for a planner's life, which is one leader's term.
 type Config struct {
 	Epoch, Term uint64
-	// FirstID is the lowest ID that no earlier leader can have given out, or 0 until SetFirstID.
-	FirstID coflow.ID
-	// AgesFollow says that SetAges will soon be called.
-	AgesFollow bool
 	// ClosedUpTo is an ID above which no coflow was cancelled or failed before the term.
 	ClosedUpTo coflow.ID
 	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.
@@ -37,16 +33,7 @@ type Cluster struct {
 	Hosts    map[coflow.Host]coflow.Rate // every known host's capacity, or 0 to use what its agent reports
 	Modes    map[coflow.Host]coflow.Mode // of the hosts whose mode differs from that in Settings
 	Names    map[coflow.Host]string      // optional; they appear in the reasons why coflows fail
-	Datings  map[coflow.Host]Dating      // what the log has of the hosts' ledgers
-	Vanished []Vanished
-}
-
-// A Vanished is a host that was removed with no operator's word that it had no connection.
-type Vanished struct {
-	Host     coflow.Host
-	Before   coflow.ID // It may have served the coflows below this one.
-	Replaced bool      // Another host has its name now.
-	By       coflow.Host
+	Removals []Removal                   // as far as an unfinished coflow may have used their hosts
 }
 
 // Observes reports whether any host is in observe mode.
@@ -67,21 +54,16 @@ type Admission struct {
 	Progress Progress      // what earlier leaders have saved
 	// Inherited says that an earlier leader admitted the coflow, so it may have flows on hosts that this one has not heard.
 	Inherited bool
-	// Redeemed says that the coflow's ticket has been in use for an unknown time, as a provisional one has.
-	Redeemed bool
+	// Turnover is what the log had reached before the coflow could have had a ticket, or 0 if that is not known.
+	Turnover Turnover
 	// Revived says that the cluster has since lost history. The coflow may have ended in that, and agents then dropped its tallies.
 	Revived bool
-	// Age is how long ago this leader may have given out the first ticket, of this coflow or of one with a higher ID.
-	Age time.Duration
-	// Proposed is how long ago this leader proposed the registration, or coflow.Never if it did not. Since then it may
-	// have been paused, while a successor gave out higher IDs.
-	Proposed time.Duration
 }
 
 // An Ending is the planner's finding that a coflow is over. It takes effect once the registry has committed it.
 type Ending struct {
 	Coflow  coflow.ID
-	State   coflow.State // Complete or Failed
+	State   coflow.State // Complete, Unverified or Failed
 	Reason  string
 	Service coflow.Bytes // all that was delivered
 	Busiest coflow.Bytes // the most through one port

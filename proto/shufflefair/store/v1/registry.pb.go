@@ -36,6 +36,7 @@ type Command struct {
 	//	*Command_Configure
 	//	*Command_Fence
 	//	*Command_Reserve
+	//	*Command_Starts
 	//	*Command_Date
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -167,6 +168,15 @@ func (x *Command) GetReserve() *Reserve {
 	return nil
 }
 
+func (x *Command) GetStarts() *Starts {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Starts); ok {
+			return x.Starts
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDate() *Date {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Date); ok {
@@ -216,6 +226,10 @@ type Command_Reserve struct {
 	Reserve *Reserve `protobuf:"bytes,10,opt,name=reserve,oneof"`
 }
 
+type Command_Starts struct {
+	Starts *Starts `protobuf:"bytes,11,opt,name=starts,oneof"`
+}
+
 type Command_Date struct {
 	Date *Date `protobuf:"bytes,20,opt,name=date,oneof"`
 }
@@ -238,6 +252,8 @@ func (*Command_Fence) isCommand_Kind() {}
 
 func (*Command_Reserve) isCommand_Kind() {}
 
+func (*Command_Starts) isCommand_Kind() {}
+
 func (*Command_Date) isCommand_Kind() {}
 
 type Register struct {
@@ -252,6 +268,8 @@ type Register struct {
 	Reserve       *Reserve               `protobuf:"bytes,8,opt,name=reserve" json:"reserve,omitempty"`
 	Entrances     []uint32               `protobuf:"varint,9,rep,packed,name=entrances" json:"entrances,omitempty"`
 	Asked         []*Reading             `protobuf:"bytes,10,rep,name=asked" json:"asked,omitempty"`
+	Caller        uint64                 `protobuf:"fixed64,11,opt,name=caller" json:"caller,omitempty"`
+	Turnover      uint64                 `protobuf:"varint,12,opt,name=turnover" json:"turnover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +372,20 @@ func (x *Register) GetAsked() []*Reading {
 		return x.Asked
 	}
 	return nil
+}
+
+func (x *Register) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
+}
+
+func (x *Register) GetTurnover() uint64 {
+	if x != nil {
+		return x.Turnover
+	}
+	return 0
 }
 
 type Reading struct {
@@ -578,6 +610,7 @@ type SealCommand struct {
 	Admin         bool                   `protobuf:"varint,2,opt,name=admin" json:"admin,omitempty"`
 	Coflow        uint64                 `protobuf:"varint,3,opt,name=coflow" json:"coflow,omitempty"`
 	Seal          *Seal                  `protobuf:"bytes,4,opt,name=seal" json:"seal,omitempty"`
+	Caller        uint64                 `protobuf:"fixed64,5,opt,name=caller" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +673,13 @@ func (x *SealCommand) GetSeal() *Seal {
 	return nil
 }
 
+func (x *SealCommand) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
+}
+
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first flow and the end of each range, in turn.
@@ -647,7 +687,9 @@ type Seal struct {
 	Tunnels       bool     `protobuf:"varint,2,opt,name=tunnels" json:"tunnels,omitempty"`
 	Hosts         []uint32 `protobuf:"varint,3,rep,packed,name=hosts" json:"hosts,omitempty"`
 	AcceptBroken  bool     `protobuf:"varint,4,opt,name=accept_broken,json=acceptBroken" json:"accept_broken,omitempty"`
-	Unspoken      []uint32 `protobuf:"varint,19,rep,packed,name=unspoken" json:"unspoken,omitempty"`
+	Received      bool     `protobuf:"varint,5,opt,name=received" json:"received,omitempty"`
+	Vouched       []uint32 `protobuf:"varint,6,rep,packed,name=vouched" json:"vouched,omitempty"`
+	Strict        []uint32 `protobuf:"varint,19,rep,packed,name=strict" json:"strict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,9 +752,23 @@ func (x *Seal) GetAcceptBroken() bool {
 	return false
 }
 
-func (x *Seal) GetUnspoken() []uint32 {
+func (x *Seal) GetReceived() bool {
 	if x != nil {
-		return x.Unspoken
+		return x.Received
+	}
+	return false
+}
+
+func (x *Seal) GetVouched() []uint32 {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
+func (x *Seal) GetStrict() []uint32 {
+	if x != nil {
+		return x.Strict
 	}
 	return nil
 }
@@ -832,7 +888,7 @@ func (x *End) GetEndings() []*Ending {
 type Ending struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Coflow uint64                 `protobuf:"varint,1,opt,name=coflow" json:"coflow,omitempty"`
-	// 1 to 5 are queued, active, complete, cancelled and failed.
+	// 1 to 6 are queued, active, complete, cancelled, failed and unverified.
 	State         uint32 `protobuf:"varint,2,opt,name=state" json:"state,omitempty"`
 	Reason        string `protobuf:"bytes,3,opt,name=reason" json:"reason,omitempty"`
 	Service       int64  `protobuf:"varint,4,opt,name=service" json:"service,omitempty"`
@@ -959,7 +1015,6 @@ type Progress struct {
 	Acked   []uint64 `protobuf:"varint,3,rep,packed,name=acked" json:"acked,omitempty"`
 	Retries []*Retry `protobuf:"bytes,4,rep,name=retries" json:"retries,omitempty"`
 	Tallies []*Tally `protobuf:"bytes,5,rep,name=tallies" json:"tallies,omitempty"`
-	Excused []uint32 `protobuf:"varint,15,rep,packed,name=excused" json:"excused,omitempty"`
 	// How long leaders have seen the coflow do nothing, in nanoseconds, and whether it had its seal by then. The higher version holds.
 	IdleVersion uint64 `protobuf:"varint,16,opt,name=idle_version,json=idleVersion" json:"idle_version,omitempty"`
 	IdleFor     int64  `protobuf:"varint,17,opt,name=idle_for,json=idleFor" json:"idle_for,omitempty"`
@@ -1046,13 +1101,6 @@ func (x *Progress) GetTallies() []*Tally {
 	return nil
 }
 
-func (x *Progress) GetExcused() []uint32 {
-	if x != nil {
-		return x.Excused
-	}
-	return nil
-}
-
 func (x *Progress) GetIdleVersion() uint64 {
 	if x != nil {
 		return x.IdleVersion
@@ -1124,16 +1172,14 @@ func (x *Progress) GetExact() bool {
 }
 
 type Tally struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation" json:"incarnation,omitempty"`
-	Kernel        uint64                 `protobuf:"fixed64,3,opt,name=kernel" json:"kernel,omitempty"`
-	Opened        uint64                 `protobuf:"varint,4,opt,name=opened" json:"opened,omitempty"`
-	Begun         uint64                 `protobuf:"varint,5,opt,name=begun" json:"begun,omitempty"`
-	Over          uint64                 `protobuf:"varint,6,opt,name=over" json:"over,omitempty"`
-	Unused        uint64                 `protobuf:"varint,7,opt,name=unused" json:"unused,omitempty"`
-	Loss          string                 `protobuf:"bytes,8,opt,name=loss" json:"loss,omitempty"`
-	Bytes         int64                  `protobuf:"varint,15,opt,name=bytes" json:"bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
+	Cause string                 `protobuf:"bytes,8,opt,name=cause" json:"cause,omitempty"`
+	// 0 to 2 are clean, in doubt and lost. Protocol 11 had none, and gave a cause only for a loss.
+	Outcome       uint32 `protobuf:"varint,9,opt,name=outcome" json:"outcome,omitempty"`
+	Answered      bool   `protobuf:"varint,10,opt,name=answered" json:"answered,omitempty"`
+	Version       uint64 `protobuf:"varint,11,opt,name=version" json:"version,omitempty"`
+	Bytes         int64  `protobuf:"varint,15,opt,name=bytes" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,53 +1221,32 @@ func (x *Tally) GetHost() uint32 {
 	return 0
 }
 
-func (x *Tally) GetIncarnation() uint64 {
+func (x *Tally) GetCause() string {
 	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *Tally) GetKernel() uint64 {
-	if x != nil {
-		return x.Kernel
-	}
-	return 0
-}
-
-func (x *Tally) GetOpened() uint64 {
-	if x != nil {
-		return x.Opened
-	}
-	return 0
-}
-
-func (x *Tally) GetBegun() uint64 {
-	if x != nil {
-		return x.Begun
-	}
-	return 0
-}
-
-func (x *Tally) GetOver() uint64 {
-	if x != nil {
-		return x.Over
-	}
-	return 0
-}
-
-func (x *Tally) GetUnused() uint64 {
-	if x != nil {
-		return x.Unused
-	}
-	return 0
-}
-
-func (x *Tally) GetLoss() string {
-	if x != nil {
-		return x.Loss
+		return x.Cause
 	}
 	return ""
+}
+
+func (x *Tally) GetOutcome() uint32 {
+	if x != nil {
+		return x.Outcome
+	}
+	return 0
+}
+
+func (x *Tally) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
+}
+
+func (x *Tally) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 func (x *Tally) GetBytes() int64 {
@@ -1291,16 +1316,120 @@ func (x *Retry) GetOver() uint32 {
 	return 0
 }
 
+type Starts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           []*Start               `protobuf:"bytes,1,rep,name=all" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Starts) Reset() {
+	*x = Starts{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Starts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Starts) ProtoMessage() {}
+
+func (x *Starts) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Starts.ProtoReflect.Descriptor instead.
+func (*Starts) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Starts) GetAll() []*Start {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+type Start struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation" json:"incarnation,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Start) Reset() {
+	*x = Start{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Start) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Start) ProtoMessage() {}
+
+func (x *Start) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Start.ProtoReflect.Descriptor instead.
+func (*Start) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Start) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *Start) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Start) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Logs of protocol 11 have these entries, which change nothing.
 type Date struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Datings       []*Dating              `protobuf:"bytes,1,rep,name=datings" json:"datings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1441,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,83 +1454,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Date) GetDatings() []*Dating {
-	if x != nil {
-		return x.Datings
-	}
-	return nil
-}
-
-// A host's ledger of connections is older than the coflow `from`, and than all with higher IDs.
-type Dating struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
-	Ledger        uint64                 `protobuf:"fixed64,2,opt,name=ledger" json:"ledger,omitempty"`
-	From          uint64                 `protobuf:"varint,3,opt,name=from" json:"from,omitempty"`
-	Unheard       bool                   `protobuf:"varint,4,opt,name=unheard" json:"unheard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Dating) Reset() {
-	*x = Dating{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Dating) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Dating) ProtoMessage() {}
-
-func (x *Dating) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Dating.ProtoReflect.Descriptor instead.
-func (*Dating) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *Dating) GetHost() uint32 {
-	if x != nil {
-		return x.Host
-	}
-	return 0
-}
-
-func (x *Dating) GetLedger() uint64 {
-	if x != nil {
-		return x.Ledger
-	}
-	return 0
-}
-
-func (x *Dating) GetFrom() uint64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *Dating) GetUnheard() bool {
-	if x != nil {
-		return x.Unheard
-	}
-	return false
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 type Expire struct {
@@ -1415,7 +1468,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1480,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1493,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Expire) GetSpareQueued() bool {
@@ -1479,15 +1532,13 @@ type Configure struct {
 	Generation    uint64                 `protobuf:"varint,17,opt,name=generation" json:"generation,omitempty"`
 	Revoked       *Expiries              `protobuf:"bytes,18,opt,name=revoked" json:"revoked,omitempty"`
 	Calls         []*AdminCall           `protobuf:"bytes,19,rep,name=calls" json:"calls,omitempty"`
-	MarkUnheard   bool                   `protobuf:"varint,21,opt,name=mark_unheard,json=markUnheard" json:"mark_unheard,omitempty"`
-	Unvouched     bool                   `protobuf:"varint,22,opt,name=unvouched" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1550,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1563,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Configure) GetRevision() uint64 {
@@ -1648,20 +1699,6 @@ func (x *Configure) GetCalls() []*AdminCall {
 	return nil
 }
 
-func (x *Configure) GetMarkUnheard() bool {
-	if x != nil {
-		return x.MarkUnheard
-	}
-	return false
-}
-
-func (x *Configure) GetUnvouched() bool {
-	if x != nil {
-		return x.Unvouched
-	}
-	return false
-}
-
 type AdminCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id" json:"id,omitempty"`
@@ -1673,7 +1710,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1722,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1735,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -1728,7 +1765,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1777,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1790,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -1808,7 +1845,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1857,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1870,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -1913,7 +1950,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1962,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +1975,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -2002,7 +2039,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2051,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2064,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Host) GetId() uint32 {
@@ -2109,7 +2146,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2158,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2171,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -2156,7 +2193,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2205,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2218,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -2214,7 +2251,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2263,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2276,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -2260,7 +2297,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2309,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2322,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -2311,7 +2348,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2360,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2373,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -2360,7 +2397,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2409,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2422,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Issuer) GetName() string {
@@ -2442,7 +2479,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2491,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2504,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rule) GetClaim() string {
@@ -2507,7 +2544,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2556,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2569,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -2552,7 +2589,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2601,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2614,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddedMember) GetName() string {
@@ -2605,7 +2642,8 @@ type Registry struct {
 	Ended         []*Coflow      `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
 	ReservingTerm uint64         `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
 	Reserved      []*Reservation `protobuf:"bytes,7,rep,name=reserved" json:"reserved,omitempty"`
-	Datings       []*Dating      `protobuf:"bytes,20,rep,name=datings" json:"datings,omitempty"`
+	Starts        []*Start       `protobuf:"bytes,8,rep,name=starts" json:"starts,omitempty"`
+	Turnover      uint64         `protobuf:"varint,9,opt,name=turnover" json:"turnover,omitempty"`
 	IntactFrom    uint64         `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
 	Departures    []*Departure   `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2614,7 +2652,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2664,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2677,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -2691,11 +2729,18 @@ func (x *Registry) GetReserved() []*Reservation {
 	return nil
 }
 
-func (x *Registry) GetDatings() []*Dating {
+func (x *Registry) GetStarts() []*Start {
 	if x != nil {
-		return x.Datings
+		return x.Starts
 	}
 	return nil
+}
+
+func (x *Registry) GetTurnover() uint64 {
+	if x != nil {
+		return x.Turnover
+	}
+	return 0
 }
 
 func (x *Registry) GetIntactFrom() uint64 {
@@ -2718,14 +2763,14 @@ type Departure struct {
 	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
 	Before        uint64                 `protobuf:"varint,3,opt,name=before" json:"before,omitempty"`
-	Unvouched     bool                   `protobuf:"varint,4,opt,name=unvouched" json:"unvouched,omitempty"`
+	Number        uint64                 `protobuf:"varint,5,opt,name=number" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2782,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2795,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Departure) GetHost() uint32 {
@@ -2774,11 +2819,11 @@ func (x *Departure) GetBefore() uint64 {
 	return 0
 }
 
-func (x *Departure) GetUnvouched() bool {
+func (x *Departure) GetNumber() uint64 {
 	if x != nil {
-		return x.Unvouched
+		return x.Number
 	}
-	return false
+	return 0
 }
 
 type Coflow struct {
@@ -2803,6 +2848,7 @@ type Coflow struct {
 	Unfinished    *Unfinished `protobuf:"bytes,16,opt,name=unfinished" json:"unfinished,omitempty"`
 	Tunnels       bool        `protobuf:"varint,17,opt,name=tunnels" json:"tunnels,omitempty"`
 	Entrances     []uint32    `protobuf:"varint,18,rep,packed,name=entrances" json:"entrances,omitempty"`
+	AcceptBroken  bool        `protobuf:"varint,25,opt,name=accept_broken,json=acceptBroken" json:"accept_broken,omitempty"`
 	LowerBound    bool        `protobuf:"varint,30,opt,name=lower_bound,json=lowerBound" json:"lower_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2810,7 +2856,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2868,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2881,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -2964,6 +3010,13 @@ func (x *Coflow) GetEntrances() []uint32 {
 	return nil
 }
 
+func (x *Coflow) GetAcceptBroken() bool {
+	if x != nil {
+		return x.AcceptBroken
+	}
+	return false
+}
+
 func (x *Coflow) GetLowerBound() bool {
 	if x != nil {
 		return x.LowerBound
@@ -2978,13 +3031,15 @@ type Unfinished struct {
 	Seal          *Seal                  `protobuf:"bytes,3,opt,name=seal" json:"seal,omitempty"`
 	Progress      *Progress              `protobuf:"bytes,4,opt,name=progress" json:"progress,omitempty"`
 	Asked         []*Reading             `protobuf:"bytes,5,rep,name=asked" json:"asked,omitempty"`
+	Turnover      uint64                 `protobuf:"varint,6,opt,name=turnover" json:"turnover,omitempty"`
+	SoleCallers   []*SoleCaller          `protobuf:"bytes,7,rep,name=sole_callers,json=soleCallers" json:"sole_callers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3051,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3064,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -3047,11 +3102,77 @@ func (x *Unfinished) GetAsked() []*Reading {
 	return nil
 }
 
+func (x *Unfinished) GetTurnover() uint64 {
+	if x != nil {
+		return x.Turnover
+	}
+	return 0
+}
+
+func (x *Unfinished) GetSoleCallers() []*SoleCaller {
+	if x != nil {
+		return x.SoleCallers
+	}
+	return nil
+}
+
+type SoleCaller struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
+	Caller        uint64                 `protobuf:"fixed64,2,opt,name=caller" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SoleCaller) Reset() {
+	*x = SoleCaller{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SoleCaller) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SoleCaller) ProtoMessage() {}
+
+func (x *SoleCaller) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
+func (*SoleCaller) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *SoleCaller) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *SoleCaller) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
+}
+
 var File_shufflefair_store_v1_registry_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xe2\x04\n" +
+	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\x9a\x05\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.shufflefair.store.v1.RegisterH\x00R\bregister\x127\n" +
@@ -3065,9 +3186,10 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\tconfigure\x18\b \x01(\v2\x1f.shufflefair.store.v1.ConfigureH\x00R\tconfigure\x123\n" +
 	"\x05fence\x18\t \x01(\v2\x1b.shufflefair.store.v1.FenceH\x00R\x05fence\x129\n" +
 	"\areserve\x18\n" +
-	" \x01(\v2\x1d.shufflefair.store.v1.ReserveH\x00R\areserve\x120\n" +
+	" \x01(\v2\x1d.shufflefair.store.v1.ReserveH\x00R\areserve\x126\n" +
+	"\x06starts\x18\v \x01(\v2\x1c.shufflefair.store.v1.StartsH\x00R\x06starts\x120\n" +
 	"\x04date\x18\x14 \x01(\v2\x1a.shufflefair.store.v1.DateH\x00R\x04dateB\x06\n" +
-	"\x04kind\"\xba\x02\n" +
+	"\x04kind\"\xee\x02\n" +
 	"\bRegister\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3081,7 +3203,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\areserve\x18\b \x01(\v2\x1d.shufflefair.store.v1.ReserveR\areserve\x12\x1c\n" +
 	"\tentrances\x18\t \x03(\rR\tentrances\x123\n" +
 	"\x05asked\x18\n" +
-	" \x03(\v2\x1d.shufflefair.store.v1.ReadingR\x05asked\"/\n" +
+	" \x03(\v2\x1d.shufflefair.store.v1.ReadingR\x05asked\x12\x16\n" +
+	"\x06caller\x18\v \x01(\x06R\x06caller\x12\x1a\n" +
+	"\bturnover\x18\f \x01(\x04R\bturnover\"/\n" +
 	"\aReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"E\n" +
@@ -3096,18 +3220,21 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x83\x01\n" +
+	"generation\"\x9b\x01\n" +
 	"\vSealCommand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
 	"\x06coflow\x18\x03 \x01(\x04R\x06coflow\x12.\n" +
-	"\x04seal\x18\x04 \x01(\v2\x1a.shufflefair.store.v1.SealR\x04seal\"\x8d\x01\n" +
+	"\x04seal\x18\x04 \x01(\v2\x1a.shufflefair.store.v1.SealR\x04seal\x12\x16\n" +
+	"\x06caller\x18\x05 \x01(\x06R\x06caller\"\xbf\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05flows\x18\x01 \x03(\x04R\x05flows\x12\x18\n" +
 	"\atunnels\x18\x02 \x01(\bR\atunnels\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\rR\x05hosts\x12#\n" +
 	"\raccept_broken\x18\x04 \x01(\bR\facceptBroken\x12\x1a\n" +
-	"\bunspoken\x18\x13 \x03(\rR\bunspoken\"f\n" +
+	"\breceived\x18\x05 \x01(\bR\breceived\x12\x18\n" +
+	"\avouched\x18\x06 \x03(\rR\avouched\x12\x16\n" +
+	"\x06strict\x18\x13 \x03(\rR\x06strict\"f\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
@@ -3123,14 +3250,13 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18\x05 \x01(\x03R\abusiest\"F\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
-	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xeb\x03\n" +
+	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xd7\x03\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
 	"\x05acked\x18\x03 \x03(\x04R\x05acked\x125\n" +
 	"\aretries\x18\x04 \x03(\v2\x1b.shufflefair.store.v1.RetryR\aretries\x125\n" +
-	"\atallies\x18\x05 \x03(\v2\x1b.shufflefair.store.v1.TallyR\atallies\x12\x18\n" +
-	"\aexcused\x18\x0f \x03(\rR\aexcused\x12!\n" +
+	"\atallies\x18\x05 \x03(\v2\x1b.shufflefair.store.v1.TallyR\atallies\x12!\n" +
 	"\fidle_version\x18\x10 \x01(\x04R\vidleVersion\x12\x19\n" +
 	"\bidle_for\x18\x11 \x01(\x03R\aidleFor\x12\x1f\n" +
 	"\vidle_sealed\x18\x12 \x01(\bR\n" +
@@ -3141,32 +3267,30 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18! \x01(\x03R\abusiest\x12\x14\n" +
 	"\x05sinks\x18\" \x03(\x04R\x05sinks\x12\x1b\n" +
 	"\twith_sums\x18# \x01(\x03R\bwithSums\x12\x14\n" +
-	"\x05exact\x18$ \x01(\bR\x05exact\"\xd9\x01\n" +
+	"\x05exact\x18$ \x01(\bR\x05exactJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
 	"\x05Tally\x12\x12\n" +
-	"\x04host\x18\x01 \x01(\rR\x04host\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06kernel\x18\x03 \x01(\x06R\x06kernel\x12\x16\n" +
-	"\x06opened\x18\x04 \x01(\x04R\x06opened\x12\x14\n" +
-	"\x05begun\x18\x05 \x01(\x04R\x05begun\x12\x12\n" +
-	"\x04over\x18\x06 \x01(\x04R\x04over\x12\x16\n" +
-	"\x06unused\x18\a \x01(\x04R\x06unused\x12\x12\n" +
-	"\x04loss\x18\b \x01(\tR\x04loss\x12\x14\n" +
-	"\x05bytes\x18\x0f \x01(\x03R\x05bytes\"E\n" +
+	"\x04host\x18\x01 \x01(\rR\x04host\x12\x14\n" +
+	"\x05cause\x18\b \x01(\tR\x05cause\x12\x18\n" +
+	"\aoutcome\x18\t \x01(\rR\aoutcome\x12\x1a\n" +
+	"\banswered\x18\n" +
+	" \x01(\bR\banswered\x12\x18\n" +
+	"\aversion\x18\v \x01(\x04R\aversion\x12\x14\n" +
+	"\x05bytes\x18\x0f \x01(\x03R\x05bytesJ\x04\b\x02\x10\b\"E\n" +
 	"\x05Retry\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\x04R\x04flow\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
-	"\x04over\x18\x03 \x01(\rR\x04over\">\n" +
-	"\x04Date\x126\n" +
-	"\adatings\x18\x01 \x03(\v2\x1c.shufflefair.store.v1.DatingR\adatings\"b\n" +
-	"\x06Dating\x12\x12\n" +
-	"\x04host\x18\x01 \x01(\rR\x04host\x12\x16\n" +
-	"\x06ledger\x18\x02 \x01(\x06R\x06ledger\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x18\n" +
-	"\aunheard\x18\x04 \x01(\bR\aunheard\"L\n" +
+	"\x04over\x18\x03 \x01(\rR\x04over\"7\n" +
+	"\x06Starts\x12-\n" +
+	"\x03all\x18\x01 \x03(\v2\x1b.shufflefair.store.v1.StartR\x03all\"U\n" +
+	"\x05Start\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\rR\x04host\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\f\n" +
+	"\x04DateJ\x04\b\x01\x10\x02\"L\n" +
 	"\x06Expire\x12!\n" +
 	"\fspare_queued\x18\x01 \x01(\bR\vspareQueued\x12\x1f\n" +
 	"\vspare_ended\x18\x02 \x01(\bR\n" +
-	"spareEnded\"\x81\a\n" +
+	"spareEnded\"\xc0\x06\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -3189,9 +3313,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"generation\x18\x11 \x01(\x04R\n" +
 	"generation\x128\n" +
 	"\arevoked\x18\x12 \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\arevoked\x125\n" +
-	"\x05calls\x18\x13 \x03(\v2\x1f.shufflefair.store.v1.AdminCallR\x05calls\x12!\n" +
-	"\fmark_unheard\x18\x15 \x01(\bR\vmarkUnheard\x12\x1c\n" +
-	"\tunvouched\x18\x16 \x01(\bR\tunvouchedJ\x04\b\x14\x10\x15\"1\n" +
+	"\x05calls\x18\x13 \x03(\v2\x1f.shufflefair.store.v1.AdminCallR\x05callsJ\x04\b\x14\x10\x17\"1\n" +
 	"\tAdminCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"x\n" +
@@ -3264,7 +3386,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xfb\x03\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\x9a\x04\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -3272,18 +3394,19 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x04live\x18\x04 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x04live\x122\n" +
 	"\x05ended\x18\x05 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x05ended\x12%\n" +
 	"\x0ereserving_term\x18\x06 \x01(\x04R\rreservingTerm\x12=\n" +
-	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\x126\n" +
-	"\adatings\x18\x14 \x03(\v2\x1c.shufflefair.store.v1.DatingR\adatings\x12\x1f\n" +
+	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\x123\n" +
+	"\x06starts\x18\b \x03(\v2\x1b.shufflefair.store.v1.StartR\x06starts\x12\x1a\n" +
+	"\bturnover\x18\t \x01(\x04R\bturnover\x12\x1f\n" +
 	"\vintact_from\x18\x15 \x01(\x04R\n" +
 	"intactFrom\x12?\n" +
 	"\n" +
 	"departures\x18\x16 \x03(\v2\x1f.shufflefair.store.v1.DepartureR\n" +
-	"departuresJ\x04\b\x17\x10\x18\"i\n" +
+	"departuresJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"i\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x1c\n" +
-	"\tunvouched\x18\x04 \x01(\bR\tunvouched\"\xa5\x04\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x04\x10\x05\"\xca\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -3307,16 +3430,23 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"unfinished\x18\x10 \x01(\v2 .shufflefair.store.v1.UnfinishedR\n" +
 	"unfinished\x12\x18\n" +
 	"\atunnels\x18\x11 \x01(\bR\atunnels\x12\x1c\n" +
-	"\tentrances\x18\x12 \x03(\rR\tentrances\x12\x1f\n" +
+	"\tentrances\x18\x12 \x03(\rR\tentrances\x12#\n" +
+	"\raccept_broken\x18\x19 \x01(\bR\facceptBroken\x12\x1f\n" +
 	"\vlower_bound\x18\x1e \x01(\bR\n" +
-	"lowerBound\"\xd7\x01\n" +
+	"lowerBound\"\xb8\x02\n" +
 	"\n" +
 	"Unfinished\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x12\n" +
 	"\x04idle\x18\x02 \x01(\x03R\x04idle\x12.\n" +
 	"\x04seal\x18\x03 \x01(\v2\x1a.shufflefair.store.v1.SealR\x04seal\x12:\n" +
 	"\bprogress\x18\x04 \x01(\v2\x1e.shufflefair.store.v1.ProgressR\bprogress\x123\n" +
-	"\x05asked\x18\x05 \x03(\v2\x1d.shufflefair.store.v1.ReadingR\x05askedBNZEgithub.com/shufflefair/shufflefair/proto/shufflefair/store/v1;storev1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x05asked\x18\x05 \x03(\v2\x1d.shufflefair.store.v1.ReadingR\x05asked\x12\x1a\n" +
+	"\bturnover\x18\x06 \x01(\x04R\bturnover\x12C\n" +
+	"\fsole_callers\x18\a \x03(\v2 .shufflefair.store.v1.SoleCallerR\vsoleCallers\"8\n" +
+	"\n" +
+	"SoleCaller\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\rR\x04host\x12\x16\n" +
+	"\x06caller\x18\x02 \x01(\x06R\x06callerBNZEgithub.com/shufflefair/shufflefair/proto/shufflefair/store/v1;storev1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_shufflefair_store_v1_registry_proto_rawDescOnce sync.Once
@@ -3330,7 +3460,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -3347,28 +3477,30 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Progress)(nil),     // 12: shufflefair.store.v1.Progress
 	(*Tally)(nil),        // 13: shufflefair.store.v1.Tally
 	(*Retry)(nil),        // 14: shufflefair.store.v1.Retry
-	(*Date)(nil),         // 15: shufflefair.store.v1.Date
-	(*Dating)(nil),       // 16: shufflefair.store.v1.Dating
-	(*Expire)(nil),       // 17: shufflefair.store.v1.Expire
-	(*Configure)(nil),    // 18: shufflefair.store.v1.Configure
-	(*AdminCall)(nil),    // 19: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 20: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 21: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 22: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 23: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 24: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 25: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 26: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 27: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 28: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 29: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 30: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 31: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 32: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 33: shufflefair.store.v1.Registry
-	(*Departure)(nil),    // 34: shufflefair.store.v1.Departure
-	(*Coflow)(nil),       // 35: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 36: shufflefair.store.v1.Unfinished
+	(*Starts)(nil),       // 15: shufflefair.store.v1.Starts
+	(*Start)(nil),        // 16: shufflefair.store.v1.Start
+	(*Date)(nil),         // 17: shufflefair.store.v1.Date
+	(*Expire)(nil),       // 18: shufflefair.store.v1.Expire
+	(*Configure)(nil),    // 19: shufflefair.store.v1.Configure
+	(*AdminCall)(nil),    // 20: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 21: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 22: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 23: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 24: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 25: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 26: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 27: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 28: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 29: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 30: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 31: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 32: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 33: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 34: shufflefair.store.v1.Registry
+	(*Departure)(nil),    // 35: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 36: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 37: shufflefair.store.v1.Unfinished
+	(*SoleCaller)(nil),   // 38: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
@@ -3376,50 +3508,52 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	8,  // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
 	9,  // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
 	11, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
-	17, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
-	18, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
+	18, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
+	19, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
 	5,  // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
 	3,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
-	15, // 9: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
-	3,  // 10: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
-	2,  // 11: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
-	7,  // 12: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
-	10, // 13: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
-	12, // 14: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
-	14, // 15: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
-	13, // 16: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
-	16, // 17: shufflefair.store.v1.Date.datings:type_name -> shufflefair.store.v1.Dating
-	20, // 18: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	21, // 19: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	24, // 20: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	31, // 21: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	22, // 22: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	23, // 23: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	26, // 24: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	28, // 25: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	26, // 26: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	19, // 27: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	25, // 28: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	27, // 29: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	29, // 30: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	30, // 31: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	32, // 32: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	18, // 33: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	5,  // 34: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	35, // 35: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	35, // 36: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	4,  // 37: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
-	16, // 38: shufflefair.store.v1.Registry.datings:type_name -> shufflefair.store.v1.Dating
-	34, // 39: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
-	36, // 40: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	7,  // 41: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	12, // 42: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	2,  // 43: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	15, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
+	17, // 10: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
+	3,  // 11: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
+	2,  // 12: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
+	7,  // 13: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
+	10, // 14: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
+	12, // 15: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
+	14, // 16: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
+	13, // 17: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
+	16, // 18: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
+	21, // 19: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	22, // 20: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	25, // 21: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	32, // 22: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	23, // 23: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	24, // 24: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	27, // 25: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	29, // 26: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	27, // 27: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	20, // 28: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	26, // 29: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	28, // 30: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	30, // 31: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	31, // 32: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	33, // 33: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	19, // 34: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	5,  // 35: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	36, // 36: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	36, // 37: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	4,  // 38: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
+	16, // 39: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
+	35, // 40: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	37, // 41: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	7,  // 42: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	12, // 43: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	2,  // 44: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	38, // 45: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -3437,6 +3571,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 		(*Command_Configure)(nil),
 		(*Command_Fence)(nil),
 		(*Command_Reserve)(nil),
+		(*Command_Starts)(nil),
 		(*Command_Date)(nil),
 	}
 	type x struct{}
@@ -3445,7 +3580,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,53 +9,25 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
-func TestTheBestDatingOfEachHostsLastLedgerSurvivesASnapshot(t *testing.T) {
-	r := newCluster(t, Limits{}, 2, 1)
-	apply(t, r, 0, Date{{Host: 0, Ledger: 1, From: 5}, {Host: 1, Ledger: 2, From: 5}, {Host: 9, Ledger: 3, From: 5}})
-	apply(t, r, 0, Date{{Host: 0, Ledger: 1, From: 7}, {Host: 1, Ledger: 4, From: 7}})
-	restored, err := Restore(r.Snapshot().Encode())
+func TestStartsRemovalsAndAdmissionsKeepTheirOrderThroughASnapshot(t *testing.T) {
+	r := newCluster(t, Limits{TenantActive: 1}, 2, 1)
+	apply(t, r, 0, Starts{{Host: 0, Incarnation: 7}, {Host: 1, Incarnation: 8}, {Host: 0, Incarnation: 7}, {Host: 5}})
+	first, queued := apply(t, r, 0, Register{Name: "first"}), apply(t, r, 0, Register{Name: "queued"})
+	apply(t, r, 0, Starts{{Host: 0, Incarnation: 9}, {Host: 0, Incarnation: 7}}) // A dead agent's report has come late.
+	apply(t, r, 0, Configure{Revision: r.Setup().Revision, RemoveHosts: []coflow.Host{1}})
+	r, err := Restore(r.Snapshot().Encode())
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := []plan.Dating{{Host: 0, Ledger: 1, From: 5}, {Host: 1, Ledger: 4, From: 7}}
-	if got := restored.sortedDatings(); !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
+	m := observe(r)
+	if !slices.Equal(m.starts, []plan.Start{{Incarnation: 7, Number: 4}}) || !slices.Equal(m.cluster.Removals, []plan.Removal{{Host: 1, Number: 5}}) {
+		t.Errorf("the starts are %v, and the removals %v", m.starts, m.cluster.Removals)
 	}
-}
-
-func TestAHostIsUnheardFromItsJoiningUntilItsFirstDatingOrALossOfHistory(t *testing.T) {
-	r := newCluster(t, Limits{}, 2, 1)
-	configure := func(c Configure) {
-		c.Revision = r.Setup().Revision
-		apply(t, r, 0, c)
+	early := m.active[first.ID].Turnover
+	apply(t, r, 0, Cancel{Coflow: first.ID})
+	if late := m.active[queued.ID].Turnover; early != 2 || late != 5 {
+		t.Errorf("the coflows got their tickets at %d and %d", early, late)
 	}
-	expect := func(want ...coflow.Host) {
-		t.Helper()
-		restored, err := Restore(r.Snapshot().Encode())
-		if err != nil {
-			t.Fatal(err)
-		}
-		var got []coflow.Host
-		for _, d := range restored.sortedDatings() {
-			if d.Unheard {
-				got = append(got, d.Host)
-			}
-		}
-		if !slices.Equal(got, want) {
-			t.Errorf("the hosts %v are unheard, want %v", got, want)
-		}
-	}
-	host := func(id coflow.Host) Host {
-		return Host{ID: id, Name: fmt.Sprint("new", id), Address: fmt.Sprint("new", id, ":1")}
-	}
-	configure(Configure{Hosts: []Host{host(10)}}) // as an earlier build would
-	configure(Configure{Hosts: []Host{host(10), host(11), host(12), host(13)}, MarkUnheard: true})
-	expect(11, 12, 13)
-	apply(t, r, 0, Date{{Host: 11, Ledger: 1, From: 1}, {Host: 12}})
-	configure(Configure{Hosts: []Host{host(11), host(12)}, MarkUnheard: true})
-	expect(13)
-	configure(Configure{Hosts: []Host{host(14)}, MarkUnheard: true, Era: 1})
-	expect()
 }
 
 func TestCoflowsFromBeforeALossOfHistoryAreRevived(t *testing.T) {
@@ -80,7 +52,7 @@ func TestCoflowsFromBeforeALossOfHistoryAreRevived(t *testing.T) {
 func TestARemovedHostIsRememberedWhileItsCoflowsAreUnfinished(t *testing.T) {
 	r := newCluster(t, Limits{}, 2, 1)
 	configure := func(c Configure) {
-		c.Revision, c.MarkUnheard = r.Setup().Revision, true
+		c.Revision = r.Setup().Revision
 		apply(t, r, 0, c)
 		var err error
 		if r, err = Restore(r.Snapshot().Encode()); err != nil {
@@ -91,8 +63,8 @@ func TestARemovedHostIsRememberedWhileItsCoflowsAreUnfinished(t *testing.T) {
 	served := apply(t, r, 0, Register{Name: "served"})
 	configure(Configure{RemoveHosts: []coflow.Host{1}})
 	configure(Configure{Hosts: []Host{{ID: 10, Name: name}, {ID: 11, Name: "other"}}})
-	if r.datings[10].Unheard || !r.datings[11].Unheard || r.Departed()[name] != 1 {
-		t.Errorf("the datings are %v, and the departed %v", r.datings, r.Departed())
+	if r.Departed()[name] != 1 {
+		t.Errorf("the departed are %v", r.Departed())
 	}
 	apply(t, r, 0, Cancel{Coflow: served.ID})
 	for i := range MaxProvisional { // Any of these may have had a provisional ticket.

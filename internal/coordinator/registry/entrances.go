@@ -1,0 +1,145 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
+)
+
+// Several callers may share a coflow's name. Each registers the hosts at which it may open connections, and seals in its
+// turn. The first seal closes the coflow. Each speaks only for its own caller's hosts.
+
+// A soleCaller is an entrance that only one caller has registered, so that its word covers all connections there.
+type soleCaller struct {
+	host   coflow.Host
+	caller uint64
+}
+
+// withEntrances adds the registered hosts to those that a seal names, since whoever seals may not know of the others who
+// hold the name. A seal of tunnels that names none stands for all hosts already. One of flows alone would ask no host, and
+// so takes in the registered hosts' tunnels, unless it repeats one that an earlier build has stored without them.
+func (c *record) withEntrances(s Seal) Seal {
+	if !s.Seal.Tunnels && len(c.entrances) > 0 && (c.Tunnels || !c.Sealed) {
+		s.Seal.Tunnels, s.Seal.Hosts = true, c.entrances
+	}
+	if len(s.Seal.Hosts) > 0 && len(c.entrances) > 0 {
+		if s.Seal.AcceptBroken {
+			s.Seal.Strict = without(c.entrances, s.Seal.Hosts)
+		}
+		s.Seal.Hosts = union(s.Seal.Hosts, c.entrances)
+	}
+	return s
+}
+
+// sealAfter returns what an unfinished coflow's seal will be once s has been applied.
+func (c *record) sealAfter(s Seal) coflow.Seal {
+	next := c.live.seal
+	if c.Sealed {
+		next.Strict = without(next.Strict, s.Seal.Hosts)
+	} else {
+		next = c.withEntrances(s).Seal
+		next.Received, next.Vouched = false, nil
+	}
+	switch {
+	case !s.Seal.Received:
+	case s.Caller == 0:
+		next.Received = true
+	default:
+		var own []coflow.Host
+		for _, sole := range c.live.soleCallers {
+			if sole.caller == s.Caller {
+				own = append(own, sole.host)
+			}
+		}
+		next.Vouched = union(next.Vouched, own)
+	}
+	return next
+}
+
+// SpeaksForMore reports whether a seal that CheckSeal takes for a retry accepts losses on further hosts, or vouches for them.
+func (r *Registry) SpeaksForMore(s Seal) bool {
+	c := r.live[s.Coflow]
+	if c == nil {
+		return false
+	}
+	was, next := c.live.seal, c.sealAfter(s)
+	return len(next.Strict) < len(was.Strict) || len(next.Vouched) > len(was.Vouched) || next.Received != was.Received
+}
+
+// AddsEntrance reports whether reg brings a new host to an unfinished coflow, or a second caller to one of its hosts.
+// Its caller must not have the ticket before that is durable.
+func (r *Registry) AddsEntrance(reg Register) bool {
+	a := r.tenants[reg.Tenant]
+	if a == nil {
+		return false
+	}
+	c := a.named[reg.Name]
+	return c != nil && !c.State.Ended() && (c.lacksEntrance(reg) || len(c.sharedWith(reg)) > 0)
+}
+
+func (c *record) lacksEntrance(reg Register) bool {
+	return len(without(reg.Entrances, c.entrances)) > 0
+}
+
+// sharedWith returns the sorted hosts at which reg is the second caller.
+func (c *record) sharedWith(reg Register) (shared []coflow.Host) {
+	hosts := union(reg.Entrances, nil)
+	for _, sole := range c.live.soleCallers {
+		if has(hosts, sole.host) && sole.caller != reg.Caller {
+			shared = append(shared, sole.host)
+		}
+	}
+	return shared
+}
+
+// addEntrances makes each list anew, since snapshots share them.
+func (c *record) addEntrances(reg Register) {
+	l, shared := c.live, c.sharedWith(reg)
+	l.seal.Vouched = without(l.seal.Vouched, shared)
+	var sole []soleCaller
+	for _, s := range l.soleCallers {
+		if !has(shared, s.host) {
+			sole = append(sole, s)
+		}
+	}
+	if reg.Caller != 0 {
+		for _, h := range without(union(reg.Entrances, nil), c.entrances) {
+			sole = append(sole, soleCaller{h, reg.Caller})
+		}
+	}
+	slices.SortFunc(sole, func(a, b soleCaller) int { return cmp.Compare(a.host, b.host) })
+	l.soleCallers = sole
+	c.entrances = union(c.entrances, reg.Entrances)
+}
+
+func has(sorted []coflow.Host, h coflow.Host) bool {
+	_, found := slices.BinarySearch(sorted, h)
+	return found
+}
+
+// without returns a new slice, or nil if that would be empty.
+func without(all, sorted []coflow.Host) (rest []coflow.Host) {
+	for _, h := range all {
+		if !has(sorted, h) {
+			rest = append(rest, h)
+		}
+	}
+	return rest
+}
+
+// union returns a new, sorted slice.
+func union(a, b []coflow.Host) []coflow.Host {
+	all := slices.Concat(a, b)
+	slices.Sort(all)
+	return slices.Clone(slices.Compact(all)) // The repeats must not keep their memory.
+}
+
+func encodeSoleCaller(s soleCaller) *storev1.SoleCaller {
+	return &storev1.SoleCaller{Host: uint32(s.host), Caller: s.caller}
+}
+
+func decodeSoleCaller(s *storev1.SoleCaller) soleCaller {
+	return soleCaller{coflow.Host(s.Host), s.Caller}
+}

@@ -1,0 +1,39 @@
+package registry
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
+)
+
+// Starts records the agents that a leader has heard, and numbers those that are new. The registry keeps one for each host.
+type Starts []plan.Start
+
+func (news Starts) apply(r *Registry, _ coflow.Time) (Coflow, error) {
+	for _, s := range news {
+		last, recorded := r.starts[s.Host]
+		if _, member := r.setup.Host(s.Host); member && (!recorded || last.Incarnation != s.Incarnation) {
+			r.turnover++
+			s.Number = r.turnover
+			r.starts[s.Host] = s
+			r.observer.Started(s)
+		}
+	}
+	return Coflow{}, nil
+}
+
+func (r *Registry) sortedStarts() []plan.Start {
+	return slices.SortedFunc(maps.Values(r.starts), func(a, b plan.Start) int { return cmp.Compare(a.Host, b.Host) })
+}
+
+func encodeStart(s plan.Start) *storev1.Start {
+	return &storev1.Start{Host: uint32(s.Host), Incarnation: s.Incarnation, Number: uint64(s.Number)}
+}
+
+func decodeStart(s *storev1.Start) plan.Start {
+	return plan.Start{Host: coflow.Host(s.Host), Incarnation: s.Incarnation, Number: plan.Turnover(s.Number)}
+}

@@ -1,0 +1,301 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
+)
+
+// This file gathers what verdict.Decide needs. A connection opens without a coordinator, so each host that may have had one
+// must answer the seal: with a report that was made after it, and shows nothing of the coflow open.
+
+// An inquiry is what a leader has asked and learned about one coflow's connections.
+type inquiry struct {
+	evidence  verdict.Evidence
+	questions []question // those without an answer
+	reported  int        // The hosts of so many of the first questions have been seen to report.
+	listed    bool       // The coflow is in its shard's inquiring.
+	due       bool       // News has come that may end the coflow at once.
+	sealedAt  coflow.Time
+	turnover  Turnover // See Admission.
+	revived   bool     // See Admission.
+}
+
+// A question waits for a host's answer.
+type question struct {
+	host  coflow.Host
+	role  role
+	since coflow.Time // Only a report that was made after this time counts.
+}
+
+// A role says why a host is asked.
+type role uint8
+
+const (
+	entrance  role = iota // The seal names it, or it has told of connections.
+	bystander             // The seal names no hosts.
+	farEnd                // It had flows open when its session ended. Their entrances answer for them, so any agent's report will do.
+)
+
+// askHosts follows the seal. One of flows alone asks only the hosts that have told of connections, which it resets.
+func (c *activeCoflow) askHosts(now coflow.Time) {
+	p := c.shard.planner
+	c.sealedAt = now
+	for r := range c.evidence.All() {
+		if !r.Answered {
+			c.ask(question{r.Host, entrance, now})
+		}
+	}
+	if !c.seal.Tunnels {
+		return
+	}
+	c.list()
+	askNew := func(id coflow.Host, as role) {
+		if _, known := c.evidence.Of(id); !known {
+			c.ask(question{id, as, now})
+		}
+	}
+	for _, id := range c.seal.Hosts {
+		askNew(id, entrance)
+	}
+	if len(c.seal.Hosts) == 0 {
+		p.polledAt = now + 1 // Prompting all hosts would take two messages each, so only their next heartbeats are answered.
+		for _, h := range p.sortedHosts {
+			askNew(h.id, bystander)
+		}
+		for _, gone := range p.removals {
+			if gone.Number > c.turnover || c.turnover == 0 {
+				askNew(gone.Host, bystander)
+			}
+		}
+	}
+}
+
+func (c *activeCoflow) ask(q question) {
+	c.questions = append(c.questions, q)
+	c.list()
+}
+
+// list has the next Plan judge a sealed coflow, and later ones watch it until it ends.
+func (c *activeCoflow) list() {
+	c.due = true
+	if !c.listed && c.seal != nil {
+		c.listed = true
+		c.shard.inquiring = append(c.shard.inquiring, c)
+	}
+}
+
+// askAgain follows the end of a session in which a host had something open. Forgetting that does not end it.
+func (c *activeCoflow) askAgain(now coflow.Time, id coflow.Host) {
+	if i := c.questionFor(id); i >= 0 {
+		c.questions[i].since = now
+	} else {
+		c.questions = append(c.questions, question{id, farEnd, now})
+	}
+	c.due = true
+}
+
+func (c *activeCoflow) questionFor(id coflow.Host) int {
+	return slices.IndexFunc(c.questions, func(q question) bool { return q.host == id })
+}
+
+// applyTally takes what a host says of its connections, which makes it an entrance.
+func (c *activeCoflow) applyTally(t hostTally) {
+	t.Cause = t.Cause[:min(len(t.Cause), coflow.MaxCause)]
+	t.Outcome = min(t.Outcome, coflow.Lost)
+	before, known := c.evidence.Of(t.host)
+	c.evidence.Hear(t.host, t.Tally, t.Open)
+	after, _ := c.evidence.Of(t.host)
+	c.marks.tallied = addBytes(c.marks.tallied, after.Bytes-before.Bytes)
+	c.unsaved = c.unsaved || after != before
+	if after.Outcome != before.Outcome {
+		c.list()
+	}
+	if c.seal == nil || known && after.Answered == before.Answered {
+		return
+	}
+	if i := c.questionFor(t.host); i >= 0 {
+		c.questions[i].role = entrance
+	} else {
+		c.ask(question{t.host, entrance, c.sealedAt})
+	}
+}
+
+// pursueInquiries judges the coflows that have news, or that seem to wait for nothing more. Housekeeping judges the rest.
+func (p *Planner) pursueInquiries(now coflow.Time) {
+	for _, s := range p.coflowShards {
+		s.inquiring = slices.DeleteFunc(s.inquiring, func(c *activeCoflow) bool {
+			if c.due {
+				c.prompt(now)
+			}
+			for c.reported < len(c.questions) && c.hasReported(c.questions[c.reported]) {
+				c.reported++
+			}
+			if c.due || c.reported == len(c.questions) && c.open == 0 && c.allAcked(now) {
+				c.due = false
+				c.judge(now, false)
+			}
+			c.listed = c.ending == nil && !c.ended.Ended()
+			return !c.listed
+		})
+	}
+}
+
+// prompt asks hosts to report at once.
+func (c *activeCoflow) prompt(now coflow.Time) {
+	p := c.shard.planner
+	for _, q := range c.questions {
+		if h := p.hosts[q.host]; q.role != bystander && h != nil && h.polledAt <= q.since {
+			h.polledAt = q.since + 1
+			p.hostShardOf(h.id).scheduleLease(max(now, h.polledAt), h, atOnce)
+		}
+	}
+}
+
+// hasReported reports whether the coflow's row for a host is newer than a question, or the host will never report.
+func (c *activeCoflow) hasReported(q question) bool {
+	h := c.shard.planner.hosts[q.host]
+	return h == nil || h.inContact && h.synced && h.freshAt > q.since
+}
+
+// takeAnswers closes the questions that have been answered, or never will be.
+func (c *activeCoflow) takeAnswers() {
+	c.reported = 0
+	c.questions = slices.DeleteFunc(c.questions, func(q question) bool {
+		h := c.shard.planner.hosts[q.host]
+		if hc := c.hosts.find(q.host); !c.hasReported(q) || h != nil && hc != nil && hc.open() > 0 {
+			return false
+		}
+		if q.role != farEnd || h == nil && c.seal.Tunnels {
+			c.evidence.Close(q.host, c.doubtOf(h, q.role))
+			c.unsaved = true
+		}
+		return true
+	})
+}
+
+// doubtOf says why a host's answer may not cover all of the coflow's life. The host is nil if it has been removed.
+func (c *activeCoflow) doubtOf(h *host, as role) coflow.Tally {
+	doubt := coflow.Tally{Outcome: coflow.InDoubt}
+	switch {
+	case h == nil:
+		doubt.Cause = "it was removed from the cluster before it had answered the seal"
+	case c.revived:
+		doubt.Cause = "the cluster has been restored or recovered since the coflow was registered"
+		return doubt
+	case h.hasRunSince(c.turnover):
+		return coflow.Tally{}
+	case c.turnover == 0:
+		doubt.Cause = "the log does not show that its agent is older than the coflow's ticket"
+		return doubt
+	default:
+		doubt.Cause = "its agent has started or restarted since the coflow was registered"
+	}
+	if as == bystander {
+		doubt.Cause += " (a seal that names its hosts depends on no others)"
+	}
+	return doubt
+}
+
+// takeLastAnswers comes before an agent is replaced or a host removed, so that what it has answered by then stands.
+func (p *Planner) takeLastAnswers() {
+	for _, s := range p.coflowShards {
+		for _, c := range s.inquiring {
+			c.takeAnswers()
+		}
+	}
+}
+
+func (p *Planner) isFromNewAgent(r *wire.Report) bool {
+	h := p.hosts[r.Host]
+	return h != nil && h.inContact && r.Incarnation != h.incarnation
+}
+
+// judge ends a sealed coflow, unless it must wait.
+func (c *activeCoflow) judge(now coflow.Time, timedOut bool) {
+	if c.seal == nil || c.ending != nil || c.ended.Ended() {
+		return
+	}
+	p := c.shard.planner
+	facts := verdict.Case{Seal: c.seal, FlowsArrived: c.allAcked(now), TimedOut: timedOut}
+	if c.listed {
+		c.takeAnswers()
+		facts.Hosts = c.hostsToJudge(now)
+		facts.FlowsArrived = facts.FlowsArrived && !(c.inherited && p.isCatchingUp(now))
+	}
+	switch v := verdict.Decide(facts); v.State {
+	case coflow.Complete:
+		c.end(v.State, "")
+	case coflow.Unverified:
+		c.end(v.State, fmt.Sprintf("%s cannot show that its connections were read to their ends: %s", p.name(v.Host), v.Cause))
+	case coflow.Failed:
+		c.end(v.State, fmt.Sprintf("a connection on %s broke before all its bytes were known to be taken (%s); "+
+			"send its bytes again in a new coflow, or let the seal accept broken connections if the job retries them", p.name(v.Host), v.Cause))
+	}
+}
+
+// hostsToJudge lists a host once for its record, and again for each reason to wait for it.
+func (c *activeCoflow) hostsToJudge(now coflow.Time) (all []verdict.Host) {
+	p := c.shard.planner
+	for r := range c.evidence.All() {
+		judged := verdict.Host{ID: r.Host, Outcome: r.Outcome, Cause: r.Cause}
+		if p.hosts[r.Host] == nil {
+			judged.Stage = verdict.Removed
+		}
+		all = append(all, judged)
+	}
+	await := func(id coflow.Host) {
+		switch h := p.hosts[id]; {
+		case h == nil:
+		case now-h.heardAt < MaxSilence:
+			all = append(all, verdict.Host{ID: id, Stage: verdict.Pending})
+		default:
+			all = append(all, verdict.Host{ID: id, Stage: verdict.Silent})
+		}
+	}
+	for _, q := range c.questions {
+		if c.seal.Tunnels || q.role == entrance {
+			await(q.host)
+		}
+	}
+	for hc := range c.hosts.all {
+		if c.seal.Tunnels && hc.open() > 0 {
+			await(hc.id)
+		}
+	}
+	return all
+}
+
+// isCatchingUp reports whether a new leader may still lack a living host's first report. A seal need not name a tunnel's
+// exit, and only the last leader knew which exits had flows open.
+func (p *Planner) isCatchingUp(now coflow.Time) bool {
+	return now < p.startedAt+ackGracePeriod && slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
+}
+
+// missingEvidence says what an abandoned coflow was waiting for, as the end of a sentence.
+func (c *activeCoflow) missingEvidence() string {
+	silent := slices.IndexFunc(c.questions, func(q question) bool { return q.role != bystander && !c.hasReported(q) })
+	switch {
+	case silent >= 0:
+		return fmt.Sprintf("; %s took part, and has been silent", c.shard.planner.name(c.questions[silent].host))
+	case c.seal == nil:
+		return "; it was never sealed"
+	case c.awaitedFlows > 0:
+		return fmt.Sprintf("; %d of the flows in its seal did not arrive", c.awaitedFlows)
+	case c.retries.running > 0:
+		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
+	case len(c.questions) > 0:
+		return fmt.Sprintf("; a connection on %s has not been seen to end", c.shard.planner.name(c.questions[0].host))
+	}
+	return ""
+}
+
+func (p *Planner) name(id coflow.Host) string {
+	if name, known := p.names[id]; known {
+		return "host " + name
+	}
+	return fmt.Sprint("host ", id)
+}

@@ -1,0 +1,82 @@
+package plan
+
+import (
+	"math"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// An agent knows only of the connections that it has carried itself. So its answer covers a coflow only if it was running
+// before the coflow had a ticket. The log's order shows that without a clock: it numbers each start of an agent and each
+// removal of a host, and gives each coflow the number that it had reached by then.
+
+// A Turnover counts the starts and removals that the log has recorded.
+type Turnover uint64
+
+// A Start says that a leader has heard an incarnation of a host's agent.
+type Start struct {
+	Host        coflow.Host
+	Incarnation uint64
+	Number      Turnover // given by the log, from 1
+}
+
+// A Removal is a host that has left the cluster.
+type Removal struct {
+	Host   coflow.Host
+	Number Turnover
+}
+
+// Starts returns the agents that the log has yet to record. The leader must propose them before it uses the planner for
+// anything else. Whoever sees that an agent is ready then registers behind its start.
+func (p *Planner) Starts() (news []Start) {
+	for _, s := range p.hostShards {
+		news = append(news, s.starts...)
+		s.starts = nil
+	}
+	return news
+}
+
+// Started takes a start that the log has recorded.
+func (p *Planner) Started(s Start) {
+	if h := p.hosts[s.Host]; h != nil {
+		h.recorded = s
+		p.proposeStartAgain(h)
+	}
+}
+
+// proposeStart keeps to one proposal at a time for each host.
+func (s *hostShard) proposeStart(h *host) {
+	if !h.isRecorded() && !h.startProposed {
+		h.startProposed = true
+		s.starts = append(s.starts, Start{Host: h.id, Incarnation: h.incarnation})
+	}
+}
+
+// proposeStartAgain follows a proposal that has been applied, or may be lost.
+func (p *Planner) proposeStartAgain(h *host) {
+	h.startProposed = false
+	if h.inContact {
+		p.hostShardOf(h.id).proposeStart(h)
+	}
+}
+
+func (h *host) isRecorded() bool {
+	return h.recorded.Number != 0 && h.recorded.Incarnation == h.incarnation
+}
+
+// hasRunSince reports whether the host's present agent had been recorded at some point of the log.
+func (h *host) hasRunSince(t Turnover) bool { return h.isRecorded() && h.recorded.Number <= t }
+
+// lastTurnover returns the number of the latest start or removal. A start that the log has yet to record is later than any.
+func (p *Planner) lastTurnover() (last Turnover) {
+	for _, h := range p.sortedHosts {
+		if !h.isRecorded() {
+			return math.MaxUint64
+		}
+		last = max(last, h.recorded.Number)
+	}
+	for _, gone := range p.removals {
+		last = max(last, gone.Number)
+	}
+	return last
+}
