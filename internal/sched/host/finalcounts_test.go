@@ -17,6 +17,11 @@ func (c *crowd) lead(span time.Duration, budget, rate uint32) (ended coflow.Stat
 			c.leader.Hear(c.now, a.reports...)
 			a.reports = nil
 		}
+		for _, start := range c.leader.Starts() {
+			c.turnover++
+			start.Number = c.turnover
+			c.leader.Started(start)
+		}
 		for _, e := range c.leader.Endings() {
 			ended = e.State
 			c.leader.End(e.Coflow, e.State)
@@ -37,7 +42,7 @@ func newLedCrowd(t *testing.T, firstFlow coflow.FlowID) *crowd {
 	c := &crowd{testNet: newTestNet(t, 2)}
 	c.elect()
 	c.lead(50*ms, 0, 0)
-	c.leader.Admit(c.now, plan.Admission{Ticket: ticket})
+	c.leader.Admit(c.now, plan.Admission{Ticket: ticket, Turnover: c.turnover})
 	c.open(firstFlow)
 	return c
 }
@@ -108,7 +113,10 @@ func TestAHostTellsItsLastCountsAfterACancellation(t *testing.T) {
 			t.Run(name+" of "+kind, func(t *testing.T) {
 				c := newLedCrowd(t, firstFlow)
 				c.lead(Heartbeat, story.budget, 0)
-				c.write()
+				for _, out := range c.flows {
+					c.hosts[0].Supply(c.now, out, crowdBytes, false)
+				}
+				c.run(reportGap / 5) // No report is made so soon.
 				c.leader.End(ticket.Coflow, coflow.Cancelled)
 				c.lead(10*ms, story.budget, 0)
 				c.wantFinalCount(0, false)

@@ -22,6 +22,7 @@ type crowd struct {
 	*testNet
 	leader    *plan.Planner
 	saved     plan.Progress
+	turnover  plan.Turnover
 	flows     []*Outbound
 	written   coflow.Bytes
 	marksTold int
