@@ -139,9 +139,33 @@ func decodeStrictly(text []byte, into any) error {
 	return nil
 }
 
+// checkKeysDiffer refuses a key that an object repeats, down to that depth. It is too slow for coflows,
+// which programs write.
+func checkKeysDiffer(text []byte, depth int) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	if start, _ := decoder.Token(); start != json.Delim('{') || depth == 0 {
+		return nil
+	}
+	for seen := map[json.Token]bool{}; decoder.More(); {
+		var value json.RawMessage
+		key, err := decoder.Token()
+		if err := cmp.Or(err, decoder.Decode(&value)); err != nil {
+			return err
+		}
+		if seen[key] {
+			return fmt.Errorf("%q is given twice: keep one", key)
+		}
+		seen[key] = true
+		if err := checkKeysDiffer(value, depth-1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func decodeHeader(text []byte) (*Workload, error) {
 	var h headerJSON
-	switch err := decodeStrictly(text, &h); {
+	switch err := cmp.Or(decodeStrictly(text, &h), checkKeysDiffer(text, 2)); {
 	case err != nil:
 		return nil, err
 	case h.Hosts < 2 || h.Hosts > maxHosts || !isWhole(h.Hosts):

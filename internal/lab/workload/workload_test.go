@@ -73,6 +73,7 @@ func TestErrorsSayWhereAndWhat(t *testing.T) {
 		`line 2: unknown field "after"`:                  head + job("a", "0", `{"src": 0, "dst": 1, "bytes": 1, "after": 5}`),
 		"line 1: racks: oversubscribed":                  `{"hosts": 8, "link_mbps": 10, "tenants": {"a": 1}, "racks": {"hosts": 4, "uplink_mbps": 39}}`,
 		"line 1: racks needs":                            `{"hosts": 8, "link_mbps": 10, "tenants": {"a": 1}, "racks": {"hosts": 8}}`,
+		`line 1: "a" is given twice`:                     `{"hosts": 2, "link_mbps": 1, "tenants": {"a": 1, "a": 2}}`,
 		"line 1: hosts is 8.5":                           `{"hosts": 8.5}`,
 		"line 1: hosts has a JSON string: give a number": `{"hosts": "8"}`,
 		"line 2: flow 0: it goes from host 0.5":          head + job("a", "0", `{"src": 0.5, "dst": 1, "bytes": 1}`),

@@ -89,7 +89,8 @@ func TestATokenExpires(t *testing.T) {
 	lasting := c.admin("token create --tenant ads --valid-for 1h", "")
 	brief := c.admin("token create --admin --valid-for 1s", "")
 	c.admin("token list", time.Now().Add(time.Hour).UTC().Format("2006-"))
-	c.expect(c.Secrets.AdminToken, "token create --admin --valid-for -1s", exitUsage, "at least 1s")
+	c.expect(c.Secrets.AdminToken, "token create --admin --valid-for -1s", exitUsage, "negative")
+	c.expect(c.Secrets.AdminToken, "token create --admin --valid-for 1ms", exitUsage, "at least 1s")
 	time.Sleep(2100 * time.Millisecond)
 	if err := errors.Join(c.Stop(0), c.Restart(0)); err != nil {
 		t.Fatal(err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/controlbench"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
@@ -90,7 +91,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if err == nil {
 		return exitOK
 	}
-	fmt.Fprintf(stderr, "shufflefair: %v\n", err)
+	fmt.Fprintf(stderr, "shufflefair: %s\n", trust.Redact(err.Error()))
 	switch {
 	case !parsed:
 		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())
@@ -130,6 +131,7 @@ nothing broke but a measured run is void for some promise.`,
 func addChildren(parent *cobra.Command, path string) {
 	for _, build := range builders[path] {
 		child := build()
+		refuseAmbiguousNumbers(child.Flags())
 		parent.AddCommand(child)
 		addChildren(child, child.CommandPath()[len(parent.Root().Name())+1:])
 		if !child.Runnable() {

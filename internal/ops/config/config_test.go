@@ -60,6 +60,8 @@ func TestMistakesSayHowToMendThem(t *testing.T) {
 		{`slice = 0.2`, `slice = nan`, "between 0.01 and 0.4"},
 		{`"3s"`, `"3"`, "line 5: \"3\" is not a duration"},
 		{`"25Gbps"`, `10_000_000_000`, `line 19: "10_000_000_000" is not a rate, as it has no unit`},
+		{`slice = 0.2`, "slice = 0.2\nSlice = 0.3", "slice and Slice are one key"},
+		{`slice = 0.2`, `variant = 0`, "unknown key settings.variant"},
 		{`"25Gbps"`, `1e10`, "has no unit"},
 		{`"3s"`, `3_000_000_000`, `line 5: "3_000_000_000" is not a duration, as it has no unit`},
 		{`[[tenants]]`, "[admission]\nkeep_ended = 600\n[[tenants]]", "has no unit"},

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"encoding"
 	"errors"
 	"fmt"
@@ -18,10 +19,31 @@ func Parse(text []byte) (*Cluster, error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(c); err != nil {
 		return nil, locate(err)
 	}
-	if err := c.Validate(); err != nil {
+	var document map[string]any
+	if err := cmp.Or(toml.Unmarshal(text, &document), checkKeysDiffer(document), c.Validate()); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+// checkKeysDiffer refuses two keys of one table that differ only in case. The parser would let the later one win.
+func checkKeysDiffer(value any) (err error) {
+	switch value := value.(type) {
+	case []any:
+		for _, item := range value {
+			err = cmp.Or(err, checkKeysDiffer(item))
+		}
+	case map[string]any:
+		for key, item := range value {
+			if lower := strings.ToLower(key); lower != key && value[lower] != nil {
+				return fmt.Errorf("%s and %s are one key: keep one of them", lower, key)
+			}
+			if key != "users" { // Its keys are names, in which case counts.
+				err = cmp.Or(err, checkKeysDiffer(item))
+			}
+		}
+	}
+	return err
 }
 
 // decodeAsText has a value read by its UnmarshalText even if it is a bare number. The parser would store that as it is,
