@@ -46,7 +46,7 @@ func newDirectory(received wire.Directory, configured []config.Host) directory {
 		d.hosts = append(d.hosts, e)
 		d.byName[e.Name] = e
 		d.byNumber[e.Host] = e
-		if !e.Drained && !e.Expired && !e.Revoked {
+		if !e.Drained && !e.Expired {
 			d.members = append(d.members, e.Host)
 		}
 	}
@@ -76,8 +76,8 @@ func (d *directory) checkDrained(hosts ...coflow.Host) error {
 
 // isRevoked reports whether a host has been removed, or undone by a restore.
 func (d *directory) isRevoked(h coflow.Host) bool {
-	e, listed := d.byNumber[h]
-	return e.Revoked || !listed && h < d.NextHost
+	_, listed := d.byNumber[h]
+	return !listed && h < d.NextHost
 }
 
 func (d *directory) checkRevoked(peer trust.Identity) error {
@@ -93,7 +93,7 @@ func (d *directory) checkRevoked(peer trust.Identity) error {
 // checkAccess refuses the tickets of a tenant that was removed or undone, and the standing tickets of a revoked token.
 func (d *directory) checkAccess(t coflow.Ticket) error {
 	switch {
-	case !d.tenants[t.Tenant] && t.Tenant < d.NextTenant, slices.Contains(d.RevokedTenants, t.Tenant):
+	case !d.tenants[t.Tenant] && t.Tenant < d.NextTenant:
 		return fmt.Errorf("%w: its tenant has been revoked", wire.Denied)
 	case t.Token != 0 && (slices.Contains(d.RevokedTokens, t.Token) || slices.Contains(d.RevokedTokens, trust.ShortMark(t.Token))):
 		return fmt.Errorf("%w: the token that asked for it has been revoked; get another standing ticket", wire.Denied)
@@ -118,7 +118,7 @@ func (a *Agent) takeDirectory(received wire.Directory) {
 	a.directory = d
 	a.enterLife(d.Life, d.Version.Epoch)
 	a.learnSetup(a.now)
-	sameTenants := d.NextTenant == old.NextTenant && maps.Equal(d.tenants, old.tenants) && slices.Equal(d.RevokedTenants, old.RevokedTenants)
+	sameTenants := d.NextTenant == old.NextTenant && maps.Equal(d.tenants, old.tenants)
 	if !sameTenants || !slices.Equal(d.RevokedTokens, old.RevokedTokens) {
 		a.core.Revoke(a.now, func(t coflow.Ticket) bool { return d.checkAccess(t) != nil })
 	}

@@ -244,8 +244,11 @@ func TestADrainedHostRefusesASenderThatHasNotHeard(t *testing.T) {
 func TestRevokedHostsAndTenantsAreRefused(t *testing.T) {
 	b := newTestbed(t, 2)
 	b.publish(func(d *wire.Directory) {
-		d.Hosts[0].Revoked = true
-		d.RevokedTenants = []coflow.Tenant{7}
+		d.Hosts, d.NextHost = d.Hosts[1:], 2
+		for tenant := range coflow.Tenant(7) {
+			d.Tenants = append(d.Tenants, wire.TenantEntry{Tenant: tenant, Weight: 1})
+		}
+		d.NextTenant = 8
 	})
 	revoked := stream.Flow{Ticket: b.trust.Ticket(coflow.Ticket{Coflow: 2, Tenant: 7, Weight: 1})}
 	b.expect(must(b.client(1).Send(b.ctx, revoked, "h1", "")).Close(), wire.Denied)

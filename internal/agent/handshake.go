@@ -87,7 +87,7 @@ func (a *Agent) dialAndGreet(ctx context.Context, host coflow.Host, opening *lin
 	a.mu.Lock()
 	peer := a.directory.byNumber[host]
 	a.mu.Unlock()
-	if peer.Address == "" || peer.Revoked {
+	if peer.Address == "" {
 		return nil, errors.New("the host has left the cluster")
 	}
 	dialled := a.awaitTurn(ctx, opening, dialTurn)

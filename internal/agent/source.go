@@ -43,7 +43,7 @@ type source struct {
 
 func (a *Agent) openSource(at streamAddress, ticket coflow.Ticket, m *wire.Local) error {
 	to, known := a.directory.byName[m.Peer]
-	if !known || to.Revoked {
+	if !known {
 		return fmt.Errorf("%w %q: `shufflefair status` lists the cluster's hosts", wire.UnknownHost, m.Peer)
 	}
 	if m.Start == wire.Fresh && !at.session.inProcess { // Tunnels have their own rule for draining hosts.

@@ -154,7 +154,7 @@ func (l *hostList) matchingAmong(expired bool, aliases []string, byName bool) (n
 	var named *wire.HostEntry
 	oldest := coflow.Host(math.MaxUint32)
 	for i, h := range l.entries {
-		if h.Revoked || h.Expired != expired {
+		if h.Expired != expired {
 			continue
 		}
 		if h.Address != "" && slices.Contains(machines, l.machines[i]) {
@@ -177,7 +177,7 @@ func (l *hostList) named(aliases ...string) (found []string) {
 	wanted := canonical(aliases)
 	for _, h := range l.entries {
 		switch {
-		case h.Revoked || !slices.Contains(wanted, strings.ToLower(h.Name)):
+		case !slices.Contains(wanted, strings.ToLower(h.Name)):
 		case !h.Expired:
 			return []string{h.Name}
 		case found == nil:

@@ -190,7 +190,7 @@ func TestImpostorsAreRefused(t *testing.T) {
 		t.Errorf("%d refusals", refused)
 	}
 
-	m.publish(wire.Directory{Hosts: []wire.HostEntry{{Host: 1, Revoked: true}}})
+	m.publish(wire.Directory{NextHost: 2})
 	impostors := []*testAgent{startAgent(t, trusttest.New(t).Agent(3), m.address), startAgent(t, ca.Coordinator("c2"), m.address)}
 	eventually(t, "all are turned away", func() bool { return m.Stats().Refused > 10 && m.Stats().Agents == 0 })
 	for _, s := range append(impostors, a) {
@@ -262,7 +262,7 @@ func TestDirectoryReachesAgentsAndNamesNewMembers(t *testing.T) {
 	ca := trusttest.New(t)
 	first := startMember(t, ca, "127.0.0.1:0")
 	added := startMember(t, ca, "127.0.0.1:0")
-	d := wire.Directory{RevokedTenants: []coflow.Tenant{0, 4}}
+	d := wire.Directory{RevokedTokens: []uint64{0, 4}}
 	for h := range coflow.Host(1000) {
 		d.Hosts = append(d.Hosts, wire.HostEntry{Host: h, Name: fmt.Sprint("h", h), Address: "there"})
 	}

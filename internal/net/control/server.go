@@ -254,7 +254,7 @@ func (s *Server) revoke(d wire.Directory) {
 
 // checkListed refuses an agent whose host has been removed, or whose number has gone to another host.
 func (s *Server) checkListed(a *agentConn) error {
-	if h, listed := s.listed[a.host]; h.Revoked || !listed && a.host < s.nextHost || listed && h.Name != a.name {
+	if h, listed := s.listed[a.host]; !listed && a.host < s.nextHost || listed && h.Name != a.name {
 		return fmt.Errorf("host %s: %w", a.name, errRevoked)
 	}
 	return nil

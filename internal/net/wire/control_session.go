@@ -99,14 +99,13 @@ func (v *SetupVersion) walk(f *fields) {
 
 // A Directory is what every agent needs to know of the cluster. Once shared, it is never written to.
 type Directory struct {
-	Members        []string        // where agents reach the coordinators
-	RevokedTenants []coflow.Tenant // only in a directory that an earlier build made; see NextTenant
-	RevokedTokens  []uint64        // by their marks, as in coflow.Ticket, or by their short marks; see trust.ShortMark
-	Hosts          []HostEntry     // sorted by number
-	Version        SetupVersion
-	Settings       coflow.Settings
-	Tenants        []TenantEntry
-	Life           coflow.Life
+	Members       []string    // where agents reach the coordinators
+	RevokedTokens []uint64    // by their marks, as in coflow.Ticket, or by their short marks; see trust.ShortMark
+	Hosts         []HostEntry // sorted by number
+	Version       SetupVersion
+	Settings      coflow.Settings
+	Tenants       []TenantEntry
+	Life          coflow.Life
 	// Numbers are given out in rising order, and never twice. So a host or tenant that is not listed is revoked if its number
 	// is below these: it was removed, or a restore has undone it. With a higher number it may be newer than this directory.
 	NextHost   coflow.Host
@@ -128,7 +127,6 @@ type HostEntry struct {
 	Address string // of its data port
 	Drained bool   // the host takes no new coflows
 	Expired bool   // the host has been silent for so long that its address may be another's
-	Revoked bool   // only in a directory that an earlier build made; see Directory.NextHost
 	// Capacity is that of each port, or 0 if the operator has left it to the agent's configuration.
 	Capacity coflow.Rate
 	Mode     coflow.Mode // the host's own mode, or 0 if it follows the cluster's
@@ -144,7 +142,6 @@ func (d *Directory) Decode(src []byte) error { return decode(src, d, (*Directory
 
 func (d *Directory) walk(f *fields) {
 	list(f, 1, &d.Members, func(address *string, f *fields) { text(f, 1, address) })
-	list(f, 2, &d.RevokedTenants, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 	list(f, 3, &d.Hosts, (*HostEntry).walk)
 	nested(f, 4, &d.Version, (*SetupVersion).walk)
 	nested(f, 5, &d.Settings, walkSettings)
@@ -174,7 +171,6 @@ func (e *HostEntry) walk(f *fields) {
 	text(f, 2, &e.Name)
 	text(f, 3, &e.Address)
 	boolean(f, 4, &e.Drained)
-	boolean(f, 5, &e.Revoked)
 	double(f, 6, &e.Capacity)
 	boolean(f, 7, &e.Expired)
 	integer(f, 8, &e.Mode)
