@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // prepareToGrow does what 'member add' asks of a cluster of one. It restarts all that runs.
@@ -306,4 +307,29 @@ func TestALoneMemberAddsOnlyWhomItsConfigurationLists(t *testing.T) {
 	s.must(os.Rename(copied, s.config("c0")))
 	s.add("c2")
 	s.awaitHealth(2)
+}
+
+// Its files never let it start without the others, so no copy of them does.
+func TestARecoveredMemberThatListsItsReplacementsKeepsItsPorts(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 0)
+	s.start("c0", "c1", "c2")
+	s.awaitHealth(3)
+	s.run("member", "lead", "c0")
+	kept := s.register(s.connect("ads"), "kept")
+	s.kill("c0", "c1", "c2")
+	s.run("recover", "--yes", "--config", s.config("c0"))
+	survivor, err := config.Read(s.config("c0"))
+	s.must(err)
+	survivor.Coordinators = survivor.Coordinators[:1]
+	s.must(survivor.Write(s.config("c0")))
+	s.describeNewcomers(s.config("c0"), "c3", "c4")
+	s.start("c0")
+	s.register(s.connect("ads", "c0"), "alone")
+	s.start("c3", "c4")
+	s.add("c3")
+	s.add("c4")
+	s.awaitHealth(3)
+	_, err = s.connect("ads", "c3").Get(s.within(20*time.Second), kept.ID)
+	s.must(err)
 }
