@@ -157,7 +157,6 @@ func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
 		return
 	}
 	l.Core().UseKernel(s.kernel)
-	l.Core().InheritKernel(s.identity)
 	for _, conn := range s.kernel.FindAll() {
 		s.watch(conn)
 	}
@@ -281,7 +280,7 @@ func (s *Service) Ended(id coflow.ID, state coflow.State) {
 		switch {
 		case cl.closed:
 			cl.abort(nil)
-		case state != coflow.Complete && !cl.isUnclaimed():
+		case !state.Finished() && !cl.isUnclaimed():
 			cl.conn.mustReset = true
 			cl.abort(nil)
 		default:

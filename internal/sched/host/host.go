@@ -144,7 +144,6 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 		acknowledger: acknowledger{finished: map[coflow.Tenant]int{}},
 		marker:       marker{marksOf: map[coflow.Tenant]int{}},
 		formerHolds:  map[coflow.ID]int{},
-		tallier:      tallier{recordsBegin: now - 1, ledger: c.Incarnation},
 		coflowsByID:  map[coflow.ID]*hostCoflow{},
 		peers:        map[coflow.Host]*peer{},
 		pauses:       health.NewPauses(now),
@@ -211,6 +210,7 @@ func (h *Host) review(now coflow.Time) {
 	h.reviewReceiver(now)
 	h.reviewFormerRetries(now)
 	h.forgetOldMarks()
+	h.dropFinalCounts(now)
 	if h.terms.Rules.Promises() {
 		for _, c := range h.coflows {
 			h.probeIfStalled(now, c)

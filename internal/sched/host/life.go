@@ -33,10 +33,12 @@ func (h *Host) EnterLife(now coflow.Time, life coflow.Life) (forgot bool) {
 		}
 	}
 	h.coflows = nil
+	h.finalCounts = nil
 	clear(h.coflowsByID)
 	h.oldDeliveries = deliveries{}
 	h.closed = closedCoflows{}
 	h.doubter = doubter{}
+	h.pastLosses = nil
 	h.formerRetries = formerRetries{}
 	h.ackVersion++
 	h.LeaderChanged(now)

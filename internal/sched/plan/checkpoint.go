@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 )
 
 // CheckpointPeriod is how often Checkpoint must be called.
@@ -23,12 +24,12 @@ type Progress struct {
 	FoldedBytes coflow.Bytes
 	Sinks       []SinkBytes  // After a Merge, they are sorted.
 	WithSums    coflow.Bytes // the attained service, if the sinks' sums have made it more than the marks come to
+	Exact       bool         // The coflow has ended, and its count lacks nothing. See finalcounts.go.
 	Busiest     coflow.Bytes // the most through one port
 	Counts      []Count      // sorted by host and then by incarnation
 	Acked       coflow.FlowSet
-	Retries     []Retry        // sorted by flow
-	Tallies     []coflow.Tally // sorted
-	Excused     []coflow.Host  // sorted: those that have had nothing open since a seal of tunnels
+	Retries     []Retry          // sorted by flow
+	Tallies     []verdict.Record // sorted by host
 	Idle        Idleness
 }
 
@@ -63,6 +64,7 @@ func uniteLike(like, set, more coflow.FlowSet) coflow.FlowSet {
 // Merge folds in a checkpoint. Order and repetition do not matter.
 func (p *Progress) Merge(more Progress) {
 	p.mergeMarks(more)
+	p.Exact = p.Exact || more.Exact
 	p.Busiest = max(p.Busiest, more.Busiest)
 	if len(more.Counts) > 0 { // The list is made anew, since snapshots share it.
 		all := slices.Concat(p.Counts, more.Counts)
@@ -71,12 +73,9 @@ func (p *Progress) Merge(more Progress) {
 	}
 	p.Acked = uniteLike(p.Folded, p.Acked, more.Acked)
 	p.Retries = mergeRetries(p.Retries, more.Retries)
-	p.Tallies = mergeTallies(p.Tallies, more.Tallies)
+	p.Tallies = verdict.Merge(p.Tallies, more.Tallies)
 	if more.Idle.Version > p.Idle.Version {
 		p.Idle = more.Idle
-	}
-	if len(more.Excused) > 0 { // The list is made anew, since snapshots share it.
-		p.Excused = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.Excused, more.Excused))))
 	}
 }
 
@@ -146,6 +145,7 @@ func (p *Planner) checkpoint(shardsToSave int) []Progress {
 			saved[i] = unsaved[i].save()
 		}
 	})
+	saved = p.saveFinalCounts(saved)
 	slices.SortFunc(saved, func(a, b Progress) int { return cmp.Compare(a.Coflow, b.Coflow) })
 	return saved
 }
@@ -157,14 +157,12 @@ func (c *activeCoflow) save() Progress {
 		Busiest: c.busiest,
 		Acked:   coflow.SetOf(c.newAcks),
 		Retries: c.retries.save(),
-		Tallies: c.tallies.save(),
-		Excused: c.newExcused,
+		Tallies: c.evidence.Save(),
 		Idle:    c.savedIdleness,
 	}
 	c.marks.save(&changed)
 	c.settled.Acked = uniteLike(c.marks.folded, c.settled.Acked, changed.Acked)
 	c.newAcks = nil
-	c.newExcused = nil
 	c.unsaved = false
 	return changed
 }

@@ -25,8 +25,12 @@ type coflowShard struct {
 	coflows map[coflow.ID]*activeCoflow
 	early   map[coflow.ID]*earlyReports
 
+	finalCounts finalCounts
+
 	// The next Plan deals with these coflows.
 	toScore, sealed, ended []*activeCoflow
+	// inquiring are the sealed coflows that may have had connections. See answers.go.
+	inquiring []*activeCoflow
 
 	rows       []row            // scratch
 	updates    [shards][]update // by host shard
@@ -118,11 +122,12 @@ func (s *coflowShard) queueUpdates(now coflow.Time) {
 		}
 	}
 	for _, c := range s.ended {
+		s.finalCounts.announce(now, c.ticket.Coflow)
 		for hc := range c.hosts.all {
 			u := c.addUpdate(hc)
 			u.ended = c.ended
 			u.coflowsDelta = -1
-			if c.ended != coflow.Complete && hc.open() > 0 { // The host must abort its flows.
+			if !c.ended.Finished() && hc.open() > 0 { // The host must abort its flows.
 				u.urgency = atOnce
 			}
 		}
