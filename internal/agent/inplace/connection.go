@@ -49,6 +49,13 @@ func (c *connection) current() *claim {
 	return c.claims[len(c.claims)-1]
 }
 
+// isSettled reports whether the connection has just one claim, which both agents hold and which is not about to end.
+func (c *connection) isSettled() bool {
+	cl := c.current()
+	return len(c.claims) == 1 && cl != nil && cl.receiver != nil && !cl.awaitsReader() && c.floor == nil &&
+		(cl.sender == nil || cl.sender.stage != draining && cl.sender.flow != nil)
+}
+
 func (c *connection) isForgotten() bool { return c.service.byNumber[c.Number] != c }
 
 // update must follow whatever happens to the connection or its claims.

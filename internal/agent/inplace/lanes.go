@@ -16,8 +16,21 @@ type tenure struct {
 	side   coflow.Side
 	notify func(now coflow.Time) // This has the core look.
 	origin ruler                 // This is where the lane stood when the flow got it.
-	last   lane.State
+	moved  coflow.Bytes
+	seen   sighting
 	terms  lane.Terms
+}
+
+// A sighting is all that a look at a lane depends on.
+type sighting struct {
+	clamp.LaneState
+	moved        clamp.Seq
+	inBand, gone bool
+}
+
+func (c *connection) sight(side coflow.Side, st clamp.State) sighting {
+	seq, _ := moved(side, st)
+	return sighting{c.Lane(side), seq, c.InBand(), st.Has(clamp.Gone)}
 }
 
 func (t *tenure) Number() uint32 { return t.claim.conn.Number }
@@ -36,26 +49,27 @@ func (t *tenure) seq(offset coflow.Bytes) clamp.Seq { return t.origin.Start + cl
 
 func (t *tenure) Look() lane.State {
 	c := t.claim.conn
-	s := lane.State{Moved: t.last.Moved, InBand: true}
+	s := lane.State{Moved: t.moved, InBand: true}
 	if !t.hasLane() {
 		return s
 	}
 	st := c.State()
-	l := c.Lane(t.side)
+	l := c.sight(t.side, st)
 	seq, total := moved(t.side, st)
 	s.Moved = t.origin.offset(seq, total)
 	s.Spent, s.Returned = c.Account(t.side)
-	if !st.Has(clamp.Gone) {
+	if !l.gone {
 		s.Ready = s.Moved + coflow.Bytes(l.Ready.Since(seq))
 		for stage, limit := range l.Limits {
 			s.Limits[stage] = s.Moved + coflow.Bytes(limit.Since(seq))
 		}
-		s.Segment, s.InBand = l.Segment, c.InBand()
+		s.Segment, s.InBand = l.Segment, l.inBand
 	}
 	if uint32(l.Gossip>>32) == uint32(t.claim.ticket.Coflow) {
 		s.Busiest = coflow.Bytes(uint32(l.Gossip)) * gossipUnit
 	}
-	t.last = s
+	l.HasAccount = false
+	t.moved, t.seen = s.Moved, l
 	return s
 }
 
@@ -88,7 +102,9 @@ func (t *tenure) Signal() string { return t.claim.conn.Signal() }
 
 func (t *tenure) Hear(signal string) {
 	c := t.claim.conn
-	c.Hear(signal)
+	if c.Hear(signal) && c.InBand() {
+		c.inject(pingPeer) // The kernels' own signals may no longer get through.
+	}
 	if c.obstructed { // No packet shows what has arrived.
 		c.Refresh()
 	}
@@ -112,7 +128,7 @@ func (c *connection) assignLanes(st clamp.State) {
 			c.assignLane(coflow.Side(side), t, st)
 		}
 	}
-	c.lookAtLanes()
+	c.lookAtLanes(st)
 }
 
 func (c *connection) assignLane(side coflow.Side, t *tenure, st clamp.State) {
@@ -126,15 +142,16 @@ func (c *connection) assignLane(side coflow.Side, t *tenure, st clamp.State) {
 	}
 	if c.tenures[side] = t; t != nil {
 		seq, total := moved(side, st)
-		t.origin = ruler{Start: seq - clamp.Seq(t.last.Moved), Before: total - int64(t.last.Moved)}
+		t.origin = ruler{Start: seq - clamp.Seq(t.moved), Before: total - int64(t.moved)}
+		t.seen = sighting{}
 		t.SetTerms(t.terms)
 		c.inject(prompt)
 	}
 }
 
-func (c *connection) lookAtLanes() {
+func (c *connection) lookAtLanes(st clamp.State) {
 	for _, t := range c.tenures {
-		if t != nil {
+		if t != nil && t.seen != c.sight(t.side, st) {
 			t.notify(c.service.locked.Now())
 		}
 	}
@@ -162,15 +179,16 @@ func (s *Service) HasSlept() bool {
 	return len(s.byNumber) > 0 && s.collectedAt < s.kernel.LentUntil() && s.kernel.LentUntil() <= s.locked.Now()
 }
 
-// noticeChange does the least that a packet calls for. TCP's probes of a closed window change nothing, and end no rest.
+// noticeChange does the least that a packet calls for.
 func (c *connection) noticeChange() {
 	st := c.State()
-	if cl := c.current(); st.Events != c.events || len(c.claims) != 1 || cl == nil || cl.sender != nil && cl.sender.stage == draining {
+	if st.Events != c.events || !c.isSettled() {
 		c.update()
 		return
 	}
-	if st != c.schedule.seen || c.IsHeld() || c.OwesAck() {
+	if c.IsHeld() || c.OwesAck() {
 		c.stir()
 	}
-	c.lookAtLanes()
+	c.noteSending(st)
+	c.lookAtLanes(st)
 }

@@ -30,10 +30,10 @@ type receiver struct {
 	read       clamp.Seq   // The program had read up to here at the last look.
 	overdueAt  coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
 
-	asked      bool      // The core wants to know whether the program reads.
-	readWas    clamp.Seq // It had read up to here when the core asked.
-	askedAbout coflow.Bytes
-	lookAt     coflow.Time
+	asked           bool      // The core wants to know whether the program reads.
+	readWas         clamp.Seq // It had read up to here when the core asked.
+	askedAbout      coflow.Bytes
+	askedAt, lookAt coflow.Time
 }
 
 // end is the offset in the claim up to which the sender has announced bytes.
@@ -90,8 +90,8 @@ func (r *receiver) Asked() {
 	r.asked = true
 	r.readWas = r.claim.conn.State().Read
 	r.askedAbout = r.in.Arrived()
-	r.lookAt = 0
-	r.checkReader(r.claim.conn.service.locked.Now())
+	r.askedAt, r.lookAt = r.claim.conn.service.locked.Now(), 0
+	r.checkReader(r.askedAt)
 }
 
 // checkReader answers the core once the program has read anything, or has nothing to read. A flow whose program rests
@@ -106,7 +106,9 @@ func (r *receiver) checkReader(now coflow.Time) {
 		r.lookAt = now + readerPeriod
 		c.Refresh()
 	}
-	if r.asked && reads() {
+	if r.asked && !reads() {
+		c.visitAt(min(r.lookAt, now+(now-r.askedAt))) // A reader that answers late counts as napping.
+	} else if r.asked {
 		r.asked = false
 		c.service.locked.Core().Answered(now, r.in, r.askedAbout)
 	}

@@ -14,7 +14,7 @@ const (
 	// A window update is repeated less often than the sender's persist timer runs out, since each one restarts that timer.
 	advertisePeriod = 800 * time.Millisecond
 	// The window of a connection that waits must be shut before TCP tries to send through its last unit.
-	shutAfter = 50 * time.Millisecond
+	shutAfter = 100 * time.Millisecond
 )
 
 // A recovery is what the agent needs in order to repeat segments that a connection has lost.
@@ -23,21 +23,26 @@ type recovery struct {
 	advertiseAt coflow.Time
 	acked       clamp.Seq // The peer had acknowledged this much at the last look.
 
-	sent          clamp.Seq   // The connection had sent this much at the last visit.
-	sentAt        coflow.Time // A visit last saw that grow at this time.
+	sent          clamp.Seq   // The connection had sent this much at the last look.
+	sentAt        coflow.Time // That last grew at this time.
 	shut          bool        // The window has been shut since then.
 	acknowledgeAt coflow.Time
+}
+
+func (c *connection) noteSending(st clamp.State) {
+	if r := &c.recovery; st.Sent != r.sent {
+		r.sent, r.sentAt, r.shut = st.Sent, c.service.locked.Now(), false
+		if st.Written != st.Sent {
+			c.visitAt(r.sentAt + shutAfter)
+		}
+	}
 }
 
 // attendToWait keeps TCP ready to send while the connection waits for grants, and delivers an ACK that was held back.
 func (c *connection) attendToWait(st clamp.State) {
 	r := &c.recovery
 	now := c.service.locked.Now()
-	if st.Sent != r.sent {
-		r.sent = st.Sent
-		r.sentAt = now
-		r.shut = false
-	}
+	c.noteSending(st)
 	waits := st.Acked == st.Sent && st.Written.Since(st.Sent) > 0
 	// An ACK that narrows the window can overtake the one that widens it. TCP would then wait for its next probe.
 	if waits && (c.LetsSend(st) || c.IsHeld()) {

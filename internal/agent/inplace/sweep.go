@@ -8,13 +8,15 @@ import (
 )
 
 // A sweep holds the agent's lock, so it visits only the connections that are due. One to which something happens is due
-// in the next sweep. After that its rests double, up to longestRest.
+// in the next sweep. After that its rests double, unless it is settled and needs no more than the longest.
 
 const (
 	// sweepPeriod is how often a busy connection is looked at, for what no packet announces.
 	sweepPeriod = 10 * time.Millisecond
 	// longestRest is the most sweeps from one visit of a connection to the next.
-	longestRest = 10
+	longestRest = 20
+	// unsettledRest is that for a connection whose claims are beginning or ending.
+	unsettledRest = 10
 )
 
 // A timingWheel holds the connections that each of the coming sweeps must visit.
@@ -76,18 +78,20 @@ func (c *connection) visit() {
 	}
 	c.service.stats.Visits++
 	st := c.State()
-	c.schedule.rest = min(max(2*c.schedule.rest, 1), longestRest)
-	if st != c.schedule.seen {
-		c.schedule.rest = 1
-	}
+	hasMoved := st != c.schedule.seen
 	c.schedule.seen = st
 	c.check()
 	c.reconcile()
 	if c.isForgotten() {
 		return
 	}
-	if c.mustReset || c.State() != st {
+	switch {
+	case c.isSettled() && !c.mustReset:
+		c.schedule.rest = longestRest
+	case c.mustReset || hasMoved || c.State() != st:
 		c.schedule.rest = 1
+	default:
+		c.schedule.rest = min(2*c.schedule.rest, unsettledRest)
 	}
 	c.service.wheel.bringForward(c, c.schedule.rest)
 }

@@ -113,12 +113,14 @@ func (h *Host) spanOfFlow(out *Outbound, span time.Duration) coflow.Bytes {
 }
 
 // hasRoom reports whether the port can commit to more for a flow.
-func (h *Host) hasRoom(f *gate.Flow) bool { return h.askRoom(h.gates[coflow.Egress].Class(f)) >= 0 }
+func (h *Host) hasRoom(f *gate.Flow) bool {
+	return h.askRoom(h.gates[coflow.Egress].Class(f), f.Owner.(*Outbound).lane != nil) >= 0
+}
 
 // askRoom is what is left of the port's window for a class. Commitments to lower classes do not count.
-func (h *Host) askRoom(class gate.Class) coflow.Bytes {
+func (h *Host) askRoom(class gate.Class, forLane bool) coflow.Bytes {
 	g := h.gates[coflow.Egress]
-	room := g.Rate().Over(h.portWindow(coflow.Egress, class, sendWindow+g.Stretch()))
+	room := g.Rate().Over(h.portWindow(coflow.Egress, class, forLane, sendWindow+g.Stretch()))
 	for _, n := range h.committed[:class+1] {
 		room -= n
 	}

@@ -52,7 +52,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		if !probe && h.observing && h.allCredit >= maxSharedCredit {
 			n = min(n, minSharedWindow)
 		}
-		if !probe && h.inWindow > 0 && h.inWindow+n > h.creditLimit(g.Class(f)) {
+		if !probe && h.inWindow > 0 && h.inWindow+n > h.creditLimit(g.Class(f), false) {
 			return coflow.Never // Only credit that is used, returned or expires makes room.
 		}
 		if opens := h.opensAt(now, &in.flow, n); opens > now {
@@ -86,13 +86,13 @@ func (h *Host) peerWindow() coflow.Bytes {
 }
 
 // creditLimit is the most that may be in the port's window once a flow of a class has had its credit.
-func (h *Host) creditLimit(class gate.Class) coflow.Bytes {
+func (h *Host) creditLimit(class gate.Class, forLane bool) coflow.Bytes {
 	g := h.gates[coflow.Ingress]
 	window := creditWindow + 2*g.Stretch() // One long frame is on its way while the next is granted.
 	if class != gate.BulkClass {
 		window += urgentCredit + g.Stretch()
 	}
-	return h.gateTerms.Capacity.Over(h.portWindow(coflow.Ingress, class, window))
+	return h.gateTerms.Capacity.Over(h.portWindow(coflow.Ingress, class, forLane, window))
 }
 
 // recallCredit asks for the credit that large coflows have not used yet, to make way for a new coflow. It skips lanes and

@@ -250,11 +250,11 @@ func (h *Host) budget(now coflow.Time, stage lane.Stage) (b lane.Budget) {
 	switch stage {
 	case lane.Ask:
 		b, first = h.gates[coflow.Egress].Lend(now, gate.NeedAsk, 0)
-		b.Window = [2]coflow.Bytes{h.askRoom(gate.BulkClass), h.askRoom(gate.BulkClass - 1)}
+		b.Window = [2]coflow.Bytes{h.askRoom(gate.BulkClass, true), h.askRoom(gate.BulkClass-1, true)}
 	case lane.Credit:
 		b, first = h.gates[coflow.Ingress].Lend(now, gate.NeedGrant, h.held(coflow.Ingress))
 		for urgency, class := range [2]gate.Class{gate.BulkClass, gate.BulkClass - 1} {
-			b.Window[urgency] = max(h.creditLimit(class)-b.Frame[urgency], 0) - h.inWindow
+			b.Window[urgency] = max(h.creditLimit(class, true)-b.Frame[urgency], 0) - h.inWindow
 		}
 	default:
 		b, first = h.gates[coflow.Egress].Lend(now, gate.NeedGrant, h.held(coflow.Egress))

@@ -64,7 +64,7 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 	case silence > creditTTL+h.expectedRTT(&in.flow) && silence < now-in.askedAt:
 		g.SetWaiting(f, gate.NeedGrant, false) // Its host may be gone. Each review tries again.
 		return now
-	case h.inWindow > 0 && h.inWindow+min(g.Quota(f), in.want-in.offset-in.credit) > h.creditLimit(g.Class(f)):
+	case h.inWindow > 0 && h.inWindow+min(g.Quota(f), in.want-in.offset-in.credit) > h.creditLimit(g.Class(f), true):
 		return coflow.Never
 	}
 	if opens = h.grantLane(now, &in.flow, min(most, max(in.limit, in.offset+in.least()))); opens > now {

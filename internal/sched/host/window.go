@@ -15,8 +15,9 @@ import (
 // nothing has priority, so the window shrinks by the queue that it causes, down to one frame. Small coflows tolerate a far
 // longer queue than large ones do, and overdue bytes a longer one still. Those keep most of their window, since the queue
 // may be one of probes, and all of it if their peer answers promptly. On a shared link the queue is not ours to drain.
-func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Duration) time.Duration {
-	if h.observing || class == gate.OverdueClass || h.outside.shared() {
+// Nor does it shrink for lanes: the agents' round trips say nothing of bytes that do not pass through them.
+func (h *Host) portWindow(side coflow.Side, class gate.Class, forLane bool, window time.Duration) time.Duration {
+	if forLane || h.observing || class == gate.OverdueClass || h.outside.shared() {
 		return window
 	}
 	queue := h.queues[side].Median
@@ -49,6 +50,9 @@ func (f *flow) RTT() time.Duration {
 // expectedRTT is how long a flow's round trip may take before its port turns to other flows. A port does not wait long
 // for a slow peer, but it does for its own queue, which other flows would only lengthen.
 func (h *Host) expectedRTT(f *flow) time.Duration {
+	if f.lane != nil {
+		return f.RTT()
+	}
 	return max(min(f.peer.RTT.Smoothed, maxRTT), f.RTT()+h.queues[f.side].Median)
 }
 
@@ -57,6 +61,9 @@ func (h *Host) expectedRTT(f *flow) time.Duration {
 // lately been flooded has its own queue in all those RTTs, and does not let them fill it again.
 func (h *Host) windowCharge(f *flow, n coflow.Bytes, window time.Duration) coflow.Bytes {
 	elsewhere := f.peer.RTT.Smoothed - h.queues[f.side].Median - sendWindow
+	if f.lane != nil {
+		elsewhere = 0
+	}
 	longest := maxRTT
 	if h.queues[f.side].Flooded && !h.outside.shared() {
 		if n <= gate.ProbeSize { // Thousands of probes must not take the place of the slice.

@@ -115,11 +115,9 @@ SEC("tc") int write_signal(struct __sk_buff *skb)
 	return bpf_skb_store_bytes(skb, ETH_HLEN, &s, sizeof s, 0);
 }
 
-// read_signal takes a signal that the agents have relayed. If that is news, the kernels' own may not be getting through.
+// read_signal takes a signal that the agents have relayed, and sets the packet's first byte if that was news.
 SEC("tc") int read_signal(struct __sk_buff *skb)
 {
-	struct slot *slot = slot_at(skb->mark);
-	if (slot && hear(skb, ETH_HLEN, skb->mark) & NEWS)
-		slot->lanes.in_band = false;
-	return 0;
+	bool news = hear(skb, ETH_HLEN, skb->mark) & NEWS;
+	return bpf_skb_store_bytes(skb, 0, &news, sizeof news, 0);
 }

@@ -13,10 +13,11 @@ import (
 
 // A LaneState is a lane.State in sequence numbers.
 type LaneState struct {
-	Ready   Seq
-	Limits  [lane.Stages]Seq
-	Segment coflow.Bytes
-	Gossip  uint64
+	Ready      Seq
+	Limits     [lane.Stages]Seq
+	Segment    coflow.Bytes
+	Gossip     uint64
+	HasAccount bool // Account would return something.
 }
 
 func loadSeq(p *uint32) Seq { return Seq(atomic.LoadUint32(p)) }
@@ -25,7 +26,9 @@ func loadSeq(p *uint32) Seq { return Seq(atomic.LoadUint32(p)) }
 func (c *Conn) Lane(side coflow.Side) LaneState {
 	l := &c.slot.Lanes
 	s := LaneState{Gossip: atomic.LoadUint64(&l.TheirGossip)}
+	s.HasAccount = atomic.LoadUint32(&l.Spent[lane.Granting(side)]) != 0
 	if side == coflow.Ingress {
+		s.HasAccount = s.HasAccount || atomic.LoadUint32(&l.Returned) != 0
 		s.Limits[lane.Credit] = loadSeq(&l.Limit[lane.Credit])
 		s.Limits[lane.Ask] = Seq(atomic.LoadUint64(&l.TheirWant))
 		s.Limits[lane.Send] = s.Limits[lane.Credit]
@@ -119,9 +122,10 @@ func (c *Conn) Signal() string {
 	return string(packet[ethernetHeader:])
 }
 
-// Hear is lane.Lane's.
-func (c *Conn) Hear(signal string) {
-	_ = run(c.kernel.loaded.Programs["read_signal"], append(make([]byte, ethernetHeader), signal...), c.Number, 0) // It is repeated.
+// Hear is lane.Lane's. It reports whether the kernel had not heard as much.
+func (c *Conn) Hear(signal string) (news bool) {
+	packet := append(make([]byte, ethernetHeader), signal...)
+	return run(c.kernel.loaded.Programs["read_signal"], packet, c.Number, 0) == nil && packet[0] != 0
 }
 
 // LeaveToFloor has the kernel pay the connection the floor from some time on, as if this agent were absent. 0 undoes that.
