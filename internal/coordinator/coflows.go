@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -188,12 +189,27 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 		if err == nil {
 			done(found, nil)
 		} else {
-			go c.admit(request, done)
+			go c.admitLate(claims.Coflow, request, done)
 		}
 	})
-	if !following {
+	if following {
+		return
+	}
+	if c.term.state.stateOf(claims.Coflow) == coflow.Unknown {
+		go c.admitLate(claims.Coflow, request, done)
+	} else {
 		c.admit(request, done)
 	}
+}
+
+// admitLate registers a coflow whose flows may have run for long, together with its count.
+func (c call) admitLate(id coflow.ID, request *apiv1.RegisterRequest, done reply) {
+	if err := c.term.awaitCounts(); err != nil {
+		done(registry.Coflow{}, err)
+		return
+	}
+	c.term.withPlanner(func(p *plan.Planner, _ coflow.Time) { c.earlyService = p.EarlyService(id) })
+	c.admit(request, done)
 }
 
 func (c call) admit(request *apiv1.RegisterRequest, done reply) {
@@ -231,6 +247,7 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 		err = unknownHost
 		if request.ProvisionalTicket != "" { // The ticket holds even if one of the stated hosts has left since.
 			reg.ID, err = c.provisionalID(request.ProvisionalTicket, tenant)
+			reg.Service = c.earlyService
 		}
 		if err := cmp.Or(err, r.Check(wallTime(), reg), r.RoomForHosts(reg)); err != nil {
 			return registry.Coflow{}, nil, err

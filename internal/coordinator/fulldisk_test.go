@@ -40,11 +40,9 @@ func TestAFullDiskAbandonsNoCoflow(t *testing.T) {
 	must(job.Wait(ctx, cf.ID))(t)
 }
 
-// The completion is in the log before the retry begins, and is committed after the leader has heard of that.
-func TestACompletionThatWaitsForTheDiskWaitsForARetry(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C113", Symptom: "during its retry", Sometimes: true, Parallel: true}) {
-		return
-	}
+// C113. The completion is in the log before the retry begins, and is committed after the leader has heard of that.
+func TestACompletionDuringARetryHasALowerBound(t *testing.T) {
+	t.Parallel()
 	c := coordinatortest.New(t, 1)
 	must(0, c.Stop(0))(t)
 	var disk sync.Mutex
@@ -68,8 +66,14 @@ func TestACompletionThatWaitsForTheDiskWaitsForARetry(t *testing.T) {
 		must(path.to.Receive(ctx, cf.Ticket, client.Flow{Attempt: 1}))(t)
 		time.Sleep(1500 * time.Millisecond)
 	}()
-	time.Sleep(time.Second)
-	if must(job.Get(ctx, cf.ID))(t).State == client.Complete {
-		t.Error("the coflow has completed during its retry")
+	must(job.Wait(ctx, cf.ID))(t)
+	for range 2 { // Without a retry a count becomes exact. The first coflow's turn has come before the last one's.
+		later := must(job.Register(ctx, client.Registration{}))(t)
+		must(0, path.carry(ctx, later.Ticket, 0, []byte("later")))(t)
+		must(job.SealAndWait(ctx, later.ID, client.FirstFlows(1)))(t)
+		eventually(t, "an exact count", func() bool { return !must(job.Get(ctx, later.ID))(t).ServiceIsLowerBound })
+	}
+	if shown := must(job.Get(ctx, cf.ID))(t); !shown.ServiceIsLowerBound || shown.Service != 5 {
+		t.Errorf("during its retry the coflow is %+v", shown)
 	}
 }

@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // restartAndTell restarts a lone member, and has a host tell its new term of some marks. No agent runs. On a crowded
@@ -79,23 +77,22 @@ func TestANewLeadersFirstAnswersHaveWhatItsHostsHaveTold(t *testing.T) {
 	}
 }
 
-// The host that knows is silent for the term's first seconds.
-func TestANewLeadersFirstAnswerHasWhatOnlyALateHostKnows(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C132", Symptom: "a count of 0", Sometimes: true, Parallel: true}) {
-		return
-	}
+// C132. The host that knows is silent for the term's first seconds.
+func TestANewLeadersCountIsALowerBoundUntilALateHostRaisesIt(t *testing.T) {
+	t.Parallel()
 	c := coordinatortest.New(t, 1)
-	cf := must(connect(t, c, "ads").Register(patient(t), client.Registration{}))(t)
+	ctx := patient(t)
+	cf := must(connect(t, c, "ads").Register(ctx, client.Registration{}))(t)
 	must(0, c.Stop(0))(t)
 	must(0, c.Restart(0))(t)
-	member := c.Members[c.Leader(t)]
-	late := time.AfterFunc(3*time.Second, func() {
-		member.Inspect(func(p *plan.Planner, now coflow.Time) {
-			p.Hear(now, &wire.Report{Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Mark{{Coflow: cf.ID, Bytes: 1000}}})
-		})
-	})
-	defer late.Stop()
-	if shown := must(connect(t, c, "ads").Get(patient(t), cf.ID))(t); shown.Service != 1000 {
-		t.Errorf("the first answer has a count of %d", shown.Service)
+	job := connect(t, c, "ads")
+	for _, shown := range []client.Coflow{must(job.Get(ctx, cf.ID))(t), must(job.Cancel(ctx, cf.ID, ""))(t)} {
+		if !shown.ServiceIsLowerBound {
+			t.Errorf("the coflow is %v, and its count of %d passes for exact", shown.State, shown.Service)
+		}
 	}
+	c.Members[c.Leader(t)].Inspect(func(p *plan.Planner, now coflow.Time) {
+		p.Hear(now, &wire.Report{Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Mark{{Coflow: cf.ID, Bytes: 1000}}})
+	})
+	eventually(t, "the late host's count", func() bool { return must(job.Get(ctx, cf.ID))(t).Service == 1000 })
 }

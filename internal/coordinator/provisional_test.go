@@ -9,8 +9,10 @@ import (
 	connectrpc "connectrpc.com/connect"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -101,6 +103,26 @@ func TestTheNextLeaderHonoursAProvisionalTicket(t *testing.T) {
 	}
 	if ended := must(job.SealAndWait(ctx, id, client.FirstFlows(1)))(t); ended.Service != 5 {
 		t.Errorf("it ended as %+v", ended)
+	}
+}
+
+// C135.
+func TestATicketThatIsRedeemedLateHasItsCountAtOnce(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 3)
+	ctx := patient(t)
+	startAgents(t, c)
+	provisional := provisionalWithoutCommit(t, c, "late")
+	job := connect(t, c, "ads")
+	must(0, newPath(t, c, job).carry(ctx, provisional.Ticket, 0, []byte("early")))(t)
+	eventually(t, "the flow's report", func() (heard bool) {
+		must(job.List(ctx, client.Filter{}))(t) // Only the new leader can answer.
+		c.Members[c.Leader(t)].Inspect(func(p *plan.Planner, _ coflow.Time) { heard = p.EarlyService(coflow.ID(provisional.Id)) > 0 })
+		return heard
+	})
+	request := &apiv1.RegisterRequest{Name: "late", ProvisionalTicket: provisional.Ticket}
+	if kept := must(client.Service(job, apiv1.NewCoflowServiceClient).Register(ctx, request))(t).Coflow; kept.ServiceBytes != 5 {
+		t.Errorf("its first answer is %v", kept)
 	}
 }
 

@@ -99,7 +99,7 @@ func serviceCounts(r *record) (v verdict) {
 	var exact, faulted int
 	for k, h := range r.histories() {
 		var shown curve
-		var completed bool
+		var completed, final bool
 		for _, c := range h.answers() {
 			v.checked++
 			var sent, arrived int64
@@ -116,7 +116,8 @@ func serviceCounts(r *record) (v verdict) {
 			v.require(count >= shown.at(c.from), "%v fell from %d to %d bytes at %v", k, shown.at(c.from), count, c.to)
 			v.require(count <= sent, "%v showed %d bytes at %v, of %d sent", k, count, c.to, sent)
 			v.require(c.answer.State != client.Complete || completed || count >= arrived, "%v was complete at %v with %d bytes, of %d delivered", k, c.to, count, arrived)
-			v.require(!completed || c.answer.State != client.Complete || count == shown.total(), "%v changed its final count at %v", k, c.to)
+			v.require(!final || count <= shown.total(), "%v changed its exact count at %v", k, c.to)
+			final = final || c.answer.State.Ended() && !c.answer.ServiceIsLowerBound
 			if !completed && c.answer.State == client.Complete && sent == arrived {
 				exact++
 				if slices.ContainsFunc(h.flows, func(f *flow) bool { return r.suffered(f, span{f.opened, c.to}, ^effect(0), 0) }) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	lab "github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -135,6 +136,10 @@ func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
 	defer x.injectOn("cut-leases", 1)()
 	x.runTasks(c.Ticket, client.Flow{Attempt: 1}, 0, 1, size)
 	c = x.expectComplete(c.ID, client.FirstFlows(1))
+	for c.Service >= size && c.Service < 3*size && c.ServiceIsLowerBound { // The aborted attempt's last report may follow the end.
+		c, err = x.Get(x.ctx, c.ID)
+		x.hosts[0].must(err)
+	}
 	if c.Service < 3*size {
 		t.Errorf("the coflow is complete with %d bytes, and applications have read %d", c.Service, 3*size)
 	}
@@ -144,27 +149,34 @@ func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
 func TestACountSurvivesARebootAndTheSendersKill(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	harmBothEnds(t, "kill-agent")
+	x := newTrial(t, 120*time.Second)
+	x.expectCountAfterFailover(x.harmBothEnds("kill-agent"))
 }
 
 func TestACountSurvivesTwoLostDisks(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	harmBothEnds(t, "wipe-agent")
+	x := newTrial(t, 120*time.Second)
+	x.expectCountAfterFailover(x.harmBothEnds("wipe-agent"))
 }
 
-func TestACountSurvivesTwoLostDisksAndReboots(t *testing.T) {
+// N30. Nothing is left that knows of each attempt's last moments.
+func TestACountIsALowerBoundAfterTwoLostDisksAndReboots(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N30", Symptom: "the new leader shows", Sometimes: true}) {
-		return
+	x := newTrial(t, 120*time.Second)
+	id, _ := x.harmBothEnds("wipe-host")
+	x.settle()
+	_, err := x.Cancel(x.ctx, id, "")
+	x.hosts[0].must(err)
+	x.hosts[0].must(lab.AwaitFinalCounts(x.ctx, x.Client))
+	if c, err := x.Get(x.ctx, id); err != nil || !c.ServiceIsLowerBound {
+		t.Errorf("its count of %d passes for exact: %v", c.Service, err)
 	}
-	harmBothEnds(t, "wipe-host")
 }
 
-// harmBothEnds strikes both agents of a flow, whose tasks die too, and then checks the count.
-func harmBothEnds(t *testing.T, harm string) {
-	x := newTrial(t, 120*time.Second)
+// harmBothEnds strikes both agents of a flow, whose tasks die too. It returns the coflow, and how much was read.
+func (x trial) harmBothEnds(harm string) (client.ID, int64) {
 	c := x.register("retried")
 	var delivered byteMeter
 	for attempt := range uint32(6) {
@@ -182,7 +194,7 @@ func harmBothEnds(t *testing.T, harm string) {
 		restartSender()
 		restartReceiver()
 	}
-	x.expectCountAfterFailover(c.ID, delivered.Load())
+	return c.ID, delivered.Load()
 }
 
 // An agent dies with a reader whose bytes have been counted, and the job has the same attempt sent again from its first byte.

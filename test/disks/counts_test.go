@@ -13,32 +13,40 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 )
 
-// A flow within one host loses both of its ends and its reader at once. Its last marks were appended, but not yet synced.
-func TestACountSurvivesAPowerCut(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N32", Symptom: "the new leader shows", Sometimes: true, Parallel: true}) {
-		return
+// N32. A flow within one host loses both of its ends and its reader at once. Its last marks were appended, but not yet synced.
+func TestACountIsALowerBoundAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	shown, _ := s.countThroughPowerCuts(func() { s.must(agent.ForgetMemory(s.home("h1"))) })
+	s.start("h0") // No count is exact while a host is silent.
+	s.awaitReady("h0", "h1")
+	c := s.connect("ads")
+	_, err := c.Cancel(s.within(time.Minute), shown.ID, "")
+	s.must(err)
+	s.must(cluster.AwaitFinalCounts(s.within(time.Minute), c))
+	if shown, err = c.Get(s.within(time.Minute), shown.ID); err != nil || !shown.ServiceIsLowerBound {
+		t.Errorf("its count of %d passes for exact: %v", shown.Service, err)
 	}
-	countThroughPowerCuts(t, func(s *site) { s.must(agent.ForgetMemory(s.home("h1"))) })
 }
 
 // Only the disk loses its power, and the agent is killed. The machine's memory still has the marks.
 func TestACountSurvivesItsDisksPowerCut(t *testing.T) {
 	t.Parallel()
-	countThroughPowerCuts(t, func(*site) {})
+	if shown, delivered := newSite(t, 1, 2).countThroughPowerCuts(func() {}); shown.Service < delivered {
+		t.Errorf("the new leader shows %d bytes, and %d were read", shown.Service, delivered)
+	}
 }
 
-func countThroughPowerCuts(t *testing.T, whileOff func(*site)) {
+func (s *site) countThroughPowerCuts(whileOff func()) (shown client.Coflow, delivered int64) {
 	const size = 100_000
-	s := newSite(t, 1, 2)
 	s.onDrive("h1", 32<<20)
 	s.start("c0", "h1")
 	s.awaitReady("c0", "h1")
 	c := s.connect("ads")
 	cf := s.register(c, "cut")
-	var delivered int64
 	for attempt := range uint32(3) {
 		task, flow := c.OnHost(s.socket("h1")), client.Flow{Attempt: attempt}
 		r, err := task.Receive(s.within(time.Minute), cf.Ticket, flow)
@@ -51,7 +59,7 @@ func countThroughPowerCuts(t *testing.T, whileOff func(*site)) {
 		s.must(err)
 		delivered += n
 		s.powerCut("h1")
-		whileOff(s)
+		whileOff()
 		_ = task.Close()
 		s.start("h1")
 		s.awaitReady("h1")
@@ -62,9 +70,7 @@ func countThroughPowerCuts(t *testing.T, whileOff func(*site)) {
 	s.awaitReady("c0")
 	shown, err := c.Get(s.within(time.Minute), cf.ID)
 	s.must(err)
-	if int64(shown.Service) < delivered {
-		t.Errorf("the new leader shows %d bytes, and %d were read", shown.Service, delivered)
-	}
+	return shown, delivered
 }
 
 // deliverWithin starts a flow within h1, and returns a function that has so many more bytes read.

@@ -82,7 +82,8 @@ type Register struct {
 
 	// ID is that of a provisional ticket, or 0. A coflow with such a ticket is admitted whatever the limits say.
 	ID      coflow.ID
-	Reserve Reserve // This takes effect first, even if the registration is refused.
+	Service coflow.Bytes // what that ticket's flows are known to have moved
+	Reserve Reserve      // This takes effect first, even if the registration is refused.
 	// Asked has times that the members' clocks had passed before the coflow had any ticket.
 	Asked []Reading
 	// Turnover is what the log had reached when the provisional ticket was given out, or 0 if this entry only redeems it.
@@ -165,6 +166,7 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		live:   &liveState{hosts: hosts, idle: reg.Idle, asked: reg.Asked},
 	}
 	c.addEntrances(reg)
+	c.Service, c.live.progress.WithSums = reg.Service, reg.Service
 	if earlier := a.named[reg.Continues]; earlier != nil {
 		c.Inherited = earlier.Inherited + earlier.busiestPort()
 	}

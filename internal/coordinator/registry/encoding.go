@@ -25,7 +25,7 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 	case Register:
 		out.Kind = &storev1.Command_Register{Register: &storev1.Register{
 			Tenant: uint32(c.Tenant), Name: c.Name, Hosts: convert[uint32](c.Hosts), Idle: int64(c.Idle),
-			Continues: c.Continues, Generation: uint64(c.Generation), Id: uint64(c.ID), Reserve: encodeReserve(c.Reserve),
+			Continues: c.Continues, Generation: uint64(c.Generation), Id: uint64(c.ID), Service: int64(c.Service), Reserve: encodeReserve(c.Reserve),
 			Entrances: convert[uint32](c.Entrances), Asked: each(c.Asked, encodeReading), Caller: c.Caller, Turnover: uint64(c.Turnover),
 		}}
 	case Reserve:
@@ -102,7 +102,7 @@ func (d *decoder) command(in *storev1.Command) Command {
 		c := kind.Register
 		return Register{
 			Tenant: coflow.Tenant(c.Tenant), Name: c.Name, Hosts: convert[coflow.Host](c.Hosts), Idle: time.Duration(c.Idle),
-			Continues: c.Continues, Generation: coflow.Generation(c.Generation), ID: coflow.ID(c.Id), Reserve: decodeReserve(c.Reserve),
+			Continues: c.Continues, Generation: coflow.Generation(c.Generation), ID: coflow.ID(c.Id), Service: coflow.Bytes(c.Service), Reserve: decodeReserve(c.Reserve),
 			Entrances: convert[coflow.Host](c.Entrances), Asked: each(c.Asked, decodeReading), Caller: c.Caller, Turnover: plan.Turnover(c.Turnover),
 		}
 	case *storev1.Command_Reserve:

@@ -22,6 +22,7 @@ func (m *merge) checkRollback(s *coflowRecord, t *tally) {
 	if m.clockError == anySkew {
 		return
 	}
+	m.checkExactCounts(s, t)
 	var after []record.Call
 	shown := shownIn(s.calls)
 	delivered := map[coflow.Time]bounds{} // by failover
@@ -72,6 +73,33 @@ func (s *coflowRecord) checkFinalCount(t *tally) {
 	}
 	if c := s.calls[shown]; c.Service < total {
 		t.breach(c.End, "coflow %d was shown complete with %d bytes of service, and its flows had %d", s.id, c.Service, total)
+	}
+}
+
+// checkExactCounts checks that a count which is shown as exact has all that was delivered on the flows that began before the end.
+func (m *merge) checkExactCounts(s *coflowRecord, t *tally) {
+	first := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.Exact })
+	if first < 0 {
+		return
+	}
+	exact := s.calls[first]
+	live := lastSeenLive(s.calls)
+	if at := s.completableAt(); exact.State == coflow.Complete && at != coflow.Never {
+		live = max(live, at)
+	}
+	attempts := map[coflow.FlowKey]coflow.Bytes{} // One that starts again counts once.
+	for i := range s.flows {
+		if f := &s.flows[i]; f.in != nil && f.in.opened+m.clockError < live {
+			attempts[f.key] = max(attempts[f.key], f.in.taken.total)
+		}
+	}
+	var due coflow.Bytes
+	for _, n := range attempts {
+		due += n
+	}
+	due = max(due, shownIn(s.calls).by(coflow.Never))
+	if exact.Service < due {
+		t.breach(exact.End, "coflow %d was shown with exactly %d bytes of service, and had %d", s.id, exact.Service, due)
 	}
 }
 

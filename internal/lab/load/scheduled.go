@@ -76,7 +76,7 @@ func (s *Scheduled) record(ctx context.Context, note record.Call, cf client.Cofl
 		note.State = cf.State
 		note.Reason = cf.Reason
 		note.Sealed = cf.Sealed
-		note.Service = coflow.Bytes(cf.Service)
+		note.Service, note.Exact = coflow.Bytes(cf.Service), cf.State.Ended() && !cf.ServiceIsLowerBound
 	case errors.Is(err, client.ErrNotFound):
 		note.Result = record.Answered
 	case refused:

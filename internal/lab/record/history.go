@@ -52,6 +52,7 @@ type Call struct {
 	State      coflow.State  `json:"state,omitempty"`
 	Sealed     bool          `json:"sealed,omitempty"`  // as a Get showed
 	Service    coflow.Bytes  `json:"service,omitempty"` // as a Get or a Wait showed
+	Exact      bool          `json:"exact,omitempty"`   // The coflow had ended, and that count was no lower bound.
 	Reason     string        `json:"reason,omitempty"`  // for a refusal, an error or a failed coflow
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
 

@@ -186,6 +186,9 @@ func (c *control) conclude(r *run, got registry.Coflow, err error) {
 	if id := r.job.outcome.Coflow; id != r.job.ended {
 		r.job.ended = id
 		r.job.endedAt = c.now
+		if len(c.Faults) > 0 {
+			c.after(exactWithin, func() { c.lookUp(id) })
+		}
 	}
 	complete := err == nil && got.State == coflow.Complete
 	if !complete && r.job.runs < c.mostRuns() {

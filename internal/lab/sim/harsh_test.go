@@ -93,6 +93,7 @@ func TestHarshRunsWithExtras(t *testing.T) {
 	playHarsh(t, FirstSeedWithExtras, FirstSeedWithExtras+1, FirstSeedWithExtras+2, 800305, 803024, 804811)
 }
 
+// C135 showed with this seed. Package coordinator has a test that depends on none.
 func TestATicketThatIsRedeemedLateHasItsCountAtOnce(t *testing.T) {
 	t.Parallel()
 	playHarsh(t, 443)

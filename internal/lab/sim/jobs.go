@@ -19,7 +19,8 @@ const (
 	// Every watchPeriod, the oldest few coflows are looked up, to give the audit counts of service to compare.
 	watchPeriod = 200 * time.Millisecond
 	watched     = 4
-	watchEnded  = time.Minute // for how long a coflow is still looked up after its end
+	watchEnded  = time.Minute     // for how long a coflow is still looked up after its end
+	exactWithin = 2 * time.Second // In a run with faults, every coflow is looked up so long after its end.
 )
 
 var errLost = errors.New("no leader answered")
@@ -129,7 +130,7 @@ func (c *control) log(call record.Call, got registry.Coflow, err error) (again b
 		call.Coflow = got.ID
 		call.State = got.State
 		call.Sealed = got.Sealed
-		call.Service = got.Service
+		call.Service, call.Exact = got.Service, got.State.Ended() && !got.ServiceIsLowerBound()
 		call.Reason = got.Reason
 	case errors.Is(err, registry.ErrNotFound): // an answer, and one that the audit must see
 	case errors.Is(err, errLost):
@@ -270,6 +271,7 @@ func (l *leader) register(a registerRequest, answer func(registry.Coflow, error)
 	if a.ID == 0 { // All members have one clock here, since their machines never reboot.
 		a.Asked = []registry.Reading{{At: l.c.now}}
 	}
+	a.Service = l.planner.EarlyService(a.ID)
 	reg, early := l.proposer.Propose(l.c.registry, l.c.now, a.Register, a.provisional)
 	if early != nil {
 		l.provisional[reg.ID] = func(registry.Coflow, error) {}

@@ -17,7 +17,7 @@ const maxEarlyRows = 4096
 type earlyReports struct {
 	rows     map[coflow.Host]row // the latest from each host
 	acks     []wire.Acked
-	marks    []wire.Mark
+	marks    marks
 	tallies  []hostTally
 	overflow bool // Some acknowledgements, marks or tallies were dropped.
 	age      time.Duration
@@ -49,8 +49,8 @@ func (s *coflowShard) keepEarlyRow(r row) {
 func (s *coflowShard) keepEarlyMark(mark wire.Mark) {
 	switch early := s.earlyReportsOf(mark.Coflow); {
 	case early == nil:
-	case len(early.marks) < maxEarlyRows:
-		early.marks = append(early.marks, mark)
+	case len(early.marks.open)+len(early.marks.sinks) < maxEarlyRows:
+		early.marks.raise(mark)
 	default:
 		early.overflow = true
 	}
@@ -71,9 +71,19 @@ func (s *coflowShard) keepEarlyAck(ack wire.Acked) {
 	case early == nil:
 	case len(early.acks) < maxEarlyRows:
 		early.acks = append(early.acks, ack)
+		early.marks.raise(early.marks.sizeOf(ack))
 	default:
 		early.overflow = true
 	}
+}
+
+// EarlyService returns what hosts have reported of a coflow that has yet to be admitted. Its registration takes that into
+// the log, so that no answer shows less.
+func (p *Planner) EarlyService(id coflow.ID) coflow.Bytes {
+	if early := p.coflowShardOf(id).early[id]; early != nil {
+		return early.marks.withSums()
+	}
+	return 0
 }
 
 // ageEarlyReports is called at each checkpoint, which cannot hold the marks of a coflow that has not been admitted.
@@ -95,14 +105,13 @@ func (c *activeCoflow) applyEarlyReports(now coflow.Time) {
 		return
 	}
 	delete(c.shard.early, c.ticket.Coflow)
+	c.marks, c.unsaved = early.marks, true // No checkpoint can have had any.
+	c.scoreSoon()
 	for _, hostID := range slices.Sorted(maps.Keys(early.rows)) {
 		if r := early.rows[hostID]; r.session == r.host.session {
 			c.applyRow(now, &r)
 			r.host.synced = r.host.synced && !early.overflow
 		}
-	}
-	for _, mark := range early.marks {
-		c.applyMark(mark)
 	}
 	for _, tally := range early.tallies {
 		c.applyTally(tally)

@@ -269,6 +269,7 @@ type Register struct {
 	Entrances     []uint32               `protobuf:"varint,9,rep,packed,name=entrances" json:"entrances,omitempty"`
 	Asked         []*Reading             `protobuf:"bytes,10,rep,name=asked" json:"asked,omitempty"`
 	Caller        uint64                 `protobuf:"fixed64,11,opt,name=caller" json:"caller,omitempty"`
+	Service       int64                  `protobuf:"varint,30,opt,name=service" json:"service,omitempty"`
 	Turnover      uint64                 `protobuf:"varint,12,opt,name=turnover" json:"turnover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -377,6 +378,13 @@ func (x *Register) GetAsked() []*Reading {
 func (x *Register) GetCaller() uint64 {
 	if x != nil {
 		return x.Caller
+	}
+	return 0
+}
+
+func (x *Register) GetService() int64 {
+	if x != nil {
+		return x.Service
 	}
 	return 0
 }
@@ -3189,7 +3197,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	" \x01(\v2\x1d.shufflefair.store.v1.ReserveH\x00R\areserve\x126\n" +
 	"\x06starts\x18\v \x01(\v2\x1c.shufflefair.store.v1.StartsH\x00R\x06starts\x120\n" +
 	"\x04date\x18\x14 \x01(\v2\x1a.shufflefair.store.v1.DateH\x00R\x04dateB\x06\n" +
-	"\x04kind\"\xee\x02\n" +
+	"\x04kind\"\x88\x03\n" +
 	"\bRegister\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3204,7 +3212,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\tentrances\x18\t \x03(\rR\tentrances\x123\n" +
 	"\x05asked\x18\n" +
 	" \x03(\v2\x1d.shufflefair.store.v1.ReadingR\x05asked\x12\x16\n" +
-	"\x06caller\x18\v \x01(\x06R\x06caller\x12\x1a\n" +
+	"\x06caller\x18\v \x01(\x06R\x06caller\x12\x18\n" +
+	"\aservice\x18\x1e \x01(\x03R\aservice\x12\x1a\n" +
 	"\bturnover\x18\f \x01(\x04R\bturnover\"/\n" +
 	"\aReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +

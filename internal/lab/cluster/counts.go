@@ -1,0 +1,29 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// AwaitFinalCounts returns once the coflows that have ended have had their turn to become exact. It learns that from
+// further coflows, whose counts must become exact one after the other. So every agent must be running.
+func AwaitFinalCounts(ctx context.Context, c *client.Client) error {
+	for range 2 { // The first may overtake a coflow that hosts were still reporting.
+		cf, err := c.Register(ctx, client.Registration{})
+		if err == nil {
+			cf, err = c.Cancel(ctx, cf.ID, "it has no flows")
+		}
+		for err == nil && cf.ServiceIsLowerBound {
+			clock.Pause(ctx, 20*time.Millisecond)
+			cf, err = c.Get(ctx, cf.ID)
+		}
+		if err != nil {
+			return fmt.Errorf("waiting for an exact count: %w", err)
+		}
+	}
+	return nil
+}
