@@ -57,6 +57,9 @@ type Mark struct {
 	Attempt uint32
 	Final   bool // No more will be sent.
 	Sum     bool // Bytes is all that the sink has received of the coflow. It stands for no one flow.
+	// Subtotal, unless it is 0, names a subtotal of the sink that this mark joins. With Sum, Bytes is that subtotal, and Flow
+	// is how many marks have joined it.
+	Subtotal uint64
 }
 
 // A Sink is a receiver whose marks one sum can stand in for. For streams and connections in place, which outlive agents,

@@ -62,12 +62,13 @@ func (m *Mark) pack(r *row) int {
 	r[4] = protowire.EncodeBool(m.Final)
 	r[5] = uint64(m.Sink)
 	r[6] = protowire.EncodeBool(m.Sum)
-	return 7
+	r[7] = m.Subtotal
+	return 8
 }
 
 func (m *Mark) unpack(r *row) bool {
 	*m = Mark{Coflow: coflow.ID(r[0]), Flow: coflow.FlowID(r[1]), Bytes: coflow.Bytes(r[2]), Attempt: uint32(r[3]), Final: r[4] != 0}
-	m.Sink, m.Sum = Sink(r[5]), r[6] != 0
+	m.Sink, m.Sum, m.Subtotal = Sink(r[5]), r[6] != 0, r[7]
 	return r[2] <= maxSigned && r[3] <= math.MaxUint32
 }
 

@@ -197,7 +197,7 @@ func markNumber(a, b uint64) coflow.FlowID {
 // A sum can go on standing in for the mark of a tunnel that has ended well, and for all that end with their coflow.
 func (f *flow) hurryMark(err error) {
 	if f.mark != nil && f.mark.due != told {
-		f.mark.due = withNextReport
+		f.mark.due, f.mark.arriving = withNextReport, false
 		f.mark.pressing = f.mark.pressing || (f.shared == 0 || f.Metered || err != nil) && !f.coflow.state.Ended()
 	}
 }
@@ -281,6 +281,9 @@ func (h *Host) mergeMark(m *mark, news wire.Mark) {
 
 func (h *Host) raise(m *mark, bytes coflow.Bytes, sink wire.Sink, due markDue) {
 	if bytes > m.Bytes {
+		if m.inSubtotal {
+			m.coflow.marks.subtotal.bytes += bytes - m.Bytes
+		}
 		m.Bytes = bytes
 		m.Sink = sink
 		h.markRisen(m, due)
@@ -353,8 +356,11 @@ func (h *Host) queueMark(m *mark, due markDue) {
 // For a full report all are due.
 func (h *Host) takeMarks(now coflow.Time, full, counts bool) (marks []wire.Mark, more bool) {
 	if full {
+		h.subtotalID = uint64(markNumber(agentID(h.config.Host, h.config.Incarnation), h.seq))
 		for _, c := range h.coflows {
+			c.marks.subtotal, c.marks.members = sum{}, 0
 			for _, m := range c.marks.all {
+				m.inSubtotal = false
 				m.pressing = m.pressing || m.due == told // The last leader may have needed it, and not have saved it.
 				h.queueMark(m, withNextReport)
 			}
@@ -377,9 +383,13 @@ func (h *Host) takeMarks(now coflow.Time, full, counts bool) (marks []wire.Mark,
 			h.postponeMark(m)
 			return false
 		}
-		marks = append(marks, m.Mark)
+		news := m.Mark
+		if crowded {
+			news.Subtotal = h.enrolMark(m)
+		}
+		marks = append(marks, news)
 		m.due = told
-		m.pressing = false
+		m.pressing, m.arriving = false, false
 		m.toldAt = now
 		return true
 	})

@@ -6,10 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const (
@@ -261,10 +262,8 @@ func TestTheMarksOfEndedConnectionsInPlaceAreNotWithheld(t *testing.T) {
 	}
 }
 
+// N33.
 func TestARestartedReceiverTellsNoMoreThanAnother(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N33", Symptom: "marks and sums were told"}) {
-		return
-	}
 	c := newCrowd(t, 0)
 	c.replaceReceiver()
 	c.open(crowdFlows)
@@ -276,6 +275,43 @@ func TestARestartedReceiverTellsNoMoreThanAnother(t *testing.T) {
 	if c.marksTold > 2*crowdFlows+3*rounds {
 		t.Errorf("%d marks and sums were told", c.marksTold)
 	}
+}
+
+// Half of the first agent's flows end before it dies. The others go on under each of its successors.
+func TestSubtotalsKeepACountExactThroughRestartsAndFailovers(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		c := newCrowd(t, 0)
+		c.write()
+		c.finish(c.flows[:crowdFlows/2])
+		c.flows = c.flows[crowdFlows/2:]
+		for rounds, event := range rapid.SliceOfN(rapid.SampledFrom([]string{"restart", "failover", "calm"}), 5, 5).Draw(rt, "events") {
+			c.write()
+			switch event {
+			case "restart":
+				c.replaceReceiver()
+				for _, out := range c.flows {
+					in, err := c.hosts[1].Attach(c.now, ticket, out.Key, c.written, coflow.GB)
+					if err != nil {
+						t.Fatal(err)
+					}
+					c.hosts[1].Proven(in)
+				}
+			case "failover":
+				c.failOver()
+			}
+			c.write()
+			c.wantRounds(coflow.Bytes(2 + rounds))
+		}
+		for rounds := range coflow.Bytes(2) {
+			c.marksTold = 0
+			c.write()
+			c.write()
+			c.wantRounds(7 + rounds)
+		}
+		if c.marksTold > 3 {
+			t.Errorf("%d marks and sums were told in a calm round", c.marksTold)
+		}
+	})
 }
 
 // Neither of the entrance's sums has both ways.
@@ -331,9 +367,9 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 				highest = map[coflow.FlowID]coflow.Bytes{}
 				for _, r := range a.reports {
 					for _, m := range r.Marks {
-						if m.Coflow == id && m.Sum {
+						if m.Coflow == id && m.Sum && m.Subtotal == 0 {
 							sum = m.Bytes
-						} else if m.Coflow == id {
+						} else if m.Coflow == id && !m.Sum {
 							n++
 							highest[m.Flow] = m.Bytes
 						}
@@ -392,6 +428,17 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 
 			lease(1_000_000)
 			c.run(Heartbeat)
+			if story.restarted { // Its marks and their subtotal must do without its sum.
+				c.leader.Admit(c.now, plan.Admission{Ticket: other})
+				for _, r := range receiver.reports {
+					r.Marks = slices.DeleteFunc(r.Marks, func(m wire.Mark) bool { return m.Sum && m.Subtotal == 0 })
+					c.leader.Hear(c.now, r)
+				}
+				if saved, _ := c.leader.FullCheckpoint(); saved[0].Service() != flows*rounds {
+					t.Errorf("at a higher rate, the count is %d", saved[0].Service())
+				}
+				return
+			}
 			_, highest, _ := toldOf(receiver, ticket.Coflow)
 			maps.DeleteFunc(highest, func(_ coflow.FlowID, n coflow.Bytes) bool { return n != rounds })
 			if len(highest) != flows || len(receiver.reports[len(receiver.reports)-1].MoreAcks) > 0 {

@@ -26,6 +26,7 @@ type coflowShard struct {
 	early   map[coflow.ID]*earlyReports
 
 	finalCounts finalCounts
+	toResync    []coflow.Host // See checkSubtotal.
 
 	// The next Plan deals with these coflows.
 	toScore, sealed, ended []*activeCoflow

@@ -153,6 +153,7 @@ type marks struct {
 type sink struct {
 	SinkBytes              // Folded has only what the next checkpoint adds.
 	marked    coflow.Bytes // the sum of its marks, the folded ones too
+	subtotal  *subtotal    // the latest, or nil
 	unsaved   bool
 }
 
@@ -193,12 +194,11 @@ func (m *marks) saveSoon(s *sink) {
 }
 
 // raiseSum reports whether a sink's sum was news.
-func (m *marks) raiseSum(heard wire.Mark) bool {
-	s := m.sinkOf(heard.Sink)
-	if heard.Bytes <= s.Sum {
+func (m *marks) raiseSum(s *sink, sum coflow.Bytes) bool {
+	if sum <= s.Sum {
 		return false
 	}
-	m.update(s, 0, heard.Bytes)
+	m.update(s, 0, sum)
 	m.saveSoon(s)
 	return true
 }
@@ -216,6 +216,7 @@ type markKey struct {
 type openMark struct {
 	bytes          coflow.Bytes
 	sink           *sink
+	subtotal       *subtotal // of which it is a member, or nil
 	final, unsaved bool
 }
 
@@ -224,11 +225,27 @@ func (m *marks) memory() int {
 	return (len(m.open)-m.folding)*markSize + len(m.folded)*rangeSize + max(len(m.sinks)-1, 0)*sinkSize
 }
 
-// raise reports whether a mark was news. Only first attempts are folded, since a set of flows cannot name the others.
-func (m *marks) raise(heard wire.Mark) bool {
-	if heard.Sum {
-		return m.raiseSum(heard)
+// raise reports whether a mark, a sum or a subtotal was news.
+func (m *marks) raise(heard wire.Mark) (news bool) {
+	switch {
+	case !heard.Sum:
+		news = m.raiseMark(heard)
+		if heard.Subtotal != 0 {
+			m.enrol(heard)
+		}
+	case heard.Subtotal == 0:
+		news = m.raiseSum(m.sinkOf(heard.Sink), heard.Bytes)
+	default:
+		if part := m.subtotalOf(heard); part != nil {
+			part.sum = heard.Bytes
+			news = m.raiseBySubtotal(m.sinkOf(heard.Sink))
+		}
 	}
+	return news
+}
+
+// raiseMark folds only first attempts, since a set of flows cannot name the others.
+func (m *marks) raiseMark(heard wire.Mark) bool {
 	key := markKey{heard.Flow, uint64(heard.Attempt)}
 	was, known := m.open[key]
 	final := was.final || heard.Final && heard.Attempt == 0
@@ -253,9 +270,13 @@ func (m *marks) raise(heard wire.Mark) bool {
 		m.update(to, was.bytes, 0)
 	}
 	more := max(heard.Bytes-was.bytes, 0)
-	m.open[key] = openMark{was.bytes + more, to, final, true}
+	m.open[key] = openMark{was.bytes + more, to, was.subtotal, final, true}
 	m.total = addBytes(m.total, more)
 	m.update(to, more, 0)
+	if part := was.subtotal; part != nil {
+		part.marked = addBytes(part.marked, more)
+	}
+	m.raiseBySubtotal(to)
 	return true
 }
 
@@ -273,7 +294,8 @@ func (m *marks) save(to *Progress) {
 			delete(m.open, key)
 		} else {
 			to.Marks = append(to.Marks, Mark{key.flow, uint32(key.attempt), mark.bytes, mark.sink.Sink})
-			m.open[key] = openMark{bytes: mark.bytes, sink: mark.sink}
+			mark.unsaved = false
+			m.open[key] = mark
 		}
 	}
 	to.Sinks = slices.Grow(to.Sinks, len(m.unsavedSinks))

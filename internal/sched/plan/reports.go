@@ -56,6 +56,7 @@ func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
 		s.reports = s.reports[:0]
 	})
 	p.runShards(rows, func(shard int) { p.coflowShards[shard].applyReports(now, shard) })
+	p.resyncHosts(now)
 }
 
 // dispatch notes what a report says of its host, and puts the rest into the coflow shards' batches.
@@ -172,6 +173,9 @@ func (s *coflowShard) applyMarks(shard int) {
 	for _, hosts := range s.planner.hostShards {
 		b := &hosts.batches[shard]
 		for _, mark := range b.marks {
+			if mark.Sum && mark.Subtotal != 0 {
+				s.checkSubtotal(mark)
+			}
 			if c := s.coflows[mark.Coflow]; c != nil {
 				c.applyMark(mark)
 			} else if count := s.finalCounts.byID[mark.Coflow]; count != nil {
