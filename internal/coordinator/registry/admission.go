@@ -212,6 +212,7 @@ func (r *Registry) hasRoom(t Tenant, hosts []coflow.Host, ahead int) bool {
 // countActive counts a coflow as active if change is +1, and stops counting it if change is -1.
 func (r *Registry) countActive(a *tenantState, c *record, change int) {
 	a.active += change
+	a.width += change * c.knownWidth()
 	r.counts.Active += change
 	a.activeOn.add(c.live.hosts, change)
 }

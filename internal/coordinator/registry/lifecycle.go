@@ -257,7 +257,9 @@ func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 		switch c := r.coflows[p.Coflow]; {
 		case c == nil:
 		case c.State == coflow.Active:
+			width := c.knownWidth()
 			c.live.progress.Merge(p)
+			r.tenants[c.Tenant].width += c.knownWidth() - width
 			c.Service = c.live.progress.Service()
 		case c.LowerBound && (p.Exact || p.Service() > c.Service):
 			r.raiseFinalCount(*c, p)
@@ -279,7 +281,7 @@ func (r *Registry) raiseFinalCount(c record, p plan.Progress) {
 func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
 	return plan.Progress{
 		Coflow: id, Marks: slices.Clone(l.progress.Marks), Folded: l.progress.Folded, FoldedBytes: l.progress.FoldedBytes,
-		Sinks: l.progress.Sinks, WithSums: l.progress.WithSums,
+		Sinks: l.progress.Sinks, WithSums: l.progress.WithSums, Width: l.progress.Width,
 		Busiest: l.progress.Busiest, Counts: l.progress.Counts, Acked: slices.Clone(l.progress.Acked),
 		Retries: l.progress.Retries, Tallies: l.progress.Tallies, Idle: l.progress.Idle,
 	}

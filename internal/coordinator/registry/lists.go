@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 // Callers give the registry lists: a seal has ranges and hosts, and a registration has hosts. Those of unfinished coflows
@@ -49,6 +50,9 @@ func (r *Registry) countLists(c *record, sign int) {
 	}
 }
 
+// knownWidth is how many hosts an unfinished coflow has stated, or has been reported by if those are more.
+func (c *record) knownWidth() int { return int(max(c.Width, c.live.progress.Width)) }
+
 // roomInPool returns a Refusal if a tenant's coflow in that state may not take so much more.
 func (r *Registry) roomInPool(pool int, t coflow.Tenant, state coflow.State, charge int, reason string) error {
 	a := r.tenants[t]
@@ -87,6 +91,8 @@ func (r *Registry) RoomForHosts(reg Register) error {
 		charge = chargeFor(0, named+len(reg.Entrances)) - chargeFor(0, named)
 	} else if reg.ID != 0 {
 		return nil
+	} else if a := r.tenants[reg.Tenant]; a != nil && a.width+max(len(reg.Hosts), 1) > plan.MaxTenantWidth {
+		return &Refusal{Reason: "your active coflows run on too many hosts between them for their counts to stay current: let some end", RetryAfter: time.Second}
 	}
 	return r.roomInPool(registrations, reg.Tenant, state, charge, "your unfinished coflows name too many hosts between them: let some end")
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -71,6 +72,37 @@ func TestTheHostsOfOneTenantsCoflowsAreBounded(t *testing.T) {
 		if err := r.RoomForHosts(reg); err != nil {
 			t.Errorf("%s: %v", reg.Name, err)
 		}
+	}
+}
+
+// N111.
+func TestATenantIsRefusedMoreWidthThanCanBeCounted(t *testing.T) {
+	const hosts = 2000
+	for name, stated := range map[string][]coflow.Host{"stated": firstHosts(hosts), "understated": firstHosts(1), "unstated": nil} {
+		t.Run(name, func(t *testing.T) {
+			r, next := newCluster(t, Limits{}, hosts, 1, 1), Register{Hosts: stated}
+			for i := range plan.MaxTenantWidth / hosts {
+				if err := r.RoomForHosts(next); err != nil {
+					t.Fatalf("coflow %d: %v", i, err)
+				}
+				c := apply(t, r, 0, Register{Name: fmt.Sprint(i), Hosts: stated})
+				apply(t, r, 0, Checkpoint{{Coflow: c.ID, Width: hosts}})
+			}
+			r, err := Restore(r.Snapshot().Encode())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, refused := r.RoomForHosts(next).(*Refusal); !refused {
+				t.Error("the tenant may have one more")
+			}
+			if err := r.RoomForHosts(Register{Tenant: 1, Hosts: stated}); err != nil {
+				t.Errorf("another tenant: %v", err)
+			}
+			apply(t, r, 0, Cancel{Coflow: 1})
+			if err := r.RoomForHosts(next); err != nil {
+				t.Errorf("after one has ended: %v", err)
+			}
+		})
 	}
 }
 

@@ -72,6 +72,7 @@ type tenantState struct {
 	named    map[string]*record // all of its coflows, by name
 	active   int
 	lists    [2]holding // by pool
+	width    int        // the sum of its active coflows' knownWidth
 	activeOn hostCounts // for each host, how many of its active coflows have stated that host
 	queued   []*record  // oldest first
 	ended    []*record  // in the order in which they ended

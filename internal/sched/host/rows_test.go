@@ -9,7 +9,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A throng has host 0 send host 1 many coflows, under the leases of a cluster of 2,000 hosts.
@@ -122,17 +121,15 @@ func TestOnlyATenantBeyondItsRateHasLateCounts(t *testing.T) {
 	}
 }
 
-func TestATenantBeyondItsRateHasCurrentCounts(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N111", Symptom: "heartbeats late"}) {
-		return
-	}
+// N111. Each of the tenant's coflows is on all 2,000 hosts, and the registry would refuse one more.
+func TestATenantAtItsBoundHasCurrentCounts(t *testing.T) {
 	s := newThrong(t)
-	s.stream(1, 800)
-	for range 10 {
+	s.stream(1, plan.MaxTenantWidth/2000)
+	for range 30 {
 		s.move()
-	}
-	if lag := s.lag(1); lag > 1 {
-		t.Errorf("its counts are %d heartbeats late", lag)
+		if lag := s.lag(1); lag > 1 {
+			t.Fatalf("its counts are %d heartbeats late", lag)
+		}
 	}
 }
 

@@ -26,6 +26,7 @@ type Progress struct {
 	WithSums    coflow.Bytes // the attained service, if the sinks' sums have made it more than the marks come to
 	Exact       bool         // The coflow has ended, and its count lacks nothing. See finalcounts.go.
 	Busiest     coflow.Bytes // the most through one port
+	Width       uint32       // how many hosts have reported the coflow to one leader
 	Counts      []Count      // sorted by host and then by incarnation
 	Acked       coflow.FlowSet
 	Retries     []Retry          // sorted by flow
@@ -66,6 +67,7 @@ func (p *Progress) Merge(more Progress) {
 	p.mergeMarks(more)
 	p.Exact = p.Exact || more.Exact
 	p.Busiest = max(p.Busiest, more.Busiest)
+	p.Width = max(p.Width, more.Width)
 	if len(more.Counts) > 0 { // The list is made anew, since snapshots share it.
 		all := slices.Concat(p.Counts, more.Counts)
 		slices.SortFunc(all, func(a, b Count) int { return cmp.Or(a.compare(b), cmp.Compare(b.Bytes, a.Bytes)) })
@@ -155,6 +157,7 @@ func (c *activeCoflow) save() Progress {
 	changed := Progress{
 		Coflow:  c.ticket.Coflow,
 		Busiest: c.busiest,
+		Width:   uint32(len(c.hosts.entries)),
 		Acked:   coflow.SetOf(c.newAcks),
 		Retries: c.retries.save(),
 		Tallies: c.evidence.Save(),

@@ -112,6 +112,10 @@ func (p *Planner) needsAnswer(h *host, r *wire.Report) bool {
 // 2,000 hosts, all tenants together make a tenth of that. The same rates hold for marks.
 const acksPerSecond = 1_000_000
 
+// MaxTenantWidth is how many pairs of a coflow and a host one tenant may have for each to be counted in every heartbeat.
+// A pair takes a row and a sum, and their rate is twice that of acknowledgements.
+const MaxTenantWidth = int(acksPerSecond * wire.MaxReportGap / time.Second)
+
 // ackRates is for the tenants that have more than their part of acksPerSecond on a host. Each tenant's such hosts divide
 // as much again, so that one tenant's flood does not lower another's rate.
 func (p *Planner) ackRates(h *host) (rates []wire.AckRate) {

@@ -1039,7 +1039,9 @@ type Progress struct {
 	// The attained service, if the sinks' sums have made it more than the marks come to.
 	WithSums int64 `protobuf:"varint,35,opt,name=with_sums,json=withSums" json:"with_sums,omitempty"`
 	// The coflow has ended, and its count lacks nothing.
-	Exact         bool `protobuf:"varint,36,opt,name=exact" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,36,opt,name=exact" json:"exact,omitempty"`
+	// How many hosts have reported the coflow.
+	Width         uint32 `protobuf:"varint,37,opt,name=width" json:"width,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1179,13 @@ func (x *Progress) GetExact() bool {
 		return x.Exact
 	}
 	return false
+}
+
+func (x *Progress) GetWidth() uint32 {
+	if x != nil {
+		return x.Width
+	}
+	return 0
 }
 
 type Tally struct {
@@ -3259,7 +3268,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18\x05 \x01(\x03R\abusiest\"F\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
-	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xd7\x03\n" +
+	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xed\x03\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
@@ -3276,7 +3285,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18! \x01(\x03R\abusiest\x12\x14\n" +
 	"\x05sinks\x18\" \x03(\x04R\x05sinks\x12\x1b\n" +
 	"\twith_sums\x18# \x01(\x03R\bwithSums\x12\x14\n" +
-	"\x05exact\x18$ \x01(\bR\x05exactJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
+	"\x05exact\x18$ \x01(\bR\x05exact\x12\x14\n" +
+	"\x05width\x18% \x01(\rR\x05widthJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x14\n" +
 	"\x05cause\x18\b \x01(\tR\x05cause\x12\x18\n" +
