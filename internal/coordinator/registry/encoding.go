@@ -25,7 +25,7 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 	case Register:
 		out.Kind = &storev1.Command_Register{Register: &storev1.Register{
 			Tenant: uint32(c.Tenant), Name: c.Name, Hosts: convert[uint32](c.Hosts), Idle: int64(c.Idle),
-			Continues: c.Continues, Generation: uint64(c.Generation), Id: uint64(c.ID), Reserve: encodeReserve(c.Reserve),
+			Continues: c.Continues, Generation: uint64(c.Generation), Id: uint64(c.ID), Service: int64(c.Service), Reserve: encodeReserve(c.Reserve),
 			Entrances: convert[uint32](c.Entrances), Asked: each(c.Asked, encodeReading), Caller: c.Caller, Turnover: uint64(c.Turnover),
 		}}
 	case Reserve:
@@ -102,7 +102,7 @@ func (d *decoder) command(in *storev1.Command) Command {
 		c := kind.Register
 		return Register{
 			Tenant: coflow.Tenant(c.Tenant), Name: c.Name, Hosts: convert[coflow.Host](c.Hosts), Idle: time.Duration(c.Idle),
-			Continues: c.Continues, Generation: coflow.Generation(c.Generation), ID: coflow.ID(c.Id), Reserve: decodeReserve(c.Reserve),
+			Continues: c.Continues, Generation: coflow.Generation(c.Generation), ID: coflow.ID(c.Id), Service: coflow.Bytes(c.Service), Reserve: decodeReserve(c.Reserve),
 			Entrances: convert[coflow.Host](c.Entrances), Asked: each(c.Asked, decodeReading), Caller: c.Caller, Turnover: plan.Turnover(c.Turnover),
 		}
 	case *storev1.Command_Reserve:
@@ -234,7 +234,7 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 	}
 	return &storev1.Progress{
 		Marks: marks, Folded: folded, FoldedBytes: int64(p.FoldedBytes), Busiest: int64(p.Busiest),
-		Sinks: sinks, WithSums: int64(p.WithSums), Exact: p.Exact,
+		Sinks: sinks, WithSums: int64(p.WithSums), Exact: p.Exact, Width: p.Width,
 		Coflow: uint64(p.Coflow), Counts: counts, Acked: acked,
 		Retries: each(p.Retries, func(r plan.Retry) *storev1.Retry {
 			return &storev1.Retry{Flow: uint64(r.Flow), Begun: r.Begun, Over: r.Over}
@@ -247,7 +247,7 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 func (d *decoder) progress(p *storev1.Progress) plan.Progress {
 	return plan.Progress{
 		Marks: d.marks(p.GetMarks()), Folded: d.flows(p.GetFolded()), FoldedBytes: coflow.Bytes(p.GetFoldedBytes()), Busiest: coflow.Bytes(p.GetBusiest()),
-		Sinks: d.sinks(p.GetSinks()), WithSums: coflow.Bytes(p.GetWithSums()), Exact: p.GetExact(),
+		Sinks: d.sinks(p.GetSinks()), WithSums: coflow.Bytes(p.GetWithSums()), Exact: p.GetExact(), Width: p.GetWidth(),
 		Coflow: coflow.ID(p.GetCoflow()), Counts: d.counts(p.GetCounts()), Acked: d.flows(p.GetAcked()),
 		Retries: each(p.GetRetries(), func(r *storev1.Retry) plan.Retry {
 			return plan.Retry{Flow: coflow.FlowID(r.Flow), Begun: r.Begun, Over: r.Over}

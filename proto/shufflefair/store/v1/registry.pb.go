@@ -269,6 +269,7 @@ type Register struct {
 	Entrances     []uint32               `protobuf:"varint,9,rep,packed,name=entrances" json:"entrances,omitempty"`
 	Asked         []*Reading             `protobuf:"bytes,10,rep,name=asked" json:"asked,omitempty"`
 	Caller        uint64                 `protobuf:"fixed64,11,opt,name=caller" json:"caller,omitempty"`
+	Service       int64                  `protobuf:"varint,30,opt,name=service" json:"service,omitempty"`
 	Turnover      uint64                 `protobuf:"varint,12,opt,name=turnover" json:"turnover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -377,6 +378,13 @@ func (x *Register) GetAsked() []*Reading {
 func (x *Register) GetCaller() uint64 {
 	if x != nil {
 		return x.Caller
+	}
+	return 0
+}
+
+func (x *Register) GetService() int64 {
+	if x != nil {
+		return x.Service
 	}
 	return 0
 }
@@ -1031,7 +1039,9 @@ type Progress struct {
 	// The attained service, if the sinks' sums have made it more than the marks come to.
 	WithSums int64 `protobuf:"varint,35,opt,name=with_sums,json=withSums" json:"with_sums,omitempty"`
 	// The coflow has ended, and its count lacks nothing.
-	Exact         bool `protobuf:"varint,36,opt,name=exact" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,36,opt,name=exact" json:"exact,omitempty"`
+	// How many hosts have reported the coflow.
+	Width         uint32 `protobuf:"varint,37,opt,name=width" json:"width,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,6 +1179,13 @@ func (x *Progress) GetExact() bool {
 		return x.Exact
 	}
 	return false
+}
+
+func (x *Progress) GetWidth() uint32 {
+	if x != nil {
+		return x.Width
+	}
+	return 0
 }
 
 type Tally struct {
@@ -3189,7 +3206,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	" \x01(\v2\x1d.shufflefair.store.v1.ReserveH\x00R\areserve\x126\n" +
 	"\x06starts\x18\v \x01(\v2\x1c.shufflefair.store.v1.StartsH\x00R\x06starts\x120\n" +
 	"\x04date\x18\x14 \x01(\v2\x1a.shufflefair.store.v1.DateH\x00R\x04dateB\x06\n" +
-	"\x04kind\"\xee\x02\n" +
+	"\x04kind\"\x88\x03\n" +
 	"\bRegister\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3204,7 +3221,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\tentrances\x18\t \x03(\rR\tentrances\x123\n" +
 	"\x05asked\x18\n" +
 	" \x03(\v2\x1d.shufflefair.store.v1.ReadingR\x05asked\x12\x16\n" +
-	"\x06caller\x18\v \x01(\x06R\x06caller\x12\x1a\n" +
+	"\x06caller\x18\v \x01(\x06R\x06caller\x12\x18\n" +
+	"\aservice\x18\x1e \x01(\x03R\aservice\x12\x1a\n" +
 	"\bturnover\x18\f \x01(\x04R\bturnover\"/\n" +
 	"\aReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +
@@ -3250,7 +3268,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18\x05 \x01(\x03R\abusiest\"F\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
-	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xd7\x03\n" +
+	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xed\x03\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
@@ -3267,7 +3285,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18! \x01(\x03R\abusiest\x12\x14\n" +
 	"\x05sinks\x18\" \x03(\x04R\x05sinks\x12\x1b\n" +
 	"\twith_sums\x18# \x01(\x03R\bwithSums\x12\x14\n" +
-	"\x05exact\x18$ \x01(\bR\x05exactJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
+	"\x05exact\x18$ \x01(\bR\x05exact\x12\x14\n" +
+	"\x05width\x18% \x01(\rR\x05widthJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x14\n" +
 	"\x05cause\x18\b \x01(\tR\x05cause\x12\x18\n" +
