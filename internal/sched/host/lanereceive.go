@@ -104,7 +104,7 @@ func (h *Host) takeLaneState(now coflow.Time, in *Inbound, m *wire.Message) {
 	if m.Kind == wire.Ask && m.Text != "" {
 		l.Hear(m.Text)
 	}
-	if m.Kind == wire.Open {
+	if m.Text != "" && in.credit > 0 { // Its sender may have lost that credit, or returned it and asked again.
 		l.relayed = [2]coflow.Bytes{}
 	}
 	h.LookIn(now, in)
@@ -131,6 +131,10 @@ func (h *Host) closeInboundLane(now coflow.Time, in *Inbound) {
 }
 
 func (h *Host) reviewInboundLane(now coflow.Time, in *Inbound) {
+	if in.expired > 0 && now-max(in.creditAt, in.inquiredAt) >= inquiryPeriod && in.linked() && h.spendSpare(now, wire.PeerHeader) {
+		in.inquiredAt = now
+		h.repeatCredit(now, in)
+	}
 	if h.reviewStanding(now, &in.flow) && in.linked() {
 		h.relayCredit(now, in, wire.Ack, wire.Recall)
 	}

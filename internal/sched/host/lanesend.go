@@ -180,7 +180,9 @@ func (h *Host) reviewOutboundLane(now coflow.Time, out *Outbound) {
 	if l.Own != l.announced {
 		h.scheduleAsk(out)
 	}
-	if out.backlogged && now-max(out.movedAt, out.backloggedAt) >= gate.ReviewPeriod/2 && l.mustRelay(lane.Ask) {
+	// A lane often waits for the others of its coflow, and is in no hurry while those move.
+	waited := now - max(out.movedAt, out.backloggedAt)
+	if out.backlogged && (min(waited, now-out.coflow.stirredAt) >= gate.ReviewPeriod/2 || waited >= inquiryPeriod) && l.mustRelay(lane.Ask) {
 		h.scheduleRelay(out)
 	}
 	if h.reviewStanding(now, &out.flow) {

@@ -84,11 +84,13 @@ __noinline int serve(__u32 number, __u64 stage)
 	return (n ? RAISED : 0) | (stands && outranks(&terms->rank, &b->bar) ? NEEDS_AGENT : 0);
 }
 
+static __always_inline __u32 both_epochs(struct lanes *l) { return epoch_of(l->credit) << 16 | epoch_of(l->their_want); }
+
 // has_news reports whether the peer lacks something that it needs.
 static __always_inline bool has_news(struct slot *slot)
 {
 	struct lanes *l = &slot->lanes;
-	if (l->limit[ASK] != l->told_want || l->limit[CREDIT] != l->told_credit || epoch_of(l->credit) != l->told_epoch)
+	if (l->limit[ASK] != l->told_want || l->limit[CREDIT] != l->told_credit || both_epochs(l) != l->told_epochs)
 		return true;
 	__u32 credit = later(l->credit, slot->sent);
 	bool seems_served = since(l->told_ready, credit) < l->segment;
@@ -125,7 +127,7 @@ __noinline int tell(struct __sk_buff *skb, __u32 link_header, __u32 number, __u3
 	if (flags & PING && !l->pinged_at)
 		l->pinged_at = now;
 	l->told_at = now;
-	l->told_epoch = epoch_of(l->credit);
+	l->told_epochs = both_epochs(l);
 	l->told_ready = l->ready;
 	l->told_want = l->limit[ASK];
 	l->told_credit = l->limit[CREDIT];

@@ -91,7 +91,7 @@ type bpfLanes struct {
 	ToldReady    uint32
 	ToldWant     uint32
 	ToldCredit   uint32
-	ToldEpoch    uint32
+	ToldEpochs   uint32
 	ToldAt       uint64
 	PingedAt     uint64
 	Gossip       uint64

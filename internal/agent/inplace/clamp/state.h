@@ -75,7 +75,7 @@ struct lanes {
 
 	__u32 key, their_key; // A signal must have the key of its addressee. It is 0 until the agents have exchanged them.
 	__u32 in_band;        // Signals get through, both ways.
-	__u32 told_ready, told_want, told_credit, told_epoch;
+	__u32 told_ready, told_want, told_credit, told_epochs;
 	__u64 told_at;
 	__u64 pinged_at; // The peer has owed an answer since then, unless this is 0.
 	__u64 gossip, their_gossip;
