@@ -191,7 +191,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
 	a.running.Go(func() { a.control.Run(a.ctx) })
 	a.running.Go(func() { a.accept(a.handshakes.Listener(peers), a.acceptPeer) })
-	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveSession(c.(*net.UnixConn), false) }) })
+	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveClient(c.(*net.UnixConn)) }) })
 	a.running.Go(a.catchUp)
 	a.running.Go(a.maintainLinks)
 	a.running.Go(a.probeSilentLinks)

@@ -100,8 +100,8 @@ func (a *Agent) listenLocal(path string) (net.Listener, error) {
 	return listener, nil
 }
 
-// serveSession serves a client until its connection ends, and then aborts its streams.
-func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
+// serveClient greets a client in another process, and serves it.
+func (a *Agent) serveClient(socket *net.UnixConn) {
 	a.mu.Lock()
 	_, capacity := a.core.Terms()
 	a.mu.Unlock()
@@ -115,17 +115,22 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 		a.log.Debug("cannot take a client's connection", "error", err)
 		return
 	}
+	a.serveSession(conn, user)
+}
+
+// serveSession serves a client until its connection ends, and then aborts its streams.
+func (a *Agent) serveSession(conn *sock.Conn, user int) {
 	<-a.caughtUp
 	s := &session{
 		outlet:     outlet{conn: conn},
 		agent:      a,
-		inProcess:  inProcess,
+		inProcess:  conn.IsPipe(),
 		ends:       map[uint64]localEnd{},
 		remembered: map[coflow.ID]bool{},
 	}
 	s.ctx, s.cancel = context.WithCancel(a.ctx)
 	defer s.cancel()
-	if inProcess {
+	if s.inProcess {
 		s.claimFor(s)
 	} else {
 		s.claimFor(anonymous{})
@@ -135,7 +140,7 @@ func (a *Agent) serveSession(socket *net.UnixConn, inProcess bool) {
 	a.sessions[s] = struct{}{}
 	a.mu.Unlock()
 
-	err = s.serve()
+	err := s.serve()
 	_, refused := errors.AsType[wire.Cause](err)
 	a.lock()
 	if refused || errors.Is(err, wire.ErrMalformed) || errors.Is(err, bufchain.ErrBadReference) {
@@ -182,7 +187,9 @@ func (s *session) handle(m *wire.Local, payload *bufchain.Chain) error {
 	if carriesTicket(m) {
 		return s.open(m)
 	}
-	payload.Presum()
+	if !s.inProcess { // A tunnel sums its bytes before it shares them.
+		payload.Presum()
+	}
 	s.agent.lock()
 	defer s.awaitClient()
 	e := s.ends[m.Stream]

@@ -1,11 +1,9 @@
 package agent
 
 import (
-	"errors"
 	"net"
 	"os"
 	"strings"
-	"syscall"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
@@ -50,44 +48,18 @@ func (a *Agent) Observe(o Observer) {
 // Session gives code in this process the streams that a job has, and besides them headers and the flow IDs of tunnels.
 // Close it before the agent.
 func (a *Agent) Session() *stream.Session {
-	s := stream.NewSession(func() (*net.UnixConn, error) {
+	s := stream.NewSessionOn(func() (*sock.Conn, error) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		if a.ctx.Err() != nil {
 			return nil, net.ErrClosed
 		}
-		near, far, err := socketPair()
-		if err == nil {
-			a.running.Go(func() { a.serveSession(far, true) })
-		}
-		return near, err
+		near, far := sock.Pipe()
+		a.running.Go(func() { a.serveSession(far, os.Getuid()) })
+		return near, nil
 	})
 	s.Bound(a.limits.tunnels)
 	return s
-}
-
-func socketPair() (near, far *net.UnixConn, err error) {
-	syscall.ForkLock.RLock() // No child may inherit them.
-	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
-	if err == nil {
-		syscall.CloseOnExec(fds[0])
-		syscall.CloseOnExec(fds[1])
-	}
-	syscall.ForkLock.RUnlock()
-	if err != nil {
-		return nil, nil, os.NewSyscallError("socketpair", err)
-	}
-	wrap := func(fd int) *net.UnixConn {
-		file := os.NewFile(uintptr(fd), "session")
-		defer file.Close()
-		conn, failure := net.FileConn(file)
-		unix, _ := conn.(*net.UnixConn)
-		err = errors.Join(err, failure)
-		return unix
-	}
-	near = wrap(fds[0])
-	far = wrap(fds[1])
-	return near, far, err
 }
 
 // These begin the headers of forward flows: a tunnel's, a pooled connection's first, and its later ones.

@@ -3,7 +3,8 @@
 //
 // conn.go is the writing half of a Conn and reader.go the reading half. dial.go opens the TCP connections between agents,
 // and local_linux.go the Unix connection between a client and its agent. On a fast port those two also share memory
-// (shared_linux.go), and the socket then carries only references to payload (parts.go).
+// (shared_linux.go), and the socket then carries only references to payload (parts.go). Within one process, a pipe
+// stands in for the socket (pipe.go).
 package sock
 
 import (
@@ -35,13 +36,16 @@ type Socket interface {
 // A descriptor gives access to a socket's file descriptor, as a syscall.RawConn does, and can be closed while others
 // wait on it.
 type descriptor interface {
+	output
 	Read(func(fd uintptr) (done bool)) error
-	Write(func(fd uintptr) (done bool)) error
-	Close() error
+	read(fd uintptr, p []byte) (int, error) // This is for Read's function to call, and never blocks.
+}
 
-	// These are for the functions above to call, and never block.
-	read(fd uintptr, p []byte) (int, error)
-	write(fd uintptr, from *bufchain.Chain) (int, error)
+// An output is the writing half of a descriptor or of a pipe.
+type output interface {
+	Write(func(fd uintptr) (done bool)) error
+	write(fd uintptr, from *bufchain.Chain) (int, error) // This is for Write's function to call, and never blocks.
+	Close() error
 }
 
 // A polledSocket is a descriptor that is in Go's own poller.
@@ -56,6 +60,7 @@ type Conn struct {
 	Protocol compat.Protocol // what JoinLocal has agreed on with the agent; 0 on any other connection
 
 	reader
+	output  output
 	lending *bufchain.Arena // nil unless the two ends share memory
 	written atomic.Int64    // bytes, ever, including the written part of an unfinished batch
 
@@ -83,7 +88,11 @@ func New(socket Socket, through io.ReadWriter) (*Conn, error) {
 }
 
 func newConn(raw descriptor, through io.ReadWriter) *Conn {
-	c := &Conn{reader: reader{raw: raw, through: through}}
+	return joinHalves(reader{raw: raw, through: through}, raw)
+}
+
+func joinHalves(in reader, out output) *Conn {
+	c := &Conn{reader: in, output: out}
 	c.idle.L = &c.mu
 	c.write = c.writeRaw
 	c.read = c.readRaw
@@ -117,7 +126,7 @@ func (c *Conn) Flush() {
 		return
 	}
 	c.writing = true
-	if c.through == nil && c.queue.Len() <= maxInline {
+	if c.IsPipe() || c.through == nil && c.queue.Len() <= maxInline {
 		c.writeBatch(false)
 	}
 	if c.inFlight+c.queue.Len() > 0 {
@@ -150,7 +159,7 @@ func (c *Conn) writeBatch(block bool) {
 	c.mu.Unlock()
 	if c.through != nil {
 		c.err = c.writeThrough()
-	} else if err := c.raw.Write(c.write); err != nil {
+	} else if err := c.output.Write(c.write); err != nil {
 		c.err = err
 	}
 	c.mu.Lock()
@@ -166,7 +175,7 @@ func (c *Conn) writeBatch(block bool) {
 func (c *Conn) writeRaw(fd uintptr) (done bool) {
 	syncForRaceDetector()
 	for c.batch.Len() > 0 {
-		switch n, err := c.raw.write(fd, &c.batch); err {
+		switch n, err := c.output.write(fd, &c.batch); err {
 		case nil:
 			c.wrote(n)
 		case syscall.EINTR:
@@ -251,7 +260,7 @@ func (c *Conn) Finish() {
 
 // Close drops what is unwritten, and makes the reader fail.
 func (c *Conn) Close() {
-	_ = c.raw.Close() // nothing is left to do with a socket that fails to close
+	_ = c.output.Close() // nothing is left to do with a socket that fails to close
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.failed = true

@@ -56,6 +56,11 @@ func eachKind(t *testing.T, test func(t *testing.T, near, far *Conn)) {
 			test(t, near, far)
 		})
 	}
+	t.Run("pipe", func(t *testing.T) {
+		near, far := Pipe()
+		defer near.Close()
+		test(t, near, far)
+	})
 }
 
 func TestFramesOfManyWritersStayWholeAndInOrder(t *testing.T) {

@@ -23,6 +23,7 @@ type reader struct {
 	// BeforeRead, if set, is called before a read that may wait. It is the moment to act on a batch of frames.
 	BeforeRead func()
 
+	pipe      *pipeEnd // If it is set, the fields below are unused.
 	raw       descriptor
 	through   io.ReadWriter
 	borrowing *bufchain.Arena // nil unless the two ends share memory
@@ -47,6 +48,9 @@ type reader struct {
 
 // Next returns the next n bytes, which are valid until the next read.
 func (r *reader) Next(n int) ([]byte, error) {
+	if r.pipe != nil {
+		return r.pipe.next(n, r.BeforeRead)
+	}
 	for len(r.unread) < n {
 		if err := r.fill(); err != nil {
 			return nil, err
@@ -59,6 +63,9 @@ func (r *reader) Next(n int) ([]byte, error) {
 
 // NextChain appends the next n bytes to dst.
 func (r *reader) NextChain(dst *bufchain.Chain, n int) error {
+	if r.pipe != nil {
+		return r.pipe.nextChain(dst, n, r.BeforeRead)
+	}
 	if r.borrowing != nil {
 		return r.borrow(dst, n)
 	}

@@ -92,7 +92,7 @@ func (c *Conn) cork(on bool) {
 	if on {
 		value = 1
 	}
-	_ = c.raw.Write(func(fd uintptr) bool {
+	_ = c.output.Write(func(fd uintptr) bool {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_CORK, value)
 		return true
 	})

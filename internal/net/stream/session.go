@@ -65,7 +65,7 @@ func Unix(path string) Dialer {
 
 // A Session carries any number of streams over one connection, which it opens on demand and again whenever it breaks.
 type Session struct {
-	dial       Dialer
+	connect    func() (*sock.Conn, error)
 	timeout    time.Duration
 	pool       *budget.Pool // or nil; see Bound
 	closed     chan struct{}
@@ -94,8 +94,15 @@ type endpoint interface {
 
 // NewSession returns a session that has not dialled yet.
 func NewSession(dial Dialer) *Session {
+	s := NewSessionOn(nil)
+	s.connect = func() (*sock.Conn, error) { return s.join(dial) }
+	return s
+}
+
+// NewSessionOn returns a session whose connections need no greeting, such as pipes.
+func NewSessionOn(connect func() (*sock.Conn, error)) *Session {
 	return &Session{
-		dial: dial, timeout: agentTimeout, closed: make(chan struct{}),
+		connect: connect, timeout: agentTimeout, closed: make(chan struct{}),
 		streams: map[uint64]endpoint{}, confirmed: map[coflow.ID][]confirmation{}, aborted: map[coflow.ID][]endpoint{},
 	}
 }
@@ -179,8 +186,8 @@ func (s *Session) ensureStarted() error {
 	return nil
 }
 
-func (s *Session) connect() (*sock.Conn, error) {
-	socket, err := s.dial()
+func (s *Session) join(dial Dialer) (*sock.Conn, error) {
+	socket, err := dial()
 	if err != nil {
 		return nil, err
 	}

@@ -273,13 +273,13 @@ func TestAFlowThatIsAcceptedWhileTheAgentIsDownWaitsForItsSender(t *testing.T) {
 	var down atomic.Bool
 	noticed := make(chan struct{})
 	notice := sync.OnceFunc(func() { close(noticed) })
-	dial := s.dial
-	s.dial = func() (*net.UnixConn, error) {
+	connect := s.connect
+	s.connect = func() (*sock.Conn, error) {
 		if down.Load() {
 			notice()
 			return nil, syscall.ECONNREFUSED
 		}
-		return dial()
+		return connect()
 	}
 	l := must(s.Listen(t.Context(), "", false))
 	a.say(wire.Local{Op: wire.OpOffer, Stream: a.hear(wire.OpListen).Stream}, "")
@@ -413,12 +413,12 @@ func TestARunningFlowMovesWhileOldConfirmationsAreRepeated(t *testing.T) {
 func TestAReaderSeesTheEndOnlyOnceARestartedAgentCanHearOfIt(t *testing.T) {
 	a, s := newScript(t)
 	var away atomic.Bool
-	dial := s.dial
-	s.dial = func() (*net.UnixConn, error) {
+	connect := s.connect
+	s.connect = func() (*sock.Conn, error) {
 		if away.Load() {
 			return nil, syscall.ECONNREFUSED
 		}
-		return dial()
+		return connect()
 	}
 	r := must(s.Receive(t.Context(), Flow{}, false))
 	stream := a.hear(wire.OpReceive).Stream
