@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"sync"
 	"syscall"
 	"time"
 
@@ -189,7 +188,7 @@ func (p *localPort) awaitHandshakes() (waiting bool) {
 // but they may have filled the kernel's queue, so that the owner's got a cookie.
 func (p *localPort) hasHandshakes() bool {
 	port := p.address().AddrPort()
-	all, err := p.census.take(port.Addr())
+	all, err := p.census.take(func() (handshakes, error) { return handshakesAt(port.Addr()) })
 	if err != nil {
 		return err != errHidden
 	}
@@ -209,26 +208,6 @@ func mayBeOwners(from, port netip.AddrPort, owner *uint32) bool {
 		return !errors.Is(err, errHidden)
 	}
 	return user == *owner
-}
-
-// A census lists the handshakes at an agent's ports. The kernel walks all its sockets for that, so ports that close together share one.
-type census struct {
-	mu      sync.Mutex
-	beganAt time.Time
-	callers map[uint16][]netip.AddrPort
-	err     error
-}
-
-// take returns a list that was begun after the call.
-func (c *census) take(address netip.Addr) (map[uint16][]netip.AddrPort, error) {
-	askedAt := time.Now()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.beganAt.After(askedAt) {
-		c.beganAt = time.Now()
-		c.callers, c.err = handshakesAt(address)
-	}
-	return c.callers, c.err
 }
 
 // errOwnerUnknown refuses a connection that may have been the owner's, and whose bytes are then lost.
