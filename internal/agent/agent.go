@@ -81,6 +81,7 @@ type Agent struct {
 	directory    directory
 	links        [2]map[coflow.Host]*link // by side
 	turns        handshakeTurns
+	tunnelTurns  handshakeTurns
 	stripedLinks int                 // how many links have dialled stripes
 	sending      map[coflow.Host]int // how many flows go to each peer that has any
 	sessions     map[*session]struct{}

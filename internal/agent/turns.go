@@ -126,16 +126,43 @@ func (a *Agent) awaitTurn(ctx context.Context, l *link, length time.Duration) (d
 	}
 	a.turns.grant()
 	a.mu.Unlock()
-	select {
-	case <-t.granted:
-	case <-ctx.Done():
-	}
+	t.await(ctx)
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if l.queued == t {
 		l.queued, l.begunAt = nil, clock.Now()
 	}
+	return a.holdTurn(&a.turns, t, length)
+}
+
+// AwaitTunnelTurn returns when a program may be given the port for one new connection, or ctx has ended. The turn lasts until
+// done is called, which should be when the exit has answered.
+//
+// That handshake costs more than a link's. Hundreds at once would share the processor, and all end as late as the last, while
+// their programs had long since written. See journal/decisions/overload.md.
+func (a *Agent) AwaitTunnelTurn(ctx context.Context, ticket coflow.Ticket) (done func()) {
+	t := &turn{granted: make(chan struct{})}
+	a.mu.Lock()
+	a.tunnelTurns.list(t, ticket.Tenant, ticket.Coflow)
+	a.tunnelTurns.grant()
+	a.mu.Unlock()
+	t.await(ctx)
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.holdTurn(&a.tunnelTurns, t, handshakeTurn)
+}
+
+func (t *turn) await(ctx context.Context) {
+	select {
+	case <-t.granted:
+	case <-ctx.Done():
+	}
+}
+
+// holdTurn ends a turn after length, or when done is called. It withdraws one that has not been granted.
+func (a *Agent) holdTurn(ts *handshakeTurns, t *turn, length time.Duration) (done func()) {
 	if !t.over {
 		t.over = true
 		return func() {}
@@ -143,8 +170,8 @@ func (a *Agent) awaitTurn(ctx context.Context, l *link, length time.Duration) (d
 	free := sync.OnceFunc(func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.turns.taken--
-		a.turns.grant()
+		ts.taken--
+		ts.grant()
 	})
 	overdue := time.AfterFunc(length, free)
 	return func() {

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -67,4 +68,26 @@ func TestHedgesGrowRareUntilNoLinkAsksForOne(t *testing.T) {
 			t.Errorf("hedges began after %d ms, want %d", got, want)
 		}
 	}
+}
+
+func TestOnlySoManyTunnelsShakeHandsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		most := turnsPerThread * runtime.GOMAXPROCS(0)
+		a := new(Agent)
+		begun := make(chan func(), 2*most)
+		for id := range coflow.ID(2 * most) {
+			go func() { begun <- a.AwaitTunnelTurn(t.Context(), coflow.Ticket{Coflow: id}) }()
+		}
+		expect := func(when string, want int) {
+			synctest.Wait()
+			if len(begun) != want {
+				t.Errorf("%s, %d handshakes were under way, want %d", when, len(begun), want)
+			}
+		}
+		expect("at first", most)
+		(<-begun)()
+		expect("after an answer", most)
+		time.Sleep(handshakeTurn)
+		expect("after the others had none", 2*most-1)
+	})
 }

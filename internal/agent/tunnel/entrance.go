@@ -25,6 +25,7 @@ type entrance struct {
 	shut    context.CancelCauseFunc
 	events  chan Event   // closed when all is over
 	missed  atomic.Int64 // events that found no room
+	endTurn func()       // lets the next port open, if this one is for a single connection
 }
 
 // maxEvents is how far an owner may fall behind before it misses some. The log has refusals too.
@@ -72,9 +73,14 @@ func (s *Service) openEntrance(ctx context.Context, r Request, owner uint32) (_ 
 	}
 	e := &entrance{Service: s, request: r, coflow: ticket.Coflow, owner: owner, events: make(chan Event, maxEvents)}
 	e.open, e.shut = context.WithCancelCause(ctx)
+	e.endTurn = func() {}
+	if r.Once {
+		e.endTurn = s.agent.AwaitTunnelTurn(ctx, ticket)
+	}
 	// It is listed before the hold is taken, so that no seal can fall between the two.
 	s.list(e, true)
 	forget := func() {
+		e.endTurn()
 		e.shut(nil)
 		s.list(e, false)
 		context.AfterFunc(ctx, place.release) // Until then the request's connection may wait for an owner that does not read.
@@ -268,6 +274,7 @@ func (e *entrance) carry(conn *net.TCPConn) (err error) {
 	}
 	defer pair.forget()
 	in, err := pair.awaitAnswer(handshakeTimeout)
+	e.endTurn()
 	if err != nil {
 		return err
 	}
