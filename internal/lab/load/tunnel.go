@@ -1,13 +1,11 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"syscall"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -87,40 +85,11 @@ func (t tunnelRoute) Receive(ctx context.Context, _ Stream, to io.Writer) error 
 func receiveAll(ctx context.Context, accepted *net.TCPConn, to io.Writer) error {
 	conn := connSender{accepted}
 	defer context.AfterFunc(ctx, conn.reset)()
-	if err := takeAll(accepted, to); err != nil {
+	if _, err := io.Copy(to, newPeekingConn(accepted)); err != nil {
 		conn.reset()
 		return err
 	}
 	return conn.TCPConn.Close()
-}
-
-// takeAll hands on a connection's bytes before it removes them from the socket. An agent watches the socket, so a rightful
-// acknowledgement comes after the reader's record of the bytes, however long the reader is held up in between.
-func takeAll(conn *net.TCPConn, to io.Writer) error {
-	socket, err := conn.SyscallConn()
-	if err != nil {
-		return err
-	}
-	buffer := make([]byte, 32<<10)
-	for {
-		var n int
-		var peekErr error
-		err := socket.Read(func(fd uintptr) (done bool) {
-			for peekErr = syscall.EINTR; peekErr == syscall.EINTR; {
-				n, _, peekErr = syscall.Recvfrom(int(fd), buffer, syscall.MSG_PEEK)
-			}
-			return peekErr != syscall.EAGAIN
-		})
-		if err := cmp.Or(err, peekErr); err != nil || n == 0 {
-			return err
-		}
-		if _, err := to.Write(buffer[:n]); err != nil {
-			return err
-		}
-		if _, err := io.ReadFull(conn, buffer[:n]); err != nil {
-			return err
-		}
-	}
 }
 
 type connSender struct{ *net.TCPConn }

@@ -1,10 +1,13 @@
 package netns
 
 import (
+	"net"
 	"os"
 	"runtime"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 const ownNamespace = "/proc/thread-self/ns/net"
@@ -70,4 +73,24 @@ func onOwnThread(f func() error) error {
 // SetCongestionControl picks a TCP socket's algorithm, such as cubic or bbr.
 func SetCongestionControl(socket uintptr, name string) error {
 	return unix.SetsockoptString(int(socket), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+}
+
+// Sent returns how many bytes a TCP connection has put out, not counting repeats. It is 0 once the connection is closed.
+// The kernel's own count of sent bytes will not do, since it includes each try of a segment that a hook has held back.
+func Sent(conn net.Conn) (n coflow.Bytes) {
+	socket, _ := conn.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
+	_ = socket.Control(func(fd uintptr) {
+		// These calls cannot fail on an open socket. Nothing may be acknowledged or written between them.
+		before, _ := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		for {
+			queued, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+			after, _ := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			if after.Bytes_acked == before.Bytes_acked && after.Notsent_bytes == before.Notsent_bytes {
+				n = coflow.Bytes(after.Bytes_acked) + coflow.Bytes(queued) - coflow.Bytes(after.Notsent_bytes)
+				return
+			}
+			before = after
+		}
+	})
+	return n
 }

@@ -2,7 +2,12 @@
 
 package netns
 
-import "os"
+import (
+	"net"
+	"os"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
 
 func newNamespace() (*os.File, error) { return nil, ErrUnavailable }
 
@@ -13,3 +18,6 @@ func (n *Network) On(int, func() error) error { return ErrUnavailable }
 func SetCongestionControl(uintptr, string) error { return ErrUnavailable }
 
 func newBPFFileSystem() (*os.File, error) { return nil, ErrUnavailable }
+
+// Sent cannot tell here.
+func Sent(net.Conn) coflow.Bytes { return 0 }

@@ -200,33 +200,6 @@ func (n *Network) Counters() ([][2]coflow.Bytes, error) {
 	return counters, nil
 }
 
-// Peak watches the links until the context ends, and returns the highest rate that any carried, either way, over any
-// span of about a window. Each span is timed from outside both of its readings, so a delay can only lower the result.
-func (n *Network) Peak(ctx context.Context, window time.Duration) (peak coflow.Rate, err error) {
-	type reading struct {
-		began    time.Time
-		counters [][2]coflow.Bytes
-	}
-	var readings []reading
-	for ; ctx.Err() == nil; time.Sleep(window / 50) {
-		last := reading{began: time.Now()}
-		last.counters, err = n.Counters()
-		if err != nil {
-			return 0, err
-		}
-		readings = append(readings, last)
-		for ; len(readings) > 1 && time.Since(readings[0].began) >= window; readings = readings[1:] {
-			span := time.Since(readings[0].began)
-			for host, ports := range last.counters {
-				for side, count := range ports {
-					peak = max(peak, coflow.Rate(float64(count-readings[0].counters[host][side])/span.Seconds()))
-				}
-			}
-		}
-	}
-	return peak, nil
-}
-
 // Cut has the switch drop all of a host's packets, both ways and with no sign to any host, until heal is called.
 func (n *Network) Cut(host int) (heal func() error, err error) {
 	heal = func() error { return run("link set "+n.port(host)+" master "+n.bridge(), "ip", "-batch", "-") }

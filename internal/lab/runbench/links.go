@@ -31,34 +31,12 @@ type Kernel struct {
 
 // watchLinks slides a window over the counters until ctx ends.
 func watchLinks(ctx context.Context, network *netns.Network, capacity coflow.Rate) *Kernel {
-	const window = 100 * time.Millisecond
-	type sample struct {
-		before, after coflow.Time // the reading took place between these
-		bytes         [][2]coflow.Bytes
-	}
 	k := &Kernel{LinkMbps: report.Round(float64(network.Goodput() / coflow.Mbps))}
 	busiest := [2]*float64{coflow.Egress: &k.Egress, coflow.Ingress: &k.Ingress}
-	var samples []sample
-	every(ctx, window/10, func() {
-		now := sample{before: clock.Now()}
-		var err error
-		now.bytes, err = network.Counters()
-		if err != nil {
-			return
-		}
-		now.after = clock.Now()
-		samples = append(samples, now)
-		for len(samples) > 1 && now.after-samples[1].before >= window {
-			samples = samples[1:]
-		}
-		if span := now.after - samples[0].before; span >= window {
-			for host, sides := range now.bytes {
-				for side, bytes := range sides {
-					*busiest[side] = max(*busiest[side], report.Round(float64(bytes-samples[0].bytes[host][side])/float64(capacity.Over(span))))
-					k.Windows++
-				}
-			}
-		}
+	// If the counters cannot be read, Windows shows it.
+	_ = network.Watch(ctx, capacityWindow, capacityWindow/10, func(side coflow.Side, rate coflow.Rate) {
+		*busiest[side] = max(*busiest[side], report.Round(float64(rate/capacity)))
+		k.Windows++
 	})
 	k.Busiest = max(k.Egress, k.Ingress)
 	return k
@@ -67,7 +45,7 @@ func watchLinks(ctx context.Context, network *netns.Network, capacity coflow.Rat
 // RunTCP plays a workload on a testbed's network with no scheduler, under the named congestion control.
 func RunTCP(ctx context.Context, t Trial, bed Testbed, congestion string) (*Result, error) {
 	network := bed.Network
-	board, err := newConnector(network, t.Workload.Hosts, congestion)
+	board, err := newConnector(network, t.Workload.Hosts, serverPort, congestion)
 	defer board.close()
 	if err != nil {
 		return nil, err
@@ -84,7 +62,7 @@ func RunTCP(ctx context.Context, t Trial, bed Testbed, congestion string) (*Resu
 	defer outside.close()
 	s := newSession(ctx, t)
 	context.AfterFunc(s.ctx, carrier.Close)
-	if err := s.makePlayer(carrier); err != nil {
+	if err := s.makePlayer(carrier, nil); err != nil {
 		s.close()
 		return nil, err
 	}
@@ -104,6 +82,9 @@ func RunTCP(ctx context.Context, t Trial, bed Testbed, congestion string) (*Resu
 	return r, s.conclude(r, run, problems)
 }
 
+// serverPort is where each host of a network takes the jobs' connections.
+const serverPort = 7337
+
 // A connector makes both ends of connections between hosts.
 type connector struct {
 	network   *netns.Network
@@ -114,18 +95,23 @@ type connector struct {
 	arrivals map[[2]string]chan net.Conn // by the dialler's address and the listener's
 }
 
-func newConnector(network *netns.Network, hosts int, congestion string) (*connector, error) {
+func newConnector(network *netns.Network, hosts int, port uint16, congestion string) (*connector, error) {
 	b := &connector{network: network, arrivals: map[[2]string]chan net.Conn{}}
 	b.dialer.Control = func(_, _ string, socket syscall.RawConn) (err error) {
+		if congestion == "" {
+			return nil
+		}
 		if bad := socket.Control(func(fd uintptr) { err = netns.SetCongestionControl(fd, congestion) }); bad != nil || err != nil {
 			return fmt.Errorf("choosing congestion control %q: %w", congestion, errors.Join(bad, err))
 		}
 		return nil
 	}
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false)
 	for h := range hosts {
 		var listener net.Listener
 		if err := network.On(h, func() (err error) {
-			listener, err = net.Listen("tcp", netip.AddrPortFrom(network.Addr(h), 0).String())
+			listener, err = plain.Listen(context.Background(), "tcp", netip.AddrPortFrom(network.Addr(h), port).String())
 			return err
 		}); err != nil {
 			return b, err

@@ -18,9 +18,10 @@ import (
 // Machine tells how hard the test bed was pressed. Figures that the system does not give are 0.
 type Machine struct {
 	Cores    int     `json:"cores"`
-	Busy     float64 `json:"busy"`      // the part of the cores that anything at all used, on average
-	Stolen   float64 `json:"stolen"`    // the part of Busy that a hypervisor gave to others
-	PeakBusy float64 `json:"peak_busy"` // Busy, in the busiest second
+	Busy     float64 `json:"busy"`                 // the part of the cores that anything at all used, on average
+	Stolen   float64 `json:"stolen"`               // the part of Busy that a hypervisor gave to others
+	PeakBusy float64 `json:"peak_busy"`            // Busy, in the busiest second
+	Spinning bool    `json:"busy_cores,omitempty"` // The benchmark itself kept every core busy.
 	// LateMS is how long after its time the load generator asked to register a coflow. It counts towards the CCT.
 	LateMS report.Summary `json:"late_arrival_ms"`
 
@@ -35,7 +36,7 @@ type Machine struct {
 // judge compares the generator's lateness with the unit of slowdown: the agents must have been kept waiting as much.
 func (m *Machine) judge(unit time.Duration) {
 	switch {
-	case m.PeakBusy > 0.9:
+	case m.PeakBusy > 0.9 && !m.Spinning:
 		m.Limit = fmt.Sprintf("its %d cores were %.0f%% busy in the busiest second", m.Cores, 100*m.PeakBusy)
 	case m.Stolen > 0.02:
 		m.Limit = fmt.Sprintf("its hypervisor took %.0f%% of its time", 100*m.Stolen)
@@ -58,9 +59,9 @@ func (t ticks) since(before ticks) float64 {
 	return report.Round((t.busy - before.busy) / max(1e-3, t.all-before.all))
 }
 
-func startMeter() *meter {
+func startMeter(spinning bool) *meter {
 	ctx, stop := context.WithCancel(context.Background())
-	m := &meter{stop: stop, first: readTicks(), machine: Machine{Cores: runtime.NumCPU()}}
+	m := &meter{stop: stop, first: readTicks(), machine: Machine{Cores: runtime.NumCPU(), Spinning: spinning}}
 	last := m.first
 	m.done.Go(func() {
 		every(ctx, time.Second, func() {

@@ -46,7 +46,7 @@ func startOutsideStreams(network *netns.Network, hosts int, routes []Route) (*ou
 	if network == nil {
 		return nil, errors.New("outside streams need shaped links")
 	}
-	board, err := newConnector(network, hosts, "cubic")
+	board, err := newConnector(network, hosts, 0, "cubic")
 	defer board.close()
 	if err != nil {
 		return nil, err

@@ -16,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/probe"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/spin"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
@@ -32,6 +33,8 @@ type Trial struct {
 	Idle time.Duration
 	// Patience is how long nothing may move before the coflows that are left count as unfinished.
 	Patience time.Duration
+	// BusyCores has another process spin on each core while the workload plays.
+	BusyCores bool
 	// Show, if set, is told of the progress several times a second.
 	Show func(elapsed time.Duration, now load.Progress)
 	// Completed is as in load.Player.
@@ -60,7 +63,8 @@ const (
 type session struct {
 	Trial
 	player    *load.Player
-	scheduled *load.Scheduled // nil with no scheduler
+	scheduled *load.Scheduled  // nil with no scheduler
+	claimed   *load.ClaimedTCP // nil unless all flows are carried in place
 	history   record.History
 	hosts     []coflow.Host // the player's, or none for all
 	writers   []*record.Writer
@@ -80,7 +84,7 @@ func newSession(ctx context.Context, t Trial, hosts ...coflow.Host) *session {
 }
 
 // makePlayer makes the player, whose applications keep records if a scheduler is to be audited.
-func (s *session) makePlayer(carrier load.Carrier) (err error) {
+func (s *session) makePlayer(carrier load.Carrier, scheduled *load.Scheduled) (err error) {
 	apps := map[coflow.Host]*record.App{}
 	s.apps = apps
 	for h := range coflow.Host(s.Workload.Hosts) {
@@ -88,7 +92,7 @@ func (s *session) makePlayer(carrier load.Carrier) (err error) {
 			apps[h] = nil
 		}
 	}
-	s.scheduled, _ = carrier.(*load.Scheduled)
+	s.scheduled = scheduled
 	if s.scheduled != nil {
 		s.scheduled.History = &s.history
 		if err := s.scheduled.Connect(s.ctx); err != nil {
@@ -139,7 +143,14 @@ func (s *session) play(origin coflow.Time, serve ...func()) Machine {
 			s.background.Go(func() { s.scheduled.ExerciseRegistry(s.ctx) })
 		}
 	}
-	meter := startMeter()
+	if s.BusyCores {
+		stop, err := spin.Start()
+		if err != nil {
+			s.stop(err)
+		}
+		defer stop()
+	}
+	meter := startMeter(s.BusyCores)
 	s.player.Play(s.ctx, origin)
 	for _, others := range serve {
 		others()

@@ -29,6 +29,8 @@ type Result struct {
 	Kernel   *Kernel       `json:"kernel,omitempty"`
 	Faults   []fault.Fault `json:"faults,omitempty"` // as they really happened
 	Problems []string      `json:"problems,omitempty"`
+	// TCPSent judges port_capacity by what connections in place have sent. The promise's own verdict includes it.
+	TCPSent *report.Verdict `json:"tcp_sent,omitempty"`
 	// OutsideMbps is what the outside streams got, together, while the workload played.
 	OutsideMbps float64 `json:"outside_mbps,omitempty"`
 
@@ -56,6 +58,9 @@ func (s *session) conclude(r *Result, run record.Run, problems []error) (err err
 		if findings, err = audit.Dir(s.Record); err != nil {
 			return fmt.Errorf("auditing the run: %w", err)
 		}
+	}
+	if r.TCPSent != nil {
+		findings.Promises[report.PortCapacity] = withSent(findings.Promises[report.PortCapacity], *r.TCPSent)
 	}
 	var wrong bool
 	r.Problems, wrong = describeProblems(problems)
@@ -136,6 +141,9 @@ func (r *Result) Print(w io.Writer) {
 	if k := r.Kernel; k != nil {
 		fmt.Fprintf(w, "By the kernel's counters, on links of %s Mbps, the busiest 100 ms carried %.3f of a port's capacity out and %.3f in, framing included.\n",
 			report.Figure(k.LinkMbps), k.Egress, k.Ingress)
+	}
+	if r.TCPSent != nil {
+		fmt.Fprintf(w, "The flows ran in place. In the busiest 100 ms, their TCP sent %.3f of a port's capacity.\n", r.TCPSent.Worst)
 	}
 	if r.OutsideMbps > 0 {
 		fmt.Fprintf(w, "Meanwhile the outside streams got %s Mbps.\n", report.Figure(r.OutsideMbps))

@@ -24,6 +24,7 @@ type Testbed struct {
 	Members         int
 	HostsPerProcess int            // 0 for one, or up to 16 in a large cluster
 	Network         *netns.Network // loopback if nil
+	InPlace         bool           // carries the flows on TCP connections over Network, and not on streams
 	Headroom        float64        // the part of each link that agents are not told of, which leaves room for framing and TCP's own packets
 	Outside         []Route        // streams that share the links of Network from before the first arrival
 	Dir             string         // keeps the nodes' logs and disks, if set
@@ -67,6 +68,11 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 		carrier.Idle = abandonAfter(bed.Faults)
 		t.Patience += carrier.Idle
 	}
+	if bed.InPlace {
+		if err := provideForInPlace(&o); err != nil {
+			return nil, err
+		}
+	}
 	allowedCores()
 	c, err := cluster.Start(ctx, o)
 	if err != nil {
@@ -101,7 +107,12 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	}
 	defer outside.close()
 	s := newSession(ctx, t)
-	if err := s.makePlayer(carrier); err != nil {
+	if bed.InPlace {
+		err = s.makeInPlacePlayer(c, bed.Network, carrier)
+	} else {
+		err = s.makePlayer(carrier, carrier)
+	}
+	if err != nil {
 		s.close()
 		return nil, err
 	}
@@ -124,6 +135,9 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	})
 	if bed.Network != nil {
 		s.background.Go(func() { r.Kernel = watchLinks(s.ctx, bed.Network, o.Capacity) })
+	}
+	if s.claimed != nil {
+		s.background.Go(func() { r.TCPSent = judgeSent(s.ctx, s.claimed, o.Capacity, run.Start) })
 	}
 	s.background.Go(func() { r.Leader = watchLeader(s.ctx, c.Admin.Admin(), run.Start, run.Start+w.Span()) })
 	time.Sleep(warmUp - leadIn)

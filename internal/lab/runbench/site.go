@@ -55,7 +55,7 @@ func (site Site) attach(ctx context.Context, t Trial, hosts []config.Host, own .
 			context.AfterFunc(s.ctx, func() { jobs.Close() })
 		}
 	}
-	if err := s.makePlayer(carrier); err != nil {
+	if err := s.makePlayer(carrier, carrier); err != nil {
 		s.close()
 		return nil, err
 	}

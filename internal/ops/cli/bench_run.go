@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -79,8 +80,12 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	flags.Float64Var(&b.links, "links", 0, "put each host in a network namespace, on a link that the kernel shapes to this `multiple` of its capacity")
 	flags.Float64Var(&b.bed.Headroom, "headroom", 0, "tell the agents of this `part` less than the links carry")
 	flags.DurationVar(&b.network.Queue, "queue", 10*time.Millisecond, "how much each end of a link buffers before it drops; needs --links")
-	flags.StringVar(&b.network.Congestion, "congestion", "", "the TCP congestion `control` between agents (default: this machine's); needs --links")
+	flags.StringVar(&b.network.Congestion, "congestion", "", "the hosts' TCP congestion `control` (default: this machine's); needs --links")
 	flags.StringSliceVar(&b.outside, "outside", nil, "run an endless, unscheduled CUBIC stream between the hosts `FROM:TO`; needs --links")
+	flags.StringSliceVar(&b.transports, "transports", nil, "streams, or in-place with --links and as root; with --host, a `list` of those and tunnels, which coflows take in turn, to the agent's port plus 100")
+	// This shows what hosts get whose executors use every core. It is off because it slows all else on the machine. Turn it on
+	// for figures that should hold under such load. See journal/decisions/a-core-for-the-agent.md.
+	flags.BoolVar(&b.trial.BusyCores, "busy-cores", false, "keep every core busy with a spinning process, as executors would")
 	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")
 
 	// This measures real machines and links, and speeds up nothing. It is off because it loads a cluster that others may use.
@@ -92,7 +97,6 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	flags.StringVar(&b.seat.Host, "host", "", "play only the host of this `name`, together with the same command on every other")
 	flags.StringVar(&b.seat.Out, "out", "", "with --host, the `directory` for this host's part of the record")
 	flags.Uint16Var(&b.seat.Port, "port", 0, "with --host, the UDP port on which the hosts hand each other tickets (default: the number of each agent's port)")
-	flags.StringSliceVar(&b.transports, "transports", nil, "with --host, carry coflows in turn by this `list` of streams, tunnels and in-place; connections go to the agent's port plus 100")
 	flags.Int64Var(&b.startAt, "start-at", 0, "with --host, start no earlier than these Unix `seconds`")
 	b.cluster = connectionFlags(cmd)
 	cmd.MarkFlagsRequiredTogether("host", "out")
@@ -101,6 +105,7 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	}
 	cmd.MarkFlagsMutuallyExclusive("plain-tcp", "faults")
 	cmd.MarkFlagsMutuallyExclusive("plain-tcp", "policy")
+	cmd.MarkFlagsMutuallyExclusive("plain-tcp", "transports")
 	cmd.MarkFlagsMutuallyExclusive("mode", "plain-tcp", "attach")
 	return cmd
 }
@@ -121,6 +126,7 @@ func (b *benchRun) prepare(path string) (err error) {
 	if err != nil {
 		return err
 	}
+	b.bed.InPlace = b.seat.Host == "" && slices.Contains(b.seat.Transports, load.InPlace)
 	switch err := t.Settings.Validate(); {
 	case err != nil:
 		return err
@@ -130,8 +136,10 @@ func (b *benchRun) prepare(path string) (err error) {
 		return errors.New("--links, --hosts-per-process and --patience must be positive")
 	case !(b.bed.Headroom >= 0 && b.bed.Headroom <= 0.5):
 		return errors.New("--headroom must be between 0 and 0.5")
-	case len(b.transports) > 0 && b.seat.Host == "":
-		return errors.New("--transports needs --host: on one machine, use --faults tunnels@0s")
+	case b.seat.Host == "" && (len(b.transports) > 1 || slices.Contains(b.seat.Transports, load.Tunnels)):
+		return errors.New("without --host, --transports is streams or in-place: for tunnels, use --faults tunnels@0s")
+	case b.bed.InPlace && b.links == 0:
+		return errors.New("connections in place need hosts with interfaces of their own: add --links 1")
 	case b.tcp != "" && b.links == 0:
 		return errors.New("plain TCP on loopback has no ports to share: add --links 1")
 	case b.links == 0 && (len(b.outside) > 0 || b.network.Congestion != ""):
@@ -162,6 +170,11 @@ func (b *benchRun) prepare(path string) (err error) {
 	b.bed.Faults, err = fault.Parse(b.faults, t.Seed, b.bed.Members, t.Workload)
 	if err != nil {
 		return err
+	}
+	for _, f := range b.bed.Faults {
+		if b.bed.InPlace && fault.Harsh([]fault.Fault{f}) {
+			return fmt.Errorf("the fault %v needs jobs that run their tasks again, which only streams have here: leave out --transports", f)
+		}
 	}
 	if t.Record != "" && !b.attach && b.seat.Host == "" {
 		return record.Prepare(t.Record)

@@ -1,0 +1,54 @@
+package runbench
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+func inPlaceBed(t *testing.T, w *workload.Workload) Testbed {
+	network := must(netns.New(netns.Config{Hosts: w.Hosts, Congestion: "cubic"}))
+	t.Cleanup(func() { network.Close() })
+	if _, err := network.Pins(); err != nil {
+		testenv.Missing(t, err)
+	}
+	return Testbed{Members: 1, Network: network, InPlace: true}
+}
+
+func TestAWorkloadPlaysInPlace(t *testing.T) { playInPlace(t, "") }
+
+func playInPlace(t *testing.T, faults string) {
+	testenv.Long(t)
+	if !inNamespace(t) {
+		return
+	}
+	x := trial(t, 3*time.Second)
+	bed := inPlaceBed(t, x.Workload)
+	bed.Faults = must(fault.Parse(faults, 1, 1, x.Workload))
+	r := must(Run(t.Context(), x, bed))
+	check(t, r, x.Workload, report.Progress)
+	if r.TCPSent.Checked == 0 || r.TCPSent.Worst == 0 {
+		t.Errorf("TCP was not seen to send: %+v", r.TCPSent)
+	}
+}
+
+func TestBytesThatTCPSendsBeyondAPortAreSeen(t *testing.T) {
+	testenv.Long(t)
+	if !inNamespace(t) {
+		return
+	}
+	x := trial(t, time.Second)
+	x.Settings.Mode = coflow.Observe
+	w := x.Workload
+	w.Coflows = []workload.Coflow{{ID: "flood", Flows: []workload.Flow{{Dst: 1, Bytes: (3 * w.Link).Over(time.Second), Produce: 3 * w.Link}}}}
+	r := must(Run(t.Context(), x, inPlaceBed(t, w)))
+	if r.TCPSent.Held || r.Promises[report.PortCapacity].Held {
+		t.Errorf("three times the capacity passed: %+v", r.TCPSent)
+	}
+}
