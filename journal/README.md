@@ -96,6 +96,7 @@ A new entry starts with a title and a date, and gets a line here.
 - 2027-01-05 [An independent check of the tests that were changed](measurements/changed-tests.md)
 - 2027-01-05 [An independent audit of streams, tunnels and connections in place](measurements/an-audit-of-all-three-transports.md)
 - 2027-01-05 [Generating the documents' figures and reference](decisions/generated-documents.md)
+- 2027-01-08 [Measuring the path that programs use](decisions/measuring-in-place.md)
 
 ## Bugs
 

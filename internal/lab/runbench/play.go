@@ -1,7 +1,7 @@
 // Package runbench measures the main job on real processes: it plays a workload, injects faults, and has the record audited.
 //
 // Run starts a cluster of its own, Attach uses one that runs on this machine, Join is one host's part in a run on many
-// machines, and RunTCP plays the same workload with no scheduler.
+// machines, and RunTCP plays the same workload with no scheduler. journal/decisions/measuring-in-place.md explains the runs in place.
 package runbench
 
 import (

@@ -84,7 +84,7 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	flags.StringSliceVar(&b.outside, "outside", nil, "run an endless, unscheduled CUBIC stream between the hosts `FROM:TO`; needs --links")
 	flags.StringSliceVar(&b.transports, "transports", nil, "streams, or in-place with --links and as root; with --host, a `list` of those and tunnels, which coflows take in turn, to the agent's port plus 100")
 	// This shows what hosts get whose executors use every core. It is off because it slows all else on the machine. Turn it on
-	// for figures that should hold under such load. See journal/decisions/a-core-for-the-agent.md.
+	// for figures that should hold under such load. See journal/decisions/measuring-in-place.md.
 	flags.BoolVar(&b.trial.BusyCores, "busy-cores", false, "keep every core busy with a spinning process, as executors would")
 	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")
 
