@@ -82,6 +82,7 @@ type Agent struct {
 	directory    directory
 	links        [2]map[coflow.Host]*link // by side
 	turns        handshakeTurns
+	tunnelTurns  handshakeTurns
 	stripedLinks int                 // how many links have dialled stripes
 	sending      map[coflow.Host]int // how many flows go to each peer that has any
 	sessions     map[*session]struct{}
@@ -192,7 +193,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
 	a.running.Go(func() { a.control.Run(a.ctx) })
 	a.running.Go(func() { a.accept(a.handshakes.Listener(peers), a.acceptPeer) })
-	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveSession(c.(*net.UnixConn), false) }) })
+	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveClient(c.(*net.UnixConn)) }) })
 	a.running.Go(a.catchUp)
 	a.running.Go(a.maintainLinks)
 	a.running.Go(a.probeSilentLinks)
