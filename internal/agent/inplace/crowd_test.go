@@ -64,9 +64,7 @@ func TestACrowdOfProbesStarvesNoOtherTenant(t *testing.T) {
 }
 
 func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: "coflows stood still for over 1 s", Sometimes: true, Parallel: true}) {
-		return
-	}
+	testenv.Long(t)
 	b := newSlowTestbed(t)
 	p := b.connect(2, 0)
 	watches := b.startCrowd(1, 0)
@@ -112,9 +110,7 @@ func TestACoflowMovesBesideManyConnectionsWithLargeUnits(t *testing.T) {
 
 // A frame of this port is smaller than a segment, so the crowd's grants wait for TCP's timer, and the port keeps room for them.
 func TestAWideShareIsPaidBesideACrowdWithJumboFrames(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T155", Symptom: "over a second's share short", Sometimes: true}) {
-		return
-	}
+	testenv.Long(t)
 	const rate, span = 8 * coflow.Mbps, 8 * time.Second
 	settings := coflow.DefaultSettings()
 	settings.Slice = 0.4

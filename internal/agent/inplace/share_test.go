@@ -67,9 +67,7 @@ func TestASqueezedConnectionGetsItsTenantsShare(t *testing.T) {
 
 // The cluster lists so many hosts that each pair's quota is under a segment. Only two of them run.
 func TestAConnectionWithNoHeadStartGetsAWideShareOfAFastPort(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T152", Symptom: "over a second's share short", Sometimes: true, Parallel: true}) {
-		return
-	}
+	testenv.Long(t)
 	const fast, span = 10_000 * coflow.Mbps, 4 * time.Second
 	settings := coflow.DefaultSettings()
 	settings.Slice = 0.4

@@ -161,7 +161,7 @@ func (g *Gate) Quota(f *Flow) coflow.Bytes {
 func (g *Gate) OpensAt(now coflow.Time, f *Flow, n, held coflow.Bytes) coflow.Time {
 	urgent := g.Urgent(f)
 	at := g.bucket.opensAt(now, urgent)
-	if at > now && f.state.Probed { // Thousands may wait, and must leave in batches and not in a packet each.
+	if at > now && f.state.Probed && !f.AwaitsLargeProbe() { // Thousands may wait, and must leave in batches and not in a packet each.
 		return at + urgentLead + g.Stretch()
 	}
 	if at > now {
