@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 )
@@ -83,6 +84,17 @@ func TestHeadlineFigures(t *testing.T) {
 	}
 	if got.String() != string(want) {
 		t.Errorf("the figures have changed. If you meant that, run: go test ./internal/lab/sim -run Headline -update\nnow:\n%sbefore:\n%s", &got, want)
+	}
+}
+
+// The documents' headline, with a sixth of its arrivals. Twenty hosts have too few small shuffles for a p99 to show what
+// delays only some of them. See journal/decisions/a-count-rises-after-the-end.md.
+func TestSmallShufflesKeepTheirTailAtPeakOn400Hosts(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	const limit = 3.0
+	if tail := play(t, scenario(t, "peak", 400, 5*time.Second, 1, "")).Sizes["small"].Slowdown.P99; !(tail >= 1 && tail < limit) {
+		t.Errorf("the small shuffles' p99 slowdown is %.2f, want under %.1f", tail, limit)
 	}
 }
 
