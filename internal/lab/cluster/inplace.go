@@ -18,6 +18,20 @@ func InPlaceOn(n *netns.Network) (config.InPlace, error) {
 	return config.InPlace{Interfaces: []string{netns.Interface}, Pins: pins}, err
 }
 
+// ScheduleInPlace has the agents in o.Network take claims of connections to some ports. It needs root.
+func (o *Options) ScheduleInPlace(ports config.Ports) error {
+	inPlace, err := InPlaceOn(o.Network)
+	edit := o.Edit
+	o.Edit = func(c *config.Cluster) {
+		c.TunnelPorts = ports
+		c.InPlace = inPlace
+		if edit != nil {
+			edit(c)
+		}
+	}
+	return err
+}
+
 // Caller calls the API of a host's agent as a program on that host does. The cluster must list tunnel ports.
 func (c *Cluster) Caller(host int) (tunnel.Caller, error) {
 	address, err := os.ReadFile(tunnel.AddressFile(c.Socket(host)))

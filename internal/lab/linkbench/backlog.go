@@ -92,7 +92,7 @@ func (b *Backlog) measure(ctx context.Context, j *jobs, o BacklogOptions) error 
 	defer stop()
 	var pids []int
 	for host := range o.Hosts {
-		server, err := j.network.Listen(host, j.server(host).String())
+		server, err := listenOn(j.network, host)
 		if err != nil {
 			return err
 		}

@@ -2,8 +2,6 @@ package linkbench
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 )
@@ -20,18 +18,13 @@ func measureBusy(ctx context.Context, o Options, streams int) (Busy, error) {
 	o.Streams = streams
 	b := Busy{Streams: streams}
 	err := withPair(ctx, o, false, func(c pair) (err error) {
-		var samples []float64
-		b.Bulk, err = scheduledBulk(ctx, c, o, func(ctx context.Context) error {
-			for began := time.Now(); len(samples) == 0 || len(samples) < o.Rounds && time.Since(began) < o.Duration; {
-				marks, err := scheduledSmall(ctx, c.from, c.to)
-				if err := errors.Join(err, sleep(ctx, c.roundGap())); err != nil {
-					return err
-				}
-				samples = append(samples, report.MS(marks.complete))
-			}
-			return nil
+		b.Bulk, err = scheduledBulk(ctx, c, o, func(ctx context.Context) (err error) {
+			b.SmallMS, err = timeRounds(ctx, o, c.roundGap(), func() error {
+				_, err := scheduledSmall(ctx, c.from, c.to)
+				return err
+			})
+			return err
 		})
-		b.SmallMS = report.Summarize(samples)
 		b.PeakRSSMB = max(peakMegabytes(c.AgentPID(0)), peakMegabytes(c.AgentPID(1)))
 		return err
 	})

@@ -134,28 +134,12 @@ func (j *job) fetch(ctx context.Context, address string, prepare func(net.Conn) 
 	defer context.AfterFunc(ctx, func() { reset(conn) })()
 	err = prepare(conn)
 	if err == nil {
-		err = binary.Write(conn, binary.BigEndian, int64(j.size))
+		err = binary.Write(conn, binary.BigEndian, request{Size: int64(j.size), Last: true})
 	}
 	if err == nil {
 		err = j.consume(conn)
 	}
 	return errors.Join(err, conn.Close())
-}
-
-func serveFetches(server net.Listener) {
-	for {
-		conn, err := server.Accept()
-		if err != nil {
-			return
-		}
-		go func() {
-			defer conn.Close()
-			var size int64
-			if binary.Read(conn, binary.BigEndian, &size) == nil {
-				_ = produce(conn, int(size)) // The client notices what is missing.
-			}
-		}()
-	}
 }
 
 func (j *job) consume(r io.Reader) error {

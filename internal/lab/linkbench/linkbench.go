@@ -14,7 +14,9 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/lab/spin"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
@@ -28,8 +30,18 @@ type Options struct {
 	Peers    int // 0 leaves out the measurement of memory
 	Open     int
 
-	Connections []int  // other numbers of connections to schedule in place
-	Congestion  string // their congestion control, or empty for the machine's
+	Transports []load.Transport // These are measured, or all if there are none.
+	BusyCores  bool             // Another process spins on each core meanwhile.
+
+	// These are for an unmodified TCP program.
+	Connections []int  // other numbers of connections to measure
+	Idle        int    // how many silent connections to open in one more case
+	Listed      int    // how many hosts the cluster lists
+	Congestion  string // the congestion control in place, or empty for the machine's
+}
+
+func (o Options) measures(t load.Transport) bool {
+	return len(o.Transports) == 0 || slices.Contains(o.Transports, t)
 }
 
 // Validate says what is wrong with the options, if anything.
@@ -41,6 +53,10 @@ func (o Options) Validate() error {
 		return fmt.Errorf("%v busy streams: use numbers up to 50000, or 0 for none", o.Busy)
 	case slices.ContainsFunc(o.Connections, func(n int) bool { return n < 0 || n > 8000 }):
 		return fmt.Errorf("%v connections: use numbers up to 8000, or 0 for none", o.Connections)
+	case o.Idle < 0 || o.Idle > 7000:
+		return fmt.Errorf("%d idle connections: use up to 7000, or 0 for none", o.Idle)
+	case o.Listed < 0 || o.Listed > 20_000:
+		return fmt.Errorf("%d listed hosts: use up to 20000", o.Listed)
 	case o.Duration <= 0 || o.Rounds < 1:
 		return errors.New("the duration and the number of rounds must be above 0")
 	case o.Peers < 0 || o.Peers > 0 && o.Open < o.Peers:
@@ -66,8 +82,8 @@ type Result struct {
 	DirectGbps float64 `json:"direct_gbps"`
 	Busy       []Busy  `json:"busy,omitempty"`
 
-	Tunnel     Bulk     `json:"tunnel"`
-	InPlace    *InPlace `json:"in_place,omitempty"`
+	Tunnel     *Program `json:"tunnel,omitempty"`
+	InPlace    *Program `json:"in_place,omitempty"`
 	NotInPlace string   `json:"not_in_place,omitempty"` // why InPlace is missing
 
 	SmallMS       report.Summary `json:"small_ms"`    // a lone 10 MB coflow, from register to complete
@@ -81,8 +97,28 @@ type Result struct {
 }
 
 // Run starts its own clusters, and says on progress what it is doing.
-func Run(ctx context.Context, o Options, progress io.Writer) (*Result, error) {
+func Run(ctx context.Context, o Options, progress io.Writer) (_ *Result, err error) {
 	r := &Result{Kind: "emulated", CapacityGbps: gbps(float64(o.Capacity)), Streams: o.Streams}
+	if o.BusyCores {
+		var stop func()
+		stop, err = spin.Start()
+		defer stop()
+	}
+	if err == nil && o.measures(load.Streams) {
+		err = r.measureStreams(ctx, o, progress)
+	}
+	if err == nil && o.measures(load.Tunnels) {
+		fmt.Fprintln(progress, "Measuring an unmodified TCP program through tunnels...")
+		r.Tunnel, err = measureProgram(ctx, o, withTunnels)
+	}
+	if err == nil && o.measures(load.InPlace) {
+		fmt.Fprintln(progress, "Measuring an unmodified TCP program in place...")
+		err = r.measureInPlace(ctx, o)
+	}
+	return r, err
+}
+
+func (r *Result) measureStreams(ctx context.Context, o Options, progress io.Writer) error {
 	err := withPair(ctx, o, false, func(c pair) (err error) {
 		fmt.Fprintln(progress, "Timing lone coflows...")
 		if err := r.timeSmall(ctx, c, o.Rounds); err != nil {
@@ -108,10 +144,6 @@ func Run(ctx context.Context, o Options, progress io.Writer) (*Result, error) {
 			return err
 		})
 	}
-	if err == nil {
-		fmt.Fprintln(progress, "Measuring an unmodified TCP program...")
-		err = r.measurePrograms(ctx, o)
-	}
 	for _, streams := range o.Busy {
 		if err == nil && streams > 0 {
 			fmt.Fprintf(progress, "Measuring %d busy streams...\n", streams)
@@ -124,7 +156,7 @@ func Run(ctx context.Context, o Options, progress io.Writer) (*Result, error) {
 		fmt.Fprintf(progress, "Measuring memory among %d peers...\n", o.Peers)
 		r.Crowd, err = measureCrowd(ctx, o)
 	}
-	return r, err
+	return err
 }
 
 func withCluster(ctx context.Context, o cluster.Options, use func(*cluster.Cluster) error) error {
@@ -184,6 +216,20 @@ func idleCores(ctx context.Context, pid int, d time.Duration) (float64, error) {
 
 // Print writes the result for people.
 func (r *Result) Print(w io.Writer) {
+	if r.DirectGbps > 0 {
+		r.printStreams(w)
+	}
+	if r.Tunnel != nil {
+		r.Tunnel.print(w, "connections through tunnels")
+	}
+	if r.InPlace != nil {
+		r.InPlace.print(w, "connections in place")
+	} else if r.NotInPlace != "" {
+		fmt.Fprintf(w, "Nothing was scheduled in place: %s.\n", r.NotInPlace)
+	}
+}
+
+func (r *Result) printStreams(w io.Writer) {
 	t := report.NewTable(w)
 	fmt.Fprintf(t, "%d streams capped at %g Gbps\tGbps\tof direct\tsender cores\treceiver cores\n", r.Streams, r.CapacityGbps)
 	fmt.Fprintf(t, "direct TCP\t%.2f\t\t\t\n", r.DirectGbps)
@@ -192,13 +238,6 @@ func (r *Result) Print(w io.Writer) {
 	}
 	row("through the agents", r.Bulk)
 	row("the same, encrypted", r.Encrypted)
-	row("a TCP program, through tunnels", r.Tunnel)
-	if r.InPlace != nil {
-		row("a TCP program, in place", r.InPlace.Bulk)
-		for _, c := range r.InPlace.ByConnections {
-			row(fmt.Sprintf("  connections: %d", c.Count), c.Bulk)
-		}
-	}
 	fmt.Fprintln(t, "\t\t\t\t\na lone 10 MB, in ms\tp50\tmean\tp95\tp99")
 	for i, s := range []report.Summary{r.DirectSmallMS, r.SmallMS, r.RegisterMS, r.TransferMS, r.CompleteMS} {
 		name := [...]string{"direct TCP, no cap", "as a coflow", "  registering", "  until the last byte", "  until complete"}[i]
@@ -213,9 +252,6 @@ func (r *Result) Print(w io.Writer) {
 	}
 	t.Flush()
 	fmt.Fprintf(w, "\nAn idle agent uses %.2f%% of a core.\n", 100*r.IdleCores)
-	if r.InPlace == nil {
-		fmt.Fprintf(w, "Nothing was scheduled in place: %s.\n", r.NotInPlace)
-	}
 	if c := r.Crowd; c != nil {
 		fmt.Fprintf(w, "With %d streams to %d peers it took at most %.0f MB, and afterwards %.2f%% of a core with the links open.\n",
 			c.Streams, c.Peers, c.PeakRSSMB, 100*c.IdleCores)

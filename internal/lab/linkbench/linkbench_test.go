@@ -25,17 +25,24 @@ func TestMain(m *testing.M) {
 
 func TestRunMeasuresEverything(t *testing.T) {
 	testenv.Long(t)
-	o := Options{Capacity: config.Rate(4000 * coflow.Mbps), Streams: 2, Busy: []int{20}, Duration: 500 * time.Millisecond, Rounds: 1, Peers: 2, Open: 5}
+	o := Options{Capacity: config.Rate(4000 * coflow.Mbps), Streams: 2, Busy: []int{20}, Duration: 500 * time.Millisecond, Rounds: 1, Peers: 2, Open: 5, Idle: 3, Listed: 10}
 	r, err := Run(t.Context(), o, io.Discard)
 	if err != nil {
 		t.Fatal(err)
 	}
 	figures := []float64{r.Gbps, r.SenderCores, r.ReceiverCores, r.Encrypted.Gbps, r.DirectGbps, r.SmallMS.P50, r.DirectSmallMS.P50, r.Crowd.PeakRSSMB,
 		r.Busy[0].Gbps, r.Busy[0].PeakRSSMB, r.Busy[0].SmallMS.P50, r.Tunnel.Gbps}
+	programs := []*Program{r.Tunnel}
 	if r.InPlace != nil {
-		figures = append(figures, r.InPlace.Gbps)
+		figures = append(figures, r.InPlace.Gbps, r.InPlace.PlainGbps, r.InPlace.PlainLoneFetchMS.P50)
+		programs = append(programs, r.InPlace)
 	} else {
 		t.Logf("nothing was scheduled in place: %s", r.NotInPlace)
+	}
+	for _, p := range programs {
+		for _, c := range p.cases() {
+			figures = append(figures, c.Gbps, c.SmallMS.P50, p.LoneFetchMS.P50)
+		}
 	}
 	if slices.Min(figures) <= 0 {
 		t.Errorf("a figure is missing from %+v", r)

@@ -1,11 +1,13 @@
 package linkbench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"math"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +26,8 @@ const (
 	warmUp    = 5 // rounds that are not counted
 	// smallGap lets the tenant's allowance refill, so that every round is a lone coflow and not part of a flood.
 	smallGap = 12
+	// leastGap lets every process go to sleep between two rounds.
+	leastGap = 5 * time.Millisecond
 )
 
 // A pair is a cluster of two hosts, and a client on each.
@@ -39,65 +43,86 @@ func withPair(ctx context.Context, o Options, encrypt bool, use func(pair) error
 	})
 }
 
-// A pipe is the two ends of one stream. The context that it was opened with ends both.
-type pipe struct {
-	w io.Writer
-	r io.Reader
+// A worker keeps one end of a stream busy until that fails, and adds what it reads to total.
+type worker func(total *atomic.Int64) error
+
+// bothEnds returns the workers of a stream.
+func bothEnds(w io.Writer, r io.Reader) []worker {
+	return []worker{
+		func(*atomic.Int64) error { return produce(w, math.MaxInt) },
+		func(total *atomic.Int64) error {
+			_, err := consume(r, 0, total)
+			return err
+		},
+	}
 }
 
 type step func(context.Context) error
 
-// saturate keeps the pipes full while measure and any further steps run, and returns their throughput during measure.
-func saturate(ctx context.Context, o Options, open func(context.Context, int) (pipe, error), measure step, further ...step) (float64, error) {
+// saturate measures the throughput of some streams, and what any agents spend on them. It then runs the further steps, while the
+// streams are still busy. They must end with the context that they are opened with.
+func saturate(ctx context.Context, o Options, agents []int, open func(context.Context) ([]worker, error), further ...step) (b Bulk, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
-	var streams errgroup.Group
+	var streams sync.WaitGroup
 	defer streams.Wait()
 	defer stop(nil)
-	var total atomic.Int64
-	for i := range o.Streams {
-		p, err := open(ctx, i)
-		if err != nil {
-			return 0, err
-		}
-		streams.Go(func() error { stop(produce(p.w, math.MaxInt)); return nil })
-		streams.Go(func() error {
-			_, err := consume(p.r, &total)
-			stop(errors.Join(errors.New("a stream ended"), err))
-			return nil
-		})
-	}
-	if err := sleep(ctx, o.Duration/5); err != nil {
-		return 0, err
-	}
-	before := total.Load()
-	began := time.Now()
-	err := measure(ctx)
-	rate := gbps(float64(total.Load()-before) / time.Since(began).Seconds())
-	for _, next := range further {
-		err = errors.Join(err, next(ctx))
-	}
-	return rate, err
-}
-
-// scheduledBulk runs any further steps after it has measured, while the streams are still busy.
-func scheduledBulk(ctx context.Context, c pair, o Options, further ...step) (b Bulk, err error) {
-	cf, err := c.from.Register(ctx, client.Registration{})
+	workers, err := open(ctx)
 	if err != nil {
 		return b, err
 	}
-	open := func(ctx context.Context, i int) (pipe, error) {
-		w, sendErr := c.from.Send(ctx, cf.Ticket, client.Flow{ID: uint64(i)}, cluster.HostName(1))
-		r, receiveErr := c.to.Receive(ctx, cf.Ticket, client.Flow{ID: uint64(i)})
-		return pipe{w, r}, errors.Join(sendErr, receiveErr)
+	var total atomic.Int64
+	for _, work := range workers {
+		streams.Go(func() { stop(errors.Join(errors.New("a stream ended"), work(&total))) })
 	}
-	measure := func(ctx context.Context) error {
-		cores, err := coresOver(ctx, o.Duration, c.AgentPID(0), c.AgentPID(1))
+	if err := sleep(ctx, min(o.Duration/2, time.Second)); err != nil {
+		return b, err
+	}
+	before := total.Load()
+	began := time.Now()
+	cores, err := coresOver(ctx, o.Duration, agents...)
+	b.Gbps = gbps(float64(total.Load()-before) / time.Since(began).Seconds())
+	if agents != nil {
 		b.SenderCores = report.Round(cores[0])
 		b.ReceiverCores = report.Round(cores[1])
-		return err
 	}
-	b.Gbps, err = saturate(ctx, o, open, measure, further...)
-	return b, err
+	for _, next := range further {
+		err = errors.Join(err, next(ctx))
+	}
+	return b, cmp.Or(context.Cause(ctx), err)
+}
+
+// timeRounds times a call until it has had o.Rounds or o.Duration, with a gap before each.
+func timeRounds(ctx context.Context, o Options, gap time.Duration, round func() error) (report.Summary, error) {
+	var samples []float64
+	for end := time.Now().Add(o.Duration); len(samples) == 0 || len(samples) < o.Rounds && time.Now().Before(end); {
+		if err := sleep(ctx, gap); err != nil {
+			return report.Summary{}, err
+		}
+		began := time.Now()
+		if err := round(); err != nil {
+			return report.Summary{}, err
+		}
+		samples = append(samples, report.MS(time.Since(began)))
+	}
+	return report.Summarize(samples), nil
+}
+
+// scheduledBulk runs any further steps after it has measured, while the streams are still busy.
+func scheduledBulk(ctx context.Context, c pair, o Options, further ...step) (Bulk, error) {
+	cf, err := c.from.Register(ctx, client.Registration{})
+	if err != nil {
+		return Bulk{}, err
+	}
+	open := func(ctx context.Context) (workers []worker, err error) {
+		for i := 0; i < o.Streams && err == nil; i++ {
+			w, sendErr := c.from.Send(ctx, cf.Ticket, client.Flow{ID: uint64(i)}, cluster.HostName(1))
+			r, receiveErr := c.to.Receive(ctx, cf.Ticket, client.Flow{ID: uint64(i)})
+			workers = append(workers, bothEnds(w, r)...)
+			err = errors.Join(sendErr, receiveErr)
+		}
+		return workers, err
+	}
+	return saturate(ctx, o, []int{c.AgentPID(0), c.AgentPID(1)}, open, further...)
 }
 
 // A directServer makes direct connections, with the congestion control that the agents' links have.
@@ -145,13 +170,18 @@ func directBulk(ctx context.Context, o Options) (float64, error) {
 	}
 	defer w.Close()
 	pace := &pacer{rate: coflow.Rate(o.Capacity), began: time.Now()}
-	return saturate(ctx, o, func(ctx context.Context, _ int) (pipe, error) {
-		near, far, err := w.connect()
-		if err == nil {
+	b, err := saturate(ctx, o, nil, func(ctx context.Context) (workers []worker, _ error) {
+		for range o.Streams {
+			near, far, err := w.connect()
+			if err != nil {
+				return nil, err
+			}
 			context.AfterFunc(ctx, func() { near.Close(); far.Close() })
+			workers = append(workers, bothEnds(paced{near, pace}, far)...)
 		}
-		return pipe{paced{near, pace}, far}, err
-	}, func(ctx context.Context) error { return sleep(ctx, o.Duration) })
+		return workers, nil
+	})
+	return b.Gbps, err
 }
 
 // timeSmall takes turns between the two ways, so that both meet the same machine.

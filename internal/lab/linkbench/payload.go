@@ -30,12 +30,12 @@ func produce(w io.Writer, size int) error {
 
 var buffers = sync.Pool{New: func() any { return new([period]byte) }}
 
-// consume reads to the end, checks every byte, and adds them to total as it goes.
-func consume(r io.Reader, total *atomic.Int64) (size int, err error) {
+// consume reads to the end, checks every byte against the noise from an offset on, and adds them to total as it goes.
+func consume(r io.Reader, from int, total *atomic.Int64) (size int, err error) {
 	buffer := buffers.Get().(*[period]byte)
 	defer buffers.Put(buffer)
 	for {
-		want := noise()[size%period:]
+		want := noise()[(from+size)%period:]
 		n, err := r.Read(buffer[:len(want)])
 		if !bytes.Equal(buffer[:n], want[:n]) {
 			return size, fmt.Errorf("wrong bytes after offset %d", size)
@@ -52,7 +52,7 @@ func consume(r io.Reader, total *atomic.Int64) (size int, err error) {
 
 // consumeExactly is consume of a stream whose size is known.
 func consumeExactly(r io.Reader, size int) error {
-	got, err := consume(r, new(atomic.Int64))
+	got, err := consume(r, 0, new(atomic.Int64))
 	if err == nil && got != size {
 		err = fmt.Errorf("a stream of %d bytes ended after %d", size, got)
 	}

@@ -3,201 +3,203 @@ package linkbench
 import (
 	"context"
 	"errors"
-	"net"
-	"net/netip"
-	"time"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
-	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
-// In these measurements an unmodified TCP program on the second host fetches from a server on the first.
-
-const serverPort = 7337
-
-var serverPorts = config.Ports{{First: serverPort, Last: serverPort}}
-
-// InPlace is the throughput of connections that are scheduled in place.
-type InPlace struct {
+// A Program is what an unmodified TCP program gets by one transport.
+type Program struct {
 	Connections
 	ByConnections []Connections `json:"by_connections,omitempty"`
+
+	// These are of a fetch of 50 KB on a warm connection, with the ports idle.
+	LoneFetchMS      report.Summary `json:"lone_fetch_ms"`
+	PlainLoneFetchMS report.Summary `json:"plain_lone_fetch_ms,omitzero"`
 }
 
-// Connections is what was measured with so many of them.
+// Traffic is what one tenant's connections do.
+type Traffic struct {
+	Count    int  `json:"connections"`
+	Fetching bool `json:"fetching,omitempty"` // Each asks for 50 KB to 10 MB at a time. Otherwise it reads an endless stream.
+	Idle     int  `json:"idle,omitempty"`     // So many more are open, and silent.
+}
+
+func (t Traffic) String() string {
+	text := fmt.Sprint(t.Count, " bulk")
+	if t.Fetching {
+		text = fmt.Sprint(t.Count, " fetching")
+	}
+	if t.Idle > 0 {
+		text += fmt.Sprint(", ", t.Idle, " idle")
+	}
+	return text
+}
+
+// Connections is what was measured with some traffic.
 type Connections struct {
-	Count int `json:"connections"`
+	Traffic
 	Bulk
-	Peak float64 `json:"peak"` // the most that the kernel carried in 100 ms, over the capacity
+	Peak      float64        `json:"peak,omitempty"`       // This is the most that the kernel carried in 100 ms, over the capacity.
+	SmallMS   report.Summary `json:"small_ms"`             // Another tenant then fetches 10 MB beside them, on a warm connection.
+	PlainGbps float64        `json:"plain_gbps,omitempty"` // The same traffic gets this with no scheduler and no cap.
 }
 
-// fetchBulk keeps connections busy that connect makes to a server.
-func fetchBulk(ctx context.Context, c *cluster.Cluster, o Options, server net.Listener, connect func(context.Context) (net.Conn, error)) (b Bulk, err error) {
-	open := func(ctx context.Context, _ int) (pipe, error) {
-		near, err := connect(ctx)
-		if err != nil {
-			return pipe{}, err
+const (
+	// With more connections than this, send buffers are capped, or the whole machine's TCP would run short of memory.
+	crowdedAbove      = 1000
+	crowdedSendBuffer = 2 << 20
+	loneFetchSize     = 50_000
+)
+
+// traffics lists the cases. The first is the one that streams are measured with too.
+func (o Options) traffics() (all []Traffic) {
+	for _, n := range append([]int{o.Streams}, o.Connections...) {
+		if n > 0 && !slices.Contains(all, Traffic{Count: n}) {
+			all = append(all, Traffic{Count: n}, Traffic{Count: n, Fetching: true})
 		}
-		context.AfterFunc(ctx, func() { reset(near) })
-		far, err := server.Accept()
-		if err != nil {
-			return pipe{}, err
-		}
-		context.AfterFunc(ctx, func() { reset(far) })
-		return pipe{far, near}, nil
 	}
-	measure := func(ctx context.Context) error {
-		cores, err := coresOver(ctx, o.Duration, c.AgentPID(0), c.AgentPID(1))
-		b.SenderCores = report.Round(cores[0])
-		b.ReceiverCores = report.Round(cores[1])
-		return err
+	if o.Idle > 0 {
+		all = append(all, Traffic{Count: o.Streams, Idle: o.Idle})
 	}
-	b.Gbps, err = saturate(ctx, o, open, measure)
-	return b, err
+	return all
 }
 
-func serverAddress(c *cluster.Cluster) netip.AddrPort {
-	return netip.AddrPortFrom(netip.MustParseAddrPort(c.Config.Hosts[0].Address).Addr(), serverPort)
-}
-
-func newTicket(ctx context.Context, c *cluster.Cluster) (string, error) {
-	cf, err := c.Client(cluster.DefaultTenant, 1).Register(ctx, client.Registration{})
-	return cf.Ticket, err
-}
-
-func measureTunnel(ctx context.Context, o Options) (b Bulk, err error) {
-	edit := func(c *config.Cluster) { c.TunnelPorts = serverPorts }
-	err = withCluster(ctx, cluster.Options{Hosts: 2, Capacity: coflow.Rate(o.Capacity), Edit: edit}, func(c *cluster.Cluster) error {
-		server, err := net.Listen("tcp", serverAddress(c).String())
-		if err != nil {
-			return err
-		}
-		defer server.Close()
-		caller, noCaller := c.Caller(1)
-		ticket, noTicket := newTicket(ctx, c)
-		if noCaller != nil || noTicket != nil {
-			return errors.Join(noCaller, noTicket)
-		}
-		entrance, err := tunnel.Open(ctx, caller.API, tunnel.Request{Ticket: ticket, Host: cluster.HostName(0), Port: serverPort})
-		if err != nil {
-			return err
-		}
-		defer entrance.Close()
-		b, err = fetchBulk(ctx, c, o, server, func(ctx context.Context) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", entrance.Address)
-		})
-		return err
-	})
-	return b, err
-}
-
-// withNamespaces gives each host a network namespace, since the kernel's programs attach to a host's own interface.
-func withNamespaces(ctx context.Context, o cluster.Options, congestion string, use func(*cluster.Cluster, *netns.Network) error) error {
-	network, err := netns.New(netns.Config{Hosts: o.Hosts, Congestion: congestion})
-	if err != nil {
-		return err
+// measureProgram gives each case a new cluster.
+func measureProgram(ctx context.Context, o Options, with rigger) (*Program, error) {
+	p := new(Program)
+	if err := with(ctx, o, func(r rig) error { return r.timeLoneFetch(ctx, o, &p.LoneFetchMS) }); err != nil {
+		return nil, err
 	}
-	defer network.Close()
-	inPlace, err := cluster.InPlaceOn(network)
-	if err != nil {
-		return err
-	}
-	o.Network = network
-	o.Edit = func(c *config.Cluster) {
-		c.TunnelPorts = serverPorts
-		c.InPlace = inPlace
-	}
-	return withCluster(ctx, o, func(c *cluster.Cluster) error { return use(c, network) })
-}
-
-// peakDuring returns the most that the kernel carried on any port in 100 ms while run ran, over the capacity.
-func peakDuring(ctx context.Context, network *netns.Network, capacity config.Rate, run func() error) (float64, error) {
-	watching, stop := context.WithCancel(ctx)
-	var watcher errgroup.Group
-	var peak coflow.Rate
-	watcher.Go(func() (err error) {
-		peak, err = network.Peak(watching, 100*time.Millisecond)
-		return err
-	})
-	err := run()
-	stop()
-	err = errors.Join(err, watcher.Wait())
-	return report.Round(float64(peak) / float64(capacity)), err
-}
-
-func claim(ctx context.Context, c *cluster.Cluster, host int, ticket string, conn net.Conn) error {
-	caller, err := c.Caller(host)
-	if err != nil {
-		return err
-	}
-	local, remote := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
-	return caller.Claim(ctx, tunnel.Claim{Ticket: ticket, Local: local.AddrPort(), Remote: remote.AddrPort()})
-}
-
-// reset discards what a socket holds. Thousands that were merely closed would keep the machine's TCP short of memory.
-func reset(conn net.Conn) {
-	_ = conn.(*net.TCPConn).SetLinger(0) // It fails only if the connection is closed already.
-	conn.Close()
-}
-
-func measureInPlace(ctx context.Context, o Options) (b Connections, err error) {
-	b.Count = o.Streams
-	options := cluster.Options{Hosts: 2, Capacity: coflow.Rate(o.Capacity)}
-	err = withNamespaces(ctx, options, o.Congestion, func(c *cluster.Cluster, network *netns.Network) error {
-		address := serverAddress(c)
-		server, err := network.Listen(0, address.String())
-		if err != nil {
-			return err
+	for _, traffic := range o.traffics() {
+		c := Connections{Traffic: traffic}
+		if err := with(ctx, o, func(r rig) error { return c.measure(ctx, o, r) }); err != nil {
+			return nil, fmt.Errorf("with %v: %w", traffic, err)
 		}
-		defer server.Close()
-		ticket, err := newTicket(ctx, c)
-		if err != nil {
-			return err
-		}
-		connect := func(ctx context.Context) (net.Conn, error) {
-			conn, err := network.Dial(ctx, 1, address.String())
-			if err != nil {
-				return nil, err
-			}
-			if err = claim(ctx, c, 1, ticket, conn); err != nil {
-				conn.Close()
-			}
-			return conn, err
-		}
-		b.Peak, err = peakDuring(ctx, network, o.Capacity, func() (err error) {
-			b.Bulk, err = fetchBulk(ctx, c, o, server, connect)
-			return err
-		})
-		return err
-	})
-	return b, err
+		p.ByConnections = append(p.ByConnections, c)
+	}
+	p.Connections, p.ByConnections = p.ByConnections[0], p.ByConnections[1:]
+	return p, nil
 }
 
-// measurePrograms leaves InPlace out, and says why, where the machine or the user cannot schedule in place.
-func (r *Result) measurePrograms(ctx context.Context, o Options) (err error) {
-	r.Tunnel, err = measureTunnel(ctx, o)
-	if err != nil {
-		return err
+func (p *Program) cases() []*Connections {
+	all := []*Connections{&p.Connections}
+	for i := range p.ByConnections {
+		all = append(all, &p.ByConnections[i])
 	}
-	b, err := measureInPlace(ctx, o)
+	return all
+}
+
+// measureInPlace leaves InPlace out, and says why, where the machine or the user cannot schedule in place.
+func (r *Result) measureInPlace(ctx context.Context, o Options) (err error) {
+	r.InPlace, err = measureProgram(ctx, o, withInPlace)
 	refusal, refused := errors.AsType[*tunnel.Error](err)
 	if errors.Is(err, netns.ErrUnavailable) || refused && refusal.Code == tunnel.NotInPlace {
 		r.NotInPlace = err.Error()
 		return nil
+	} else if err != nil {
+		return err
 	}
-	r.InPlace = &InPlace{Connections: b}
-	for _, n := range o.Connections {
-		if err == nil && n > 0 {
-			o.Streams = n
-			b, err = measureInPlace(ctx, o)
-			r.InPlace.ByConnections = append(r.InPlace.ByConnections, b)
+	for _, c := range r.InPlace.cases() {
+		if c.Count+c.Idle > crowdedAbove {
+			continue
+		}
+		plain := Connections{Traffic: c.Traffic}
+		if err := withPlainTCP(ctx, o, func(r rig) error { return plain.measure(ctx, o, r) }); err != nil {
+			return err
+		}
+		c.PlainGbps = plain.Gbps
+	}
+	return withPlainTCP(ctx, o, func(plain rig) error { return plain.timeLoneFetch(ctx, o, &r.InPlace.PlainLoneFetchMS) })
+}
+
+func (c *Connections) measure(ctx context.Context, o Options, r rig) (err error) {
+	go serveFetches(r.server)
+	var further []step
+	if r.agents != nil {
+		further = append(further, func(ctx context.Context) error { return r.timeFetches(ctx, o, smallSize, &c.SmallMS) })
+	}
+	run := func() (err error) {
+		open := func(ctx context.Context) ([]worker, error) { return r.open(ctx, c.Traffic) }
+		c.Bulk, err = saturate(ctx, o, r.agents, open, further...)
+		return err
+	}
+	if r.network == nil {
+		return run()
+	}
+	if c.Count > crowdedAbove {
+		if err := r.network.CapSendBuffers(0, crowdedSendBuffer); err != nil {
+			return err
 		}
 	}
+	c.Peak, err = peakDuring(ctx, r.network, o.Capacity, run)
 	return err
+}
+
+// open makes the first tenant's connections, and returns the work of those that are not idle.
+func (r rig) open(ctx context.Context, t Traffic) (workers []worker, err error) {
+	dial, err := r.dialFor(ctx, jobTenants[0].Name)
+	if err != nil {
+		return nil, err
+	}
+	for range t.Count + t.Idle {
+		f, err := newFetcher(ctx, dial)
+		if err != nil {
+			return nil, err
+		}
+		workers = append(workers, func(total *atomic.Int64) error { return f.keepBusy(t.Fetching, total) })
+	}
+	return workers[:t.Count], nil
+}
+
+func (r rig) timeLoneFetch(ctx context.Context, o Options, ms *report.Summary) error {
+	go serveFetches(r.server)
+	return r.timeFetches(ctx, o, loneFetchSize, ms)
+}
+
+// timeFetches has the second tenant fetch now and then, on one connection.
+func (r rig) timeFetches(ctx context.Context, o Options, size int, ms *report.Summary) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	dial, err := r.dialFor(ctx, jobTenants[1].Name)
+	if err != nil {
+		return err
+	}
+	f, err := newFetcher(ctx, dial)
+	if err != nil {
+		return err
+	}
+	fetch := func() error { return f.fetch(size, new(atomic.Int64)) }
+	if err := fetch(); err != nil {
+		return err
+	}
+	*ms, err = timeRounds(ctx, o, max(smallGap*coflow.Rate(o.Capacity).Time(coflow.Bytes(size)), leastGap), fetch)
+	return err
+}
+
+func (p *Program) print(w io.Writer, title string) {
+	orBlank := func(figure float64) string {
+		if figure == 0 {
+			return ""
+		}
+		return fmt.Sprintf("%.2f", figure)
+	}
+	t := report.NewTable(w)
+	fmt.Fprintf(t, "\n%s\tGbps\tplain TCP's\tsender cores\treceiver cores\tbusiest 100 ms\tanother tenant's 10 MB, p50 ms\tp99\n", title)
+	for _, c := range p.cases() {
+		fmt.Fprintf(t, "%v\t%.2f\t%s\t%.2f\t%.2f\t%s\t%.2f\t%.2f\n",
+			c.Traffic, c.Gbps, orBlank(c.PlainGbps), c.SenderCores, c.ReceiverCores, orBlank(c.Peak), c.SmallMS.P50, c.SmallMS.P99)
+	}
+	t.Flush()
+	fmt.Fprintf(w, "A lone fetch of 50 KB takes %.2f ms", p.LoneFetchMS.P50)
+	if plain := p.PlainLoneFetchMS.P50; plain > 0 {
+		fmt.Fprintf(w, ", and %.2f ms by plain TCP", plain)
+	}
+	fmt.Fprintln(w, ".")
 }

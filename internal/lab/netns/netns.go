@@ -252,6 +252,20 @@ func (n *Network) Listen(host int, address string) (listener net.Listener, err e
 	return listener, err
 }
 
+// ListenTCP listens as most servers do. Go's own listeners are of Multipath TCP.
+func ListenTCP(address string) (net.Listener, error) {
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false)
+	return plain.Listen(context.Background(), "tcp", address)
+}
+
+// CapSendBuffers bounds the send buffer of each of a host's later sockets.
+func (n *Network) CapSendBuffers(host int, most coflow.Bytes) error {
+	return n.On(host, func() error {
+		return os.WriteFile("/proc/sys/net/ipv4/tcp_wmem", fmt.Appendf(nil, "4096 16384 %d", most), 0)
+	})
+}
+
 const portName = "n%dh%d"
 
 func (n *Network) bridge() string       { return fmt.Sprintf("bridge%d", n.number) }

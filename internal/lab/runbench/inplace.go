@@ -11,7 +11,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
-	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -20,19 +19,6 @@ const (
 	capacityWindow = 100 * time.Millisecond
 	capacityLimit  = 1.05
 )
-
-func provideForInPlace(o *cluster.Options) error {
-	inPlace, err := cluster.InPlaceOn(o.Network)
-	earlier := o.Edit
-	o.Edit = func(c *config.Cluster) {
-		if earlier != nil {
-			earlier(c)
-		}
-		c.TunnelPorts = config.Ports{{First: serverPort, Last: serverPort}}
-		c.InPlace = inPlace
-	}
-	return err
-}
 
 // makeInPlacePlayer opens the jobs' connections, which last as long as the session.
 func (s *session) makeInPlacePlayer(c *cluster.Cluster, network *netns.Network, scheduled *load.Scheduled) error {

@@ -106,12 +106,10 @@ func newConnector(network *netns.Network, hosts int, port uint16, congestion str
 		}
 		return nil
 	}
-	var plain net.ListenConfig
-	plain.SetMultipathTCP(false)
 	for h := range hosts {
 		var listener net.Listener
 		if err := network.On(h, func() (err error) {
-			listener, err = plain.Listen(context.Background(), "tcp", netip.AddrPortFrom(network.Addr(h), port).String())
+			listener, err = netns.ListenTCP(netip.AddrPortFrom(network.Addr(h), port).String())
 			return err
 		}); err != nil {
 			return b, err

@@ -69,7 +69,7 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 		t.Patience += carrier.Idle
 	}
 	if bed.InPlace {
-		if err := provideForInPlace(&o); err != nil {
+		if err := o.ScheduleInPlace(config.Ports{{First: serverPort, Last: serverPort}}); err != nil {
 			return nil, err
 		}
 	}

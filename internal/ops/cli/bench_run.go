@@ -83,9 +83,7 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	flags.StringVar(&b.network.Congestion, "congestion", "", "the hosts' TCP congestion `control` (default: this machine's); needs --links")
 	flags.StringSliceVar(&b.outside, "outside", nil, "run an endless, unscheduled CUBIC stream between the hosts `FROM:TO`; needs --links")
 	flags.StringSliceVar(&b.transports, "transports", nil, "streams, or in-place with --links and as root; with --host, a `list` of those and tunnels, which coflows take in turn, to the agent's port plus 100")
-	// This shows what hosts get whose executors use every core. It is off because it slows all else on the machine. Turn it on
-	// for figures that should hold under such load. See journal/decisions/measuring-in-place.md.
-	flags.BoolVar(&b.trial.BusyCores, "busy-cores", false, "keep every core busy with a spinning process, as executors would")
+	busyCoresFlag(cmd, &b.trial.BusyCores)
 	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")
 
 	// This measures real machines and links, and speeds up nothing. It is off because it loads a cluster that others may use.
@@ -108,6 +106,12 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	cmd.MarkFlagsMutuallyExclusive("plain-tcp", "transports")
 	cmd.MarkFlagsMutuallyExclusive("mode", "plain-tcp", "attach")
 	return cmd
+}
+
+// busyCoresFlag shows what hosts get whose executors use every core. It is off because it slows all else on the machine. Turn
+// it on for figures that should hold under such load. See journal/decisions/measuring-in-place.md.
+func busyCoresFlag(cmd *cobra.Command, on *bool) {
+	cmd.Flags().BoolVar(on, "busy-cores", false, "keep every core busy with a spinning process, as executors would")
 }
 
 func (b *benchRun) prepare(path string) (err error) {
