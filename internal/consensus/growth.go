@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // The guard's proofs ask the voters that the disks name. But the cluster may have grown since an old disk was copied,
@@ -95,7 +97,22 @@ func isOnlyVoter(name string, r Roster) bool { return len(r.Voters) == 1 && r.Vo
 // A loneStart is where a member stood when it began a run as the only voter.
 type loneStart struct {
 	term   uint64
-	roster uint64 // its index
+	roster uint64      // its index
+	askAt  coflow.Time // when checkCaller may next inquire
+}
+
+// checkCaller lets members that have no leader stop one that was wrong to start alone. It asks whoever calls for their
+// roster. Only this member could have committed a later one than its own.
+func (n *Node) checkCaller(m Message) {
+	start := n.loneStart
+	switch {
+	case start == nil || n.log.latest.Index != start.roster || n.refounded || n.cfg.TrustDisk || m.Origin.Differs(n.origin()):
+	case m.Answer != nil && m.Answer.RosterIndex > start.roster:
+		n.Disown(fmt.Errorf("%s knows of more members", m.From.Name))
+	case m.Answer == nil && n.now >= start.askAt:
+		start.askAt = n.now + RetryPeriod
+		n.send(m.From, Message{Inquiry: &Inquiry{Asked: n.now}})
+	}
 }
 
 // checkRival returns an error if a message shows that this member was wrong to start alone. Nobody else can win a later

@@ -154,6 +154,7 @@ func (n *Node) Receive(now coflow.Time, m Message) {
 	case n.raft != nil && m.Raft != nil:
 		n.receiveRaft(from, m)
 	}
+	n.checkCaller(m)
 	n.advance()
 }
 

@@ -45,7 +45,7 @@ func (s *site) expectDisowned() {
 
 // C40. The other members are out of reach while the founder starts. Afterwards they have no leader that could call it, and
 // one of them still takes it for the leader.
-func TestNoMemberPassesACallToAFounderThatWasRolledBack(t *testing.T) {
+func TestAMemberWithNoLeaderStopsAFounderThatWasRolledBack(t *testing.T) {
 	t.Parallel()
 	for name, comeBack := range map[string]func(*site){
 		"one runs":     func(s *site) { s.signal(syscall.SIGCONT, "c1") },
@@ -64,6 +64,7 @@ func TestNoMemberPassesACallToAFounderThatWasRolledBack(t *testing.T) {
 			if taken, err := s.connect("ads").Register(s.within(3*time.Second), client.Registration{}); err == nil {
 				t.Errorf("coflow %d was acknowledged with no majority", taken.ID)
 			}
+			s.expectDisowned()
 		})
 	}
 }
