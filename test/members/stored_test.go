@@ -10,7 +10,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coordinator"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // The binaries of these commits wrote the files in testdata/stored, by write.sh. Never write them again with a later build.
@@ -26,13 +30,25 @@ func TestAReleasesBackupRestoresWhole(t *testing.T) {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			s := newSuccessorOf(t, release)
-			s.run("restore", stored(release, "backup"), "--yes", "--config", s.config("c0"))
+			s.restoreOnItsDay(s.read(stored(release, "backup")))
 			s.start("c0")
 			s.expectAllThatWasShownBy(release)
 			s.start("h0", "h1", "h2")
 			s.finishStoredCoflows()
 		})
 	}
+}
+
+// restoreOnItsDay restores by a clock that shows when the backups were written, since a restore forgets the coflows that
+// ended longer ago than they are kept.
+func (s *site) restoreOnItsDay(backup []byte) {
+	node, err := config.LoadCoordinator(config.Overrides{File: s.config("c0")})
+	s.must(err)
+	synctest.Test(s.T, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(2027, time.January, 8, 9, 15, 0, 0, time.UTC)))
+		_, err = coordinator.Refound(t.Context(), node, backup)
+	})
+	s.must(err)
 }
 
 func TestAReleasesDisksOpenWhole(t *testing.T) {
