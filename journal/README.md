@@ -27,6 +27,7 @@ A new entry starts with a title and a date, and gets a line here.
 - 2027-01-04 [Failover in 0.3 s](decisions/failover.md)
 - 2027-01-04 [How clients find the leader, and never get a stale answer](decisions/finding-the-leader.md)
 - 2027-01-04 [Coordinators that return with an empty or old disk](decisions/forgetful-members.md)
+- 2027-01-08 [A cluster of one grows only on new ports](decisions/growing-from-one.md)
 - 2027-01-04 [The connection between agents and coordinators](decisions/agents-link.md)
 - 2027-01-04 [Profiling the leader](measurements/the-leaders-bottleneck.md)
 - 2027-01-04 [Sharding the planner by coflow and by host](decisions/books-and-desks.md)
@@ -72,6 +73,8 @@ A new entry starts with a title and a date, and gets a line here.
 - 2027-01-05 [Accepting tokens from other issuers](decisions/jwts.md)
 - 2027-01-05 [Observe mode, for a gradual rollout](decisions/observing.md)
 - 2027-01-05 [One protocol number, and an upgrade that the operator finishes](decisions/upgrades.md)
+- 2027-01-08 [Release 0.3.0 talks only to itself, and opens what earlier ones stored](decisions/one-protocol-a-release.md)
+- 2027-01-08 [Addresses, numbers and files as people write them](decisions/reading-what-people-write.md)
 
 ## Testing and measuring
 

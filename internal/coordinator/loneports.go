@@ -17,6 +17,7 @@ import (
 // rolled back whole, it does so again, since nothing on it tells of the others. That cannot be prevented, so it is made
 // harmless: the ports on which a member has served alone never serve a larger cluster. The old machine then listens where
 // no client or agent of that cluster calls. Members do reach it, which is how it learns to stop, so it takes no call from them.
+// See journal/decisions/growing-from-one.md.
 
 const lonePortsName = "lone-ports"
 

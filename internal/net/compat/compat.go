@@ -5,7 +5,7 @@
 // ranges, and use the newest protocol that both speak. Stored state keeps to the cluster's protocol, which only the
 // operator raises, once every node speaks a newer one. Until then any node can go back to the previous release.
 // A release that shares no protocol with the previous one replaces it on all nodes at once. It opens what that one
-// stored, and writes in its own protocol from the start.
+// stored, and writes in its own protocol from the start. See journal/decisions/one-protocol-a-release.md.
 //
 // CONTRIBUTING.md says how each format grows, and when a change needs a new number.
 //

@@ -1,4 +1,5 @@
 // Package machine gives each IP address and DNS name one spelling, so that they can be compared.
+// See journal/decisions/reading-what-people-write.md.
 package machine
 
 import (

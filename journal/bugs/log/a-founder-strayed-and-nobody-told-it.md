@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [growing from one](../../decisions/growing-from-one.md)
+
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
 **How it showed.** A founder that was rolled back whole answered alone until the real leader reached it. With an empty disk it also began a later life, which the agents followed: they forgot their coflows, and ignored the real cluster from then on.

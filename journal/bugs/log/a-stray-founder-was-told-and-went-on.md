@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [growing from one](../../decisions/growing-from-one.md)
+
 **Found by.** An independent reader.
 
 **How it showed.** An independent reader attacked [the fix of C21](a-founder-strayed-and-nobody-told-it.md). The founder went on acknowledging coflows for ever, while one other member asked it for votes, or two restarted and asked it about its log.
