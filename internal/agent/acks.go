@@ -179,8 +179,8 @@ func (a *Agent) decodeAcks(file []byte) (acks []host.SavedAcks, marks []host.Sav
 	return acks, marks, size
 }
 
-// restoreAcks gives the core what earlier agents have saved. The ledger's path is empty if it is not in memory.
-func (a *Agent) restoreAcks(ledgerPath string) {
+// restoreAcks gives the core what earlier agents have saved. The path is empty if there is no copy in memory.
+func (a *Agent) restoreAcks(memoryPath string) {
 	f := &a.acks
 	f.wake = make(chan struct{}, 1)
 	f.unsynced = make(chan struct{}, 1)
@@ -198,8 +198,8 @@ func (a *Agent) restoreAcks(ledgerPath string) {
 	if size > 0 { // The last agent may have died before its sync.
 		clock.Wake(f.unsynced)
 	}
-	if ledgerPath != "" {
-		f.copy.path = ledgerPath + acksSuffix
+	if memoryPath != "" {
+		f.copy.path = memoryPath + acksSuffix
 		moreAcks, moreMarks, _ := a.decodeAcks(a.readAcksCopy())
 		acks, marks = append(acks, moreAcks...), append(marks, moreMarks...)
 	}

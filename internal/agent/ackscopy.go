@@ -11,8 +11,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// The file of acknowledgements and marks has a copy in the machine's memory, beside the ledger, for when the disk comes back
-// empty or old without a reboot. A new agent merges the two. All that either says stays true, so unlike the ledger the copy
+// The file of acknowledgements and marks has a copy in the machine's memory, for when the disk comes back
+// empty or old without a reboot. A new agent merges the two. All that either says stays true, so the copy
 // need not be whole or current, and an agent does without it whenever it is a burden.
 //
 // It has the file's records, after a header. It is written anew on the same terms as the file, but never synced.
@@ -21,8 +21,8 @@ const (
 	maxAcksCopy = 4 << 20
 	// markRoom is about what a mark takes of that.
 	markRoom = 24
-	// ledgersRoom is how much of the file system the copy leaves free, since a ledger that finds no room fails coflows.
-	ledgersRoom = 16 << 20
+	// othersRoom is how much of the file system the copy leaves free for other programs.
+	othersRoom = 16 << 20
 	// acksCopyPause is how long an agent does without the copy before it tries again.
 	acksCopyPause = 5 * time.Second
 )
@@ -104,7 +104,7 @@ func (a *Agent) draftAcksCopy() (err error) {
 	switch {
 	case c.size > maxAcksCopy:
 		return errTooManyToCopy
-	case !hasRoom(filepath.Dir(c.path), c.limit+ledgersRoom):
+	case !hasRoom(filepath.Dir(c.path), c.limit+othersRoom):
 		return errMemoryIsShort
 	}
 	c.file, err = os.OpenFile(c.path+draftSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)

@@ -25,6 +25,8 @@ type directory struct {
 	byNumber map[coflow.Host]wire.HostEntry
 	tenants  map[coflow.Tenant]bool
 	members  []coflow.Host // the hosts that take flows, sorted
+
+	outdatedAt coflow.Time // when a ticket first showed that there is a newer one, or 0
 }
 
 func newDirectory(received wire.Directory, configured []config.Host) directory {

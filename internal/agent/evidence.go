@@ -31,6 +31,15 @@ func (a *Agent) LoseOrder(t coflow.Ticket, why error) {
 	}
 }
 
+// DoubtOrder is LoseOrder for a move whose ticket cannot be verified. The proof is a genuine ticket of the pool's tenant.
+func (a *Agent) DoubtOrder(id coflow.ID, proof coflow.Ticket) {
+	a.lock()
+	defer a.stepAndUnlock()
+	if a.checkTenant(proof) == nil {
+		a.core.DoubtOrder(a.now, id, proof.Tenant)
+	}
+}
+
 const refusedMove = "the agent refused to move a pooled connection there: "
 
 func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ticket) error) (coflow.Ticket, error) {
@@ -38,7 +47,7 @@ func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ti
 	if err != nil {
 		return t, err
 	}
-	if err := a.CheckMembership(); err != nil {
+	if err := a.confirmMembership(t); err != nil {
 		return t, err
 	}
 	a.lock()

@@ -164,7 +164,14 @@ type Ticket struct {
 	Inherited Bytes  // busiest-port service taken over from an earlier attempt of the same work
 	Life      Life   // of the cluster that signed it, or 0 in a ticket that an agent has made for itself
 	Token     uint64 // in a standing ticket, the mark of the token that asked for it; otherwise 0
+
+	// A standing ticket has neither of these.
+	Turnover  uint32 // in a provisional ticket, how many starts and removals the log had when it was given out
+	HostsGone uint32 // as of the ticket's signing
 }
+
+// HostsGone counts the numbers below next that no host has. It rises whenever a host is removed, or undone by a restore.
+func HostsGone(next Host, hosts int) uint32 { return uint32(max(int(next)-hosts, 0)) }
 
 // A Life tells a cluster from those that the same coordinators formed before or after it, once they had lost their disks.
 // It is the epoch at which the cluster was formed, and 0 stands for one that is not known.

@@ -246,7 +246,9 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 		}
 		err = unknownHost
 		if request.ProvisionalTicket != "" { // The ticket holds even if one of the stated hosts has left since.
-			reg.ID, err = c.provisionalID(request.ProvisionalTicket, tenant)
+			var claims coflow.Ticket
+			claims, err = c.checkProvisional(request.ProvisionalTicket, tenant)
+			reg.ID, reg.Turnover = claims.Coflow, plan.Turnover(claims.Turnover)
 			reg.Service = c.earlyService
 		}
 		if err := cmp.Or(err, r.Check(wallTime(), reg), r.RoomForHosts(reg)); err != nil {

@@ -92,19 +92,19 @@ func (p *provisionals) follow(by registry.Caller, id coflow.ID, then func(regist
 	return true
 }
 
-// provisionalID checks a tenant's provisional ticket, and returns the ID that it gives the right to.
-func (c call) provisionalID(ticket string, tenant coflow.Tenant) (coflow.ID, error) {
+// checkProvisional checks a tenant's provisional ticket, which gives the right to its ID.
+func (c call) checkProvisional(ticket string, tenant coflow.Tenant) (coflow.Ticket, error) {
 	claims, err := c.term.node.Trust.CheckTicket(ticket, time.Now())
 	if err != nil {
-		return 0, invalid("provisional ticket: %v", err)
+		return coflow.Ticket{}, invalid("provisional ticket: %v", err)
 	}
 	if claims.Life != c.term.Setup().Life() {
-		return 0, invalid("provisional ticket: it belongs to another life of the cluster: register again, and repeat its flows")
+		return coflow.Ticket{}, invalid("provisional ticket: it belongs to another life of the cluster: register again, and repeat its flows")
 	}
 	if claims.Tenant != tenant {
-		return 0, invalid("provisional ticket: it is another tenant's")
+		return coflow.Ticket{}, invalid("provisional ticket: it is another tenant's")
 	}
-	return claims.Coflow, nil
+	return claims, nil
 }
 
 // endingVoidTicket returns the reply for a redemption. If the name has gone to another coflow, or the redemption is turned
@@ -130,10 +130,11 @@ func (c call) endingVoidTicket(request *apiv1.RegisterRequest, done reply) reply
 // takes whichever step is left.
 func (c call) endVoidTicket(request *apiv1.RegisterRequest, why string) error {
 	tenant, unknown := c.tenant(c.term.Setup(), request.Tenant)
-	id, bad := c.provisionalID(request.ProvisionalTicket, tenant)
+	claims, bad := c.checkProvisional(request.ProvisionalTicket, tenant)
 	if unknown != nil || bad != nil {
 		return nil
 	}
+	id := claims.Coflow
 	name := fmt.Sprintf("void-ticket-%d", id)
 	reason := "its provisional ticket is void: " + why
 	nextStep := func(r *registry.Registry) (registry.Coflow, registry.Command, error) {

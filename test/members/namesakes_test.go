@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // joinAs has a new machine, with a directory and an address of its own, take a host's name.
@@ -128,9 +127,7 @@ func TestTheRemovalOfASilentHostIsNoAnswerToASeal(t *testing.T) {
 
 // The former machine sleeps through its replacement, and then hears no coordinator. A seal would ask only its namesake.
 func TestAReplacedHostThatHearsNoCoordinatorTakesNoConnection(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D70", Symptom: "listening", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.allowTunnels()
 	s.start("c0", "h0", "h1")

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // parkConnection starts the cluster, and leaves a pool on h0 with connection 1 parked. It was opened for the coflow "job".
@@ -93,9 +92,7 @@ func TestAMoveWithARetiredTicketFailsItsCoflow(t *testing.T) {
 	moveAfterRotation(t, "job")
 }
 
-func TestAMoveWithARetiredTicketFailsACoflowThatIsNewToItsHost(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D128", Symptom: "is complete", Parallel: true}) {
-		return
-	}
+func TestAMoveWithARetiredTicketCastsDoubtOnACoflowThatIsNewToItsHost(t *testing.T) {
+	t.Parallel()
 	moveAfterRotation(t, "another")
 }

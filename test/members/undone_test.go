@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -95,9 +94,7 @@ func (s *site) askForTunnel(ticket string) string {
 
 // The job has named no entrance, and its seal names only flows.
 func TestARestoreHidesNoLostUploadFromASealOfFlows(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D121", Symptom: "is complete", Sometimes: true, Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.allowTunnels()
 	s.start("c0", "h0", "h1")

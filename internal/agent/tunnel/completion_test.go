@@ -158,7 +158,8 @@ func TestTheCountIsWholeThoughTheExitIsUnheard(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if got := coflow.Bytes(must(b.job.Wait(b.ctx, b.coflow.ID)).Service); got != up+down+2 {
+		b.expectEnd(map[bool]client.State{false: client.Complete, true: client.Unverified}[restart])
+		if got := coflow.Bytes(must(b.job.Get(b.ctx, b.coflow.ID)).Service); got != up+down+2 {
 			t.Errorf("with a restart in an outage: %t. The coflow was served %d bytes, want %d", restart, got, up+down+2)
 		}
 	}

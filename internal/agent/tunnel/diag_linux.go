@@ -192,6 +192,9 @@ func (s *socket) writtenSoFar() uint64 {
 		first = second
 	}
 	own, _ := stateOf(s.conn)
+	if raw, err := s.conn.SyscallConn(); own.reset && own.received > 0 && err == nil && bytesWaiting(raw) == 0 {
+		return own.received - 1 // A reset hides whether the last was a FIN.
+	}
 	return own.received
 }
 

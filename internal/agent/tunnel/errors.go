@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
@@ -57,6 +58,8 @@ func WithCode(err error) *Error {
 		return &Error{CoflowClosed, err.Error()}
 	case errors.Is(err, wire.Denied):
 		return &Error{BadToken, err.Error()}
+	case errors.Is(err, agent.ErrMayHaveLeft):
+		return &Error{NoCoordinator, err.Error()}
 	case errors.Is(err, wire.Overloaded):
 		return &Error{AgentFull, err.Error()}
 	}

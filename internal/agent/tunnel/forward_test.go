@@ -167,7 +167,7 @@ func TestIperf3(t *testing.T) {
 	}
 	defer server.Wait()
 	defer server.Process.Kill()
-	address, interrupt := b.forward("h0", client.Complete, "--accept-broken") // iperf3 resets its streams when its time is up.
+	address, interrupt := b.forward("h0", client.Unverified, "--accept-broken") // iperf3 resets its streams when its time is up.
 	host, port, _ := net.SplitHostPort(address)
 
 	var received int64

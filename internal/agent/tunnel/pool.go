@@ -41,6 +41,7 @@ type pool struct {
 	// Only the goroutine that applies orders uses these.
 	tenants    map[coflow.Tenant]coflow.Ticket // for each, the last with which the pool has opened a connection
 	badTickets map[[sha256.Size]byte]error
+	refusedFor map[[sha256.Size]byte]bool // those of them whose coflows have been told of a move
 
 	// The service's lock guards these. A pool with members is bounded by their quotas,
 	// and an empty pool by the connection limiter.
@@ -64,6 +65,7 @@ func (s *Service) ServePool(control *net.TCPConn, early []byte, owner uint32, sl
 	p := &pool{Service: s, control: control, owner: owner, limiterSlot: slot, members: map[uint64]*pooledEntrance{}}
 	p.claiming = make(chan struct{}, maxClaiming)
 	p.tenants, p.badTickets = map[coflow.Tenant]coflow.Ticket{}, map[[sha256.Size]byte]error{}
+	p.refusedFor = map[[sha256.Size]byte]bool{}
 	p.admitting, p.stopAdmitting = context.WithCancel(s.ctx)
 	p.orders = newOrderReader(p.control)
 	s.mu.Lock()

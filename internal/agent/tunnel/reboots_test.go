@@ -94,7 +94,7 @@ func TestAnOldDiskHidesNoUploadOfAnAgentInBetween(t *testing.T) {
 	b.expectReset("the server", far)
 }
 
-// Agents forget the tallies of a coflow that has failed, and a log that has lost its end makes that coflow active again.
+// D121. A log that has lost its end makes a failed coflow active again.
 func TestARecoveryCompletesNoCoflowThatHadFailed(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
@@ -114,7 +114,7 @@ func TestARecoveryCompletesNoCoflowThatHadFailed(t *testing.T) {
 	b.check(start())
 	b.check(b.AwaitLeases(b.ctx))
 	b.sealEntrance()
-	b.expectEnd(client.Unverified)
+	b.expectEnd(client.Failed)
 	for id, accept := range map[client.ID]bool{lenient.ID: true, b.register().ID: false} {
 		if _, err := b.job.SealAndWait(b.ctx, id, client.Seal{Tunnels: true, AcceptBroken: accept}); err != nil {
 			t.Error(err)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
@@ -85,7 +86,21 @@ func (p *pool) checkOrder(o Order) (coflow.Ticket, error) {
 // refuseMove tells a coflow that a client may have written for it in vain. A ticket that cannot be verified may be of an
 // authority that has been retired, or a lie. So it only raises a doubt, and only for a tenant that the pool has proved to be.
 func (p *pool) refuseMove(o Order, why error) {
-	if ticket, known := p.node.Trust.WasGenuine(o.Ticket); known {
-		p.agent.LoseOrder(ticket, why)
+	digest := sha256.Sum256([]byte(o.Ticket))
+	if p.refusedFor[digest] {
+		return
+	}
+	if p.badTickets[digest] != nil {
+		p.refusedFor[digest] = true
+	}
+	if why != errBadTickets { // Otherwise the pool has used up its checks of signatures.
+		if ticket, known := p.node.Trust.WasGenuine(o.Ticket); known {
+			p.agent.LoseOrder(ticket, why)
+			return
+		}
+	}
+	claimed, malformed := trust.ReadTicket(o.Ticket)
+	if proof, own := p.tenants[claimed.Tenant]; own && malformed == nil {
+		p.agent.DoubtOrder(claimed.Coflow, proof)
 	}
 }

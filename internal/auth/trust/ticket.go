@@ -23,6 +23,8 @@ import (
 //	key expiry    8 bytes
 //	endorsement  the rest   ECDSA, of the key and its expiry, by the cluster's authority
 //
+// Only a standing ticket has a token. A coflow's has its turnover 4 and hosts gone 4 in that place.
+//
 // Since a ticket carries its key, a coordinator can change keys at any moment and tell nobody.
 const (
 	ticketPrefix = "sft1"
@@ -57,6 +59,34 @@ type claims struct {
 	Expiry int64 // in Unix seconds
 }
 
+// packedClaims have the layout of a ticket's claims.
+type packedClaims struct {
+	Coflow    coflow.ID
+	Tenant    coflow.Tenant
+	Weight    float64
+	Width     uint32
+	Inherited coflow.Bytes
+	Life      coflow.Life
+	Token     uint64
+	Expiry    int64
+}
+
+func (c claims) pack() packedClaims {
+	t := c.Ticket
+	if !t.Coflow.Standing() {
+		t.Token = uint64(t.Turnover)<<32 | uint64(t.HostsGone)
+	}
+	return packedClaims{t.Coflow, t.Tenant, t.Weight, t.Width, t.Inherited, t.Life, t.Token, c.Expiry}
+}
+
+func (p packedClaims) unpack() claims {
+	t := coflow.Ticket{Coflow: p.Coflow, Tenant: p.Tenant, Weight: p.Weight, Width: p.Width, Inherited: p.Inherited, Life: p.Life, Token: p.Token}
+	if !t.Coflow.Standing() {
+		t.Token, t.Turnover, t.HostsGone = 0, uint32(p.Token>>32), uint32(p.Token)
+	}
+	return claims{t, p.Expiry}
+}
+
 // ticketKeys is the part of a keyring that changes. A reload starts it afresh, so a withdrawn authority is forgotten.
 type ticketKeys struct {
 	mu       sync.Mutex
@@ -78,7 +108,7 @@ func (n *Node) SignTicketFor(t coflow.Ticket, now time.Time, life time.Duration)
 	if err != nil {
 		return "", err
 	}
-	raw, err := binary.Append(nil, binary.BigEndian, claims{t, now.Add(life).Unix()})
+	raw, err := binary.Append(nil, binary.BigEndian, claims{t, now.Add(life).Unix()}.pack())
 	if err != nil {
 		return "", err
 	}
@@ -260,6 +290,7 @@ func decodeTicket(ticket string) (c claims, raw []byte, err error) {
 	if err != nil || len(raw) <= signedSize+keySize {
 		return c, nil, ErrTicketMalformed
 	}
-	_, err = binary.Decode(raw, binary.BigEndian, &c)
-	return c, raw, err
+	var packed packedClaims
+	_, err = binary.Decode(raw, binary.BigEndian, &packed)
+	return packed.unpack(), raw, err
 }

@@ -86,7 +86,7 @@ type Register struct {
 	Reserve Reserve      // This takes effect first, even if the registration is refused.
 	// Asked has times that the members' clocks had passed before the coflow had any ticket.
 	Asked []Reading
-	// Turnover is what the log had reached when the provisional ticket was given out, or 0 if this entry only redeems it.
+	// Turnover is what the log had reached when the provisional ticket was given out.
 	Turnover plan.Turnover
 }
 
@@ -307,5 +307,8 @@ func (r *Registry) announce(c *record, inherited bool) {
 // Ticket is what agents need to know of an active coflow.
 func (s *Setup) Ticket(c Coflow) coflow.Ticket {
 	tenant, _ := s.Tenant(c.Tenant)
-	return coflow.Ticket{Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited, Life: s.Life()}
+	return coflow.Ticket{
+		Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited, Life: s.Life(),
+		Turnover: uint32(c.provisionalTurnover), HostsGone: coflow.HostsGone(s.NextHost(), len(s.Hosts)),
+	}
 }

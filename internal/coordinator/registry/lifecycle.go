@@ -41,6 +41,8 @@ type Coflow struct {
 	AcceptBroken bool
 
 	RegisteredAt, AdmittedAt, EndedAt coflow.Time
+
+	provisionalTurnover plan.Turnover // goes into a provisional ticket, since the entry that has it may be lost
 }
 
 // Provisional reports whether c's registration has yet to be committed. The registry itself holds no such coflow.

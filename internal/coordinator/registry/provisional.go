@@ -142,7 +142,7 @@ func (p *Proposer) Propose(r *Registry, now coflow.Time, reg Register, wanted bo
 		p.unused[reg.Tenant] = append(p.unused[reg.Tenant], id)
 		provisional = &Coflow{
 			ID: id, Tenant: reg.Tenant, Name: reg.Name, State: coflow.Active, Width: uint32(len(reg.hostSet())),
-			RegisteredAt: coflow.Never,
+			RegisteredAt: coflow.Never, provisionalTurnover: r.turnover,
 		}
 	}
 	reg.Reserve = Reserve{Term: p.term, IDs: slices.Clone(p.issued)}

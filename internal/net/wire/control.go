@@ -36,8 +36,9 @@ type Report struct {
 	Shares  []Share       // about once a second
 	Marks   []Mark        // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
 
-	Tallies []CoflowTally // as Marks. A coflow is Held while its tally or some of its marks have yet to follow.
-	Uptime  time.Duration // of the agent. 0 says nothing.
+	Tallies      []CoflowTally // as Marks. A coflow is Held while its tally or some of its marks have yet to follow.
+	RefusedMoves []RefusedMove // the new ones, or the latest in a full report
+	Uptime       time.Duration // of the agent. 0 says nothing.
 }
 
 // A CoflowTally is the reporting agent's tally of one coflow's connections.
@@ -45,6 +46,13 @@ type CoflowTally struct {
 	Coflow coflow.ID
 	coflow.Tally
 	Open bool // Some have yet to end.
+}
+
+// A RefusedMove says that a tenant's pool was ordered to a coflow with a ticket that the agent could not verify, so its
+// client may have written in vain. Only the leader knows whether the coflow is that tenant's.
+type RefusedMove struct {
+	Coflow coflow.ID
+	Tenant coflow.Tenant
 }
 
 // A Mark says that so many bytes of one attempt at a flow have been sent. Either end may say so, at any time and in any

@@ -16,7 +16,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
-	r.MoreAcks, r.Uncounted = nil, nil // Each report may keep its own, which are nearly always empty.
+	r.MoreAcks, r.Uncounted, r.RefusedMoves = nil, nil, nil // Each report may keep its own, which are nearly always empty.
 	return decode(src, r, (*Report).walk)
 }
 
@@ -40,10 +40,16 @@ func (r *Report) walk(f *fields) {
 	integer(f, 24, &r.Busy)
 	boolean(f, 25, &r.Draining)
 	nested(f, 42, &r.Unread, (*Fence).walk)
+	list(f, 43, &r.RefusedMoves, (*RefusedMove).walk)
 	boolean(f, 50, &r.Prompt)
 	list(f, 52, &r.MoreAcks, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 	boolean(f, 60, &r.Crowded)
 	list(f, 61, &r.Uncounted, func(id *coflow.ID, f *fields) { integer(f, 1, id) })
+}
+
+func (m *RefusedMove) walk(f *fields) {
+	integer(f, 1, &m.Coflow)
+	integer(f, 2, &m.Tenant)
 }
 
 func (t *CoflowTally) walk(f *fields) {

@@ -27,6 +27,7 @@ type tallier struct {
 	// A restored backup may make a failed coflow active again, so its loss is repeated in each new epoch.
 	pastLosses   []wire.CoflowTally
 	repeatLosses bool
+	refusedMoves map[coflow.Tenant]*refusedMoves
 }
 
 // A keptTally is one coflow's tally on this host.

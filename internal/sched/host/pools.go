@@ -57,3 +57,44 @@ func (h *Host) LoseOrder(now coflow.Time, t coflow.Ticket, reason string) {
 		h.worsen(now, c, coflow.Lost, reason)
 	}
 }
+
+// maxRefusedMoves bounds the refusedMoves of one tenant. Beyond it the oldest are forgotten.
+const maxRefusedMoves = 1 << 10
+
+// refusedMoves are the coflows that one tenant's bad tickets have named. They may not exist, so the host keeps no other state of them.
+type refusedMoves struct {
+	coflows []coflow.ID // the oldest first
+	untold  int         // how many of the last
+}
+
+// DoubtOrder is Doubt for a move whose ticket cannot be verified. It counts only if the coflow is the tenant's.
+func (h *Host) DoubtOrder(now coflow.Time, id coflow.ID, tenant coflow.Tenant) {
+	if h.refusedMoves == nil {
+		h.refusedMoves = map[coflow.Tenant]*refusedMoves{}
+	}
+	if h.refusedMoves[tenant] == nil {
+		h.refusedMoves[tenant] = new(refusedMoves)
+	}
+	if m := h.refusedMoves[tenant]; !slices.Contains(m.coflows, id) {
+		m.coflows = append(m.coflows[max(len(m.coflows)+1-maxRefusedMoves, 0):], id)
+		m.untold = min(m.untold+1, len(m.coflows))
+		h.reportBy(h.pace.Urgent(now))
+	}
+}
+
+func (h *Host) takeRefusedMoves(full bool) (due []wire.RefusedMove) {
+	if len(h.refusedMoves) == 0 {
+		return nil
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(h.refusedMoves)) {
+		m := h.refusedMoves[tenant]
+		if full {
+			m.untold = len(m.coflows)
+		}
+		for _, id := range m.coflows[len(m.coflows)-m.untold:] {
+			due = append(due, wire.RefusedMove{Coflow: id, Tenant: tenant})
+		}
+		m.untold = 0
+	}
+	return due
+}

@@ -119,6 +119,7 @@ func (h *Host) report(now coflow.Time) {
 	}
 	r.Prompt = h.hasDoubts()
 	r.Crowded = h.isCrowded()
+	r.RefusedMoves = h.takeRefusedMoves(h.full)
 	r.Unread = h.oldestSealDelay()
 	var counts bool
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())

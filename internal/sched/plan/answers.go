@@ -124,6 +124,16 @@ func (c *activeCoflow) applyTally(t hostTally) {
 	}
 }
 
+// noteRefusedMoves lets a bad ticket cast doubt only on its own tenant's coflow.
+func (p *Planner) noteRefusedMoves(r *wire.Report) {
+	for _, move := range r.RefusedMoves {
+		if c := p.activeCoflow(move.Coflow); c != nil && c.ticket.Tenant == move.Tenant && p.hosts[r.Host] != nil {
+			doubt := coflow.Tally{Outcome: coflow.InDoubt, Cause: "its agent refused to move a pooled connection there, since it could not verify the ticket"}
+			c.applyTally(hostTally{wire.CoflowTally{Tally: doubt}, r.Host})
+		}
+	}
+}
+
 // pursueInquiries judges the coflows that have news, or that seem to wait for nothing more. Housekeeping judges the rest.
 func (p *Planner) pursueInquiries(now coflow.Time) {
 	for _, s := range p.coflowShards {
@@ -232,8 +242,11 @@ func (c *activeCoflow) judge(now coflow.Time, timedOut bool) {
 	case coflow.Unverified:
 		c.end(v.State, fmt.Sprintf("%s cannot show that its connections were read to their ends: %s", p.name(v.Host), v.Cause))
 	case coflow.Failed:
-		c.end(v.State, fmt.Sprintf("a connection on %s broke before all its bytes were known to be taken (%s); "+
-			"send its bytes again in a new coflow, or let the seal accept broken connections if the job retries them", p.name(v.Host), v.Cause))
+		advice := "send its bytes again in a new coflow, or let the seal accept broken connections if the job retries them"
+		if c.seal.AcceptBroken {
+			advice = "the caller who shares its name there has not accepted that"
+		}
+		c.end(v.State, fmt.Sprintf("a connection on %s broke before all its bytes were known to be taken (%s); %s", p.name(v.Host), v.Cause, advice))
 	}
 }
 

@@ -46,6 +46,7 @@ func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
 		s := p.hostShardOf(r.Host)
 		s.reports = append(s.reports, r)
 		rows += Rows(r)
+		p.noteRefusedMoves(r)
 		p.noteUncounted(r.Uncounted)
 	}
 	p.runShards(rows/dispatchesPerRow, func(shard int) {
