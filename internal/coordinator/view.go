@@ -33,10 +33,10 @@ type Stats struct {
 	Control control.Stats
 	Coflows registry.Counts
 
-	Admitted, Queued, Refused   uint64 // answers to registrations, retries included
-	Complete, Cancelled, Failed uint64 // endings while this member led
-	Forwarded                   uint64 // calls passed on to the leader
-	Rejected                    uint64 // calls and connections to the API that lacked a valid token or exceeded a bound
+	Admitted, Queued, Refused               uint64 // answers to registrations, retries included
+	Complete, Unverified, Cancelled, Failed uint64 // endings while this member led
+	Forwarded                               uint64 // calls passed on to the leader
+	Rejected                                uint64 // calls and connections to the API that lacked a valid token or exceeded a bound
 
 	PlannerBusy time.Duration // the time spent under the planner's lock
 }
@@ -65,7 +65,8 @@ func (c *Coordinator) Stats() Stats {
 		Leading: c.leading() != nil, Replica: c.replica.Status(), Control: c.agentServer.Stats(),
 		Admitted: n.admitted.Load(), Queued: n.queued.Load(), Refused: n.refused.Load(),
 		Complete: n.ended[coflow.Complete].Load(), Cancelled: n.ended[coflow.Cancelled].Load(), Failed: n.ended[coflow.Failed].Load(),
-		Forwarded: n.forwarded.Load(), Rejected: c.api.limiter.Refused(), PlannerBusy: time.Duration(n.plannerBusy.Load()),
+		Unverified: n.ended[coflow.Unverified].Load(),
+		Forwarded:  n.forwarded.Load(), Rejected: c.api.limiter.Refused(), PlannerBusy: time.Duration(n.plannerBusy.Load()),
 	}
 	c.state.read(func(r *registry.Registry) { s.Coflows = r.Counts() })
 	return s

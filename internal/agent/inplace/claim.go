@@ -349,11 +349,24 @@ func (cl *claim) close() {
 	}
 }
 
+// errLoss marks a loss that one of the two hosts has seen.
+var errLoss = fmt.Errorf("%w with a loss", ErrBroken)
+
 // lose ends a claim of which n bytes will never be read.
 func (cl *claim) lose(n coflow.Bytes, fate string) {
-	why := fmt.Errorf("%w with %d bytes %s on %s", ErrBroken, n, fate, cl.conn.service.node.Self.Name)
+	why := fmt.Errorf("%w: %d bytes %s on %s", errLoss, n, fate, cl.conn.service.node.Self.Name)
 	cl.reportLoss(why)
 	cl.abort(why)
+}
+
+// reportAbort raises only a doubt if the other host has gone, or has no record of the claim.
+func (cl *claim) reportAbort(why error) {
+	_, refused := errors.AsType[refusal](why)
+	if s := cl.conn.service; refused && !errors.Is(why, errLoss) && !errors.Is(why, host.ErrNotSealed) || errors.Is(why, host.ErrPeerLost) {
+		s.locked.Core().Doubt(s.locked.Now(), cl.ticket, fmt.Sprintf("in place from %v: %v", cl.conn.Tuple, why))
+	} else {
+		cl.reportLoss(why)
+	}
 }
 
 func (cl *claim) reportLoss(why error) {
@@ -363,8 +376,8 @@ func (cl *claim) reportLoss(why error) {
 	cl.saveLoss(reason)
 }
 
-// abort ends a claim at once, with its flows. Nothing can then show that its bytes were read, so its judge takes them
-// for lost, unless the claim never took hold. The other host speaks for a judge that has forgotten the claim.
+// abort ends a claim at once, with its flows. Nothing can then show that its bytes were read, so its judge reports
+// that, unless the claim never took hold. The other host speaks for a judge that has forgotten the claim.
 func (cl *claim) abort(why error) {
 	c := cl.conn
 	switch inForce := !cl.closed && cl.isAnswered(); {
@@ -377,7 +390,7 @@ func (cl *claim) abort(why error) {
 		why = ErrBroken
 	}
 	if cl.Ours && cl.Established || errors.Is(why, errForgotten) {
-		cl.reportLoss(why)
+		cl.reportAbort(why)
 	}
 	cl.close()
 	cl.answer(why)

@@ -79,12 +79,12 @@ func TestARestartIsNoAcknowledgement(t *testing.T) {
 				b.killAndRestart(hosts...)
 				time.Sleep(2 * time.Second)
 				read := must(io.CopyN(io.Discard, reader, int64(size/2)))
-				if state := b.stateWithin(cf, 8*time.Second); state == client.Complete {
+				if state := b.stateWithin(cf, 8*time.Second); state.Finished() {
 					t.Errorf("the coflow is complete, and its reader has had %d of %d bytes", read, size)
 				}
 				must(io.CopyN(io.Discard, reader, int64(size)-read))
 				reader.Close()
-				if state := b.stateWithin(cf, 15*time.Second); state != client.Complete {
+				if state := b.stateWithin(cf, 15*time.Second); state != b.bestEnd(cf) {
 					t.Errorf("all is read and closed, and the coflow is %v", state)
 				}
 			})
@@ -130,7 +130,7 @@ func TestAConnectionThatEndsUnseenLetsItsCoflowComplete(t *testing.T) {
 				}
 				b.check(b.AwaitLeases(b.ctx))
 				b.seal(cf)
-				if state := b.stateWithin(cf, 15*time.Second); state != client.Complete {
+				if state := b.stateWithin(cf, 15*time.Second); state != b.bestEnd(cf) {
 					t.Errorf("all bytes were read and both sockets closed, and 15 s after the seal the coflow is %v", state)
 				}
 			})

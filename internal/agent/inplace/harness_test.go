@@ -55,6 +55,8 @@ type testbed struct {
 	network *netns.Network
 	job     *client.Client
 	servers []net.Listener
+
+	lastRegistered, lastOutlived atomic.Uint64 // See bestEnd.
 }
 
 // running bounds how many testbeds run at once. They mostly wait.
@@ -141,7 +143,29 @@ func (b *testbed) check(err error) {
 
 func (b *testbed) caller(host int) tunnel.Caller { return must(b.Caller(host)) }
 
-func (b *testbed) register() client.Coflow { return must(b.job.Register(b.ctx, client.Registration{})) }
+func (b *testbed) register() client.Coflow {
+	cf := must(b.job.Register(b.ctx, client.Registration{}))
+	b.lastRegistered.Store(uint64(cf.ID))
+	return cf
+}
+
+// bestEnd is how a coflow ends that loses nothing, if its seal names no hosts.
+func (b *testbed) bestEnd(cf client.Coflow) client.State {
+	if uint64(cf.ID) <= b.lastOutlived.Load() { // It has outlived an agent.
+		return client.Unverified
+	}
+	return client.Complete
+}
+
+// awaitBestEnd waits for a coflow that has been sealed.
+func (b *testbed) awaitBestEnd(ctx context.Context, cf client.Coflow) client.Coflow {
+	b.Helper()
+	ended, err := b.job.Wait(ctx, cf.ID)
+	if ended.State != b.bestEnd(cf) {
+		b.Fatalf("the coflow is %v (%v), want it %v", ended.State, err, b.bestEnd(cf))
+	}
+	return ended
+}
 
 func (b *testbed) listen(host, port int) net.Listener {
 	server, err := b.network.Listen(host, fmt.Sprint("[::]:", port))
@@ -217,22 +241,25 @@ func (b *testbed) seal(cf client.Coflow) {
 	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true}))
 }
 
-// complete returns the bytes that the coflow is said to have delivered.
+// complete seals a coflow that has lost nothing, and returns the bytes that it is said to have delivered.
 func (b *testbed) complete(cf client.Coflow) coflow.Bytes {
 	b.Helper()
 	b.seal(cf)
-	ended, err := b.job.Wait(b.ctx, cf.ID)
-	b.check(err)
-	return coflow.Bytes(ended.Service)
+	return coflow.Bytes(b.awaitBestEnd(b.ctx, cf).Service)
 }
 
 // expectFailure seals a coflow, and allows far less time for its failure than abandon_after.
 func (b *testbed) expectFailure(cf client.Coflow, words string) {
 	b.Helper()
+	b.expectEnd(cf, client.Failed, words)
+}
+
+func (b *testbed) expectEnd(cf client.Coflow, want client.State, words string) {
+	b.Helper()
 	b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true})
 	b.stateWithin(cf, 30*time.Second)
-	if ended := must(b.job.Get(b.ctx, cf.ID)); ended.State != client.Failed || !strings.Contains(ended.Reason, words) {
-		b.Errorf("the coflow is %v because of %q, want it failed with the words %q", ended.State, ended.Reason, words)
+	if ended := must(b.job.Get(b.ctx, cf.ID)); ended.State != want || !strings.Contains(ended.Reason, words) {
+		b.Errorf("the coflow is %v because of %q, want it %v with the words %q", ended.State, ended.Reason, want, words)
 	}
 }
 
@@ -249,6 +276,9 @@ func (b *testbed) expectActive(cf client.Coflow) {
 
 func (b *testbed) inject(kind fault.Kind, host int) (undo func()) {
 	mend := must(b.Inject(b.ctx, kind, host))
+	if kind.StopsAgent() {
+		b.lastOutlived.Store(b.lastRegistered.Load())
+	}
 	return func() { b.check(mend()) }
 }
 

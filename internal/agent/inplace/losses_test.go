@@ -229,7 +229,7 @@ func TestAReleaseDoesNotExcuseUnreadBytes(t *testing.T) {
 	}
 	b.expectFailure(strict, "5 bytes unread")
 	must(b.job.Seal(b.ctx, lenient.ID, client.Seal{Tunnels: true, AcceptBroken: true}))
-	b.awaitCompletion(lenient)
+	b.expectEnd(lenient, client.Unverified, "5 bytes unread")
 }
 
 func TestALossFailsOnlyTheCoflowWhoseBytesTheyWere(t *testing.T) {
@@ -249,7 +249,7 @@ func TestALossFailsOnlyTheCoflowWhoseBytesTheyWere(t *testing.T) {
 }
 
 // A reboot takes the kernel's notes with it, so nothing can show whether the server read the upload.
-func TestAServersRebootFailsTheCoflow(t *testing.T) {
+func TestAServersRebootLeavesTheCoflowUnverified(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf := b.register()
 	p := b.claim(b.connect(0, 1), cf)
@@ -261,7 +261,7 @@ func TestAServersRebootFailsTheCoflow(t *testing.T) {
 		b.forgetKernel(1)
 		p.server.Close()
 	})
-	b.expectFailure(cf, "")
+	b.expectEnd(cf, client.Unverified, "")
 }
 
 // No leader hears of the loss from the agent that sees it, and that agent's disk is lost.
@@ -280,7 +280,7 @@ func TestALossOutlivesItsAgent(t *testing.T) {
 }
 
 // Each host reboots in turn while the other's program has yet to read.
-func TestAWritersRebootFailsTheCoflow(t *testing.T) {
+func TestAWritersRebootLeavesTheCoflowUnverified(t *testing.T) {
 	for host, name := range []string{"the client's host", "the server's host"} {
 		t.Run(name, func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})
@@ -294,7 +294,7 @@ func TestAWritersRebootFailsTheCoflow(t *testing.T) {
 				b.forgetKernel(host)
 				writer.Close()
 			})
-			b.expectFailure(cf, "")
+			b.expectEnd(cf, client.Unverified, "")
 		})
 	}
 }

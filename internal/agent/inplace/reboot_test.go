@@ -17,7 +17,7 @@ import (
 )
 
 // The sender has written and closed, and the server has read nothing, when both hosts reboot. No leader has heard of it.
-func TestARebootFailsACoflowWithAConnectionOpen(t *testing.T) {
+func TestARebootLeavesACoflowWithAConnectionOpenUnverified(t *testing.T) {
 	testenv.Long(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf := b.register()
@@ -41,7 +41,7 @@ func TestARebootFailsACoflowWithAConnectionOpen(t *testing.T) {
 	}
 	endOutage()
 	b.seal(cf)
-	if ended, err := b.job.Wait(b.ctx, cf.ID); ended.State != client.Failed || !strings.Contains(ended.Reason, "reboot") {
+	if ended, err := b.job.Wait(b.ctx, cf.ID); ended.State != client.Unverified || !strings.Contains(ended.Reason, "restarted") {
 		t.Errorf("the coflow is %v (%v), and its server has read nothing", ended.State, err)
 	}
 }
@@ -85,7 +85,7 @@ func TestARebootOfTheServersHostFailsNothingOnceTheClientsHasSeenTheEnd(t *testi
 	must(b.job.SealAndWait(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
 }
 
-func TestARebootOfTheServersHostFailsACoflowWithBytesUnread(t *testing.T) {
+func TestARebootOfTheServersHostLeavesACoflowWithBytesUnreadUnverified(t *testing.T) {
 	testenv.Long(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf := b.register()
@@ -97,7 +97,7 @@ func TestARebootOfTheServersHostFailsACoflowWithBytesUnread(t *testing.T) {
 	b.duringCut(func() { p.server.Close() }) // A reboot sends no reset.
 	restart()
 	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
-	b.expectFailure(cf, "in place")
+	b.expectEnd(cf, client.Unverified, "in place")
 }
 
 // The server has read all, and could still answer. The client's agent must find out that it never will.
@@ -114,5 +114,5 @@ func TestARebootOfTheServersHostEndsTheWaitForALateAnswer(t *testing.T) {
 	b.forgetKernel(1)
 	b.duringCut(func() { p.server.Close() })
 	restart()
-	b.expectFailure(cf, "in place")
+	b.expectEnd(cf, client.Unverified, "in place")
 }

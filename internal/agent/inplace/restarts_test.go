@@ -70,7 +70,8 @@ func TestTheServersHostSpeaksForAClaimThatItsMakerForgot(t *testing.T) {
 	restart()
 	endOutage()
 	b.check(b.AwaitLeases(b.ctx))
-	b.expectFailure(cf, "reboot")
+	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}}))
+	b.expectEnd(cf, client.Unverified, "reboot")
 }
 
 func TestARebootDuringAnUnansweredClaimFailsNothing(t *testing.T) {
@@ -89,11 +90,8 @@ func TestARebootDuringAnUnansweredClaimFailsNothing(t *testing.T) {
 	b.complete(cf)
 }
 
-// The server reads its last byte, and its host reboots before any agent has seen that.
+// A18. The server reads its last byte, and its host reboots before any agent has seen that.
 func TestARebootJustAfterTheLastReadFailsNothing(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A18", Symptom: "bytes may be lost|before all its bytes were known to be taken", Parallel: true}) {
-		return
-	}
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf := b.register()
 	p := b.claim(b.connect(0, 1), cf)

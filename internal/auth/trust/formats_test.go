@@ -13,5 +13,9 @@ func TestATicketsFormatIsPinned(t *testing.T) {
 	cluster := trusttest.New(t)
 	encode := func(ticket coflow.Ticket) []byte { return []byte(cluster.Ticket(ticket)) }
 	decode := func(text []byte) (coflow.Ticket, error) { return trust.ReadTicket(string(text)) }
-	compattest.Pin(t, "ticket", compattest.Filled[coflow.Ticket](), encode, decode)
+	ofCoflow, standing := compattest.Filled[coflow.Ticket](), compattest.Filled[coflow.Ticket]()
+	ofCoflow.Token = 0
+	standing.Coflow, standing.Turnover, standing.HostsGone = coflow.StandingTicket(standing.Tenant, 1).Coflow, 0, 0
+	compattest.Pin(t, "ticket", ofCoflow, encode, decode)
+	compattest.Pin(t, "standing-ticket", standing, encode, decode)
 }

@@ -29,6 +29,10 @@ func (e *Evidence) ended() string {
 	if c.LowerBound {
 		delivered = "at least " + delivered
 	}
+	if c.State == coflow.Unverified {
+		return fmt.Sprintf("It ended as unverified after %v, having carried %s: %s. Nothing shows that its receivers have everything, "+
+			"so check their output. A job that knows can seal with --received.", took, delivered, c.Reason)
+	}
 	if c.State != coflow.Complete {
 		return fmt.Sprintf("It ended as %v after %v, having delivered %s: %s.", c.State, took, delivered, c.Reason)
 	}

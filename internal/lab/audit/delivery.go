@@ -82,6 +82,8 @@ func (m *merge) checkCompletion(s *coflowRecord, t *tally) {
 			t.breach(c.End, "coflow %d was shown %v after it had been complete", s.id, c.State)
 		case c.State == coflow.Failed && c.Reason == "" && (c.Op == record.Get || c.Op == record.Wait):
 			t.breach(c.End, "coflow %d failed with no reason", s.id)
+		case c.State == coflow.Unverified && c.Reason == "" && (c.Op == record.Get || c.Op == record.Wait):
+			t.breach(c.End, "coflow %d is unverified with no reason", s.id)
 		}
 	}
 	if firstSeen(s.calls, coflow.State.Ended) != coflow.Never {

@@ -2,9 +2,7 @@ package audit
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -31,6 +29,7 @@ func (m *merge) checkEnding(s *coflowRecord, t *tally) {
 		m.checkEndsPromptly(s, t)
 	}
 	m.checkFailureHasCause(s, t)
+	m.checkDoubtHasCause(s, t)
 }
 
 // checkNothingDelivers finds a coflow that was shown complete while a tunnel or a retry was still under way. The seal
@@ -131,11 +130,11 @@ func (m *merge) checkEndsPromptly(s *coflowRecord, t *tally) {
 }
 
 // checkFailureHasCause finds a healthy coflow that was failed. A failure has a cause if a fault has harmed one of its
-// hosts, broken one of its connections or taken an entrance's record of them, or if no leader could have seen it move
+// hosts or broken one of its connections, or if no leader could have seen it move
 // for as long as the system waits for a job.
 func (m *merge) checkFailureHasCause(s *coflowRecord, t *tally) {
 	failed := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Failed })
-	if failed == coflow.Never || m.run.Policy != coflow.Default.String() || m.brokeConnection(s, failed) || m.entranceForgot(s, failed) {
+	if failed == coflow.Never || m.run.Policy != coflow.Default.String() || m.brokeConnection(s, failed) {
 		return
 	}
 	var moving []span
@@ -179,35 +178,31 @@ func (m *merge) brokeConnection(s *coflowRecord, before coflow.Time) bool {
 	return false
 }
 
-// lostRecord matches the reason of a coflow that has failed for a host's lost record, and gives that host's number.
-var lostRecord = regexp.MustCompile(`host h(\d+) has lost its record of connections`)
+// checkDoubtHasCause finds a coflow that ended unverified although it had only streams, or no fault had touched its hosts.
+func (m *merge) checkDoubtHasCause(s *coflowRecord, t *tally) {
+	i := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.State == coflow.Unverified })
+	if i < 0 {
+		return
+	}
+	shown := s.calls[i]
+	forgot := func(f flow) bool {
+		return f.isTunnel() && f.out != nil && m.restartedDuring(f.src, span{s.askedAt, shown.End})
+	}
+	if !m.brokeConnection(s, shown.End) && !slices.ContainsFunc(s.flows, forgot) {
+		t.breach(shown.End, "coflow %d is unverified, though no fault had touched a connection of it or an entrance: %s", s.id, shown.Reason)
+	}
+}
 
-// entranceForgot reports whether a coflow failed for the lost record of one of its entrances, and that very host has lost its
-// memory before that time. Its next agent must be younger than the registration. Or else the leader must have been lost
-// before it could tell that agent of the coflow, so that no later one knows which came first (N81).
-func (m *merge) entranceForgot(s *coflowRecord, before coflow.Time) bool {
-	failure := s.calls[slices.IndexFunc(s.calls, func(c record.Call) bool { return c.State == coflow.Failed })]
-	blamed := lostRecord.FindStringSubmatch(failure.Reason)
-	if blamed == nil {
-		return false
-	}
-	number, _ := strconv.Atoi(blamed[1])
-	host := coflow.Host(number)
-	if !slices.ContainsFunc(s.flows, func(f flow) bool { return f.isTunnel() && f.out != nil && f.src == host }) {
-		return false
-	}
-	asked := s.askedAt - m.clockError
-	leaderLost := slices.ContainsFunc(m.faults, func(f record.Fault) bool {
-		return f.Effect == record.LeaderLost && f.End >= asked && f.Start <= before+m.clockError
-	})
+// restartedDuring reports whether a host's agent has died within a span, or so shortly before that no leader need have heard the next.
+func (m *merge) restartedDuring(host coflow.Host, life span) bool {
+	life = life.grow(m.clockError)
 	return slices.ContainsFunc(m.faults, func(fault record.Fault) bool {
-		// Only in the simulator does a lost disk take the memory with it.
-		forgets := fault.Effect == record.HostKilled || fault.Effect == record.DiskLost && m.run.Kind == record.Simulated
-		if !forgets || !among(fault.Hosts, host) || fault.Start > before+m.clockError {
+		if fault.Effect != record.AgentKilled || !among(fault.Hosts, host) || fault.Start > life.to {
 			return false
 		}
-		toldAt := m.clearOf(host, fault.End, recovery, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
-		return m.nextStart(host, fault) >= asked || leaderLost && toldAt >= asked
+		heardBy := m.clearOf(host, m.nextStart(host, fault), recovery,
+			record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
+		return heardBy >= life.from
 	})
 }
 

@@ -135,57 +135,53 @@ func TestACoflowIsIdleFromItsLastByteEvenIfItsRegistrationIsAnsweredLater(t *tes
 	catches(t, report.CompleteAfterAck, 30*sec, plant{"after the time-out", "", failed(2 * sec)}, plant{"too soon", "was failed", failed(9 * sec)})
 }
 
-func TestALostRecordIsACauseOnlyAtAnEntranceThatLostIt(t *testing.T) {
-	failed := func(reason string, effect record.Effect, at coflow.Time, host coflow.Host) func(*scene) {
+func TestOnlyAnEntrancesRestartIsACauseOfDoubt(t *testing.T) {
+	ended := func(state coflow.State, flow coflow.FlowID, at coflow.Time, host coflow.Host) func(*scene) {
 		return func(s *scene) {
 			s.run.Idle = 60 * sec
 			j := s.job("ads")
-			f := j.unnamed(10*sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f := j.unnamed(10*sec, coflow.FlowKey{Flow: flow}, 0, 1)
 			f.serve(10*sec, 20*sec, 1)
 			f.end(20*sec+ms, false, false)
-			j.call(20*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Failed, Reason: reason})
-			s.fault(effect, at, at+sec, host)
+			j.call(20*sec, record.Call{Op: record.Get, Coflow: j.id, State: state, Reason: "a restart"})
+			s.fault(record.AgentKilled, at, at+sec, host)
 		}
 	}
-	const lost = "host h0 has lost its record of connections"
 	catches(t, report.CompleteAfterAck, 30*sec,
-		plant{"its entrance rebooted", "", failed(lost, record.HostKilled, 2*sec, 0)},
-		plant{"for another reason", "was failed", failed("a reason", record.HostKilled, 2*sec, 0)},
-		plant{"its exit rebooted", "was failed", failed(lost, record.HostKilled, 2*sec, 1)},
-		plant{"its entrance's agent was killed", "was failed", failed(lost, record.AgentKilled, 2*sec, 0)},
-		plant{"its entrance rebooted later", "was failed", failed(lost, record.HostKilled, 25*sec, 0)},
-		plant{"another host is blamed", "was failed", failed("host h2 has lost its record of connections", record.HostKilled, 2*sec, 0)},
+		plant{"its entrance restarted", "", ended(coflow.Unverified, coflow.FirstTunnelFlow, 2*sec, 0)},
+		plant{"that is no cause to fail", "was failed", ended(coflow.Failed, coflow.FirstTunnelFlow, 2*sec, 0)},
+		plant{"it has only a stream", "is unverified", ended(coflow.Unverified, 0, 2*sec, 0)},
+		plant{"its exit restarted", "is unverified", ended(coflow.Unverified, coflow.FirstTunnelFlow, 2*sec, 1)},
+		plant{"another host restarted", "is unverified", ended(coflow.Unverified, coflow.FirstTunnelFlow, 2*sec, 2)},
+		plant{"its entrance restarted later", "is unverified", ended(coflow.Unverified, coflow.FirstTunnelFlow, 25*sec, 0)},
 	)
 }
 
-func TestAnEarlierRebootIsACauseOnlyIfNoLeaderCouldTellItsAgent(t *testing.T) {
-	failed := func(deafUntil, leaderLostAt coflow.Time) func(*scene) {
+func TestAnEarlierRebootIsACauseOnlyIfNoLeaderCouldHearItsAgent(t *testing.T) {
+	ended := func(deafUntil coflow.Time) func(*scene) {
 		return func(s *scene) {
 			s.run.Idle = 60 * sec
-			s.fault(record.HostKilled, 2*sec, 3*sec, 0)
+			s.fault(record.AgentKilled, 2*sec, 3*sec, 0)
 			s.fault(record.AgentCut, 2*sec, deafUntil, 0)
-			s.fault(record.LeaderLost, leaderLostAt, leaderLostAt+sec)
 			j := s.register(6*sec, "ads", coflow.Active)
 			f := j.unnamed(10*sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
 			f.serve(10*sec, 20*sec, 1)
 			f.end(20*sec+ms, false, false)
-			j.call(20*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Failed, Reason: "host h0 has lost its record of connections"})
+			j.call(20*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Unverified, Reason: "a restart"})
 		}
 	}
 	catches(t, report.CompleteAfterAck, 30*sec,
-		plant{"the leader was lost first", "", failed(9*sec, 7*sec)},
-		plant{"it had told the agent", "was failed", failed(3*sec, 7*sec)},
-		plant{"it still led", "was failed", failed(9*sec, 25*sec)},
+		plant{"it was cut off", "", ended(9 * sec)},
+		plant{"it was heard first", "is unverified", ended(3 * sec)},
 	)
 }
 
 func TestARebootIsACauseOnlyUntilTheNextAgentHasStarted(t *testing.T) {
-	// The host is back at 3 s, but paused until 8 s. The coflow is registered at 6 s.
-	failed := func(starts ...coflow.Time) func(*scene) {
+	// The host is back at 3 s. The coflow is registered at 6 s.
+	ended := func(starts ...coflow.Time) func(*scene) {
 		return func(s *scene) {
 			s.run.Idle = 60 * sec
-			s.fault(record.HostKilled, 2*sec, 3*sec, 0)
-			s.fault(record.AgentPaused, sec, 8*sec, 0)
+			s.fault(record.AgentKilled, 2*sec, 3*sec, 0)
 			for _, at := range starts {
 				s.emit(0, at, trace.Event{Kind: trace.Started})
 			}
@@ -193,14 +189,14 @@ func TestARebootIsACauseOnlyUntilTheNextAgentHasStarted(t *testing.T) {
 			f := j.unnamed(10*sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
 			f.serve(10*sec, 20*sec, 1)
 			f.end(20*sec+ms, false, false)
-			j.call(20*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Failed, Reason: "host h0 has lost its record of connections"})
+			j.call(20*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Unverified, Reason: "a restart"})
 		}
 	}
 	catches(t, report.CompleteAfterAck, 30*sec,
-		plant{"it started after the registration", "", failed(6100 * ms)},
-		plant{"it started early in the pause", "was failed", failed(3700 * ms)},
-		plant{"only a later agent is younger", "was failed", failed(3700*ms, 9*sec)},
-		plant{"no start is on the record", "was failed", failed()},
+		plant{"it started after the registration", "", ended(6100 * ms)},
+		plant{"it started well before", "is unverified", ended(3700 * ms)},
+		plant{"only a later agent is younger", "is unverified", ended(3700*ms, 9*sec)},
+		plant{"no start is on the record", "is unverified", ended()},
 	)
 }
 

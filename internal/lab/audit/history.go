@@ -62,7 +62,7 @@ func (e entry) mayBecome(state coflow.State) bool {
 	case e.state.Ended():
 		return state == coflow.Forgotten
 	}
-	return state != coflow.Cancelled && (state != coflow.Complete || e.sealed)
+	return state != coflow.Cancelled && (!state.Finished() || e.sealed)
 }
 
 // checkHistory checks registration_durable for one name: its calls must be linearizable.

@@ -143,7 +143,7 @@ func (d *Driver) drive(ctx context.Context, index int) (err error) {
 			c.Flows[i].Place(p.workload.Hosts, unusable, rand.IntN)
 		}
 		err = d.runOnce(ctx, j, &c)
-		if ended, is := errors.AsType[*client.EndedError](err); !is || ended.Coflow.State != client.Failed {
+		if ended, is := errors.AsType[*client.EndedError](err); !is || ended.Coflow.State == client.Cancelled {
 			break
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 const (
@@ -289,7 +290,7 @@ func (l *leader) register(a registerRequest, answer func(registry.Coflow, error)
 
 // startEarly starts a run's flows on a provisional ticket, and makes the registration durable meanwhile.
 func (c *control) startEarly(r *run, reg registry.Register, early registry.Coflow) {
-	reg.ID = early.ID
+	reg.ID, reg.Turnover = early.ID, plan.Turnover(c.registry.Setup().Ticket(early).Turnover)
 	r.provisional = true
 	c.submit(registerRequest{Register: reg}, func(got registry.Coflow, err error) {
 		r.provisional = false

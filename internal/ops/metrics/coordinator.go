@@ -64,7 +64,8 @@ func (s scrape) member(c coordinator.Stats) {
 	for answer, n := range map[string]uint64{"admitted": c.Admitted, "queued": c.Queued, "refused": c.Refused} {
 		s.counter("registrations_total", "Answers to registrations, retries included.", float64(n), "answer", answer)
 	}
-	for state, n := range map[coflow.State]uint64{coflow.Complete: c.Complete, coflow.Cancelled: c.Cancelled, coflow.Failed: c.Failed} {
+	ended := map[coflow.State]uint64{coflow.Complete: c.Complete, coflow.Unverified: c.Unverified, coflow.Cancelled: c.Cancelled, coflow.Failed: c.Failed}
+	for state, n := range ended {
 		s.counter("coflows_ended_total", "Coflows that ended while this member led.", float64(n), "state", state.String())
 	}
 	s.counter("calls_forwarded_total", "Calls passed on to the leader.", float64(c.Forwarded))
