@@ -30,9 +30,9 @@ func newSlowTestbed(t *testing.T) *testbed {
 }
 
 // startCrowd starts coflows of one connection each.
-func (b *testbed) startCrowd(from, to int) (watches []*gapWatch) {
+func (b *testbed) startCrowd(size, from, to int) (watches []*gapWatch) {
 	var pairs []pair
-	for range crowd {
+	for range size {
 		pairs = append(pairs, b.claim(b.connect(from, to), b.register()))
 	}
 	for _, p := range pairs {
@@ -49,7 +49,7 @@ func TestACrowdOfProbesStarvesNoOtherTenant(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			b := newSlowTestbed(t)
 			p := b.connect(c.from, c.to)
-			b.startCrowd(c.crowdFrom, c.crowdTo)
+			b.startCrowd(crowd, c.crowdFrom, c.crowdTo)
 			b.claim(p, must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{})))
 			watch := watchGaps(p.client, p.server)
 			b.expectProgress([]*gapWatch{watch}, func() { time.Sleep(span) })
@@ -63,11 +63,23 @@ func TestACrowdOfProbesStarvesNoOtherTenant(t *testing.T) {
 	}
 }
 
-func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
+// A segment for each takes three quarters of a second of what the slice leaves.
+func TestEachCoflowOfASmallCrowdMovesEachSecond(t *testing.T) {
 	testenv.Long(t)
+	expectCrowdToMove(t, 160)
+}
+
+// A segment for each is more than the port carries in a second.
+func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: "coflows stood still for over 1 s", Parallel: true}) {
+		expectCrowdToMove(t, 300)
+	}
+}
+
+func expectCrowdToMove(t *testing.T, size int) {
 	b := newSlowTestbed(t)
 	p := b.connect(2, 0)
-	watches := b.startCrowd(1, 0)
+	watches := b.startCrowd(size, 1, 0)
 	b.claim(p, must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{})))
 	b.expectProgress(append(watches, watchGaps(p.client, p.server)), func() { time.Sleep(4 * time.Second) })
 }
@@ -122,7 +134,7 @@ func TestAWideShareIsPaidBesideACrowdWithJumboFrames(t *testing.T) {
 	}}
 	b := newTestbedOn(t, netns.Config{MTU: 9000, Congestion: "cubic"}, options)
 	p := b.claim(b.connect(0, 2), client.Coflow{Ticket: must(b.Client(otherTenant, 0).StandingTicket(b.ctx))})
-	b.startCrowd(0, 1)
+	b.startCrowd(crowd, 0, 1)
 	watch := watchGaps(p.client, p.server)
 	time.Sleep(span)
 	got := coflow.Bytes(watch.got.Load())

@@ -313,13 +313,15 @@ func (s *Service) unindex(cl *claim) {
 
 // Stats are a snapshot of a service.
 type Stats struct {
-	Enabled     bool
-	Connections int
-	Unclaimed   uint64 // So many have been scheduled with no claim.
-	Sweeps      uint64
-	Visits      uint64 // Sweeps have looked at a connection so many times.
-	AtFloor     int    // So many connections lack their other agent.
-	Escaped     uint64 // So many have run on unscheduled, although they were claimed or on a listed port.
+	Enabled       bool
+	Connections   int
+	Unclaimed     uint64 // So many have been scheduled with no claim.
+	Sweeps        uint64
+	Visits        uint64 // Sweeps have looked at a connection so many times.
+	AtFloor       int    // So many connections lack their other agent.
+	Relayed       int    // So many connections' signals go through the agents.
+	KernelGranted coflow.Bytes
+	Escaped       uint64 // So many have run on unscheduled, although they were claimed or on a listed port.
 }
 
 // Stats takes a snapshot.
@@ -329,6 +331,11 @@ func (s *Service) Stats() (stats Stats) {
 		stats.Enabled = s.kernel != nil
 		stats.Sweeps = s.wheel.sweep
 		stats.Connections = len(s.byNumber)
+		for _, c := range s.byNumber {
+			if c.isSettled() && !c.InBand() {
+				stats.Relayed++
+			}
+		}
 	})
 	return stats
 }

@@ -245,9 +245,9 @@ func TestTheFloorCountsAgainstTheOtherHostsPorts(t *testing.T) {
 
 // One unit of the window stays open at the limit, and a program that writes less could use it on every round trip.
 func TestSmallWritesDoNotOutrunTheGate(t *testing.T) {
-	b := newTestbed(t, cluster.Options{Hosts: 2})
+	b := newTestbed(t, cluster.Options{Hosts: 2, Edit: func(c *config.Cluster) { c.Hosts[1].Capacity = config.Rate(coflow.Mbps) }})
 	p := b.claim(b.connect(0, 1), b.register())
-	b.inject(fault.PauseAgent, 1)
+	b.inject(fault.PauseAgent, 1) // Its kernel gives credit for 100 ms of that slow port, and then for the floor.
 	go io.Copy(p.server, p.server)
 	p.client.SetDeadline(time.Now().Add(time.Second))
 	message := make([]byte, 120)

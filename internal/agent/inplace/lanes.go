@@ -58,6 +58,7 @@ func (t *tenure) Look() lane.State {
 	seq, total := moved(t.side, st)
 	s.Moved = t.origin.offset(seq, total)
 	s.Spent, s.Returned = c.Account(t.side)
+	c.service.stats.KernelGranted += s.Spent
 	if !l.gone {
 		s.Ready = s.Moved + coflow.Bytes(l.Ready.Since(seq))
 		for stage, limit := range l.Limits {

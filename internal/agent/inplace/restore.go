@@ -131,10 +131,6 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		cl.start()
 	}
 	c.serial = max(c.serial, cl.Serial)
-	if locked := c.service.locked; cl.Mark == 0 && cl.isJudged() { // An agent of protocol 8 has made the note.
-		cl.Mark = locked.Core().NewMark(locked.Now(), ticket)
-		_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
-	}
 	c.mode = clamp.Sending
 	c.SetMode(c.mode)
 	if c.interception == awaitingPeer {

@@ -18,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -260,19 +261,30 @@ func TestGoingAroundGainsNothing(t *testing.T) {
 	}
 }
 
-// No credit comes from a paused agent.
-func TestAShortMessageWaitsForNoGrant(t *testing.T) {
-	b := newTestbed(t, intercepting(2))
+// starvedUnclaimed returns a connection with no claim whose tenant has next to no share, towards a port that another keeps full.
+func starvedUnclaimed(t *testing.T) (*testbed, pair) {
+	o := intercepting(3)
+	o.Tenants[0].Weight = 1000
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, o)
 	p := b.connect(0, 1)
 	b.transfer(p.server, p.client, 100)
-	b.inject(fault.PauseAgent, 1)
-	p.server.SetDeadline(time.Now().Add(4 * time.Second))
+	cf := b.register()
+	for range 4 {
+		hog := b.claim(b.connect(2, 1), cf)
+		b.await(100*coflow.KB, flood(hog.client, hog.server))
+	}
+	return b, p
+}
+
+func TestAShortMessageWaitsForNoTurn(t *testing.T) {
+	b, p := starvedUnclaimed(t)
+	p.server.SetDeadline(time.Now().Add(2 * time.Second)) // Probes would take three times as long.
 	b.transfer(p.client, p.server, 40*coflow.KB)
 
 	p.server.SetDeadline(time.Now().Add(time.Second))
 	go p.client.Write(make([]byte, coflow.MB))
 	if more, _ := io.Copy(io.Discard, p.server); more > 64<<10 {
-		t.Errorf("another %d bytes passed with no grant", more)
+		t.Errorf("another %d bytes passed out of turn", more)
 	}
 }
 
@@ -311,10 +323,7 @@ func TestLatency(t *testing.T) {
 
 // The start of a long write looks like a short message if its program is slow, and must not be lent on top of another.
 func TestAConnectionOwesOneShortMessageAtMost(t *testing.T) {
-	b := newTestbed(t, intercepting(2))
-	p := b.connect(0, 1)
-	b.transfer(p.server, p.client, 100)
-	b.inject(fault.PauseAgent, 1)
+	b, p := starvedUnclaimed(t)
 	b.transfer(p.client, p.server, 40*coflow.KB)
 
 	p.server.SetDeadline(time.Now().Add(time.Second))
@@ -327,6 +336,6 @@ func TestAConnectionOwesOneShortMessageAtMost(t *testing.T) {
 	more, _ := io.Copy(io.Discard, p.server)
 	t.Logf("%d more bytes passed", more)
 	if more > 64<<10 {
-		t.Errorf("another %d bytes passed with no grant", more)
+		t.Errorf("another %d bytes passed out of turn", more)
 	}
 }

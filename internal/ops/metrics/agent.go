@@ -123,9 +123,11 @@ func (s scrape) tunnels(t tunnel.Stats) {
 	s.gauge("in_place_enabled", "Whether the agent schedules programs' own connections.", flag(t.InPlace.Enabled))
 	s.gauge("in_place_connections", "Connections that are scheduled in place.", float64(t.InPlace.Connections))
 	s.gauge("in_place_connections_at_floor", "Connections in place that run at the floor, because the other host's agent is absent.", float64(t.InPlace.AtFloor))
+	s.gauge("in_place_connections_relayed", "Connections in place whose asks and credit go through the agents, because the path removes the kernels' own. They are slower.", float64(t.InPlace.Relayed))
+	s.counter("in_place_kernel_granted_bytes_total", "Bytes that the kernel has granted on either port, without waiting for the agent.", float64(t.InPlace.KernelGranted))
 	s.counter("in_place_unclaimed_total", "Times that a connection from this host has been scheduled with no claim.", float64(t.InPlace.Unclaimed))
 	s.counter("in_place_sweeps_total", "Times that the agent has polled the connections in place that were due.", float64(t.InPlace.Sweeps))
-	s.counter("in_place_sweep_visits_total", "Connections that those sweeps have looked at. Nothing is granted meanwhile.", float64(t.InPlace.Visits))
+	s.counter("in_place_sweep_visits_total", "Connections that those sweeps have looked at. Only the kernel grants meanwhile.", float64(t.InPlace.Visits))
 	s.counter("in_place_escapes_total", "Connections that ran unscheduled, although they were claimed or on a listed port. The log says why.", float64(t.InPlace.Escaped))
 	for _, code := range tunnel.Outcomes {
 		s.counter("tunnel_connections_ended_total", "Connections that entered a tunnel here, by how they ended.", float64(t.Ended[code]), "outcome", string(code))

@@ -120,7 +120,7 @@ func (h *Host) hasRoom(f *gate.Flow) bool {
 // askRoom is what is left of the port's window for a class. Commitments to lower classes do not count.
 func (h *Host) askRoom(class gate.Class, forLane bool) coflow.Bytes {
 	g := h.gates[coflow.Egress]
-	room := g.Rate().Over(h.portWindow(coflow.Egress, class, forLane, sendWindow+g.Stretch()))
+	room := g.Rate().Over(h.windowFor(coflow.Egress, class, forLane, sendWindow+g.Stretch()))
 	for _, n := range h.committed[:class+1] {
 		room -= n
 	}

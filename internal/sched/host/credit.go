@@ -92,7 +92,7 @@ func (h *Host) creditLimit(class gate.Class, forLane bool) coflow.Bytes {
 	if class != gate.BulkClass {
 		window += urgentCredit + g.Stretch()
 	}
-	return h.gateTerms.Capacity.Over(h.portWindow(coflow.Ingress, class, forLane, window))
+	return h.gateTerms.Capacity.Over(h.windowFor(coflow.Ingress, class, forLane, window))
 }
 
 // recallCredit asks for the credit that large coflows have not used yet, to make way for a new coflow. It skips lanes and

@@ -38,12 +38,15 @@ func (h *Host) LookOut(now coflow.Time, out *Outbound) {
 	if !hadCredit || l.Limits[lane.Send] > was.Limits[lane.Send] {
 		out.creditAt = now
 	}
-	l.isStuck = l.isStuck && l.Moved == was.Moved && l.Limits == was.Limits && out.credit > 0
+	l.isStuck = l.isStuck && l.Moved == was.Moved && l.Limits[lane.Send] <= was.Limits[lane.Send] && out.usable(lane.Send) > 0
 	h.countUnsent(l, out.usable(lane.Send))
 	if !l.InBand && l.mustRelay(lane.Ask) {
 		h.scheduleRelay(out)
 	}
 	h.refreshOutbound(now, out)
+	if l.isStuck {
+		return
+	}
 	span := flowWindow
 	if l.terms.Urgent {
 		span = sendWindow
@@ -68,7 +71,7 @@ func (out *Outbound) isStuck() bool { return out.lane != nil && out.lane.isStuck
 // hasUngrantedCredit reports whether the flow waits for its egress port.
 func (out *Outbound) hasUngrantedCredit() bool {
 	if l := out.lane; l != nil {
-		return out.credit > l.unsent+l.stuck
+		return out.credit > l.unsent && !l.isStuck
 	}
 	return out.credit > 0 && out.ready > out.offset
 }
@@ -95,14 +98,15 @@ func (h *Host) returnLaneCredit(now coflow.Time, out *Outbound) {
 	kept := max(l.Limits[lane.Send], out.offset)
 	switch {
 	case stuck:
-		kept = out.offset + out.least()
+		kept = out.usefulLimit(out.offset)
+		out.publishTerms(kept - out.offset) // The kernel would ask again at once.
 	case out.gated.Probed() || now-out.movedAt >= probeAllAfter:
 		kept = out.offset + out.least()
 		h.gates[coflow.Egress].ProbeFor(now, &out.gated, out.Peer, out.least())
 	}
+	l.isStuck = stuck
 	h.returnBeyond(now, out, kept)
 	out.creditAt = now
-	l.isStuck = stuck
 	h.LookOut(now, out)
 }
 

@@ -32,7 +32,7 @@ type extremes struct {
 // reviewExtremes takes the figures of the period since the last review.
 func (h *Host) reviewExtremes(now coflow.Time) {
 	h.rotate(now)
-	window := h.portWindow(coflow.Ingress, gate.BulkClass, false, creditWindow)
+	window := h.portWindow(coflow.Ingress, gate.BulkClass, creditWindow)
 	h.latest.Braking = max(h.latest.Braking, 1-window.Seconds()/creditWindow.Seconds())
 	if possible := max(h.capacity, h.gateTerms.Capacity).Over(now - h.grantedAt); possible > 0 {
 		for side, g := range h.gates {

@@ -15,9 +15,8 @@ import (
 // nothing has priority, so the window shrinks by the queue that it causes, down to one frame. Small coflows tolerate a far
 // longer queue than large ones do, and overdue bytes a longer one still. Those keep most of their window, since the queue
 // may be one of probes, and all of it if their peer answers promptly. On a shared link the queue is not ours to drain.
-// Nor does it shrink for lanes: the agents' round trips say nothing of bytes that do not pass through them.
-func (h *Host) portWindow(side coflow.Side, class gate.Class, forLane bool, window time.Duration) time.Duration {
-	if forLane || h.observing || class == gate.OverdueClass || h.outside.shared() {
+func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Duration) time.Duration {
+	if h.observing || class == gate.OverdueClass || h.outside.shared() {
 		return window
 	}
 	queue := h.queues[side].Median
@@ -30,6 +29,14 @@ func (h *Host) portWindow(side coflow.Side, class gate.Class, forLane bool, wind
 	}
 	excess := queue - tolerated - h.gates[side].Stretch()
 	return window - min(max(excess, 0), window)
+}
+
+// windowFor is portWindow, unless that is for a lane. The agents' round trips say nothing of bytes that do not pass through them.
+func (h *Host) windowFor(side coflow.Side, class gate.Class, forLane bool, window time.Duration) time.Duration {
+	if forLane {
+		return window
+	}
+	return h.portWindow(side, class, window)
 }
 
 // RTT is the round trip that the flow's windows must cover. It normally leaves out queues, or a window would grow with

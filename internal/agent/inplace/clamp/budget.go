@@ -21,6 +21,13 @@ type reading struct {
 // A Numbered lane tells the Number of its Conn.
 type Numbered interface{ Number() uint32 }
 
+// voidBudgets ends what an earlier agent has lent, of which this one's gates know nothing.
+func (k *Kernel) voidBudgets() {
+	atomic.StoreUint64(&k.agent.LendsUntil, 0)
+	k.Taken(coflow.Egress)
+	k.Taken(coflow.Ingress)
+}
+
 // Changed appends the numbers of the slots that have had news since the last call. The next budgets must allow for
 // all that those show.
 func (k *Kernel) Changed(numbers []uint32) []uint32 {

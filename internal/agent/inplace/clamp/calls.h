@@ -68,7 +68,11 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 SEC("tc") int inject(struct __sk_buff *skb)
 {
 	__u32 interface = skb->mark;
+	struct agent *agent = find_agent();
+	if (!agent)
+		return 0;
 	skb->mark = 0;
+	set_purpose(skb, agent, 0, AS_IT_IS);
 	return bpf_clone_redirect(skb, interface, BPF_F_INGRESS);
 }
 

@@ -55,6 +55,8 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 		return NEXT_PROGRAM;
 	enum purpose purpose = take_purpose(skb, agent, &number, &flags);
 	if (purpose)
+		bpf_skb_change_type(skb, 0); // PACKET_HOST, whatever its link-layer address is.
+	if (purpose && purpose != AS_IT_IS)
 		return purpose != SIGNAL && become_ack(skb, link_header, number, purpose) ? NEXT_PROGRAM : DROP;
 	if (!parse(skb, link_header, true, &s))
 		return NEXT_PROGRAM;

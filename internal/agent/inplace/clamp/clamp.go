@@ -111,7 +111,7 @@ func (k *Kernel) load() error {
 		return err
 	}
 	k.agent = &agents[0]
-	atomic.StoreUint64(&k.agent.LendsUntil, 0) // This agent's gates know nothing of what an earlier one has lent.
+	k.voidBudgets()
 	if k.agent.Secret == [2]uint32{} {
 		k.agent.Secret = [2]uint32{rand.Uint32(), rand.Uint32()}
 	}

@@ -126,7 +126,6 @@ func (c *Conn) receive(packet []byte) {
 		return
 	}
 	frame := make([]byte, ethernetHeader, ethernetHeader+len(packet))
-	copy(frame, device.HardwareAddr)
 	_ = run(c.kernel.loaded.Programs["inject"], append(c.frame(frame), packet...), uint32(device.Index), 0)
 }
 

@@ -11,7 +11,7 @@
 #define LARGEST_HEADERS 128
 
 // A copy is to become one of these.
-enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW };
+enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW, AS_IT_IS };
 
 struct bare_segment {
 	struct tcp_header tcp;
@@ -21,6 +21,14 @@ struct bare_segment {
 static __always_inline __u32 ip_header_size(struct __sk_buff *skb)
 {
 	return skb->protocol == bpf_htons(ETH_P_IP) ? sizeof(struct iphdr) : sizeof(struct ipv6hdr);
+}
+
+static __always_inline void set_purpose(struct __sk_buff *skb, struct agent *agent, __u32 number, __u32 flags_and_purpose)
+{
+	skb->cb[0] = agent->secret[0];
+	skb->cb[1] = agent->secret[1];
+	skb->cb[2] = number;
+	skb->cb[3] = flags_and_purpose;
 }
 
 // send_copy has a signal leave by the connection's interface, and anything else arrive there. That then takes the same way
@@ -36,10 +44,7 @@ __noinline int send_copy(struct __sk_buff *skb, __u32 link_header, __u32 number,
 	if (readdressed && bpf_skb_store_bytes(skb, 0, slot->next_hop, sizeof addresses, 0))
 		return -1;
 	__u32 saved[] = {skb->cb[0], skb->cb[1], skb->cb[2], skb->cb[3]};
-	skb->cb[0] = agent->secret[0];
-	skb->cb[1] = agent->secret[1];
-	skb->cb[2] = number;
-	skb->cb[3] = flags << 8 | purpose;
+	set_purpose(skb, agent, number, flags << 8 | purpose);
 	int failure = bpf_clone_redirect(skb, slot->interface, purpose == SIGNAL ? 0 : BPF_F_INGRESS);
 	skb->cb[0] = saved[0];
 	skb->cb[1] = saved[1];
@@ -106,7 +111,5 @@ static __always_inline bool rebuild(struct __sk_buff *skb, __u32 link_header, st
 		__builtin_memcpy(&ip.daddr, dest, 16);
 		failed |= bpf_skb_store_bytes(skb, link_header, &ip, sizeof ip, BPF_F_RECOMPUTE_CSUM | BPF_F_INVALIDATE_HASH);
 	}
-	if (incoming)
-		bpf_skb_change_type(skb, 0); // PACKET_HOST
 	return !failed;
 }

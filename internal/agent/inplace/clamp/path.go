@@ -30,8 +30,7 @@ type path struct {
 	overtaken map[ebpf.ProgramID]bool // The programs have moved in front of these since the last Insist.
 }
 
-// A device is one of the attached interfaces. Its address can change, as a bond's does when it fails over, and so can
-// its index, if it is deleted and made again.
+// A device is one of the attached interfaces. Its index changes if it is deleted and made again.
 type device struct {
 	name   string
 	latest atomic.Pointer[net.Interface]
