@@ -1,0 +1,271 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
+)
+
+const segment = 2048
+
+// A testLane is both ends of a connection whose signals and bytes arrive at once, and whose kernels grant nothing.
+type testLane struct {
+	lane.State
+	seen     lane.State
+	returned coflow.Bytes
+	cut      bool // TCP sends nothing
+	out      *Outbound
+	in       *Inbound
+}
+
+type testLaneEnd struct {
+	*testLane
+	side coflow.Side
+}
+
+func (e testLaneEnd) Look() lane.State {
+	s := e.State
+	s.Own, s.Segment, s.InBand = s.Moved, segment, true
+	if e.side == coflow.Ingress {
+		s.Returned, e.returned = e.returned, 0
+	}
+	return s
+}
+
+func (l *testLane) Raise(s lane.Stage, _, to coflow.Bytes) bool {
+	l.Limits[s] = to
+	return true
+}
+
+func (l *testLane) Return(to coflow.Bytes) coflow.Bytes {
+	was := l.Limits
+	for s := range was {
+		l.Limits[s] = min(was[s], to)
+	}
+	l.returned += was[lane.Credit] - l.Limits[lane.Credit]
+	return was[lane.Send] - l.Limits[lane.Send]
+}
+
+func (*testLane) SetTerms(lane.Terms) {}
+func (*testLane) Signal() string      { return "signal" }
+func (*testLane) Hear(string)         {}
+
+// send sends whole segments, or all that is ready.
+func (l *testLane) send() {
+	n := min(l.Limits[lane.Send], l.Ready) - l.Moved
+	if l.Moved+n < l.Ready {
+		n -= n % segment
+	}
+	if !l.cut {
+		l.Moved += max(n, 0)
+	}
+}
+
+// A testKernel keeps the last budgets, and may have spent some of them unseen.
+type testKernel struct {
+	budgets [lane.Stages]lane.Budget
+	until   coflow.Time
+	unseen  coflow.Bytes
+}
+
+func (*testKernel) Taken(coflow.Side) (by [2]time.Duration)           { return by }
+func (k *testKernel) Withdraw(coflow.Side, coflow.Bytes) coflow.Bytes { return k.unseen }
+func (k *testKernel) Lend(_, until coflow.Time, budgets *[lane.Stages]lane.Budget) {
+	k.until, k.budgets = until, *budgets
+}
+
+type laneNet struct {
+	*testNet
+	lanes []*testLane
+}
+
+func newLaneNet(t *testing.T, hosts int) *laneNet {
+	s := &laneNet{testNet: newTestNet(t, hosts)}
+	for _, h := range s.hosts {
+		h.UseKernel(&testKernel{})
+	}
+	return s
+}
+
+func (s *laneNet) kernel(host int) *testKernel { return s.hosts[host].lanes.kernel.(*testKernel) }
+
+// large is the ticket of a coflow that is past the top queues. A lower ID ranks first.
+func large(id coflow.ID) coflow.Ticket {
+	return coflow.Ticket{Coflow: id, Weight: 1, Inherited: 2 * coflow.GB}
+}
+
+func (s *laneNet) connect(t coflow.Ticket, from, to coflow.Host, written coflow.Bytes) *testLane {
+	s.t.Helper()
+	l := &testLane{State: lane.State{Ready: written}}
+	key := coflow.FlowKey{Coflow: t.Coflow, Flow: coflow.FirstTunnelFlow + coflow.FlowID(len(s.lanes))}
+	var err error
+	if l.out, err = s.hosts[from].Open(s.now, t, key, to, 0, ""); err == nil {
+		l.in, err = s.hosts[to].Attach(s.now, t, key, 0, lane.Unlimited)
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.hosts[from].SendOn(l.out, testLaneEnd{l, coflow.Egress})
+	s.hosts[to].ReceiveOn(s.now, l.in, testLaneEnd{l, coflow.Ingress})
+	s.lanes = append(s.lanes, l)
+	return l
+}
+
+// carry runs the hosts, and returns what has arrived at one.
+func (s *laneNet) carry(span time.Duration, at coflow.Host) (arrived coflow.Bytes) {
+	for end := s.now + span; s.now < end; s.run(1) {
+		for _, l := range s.lanes {
+			before := l.Moved
+			if l.send(); l.out.Peer == at {
+				arrived += l.Moved - before
+			}
+			if l.in.HasSender() && (l.State != l.seen || l.in.lane.Segment == 0) {
+				l.seen = l.State
+				s.hosts[l.in.Peer].LookOut(s.now, l.out)
+				s.hosts[l.out.Peer].LookIn(s.now, l.in)
+				l.in.held = l.in.offset // The test's readers answer with this.
+				l.in.acked = l.in.held
+			}
+		}
+	}
+	return arrived
+}
+
+func (s *laneNet) expectFullPort(at coflow.Host, least float64) {
+	s.t.Helper()
+	if load := float64(s.carry(100*ms, at)) / float64(port.Over(100*ms)); load < least || load > 1.05 {
+		s.t.Errorf("at %v the port has carried %.3f of its capacity", s.now, load)
+	}
+}
+
+// Each of them has asked before a small coflow took its port, and would otherwise hold a frame of credit until that ends.
+func TestManySendersThatBecomeFreeTogetherKeepToThePort(t *testing.T) {
+	const senders = 300
+	s := newLaneNet(t, 1+senders)
+	for from := range coflow.Host(senders) {
+		s.connect(large(1), 1+from, 0, coflow.GB)
+	}
+	s.carry(5*ms, 0)
+	for from := range coflow.Host(senders) {
+		s.connect(coflow.Ticket{Coflow: 2, Weight: 1}, 1+from, 1+(from+1)%senders, port.Over(150*ms))
+	}
+	s.carry(160*ms, 0)
+	s.expectFullPort(0, 0.5)
+}
+
+// Room that grew with the backlog made a port carry less than arrived, so the backlog never drained.
+func TestWaitingAndIdleLanesKeepLittleOfAPort(t *testing.T) {
+	s := newLaneNet(t, 2)
+	for i := range coflow.Bytes(2000) {
+		s.connect(large(1), 0, 1, i%2*coflow.GB).Limits = [lane.Stages]coflow.Bytes{i % 2 * 1000, i % 2 * 1000, i % 2 * 1000}
+	}
+	s.carry(50*ms, 1)
+	for host, h := range s.hosts {
+		if kept := h.lanes.ports[host].kept + h.lanes.stuck + h.late; kept > port.Over(100*ms)/50 {
+			t.Errorf("host %d keeps room for %v", host, kept)
+		}
+	}
+	s.expectFullPort(1, 0.97)
+}
+
+func TestIdleLanesGiveUpTheirStandingGrantsToOneThatIsUsed(t *testing.T) {
+	s := newLaneNet(t, 2)
+	for range 100 {
+		s.connect(ticket, 0, 1, 0)
+	}
+	s.carry(10*ms, 1)
+	l := s.connect(ticket, 0, 1, 0)
+	for range 14 {
+		l.Ready += 100
+		s.carry(100*ms, 1)
+	}
+	if l.Limits[lane.Send] < l.Ready+segment {
+		t.Errorf("the lane is %+v", l.State)
+	}
+}
+
+func TestGrantsDoNotPileUpWhileAPathIsCut(t *testing.T) {
+	s := newLaneNet(t, 3)
+	for range 50 {
+		s.connect(large(1), 0, 1, coflow.GB).cut = true
+	}
+	s.connect(large(2), 0, 2, coflow.GB)
+	s.carry(time.Second, 1)
+	s.expectFullPort(2, 0.95)
+	for _, l := range s.lanes {
+		if unused := l.Limits[lane.Send] - l.Moved; l.cut && unused != segment {
+			t.Fatalf("a lane that is cut holds %v", unused)
+		}
+		l.cut = false
+	}
+	s.expectFullPort(1, 0.5)
+}
+
+// A few of its bytes would be of no use to TCP, and a probe that went back would have to wait at the receiver again.
+func TestAProbeThatFindsNoRoomStaysWholeAndOutlastsRecalls(t *testing.T) {
+	s := newLaneNet(t, 3)
+	s.connect(large(1), 2, 1, coflow.GB)
+	l := s.connect(large(2), 0, 1, coflow.GB)
+	for range 10 {
+		s.hosts[0].gates[coflow.Egress].Arrived(s.now, port.Over(time.Second))
+		s.hosts[1].recallCredit(s.now)
+		s.carry(50*ms, 1)
+	}
+	if l.Moved != 0 || l.out.credit < segment || !l.out.gated.AwaitsLargeProbe() {
+		t.Errorf("the lane is %+v", l.State)
+	}
+}
+
+func TestShortMessagesOfAStandingCoflowPassAFullPortButLongOnesDoNot(t *testing.T) {
+	s := newLaneNet(t, 3)
+	s.connect(large(1), 2, 1, coflow.GB)
+	s.connect(large(1), 0, 2, coflow.GB)
+	standing := coflow.StandingTicket(0, 1)
+	long, short := s.connect(standing, 0, 1, 0), s.connect(standing, 0, 1, 0)
+	s.carry(20*ms, 1)
+	long.Ready = shortMessage + 1
+	for messages := range coflow.Bytes(20) {
+		if short.Moved == short.Ready {
+			short.Ready += 40 * coflow.KB
+		} else if messages <= 4 {
+			t.Fatalf("message %d has waited", messages)
+		}
+		s.carry(3*ms, 1)
+	}
+	if most := 4*shortMessage + (port * shortShare).Over(60*ms); short.Moved > most || long.Moved > 2*segment {
+		t.Errorf("%v of short messages have passed, and %v of a long one", short.Moved, long.Moved)
+	}
+}
+
+func TestWhatTheKernelIsLent(t *testing.T) {
+	s := newLaneNet(t, 3)
+	bulk, small := s.connect(large(1), 0, 1, 0), s.connect(ticket, 0, 1, 0)
+	s.carry(ms, 1)
+	credit := &s.kernel(1).budgets[lane.Credit]
+	if credit.Bar != lane.Last || credit.Room[0] < port.Over(100*ms) || credit.Room[1] > port.Over(105*ms) || credit.Window[0] <= 0 {
+		t.Errorf("an idle port lends %+v", credit)
+	}
+
+	bulk.Ready = coflow.GB
+	s.connect(large(1), 2, 1, coflow.GB)
+	s.carry(150*ms, 1)
+	if credit.Bar != bulk.in.lane.terms.Rank || small.in.lane.terms.Rank.Level >= credit.Bar.Level || credit.Room[1] > port.Over(5*ms) {
+		t.Errorf("a full port lends %+v", credit)
+	}
+
+	s.kernel(1).unseen = port.Over(50 * ms)
+	if arrived := s.carry(40*ms, 1); arrived > port.Over(creditWindow) {
+		t.Errorf("the core has granted %v that the kernel had spent", arrived)
+	}
+
+	s.hosts[1].leaseEnds = s.now + gate.ReviewPeriod/2
+	if s.carry(ms, 1); s.kernel(1).until != s.hosts[1].leaseEnds {
+		t.Error("a budget outlasts the lease")
+	}
+	if s.carry(gate.ReviewPeriod, 1); s.kernel(1).until > s.now {
+		t.Error("a host lends at the floor")
+	}
+}
