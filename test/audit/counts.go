@@ -50,7 +50,7 @@ func (v *verdict) rollback(p string) {
 		end, ended := v.ending(name)
 		if finished(end.State) {
 			finals++
-			if end.LowerBound {
+			if calls[len(calls)-1].LowerBound {
 				flagged++
 			}
 		}
@@ -91,7 +91,7 @@ func (v *verdict) rollback(p string) {
 				if due := v.finalCount(k, end, openUntil); k.Service < due {
 					tell(k.To, "%s is %v with a count of %d%s, and its flows have %d", name, k.State, k.Service, when(k.LowerBound, " or more"), due)
 				}
-				if k.LowerBound && !v.troubled(end) {
+				if k.LowerBound && k.From > end.To+settling && !v.troubled(end) {
 					tell(k.To, "%s met no fault, and its final count is only a lower bound", name)
 				}
 			}
@@ -179,16 +179,17 @@ func (v *verdict) finalCount(k, end call, openUntil int64) (sum int64) {
 	return sum
 }
 
-// troubled says whether anything happened during a coflow's life that could hide some of its bytes from a leader.
+// settling is how long after a coflow's end a leader may still be waiting for the hosts' last reports.
+const settling = 3 * sec
+
+// troubled says whether anything happened, from a coflow's registration until its count had settled, that could hide some of
+// its bytes from a leader. A leader cannot know that a host which it does not hear took no part.
 func (v *verdict) troubled(end call) bool {
 	if end.State == client.Unverified || slices.ContainsFunc(v.attempts[end.Name], func(a *attempt) bool { return !a.wentWell() || a.Number > 0 }) {
 		return true
 	}
-	hosts, from := v.ownHosts(end.Name), v.registered(end.Name)
-	if seal, ofConnections := v.Seals[end.Name]; ofConnections && len(seal.Hosts) == 0 {
-		hosts = v.Plan.everyHost()
-	}
-	return slices.ContainsFunc(hosts, func(h int) bool { return v.hostAway(h).overlap(from, end.To) > 0 })
+	from := v.registered(end.Name)
+	return slices.ContainsFunc(v.Plan.everyHost(), func(h int) bool { return v.hostAway(h).overlap(from, end.To+settling) > 0 })
 }
 
 // sizeMayBeLost says whether no agent may have been left to tell a connection's size before its coflow ended: its entrance

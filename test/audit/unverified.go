@@ -21,7 +21,7 @@ func (v *verdict) unverified(p string, k call) {
 		v.fail(p, k.To, "%s was unverified before it was sealed", k.Name)
 	case seal.Received:
 		v.fail(p, k.To, "%s is unverified (%s), though its job gave the receivers' word", k.Name, k.Detail)
-	case v.touched(k, v.ownHosts(k.Name)), slices.ContainsFunc(v.attempts[k.Name], func(a *attempt) bool { return v.brokenBy(a, k.To) != never }):
+	case v.touched(k, v.ownHosts(k.Name)), slices.ContainsFunc(v.attempts[k.Name], func(a *attempt) bool { return v.hampered(a, k.To) }):
 	case len(seal.Hosts) == 0 && v.touched(k, v.Plan.everyHost()), v.redeemedLate(k):
 		v.allow("connections-unnamed", p, k.To, "%s is unverified (%s), though only other machines had a fault", k.Name, k.Detail)
 	default:
@@ -58,6 +58,14 @@ func (v *verdict) touched(k call, hosts []int) bool {
 			return slices.Contains(hosts, h) && from <= v.recovered(h, f)
 		})
 	})
+}
+
+// hampered says whether, by a time, a fault had broken a connection, or had kept its two agents from opening it.
+func (v *verdict) hampered(a *attempt, by int64) bool {
+	if a.neverOpened() {
+		return v.hit(a.Send.Started, min(a.ended(), by), func(f *fault) bool { return a.ownAgents(f) || a.ownPath(f) })
+	}
+	return v.brokenBy(a, by) != never
 }
 
 // recovered is when a leader must have heard the agent that a host started after a fault.
