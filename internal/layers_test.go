@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/coordinator/survey", "internal/coordinator/traffic"},
 	{"internal/coordinator/registry"},
 	{"internal/sched/host", "internal/sched/plan", "internal/coordinator/reach"},
-	{"internal/sched/health"},
+	{"internal/sched/health", "internal/sched/verdict"},
 	{"internal/sched/gate"},
 	{"internal/sched/policy"},
 	{"internal/net/wire", "internal/sched/trace"},
@@ -50,6 +50,7 @@ var cores = []string{
 	"internal/sched/plan",
 	"internal/sched/policy",
 	"internal/sched/trace",
+	"internal/sched/verdict",
 }
 
 var (

@@ -7,9 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/acks"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
+
+func decodeAcks(a *Agent, records []byte) acks.Contents {
+	saved, _ := a.acks.owner.Decode(records)
+	return saved
+}
 
 func TestATornRecordHidesNoLaterAcknowledgement(t *testing.T) {
 	b := newTestbed(t, 2)
@@ -24,12 +30,12 @@ func TestATornRecordHidesNoLaterAcknowledgement(t *testing.T) {
 	b.transfer(from, to, "h1", 1, 10)
 	a := b.agents[1]
 	b.eventually("both flows were in the file", func() bool {
-		saved, _, _ := a.decodeAcks(must(os.ReadFile(path)))
+		saved := decodeAcks(a, must(os.ReadFile(path))).Acks
 		logged := 0
 		for _, s := range saved {
 			logged += len(s.Logs[0])
 		}
-		first, _, _ := a.decodeAcks(whole)
+		first := decodeAcks(a, whole).Acks
 		return logged >= 2*len(first[0].Logs[0])
 	})
 }

@@ -7,9 +7,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust/trusttest"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sched/host"
-	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // loggedAcks is how many acknowledgements an agent holds. Each is five varints, of which one is random and varies in length.
@@ -55,7 +52,7 @@ func TestWhichCopiesOfAcknowledgementsAnAgentTakes(t *testing.T) {
 		}, firstFlow},
 		"another host's copy": {func(b *testbed, f files) {
 			b.expect(os.Remove(f.disk), nil)
-			b.expect(os.Rename(b.agents[0].acks.copy.path, f.memory), nil)
+			b.expect(os.Rename(b.agents[0].acks.copy.Path(), f.memory), nil)
 		}, noFlows},
 		"a new cluster with the same names and paths": {func(b *testbed, f files) {
 			b.expect(loseDisk(b.agents[1]), nil)
@@ -78,11 +75,11 @@ func TestWhichCopiesOfAcknowledgementsAnAgentTakes(t *testing.T) {
 			b.ticket = b.trust.Ticket(coflow.Ticket{Coflow: 1, Weight: 1, Life: 7})
 			from, to := b.client(0), b.client(1)
 			a := b.agents[1]
-			f := files{disk: a.acksPath(), memory: a.acks.copy.path}
+			f := files{disk: a.acksPath(), memory: a.acks.copy.Path()}
 			b.transfer(from, to, "h1", 0, 10)
 			b.eventually("the file had the first flow", func() bool {
 				f.old, _ = os.ReadFile(f.disk)
-				acks, _, _ := a.decodeAcks(f.old)
+				acks := decodeAcks(a, f.old).Acks
 				return len(acks) > 0
 			})
 			b.transfer(from, to, "h1", 1, 10)
@@ -92,39 +89,9 @@ func TestWhichCopiesOfAcknowledgementsAnAgentTakes(t *testing.T) {
 			a.Close()
 			c.mishap(b, f)
 			b.start(1)
-			if got := loggedAcks(b.agents[1]); got != c.want || b.agents[1].acks.copy.path != f.memory {
+			if got := loggedAcks(b.agents[1]); got != c.want || b.agents[1].acks.copy.Path() != f.memory {
 				t.Errorf("the next agent has %d acknowledgements, want %d", got, c.want)
 			}
 		})
 	}
-}
-
-// The agent has stopped, so that the test may stand in for the goroutine that appends.
-func TestTheCopyOfAcknowledgementsIsBounded(t *testing.T) {
-	a := newTestbed(t, 1).agents[0]
-	a.Close()
-	c := &a.acks.copy
-	defer c.close()
-	marks := make([]host.SavedMark, maxAcksCopy/markRoom+1)
-	for i := range marks {
-		marks[i].Mark = wire.Mark{Coflow: 1, Flow: coflow.FlowID(i), Bytes: 1}
-	}
-	a.core.RestoreMarks(clock.Now(), marks[:1000])
-	records := a.encodeAcks(nil, nil, marks[:1000])
-	for range 10 * acksSlack / len(records) {
-		a.appendToAcksCopy(records)
-		if size := must(os.Stat(c.path)).Size(); size > int64(3*len(records)+acksSlack) {
-			t.Fatalf("the copy of %d bytes has grown to %d", len(records), size)
-		}
-	}
-	a.core.RestoreMarks(clock.Now(), marks)
-	a.appendToAcksCopy(a.encodeAcks(nil, nil, marks))
-	if _, err := os.Stat(c.path); err == nil {
-		t.Errorf("there is a copy of %d marks", len(marks))
-	}
-	a.core.EnterLife(clock.Now(), 1)
-	a.core.EnterLife(clock.Now(), 2)
-	c.retryAt = 0
-	a.appendToAcksCopy(records)
-	must(os.Stat(c.path))
 }

@@ -57,7 +57,7 @@ type Agent struct {
 	caughtUp     chan struct{} // closed once the agent may serve clients
 	incarnation  uint64        // drawn at each start, to tell this agent from its predecessors
 	sharedMemory sock.SharedPool
-	acks         acksFile
+	acks         acksWriter
 
 	// mu guards all that follows.
 	mu         sync.Mutex
@@ -197,7 +197,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.maintainLinks)
 	a.running.Go(a.probeSilentLinks)
 	a.running.Go(a.persistAcks)
-	a.running.Go(a.syncAcks)
+	a.running.Go(func() { a.acks.file.KeepSynced(a.ctx) })
 	a.running.Go(a.tidyAcks)
 	a.running.Go(a.sampleInterface)
 	a.running.Go(func() { a.persistState(saved) })

@@ -16,7 +16,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
-	"github.com/shufflefair/shufflefair/internal/net/compat/compattest"
 	"github.com/shufflefair/shufflefair/internal/net/control"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
@@ -110,7 +109,7 @@ func (b *testbed) awaitCount(l *fakeLeader, want coflow.Bytes) {
 func (b *testbed) restartWithoutCounts(whileDown func()) {
 	b.agents[1].Close()
 	_ = os.Remove(b.agents[1].acksPath()) // It may have had nothing to save.
-	_ = os.Remove(b.agents[1].acks.copy.path)
+	_ = os.Remove(b.agents[1].acks.copy.Path())
 	whileDown()
 	b.start(1)
 }
@@ -276,7 +275,7 @@ func TestAReaderGetsNoByteBeforeItsMarkIsInTheFile(t *testing.T) {
 		must(w.Write(make([]byte, size)))
 		must(io.CopyN(io.Discard, r, size))
 		file, _ := os.ReadFile(a.acksPath())
-		_, marks, _ := a.decodeAcks(file)
+		marks := decodeAcks(a, file).Marks
 		if !slices.ContainsFunc(marks, func(m host.SavedMark) bool { return m.Bytes == (round+1)*size }) {
 			t.Fatalf("%d bytes have been read, and the file has %+v", (round+1)*size, marks)
 		}
@@ -306,21 +305,11 @@ func TestNoMarkIsLostWhileTheFileIsWrittenAnew(t *testing.T) {
 		must(io.CopyN(io.Discard, r, size))
 		b.eventually("the file had the last mark", func() bool {
 			file, _ := os.ReadFile(a.acksPath())
-			_, marks, _ := a.decodeAcks(file)
+			marks := decodeAcks(a, file).Marks
 			return slices.ContainsFunc(marks, func(m host.SavedMark) bool { return m.Bytes == round*size })
 		})
 		time.Sleep(time.Millisecond)
 	}
-}
-
-func FuzzParseMarks(f *testing.F) {
-	f.Add(appendMarks(nil, compattest.Filled[[]host.SavedMark]()))
-	f.Fuzz(func(t *testing.T, text []byte) {
-		marks := parseMarks(nil, text)
-		if again := parseMarks(nil, appendMarks(nil, marks)); !slices.Equal(marks, again) {
-			t.Errorf("%+v came back as %+v", marks, again)
-		}
-	})
 }
 
 // complete tells an agent that the coflow is, in a lease for each incarnation that has reported.

@@ -12,15 +12,15 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/shufflefair/shufflefair/internal/agent/acks"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 const (
 	// sharedMemory is a file system in memory that every Linux machine has. A container has one of its own.
 	sharedMemory = "/dev/shm"
-	// acksSuffix ends the name of the copy of acknowledgements, and draftSuffix follows while it is written anew.
-	acksSuffix  = ".acks"
-	draftSuffix = ".draft"
+	// acksSuffix ends the name of the copy of acknowledgements.
+	acksSuffix = ".acks"
 	// ownerSuffix ends that of a link beside it, which leads to its host's credentials.
 	ownerSuffix = ".owner"
 )
@@ -76,7 +76,7 @@ func removeMemory(chosen func(credentials string) bool) (err error) {
 		if credentials, gone := os.Readlink(link); gone != nil || !chosen(credentials) {
 			continue
 		}
-		for _, suffix := range []string{acksSuffix, acksSuffix + draftSuffix, ownerSuffix} {
+		for _, suffix := range []string{acksSuffix, acksSuffix + acks.DraftSuffix, ownerSuffix} {
 			err = errors.Join(err, os.RemoveAll(strings.TrimSuffix(link, ownerSuffix)+suffix))
 		}
 	}

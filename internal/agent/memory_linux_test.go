@@ -5,10 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"golang.org/x/sys/unix"
-
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // loseDisk empties the data directory, and leaves it there. A testbed's files in memory belong to that directory, and without it
@@ -39,16 +35,5 @@ func TestOnlyAPrivateDirectoryHoldsAnAgentsMemory(t *testing.T) {
 		if err := makePrivate(dir); (err == nil) != c.taken {
 			t.Errorf("%s: got %v", name, err)
 		}
-	}
-}
-
-func TestASmallFileSystemInMemoryHasNoRoom(t *testing.T) {
-	dir := t.TempDir()
-	if err := unix.Mount("none", dir, "tmpfs", 0, "size=1m"); err != nil {
-		testenv.Missing(t, "the right to mount a tmpfs")
-	}
-	defer func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }()
-	if !hasRoom(dir, 1<<19) || hasRoom(dir, 2<<20) {
-		t.Error("1 MiB has room for half of that, and not for twice")
 	}
 }

@@ -41,7 +41,7 @@ func (b *testbed) stopAll() {
 	for _, a := range b.agents {
 		a.Close()
 		_ = os.Remove(a.acksPath())
-		_ = os.Remove(a.acks.copy.path)
+		_ = os.Remove(a.acks.copy.Path())
 	}
 }
 

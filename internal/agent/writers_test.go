@@ -71,7 +71,7 @@ func TestOnlyItsOwnUndamagedAcknowledgementsAreRecalled(t *testing.T) {
 	file := must(os.ReadFile(b.agents[1].acksPath()))
 	for host, text := range [][]byte{file, file[:len(file)-1]} {
 		b.expect(os.WriteFile(b.agents[host].acksPath(), text, 0o600), nil)
-		_ = os.Remove(b.agents[host].acks.copy.path)
+		_ = os.Remove(b.agents[host].acks.copy.Path())
 		if recalled(host) {
 			t.Errorf("host %d has believed a bad file", host)
 		}

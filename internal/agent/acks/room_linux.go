@@ -1,4 +1,4 @@
-package agent
+package acks
 
 import (
 	"golang.org/x/sys/unix"

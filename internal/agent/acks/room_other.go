@@ -1,5 +1,5 @@
 //go:build !linux
 
-package agent
+package acks
 
 func hasRoom(string, int) bool { return false }
