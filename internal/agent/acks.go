@@ -8,7 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/acks"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -46,7 +46,7 @@ type acksWriter struct {
 	mu sync.Mutex
 
 	// These two are scratch for appendAcks.
-	marks   []host.SavedMark
+	marks   []counts.Saved
 	records []byte
 }
 

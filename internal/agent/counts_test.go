@@ -21,7 +21,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
-	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 )
 
 // A fakeLeader stands for the leader, and adds up the marks that h1's agents tell it.
@@ -276,7 +276,7 @@ func TestAReaderGetsNoByteBeforeItsMarkIsInTheFile(t *testing.T) {
 		must(io.CopyN(io.Discard, r, size))
 		file, _ := os.ReadFile(a.acksPath())
 		marks := decodeAcks(a, file).Marks
-		if !slices.ContainsFunc(marks, func(m host.SavedMark) bool { return m.Bytes == (round+1)*size }) {
+		if !slices.ContainsFunc(marks, func(m counts.Saved) bool { return m.Bytes == (round+1)*size }) {
 			t.Fatalf("%d bytes have been read, and the file has %+v", (round+1)*size, marks)
 		}
 	}
@@ -306,7 +306,7 @@ func TestNoMarkIsLostWhileTheFileIsWrittenAnew(t *testing.T) {
 		b.eventually("the file had the last mark", func() bool {
 			file, _ := os.ReadFile(a.acksPath())
 			marks := decodeAcks(a, file).Marks
-			return slices.ContainsFunc(marks, func(m host.SavedMark) bool { return m.Bytes == round*size })
+			return slices.ContainsFunc(marks, func(m counts.Saved) bool { return m.Bytes == round*size })
 		})
 		time.Sleep(time.Millisecond)
 	}

@@ -38,7 +38,7 @@
 // These serve an agent that restarts:
 //
 //	state.go      the saved settings and directory; catchup.go brings them up to date
-//	acks.go       the saved acknowledgements; ackscopy.go keeps them in memory too
+//	acks.go       waiting until package acks has saved acknowledgements and counts
 //	memory.go     where in the machine's memory they are saved
 //	receipt.go    how a reader proves what it has had
 //	met.go        how each end of a flow learns that the other has come

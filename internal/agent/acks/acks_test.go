@@ -10,12 +10,13 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/net/compat/compattest"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 )
 
 func TestFormatsArePinned(t *testing.T) {
 	compattest.PinGob(t, "version4", []host.SavedAcks{}) // It is only read, so it gets no more samples.
-	compattest.Pin(t, "marks", example().Marks, func(marks []host.SavedMark) []byte { return appendMarks(nil, marks) },
-		func(text []byte) ([]host.SavedMark, error) { return parseMarks(nil, text), nil })
+	compattest.Pin(t, "marks", example().Marks, func(marks []counts.Saved) []byte { return appendMarks(nil, marks) },
+		func(text []byte) ([]counts.Saved, error) { return parseMarks(nil, text), nil })
 	compattest.Pin(t, "version5", example(), func(c Contents) []byte { return owner.Encode(nil, c) },
 		func(text []byte) (Contents, error) {
 			c, _ := owner.Decode(text)

@@ -10,12 +10,12 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func TestTheCopyIsBounded(t *testing.T) {
-	marks := make([]host.SavedMark, maxCopy/markRoom+1)
+	marks := make([]counts.Saved, maxCopy/markRoom+1)
 	for i := range marks {
 		marks[i].Mark = wire.Mark{Coflow: 1, Flow: coflow.FlowID(i), Bytes: 1}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
@@ -25,7 +26,7 @@ const (
 // Contents are what some records say.
 type Contents struct {
 	Acks  []host.SavedAcks
-	Marks []host.SavedMark
+	Marks []counts.Saved
 }
 
 // Add merges more into c.
@@ -116,7 +117,7 @@ func parseBody(body []byte) (c Contents, err error) {
 	return c, nil
 }
 
-func appendMarks(b []byte, marks []host.SavedMark) []byte {
+func appendMarks(b []byte, marks []counts.Saved) []byte {
 	for _, m := range marks {
 		attemptAndFlags := uint64(m.Attempt)<<2 | protowire.EncodeBool(m.Sum)<<1 | protowire.EncodeBool(m.Final)
 		for _, n := range [...]uint64{uint64(m.Life), uint64(m.Tenant), uint64(m.Coflow), uint64(m.Flow), uint64(m.Bytes), attemptAndFlags, uint64(m.Sink)} {
@@ -127,7 +128,7 @@ func appendMarks(b []byte, marks []host.SavedMark) []byte {
 }
 
 // parseMarks appends the marks up to the first that is not sound.
-func parseMarks(marks []host.SavedMark, b []byte) []host.SavedMark {
+func parseMarks(marks []counts.Saved, b []byte) []counts.Saved {
 	for {
 		var n [7]uint64
 		for i := range n {
@@ -140,6 +141,6 @@ func parseMarks(marks []host.SavedMark, b []byte) []host.SavedMark {
 		}
 		m := wire.Mark{Coflow: coflow.ID(n[2]), Flow: coflow.FlowID(n[3]), Bytes: coflow.Bytes(n[4]), Attempt: uint32(n[5] >> 2), Sink: wire.Sink(n[6])}
 		m.Sum, m.Final = n[5]&2 != 0, n[5]&1 != 0
-		marks = append(marks, host.SavedMark{Life: coflow.Life(n[0]), Tenant: coflow.Tenant(n[1]), Mark: m})
+		marks = append(marks, counts.Saved{Life: coflow.Life(n[0]), Tenant: coflow.Tenant(n[1]), Mark: m})
 	}
 }

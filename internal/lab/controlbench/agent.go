@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/control"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -214,7 +215,7 @@ func (a *agent) queueAck(now coflow.Time, u *hostCoflow, ack wire.Acked) {
 	if ack.Receiver == a.report.Host || !a.report.Full {
 		a.report.Acks = append(a.report.Acks, ack)
 	} else {
-		a.senderAcks = append(a.senderAcks, senderAck{now + host.SenderAckDelay, u, ack})
+		a.senderAcks = append(a.senderAcks, senderAck{now + acklog.SenderDelay, u, ack})
 	}
 }
 

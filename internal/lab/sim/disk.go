@@ -5,6 +5,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 )
 
 // acksPeriod is the longest that the real agent rests between two syncs of its acknowledgements and marks.
@@ -21,7 +22,7 @@ type disk struct {
 // file has all that it has, and a loss of power takes it. So does a lost disk here, which is worse than a real one.
 type savedAcks struct {
 	acks  []host.SavedAcks
-	marks []host.SavedMark
+	marks []counts.Saved
 }
 
 // keepAcks syncs the acknowledgements and marks again and again, also those that a killed agent had only appended.

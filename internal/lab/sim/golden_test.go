@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // This spares editing the figures by hand. It is off because the test then accepts any change. Turn it on when the scheduler is

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
 )
 
 // X53. A tenant has hoarded the tickets of ended coflows, and no leader says that they have ended.
@@ -60,7 +61,7 @@ func TestAFloodOfAcknowledgementsKeepsToTheLeadersRate(t *testing.T) {
 	s.run(time.Second)
 	a.Reconfirm(s.now, ticket, first, 0, 0)
 	s.run(reportGap + ms)
-	if his, hers := reported(8), reported(7); his < minAckBurst || his > minAckBurst+520 || hers != 1 || len(a.reports[len(a.reports)-1].MoreAcks) != 1 {
+	if his, hers := reported(8), reported(7); his < quota.MinBurst || his > quota.MinBurst+520 || hers != 1 || len(a.reports[len(a.reports)-1].MoreAcks) != 1 {
 		t.Fatalf("the leader was sent %d of the flood, and %d of the other tenant's", his, hers)
 	}
 	a.lease(func(l *wire.Lease) { l.AckRate = 1_000_000 })
@@ -108,7 +109,7 @@ func TestAFloodOfAcknowledgementsAddsNoReportsAndHoldsUpNoOtherTenant(t *testing
 	}
 	lease(wire.AckRate{Tenant: 1, Rate: 500}, wire.AckRate{Tenant: 0, Rate: 1_000_000})
 	s.run(5 * reportGap)
-	if his, hers := a.reportedAcks(8), a.reportedAcks(7); his > minAckBurst+800 || hers != flows {
+	if his, hers := a.reportedAcks(8), a.reportedAcks(7); his > quota.MinBurst+800 || hers != flows {
 		t.Errorf("the leader was sent %d of the flood, and %d of the other tenant's", his, hers)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 )
 
 // A hostCoflow is one coflow's state on this host. It is made when a client or a peer first mentions the coflow, and
@@ -21,9 +23,10 @@ type hostCoflow struct {
 	ports        [2]portCoflow // by side
 	holds        int           // calls of Hold that have not been released
 	busiestHeard coflow.Bytes  // from peers; see gossip.go
-	acks         coflowAcks
+	acks         acklog.Coflow
+	restored     map[uint32]coflow.FlowSet // by attempt: the flows that an earlier agent has received, with proved sizes
 	tally        keptTally
-	marks        coflowMarks
+	counts       counts.Coflow
 	progress
 
 	// These fields are for reports.
@@ -65,6 +68,7 @@ func (h *Host) coflowOf(now coflow.Time, id coflow.ID) *hostCoflow {
 	c := h.coflowsByID[id]
 	if c == nil {
 		c = &hostCoflow{id: id, since: now, progress: progress{readAt: now}}
+		c.counts = counts.NewCoflow(id, &c.ticket)
 		c.state = h.closed.stateOf(id)
 		h.coflowsByID[id] = c
 		h.coflows = append(h.coflows, c)

@@ -82,7 +82,7 @@ func (h *Host) BeginConnection(now coflow.Time, conn *Connection) {
 func (h *Host) EndConnection(now coflow.Time, conn *Connection) {
 	if c := conn.coflow; conn.AtStake() {
 		c.tally.open--
-		c.tally.Bytes = c.marks.entered
+		c.tally.Bytes = c.counts.Entered()
 		h.queueTally(c)
 		h.reportIfOver(now, c)
 	}
@@ -156,7 +156,7 @@ func (h *Host) takeTallies(full bool) (tallies []wire.CoflowTally, more bool) {
 			tallies = append(tallies, wire.CoflowTally{Coflow: c.id, Tally: c.tally.Tally, Open: c.tally.open > 0})
 			h.markChanged(c)
 			if routine {
-				h.ackPace.spendRows(c.ticket.Tenant, 1)
+				h.quota.SpendRows(c.ticket.Tenant, 1)
 			}
 		}
 		c.tally.queued = false

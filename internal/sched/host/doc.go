@@ -52,8 +52,8 @@
 // Telling the leader:
 //
 //	report.go    what a report holds; pace.go decides when one is sent
-//	acks.go      the flows that have been delivered
-//	marks.go     attained service, also that of agents which have died
+//	acks.go      the flows that have been delivered, which package acklog keeps
+//	marks.go     attained service, which package counts keeps; package quota paces both
 //	finalcounts.go  the marks of coflows that have ended
 //	connections.go  tallies, which tell whether every connection has ended well
 //	saved.go     what the next agent takes over

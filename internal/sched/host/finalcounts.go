@@ -5,6 +5,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 )
 
 // A coflow may end before this host has told all of its counts. The next reports then have the rest, and the host keeps
@@ -19,14 +20,11 @@ type finalCount struct {
 
 // beginFinalCount follows the news of a coflow's end, and the failure of its flows.
 func (h *Host) beginFinalCount(c *hostCoflow, wasOpen bool) {
-	h.countAcks(c, -c.acks.count)
-	for _, m := range c.marks.all {
-		if m.due != told {
-			m.due = withNextReport
-		}
-	}
+	h.ackLogs.Release(&c.acks)
+	c.restored = nil
+	c.counts.Hurry()
 	h.markChanged(c)
-	cutShort := c.marks.inPlace && wasOpen && c.state != coflow.Complete // The kernel may be ahead of the marks.
+	cutShort := c.counts.InPlace() && wasOpen && c.state != coflow.Complete // The kernel may be ahead of the marks.
 	h.finalCounts = append(h.finalCounts, finalCount{c, coflow.Never, c.outlived || cutShort})
 }
 
@@ -51,11 +49,11 @@ func (h *Host) tellFinalCounts(r *wire.Report) {
 func (h *Host) dropFinalCounts(now coflow.Time) {
 	h.finalCounts = slices.DeleteFunc(h.finalCounts, func(f finalCount) bool {
 		c := f.coflow
-		if h.answeredAt < f.toldAt && now < c.endedAt+marksKeptFor {
+		if h.answeredAt < f.toldAt && now < c.endedAt+counts.KeptFor {
 			return false
 		}
-		h.dropAcks(c)
-		h.dropMarks(c)
+		h.ackLogs.Drop(&c.acks)
+		h.counts.Drop(&c.counts)
 		return true
 	})
 }

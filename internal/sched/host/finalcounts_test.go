@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -83,7 +84,7 @@ func TestAFinalCountHasTheMarksThatWaitedForTheirRate(t *testing.T) {
 // The same, with no rate: the sender has more such marks than a report has room for.
 func TestAFinalCountHasTheMarksThatDidNotFitAReport(t *testing.T) {
 	testenv.Long(t)
-	const batches = marksPerReport/crowdFlows + 10
+	const batches = counts.PerReport/crowdFlows + 10
 	c := &crowd{testNet: newTestNet(t, 2)}
 	c.failOver()
 	c.abortBatches(batches)
@@ -125,7 +126,7 @@ func TestAHostTellsItsLastCountsAfterACancellation(t *testing.T) {
 				c.lead(2*time.Second, story.budget, 0)
 				c.wantFinalCount(story.rounds, story.exact)
 				for _, a := range c.hosts {
-					if a.allMarks > 0 || len(a.finalCounts) > 0 {
+					if a.counts.Len() > 0 || len(a.finalCounts) > 0 {
 						c.t.Errorf("host %d has kept the count", a.id)
 					}
 				}

@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 )
 
 // A flow is what an Outbound and an Inbound have in common. The two ends keep the same figures, and every message
@@ -22,8 +23,8 @@ type flow struct {
 	Reader coflow.Reader // likewise, if the writer has met one under an earlier agent
 	// Metered says that the flow's frames are only grants. The shells call Count and Mark for what they stand for.
 	Metered bool
-	flowMark
 
+	count  counts.Flow
 	coflow *hostCoflow
 	token  uint64 // of the ticket that it was opened with
 	peer   *peer  // nil on the receiving side until a sender has opened the flow

@@ -10,6 +10,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/health"
+	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
@@ -81,7 +83,9 @@ type Host struct {
 	jitter    *rand.Rand
 	startedAt coflow.Time
 
-	gates [2]*gate.Gate // by side
+	gates   [2]*gate.Gate // by side
+	ackLogs *acklog.Keeper
+	counts  *counts.Keeper
 
 	// Each of these groups of fields belongs to one part of the package.
 	lease
@@ -91,8 +95,8 @@ type Host struct {
 	doubter
 	receiver
 	reporter
-	acknowledger
-	marker
+	saver
+	formerRetries
 	tallier
 	extremes
 
@@ -137,17 +141,17 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 			version:   c.Version,
 			leaseEnds: coflow.Never,
 		},
-		sender:       sender{outbound: newFlows[*Outbound](), nextTimeout: coflow.Never, nextReopen: coflow.Never},
-		receiver:     receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
-		reporter:     reporter{full: true, nextReport: now},
-		acknowledger: acknowledger{finished: map[coflow.Tenant]int{}},
-		marker:       marker{marksOf: map[coflow.Tenant]int{}},
-		formerHolds:  map[coflow.ID]int{},
-		coflowsByID:  map[coflow.ID]*hostCoflow{},
-		peers:        map[coflow.Host]*peer{},
-		pauses:       health.NewPauses(now),
-		nextStep:     now,
-		nextReview:   coflow.Never,
+		sender:      sender{outbound: newFlows[*Outbound](), nextTimeout: coflow.Never, nextReopen: coflow.Never},
+		receiver:    receiver{inbound: newFlows[*Inbound](), nextExpiry: coflow.Never},
+		reporter:    reporter{full: true, nextReport: now},
+		ackLogs:     acklog.New(c.Host, c.MaxFinished),
+		counts:      counts.New(c.Host, c.Incarnation, c.MaxMarks),
+		formerHolds: map[coflow.ID]int{},
+		coflowsByID: map[coflow.ID]*hostCoflow{},
+		peers:       map[coflow.Host]*peer{},
+		pauses:      health.NewPauses(now),
+		nextStep:    now,
+		nextReview:  coflow.Never,
 	}
 	for side := range h.gates {
 		h.gates[side] = gate.New(now, coflow.Side(side), h.terms)

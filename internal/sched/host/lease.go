@@ -52,11 +52,14 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	if missedLease || l.Resync && l.Answers >= h.fullAt {
 		h.LeaderChanged(now)
 	}
-	h.hearOfSums(now, l)
+	marksAreDue := h.counts.Hear(l, h.fence == (wire.Fence{}) || h.fence.Epoch != l.Fence.Epoch)
+	if marksAreDue {
+		h.reportBy(h.pace.Urgent(now + reportGap))
+	}
 	h.repeatLossesAfterRestore(now, l)
 	h.fence = l.Fence
 	h.pace.Hear(l)
-	if h.ackPace.hear(l) {
+	if h.quota.Hear(l) {
 		h.reportBy(h.pace.Urgent(now))
 	}
 	if !l.Resync && !h.full {

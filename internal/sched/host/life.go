@@ -25,8 +25,8 @@ func (h *Host) EnterLife(now coflow.Time, life coflow.Life) (forgot bool) {
 	for _, c := range h.coflows {
 		c.state = coflow.Forgotten
 		h.failFlows(now, c, ErrOtherLife, func(*flow) bool { return true })
-		h.dropAcks(c)
-		h.dropMarks(c)
+		h.ackLogs.Drop(&c.acks)
+		h.counts.Drop(&c.counts)
 		h.closeEnded(now, c)
 		if c.holds > 0 {
 			h.formerHolds[c.id] += c.holds

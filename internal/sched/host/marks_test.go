@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
@@ -207,7 +208,7 @@ func TestSavedMarksAreHandedOnAndToldToEachLeader(t *testing.T) {
 	for witness := range 2 {
 		s := newTestNet(t, 2)
 		h := s.hosts[witness]
-		var saved []SavedMark
+		var saved []counts.Saved
 		var want coflow.Bytes
 		for life := range coflow.FlowID(20) {
 			_, before := h.SaveAcks()
@@ -254,8 +255,8 @@ func TestTunnelsBetweenTwoAgentsShareOneMark(t *testing.T) {
 		s.run(2 * ms)
 	}
 	s.run(2 * Heartbeat)
-	if both, one := markedIn(s.hosts...), s.hosts[1].marked(); both != 3*tunnels*size || one != 2*tunnels*size || s.hosts[0].allMarks != 3 {
-		t.Errorf("both hosts count %d bytes, and one %d; the other keeps %d marks", both, one, s.hosts[0].allMarks)
+	if both, one := markedIn(s.hosts...), s.hosts[1].marked(); both != 3*tunnels*size || one != 2*tunnels*size || s.hosts[0].counts.Len() != 3 {
+		t.Errorf("both hosts count %d bytes, and one %d; the other keeps %d marks", both, one, s.hosts[0].counts.Len())
 	}
 }
 
@@ -276,13 +277,13 @@ func TestAnInventedOffsetRaisesNoMark(t *testing.T) {
 func TestMarksAreBoundedForEachTenantUntilALeaderHasSavedThem(t *testing.T) {
 	s := newTestNet(t, 2)
 	sender := s.hosts[0]
-	sender.config.MaxMarks = 10
+	sender.counts = counts.New(sender.id, sender.incarnation, 10)
 	for id := range coflow.FlowID(10) {
 		out := s.flow(numbered(id), 0, 1, 1000, coflow.GB)
 		s.run(ms)
 		sender.AbortSend(s.now, out, "")
 	}
-	s.run(marksKeptFor + time.Second)
+	s.run(counts.KeptFor + time.Second)
 	if _, err := sender.Open(s.now, ticket, numbered(10), 1, 0, ""); !errors.Is(err, ErrTooManyFlows) {
 		t.Errorf("with no leader, one more flow got %v", err)
 	}
@@ -293,19 +294,19 @@ func TestMarksAreBoundedForEachTenantUntilALeaderHasSavedThem(t *testing.T) {
 	s.run(time.Second)
 	sender.lease(func(*wire.Lease) {})
 	s.run(Heartbeat)
-	if sender.allMarks != 10 {
-		t.Errorf("%d marks are left just after a leader has asked for all", sender.allMarks)
+	if sender.counts.Len() != 10 {
+		t.Errorf("%d marks are left just after a leader has asked for all", sender.counts.Len())
 	}
-	s.run(marksKeptFor)
+	s.run(counts.KeptFor)
 	sender.lease(func(*wire.Lease) {})
 	s.run(Heartbeat)
-	if _, err := sender.Open(s.now, ticket, numbered(10), 1, 0, ""); err != nil || sender.allMarks != 0 {
-		t.Errorf("%d marks are left, and one more flow got %v", sender.allMarks, err)
+	if _, err := sender.Open(s.now, ticket, numbered(10), 1, 0, ""); err != nil || sender.counts.Len() != 0 {
+		t.Errorf("%d marks are left, and one more flow got %v", sender.counts.Len(), err)
 	}
 }
 
 func TestABacklogOfMarksIsSpreadOverReportsThatSaySo(t *testing.T) {
-	const marks = 2*marksPerReport + 1
+	const marks = 2*counts.PerReport + 1
 	s := newTestNet(t, 1)
 	h := s.hosts[0]
 	for range marks {
@@ -318,7 +319,7 @@ func TestABacklogOfMarksIsSpreadOverReportsThatSaySo(t *testing.T) {
 		told := 0
 		for _, r := range h.reports {
 			told += len(r.Marks)
-			if more := len(r.MoreAcks) > 0; len(r.Marks) > marksPerReport || more != (told < marks) {
+			if more := len(r.MoreAcks) > 0; len(r.Marks) > counts.PerReport || more != (told < marks) {
 				t.Fatalf("one report has %d marks; after %d, more is %v", len(r.Marks), told, more)
 			}
 		}

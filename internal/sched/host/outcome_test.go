@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
 )
 
 func liveHeap() int64 {
@@ -56,7 +57,7 @@ func TestTenantsTogetherCannotMakeAHostRememberFlowsWithoutEnd(t *testing.T) {
 	const most = 64
 	s := newTestNet(t, 1)
 	h := s.hosts[0]
-	h.config.MaxFinished = most
+	h.ackLogs = acklog.New(h.id, most)
 	for tenant := range coflow.Tenant(5) {
 		t := ticket
 		t.Tenant = tenant

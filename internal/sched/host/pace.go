@@ -14,10 +14,6 @@ const (
 	reportGap = 20 * time.Millisecond
 	// drainedPart bounds what Drained adds to a coflow's completion time, to one part in so many.
 	drainedPart = 16
-
-	// SenderAckDelay is how long after a full report a sender repeats its acknowledgements. A new leader thus hears the
-	// receivers first, who also know of retries. At any other time a sender's acknowledgement goes with its next report.
-	SenderAckDelay = 500 * time.Millisecond
 )
 
 // A Pace says when a host reports.

@@ -12,9 +12,7 @@ import (
 type peer struct {
 	health.Peer
 
-	lostAt        coflow.Time // when the link to it was last lost
-	faults        uint32      // how often a link to or from it has been lost, or a lease has called it missing
-	withheldMarks bool        // some that are shared with it, since the last of those
+	lostAt coflow.Time // when the link to it was last lost
 
 	credit   coflow.Bytes // the sum over its flows to this host
 	expired  coflow.Bytes // the part of credit that has expired
@@ -51,7 +49,10 @@ func (h *Host) Receive(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbo
 // LinkDown says that the link to a peer (Egress) or from it (Ingress) is gone. Nothing more may be delivered from it.
 func (h *Host) LinkDown(now coflow.Time, peer coflow.Host, side coflow.Side) {
 	h.peer(peer).LinkDown(now)
-	h.releaseMarksOf(now, peer)
+	marksAreDue := h.counts.LosePeer(peer)
+	if marksAreDue {
+		h.reportBy(h.pace.Urgent(now + reportGap))
+	}
 	if side == coflow.Egress {
 		h.lostReceiver(now, peer)
 	} else {

@@ -134,7 +134,7 @@ func (h *Host) ExpectSender(in *Inbound, sender coflow.Host) {
 func (h *Host) newInbound(c *hostCoflow, key coflow.FlowKey) *Inbound {
 	in := &Inbound{flow: flow{Key: key, coflow: c, side: coflow.Ingress, lostAt: coflow.Never}}
 	in.gated.Owner = in
-	h.inheritMark(&in.flow)
+	h.counts.Inherit(&in.count, in.countedEnd())
 	h.inbound.add(in)
 	return in
 }
@@ -195,7 +195,7 @@ func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, s
 	}
 	earlier, known := c.ports[coflow.Ingress].outcomes.find(key)
 	_, delivered := h.oldDeliveries.find(key)
-	logged := c.acks.restored[key.Attempt].Has(key.Flow)
+	logged := c.restored[key.Attempt].Has(key.Flow)
 	var refusal error
 	switch {
 	case c.state.Ended():
@@ -418,7 +418,7 @@ func (h *Host) answerOpen(now coflow.Time, in *Inbound, sameOffset bool) {
 	m := h.receiverState(in, wire.Resume)
 	m.Offset = in.offset
 	m.Incarnation = h.config.Incarnation
-	m.Mark = in.reached
+	m.Mark = in.count.Reached()
 	m.Reader = in.Reader
 	h.transmit(now, in.Peer, in.peer, m, nil)
 	h.refreshInbound(now, in)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
@@ -30,6 +31,12 @@ type reporter struct {
 	// holdUntil spaces out reports that are full of acknowledgements or marks. Sent back to back they would displace each other,
 	// and every gap costs a full report.
 	holdUntil coflow.Time
+
+	quota       quota.Buckets
+	finalCounts []finalCount
+	answeredAt  coflow.Time // A leader has read all reports up to the one that was made then.
+	savesLateAt coflow.Time // when a leader last said that it had not saved them all
+	sweptAt     coflow.Time // answeredAt, when marks were last forgotten
 }
 
 // LeaderChanged says that reports may have been lost, or go to someone new. The next one holds everything.
@@ -110,6 +117,17 @@ func (h *Host) addToShare(in *Inbound, entitled coflow.Bytes) {
 	in.reviewed = in.offset
 }
 
+// repeatAll makes every mark and acknowledgement due, for a full report.
+func (h *Host) repeatAll(now coflow.Time) {
+	h.fullAt = now
+	h.counts.BeginFullReport(h.seq)
+	h.ackLogs.BeginFullReport(now)
+	for _, c := range h.coflows {
+		h.counts.Repeat(&c.counts)
+		h.ackLogs.Repeat(&c.acks)
+	}
+}
+
 // report makes a report and sends it.
 func (h *Host) report(now coflow.Time) {
 	h.seq++
@@ -118,20 +136,19 @@ func (h *Host) report(now coflow.Time) {
 		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Uptime: now - h.startedAt + 1,
 	}
 	r.Prompt = h.hasDoubts()
-	r.Crowded = h.isCrowded()
+	r.Crowded = h.counts.IsCrowded(len(h.outbound.all) + len(h.inbound.all))
 	r.RefusedMoves = h.takeRefusedMoves(h.full)
 	r.Unread = h.oldestSealDelay()
 	var counts bool
 	counts, h.nextReport = h.pace.Report(now, h.jitter.Float64())
-	h.ackPace.begin(now)
-	var moreTallies, moreMarks bool
+	h.quota.Begin(now)
+	var moreTallies bool
 	r.Tallies, moreTallies = h.takeTallies(h.full)
-	r.Marks, moreMarks = h.takeMarks(now, h.full, counts)
-	h.takeRows(now, r, counts)
 	if h.full {
-		h.fullAt = now
-		h.repeatAcks(now)
+		h.repeatAll(now)
 	}
+	moreMarks := h.takeMarks(r, counts)
+	h.takeRows(now, r, counts)
 	for _, c := range h.coflows {
 		if c.isBusy() {
 			r.Busy++
@@ -145,12 +162,12 @@ func (h *Host) report(now coflow.Time) {
 		h.sharedAt = now
 	}
 	h.full = false
-	r.Acks = h.takeAcks(now)
-	r.MoreAcks = h.ackPace.waiting
+	r.Acks = h.ackLogs.Take(now, &h.quota)
+	r.MoreAcks = h.quota.Waiting()
 	if len(r.MoreAcks) > 0 { // A report costs the leader more than the few that a low rate would allow it.
 		h.reportBy(h.pace.Change(now))
 	}
-	if h.ackPace.crowded || moreMarks || moreTallies {
+	if h.quota.LackedRoom() || moreMarks || moreTallies {
 		h.holdUntil = max(now+reportGap, h.pace.Urgent(now))
 		h.reportBy(now)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
 )
 
 func (a *testHost) acks() (all []wire.Acked) {
@@ -52,7 +53,7 @@ func TestANewLeaderHearsOfADeliveryFromItsReceiverFirst(t *testing.T) {
 		a.reports = nil
 		a.LeaderChanged(s.now)
 	}
-	s.run(SenderAckDelay - ms)
+	s.run(acklog.SenderDelay - ms)
 	if len(receiver.acks()) != 1 || len(sender.acks()) != 0 {
 		t.Errorf("the receiver has said %v and the sender %v", receiver.acks(), sender.acks())
 	}
@@ -90,7 +91,7 @@ func TestBothEndsAndTheirSuccessorsTellAnUnprovedSizeFromAnEmptyFlow(t *testing.
 			a.incarnation++
 			a.start()
 			a.RestoreAcks(s.now, saved)
-			s.run(SenderAckDelay + 2*Heartbeat)
+			s.run(acklog.SenderDelay + 2*Heartbeat)
 			if !slices.Equal(told, []wire.Acked{want}) || !slices.Equal(a.acks(), told) {
 				t.Errorf("of %d bytes, host %d has said %+v, and its successor %+v", size, i, told, a.acks())
 			}
@@ -102,7 +103,7 @@ func TestATenantCannotMakeAHostRememberFlowsWithoutEnd(t *testing.T) {
 	const most = 3
 	s := newTestNet(t, 2)
 	h := s.hosts[0]
-	h.config.MaxFinished = most
+	h.ackLogs = acklog.New(h.id, most)
 	for attempt := range uint32(10 * most) {
 		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Attempt: attempt}, 1, 0)
 	}
@@ -132,7 +133,7 @@ func TestABacklogOfAcknowledgementsLeavesAtItsOwnPace(t *testing.T) {
 	id := coflow.FlowID(0)
 	h.reports = nil
 	for range reportGap / time.Millisecond {
-		for range maxAcks + 1 {
+		for range acklog.PerReport + 1 {
 			id++
 			h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: id}, 1, 0)
 		}
@@ -220,7 +221,7 @@ func TestASenderReportsDeliveriesAgainToANewLeader(t *testing.T) {
 	s.hosts[1].Confirm(s.now, s.hosts[1].finished[0])
 	sender := s.hosts[0]
 	for leaders := 1; leaders <= 2; leaders++ {
-		s.run(SenderAckDelay + 2*Heartbeat)
+		s.run(acklog.SenderDelay + 2*Heartbeat)
 		if len(sender.acks()) != leaders {
 			t.Fatalf("%d leaders have been told %v", leaders, sender.acks())
 		}
@@ -235,7 +236,7 @@ func TestFullReportsDoNotPutOffASendersAcknowledgement(t *testing.T) {
 	s.run(20 * time.Millisecond)
 	s.hosts[1].Confirm(s.now, s.hosts[1].finished[0])
 	sender := s.hosts[0]
-	for range SenderAckDelay/(100*ms) + 2 {
+	for range acklog.SenderDelay/(100*ms) + 2 {
 		sender.LeaderChanged(s.now)
 		s.run(100 * ms)
 	}
@@ -319,7 +320,7 @@ func TestOneCoflowsBacklogOfAcknowledgementsDelaysNoOther(t *testing.T) {
 	s := newTestNet(t, 1)
 	h := s.hosts[0]
 	other := ticket
-	for id := range coflow.FlowID(2 * maxAcks) {
+	for id := range coflow.FlowID(2 * acklog.PerReport) {
 		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}, 1, 0)
 	}
 	other.Coflow++

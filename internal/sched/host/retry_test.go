@@ -276,8 +276,8 @@ func TestFlowsThatAreConfirmedAgainAfterARestartCountOnce(t *testing.T) {
 	a.start()
 	a.RestoreAcks(s.now, saved)
 	confirmAll()
-	if a.allFinished != flows {
-		t.Errorf("%d flows count as %d towards the tenant's limit", flows, a.allFinished)
+	if a.ackLogs.Len() != flows {
+		t.Errorf("%d flows count as %d towards the tenant's limit", flows, a.ackLogs.Len())
 	}
 }
 
@@ -373,10 +373,10 @@ func TestNoRetryThatWasDeliveredFailsAfterARestart(t *testing.T) {
 	a.start()
 	a.RestoreAcks(s.now, saved)
 	a.oldDeliveries = deliveries{}
-	before := a.allFinished
+	before := a.ackLogs.Len()
 	s.run(2 * readerTimeout)
-	if a.allFinished != before {
-		t.Errorf("its %d acknowledgements have become %d", before, a.allFinished)
+	if a.ackLogs.Len() != before {
+		t.Errorf("its %d acknowledgements have become %d", before, a.ackLogs.Len())
 	}
 }
 

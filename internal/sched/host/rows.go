@@ -25,7 +25,7 @@ func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 	eventful := len(h.changed)                   // The rest have merely grown.
 	if counts || h.terms.Rules.Policy.IsAalo() { // Aalo's score is a sum that only the leader can make.
 		for _, c := range h.coflows {
-			if c.grown[coflow.Ingress] || c.grown[coflow.Egress] && h.pace.CountsSent(c.id) || counts && c.marks.hasUntoldSum() {
+			if c.grown[coflow.Ingress] || c.grown[coflow.Egress] && h.pace.CountsSent(c.id) || counts && c.counts.HasUntoldSum() {
 				h.markChanged(c)
 			}
 		}
@@ -40,8 +40,8 @@ func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 		switch tenant := c.ticket.Tenant; {
 		case c.id.Standing():
 		case c.state.Ended():
-			r.Marks = h.appendSums(r.Marks, c, r.Full, true)
-		case paced && !h.ackPace.allowsRows(tenant):
+			r.Marks = h.counts.AppendSums(r.Marks, &c.counts, r.Full, true)
+		case paced && !h.quota.AllowsRows(tenant):
 			if safe := c.told.held || c.told.open && !c.isHeld(); !safe {
 				c.tellRow(now, r, true)
 			}
@@ -50,9 +50,9 @@ func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 		default:
 			c.tellRow(now, r, c.isHeld())
 			before := len(r.Marks)
-			r.Marks = h.appendSums(r.Marks, c, r.Full, eventful >= 0)
+			r.Marks = h.counts.AppendSums(r.Marks, &c.counts, r.Full, eventful >= 0)
 			if paced {
-				h.ackPace.spendRows(tenant, 1+len(r.Marks)-before)
+				h.quota.SpendRows(tenant, 1+len(r.Marks)-before)
 			}
 		}
 		c.changed, c.stirred, c.told.waits = false, false, false

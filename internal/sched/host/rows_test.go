@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
@@ -176,7 +177,7 @@ func TestEventsKeepToTheRateAndNoCoflowLooksOverTooSoon(t *testing.T) {
 				s.beat()
 			}
 			// A turn may be followed by one row that holds the coflow.
-			if span := 2 * rounds * wire.MaxReportGap; s.rows > int(2*rowsPerAck*500*span/time.Second) {
+			if span := 2 * rounds * wire.MaxReportGap; s.rows > int(2*quota.RowsPerAck*500*span/time.Second) {
 				t.Errorf("one host has told %d rows of one tenant in %v", s.rows, span)
 			}
 			for range 6 * coflows / 400 {

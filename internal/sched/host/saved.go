@@ -7,7 +7,14 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
 )
+
+// A saver tracks what the shell has yet to save of acknowledgements.
+type saver struct {
+	ackVersion  uint64        // grows whenever SaveAcks has more to save
+	withNewAcks []*hostCoflow // those that have entries for TakeNewAcks
+}
 
 // SavedAcks are one coflow's acknowledgements, in a form that can outlive the agent. Once a flow's tasks
 // have exited, its two agents hold the only evidence that it arrived, until a leader has saved that.
@@ -23,11 +30,11 @@ type SavedAcks struct {
 // they or the marks do. The bytes are never changed afterwards, so they may be read while the host goes on.
 func (h *Host) SaveAcks() (saved []SavedAcks, version uint64) {
 	for _, c := range h.coflows {
-		if c.acks.count > 0 || c.outlived {
-			saved = append(saved, SavedAcks{c.ticket, [2][]byte{c.acks.received.bytes, c.acks.sent.bytes}, c.outlived})
+		if c.acks.IsLive() || c.outlived {
+			saved = append(saved, SavedAcks{c.ticket, c.acks.Saved(), c.outlived})
 		}
 	}
-	return saved, h.ackVersion
+	return saved, h.ackVersion + h.counts.Version()
 }
 
 // HasNewAcks reports whether TakeNewAcks may have any to return.
@@ -36,15 +43,10 @@ func (h *Host) HasNewAcks() bool { return len(h.withNewAcks) > 0 }
 // TakeNewAcks returns the acknowledgements that have been made since its last call, in the form of SaveAcks.
 func (h *Host) TakeNewAcks() (news []SavedAcks) {
 	for _, c := range h.withNewAcks {
-		if !c.acks.hasNew() && !c.outlived { // The coflow has ended.
+		if !c.acks.HasNew() && !c.outlived { // The coflow has ended.
 			continue
 		}
-		s := SavedAcks{Ticket: c.ticket, Complete: c.outlived}
-		for i, log := range [...]*ackLog{&c.acks.received, &c.acks.sent} {
-			s.Logs[i] = log.bytes[log.taken:]
-			log.taken = len(log.bytes)
-		}
-		news = append(news, s)
+		news = append(news, SavedAcks{c.ticket, c.acks.TakeNew(), c.outlived})
 	}
 	clear(h.withNewAcks)
 	h.withNewAcks = h.withNewAcks[:0]
@@ -65,7 +67,7 @@ var errGivenUp = fmt.Errorf("%w by its other end, before the agent there restart
 // RestoreAcks takes over what an earlier agent has saved, and reports it to the leader. Stale acknowledgements are
 // still true, and do no harm.
 func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
-	seen := map[loggedAck]bool{} // Readers confirm their flows again at each restart, and the copies must not pile up.
+	seen := map[acklog.Entry]bool{} // Readers confirm their flows again at each restart, and the copies must not pile up.
 	type attemptAt struct {
 		coflow  *hostCoflow
 		attempt uint32
@@ -76,11 +78,10 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 			continue
 		}
 		c := h.coflowFor(now, s.Ticket)
-		c.marks.partial = true
+		c.counts.BeganElsewhere()
 		c.outlived = c.outlived || s.Complete
 		for _, bytes := range s.Logs {
-			for log := (ackLog{coflow: c.id, bytes: bytes}); log.reported < len(bytes); {
-				ack := log.next()
+			for ack := range acklog.Entries(c.id, bytes) {
 				if seen[ack] {
 					continue
 				}
@@ -89,26 +90,26 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 				key := coflow.FlowKey{Coflow: c.id, Flow: ack.Flow, Attempt: ack.Attempt}
 				switch {
 				case ack.Stage == wire.Delivered && ack.Receiver == h.config.Host: // Its writer may come back, and must not deliver it again.
-					h.rememberDelivery(key, outcome{anyPeer: true, writer: ack.writer, size: ack.Bytes})
+					h.rememberDelivery(key, outcome{anyPeer: true, writer: ack.Writer, size: ack.Bytes})
 					if at := (attemptAt{c, ack.Attempt}); !ack.Unproved {
 						received[at] = append(received[at], ack.Flow)
 					}
 				case ack.Stage == wire.Begun:
 					h.begun = append(h.begun, ack.Acked)
-				case ack.Stage == givenUp && ack.Receiver == h.config.Host:
+				case ack.Stage == acklog.GivenUp && ack.Receiver == h.config.Host:
 					c.ports[coflow.Ingress].outcomes.add(key, outcome{err: errGivenUp})
-				case ack.Stage == givenUp: // It counts as lost with the last link, and so is sent again.
+				case ack.Stage == acklog.GivenUp: // It counts as lost with the last link, and so is sent again.
 					h.keepAbort(&senderAbort{peer: ack.Receiver, key: key, coflow: c, err: errGivenUp, sentAt: h.peer(ack.Receiver).lostAt})
 				}
 			}
 		}
 	}
 	for at, flows := range received {
-		acks := &at.coflow.acks
-		if acks.restored == nil {
-			acks.restored = map[uint32]coflow.FlowSet{}
+		c := at.coflow
+		if c.restored == nil {
+			c.restored = map[uint32]coflow.FlowSet{}
 		}
-		acks.restored[at.attempt] = acks.restored[at.attempt].Union(coflow.SetOf(flows))
+		c.restored[at.attempt] = c.restored[at.attempt].Union(coflow.SetOf(flows))
 	}
 	h.TakeNewAcks() // These are saved already.
 }
@@ -134,9 +135,9 @@ func (h *Host) reviewFormerRetries(now coflow.Time) {
 		key := coflow.FlowKey{Coflow: ack.Coflow, Flow: ack.Flow, Attempt: ack.Attempt}
 		_, delivered := h.oldDeliveries.find(key)
 		c, in := h.coflowsByID[key.Coflow], h.inbound.byKey[key]
-		if c != nil && !delivered && !c.acks.restored[ack.Attempt].Has(ack.Flow) && (in == nil || !in.hasReader()) { // If it has ended otherwise, saying so twice does no harm.
+		if c != nil && !delivered && !c.restored[ack.Attempt].Has(ack.Flow) && (in == nil || !in.hasReader()) { // If it has ended otherwise, saying so twice does no harm.
 			ack.Stage = wire.Failed
-			h.logAck(now, c, loggedAck{Acked: ack})
+			h.logAck(now, c, acklog.Entry{Acked: ack})
 		}
 	}
 	h.formerRetries = formerRetries{}

@@ -105,7 +105,7 @@ func (h *Host) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to cof
 		return nil, fmt.Errorf("%v: %w", key, ErrDuplicateFlow)
 	}
 	out.gated.Owner = out
-	h.inheritMark(&out.flow)
+	h.counts.Inherit(&out.count, out.countedEnd())
 	h.outbound.add(out)
 	h.join(&out.flow)
 	h.flowOpened(now, c, coflow.Egress)
@@ -210,7 +210,7 @@ func (h *Host) sendState(now coflow.Time, out *Outbound, kind wire.Kind, n coflo
 		m.Reader = out.Reader
 		m.Tenant = out.Tenant()
 		m.Incarnation = h.config.Incarnation
-		m.Mark = out.reached
+		m.Mark = out.count.Reached()
 		if out.hadReader || out.Reader != 0 || out.offset > 0 {
 			m.Flags |= wire.HadReader
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
@@ -257,7 +258,7 @@ func TestTheMarksOfEndedConnectionsInPlaceAreNotWithheld(t *testing.T) {
 	}
 	c.finish(c.flows)
 	c.wantRounds(1)
-	if left := len(receiver.untoldMarks); left > 0 {
+	if left := receiver.counts.Untold(); left > 0 {
 		t.Errorf("%d marks are withheld for good", left)
 	}
 }
@@ -411,7 +412,7 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 			receiver.Supply(c.now, open(other, receiver, 0), 1, false)
 			c.run(2 * Heartbeat)
 			for _, a := range c.hosts {
-				if n, _, _ := toldOf(a, ticket.Coflow); n > minAckBurst+2*rate {
+				if n, _, _ := toldOf(a, ticket.Coflow); n > quota.MinBurst+2*rate {
 					t.Errorf("host %d has told %d marks", a.id, n)
 				}
 			}
@@ -483,7 +484,7 @@ func TestATenantsCoflowsKeepToARate(t *testing.T) {
 	for _, r := range receiver.reports {
 		rows += plan.Rows(r)
 	}
-	const marksAndAcks = 2 * (minAckBurst + 500*rounds*Heartbeat/time.Second) // as many as both may be together
+	const marksAndAcks = 2 * (quota.MinBurst + 500*rounds*Heartbeat/time.Second) // as many as both may be together
 	if rows > int(marksAndAcks) {
 		t.Errorf("one host has told %d rows of one tenant in %v", rows, rounds*Heartbeat)
 	}

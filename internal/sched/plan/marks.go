@@ -10,7 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// A coflow's attained service is the sum of its marks, which package host explains. Whatever is heard of a mark, from
+// A coflow's attained service is the sum of its marks, which package host/counts explains. Whatever is heard of a mark, from
 // either end or from a checkpoint, is a lower bound. The planner keeps the highest, so news may come late, twice or in
 // any order. A mark that is final is folded: it is added to a sum, and only its number is kept, in a set of ranges.
 //

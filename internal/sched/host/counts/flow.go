@@ -1,0 +1,139 @@
+package counts
+
+import (
+	"math/rand/v2"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// A Flow is one flow's part in a mark. The zero value has counted nothing.
+type Flow struct {
+	reached coflow.Bytes
+	mark    *mark         // nil until it is needed
+	sink    wire.Sink     // of the shared mark
+	shared  coflow.FlowID // for a tunnel's flow, the number of its mark; 0 if an earlier agent had that
+	entered bool          // It is a flow of a tunnel whose entrance is this agent.
+}
+
+// An End says which end of which flow this host has.
+type End struct {
+	Coflow *Coflow
+	Key    coflow.FlowKey
+	Peer   coflow.Host
+	Side   coflow.Side
+}
+
+// Reached is how many of the flow's bytes are known to have been sent.
+func (f *Flow) Reached() coflow.Bytes { return f.reached }
+
+// Received counts bytes of a stream that have just arrived towards the host's sum.
+func (c *Coflow) Received(n coflow.Bytes) { c.ofHost.bytes += n }
+
+// Reach notes that so many of a flow's bytes have been sent.
+func (k *Keeper) Reach(f *Flow, end End, bytes coflow.Bytes) {
+	more := bytes - f.reached
+	if more <= 0 {
+		return
+	}
+	f.reached = bytes
+	c, key, sink := end.Coflow, end.Key, k.sinkOf(end)
+	if key.Flow >= coflow.FirstTunnelFlow {
+		if f.shared == 0 {
+			return
+		}
+		key = coflow.FlowKey{Coflow: key.Coflow, Flow: f.shared}
+		sink = f.sink
+	}
+	if f.mark == nil || f.mark.forgotten {
+		f.mark = k.markOf(c, key)
+	}
+	due, ofTunnels := withReceivedCounts, &c.ofTunnels
+	if end.Side == coflow.Egress {
+		due, ofTunnels = withSentCounts, &c.sent
+	}
+	if f.shared != 0 {
+		f.mark.tunnelled[end.Side] += more
+		bytes = f.mark.tunnelled[end.Side]
+		ofTunnels.bytes += more
+		if f.entered {
+			c.entered += more
+		}
+	}
+	k.mayWait(f.mark, end.Peer, end.Side)
+	k.raise(f.mark, bytes, sink, due)
+}
+
+// sinkOf is the sink of a stream.
+func (k *Keeper) sinkOf(end End) wire.Sink {
+	if end.Side == coflow.Ingress {
+		return wire.HostSink(k.host)
+	}
+	return wire.HostSink(end.Peer)
+}
+
+// Inherit has a new flow go on from the mark that an earlier agent has saved.
+func (k *Keeper) Inherit(f *Flow, end End) {
+	if m := end.Coflow.byKey[end.Key]; m != nil && m.Sink == k.sinkOf(end) {
+		f.reached = m.Bytes
+	}
+}
+
+// Share gives a tunnel's flow the mark of all that go the same way between this agent and that incarnation of its peer.
+func (k *Keeper) Share(f *Flow, end End, peerIncarnation uint64, entersHere bool) {
+	if f.shared != 0 {
+		return
+	}
+	from, to := agentID(k.host, k.incarnation), agentID(end.Peer, peerIncarnation)
+	f.sink = wire.TunnelSink(end.Peer, peerIncarnation)
+	if end.Side == coflow.Ingress {
+		from, to = to, from
+		f.sink = wire.TunnelSink(k.host, k.incarnation)
+	}
+	f.shared, f.entered = markNumber(from, to), entersHere
+}
+
+func agentID(host coflow.Host, incarnation uint64) uint64 {
+	return rand.NewPCG(incarnation, uint64(host)).Uint64()
+}
+
+// markNumber hashes to a number in the tunnels' range, which leaves room for counting up from it.
+func markNumber(a, b uint64) coflow.FlowID {
+	return coflow.FirstTunnelFlow | coflow.FlowID(rand.NewPCG(a, b).Uint64()>>2)
+}
+
+// IsShared reports whether the flow adds to the mark of some tunnels.
+func (f *Flow) IsShared() bool { return f.shared != 0 }
+
+// Close puts an ended flow's mark into the report that tells of the end. Unless it is pressing, a sum may go on standing in.
+func (f *Flow) Close(pressing bool) {
+	if m := f.mark; m != nil && m.due != told {
+		m.due, m.arriving = withNextReport, false
+		m.pressing = m.pressing || pressing
+	}
+}
+
+// NewNumber names the mark of a connection in place. The numbers are consecutive, so that the leader needs no memory for
+// those whose marks are final.
+func (k *Keeper) NewNumber(c *Coflow) coflow.FlowID {
+	c.issued++
+	return markNumber(agentID(k.host, k.incarnation), 0) + c.issued
+}
+
+// SentInPlace says that so many bytes of a connection in place have been sent to a peer, and whether no more will be.
+func (k *Keeper) SentInPlace(c *Coflow, number coflow.FlowID, to coflow.Host, bytes coflow.Bytes, final bool) {
+	c.inPlace = true
+	m := k.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: number})
+	k.mayWait(m, to, coflow.Egress)
+	k.mergeMark(m, wire.Mark{Bytes: bytes, Sink: wire.HostSink(to), Final: final})
+}
+
+// ArrivedInPlace says that so many bytes of a connection in place have arrived, of which the last n have never been named before.
+func (k *Keeper) ArrivedInPlace(f *Flow, end End, number coflow.FlowID, bytes, n coflow.Bytes) {
+	c := end.Coflow
+	c.inPlace = true
+	c.Received(n)
+	f.mark = k.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: number})
+	k.mayWait(f.mark, end.Peer, coflow.Ingress)
+	k.mergeMark(f.mark, wire.Mark{Bytes: bytes, Sink: wire.HostSink(k.host)})
+}
