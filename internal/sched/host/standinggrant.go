@@ -30,7 +30,7 @@ const (
 	// A lane that has not moved for standingIdle gives way to those that lack a standing grant.
 	standingIdle = time.Second
 
-	// A tenant's short messages may take shortShare of a port, and shortBurst or four messages at once.
+	// A tenant's short messages may take shortShare of a port, and shortBurst or four messages at once. One lane may have one.
 	shortShare = 0.01
 	shortBurst = 2 * time.Millisecond
 )
@@ -52,6 +52,8 @@ type standing struct {
 	recalledAt coflow.Time
 
 	messageFrom coflow.Bytes // The lane last had nothing to send at this offset.
+	isLong      bool         // What it has had since must wait for its turn.
+	shortPaidAt coflow.Time
 	shortTo     coflow.Bytes // Its tenant has paid for a short message up to here,
 	short       coflow.Bytes // of which so much has yet to be granted.
 }
@@ -125,20 +127,15 @@ func (h *Host) keepRoom(side coflow.Side) {
 // favourShortMessage lets a short message of a standing coflow go first, as a probe. Such a coflow ranks last, and has the
 // calls of programs that never asked to be scheduled.
 func (h *Host) favourShortMessage(now coflow.Time, f *flow) {
-	l, account := f.lane, &h.lanes.ports[f.side]
+	l := f.lane
 	if f.ready == f.offset || !f.Key.Coflow.Standing() {
-		l.messageFrom, l.short = f.offset, 0
+		l.messageFrom, l.short, l.isLong = f.offset, 0, false
 		return
 	}
 	more := f.ready - max(l.Limits[lane.Granting(f.side)], l.shortTo, f.offset)
-	if more > 0 && f.ready-l.messageFrom <= shortMessage {
-		rate := h.gateTerms.Capacity * shortShare
-		paidAt := max(account.shortPaidAt[f.Tenant()], now) + rate.Time(more)
-		if paidAt-now <= rate.Time(max(h.gateTerms.Capacity.Over(shortBurst), 4*shortMessage)) {
-			if account.shortPaidAt == nil {
-				account.shortPaidAt = map[coflow.Tenant]coflow.Time{}
-			}
-			account.shortPaidAt[f.Tenant()] = paidAt
+	if more > 0 && !l.isLong {
+		l.isLong = f.ready-l.messageFrom > shortMessage || !h.payForShortMessage(now, f, more)
+		if !l.isLong {
 			l.shortTo = f.ready
 			l.short += more
 		}
@@ -146,4 +143,18 @@ func (h *Host) favourShortMessage(now coflow.Time, f *flow) {
 	if l.short = min(l.short, max(l.shortTo-l.Limits[lane.Granting(f.side)], 0)); l.short > 0 {
 		h.gates[f.side].ProbeFor(now, &f.gated, f.Peer, l.shortTo-f.offset)
 	}
+}
+
+// payForShortMessage takes n bytes from two token buckets, the lane's and its tenant's, if both have them.
+func (h *Host) payForShortMessage(now coflow.Time, f *flow, n coflow.Bytes) bool {
+	account, rate := &h.lanes.ports[f.side], h.gateTerms.Capacity*shortShare
+	own, tenants := max(f.lane.shortPaidAt, now)+rate.Time(n), max(account.shortPaidAt[f.Tenant()], now)+rate.Time(n)
+	if own-now > rate.Time(shortMessage) || tenants-now > rate.Time(max(h.gateTerms.Capacity.Over(shortBurst), 4*shortMessage)) {
+		return false
+	}
+	if account.shortPaidAt == nil {
+		account.shortPaidAt = map[coflow.Tenant]coflow.Time{}
+	}
+	f.lane.shortPaidAt, account.shortPaidAt[f.Tenant()] = own, tenants
+	return true
 }
