@@ -18,6 +18,9 @@ static __always_inline bool is_alone(struct agent *agent, struct slot *slot, __u
 	return now > floor_begins(agent, slot) && !slot->lanes.in_band;
 }
 
+// floor_over is what the floor gives one connection in some time.
+static __always_inline __u64 floor_over(struct agent *agent, __u64 span) { return agent->floor / (agent->connections ?: 1) * span / SECOND; }
+
 // pay_floor raises a limit towards an offset. A connection that waits sends only a probe every 200 ms, so it is paid for
 // that long at once.
 __noinline int pay_floor(__u32 number, __u64 stage, __u32 moved, __u32 to, __u32 segment)
@@ -31,9 +34,7 @@ __noinline int pay_floor(__u32 number, __u64 stage, __u32 moved, __u32 to, __u32
 	if (now < paid_at + FLOOR_STEP)
 		return 0;
 	l->floor_paid_at[stage] = now;
-	__u64 floor = agent->floor / (agent->connections ?: 1);
-	__u64 deepest = floor * FLOOR_DEPTH / SECOND;
-	__u64 paid = floor * least(now - paid_at, FLOOR_DEPTH) / SECOND;
+	__u64 deepest = floor_over(agent, FLOOR_DEPTH), paid = floor_over(agent, least(now - paid_at, FLOOR_DEPTH));
 	// Crowded connections would all have saved up for a segment at the same moment. So they draw lots for whole ones.
 	if (deepest < segment)
 		paid = bpf_get_prandom_u32() % segment < paid ? segment : 0;
