@@ -67,7 +67,6 @@ func TestAFullRegistryIsBackedUpUnderLoadAndRestored(t *testing.T) {
 	s.must(os.WriteFile(s.config("c0"), bytes.Replace(s.read(s.config("c0")), []byte("[admission]"), []byte("[admission]\nkeep_ended = '1h'"), 1), 0o600))
 	s.start("c0")
 	s.awaitHealth(1)
-	s.prepareToGrow("c1", "c2")
 	ctx := s.within(20 * time.Minute)
 	var jobs sync.WaitGroup
 	endCoflows := func(tenant string, worker int, more func(ended int) bool) {
@@ -91,6 +90,7 @@ func TestAFullRegistryIsBackedUpUnderLoadAndRestored(t *testing.T) {
 		}
 	}
 	jobs.Wait()
+	s.prepareToGrow("c1", "c2")
 	s.start("c1", "c2")
 	s.add("c1")
 	s.add("c2")
