@@ -21,7 +21,7 @@ import (
 //  3. saves that log, and marks its vote in the horizon's term as used.
 //
 // From then on the member is as good as one that has forgotten nothing, and the library needs no special case.
-// docs/recovery.md has the argument, and the mixes of absent and forgetful members that recover.
+// journal/decisions/why-recovery-is-safe.md has the argument, and docs/runbook.md the cases that recover.
 
 // maxFetchTimeout bounds the wait for a Copy, which doubles each time that none comes.
 const maxFetchTimeout = 4 * time.Second
@@ -142,7 +142,7 @@ func (n *Node) recover() {
 	}
 }
 
-// proveHorizon tries the proofs of docs/recovery.md in turn, and last the operator's word.
+// proveHorizon tries the proofs of journal/decisions/why-recovery-is-safe.md in turn, and last the operator's word.
 func (n *Node) proveHorizon(self Answer, heard []Answer) (horizon, error) {
 	h, err := horizonFrom(self, heard, n.guard.began)
 	if err == nil {

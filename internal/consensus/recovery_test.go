@@ -64,7 +64,7 @@ func mixes(size int) (all []mix) {
 	return all
 }
 
-// serves is the table in docs/recovery.md: whether the cluster commits before its absent members return.
+// serves is the table in docs/runbook.md: whether the cluster commits before its absent members return.
 func (m mix) serves() bool {
 	return m.count(fate.absent) == 0 || m.count(func(f fate) bool { return f == running }) >= consensus.Majority(len(m))
 }

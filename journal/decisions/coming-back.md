@@ -6,7 +6,7 @@ Status: current
 
 Two cases needed an operator with `--trust-disk`: a graceful restart while one member of three is down, and a power cut that one machine of five does
 not survive. The rule for this work was that nothing which is safe may become unsafe. The first case now recovers. The second does not, and
-[cannot](../../docs/recovery.md#why-the-other-cases-must-wait) under that rule. These are the ways that we weighed, on paper.
+[cannot](why-recovery-is-safe.md#why-the-other-cases-must-wait) under that rule. These are the ways that we weighed, on paper.
 
 | | why not |
 | --- | --- |
@@ -36,7 +36,7 @@ counts only if it was asked for after every member was seen in its present run, 
 
 ## Evidence
 
-Simulated, on the production core: all 192 mixes of three members and 2,520 of five behave as [the table](../../docs/recovery.md) says. 1,500 random schedules
+Simulated, on the production core: all 192 mixes of three members and 2,520 of five behave as [the table](why-recovery-is-safe.md) says. 1,500 random schedules
 of 60 faults pass at each of three settings (three members, five, and five with changes of members). The random schedules alone catch a guard that asks too
 few at their 5th seed, and a witness that repeats an old farewell at their 54th.
 

@@ -3,7 +3,7 @@
 2027-01-05
 
 Counting, tunnels and connections in place had all changed since the eighth black-box audit. So someone who wrote none of the code audited the promises again,
-from the documents, the built binary and the public client alone. Their harness is not in this repository. [Auditing](../../docs/auditing.md#an-earlier-audit) has the last round's table.
+from the documents, the built binary and the public client alone. Their harness is not in this repository. [Auditing](an-independent-audit-of-nine-promises.md) has the last round's table.
 Every figure here is emulated, on one busy machine.
 
 ## What was checked

@@ -96,7 +96,7 @@ With both kinds of witness switched off, seed 8 of the first 20 fails by 8.2 s u
 
 The rule still excuses the unreported bytes of a killed receiver if a reader is gone and a sender could not tell either. It then excuses all of that coflow's flows to the host, not only that sender's.
 With the excuse removed, 2 of the first 77 seeds fail. Seed 38 is short by 32 bytes. We traced seed 35. A host rebooted while the leader heard nothing, and its senders' agents were restarted within the second,
-before they had noticed. That left 80 KB of a flow uncounted, which is the [known limit](../../docs/guarantees.md#byte-counts-after-crashes) of a reader that dies with both agents.
+before they had noticed. That left 80 KB of a flow uncounted, which is the [known limit](../decisions/limits-of-the-promises.md#byte-counts-after-crashes) of a reader that dies with both agents.
 Those senders stopped in good order, so they could have saved what they knew of every receiver, and not only of lost ones. That is not built.
 
 | planted bug in the counting | `torture`, of 20 seeds | tests of `host` |
@@ -303,7 +303,7 @@ This reader made two changes. `TestAnOldDiskRepeatsNoID` removes the file `forme
 
 ## The list of bounds: an independent reader
 
-We read [the list](../../docs/security.md#bounds) against every call that listens, every method of the API, every kind of local and peer frame, every pool, and the code that was added after `1262573`.
+We read [the list](../../docs/reference/bounds.md) against every call that listens, every method of the API, every kind of local and peer frame, every pool, and the code that was added after `1262573`.
 **No listener or kind of request was missing, and the figures that we compared are those of the code.** The list lacked the ledger and the file of acknowledgements, head starts, the kernel's table of callers,
 the remembered calls and the cost of a proof of growth. All were bounded, and now have their lines. We did not attack each older bound again.
 

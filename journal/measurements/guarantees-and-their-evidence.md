@@ -139,7 +139,7 @@ gives the same coflow. That holds through crashes and partitions of a minority, 
 that come back with an empty or an old disk.
 
 *Assumes* that only a minority has lost its disk at any time, counting a member until it has caught up. A member that cannot prove that it has
-forgotten nothing [waits](../../docs/recovery.md), even if the cluster then has no leader. Recovery from a
+forgotten nothing [waits](../decisions/why-recovery-is-safe.md), even if the cluster then has no leader. Recovery from a
 lost majority and restoring a backup are outside the promise; [the runbook](../../docs/runbook.md) says what they can lose. An ended
 coflow is forgotten after the retention time, and its name is then free.
 

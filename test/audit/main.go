@@ -67,7 +67,7 @@ func main() {
 	seed, length := must(strconv.ParseUint(args[2], 10, 64)), must(strconv.ParseInt(args[3], 10, 64))*sec
 	// IN_PLACE, CLOCK_DAYS and OLD_DISKS each add a kind of connection or fault; what that gains was not measured. The first is
 	// off because it needs root, and the others so that recorded seeds keep their faults. Turn each on for some seeds after a
-	// batch of fixes. No journal entry covers them: docs/promises.md has their runs.
+	// batch of fixes. journal/measurements/the-audits-of-release-0.2.0.md has their runs.
 	p := plan{Seed: seed, Coordinators: setting("COORDINATORS", 3+2*int(seed%2)), Hosts: 8, Mbps: setting("MBPS", 200),
 		Slice: setting("SLICE", []float64{0.1, 0.1, 0.1, 0.2, 0.05}[seed%5]), Encrypt: seed%3 == 0, InPlace: setting("IN_PLACE", false),
 		Faults: os.Getenv("AUDIT_FAULTS"), Calm: setting("CALM", 1.0),

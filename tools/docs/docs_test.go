@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -103,18 +104,23 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 func TestEveryJournalEntryIsDatedAndInTheIndex(t *testing.T) {
 	journal := os.DirFS(filepath.Join(root, "journal"))
 	entries, _ := fs.Glob(journal, "*/*.md")
+	entries = slices.DeleteFunc(entries, func(name string) bool { return name == "bugs/README.md" })
 	bugs, _ := fs.Glob(journal, "bugs/*/*.md")
 	if loose, _ := fs.Glob(journal, "*.md"); len(loose) != 1 || len(entries) == 0 {
 		t.Errorf("journal/ has %v, but entries belong in decisions/, measurements/ or bugs/AREA/", loose)
 	}
-	index := prose(filepath.Join(root, "journal", "README.md"))
 	dated := regexp.MustCompile(`^# .*\n\n\*?\d{4}-\d\d-\d\d`)
 	for _, name := range append(entries, bugs...) {
 		if !dated.MatchString(prose(filepath.Join(root, "journal", name))) {
 			t.Errorf("journal/%s needs a date, as in 2027-01-05, in the paragraph after its title", name)
 		}
-		if !strings.Contains(index, "]("+name+")") {
-			t.Errorf("journal/README.md does not list %s", name)
+		index := "journal/README.md"
+		link, isBug := strings.CutPrefix(name, "bugs/")
+		if isBug {
+			index = "journal/bugs/README.md"
+		}
+		if !strings.Contains(prose(filepath.Join(root, index)), "]("+link+")") {
+			t.Errorf("%s does not list %s", index, link)
 		}
 	}
 }
@@ -124,10 +130,15 @@ func TestEveryDecisionSaysWhetherItStillHolds(t *testing.T) {
 	if len(decisions) == 0 {
 		t.Fatal("journal/decisions is empty")
 	}
+	index := prose(filepath.Join(root, "journal", "README.md"))
 	status := regexp.MustCompile(`Status: (current|superseded by \[)`)
 	for _, path := range decisions {
 		if !status.MatchString(prose(path)) {
 			t.Errorf(`%s needs "Status: current" or "Status: superseded by [...](...)" after its date`, path)
+		}
+		marked := strings.Contains(index, "(decisions/"+filepath.Base(path)+"): **superseded**")
+		if marked != strings.Contains(prose(path), "Status: superseded") {
+			t.Errorf(`the line of %s in journal/README.md must end in ": **superseded**" if, and only if, that is its status`, path)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// docs/guarantees.md shows that no scheduler can keep every promise both in these and in their twins, which are named here.
+// journal/decisions/limits-of-the-promises.md shows that no scheduler can keep every promise both in these and in their twins, which are named here.
 // So each may break only the promises that the document names, and only as far as it says.
 
 // Its twin is TestATenantWithOnlyANoisyHost with -slice 0.4, where the same stops are no fault.

@@ -13,7 +13,7 @@ The wait ends after 10 s, as that for marks does. That outlasts the restart of a
 
 **What is left (N110).** The witness may be away for longer, and no system could then give both the count and the completion. Take two runs. In one, the absent host has the only record of some bytes. In the other it took no part, and is down for good.
 All hosts that can be heard are in the same state in both. In the second the coflow must complete, or one dead host among thousands would fail jobs that never touched it, and its count may not exceed what was sent. So it completes at the same time, and with the same count, in the first.
-A longer wait only moves that time. The runs would differ only if each flow waited for a third machine before its first byte, which we [will not do](../../../docs/guarantees.md#byte-counts-after-crashes) for N30 either.
+A longer wait only moves that time. The runs would differ only if each flow waited for a third machine before its first byte, which we [will not do](../../decisions/limits-of-the-promises.md#byte-counts-after-crashes) for N30 either.
 A new leader begins the wait afresh, once it has heard the host that lost its records. If that host has answered the last leader and is now away too, there is no wait.
 
 **Cost.** Such a coflow completes up to a second or two later, and 10 s later while any host of the cluster is silent. Other coflows do not wait. No format has changed.

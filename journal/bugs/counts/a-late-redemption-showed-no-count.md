@@ -8,6 +8,6 @@
 
 **Cause.** No checkpoint can hold a coflow that has not been admitted, and a look-up shows the last checkpoint.
 
-**Fix.** None yet: it [stays open](../../../README.md#known-issues). The simulator's leader also lacks [the wait for inherited coflows](a-new-leader-showed-old-counts.md), which covers a redemption only in a term's first moments. The case has not been tried on real processes.
+**Fix.** None yet: it [stays open](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues). The simulator's leader also lacks [the wait for inherited coflows](a-new-leader-showed-old-counts.md), which covers a redemption only in a term's first moments. The case has not been tried on real processes.
 
 **Test.** `TestATicketThatIsRedeemedLateHasItsCountAtOnce` in `internal/lab/sim` shows it.

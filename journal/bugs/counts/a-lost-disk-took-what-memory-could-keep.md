@@ -12,7 +12,7 @@
 Its path and checksums name the host, and its entries the life. Its header names the authorities, since a cluster that is removed and made again under the same names leaves its memory behind.
 It is bounded, and gives way when its file system runs short, since the ledger matters more.
 
-**What is left.** Both hosts reboot as well, or [have no copy just then](../../../docs/guarantees.md#byte-counts-after-crashes). One goroutine writes both, so a disk that hangs stops the copy too.
+**What is left.** Both hosts reboot as well, or [have no copy just then](../../decisions/limits-of-the-promises.md#byte-counts-after-crashes). One goroutine writes both, so a disk that hangs stops the copy too.
 The simulator's lost disk still takes the memory along, and the audits' excuses are as wide as before.
 
 **Cost.** One more write for each append, with no sync. Usually up to 256 KB of memory, and at most about 12 MB. Earlier releases ignore the copy.

@@ -8,6 +8,6 @@
 
 **Cause.** The leader keeps every flow that has had a retry, and counts it against the same bound as a block of flows.
 
-**Fix.** Only the reason, and the list of limits in the API's guide, are mended. The bound [stays](../../../README.md#known-issues): each checkpoint merges that list while the log waits.
+**Fix.** Only the reason, and the list of limits in the API's guide, are mended. The bound [stays](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues): each checkpoint merges that list while the log waits.
 
 **Test.** `TestACoflowMayRetryAllOfItsFlows` in `internal/sched/plan` shows it.

@@ -23,7 +23,7 @@ The outside audit found that in six random runs of nine.
   We rejected a mapped file: a page fault on a stalled disk cannot be timed out, and would stop the whole process at the next collection.
 
 The simulator's audit no longer excuses bytes that nobody could prove. With no excuse at all, 1 seed of 100 failed, in which both hosts of a flow lost their memory within a second.
-That case is [a limit](../../../docs/guarantees.md#byte-counts-after-crashes) (N30), and the only one that the audit still excuses.
+That case is [a limit](../../decisions/limits-of-the-promises.md#byte-counts-after-crashes) (N30), and the only one that the audit still excuses.
 
 **Cost.** A report has a row for each flow that has moved, where it had one for each coflow, and so has a checkpoint. Each batch of frames costs both agents an append, and its reader waits for one.
 With `bench control --agents 2000 --coflows 3000`, once each on five cores for everything, the leader took 2.2 cores and 1,079 MB, where it had taken 1.6 and 676 MB. The p99 age of saved counts rose from 521 to 769 ms,

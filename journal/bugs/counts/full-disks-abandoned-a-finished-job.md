@@ -12,7 +12,7 @@
 In a quiet cluster the only checkpoints are those of idle times, so these now come closer together as the time-out nears.
 
 **Cost.** A coflow that really is abandoned fails that much later. One that rests until its time-out costs about ten more rows in checkpoints.
-The time until the leader notices still counts. So a log that stops in the last 6 s or so of a coflow's time-out does not save it. That is [S47](../../../README.md#known-issues).
+The time until the leader notices still counts. So a log that stops in the last 6 s or so of a coflow's time-out does not save it. That is [S47](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues).
 
 **Three ideas for S47, on paper.** None has been built. Waiting until a late checkpoint would have shown itself makes every abandonment about 5 s late.
 Holding abandonments back while any write is slow only narrows the window, to about a second.

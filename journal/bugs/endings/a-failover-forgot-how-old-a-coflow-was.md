@@ -22,7 +22,7 @@ Every error makes the coflow older, which can only fail it:
 
 **Cost.** A registration has about 20 more bytes for each machine with a member, in the log and, until its coflow ends, in snapshots. Each member asks each other one question every 2 s.
 
-**What remains** is N81, in the [README](../../../README.md#known-issues): the same failure, where the leader finds no time on its own clock, or on too few others.
+**What remains** is N81, in the [README](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues): the same failure, where the leader finds no time on its own clock, or on too few others.
 
 **Tests.** `TestAFailoverFailsNoCoflowThatIsYoungerThanAnUnheardRecord` and the next in `internal/sched/plan`, and `TestALaterLeaderKnowsWhichCoflowsAreYoungerThanAnUnheardReboot` in `internal/agent/tunnel`.
 In `internal/coordinator`: `TestARegistrationBearsATimeThatEachMembersClockHasPassed`, `TestNoSingleClockMakesAnInheritedCoflowYounger` and `TestEachMemberReadsTheOthersClocks`.

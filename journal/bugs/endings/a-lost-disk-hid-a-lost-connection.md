@@ -34,7 +34,7 @@ An agent with no tmpfs, as on macOS, has that cost at each restart. So has the f
 So has a host whose first agent is first heard by a later leader than the one that added it. A blank agent that reaches no leader refuses connections with `no_coordinator`.
 Connections no longer wait for a sync. Reports and leases have other fields. The file `connections` of the data directory is read once, and removed.
 
-An independent reader found five more ways, T100 to T104, which have [their own entries](../../README.md#bugs).
+An independent reader found five more ways, T100 to T104, which have [their own entries](../README.md).
 
 **Tests.** In `internal/agent/tunnel`: `TestTwoOldDisksHideNoLostUpload`, `TestNoLossOfItsEntrancesRecordsHidesAnUploadThatNobodyElseSaw` and `TestARebootFailsOnlyTheOlderCoflowsThatMayHaveHadAnEntranceThere`.
 In `internal/sched/plan`: `TestRecordsThatAreLost` and the tests after it. `TestWhichLedgersAnAgentTrusts` in `internal/agent`.

@@ -14,4 +14,4 @@
 
 **Tests.** `tunnel`: `TestTheFirstLeaderOfANewLifeVouchesForNoHostOfTheLast`.
 
-**What remains.** T105, in the [README](../../../README.md#known-issues).
+**What remains.** T105, in the [README](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues).

@@ -13,6 +13,6 @@ and it still led afterwards, as a lone member does. `a4e0ee0` had this too. A st
 
 **Cost.** None while clocks run, unless a dead agent's report comes after its successor has answered a lease. The successor's ledger then counts from that moment, if it has been told no ID yet.
 
-**What remains** is N103, in the [README](../../../README.md#known-issues).
+**What remains** is N103, in the [README](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues).
 
 **Tests.** `TestAPauseOfTheLeadersMachineHidesNoReboot` in `internal/sched/plan`. `TestStoppedCoordinatorsHideNoReboot` in `test/clocks` shows that stopped processes are safe.

@@ -4,7 +4,7 @@
 
 **Found by.** The outside audit.
 
-A18 is in the [README](../../../README.md#limits). Coflows that are younger than the reboot [are spared](a-failover-forgot-how-old-a-coflow-was.md), and so are those whose seal the host [had answered](a-quick-reboot-undid-an-answer.md).
+A18 is in the [README](../../measurements/changes-and-issues-of-release-0.2.0.md#limits). Coflows that are younger than the reboot [are spared](a-failover-forgot-how-old-a-coflow-was.md), and so are those whose seal the host [had answered](a-quick-reboot-undid-an-answer.md).
 Planned reboots have [a design](a-last-word-before-a-reboot.md).
 
 **The argument.** A host must open tunnels while it reaches no coordinator. Take two histories in which it falls silent, and later comes back from a reboot with its disk as it was when it fell silent.

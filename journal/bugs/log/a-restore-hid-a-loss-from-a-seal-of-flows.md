@@ -8,6 +8,6 @@
 
 **Cause.** Agents forget a coflow's connections when it ends, and the backup is older than the connection. A restore fails only the coflows that are known to have connections.
 
-**What was considered.** Failing every restored coflow would fail all coflows of streams, which outlast a restore today. Agents could tell a new epoch's leader of the failures that they remember, but that needs a new message, and they remember only until they restart. So it [stays open](../../../README.md#known-issues), with [K61](../clients/a-seal-of-flows-ignored-the-registered-entrances.md), whose cure would cover it. A job avoids both by saying `tunnels` in its seal.
+**What was considered.** Failing every restored coflow would fail all coflows of streams, which outlast a restore today. Agents could tell a new epoch's leader of the failures that they remember, but that needs a new message, and they remember only until they restart. So it [stays open](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues), with [K61](../clients/a-seal-of-flows-ignored-the-registered-entrances.md), whose cure would cover it. A job avoids both by saying `tunnels` in its seal.
 
 **Test.** `TestARestoreHidesNoLostUploadFromASealOfFlows` in `test/members` shows it.

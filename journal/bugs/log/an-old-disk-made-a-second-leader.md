@@ -11,7 +11,7 @@ acknowledged coflows, and acknowledged others that the majority never saw.
 
 **Fix.** No disk can tell "the cluster has shrunk to me" from "it had, and has grown again", so the answer has to come from elsewhere. The guard now also asks the configured members, if the voters could all be
 a minority with old disks. A memo beside the credentials names the latest voters, and those that were removed: it shows a rollback of the data directory, and spares a shrunken cluster the wait.
-A lone member refuses a newcomer that its file does not list, since in the shipped deployments the memo is on the same volume as the data. [Recovery](../../../docs/recovery.md#when-the-cluster-has-grown) has the rules.
+A lone member refuses a newcomer that its file does not list, since in the shipped deployments the memo is on the same volume as the data. [Recovery](../../decisions/why-recovery-is-safe.md#when-the-cluster-has-grown) has the rules.
 
 **What no fix can cover.** A machine that is rolled back with its configuration and its memo, to a time when it rightly ran alone, and that no other member reaches in its first 250 ms. That is C21. [It stops when the leader, an agent or a client tells it](a-founder-strayed-and-nobody-told-it.md).
 

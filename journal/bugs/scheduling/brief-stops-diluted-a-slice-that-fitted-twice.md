@@ -9,7 +9,7 @@
 **Cause.** A gate cannot know whether such stops are a fault, so it serves the shares of both readings, which may take twice the slice. It gave that up as soon as its margin of 20% no longer fitted too.
 But reserved bytes leave in the order of their shares, so the margin may give way.
 
-**Fix.** A gate serves both readings for as long as twice the slice fits. Above 25% [no scheduler can](../../../docs/guarantees.md#hosts-that-freeze-briefly).
+**Fix.** A gate serves both readings for as long as twice the slice fits. Above 25% [no scheduler can](../../decisions/limits-of-the-promises.md#hosts-that-freeze-briefly).
 
 **Cost.** None was seen.
 

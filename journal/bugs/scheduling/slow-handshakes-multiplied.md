@@ -22,7 +22,7 @@ On three cores of a busy machine, each agent had flows to 60 others, and all lin
 | no hedges | 9 and 16 s | |
 | no hedges, and a turn lasts until its handshake ends | 10 s | 27 s |
 
-**What remains.** The handshakes alone take those cores many seconds, which breaks `progress`. Once they need over about 10 s, they time out and the work is done again. So A89 stays [open](../../../README.md#known-issues).
+**What remains.** The handshakes alone take those cores many seconds, which breaks `progress`. Once they need over about 10 s, they time out and the work is done again. So A89 stays [open](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues).
 The table's last row helps with that, but was not taken: 32 paused peers would then hold all of an agent's [turns](a-thousand-handshakes-kept-each-other-from-ending.md) for 10 s, on any machine.
 
 **Cost.** If a cut ends several of an agent's handshakes, all but one may begin again up to 1 s after it has healed, as an open link does, and not within 0.4 s. Behind a proxy that takes connections and then stays silent, they wait for a hedge or for their 10 s.

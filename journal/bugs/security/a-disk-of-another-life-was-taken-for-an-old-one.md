@@ -11,7 +11,7 @@ It rejoined with a different registry, or never caught up and showed no problem.
 **Cause.** Every life's log begins at entry 1 of term 1, and nothing that members stored or exchanged named the life. So a term and an index did not identify an entry, which both Raft and the guard assume.
 
 **Fix.** Each log has an *origin*, which its snapshot holds and every message carries. The members that form a cluster draw it from the random numbers of their runs, which each has just heard, so forming takes no extra step.
-Nothing from another origin reaches a log. [The life that a majority holds goes on](../../../docs/recovery.md#disks-of-different-lives), and the other members wait, keep their disks as they are, and say what to do. `member add` refuses a log of another origin.
+Nothing from another origin reaches a log. [The life that a majority holds goes on](../../decisions/why-recovery-is-safe.md#disks-of-different-lives), and the other members wait, keep their disks as they are, and say what to do. `member add` refuses a log of another origin.
 `recover` and `restore` keep the origin of the member's log, or take the backup's if it has none.
 
 Starting each life's terms from the clock was the other option. The later life would then always win, even if it was [an accident](a-cluster-got-its-disks-back-and-was-ignored.md), and would overwrite the real disks as they came back one at a time.

@@ -13,6 +13,6 @@ A new leader works that out from the log, so it holds through restarts of every 
 
 **Cost.** The expiry of every ticket, [but for standing ones](a-jump-revived-a-revoked-ticket.md), goes by that slower clock until the last coflow from before the jump has ended, or for 14 days. Meanwhile the leader looks at all unfinished coflows four times a second.
 
-**What remains** is N82, in the [README](../../../README.md#known-issues): the log knows nothing of standing tickets, and a reboot of the leader's machine hides a jump.
+**What remains** is N82, in the [README](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues): the log knows nothing of standing tickets, and a reboot of the leader's machine hides a jump.
 
 **Tests.** `TestATicketOutlastsAJumpOfTheLeadersClock` and the three after it, in `test/clocks`.

@@ -12,6 +12,6 @@
 
 **Cost.** During a flood a port holds up to 4,096 more open files, or twice that for very many addresses. Connections beyond those are closed, where the kernel had let them try again.
 
-**Left.** A flood from the node's own address, or on the agents' port, is X92 in the [README](../../../README.md#known-issues).
+**Left.** A flood from the node's own address, or on the agents' port, is X92 in the [README](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues).
 
 **Tests.** `TestAStrangersHellosHoldUpNoOtherAddress` and `TestACrowdIsAnsweredAtTheFullPace` in `internal/net/connlimit`.

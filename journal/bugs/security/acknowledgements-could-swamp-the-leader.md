@@ -4,7 +4,7 @@
 
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
-**How it showed.** In making [the list of bounds](../../../docs/security.md#bounds). A client can confirm flows that never ran, hundreds of thousands a second, and its agent reported up to 1.6 million a second.
+**How it showed.** In making [the list of bounds](../../../docs/reference/bounds.md). A client can confirm flows that never ran, hundreds of thousands a second, and its agent reported up to 1.6 million a second.
 The leader reads a few million in all, from one queue. So a tenant with programs on a few dozen hosts could delay everybody's counts and completions, and on hundreds their leases.
 A test shows the agent's rate. We have not reproduced the rest, which takes more machines than we have.
 

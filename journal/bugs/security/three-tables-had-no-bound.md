@@ -4,7 +4,7 @@
 
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
-**How it showed.** In making [the list of bounds](../../../docs/security.md#bounds), and then in tests.
+**How it showed.** In making [the list of bounds](../../../docs/reference/bounds.md), and then in tests.
 
 | what | how it grew | fix |
 | --- | --- | --- |

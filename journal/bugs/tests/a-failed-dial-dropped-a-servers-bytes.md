@@ -13,7 +13,7 @@ Either the pause outlasted the dial's 5 s, or the server reset after its write. 
 
 **Cost.** A server that resets a connection before the exit has noticed it fails the coflow even if it wrote nothing, as it does through a tunnel. Go's dialer has closed the socket by then, so nothing shows what it held.
 
-**What is left.** [K133](../../../README.md#known-issues) covers a byte that arrives between the look and the close, and a seal that overtakes the exit's report.
+**What is left.** [K133](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues) covers a byte that arrives between the look and the close, and a seal that overtakes the exit's report.
 By reading, it also covers a server that writes and resets just after the dial has succeeded: the exit trusts no count of a socket that has been reset, since that may include a FIN.
 
 **Test.** `TestWhatAServerWroteToAFailedDialFailsItsCoflow` and `TestAPoolsDialThatReachesNoServerFailsNoCoflow` in `internal/agent/tunnel`.

@@ -14,7 +14,7 @@ A cookie saves no SYN, so the agent could not tell that the empty connection was
 
 **Cost.** If that connection was the owner's after all, its port takes 5 s to close and counts it as broken. That needs a flooded port and another user's call.
 
-**What is left.** Extension headers, as part of [T190](../../../README.md#known-issues). The program and the reader of saved SYNs would both have to walk the chain of headers, which has not been tried.
+**What is left.** Extension headers, as part of [T190](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues). The program and the reader of saved SYNs would both have to walk the chain of headers, which has not been tried.
 Ports are of IPv6 only if `listen_tunnel_api` is, and a program must ask for such a header.
 By reading, another user's empty connection can also still hide a handshake if its note has been pushed out of the table of 16,384, which takes calls to about a thousand ports while it waits.
 

@@ -18,7 +18,7 @@ The notes have a fixed room. One that is pushed out is not counted again, so a f
 **Cost.** Two look-ups in the kernel for each handshake at a port, one for any other answer to a SYN on the loopback interface, and a table of 16,384 notes.
 An owner's client that resets in its handshake now counts as broken even if it wrote nothing, and its port takes 5 s to close.
 
-**What is left.** T190 [stays open](../../../README.md#known-issues) for an agent that cannot attach the program, and for one that is killed before the port closes, since its survivor has no count.
+**What is left.** T190 [stays open](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues) for an agent that cannot attach the program, and for one that is killed before the port closes, since its survivor has no count.
 It also stays open at a port of IPv6 that gets [a connection with an extension header](../tests/another-connection-hid-a-handshake.md) (T250).
 The listener's own count of dropped segments needs no capability. But it also rises for a stranger, and for each segment that is repeated and gets in later.
 

@@ -14,7 +14,7 @@ An exit does so if the server has written and its flow to the entrance never had
 
 **Cost.** A pool whose server sends a greeting now fails its coflow with an `open` that it gives up, unless the seal accepts broken connections. Where the agent cannot guard its ports, a pool's new connection waits for [a walk of the host's sockets](other-sockets-held-up-a-port-for-one.md), about 3 ms on an idle host.
 
-**What is left.** K133 [stays open](../../../README.md#known-issues) for bytes that neither end knows to be lost in time: they are on their way when the `open` ends, the server resets before they have crossed, the seal overtakes the exit's report, or an agent dies first.
+**What is left.** K133 [stays open](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues) for bytes that neither end knows to be lost in time: they are on their way when the `open` ends, the server resets before they have crossed, the seal overtakes the exit's report, or an agent dies first.
 A dial that fails [has been counted since T251](../tests/a-failed-dial-dropped-a-servers-bytes.md).
 Counting every unused `open` as broken would close that. But it would fail the coflows of all pools that try a dead host and then another, although most servers never speak first.
 

@@ -12,7 +12,7 @@
 But looking at the socket and closing it were two steps. If the agent stood still between them, the handshake could end, so the server got the connection twice. What it wrote to the first was never read, and the coflow completed (K120).
 That showed in 6 of 10 runs with two stops of the agent in quick succession, and in none of 10 before the change.
 
-**Fix.** That change is undone, which mends K120. K113 [stays open](../../../README.md#known-issues), since a failure with a reason is better than a silent loss.
+**Fix.** That change is undone, which mends K120. K113 [stays open](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues), since a failure with a reason is better than a silent loss.
 Another attempt would have to keep the handshake from ending, as with a socket filter, before it looks at the socket.
 Dialling in turn, with no second dial, could not bring K120 back. It has been weighed and not built: each dial would wait for a busy agent to notice the one before, and for one that TCP has backed off, so that sound pools could miss their 5 s.
 

@@ -11,7 +11,7 @@
 **Fix.** An agent remembers the last thousand tickets that it has found genuine, across changes of the authorities. Such a ticket gives no access, but a move with it fails its coflow.
 A first fix believed any ticket that named a known coflow of the pool's own tenant. That let the holder of a revoked token fail that tenant's coflows with made-up tickets (D160), and is gone.
 
-**What is left.** Of any other ticket the agent knows only what it says, which may be a lie. Trusting retired authorities for this would leave a leaked key the power to fail any coflow. That [stays open](../../../README.md#known-issues).
+**What is left.** Of any other ticket the agent knows only what it says, which may be a lie. Trusting retired authorities for this would leave a leaked key the power to fail any coflow. That [stays open](../../measurements/changes-and-issues-of-release-0.2.0.md#known-issues).
 
 **Cost.** Up to 2,048 tickets in each node's memory.
 

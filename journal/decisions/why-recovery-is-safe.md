@@ -1,28 +1,13 @@
-# When coordinators recover by themselves
+# Why a coordinator that returns is safe, and when it must wait
 
-Raft assumes that a member remembers its votes and the log entries that it has acknowledged. A coordinator that starts cannot tell whether its disk is current, empty or an old copy.
-So it takes no part until the other members can prove how far it may have come. This page says when such a proof exists, and why it is sound.
-[The runbook](runbook.md#a-member-waits-for-another) says what to do when there is none.
+2027-01-08
 
-## The cases
+Status: current
 
-A member is **running** if it has taken part since before the trouble, and **absent** if it is down or cut off. It is **returning** if it has just started, whatever the state of its disk.
+Raft assumes that a member remembers its votes and the entries that it has acknowledged. A coordinator that starts cannot tell whether its disk is current, empty or an old copy.
+So it takes no part until the other members can prove how far it may have come. [The runbook](../../docs/runbook.md#why-a-restarted-member-waits) lists the cases, and this entry has the argument.
 
-| members | absent | returning | outcome |
-| --- | --- | --- | --- |
-| any number | none | any number | The cluster recovers at once. |
-| any number | a minority | none | The cluster keeps running. |
-| 5 | 1 | 1 | The cluster keeps running, and the returning member takes part after 1.1 s. |
-| 3 | 1 | 1, after a graceful stop | The cluster recovers at once. |
-| 5 | 2 | 1, after a graceful stop | The cluster recovers at once. |
-| 3 | 1 | 1 after a crash, or 2 | The cluster waits for the absent member. |
-| 5 | 1 | 2 or more, as after a power cut that destroys one machine | The cluster waits for the absent member. |
-| 5 | 2 | 1 after a crash, or more | The cluster waits for an absent member. |
-
-A stop is graceful if the member got SIGTERM or SIGINT, the absent members were already absent, and it returns within 5 minutes.
-A member that waits says for whom, in `shufflefair member list`, in its log and at `/readyz`.
-
-In every case, an acknowledged entry survives as long as one of the members that stored it still has it. That is always so if only a minority has lost its disk.
+A member is **running** if it has taken part since before the trouble, **absent** if it is down or cut off, and **returning** if it has just started.
 
 ## Why this is safe
 
@@ -62,17 +47,8 @@ A member that was once alone would ask nobody. So two things that are not in the
   It also names the members that were removed, so a cluster that has shrunk waits for none of them. If the credentials' directory cannot be written, the file is in the data directory.
 
 One case has no proof: a machine that is rolled back *whole*, with both files, to a time when it rightly ran alone. It is then the same, bit for bit, as one that must start.
-Only others can know better, so a lone member listens for 250 ms before it starts, and stops whenever one of these reaches it:
-
-- **The real leader,** in a later term.
-- **An agent, a Go client or a member with a proof of growth.** While a cluster has several members, they sign the version of its setup. Agents save that proof and clients remember it, and both show it to every member that they connect to. A member that has no leader shows it to the others every second.
-  A proof that is newer than the setup with which a lone member started shows that the member has lost history, and so does any proof if it formed its cluster alone and unasked. An agent that holds one never follows that member.
-  A proof is no secret, and never expires. An old one does nothing to a member that is alone after `member remove`, `recover` or `restore`.
-
-The member then leaves a file `disowned` in its data directory, answers nobody, and does not start again until the directory is emptied. Other members never copy its log, even before it knows.
-What it has acknowledged meanwhile is lost, but none of those IDs names another coflow. No system could do better: until someone tells it, the member sees just what a cluster of one sees.
-If the other members are gone for good, use `recover` or `restore`, or start it once with `--trust-disk` to form a new cluster.
-If you restore such an image, bring its configuration up to date and delete `roster.json` before you start it.
+So it is made harmless: [a cluster of one grows only on new ports](growing-from-one.md), and no client or agent of the grown cluster calls the old ones.
+A lone member listens for 250 ms before it starts, and stops when a member of the grown cluster reaches it. It then leaves a file `disowned` in its data directory, and does not start again on that log. Other members never copy its log, even before it knows.
 
 ## When a member has moved
 
@@ -90,7 +66,7 @@ So each log names its life, and logs of different lives are never compared, merg
 - To one life, a member of another counts as one with an empty disk. While that other life is in service, or could go on with a roster that leaves the asker out, as after a restore, the member counts as absent.
 - A returning member that hears of two lives takes part only if a majority of its life's voters hold that life, and outnumber those of the other, including its voters that are silent. An empty member copies only such a life.
 - A member whose log holds nothing, and that has never voted, goes on as one with an empty disk when another life's leader calls it. A kill while the cluster first forms can leave such a log.
-- Any other member waits, and changes nothing on its disk. It says which members hold which life, and [an operator chooses](runbook.md#members-hold-different-lives).
+- Any other member waits, and changes nothing on its disk. It says which members hold which life, and [an operator chooses](../../docs/runbook.md#members-hold-different-lives).
 
 ## Why the other cases must wait
 
@@ -105,14 +81,14 @@ With three members, suppose that B crashes while C is absent. A cannot know whet
 
 Nothing that A and B keep, on disk or in memory, settles that, even if only B's process has crashed. Take an image of both machines at that moment, with their memory and clocks. Let B restart and C return, and commit more entries.
 Then let C be absent again, and rewind both machines to the images. They cannot tell this from the first time. Waiting loses nothing, since C has those entries, and going on would lose them.
-No promise covers two rewound machines, so after a quick restart this wait is a choice of safety. [The journal](../journal/bugs/log/one-dead-and-one-crashed.md) has what was tried.
+No promise covers two rewound machines, so after a quick restart this wait is a choice of safety. [The journal](../bugs/log/one-dead-and-one-crashed.md) has what was tried.
 
 Only an operator who knows that the disks are current can settle these cases, and `--trust-disk` is how to say so.
-If that word is wrong, or a lone member's disk is put back unnoticed, a coflow that had failed may be active again, and complete. After `restore` or `recover` it cannot, unless neither its seal nor its registration speaks of connections ([D121](../README.md#known-issues)). So use those when in doubt.
+If that word is wrong, or a lone member's disk is put back unnoticed, a coflow that had failed may be active again, and complete. After `restore` or `recover` it cannot. So use those when in doubt.
 
 ## How this is tested
 
-The tests in [internal/consensus](../internal/consensus/recovery_test.go) run the production code in virtual time. They commit an entry on a bare majority, and then try every mix of running, absent, wiped and rolled-back members.
+The tests in [internal/consensus](../../internal/consensus/recovery_test.go) run the production code in virtual time. They commit an entry on a bare majority, and then try every mix of running, absent, wiped and rolled-back members.
 Each mix must recover or wait as the table says, and must lose nothing. Other tests draw random schedules of faults, and plant bugs in the proofs to show that the checks can fail.
 
 `shufflefair torture` and `sim` run the same code under the whole scheduler, and fail if two members ever commit different entries.

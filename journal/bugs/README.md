@@ -1,0 +1,532 @@
+# Bugs
+
+Each entry says who found one bug, how it showed, what caused it, how it was fixed and which test shows it. The IDs are those of the review that found the bug.
+
+## Endings of connections
+
+- [A lost upload made a complete coflow (T2, A1, T20)](endings/a-lost-upload-made-a-complete-coflow.md)
+- 2027-01-05 [T22: A lost or old disk hid a lost connection](endings/a-lost-disk-hid-a-lost-connection.md)
+- 2027-01-05 [A43: A wrong clock hid a lost upload](endings/a-wrong-clock-hid-a-lost-upload.md)
+- 2027-01-05 [A44: A wrong clock failed a sound coflow](endings/a-wrong-clock-failed-a-sound-coflow.md)
+- 2027-01-05 [T70: A coflow was dated from its admission, though its ticket was older](endings/a-coflow-was-dated-from-its-admission.md)
+- [A server answered after its client's close and the seal (T71)](endings/a-server-answered-after-the-seal.md)
+- [One caller's word excused another's loss (T72)](endings/one-callers-word-excused-anothers-loss.md)
+- [A ledger was trusted without its findings (T100)](endings/a-ledger-was-trusted-without-its-findings.md)
+- [A slow commit hid a reboot (T101)](endings/a-slow-commit-hid-a-reboot.md)
+- [An agent trusted the ledger at its old place (T102)](endings/an-agent-trusted-the-ledger-at-its-old-place.md)
+- [A ledger beside another socket went unseen (R32)](endings/a-ledger-beside-another-socket-went-unseen.md)
+- 2027-01-05 [K49: A ledger on another tmpfs passed for the same](endings/a-ledger-on-another-tmpfs-passed-for-the-same.md)
+- 2027-01-05 [K50: A read-only ledger passed for current](endings/a-read-only-ledger-passed-for-current.md)
+- [A new life's first leader vouched for hosts of the last (T103)](endings/a-new-lifes-leader-vouched-for-old-hosts.md)
+- [One caller's word ended another's wait (T104)](endings/one-callers-word-ended-anothers-wait.md)
+- [Any user could take the ledger's directory (N50)](endings/any-user-could-take-the-ledgers-directory.md)
+- [A setgid directory lost the ledger (N51)](endings/a-setgid-directory-lost-the-ledger.md)
+- [Why a reboot still fails coflows (A18)](endings/why-a-reboot-still-fails-coflows.md)
+- [A failover forgot how old a ledger was (N52)](endings/a-failover-forgot-how-old-a-ledger-was.md)
+- [A failover forgot how old a coflow was (N60)](endings/a-failover-forgot-how-old-a-coflow-was.md)
+- [A failover forgot that a host was new (N61)](endings/a-failover-forgot-that-a-host-was-new.md)
+- [A restore completed a coflow that had failed (N80)](endings/a-restore-completed-a-failed-coflow.md)
+- [A quick reboot undid its host's answer to a seal (N83)](endings/a-quick-reboot-undid-an-answer.md)
+- [A paused machine made a coflow seem younger (N84)](endings/a-paused-machine-made-a-coflow-younger.md)
+- [A time namespace made a ledger seem older (N85)](endings/a-time-namespace-made-a-ledger-older.md)
+- [A paused leader could date a ledger by its own start (N88)](endings/a-paused-leader-dated-a-ledger-by-its-start.md)
+- [A deposed leader could date a ledger by its successor's coflow (N89)](endings/a-deposed-leader-dated-its-successors-coflow.md)
+- [A leader vouched for a new host that had a past (N90)](endings/a-leader-vouched-for-a-host-with-a-past.md)
+- [A leader whose machine was paused took a ledger for older (N100)](endings/a-paused-leader-took-a-ledger-for-older.md)
+- [A registration that was applied late dated a ledger (N101)](endings/a-late-registration-dated-a-ledger.md)
+- [Drift made a ledger seem older (N102)](endings/drift-made-a-ledger-older.md)
+- [Terms piled up for a new host (N104)](endings/terms-piled-up-for-a-new-host.md)
+- [A renewed lease hid a reboot (A131)](endings/a-renewed-lease-hid-a-reboot.md)
+- [A last word before a planned reboot (N62, open)](endings/a-last-word-before-a-reboot.md)
+- 2027-01-05 [most of T45, part of A18: What a reader did went unseen](endings/the-end-of-a-reader-went-unseen.md)
+- 2027-01-05 [N40: Nobody could say that a retry was over](endings/nobody-could-say-that-a-retry-was-over.md)
+- 2027-01-05 [N41: A slow reader out of sight was abandoned](endings/a-slow-reader-out-of-sight-was-abandoned.md)
+- [A failed dial reset a pooled connection that had all its bytes (T23, A17)](endings/a-failed-dial-reset-a-finished-connection.md)
+- [One coflow's failure failed the next (T24)](endings/one-coflows-failure-failed-the-next.md)
+- [Another user could fail a coflow (T40)](endings/another-user-could-fail-a-coflow.md)
+- [A writer of unknown owner was taken for a stranger (T41)](endings/an-unknown-writer-was-taken-for-a-stranger.md)
+- [An agent with no capability opened no tunnel (T46)](endings/an-unprivileged-agent-opened-no-tunnel.md)
+- [A stopping agent dropped its pools' moves (T42)](endings/a-stopping-agent-dropped-moves.md)
+- 2027-01-05 [T21: A move died with its agent](endings/a-move-died-with-its-agent.md)
+- 2027-01-05 [A20: An idle port failed its coflow](endings/an-idle-port-failed-its-coflow.md)
+- [A cancelled coflow failed the one before it (A40)](endings/a-cancelled-coflow-failed-the-one-before.md)
+- [A seal overtook a move that had waited for long (T43)](endings/a-seal-overtook-a-move-that-waited.md)
+- [A seal overtook a move to a tenant that was new to the pool (T118)](endings/a-seal-overtook-a-move-to-a-new-tenant.md)
+- 2027-01-05 [R33: A copy of a descriptor outlived its socket](endings/a-copy-of-a-descriptor-outlived-its-socket.md)
+- 2027-01-05 [T132: A copy from File outlived its connection](endings/a-copy-from-file-outlived-its-connection.md)
+- 2027-01-05 [A71: A failed dial came before the park](endings/a-failed-dial-came-before-the-park.md)
+- 2027-01-05 [A70: A park died with its agent](endings/a-park-died-with-its-agent.md)
+- 2027-01-05 [T133: A binding ended unheard, and its exit died](endings/a-binding-ended-unheard-and-its-exit-died.md)
+- 2027-01-05 [A87: A tunnel ended unheard, and its exit died](endings/a-tunnel-ended-unheard-and-its-exit-died.md)
+- 2027-01-05 [A86: A blank agent's restart made its records younger](endings/a-blank-agents-restart-made-its-records-younger.md)
+- 2027-01-05 [A85: An ended coflow reset a connection that had moved on](endings/an-ended-coflow-reset-a-connection-that-had-moved-on.md)
+- 2027-01-05 [T134: An exit's word did not show that a pooled connection had begun](endings/an-exit-did-not-show-that-a-connection-had-begun.md)
+- 2027-01-05 [T135: A removed host's connection passed for one that never began](endings/a-removed-hosts-connection-passed-for-unused.md)
+- 2027-01-05 [T136: A flood of orders held up all seals](endings/a-flood-of-orders-held-up-all-seals.md)
+- 2027-01-05 [T140: A removal passed for an answer to a seal](endings/a-removal-passed-for-an-answer.md)
+- 2027-01-05 [T141: A refused connection failed a sound coflow when its host was removed](endings/a-refused-connection-failed-a-coflow-at-a-removal.md)
+- 2027-01-05 [T142: Closing thousands of asyncio's sockets took minutes](endings/closing-many-sockets-of-asyncio-took-minutes.md)
+- [A new survivor was not given the idle ports (T120)](endings/a-new-survivor-lacked-the-idle-ports.md)
+- 2027-01-05 [K51: A new survivor got only some of the idle ports](endings/a-new-survivor-got-only-some-idle-ports.md)
+- [A writer that reset its connection was taken for a stranger (T44, T47)](endings/a-reset-writer-was-taken-for-a-stranger.md)
+- [One tenant's pool failed every tenant's coflows (T110)](endings/one-tenants-pool-failed-all-coflows.md)
+- [A killed survivor was not replaced (T111)](endings/a-killed-survivor-was-not-replaced.md)
+- [A stopped survivor hid its agent's death (T112)](endings/a-stopped-survivor-hid-a-death.md)
+- [A long line hid the moves behind it (T113)](endings/a-long-line-hid-the-moves-behind-it.md)
+- [A move that was refused made a complete coflow (T116)](endings/a-refused-move-made-a-complete-coflow.md)
+- [Orders passed a host's bound on coflows (T117)](endings/orders-passed-the-bound-on-coflows.md)
+- [One tenant's refused moves hid another's (R30)](endings/one-tenants-refused-moves-hid-anothers.md)
+- [The guard of a port never ran as deployed (T114)](endings/a-ports-guard-never-ran-as-deployed.md)
+- [A flood defeated the guard of a port (T115)](endings/a-flood-defeated-a-ports-guard.md)
+- [A failover forgot that a host had answered a seal (N10)](endings/a-failover-forgot-a-hosts-last-word.md)
+- 2027-01-06 [K93: A client wrote on after its server had closed](endings/a-client-wrote-on-after-its-server-had-closed.md)
+- 2027-01-06 [D30: A namesake answered a seal for a dead host](endings/a-namesake-answered-for-a-dead-host.md)
+- 2027-01-06 [D31: A removal left seals refused or waiting](endings/a-removal-left-seals-refused-or-waiting.md)
+- 2027-01-06 [D43: A host that had left the cluster took uploads](endings/a-host-that-had-left-took-uploads.md)
+- 2027-01-06 [K99: A client wrote on after its pool had closed](endings/a-client-wrote-on-after-its-pool-had-closed.md)
+- 2027-01-06 [D47: An automatic removal passed for an answer](endings/an-automatic-removal-passed-for-an-answer.md)
+- 2027-01-06 [T200: An exit vouched for a client that wrote on](endings/an-exit-vouched-for-a-client-that-wrote-on.md)
+- 2027-01-06 [T201: A closed socket passed for one with no more bytes](endings/a-closed-socket-passed-for-one-with-no-more-bytes.md)
+- 2027-01-06 [T202: A reset met the next request](endings/a-reset-met-the-next-request.md)
+- 2027-01-06 [D80: A replacement passed for an answer](endings/a-replacement-passed-for-an-answer.md)
+- 2027-01-06 [D81: A restart forgot that a host had left](endings/a-restart-forgot-that-a-host-had-left.md)
+- 2027-01-06 [D82: A host that had answered failed a seal](endings/a-host-that-had-answered-failed-a-seal.md)
+- 2027-01-06 [D83: A repeated seal conflicted after a replacement](endings/a-repeated-seal-conflicted-after-a-replacement.md)
+- 2027-01-06 [D84: A seal waited for the caller on a removed host](endings/a-seal-waited-for-the-caller-on-a-removed-host.md)
+- 2027-01-06 [T221: A second caller's word was dropped after a replacement](endings/a-second-callers-word-was-dropped-after-a-replacement.md)
+- 2027-01-06 [T222: A failover forgot that a replaced host had answered](endings/a-failover-forgot-that-a-replaced-host-had-answered.md)
+- 2027-01-06 [T223: A FIN before a reset passed for a byte](endings/a-fin-before-a-reset-passed-for-a-byte.md)
+- 2027-01-06 [T226: A reset met a client's own timer](endings/a-reset-met-a-clients-own-timer.md)
+- 2027-01-06 [K100, in part: A write fell between a look and a reset](endings/a-write-fell-between-a-look-and-a-reset.md)
+- 2027-01-06 [K151: Closing a large pool outlasted its grace](endings/closing-a-large-pool-outlasted-its-grace.md)
+- 2027-01-06 [K152: A last write waited for an ACK](endings/a-last-write-waited-for-an-ack.md)
+- 2027-01-06 [K153, in part: A close passed for a last write](endings/a-close-passed-for-a-last-write.md)
+- 2027-01-06 [T227, in part: A stop came before a last look](endings/a-stop-came-before-a-last-look.md)
+- 2027-01-06 [T205: A closed server left no account](endings/a-closed-server-left-no-account.md)
+
+## Tunnels and pools
+
+- [A tunnel acknowledged bytes that nobody had read (T1, A5, T27)](tunnels/a-tunnel-acknowledged-unread-bytes.md)
+- [A park left bytes behind, and a move gave them to the wrong coflow (T7, A2, A13)](tunnels/a-park-left-bytes-behind.md)
+- [A seal overtook a move (T26)](tunnels/a-seal-overtook-a-move.md)
+- [A program that wrote and closed at once was refused (T6)](tunnels/a-quick-writer-was-refused.md)
+- [A pool said `stale` after the server had had the request (T15)](tunnels/stale-was-said-after-a-request.md)
+- [Closing a parked connection did not reset its server (T19)](tunnels/a-parked-server-was-never-reset.md)
+- [A keep-alive reset a slow tunnel (T25)](tunnels/a-keep-alive-reset-a-slow-tunnel.md)
+- [A pool's unread events filled its agent's memory (X4)](tunnels/unread-events-filled-an-agent.md)
+- 2027-01-06 [K90: A tunnel dropped an urgent byte](tunnels/a-tunnel-dropped-an-urgent-byte.md)
+- 2027-01-06 [K95: A port closed on a handshake](tunnels/a-port-closed-on-a-handshake.md)
+- 2027-01-06 [K96: A closed socket did not outlast its wait](tunnels/a-closed-socket-did-not-outlast-its-wait.md)
+- 2027-01-06 [K98: An exit gave up on a busy server](tunnels/an-exit-gave-up-on-a-busy-server.md)
+- 2027-01-06 [S45, A150: A parked connection outlived its other end](tunnels/a-parked-connection-outlived-its-other-end.md)
+- 2027-01-06 [K113, K120: A repeated dial reached its server twice](tunnels/a-repeated-dial-reached-its-server-twice.md)
+- 2027-01-06 [K111: Other sockets held up a port for one connection](tunnels/other-sockets-held-up-a-port-for-one.md)
+- 2027-01-06 [T240: A SYN cookie could swallow a stream's first bytes](tunnels/a-syn-cookie-could-swallow-first-bytes.md)
+- 2027-01-06 [T190: A forgotten handshake left no trace](tunnels/a-forgotten-handshake-left-no-trace.md)
+- 2027-01-06 [K110: A survivor counted a stranger's handshake](tunnels/a-survivor-counted-a-strangers-handshake.md)
+- 2027-01-06 [K133: A pool dropped bytes that no client took](tunnels/a-pool-dropped-bytes-that-no-client-took.md)
+- 2027-01-06 [K112: Closed sockets filled the agent's](tunnels/closed-sockets-filled-the-agent.md)
+- 2027-01-06 [K121: A port missed a handshake whose socket had changed hands](tunnels/a-port-missed-a-socket-that-changed-hands.md)
+- 2027-01-06 [K130: The next agent of an exit dialled a connection again](tunnels/a-restarted-exit-dialled-again.md)
+- 2027-01-06 [K131, K150: An exit dialled two addresses of its name at once](tunnels/an-exit-dialled-both-families-at-once.md)
+- 2027-01-06 [D128, D160: A retired ticket hid a refused move](tunnels/a-retired-ticket-hid-a-refused-move.md)
+
+## Connections in place
+
+- 2027-01-05 [T2: A coflow in place was complete, and its bytes were lost](in-place/a-coflow-in-place-completed-without-its-bytes.md)
+- 2027-01-05 [T5, T8, A7, A11, T30: The end of a socket went unseen](in-place/the-end-of-a-socket-went-unseen.md)
+- 2027-01-05 [T3, A4: Connections in place stood still for seconds](in-place/probes-stopped-the-trickle.md)
+- 2027-01-05 [T9, A12: A connection in place slept on after a cut](in-place/a-connection-in-place-slept-after-a-cut.md)
+- 2027-01-05 [A3: A connection in place got a third of its share](in-place/a-connection-got-a-third-of-its-share.md)
+- 2027-01-05 [T11: Counts in place were too high and too low](in-place/counts-in-place-were-of-grants.md)
+- 2027-01-05 [T4: A socket that was bound to its interface escaped](in-place/a-bound-socket-escaped.md)
+- 2027-01-05 [T12: A socket that ignored resets kept its slot](in-place/a-deaf-socket-kept-its-slot.md)
+- 2027-01-05 [T13: The kernel intercepted connections by their port alone](in-place/the-kernel-intercepted-by-port-alone.md)
+- 2027-01-05 [T14: An interface changed, and the agent did not notice](in-place/an-interface-changed-unnoticed.md)
+- 2027-01-05 [T17: Connections towards a paused agent only trickled](in-place/a-paused-agent-got-no-floor.md)
+- 2027-01-05 [Part of T10: A claim returned before it held](in-place/a-claim-returned-before-it-held.md)
+- 2027-01-05 [T10: Connections in place overfilled their ports](in-place/connections-in-place-overfilled-their-ports.md)
+- 2027-01-05 [T80: A program that rested counted as reading](in-place/a-resting-program-counted-as-reading.md)
+- 2027-01-05 [T90: Large probes starved other tenants](in-place/large-probes-starved-other-tenants.md)
+- 2027-01-05 [T93: A probe counted as read before it had arrived](in-place/a-probe-counted-as-read-before-it-came.md)
+- 2027-01-05 [T16: Resting programs in a container hid a stall](in-place/unseen-programs-hid-a-stall.md)
+- 2027-01-05 [T33: A test raced with the dial that warms a link](in-place/a-test-raced-with-a-warming-dial.md)
+- 2027-01-05 [T34: Three tests starved one another's servers](in-place/three-tests-starved-their-servers.md)
+- 2027-01-05 [T32: A damaged ACK was repeated with a good checksum](in-place/a-damaged-ack-was-repeated.md)
+- 2027-01-05 [A review of the ways for a coflow in place to hide a loss](in-place/more-losses-in-place.md)
+- 2027-01-05 [T50: A repeated claim was granted by one agent alone](in-place/a-repeated-claim-was-granted-by-one-agent-alone.md)
+- 2027-01-05 [T51: A reboot hid a claim that no leader had heard of](in-place/a-reboot-hid-a-claim-that-no-leader-had-heard-of.md)
+- 2027-01-05 [T52: A late write to a peer that had gone was judged by nobody](in-place/a-late-write-to-a-peer-that-had-gone-was-judged-by-nobody.md)
+- 2027-01-05 [T53: A disconnect was taken for a read](in-place/a-disconnect-was-taken-for-a-read.md)
+- 2027-01-05 [T54: An end during a cut left its coflow active](in-place/an-end-during-a-cut-left-its-coflow-active.md)
+- 2027-01-05 [A18, in part: A reboot failed a coflow whose claim was unanswered](in-place/a-reboot-failed-a-coflow-whose-claim-was-unanswered.md)
+- 2027-01-05 [K52: A socket that was bound to its interface could not be claimed](in-place/a-bound-socket-could-not-be-claimed.md)
+- 2027-01-05 [T31: An interface that was made again had no programs](in-place/a-new-interface-had-no-programs.md)
+- 2027-01-05 [T18: Connections that left the cluster were held to the floor](in-place/connections-that-left-the-cluster-were-held.md)
+- 2027-01-05 [T94: A probe that TCP's timer had not sent counted as read](in-place/a-late-probe-counted-as-read.md)
+- 2027-01-05 [T92: The slice starved large probes](in-place/the-slice-starved-large-probes.md)
+- 2027-01-05 [T154: A wide slice took the room of a burst](in-place/a-wide-slice-took-the-room-of-a-burst.md)
+- 2027-01-05 [T150: A probe that was lost counted as read](in-place/a-lost-probe-counted-as-read.md)
+- 2027-01-05 [T151: A slow answer cost a probe its place](in-place/a-slow-answer-cost-a-probe-its-place.md)
+- 2027-01-05 [T153: A recall took back a large probe](in-place/a-recall-took-back-a-large-probe.md)
+- 2027-01-05 [A72: An agent loaded its programs at every start](in-place/an-agent-loaded-its-programs-at-every-start.md)
+- 2027-01-06 [A110: A second agent removed the programs of the first](in-place/a-second-agent-removed-the-programs-of-the-first.md)
+- 2027-01-06 [K94: A corked tail never left](in-place/a-corked-tail-never-left.md)
+- 2027-01-06 [D126, D162: A revoked claim set its connection free](in-place/a-revoked-claim-ran-free.md)
+- 2027-01-06 [K134, D175: A refused claim left the earlier one standing](in-place/a-refused-claim-left-the-earlier-one.md)
+- 2027-01-06 [D127, D163: Removing the default tenant set unclaimed connections free](in-place/removing-the-default-tenant-set-connections-free.md)
+
+## Clients and commands
+
+- [A failed job ended its streams cleanly (K1)](clients/a-failed-job-ended-its-streams-cleanly.md)
+- [A review of the ways in which a block ended a part cleanly](clients/more-ways-to-a-short-clean-end.md)
+- [A block succeeded with bytes unsent or unread (K2)](clients/a-block-succeeded-with-bytes-unsent.md)
+- [A Spark task that read on another thread hung (K3)](clients/a-task-on-another-thread-hung.md)
+- [A silent server stalled Spark for ten minutes (K4)](clients/a-silent-server-stalled-spark.md)
+- [An agent's restart cancelled a slow fetch's job (K5)](clients/a-restart-cancelled-a-slow-fetch.md)
+- [A block that gave up left its coflow in the queue (K9)](clients/giving-up-left-a-coflow-in-the-queue.md)
+- [A Python block hung at its end (K10)](clients/a-python-block-hung-at-its-end.md)
+- [HTTPS failed after a whole exchange (K11)](clients/https-failed-after-a-whole-exchange.md)
+- [Replacing a session's token cancelled its stage (K12)](clients/a-replaced-token-cancelled-a-stage.md)
+- [Two races for a stage's ticket threw (K13)](clients/two-races-in-a-stage-threw.md)
+- [A client of 0.1.0 could mix two files (K6)](clients/an-old-client-mixed-two-files.md)
+- [A drain ended while bytes still arrived (K7)](clients/a-drain-ended-while-bytes-arrived.md)
+- [Commands exited 0 against an old cluster, and did not do their work (K8)](clients/commands-did-nothing-to-an-old-cluster.md)
+- [Commands lost their output and exited 0 (K14)](clients/commands-lost-their-output-and-exited-0.md)
+- 2027-01-05 [K24: A Python block succeeded with text still in a file](clients/text-stayed-in-a-python-file.md)
+- 2027-01-05 [K25: A failed Python job ended its TLS stream cleanly](clients/a-failed-python-job-ended-its-tls-stream.md)
+- 2027-01-05 [K26: A tenant's first stage had no standing ticket](clients/a-tenants-first-stage-had-no-standing-ticket.md)
+- 2027-01-05 [K27: A stage ran on after its coflow was cancelled](clients/a-cancelled-stage-ran-on.md)
+- 2027-01-05 [K30: Text stayed in a file of a socket's descriptor](clients/text-stayed-in-a-descriptors-file.md)
+- 2027-01-05 [K31: A failed write through TLS ended cleanly](clients/a-failed-write-through-tls-ended-cleanly.md)
+- 2027-01-05 [R31: A file's failed write ended cleanly](clients/a-files-failed-write-ended-cleanly.md)
+- 2027-01-05 [R34: A TLS socket with no name could not send](clients/a-tls-socket-with-no-name-could-not-send.md)
+- 2027-01-05 [K40: A backup replaced a link or a device](clients/a-backup-replaced-a-link-or-a-device.md)
+- 2027-01-05 [K41: An interrupted pipeline ended its flow cleanly](clients/an-interrupted-pipeline-ended-its-flow-cleanly.md)
+- 2027-01-05 [K42: A Go job's failed copy ended cleanly](clients/a-go-jobs-failed-copy-ended-cleanly.md)
+- 2027-01-05 [K43: A write outlasted its block](clients/a-write-outlasted-its-block.md)
+- 2027-01-05 [K44: A write that a signal had interrupted ended cleanly](clients/an-interrupted-write-ended-cleanly.md)
+- 2027-01-05 [K45: A duplicate ended a failed stream cleanly](clients/a-duplicate-ended-a-failed-stream-cleanly.md)
+- 2027-01-05 [K46: A cancelled write of asyncio ended cleanly](clients/a-cancelled-write-of-asyncio-ended-cleanly.md)
+- 2027-01-05 [K47: A failed task ended its stream with `write_eof`](clients/a-failed-task-ended-its-stream-with-write-eof.md)
+- 2027-01-05 [K48: A failed job's shutdown woke no thread](clients/a-failed-jobs-shutdown-woke-no-thread.md)
+- 2027-01-05 [K60: A seal of flows alone hid a lost connection](clients/a-seal-of-flows-hid-a-lost-connection.md)
+- 2027-01-05 [K80: A seal of flows alone hid lost bytes in place](clients/a-seal-of-flows-hid-lost-bytes-in-place.md)
+- 2027-01-05 [K62: Many small writes of asyncio ended cleanly](clients/many-small-writes-of-asyncio-ended-cleanly.md)
+- 2027-01-05 [K63: A duplicate ended a failed job's TLS](clients/a-duplicate-ended-a-failed-jobs-tls.md)
+- 2027-01-05 [K64: A copy outlasted its Go job](clients/a-copy-outlasted-its-go-job.md)
+- 2027-01-05 [K81: A `Close` hid a copy that outlasted its Go job](clients/a-close-hid-a-copy-that-outlasted-its-job.md)
+- 2027-01-05 [K65: A refused buffer reset a socket](clients/a-refused-buffer-reset-a-socket.md)
+- 2027-01-05 [K66: `forward` did not name its coflow](clients/forward-did-not-name-its-coflow.md)
+- 2027-01-05 [K67: A backup took a dash for a file](clients/a-backup-took-a-dash-for-a-file.md)
+- 2027-01-05 [R40: A copy ended cleanly after an early answer](clients/a-copy-ended-cleanly-after-an-early-answer.md)
+- 2027-01-06 [A90: A stop failed what a kill spared](clients/a-stop-failed-what-a-kill-spared.md)
+- 2027-01-06 [A91: A short tunnel left no account](clients/a-short-tunnel-left-no-account.md)
+- 2027-01-06 [T180: A proxy's last copy passed for a failed write](clients/a-proxys-last-copy-passed-for-a-failed-write.md)
+- 2027-01-06 [K61, in part: A seal of flows ignored the registered entrances](clients/a-seal-of-flows-ignored-the-registered-entrances.md)
+- 2027-01-05 [K28: A second tenant's Spark job was cancelled](clients/a-session-of-another-tenant-was-cancelled.md)
+- 2027-01-05 [K20: Any answer was taken for the end of an upload](clients/any-answer-was-taken-for-the-end-of-an-upload.md)
+- 2027-01-05 [K21: A close after a failed write ended a stream cleanly](clients/a-close-after-a-failed-write-ended-a-stream-cleanly.md)
+- 2027-01-05 [K22: Closing one descriptor cut off the others](clients/closing-one-descriptor-cut-off-the-others.md)
+- 2027-01-05 [K15: A failed Go job ended its TLS stream cleanly](clients/a-failed-go-job-ended-its-tls-stream-cleanly.md)
+- 2027-01-05 [K16: A Python block succeeded with bytes in a wrapper](clients/a-python-block-succeeded-with-bytes-in-a-wrapper.md)
+- 2027-01-06 [K91: A failed try ended cleanly when its job went on](clients/a-failed-try-ended-cleanly-when-its-job-went-on.md)
+- 2027-01-06 [K92: A dropped file ended a failed stream](clients/a-dropped-file-ended-a-failed-stream.md)
+- 2027-01-06 [K135: The next connect ended a child's stream](clients/the-next-connect-ended-a-childs-stream.md)
+- 2027-01-06 [T210: A socket that was left behind passed for whole](clients/a-socket-that-was-left-behind-passed-for-whole.md)
+- 2027-01-06 [K132: A hidden child ended a failed stream](clients/a-hidden-child-ended-a-failed-stream.md)
+- 2027-01-06 [S61: A hidden child held up a sound job](clients/a-hidden-child-held-up-a-sound-job.md)
+- 2027-01-06 [S62: A greeting excused an abort](clients/a-greeting-excused-an-abort.md)
+- 2027-01-06 [C64: A slow program behind recv was abandoned](clients/a-slow-program-behind-recv-was-abandoned.md)
+- 2027-01-06 [C65: A seal dropped the largest flow](clients/a-seal-dropped-the-largest-flow.md)
+- 2027-01-06 [D32: A drain missed retries and resumed flows](clients/a-drain-missed-retries-and-resumed-flows.md)
+- 2027-01-06 [K97: A stranger's refusal failed the owner's block](clients/a-strangers-refusal-failed-the-owners-block.md)
+- 2027-01-06 [K98: A deadline that had passed failed a job](clients/a-passed-deadline-failed-a-job.md)
+- 2027-01-06 [D45: The doctor failed on a draining host](clients/the-doctor-failed-on-a-draining-host.md)
+- 2027-01-06 [T203: A dropped wrapper ended a failed stream](clients/a-dropped-wrapper-ended-a-failed-stream.md)
+- 2027-01-06 [T204: A greeting passed for the answer to a later upload](clients/a-greeting-passed-for-the-answer-to-a-later-upload.md)
+- 2027-01-06 [T206: Each close searched a forked child](clients/each-close-searched-a-forked-child.md)
+- 2027-01-06 [D122, C134: The doctor passed a cluster of one that looked like three](clients/the-doctor-counted-non-members.md)
+- 2027-01-06 [T255: Python's connect tried again after a reset](clients/python-connected-again-after-a-reset.md)
+
+## Streams and files
+
+- [Two messages from one tenant broke a link that all share (S1, X1)](streams/two-messages-broke-a-shared-link.md)
+- [After a restart a flow was delivered twice (S2)](streams/a-flow-was-delivered-twice.md)
+- [An abort was lost with its link, and its reader waited for ever (S3)](streams/an-abort-was-lost-with-its-link.md)
+- [Aborts starved other tenants (S4)](streams/aborts-starved-other-tenants.md)
+- [One tenant's waiting flows got another's aborted (S5, X7)](streams/waiting-flows-were-counted-by-coflow.md)
+- [Accept returned a flow twice, once with an error (S6, A8)](streams/accept-returned-a-flow-twice.md)
+- [recv confirmed bytes that were elsewhere, or not on disk (S7)](streams/recv-confirmed-bytes-that-were-elsewhere.md)
+- [After a failed copy a reader skipped bytes (S8)](streams/a-failed-copy-skipped-bytes.md)
+- [A restart forgot that a flow was doomed (S9, A9)](streams/a-restart-forgot-that-a-flow-was-doomed.md)
+- [Accept waited for ever on a cancelled coflow (S10)](streams/accept-waited-on-a-cancelled-coflow.md)
+- [A killed recv left a hidden file (S11)](streams/a-killed-recv-left-a-hidden-file.md)
+- [Completion ended a retry whose receiver listened (A15)](streams/completion-ended-a-listeners-retry.md)
+- [A kill let a delivered attempt be delivered again (S12)](streams/a-kill-let-an-attempt-be-delivered-again.md)
+- [Flows timed out while they waited at the meter (S20)](streams/flows-timed-out-at-the-meter.md)
+- [One tenant's aborts made a host forget another's (S21)](streams/aborts-were-charged-to-the-first-tenant.md)
+- [Most aborts of a wide task were not repeated (S22)](streams/a-wide-tasks-aborts-were-not-repeated.md)
+- [A writer forgot a reader that had no number (S23)](streams/a-writer-forgot-a-reader-without-a-number.md)
+- [A restart forgot a reader that had died (S24)](streams/a-dead-reader-was-forgotten.md)
+- 2027-01-05 [S25: A restart forgot a writer that had died](streams/a-dead-writer-was-forgotten.md)
+- 2027-01-05 [S13: Tiny frames starved other tenants](streams/tiny-frames-starved-other-tenants.md)
+- 2027-01-06 [C61: A completion ended a resumed retry](streams/a-completion-ended-a-resumed-retry.md)
+- 2027-01-06 [C66: A reader exited before its confirmation had left](streams/a-reader-exited-before-its-confirmation-had-left.md)
+- 2027-01-06 [C68: A repeated confirmation was answered before it was saved](streams/a-repeated-confirmation-was-answered-unsaved.md)
+- 2027-01-06 [C69: A restart counted finished flows twice](streams/a-restart-counted-finished-flows-twice.md)
+- 2027-01-06 [D42: A drained host took flows from an uninformed one](streams/a-drained-host-took-flows-from-an-uninformed-one.md)
+- 2027-01-06 [N121: A confirmation of a failed flow succeeded](streams/a-confirmation-of-a-failed-flow-succeeded.md)
+- 2027-01-06 [N122: A reader exited while its agent restarted](streams/a-reader-exited-while-its-agent-restarted.md)
+- 2027-01-06 [N123: A copy to a slow writer was abandoned](streams/a-copy-to-a-slow-writer-was-abandoned.md)
+- 2027-01-06 [N126: A restart counted retries twice](streams/a-restart-counted-retries-twice.md)
+- 2027-01-06 [N127: Delivered retries were logged as failed](streams/delivered-retries-were-logged-as-failed.md)
+- 2027-01-06 [S42, C130: A retry overtook the count of an aborted attempt](streams/a-retry-overtook-the-count-of-an-aborted-attempt.md)
+- 2027-01-06 [N120: A restart forgot that a retry's coflow was complete](streams/a-restart-forgot-that-a-retrys-coflow-was-complete.md)
+- 2027-01-06 [S63: A late retry was noted too late](streams/a-late-retry-was-noted-too-late.md)
+- 2027-01-06 [C90: A running flow resumed behind a million confirmations](streams/a-running-flow-resumed-behind-old-confirmations.md)
+- 2027-01-06 [T220: A reader saw the end before its agent had saved it](streams/a-reader-saw-the-end-before-its-agent-had-saved-it.md)
+- 2027-01-06 [T224: A copy to a slow pipe was abandoned](streams/a-copy-to-a-slow-pipe-was-abandoned.md)
+- 2027-01-06 [S50: A cancelled context passed for a flow's end](streams/a-cancelled-context-passed-for-a-flows-end.md)
+- 2027-01-06 [S60: A reader failed a flow that was acknowledged](streams/a-reader-failed-a-flow-that-was-acknowledged.md)
+
+## The log and the disks
+
+- 2027-01-05 [An old disk made a second leader (C1)](log/an-old-disk-made-a-second-leader.md)
+- 2027-01-05 [A second leader became a follower with a log of its own (C20)](log/a-second-leader-became-a-follower.md)
+- 2027-01-05 [A revocation denied its own token (C22)](log/a-revocation-denied-its-own-token.md)
+- 2027-01-05 [A bad sector passed for a torn write (C3)](log/a-bad-sector-passed-for-a-torn-write.md)
+- 2027-01-05 [A frame whose sync had failed was read back as durable (D1)](log/a-failed-sync-was-read-back.md)
+- 2027-01-05 [A refused data directory got advice that could not be followed (R1)](log/a-refused-directory-got-wrong-advice.md)
+- 2027-01-05 [A busy cluster could not be backed up (C4)](log/a-busy-cluster-could-not-be-backed-up.md)
+- 2027-01-05 [Reads hung when the last follower was removed (C5)](log/reads-hung-when-the-last-follower-left.md)
+- 2027-01-05 [A leader that could not replicate led on (C6)](log/a-leader-that-could-not-replicate-led-on.md)
+- 2027-01-05 [A limit that the registry refused left a cluster that never served (C11)](log/a-refused-limit-left-a-cluster-that-never-served.md)
+- 2027-01-05 [A jump of the clock shortened the longer of two limits (C12)](log/a-jump-of-the-clock-shortened-a-limit.md)
+- 2027-01-05 [A hung disk held the lock on the credentials (D3)](log/a-hung-disk-held-the-credentials-lock.md)
+- 2027-01-05 [A log that nobody read stopped its daemon (D4)](log/a-stuck-log-stopped-its-daemon.md)
+- 2027-01-05 [Five members on slow disks elected no leader (D7)](log/slow-disks-elected-no-leader.md)
+- 2027-01-05 [An agent did not restart on a full or read-only disk (D8)](log/an-agent-did-not-restart-on-a-full-disk.md)
+- 2027-01-05 [New secrets were not synced (D11)](log/new-secrets-were-not-synced.md)
+- 2027-01-05 [X22: An old ID named a new coflow](log/an-old-id-named-a-new-coflow.md)
+- 2027-01-05 [C30: An old disk repeated an ID](log/an-old-disk-repeated-an-id.md)
+- 2027-01-05 [A stray ticket led a restarted agent out of its life (X30)](log/a-stray-ticket-led-a-restarted-agent-away.md)
+- 2027-01-05 [An administrator's repeated call took effect twice (C31)](log/a-repeated-call-took-effect-twice.md)
+- 2027-01-05 [C21: A founder strayed, and only the leader could tell it](log/a-founder-strayed-and-nobody-told-it.md)
+- 2027-01-05 [C33: Members could copy a strayed founder's log](log/members-copied-a-strayed-founders-log.md)
+- 2027-01-05 [C34: A wiped leader waited for entries that only it had held](log/a-wiped-leader-waited-for-its-own-entries.md)
+- 2027-01-05 [One member dead and one crashed: why the wait stays (C10)](log/one-dead-and-one-crashed.md)
+- 2027-01-05 [A founder that had strayed went on, though it was told (C40)](log/a-stray-founder-was-told-and-went-on.md)
+- 2027-01-05 [A founder overtook the proofs of growth (C41)](log/a-founder-overtook-the-proofs.md)
+- 2027-01-05 [Forged proofs kept a shared reader busy (C43)](log/forged-proofs-kept-a-reader-busy.md)
+- 2027-01-05 [Agents ignored a lone member that was put back from a copy (C42)](log/agents-ignored-a-lone-members-old-disk.md)
+- 2027-01-05 [An agent answered a greeting before it dropped the old link (S30)](log/an-answer-overtook-the-drop-of-a-link.md)
+- 2027-01-05 [A log with no reader killed its daemon (D20)](log/a-log-with-no-reader-killed-its-daemon.md)
+- 2027-01-05 [The directory kept a retired authority's signature (D21)](log/the-directory-kept-a-retired-signature.md)
+- 2027-01-05 [A change of members was left half done (C32)](log/a-change-of-members-was-left-half-done.md)
+- 2027-01-05 [Agents did not say why they ignored a leader (C50)](log/agents-did-not-say-why-they-ignored-a-leader.md)
+- 2027-01-06 [D33: Agents relayed calls only to former members](log/agents-relayed-calls-only-to-former-members.md)
+- 2027-01-06 [D34: A join listed former members](log/a-join-listed-former-members.md)
+- 2027-01-06 [D36: A restore brought back forgotten coflows](log/a-restore-brought-back-forgotten-coflows.md)
+- 2027-01-06 [D38: An old backup doubled its counts](log/an-old-backup-doubled-its-counts.md)
+- 2027-01-06 [C71: A leader that could not write gave out tickets](log/a-leader-that-could-not-write-gave-tickets.md)
+- 2027-01-06 [D90: A restart handed the cluster back to another life](log/a-restart-handed-the-cluster-back-to-another-life.md)
+- 2027-01-06 [D91: Two old disks outnumbered a life that was still booting](log/two-old-disks-outnumbered-a-life-that-was-still-booting.md)
+- 2027-01-06 [D92: A kill left a new cluster unformed](log/a-kill-left-a-new-cluster-unformed.md)
+- 2027-01-06 [D93: One old disk of five left no leader](log/one-old-disk-of-five-left-no-leader.md)
+- 2027-01-06 [D94: A memo was compared with another life's log](log/a-memo-was-compared-with-another-lifes-log.md)
+- 2027-01-06 [S41: A move halted the new process](log/a-move-halted-the-new-process.md)
+- 2027-01-06 [S46: A member answered its leader's former address](log/a-member-answered-its-leaders-former-address.md)
+- 2027-01-06 [D96: An empty member was told to stop, because its address was spelt in two ways](log/an-empty-member-was-told-to-stop.md)
+- 2027-01-06 [D97: A memo of another life kept a member out of a restored cluster](log/a-memo-kept-a-member-from-a-restored-cluster.md)
+- 2027-01-06 [D100: A member could not vote for one whose move it had missed](log/a-member-could-not-vote-for-one-that-had-moved.md)
+- 2027-01-06 [D101: A memo of another life kept a member out of a recovered cluster](log/a-memo-kept-a-member-from-a-recovered-cluster.md)
+- 2027-01-06 [D121: A restore hid a lost upload from a seal of flows](log/a-restore-hid-a-loss-from-a-seal-of-flows.md)
+- 2027-01-06 [D110: A restart of a recovered leader kept a member out](log/a-restart-kept-a-member-from-a-recovered-cluster.md)
+- 2027-01-06 [C115, D161: A member could not catch up with a large registry](log/a-large-copy-outlasted-its-own-time-out.md)
+- 2027-01-06 [C133: The runbook's remedy for a moved member lacked a step](log/a-remedy-for-a-moved-member-lacked-a-step.md)
+
+## Identity and security
+
+- 2027-01-05 [C2, N4: A cluster that formed anew trusted the last one's acknowledgements](security/a-new-cluster-trusted-old-acknowledgements.md)
+- 2027-01-05 [D2: A restore gave a host's number twice](security/a-restore-gave-a-hosts-number-twice.md)
+- 2027-01-05 [X6: A join token took over a live host](security/a-join-token-took-over-a-live-host.md)
+- 2027-01-05 [A41: Tickets stayed expired after a clock was put right](security/tickets-stayed-expired-after-a-clock-was-put-right.md)
+- 2027-01-05 [X2: Unread answers filled a coordinator](security/unread-answers-filled-a-coordinator.md)
+- 2027-01-05 [X3: A call's headers had no bound](security/a-calls-headers-had-no-bound.md)
+- 2027-01-05 [X5: Requests were decoded before they were charged](security/requests-were-decoded-before-they-were-charged.md)
+- 2027-01-05 [X10: A stranger filled the log](security/a-stranger-filled-the-log.md)
+- 2027-01-05 [X11: A stranger kept hosts from joining](security/a-stranger-kept-hosts-from-joining.md)
+- 2027-01-05 [C9: A late administrator's call undid a later one](security/a-late-call-undid-a-setting.md)
+- 2027-01-05 [C8: A deposed leader gave a ticket for a revoked token](security/a-deposed-leader-gave-a-ticket.md)
+- 2027-01-05 [X9: Provisional tickets escaped admission](security/provisional-tickets-escaped-admission.md)
+- 2027-01-05 [C7, X12: One tenant's seals filled every coordinator](security/one-tenants-seals-filled-the-coordinators.md)
+- 2027-01-05 [X8: Revoking, removing and cancelling did not end access](security/revoking-did-not-end-access.md)
+- 2027-01-05 [L1: Calls for the status expired every lease](security/status-calls-expired-every-lease.md)
+- 2027-01-05 [L2: One tenant's lists stalled all registrations](security/lists-stalled-all-registrations.md)
+- 2027-01-05 [D5: A host with useless credentials could not join again](security/useless-credentials-kept-a-host-out.md)
+- 2027-01-05 [D6: The directory in the safe stopped working after a year](security/the-directory-in-the-safe-expired.md)
+- 2027-01-05 [D9: A running command did not follow `ca.pem`](security/a-command-did-not-follow-its-authority.md)
+- 2027-01-05 [X20: A cluster got its disks back, and the agents ignored it](security/a-cluster-got-its-disks-back-and-was-ignored.md)
+- 2027-01-05 [X21: A ticket led an agent into a past life](security/a-ticket-led-an-agent-into-a-past-life.md)
+- 2027-01-05 [X23: Estimates of decoded sizes crowded out large seals](security/estimates-crowded-out-large-seals.md)
+- 2027-01-05 [X26: The agents' port closed the cluster's own connections](security/the-agents-port-closed-the-clusters-own-connections.md)
+- 2027-01-05 [X27: Forged JWTs slowed forwarded calls](security/forged-jwts-slowed-forwarded-calls.md)
+- 2027-01-05 [X28: One bad address spoilt other hosts' moves](security/one-bad-address-spoilt-all-moves.md)
+- 2027-01-05 [X29: Calls for the status flooded the members with questions](security/status-calls-flooded-the-members.md)
+- 2027-01-05 [X13: A cancelled coflow's ticket worked on hosts that had not heard of it](security/a-cancelled-ticket-worked-on-other-hosts.md)
+- 2027-01-05 [X50: The seals of queued coflows could block an active one's](security/queued-seals-blocked-an-active-one.md)
+- 2027-01-05 [X51: The registry's lists of hosts were in no pool](security/lists-of-hosts-had-no-bound.md)
+- 2027-01-05 [X25: Sparse flows grew the leader](security/sparse-flows-grew-the-leader.md)
+- 2027-01-05 [X52: Coflows on many hosts grew the leader](security/coflows-on-many-hosts-grew-the-leader.md)
+- 2027-01-05 [L3: The leader held four times what it needed](security/the-leader-held-four-times-its-data.md)
+- 2027-01-05 [X53: Three things that a caller could grow had no bound](security/three-tables-had-no-bound.md)
+- 2027-01-05 [X54: One caller could fill six pools against the others](security/one-caller-could-fill-six-pools.md)
+- 2027-01-05 [A42: A host whose clock was weeks ahead refused every ticket](security/a-fast-clock-expired-every-ticket.md)
+- 2027-01-05 [A47: A jump of the leader's clock expired every ticket](security/a-jump-of-the-leaders-clock-expired-every-ticket.md)
+- 2027-01-05 [N86: An old coflow kept expired tickets alive](security/an-old-coflow-kept-expired-tickets-alive.md)
+- 2027-01-05 [N87: A jump of the clocks revived a revoked ticket](security/a-jump-revived-a-revoked-ticket.md)
+- 2027-01-05 [X55: One tenant's acknowledgements could swamp the leader](security/acknowledgements-could-swamp-the-leader.md)
+- 2027-01-05 [X70: One tenant's acknowledgements slowed the others'](security/one-tenants-acknowledgements-slowed-the-others.md)
+- 2027-01-05 [X71: Paced acknowledgements multiplied the reports](security/paced-acknowledgements-multiplied-the-reports.md)
+- 2027-01-05 [R35: The removal of the last host could crash the leader](security/the-last-hosts-removal-crashed-the-leader.md)
+- 2027-01-05 [X72: A tenant could make the leader pass for slow](security/a-tenant-could-make-the-leader-pass-for-slow.md)
+- 2027-01-05 [X73: Many narrow coflows held up other tenants' links](security/narrow-coflows-held-up-other-tenants-links.md)
+- 2027-01-05 [X74: Any user could fill the ledger's place](security/any-user-could-fill-the-ledgers-place.md)
+- 2027-01-05 [A48: An expired ticket held up its client's other flows](security/an-expired-ticket-held-up-its-client.md)
+- 2027-01-05 [X24: Seals that waited kept their estimated size](security/waiting-seals-kept-their-estimates.md)
+- 2027-01-05 [A stranger's watches hid the leader from every agent (X80)](security/a-strangers-watches-hid-the-leader-from-agents.md)
+- 2027-01-05 [One user's long call held up all calls of a host (X81)](security/one-users-long-call-held-up-a-hosts-calls.md)
+- 2027-01-05 [Answers that a tenant did not read filled a follower (X82)](security/unread-answers-filled-a-follower.md)
+- 2027-01-05 [A call outlived its token's revocation (X83)](security/a-call-outlived-its-tokens-revocation.md)
+- 2027-01-05 [A standing ticket outlived its expired token (X84)](security/a-standing-ticket-outlived-an-expired-token.md)
+- 2027-01-05 [Joins held up the revocation of their own token (X85)](security/joins-held-up-their-tokens-revocation.md)
+- 2027-01-05 [Replayed hellos took all of a node's time (X86)](security/replayed-hellos-took-a-nodes-time.md)
+- 2027-01-05 [A stranger's calls came faster than they were refused (X87)](security/calls-came-faster-than-they-were-refused.md)
+- 2027-01-05 [A stranger's hellos kept members apart (X90)](security/a-strangers-hellos-kept-members-apart.md)
+- 2027-01-05 [Closed connections left a debt of calls (X91)](security/closed-connections-left-a-debt-of-calls.md)
+- 2027-01-05 [A tenant's calls deposed a leader (X93)](security/a-tenants-calls-deposed-a-leader.md)
+- 2027-01-05 [A tenant's calls over HTTP/2 depose a leader (X100, open)](security/calls-over-http2-depose-a-leader.md)
+- 2027-01-06 [A disk of another life was taken for an old one (D40)](security/a-disk-of-another-life-was-taken-for-an-old-one.md)
+- 2027-01-06 [A member that had moved still voted from its old address (S40, C100)](security/a-moved-member-voted-twice.md)
+- 2027-01-06 [A second restore repeated numbers (D37)](security/a-second-restore-repeated-numbers.md)
+- 2027-01-06 [D60: Numbers outran the clock, and a restore on a new machine repeated them](security/numbers-outran-the-clock.md)
+- 2027-01-06 [Removed hosts were listed for ever (X94)](security/removed-hosts-were-listed-for-ever.md)
+- 2027-01-06 [What a restore had undone could not be revoked (X95)](security/what-a-restore-undid-could-not-be-revoked.md)
+- 2027-01-06 [D39: An expired token stood in for the last administrator](security/an-expired-token-stood-in-for-the-last-administrator.md)
+- 2027-01-06 [D41: A running agent undid a new join](security/a-running-agent-undid-a-new-join.md)
+- 2027-01-06 [D35: A replaced host stayed valid](security/a-replaced-host-stayed-valid.md)
+- 2027-01-06 [D44: An upgrade let removed hosts back in](security/an-upgrade-let-removed-hosts-back-in.md)
+- 2027-01-06 [D95: A copy of a member's disk answered for that member](security/a-copy-of-a-disk-answered-for-its-member.md)
+- 2027-01-06 [D120: A host that had left the cluster kept its pooled connections](security/a-host-that-had-left-kept-its-pools.md)
+- 2027-01-06 [D102: A configured copy of a member's disk answered for that member](security/a-configured-copy-answered-for-its-member.md)
+- 2027-01-06 [D123: A rotation voided what agents kept in memory](security/a-rotation-voided-what-agents-kept-in-memory.md)
+- 2027-01-06 [D125: A member that had moved kept a certificate for its old address](security/a-moved-member-kept-its-old-certificate.md)
+
+## Scheduling
+
+- 2027-01-05 [G1: A change of policy crashed busy agents](scheduling/a-change-of-policy-crashed-agents.md)
+- 2027-01-05 [G2: A frozen receiver kept its part of the slice](scheduling/a-frozen-receiver-kept-its-share.md)
+- 2027-01-05 [G3: A share that came and went was written off](scheduling/a-share-between-bursts-was-written-off.md)
+- 2027-01-05 [G4: A changed weight did not reach some flows](scheduling/a-changed-weight-missed-some-flows.md)
+- 2027-01-05 [G5: A reader that woke began its coflow's wait afresh](scheduling/a-waking-reader-began-the-wait-afresh.md)
+- 2027-01-05 [G6: A crowded host probed too late for a slow path](scheduling/a-crowded-host-probed-too-late.md)
+- 2027-01-05 [G7: A healthy path of 10 ms was graded faulty](scheduling/a-healthy-path-was-graded-faulty.md)
+- 2027-01-05 [G8: Naps and short flows cost a tenant its share](scheduling/naps-and-short-flows-cost-a-share.md)
+- 2027-01-05 [G25: One short nap cost a tenant its share](scheduling/one-short-nap-cost-a-share.md)
+- 2027-01-05 [G9: A resting coflow kept the old policy's threshold](scheduling/a-resting-coflow-kept-an-old-threshold.md)
+- 2027-01-05 [A45: A thousand handshakes kept each other from ending](scheduling/a-thousand-handshakes-kept-each-other-from-ending.md)
+- 2027-01-06 [Slow handshakes multiplied (A89, in part)](scheduling/slow-handshakes-multiplied.md)
+- 2027-01-05 [G30: A late retry waited for ever for a frozen agent](scheduling/a-late-retry-waited-for-a-frozen-agent.md)
+- 2027-01-05 [G31: A slow host took its own queue for a long path](scheduling/a-slow-host-took-its-queue-for-a-path.md)
+- 2027-01-05 [G32: Credit that a slow sender used late overfilled a port](scheduling/late-credit-overfilled-a-port.md)
+- 2027-01-05 [G33: Brief stops diluted a slice that fitted twice](scheduling/brief-stops-diluted-a-slice-that-fitted-twice.md)
+- 2027-01-05 [G36: Probes did not fit a slow port](scheduling/probes-did-not-fit-a-slow-port.md)
+- 2027-01-05 [G37: Coflows stalled while they opened again](scheduling/coflows-stalled-while-they-opened-again.md)
+- 2027-01-05 [G50: A reservation was never told](scheduling/a-reservation-was-never-told.md)
+- 2027-01-05 [G51: A share that had collapsed was paid late](scheduling/a-collapsed-share-was-paid-late.md)
+- 2027-01-05 [G61: A flow that could not move passed the meter](scheduling/a-flow-that-could-not-move-passed-the-meter.md)
+- 2027-01-05 [G62: A reservation came before its reader](scheduling/a-reservation-came-before-its-reader.md)
+- 2027-01-05 [G63, open: Brief stops among noisy hosts](scheduling/brief-stops-among-noisy-hosts.md)
+- 2027-01-05 [G64: Naps diluted a wide slice at the floor](scheduling/naps-diluted-a-wide-slice-at-the-floor.md)
+- 2027-01-05 [G66: A few flows kept a tenant waiting](scheduling/a-few-flows-kept-a-tenant-waiting.md)
+- 2027-01-06 [C67: An observing host hung up on a paused reader](scheduling/an-observing-host-hung-up-on-a-paused-reader.md)
+- 2027-01-06 [N124: Senders that came in turn overfilled an observing host](scheduling/senders-that-came-in-turn-overfilled-an-observing-host.md)
+
+## Counts and endings of coflows
+
+- 2027-01-05 [Counts stayed short after reboots](counts/counts-stayed-short-after-reboots.md) (N2, A10), and the design that replaced them
+- 2027-01-05 [A wide shuffle overloaded the leader](counts/a-wide-shuffle-overloaded-the-leader.md) (N31)
+- 2027-01-05 [A final count lacked a tunnel](counts/a-final-count-lacked-a-tunnel.md) (N34)
+- 2027-01-05 [A crowded entrance counted only one way](counts/a-crowded-entrance-counted-one-way.md) (N70)
+- 2027-01-05 [Marks were never synced](counts/marks-were-never-synced.md) (N32, in part)
+- 2027-01-05 [A sender kept a delivery to itself](counts/a-sender-kept-a-delivery-to-itself.md) (A73, in part)
+- 2027-01-05 [One tenant could flood the leader with marks](counts/one-tenant-could-flood-the-leader-with-marks.md) (N71), and what was tried for N33
+- 2027-01-05 [A final count lacked marks that waited for their rate](counts/a-final-count-lacked-marks-that-waited.md) (N72)
+- 2027-01-05 [A final count lacked marks that did not fit a report](counts/a-final-count-lacked-marks-that-did-not-fit.md) (N96)
+- 2027-01-05 [A lost disk took what memory could have kept](counts/a-lost-disk-took-what-memory-could-keep.md) (A73 and N30, in part)
+- 2027-01-06 [One tenant's coflows made all counts late](counts/one-tenants-coflows-make-all-counts-late.md) (N73; N111 is left)
+- 2027-01-06 [An unproved size passed for an empty flow](counts/an-unproved-size-passed-for-an-empty-flow.md) (N95)
+- 2027-01-06 [A final count did not wait for its only witness](counts/a-final-count-did-not-wait-for-its-only-witness.md) (N74; N110 is left)
+- 2027-01-05 [A complete coflow showed less than its flows had](counts/a-complete-coflow-showed-less-than-its-flows-had.md) (N5)
+- 2027-01-05 [An attempt that started again counted twice](counts/an-attempt-that-started-again-counted-twice.md) (A14)
+- 2027-01-05 [A starved count in place waited for grants](counts/a-starved-count-in-place-waited-for-grants.md) (T55)
+- 2027-01-05 [N1: One frozen agent kept a coflow active for ever](counts/a-frozen-agent-kept-a-coflow-active.md)
+- 2027-01-05 [N6: A busy tenant's hung job was never abandoned](counts/a-busy-tenants-hung-job-was-never-abandoned.md)
+- 2027-01-05 [N8: Attempts that differed by 256 failed their coflow](counts/attempts-256-apart-were-confused.md)
+- 2027-01-05 [N3: One kill failed a coflow whose flows had all succeeded](counts/a-kill-lost-a-flows-success.md)
+- 2027-01-05 [N7: A speculative reader that left during a restart failed its coflow](counts/a-reader-that-left-in-a-restart-failed-its-coflow.md)
+- 2027-01-05 [N9: Renewing a key voided saved acknowledgements](counts/a-renewal-voided-saved-acknowledgements.md)
+- 2027-01-05 [N11: Each failover restarted the idle time-out](counts/each-failover-restarted-the-idle-time-out.md)
+- 2027-01-05 [N12: A slow reader's coflow was abandoned while it read](counts/a-slow-reader-was-abandoned.md)
+- 2027-01-05 [N13: A slow sync let a success go unsaved](counts/a-slow-sync-let-a-success-go-unsaved.md)
+- 2027-01-05 [N14: A silent exit hid a lost tunnel](counts/a-silent-exit-hid-a-lost-tunnel.md)
+- 2027-01-05 [N15: A connection that ran at the floor was abandoned](counts/a-connection-at-the-floor-was-abandoned.md)
+- 2027-01-05 [G60: Full reports put off a sender's acknowledgement](counts/full-reports-put-off-a-senders-acknowledgement.md)
+- 2027-01-06 [C60: Agents forgot marks that no leader had saved](counts/agents-forgot-marks-that-no-leader-had-saved.md)
+- 2027-01-06 [C62: A new idle time-out missed running coflows](counts/a-new-idle-time-out-missed-running-coflows.md)
+- 2027-01-06 [C63: A later attempt with two receivers passed](counts/a-later-attempt-with-two-receivers-passed.md)
+- 2027-01-06 [N125: Repeated flows counted twice towards a limit](counts/repeated-flows-counted-twice-towards-a-limit.md)
+- 2027-01-06 [S43: Full disks abandoned a finished job](counts/full-disks-abandoned-a-finished-job.md)
+- 2027-01-06 [C110, C131: The flows of a void provisional ticket went on](counts/a-void-tickets-flows-went-on.md)
+- 2027-01-06 [C111, C112: A new leader showed counts that were many seconds old](counts/a-new-leader-showed-old-counts.md)
+- 2027-01-06 [C113: A completion that the log had refused ignored a retry](counts/a-refused-completion-ignored-a-retry.md)
+- 2027-01-06 [C114: Restarts of the coordinators suspended the queue's limit](counts/restarts-suspended-the-queues-limit.md)
+- 2027-01-06 [S44: A retired authority left no standing ticket](counts/a-retired-authority-left-no-standing-ticket.md)
+- 2027-01-06 [C116: A million retries failed a coflow, with a false reason](counts/a-million-retries-failed-a-coflow.md)
+- 2027-01-06 [C117: Two sentences of the API's guide said too much](counts/two-sentences-of-the-api-said-too-much.md)
+- 2027-01-06 [D124: A renewal voided a resting reader's receipt](counts/a-renewal-voided-a-resting-readers-receipt.md)
+- 2027-01-06 [C117a: A retry was refused although its coflow was kept](counts/a-retry-was-refused-though-its-coflow-was-kept.md)
+- 2027-01-06 [C135: A ticket that was redeemed late showed no count at first](counts/a-late-redemption-showed-no-count.md)
+
+## Tests
+
+- 2027-01-05 [S0: A test took good bytes for wrong ones](tests/a-test-took-good-bytes-for-wrong.md)
+- 2027-01-05 [R20: A limit on slow hosts was a coin toss](tests/a-limit-on-slow-hosts-was-a-coin-toss.md)
+- 2027-01-05 [A30: The audit excused more than the promises do](tests/the-audit-excused-more-than-the-promises.md)
+- 2027-01-05 [A60: The audit looked away at changes of settings](tests/the-audit-looked-away-at-changes-and-tunnels.md)
+- 2027-01-05 [A61: The audit gave tunnels a second](tests/the-audit-gave-tunnels-a-second.md)
+- 2027-01-05 [A62: The audit took a host's word for its slice](tests/the-audit-took-a-hosts-word-for-its-slice.md)
+- 2027-01-05 [A63: A pause excused a lost record for too long](tests/a-pause-excused-a-lost-record-for-too-long.md)
+- 2027-01-05 [A80: A handover was on the record before it had happened](tests/a-handover-was-on-the-record-too-early.md)
+- 2027-01-05 [A81: The simulator's registrations bore no clocks](tests/simulated-registrations-bore-no-clocks.md)
+- 2027-01-05 [A82: The audit counted an idle time from a late answer](tests/the-audit-counted-an-idle-time-from-a-late-answer.md)
+- 2027-01-05 [G80: A test of a reservation had lost its full port](tests/a-test-of-a-reservation-had-lost-its-full-port.md)
+- 2027-01-05 [A49: The audit's server never read a request](tests/the-audits-server-never-read-a-request.md)
+- 2027-01-05 [A74: The outside audit overlooked a connection that delivered nothing](tests/the-audit-overlooked-a-connection-that-delivered-nothing.md)
+- 2027-01-05 [A test's stall seldom stalled the agent (X88)](tests/a-tests-stall-seldom-stalled.md)
+- 2027-01-05 [A100: A test lost the pipe that its agent waited on](tests/a-test-lost-the-pipe-that-its-agent-waited-on.md)
+- 2027-01-05 [A101: A test counted acknowledgements by their bytes](tests/a-test-counted-acknowledgements-by-their-bytes.md)
+- 2027-01-06 [A130: Tests ran ahead of their cuts](tests/tests-ran-ahead-of-their-cuts.md)
+- 2027-01-06 [A92: Readers read a backlog at once, and no port was overfilled](tests/readers-read-a-backlog-at-once.md)
+- 2027-01-06 [A160: Another process tidied a test's ledger away](tests/another-process-tidied-a-tests-ledger-away.md)
+- 2027-01-06 [A161: A test's script was still open in another test's child](tests/a-tests-script-was-busy.md)
+- 2027-01-06 [A190: A seed of the torture met the margin for drifting clocks](tests/a-coflow-within-the-drift-of-a-reboot.md)
+- 2027-01-06 [T253: A test gave a reset three seconds that takes over one](tests/a-test-gave-a-reset-three-seconds.md)
+- 2027-01-06 [T254: A test waited for ever for a dial that had gone](tests/a-test-waited-for-a-dial-that-had-gone.md)
+- 2027-01-06 [T251: A pool's failed dial dropped a server's bytes](tests/a-failed-dial-dropped-a-servers-bytes.md)
+- 2027-01-06 [T250: Another connection hid a handshake](tests/another-connection-hid-a-handshake.md)
+- 2027-01-06 [T252: A short user time-out met a full intake](tests/a-short-user-timeout-met-a-full-intake.md)
+- 2027-01-06 [A191: A first tunnel to a new host was reset once, for no known reason](tests/a-first-tunnel-to-a-new-host-was-reset.md)
+- 2027-01-06 [A192: A test's client knew only a leader that had been deposed](tests/a-tests-client-knew-only-a-deposed-leader.md)
+- 2027-01-06 [A193: A test's silent connections timed out before they had reached the bound](tests/silent-connections-timed-out-before-the-bound.md)
