@@ -264,7 +264,13 @@ func TestGoingAroundGainsNothing(t *testing.T) {
 // starvedUnclaimed returns a connection with no claim whose tenant has next to no share, towards a port that another keeps full.
 func starvedUnclaimed(t *testing.T) (*testbed, pair) {
 	o := intercepting(3)
-	o.Tenants[0].Weight = 1000
+	o.Settings = coflow.DefaultSettings()
+	o.Settings.Slice = 0.01
+	intercept := o.Edit
+	o.Edit = func(c *config.Cluster) {
+		intercept(c)
+		c.Hosts[1].Capacity = config.Rate(capacity / 10)
+	}
 	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, o)
 	p := b.connect(0, 1)
 	b.transfer(p.server, p.client, 100)

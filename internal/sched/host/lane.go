@@ -19,6 +19,8 @@ import (
 const (
 	// lendFor is how long a kernel may go on without the core.
 	lendFor = 100 * time.Millisecond
+	// shortestLaneNap is shortestNap for a lane, whose reader the shell can only poll.
+	shortestLaneNap = 25 * time.Millisecond
 	// lateStep is how late a step must be for the kernel to serve lanes out of their turn within a coflow.
 	lateStep = 200 * time.Microsecond
 )

@@ -40,7 +40,7 @@ func (h *Host) askServedReaders(now coflow.Time) {
 
 // countNap adds the time for which the reader has owed an answer.
 func (in *Inbound) countNap(now coflow.Time) {
-	if in.readerAskedAt == 0 || now-in.readerAskedAt < shortestNap {
+	if waited := now - in.readerAskedAt; in.readerAskedAt == 0 || waited < shortestNap || in.lane != nil && waited < shortestLaneNap {
 		return
 	}
 	n := &in.naps

@@ -108,7 +108,13 @@ func rankOf(r lane.Rank) bpfRank { return bpfRank{Level: uint64(r.Level), Order:
 func (c *Conn) Key() uint32 { return c.slot.Lanes.Key }
 
 // Pair takes the other host's Key, and reports whether that is new.
-func (c *Conn) Pair(key uint32) bool { return atomic.SwapUint32(&c.slot.Lanes.TheirKey, key) != key }
+func (c *Conn) Pair(key uint32) bool {
+	isNew := atomic.SwapUint32(&c.slot.Lanes.TheirKey, key) != key
+	if isNew {
+		atomic.StoreUint32(&c.slot.Lanes.KnowsEpoch, 0)
+	}
+	return isNew
+}
 
 // InBand reports whether the two kernels hear each other's signals.
 func (c *Conn) InBand() bool {

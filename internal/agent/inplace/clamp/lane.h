@@ -22,6 +22,7 @@ static __always_inline void begin_lanes(struct slot *slot, __u32 sent, __u32 rec
 	l->credit = l->limit[ASK] = l->limit[SEND] = l->ready = l->told_ready = l->told_want = sent;
 	l->their_want = l->limit[CREDIT] = l->their_ready = l->told_credit = slot->last_ack[INGRESS] = received;
 	l->floor_paid_at[ASK] = l->floor_paid_at[CREDIT] = l->floor_paid_at[SEND] = now;
+	l->credit |= (__u64)(__u16)bpf_get_prandom_u32() << 32;
 	l->key = bpf_get_prandom_u32() | 1;
 	slot->held = slot->addressed = 0;
 }

@@ -69,12 +69,13 @@ static __always_inline bool advance_in_epoch(__u64 *word, __u16 epoch, __u32 to)
 // hear_want takes back any credit beyond the want if its epoch is new.
 static __always_inline bool hear_want(struct lanes *l, __u16 epoch, __u32 want)
 {
-	if ((__u16)(epoch_of(l->their_want) - epoch) < LATE_EPOCHS)
+	if (l->knows_epoch && (__u16)(epoch_of(l->their_want) - epoch) < LATE_EPOCHS)
 		return advance_in_epoch(&l->their_want, epoch, want);
 	__u32 limit = FRESH(l->limit[CREDIT]);
 	if (after(limit, want) && __sync_val_compare_and_swap(&l->limit[CREDIT], limit, want) == limit)
 		__sync_fetch_and_add(&l->returned, limit - want);
 	FRESH(l->their_want) = (__u64)epoch << 32 | want;
+	l->knows_epoch = true;
 	return true;
 }
 

@@ -74,6 +74,7 @@ struct lanes {
 	__u32 returned; // The peer has returned so much credit since then.
 
 	__u32 key, their_key; // A signal must have the key of its addressee. It is 0 until the agents have exchanged them.
+	__u32 knows_epoch;    // A signal has come since their_key changed. The other host may have a new slot.
 	__u32 in_band;        // Signals get through, both ways.
 	__u32 told_ready, told_want, told_credit, told_epochs;
 	__u64 told_at;
