@@ -34,6 +34,10 @@ class Error(Exception):
         return f"{self.code}: {self.message}"
 
 
+class BrokenAtOnce(Error, ConnectionResetError):
+    """A connection broke as it was made. It may have reached its server, so it is not repeated."""
+
+
 class Deadline:
     """The moment at which a wait is given up, if there is one."""
 
@@ -60,7 +64,7 @@ def persist(attempt: Callable[[], T], deadline: Deadline) -> T:
         except Error as error:
             if error.code != "no_agent":
                 answered_at = time.monotonic()
-            if error.code not in TRANSIENT or time.monotonic() - answered_at > RESTART_PATIENCE:
+            if error.code not in TRANSIENT or isinstance(error, BrokenAtOnce) or time.monotonic() - answered_at > RESTART_PATIENCE:
                 raise
             deadline.remaining(error)
         time.sleep(random.uniform(pause / 2, pause))

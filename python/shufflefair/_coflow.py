@@ -1,17 +1,19 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import os
+import secrets
 import socket
 import threading
 import uuid
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any
 
-from ._agent import Agent, Deadline, Error, persist
-from ._connection import Connection
-from ._wrappers import files_of
+from . import _kernel
+from ._agent import Agent, BrokenAtOnce, Deadline, Error, persist
+from ._connection import Connection, LeftBehind
+from ._token import read_token, token_in
 
 # After an exception the coflow is cancelled if that can be done in this time. Otherwise it expires.
 CANCEL_PATIENCE = 5.0
@@ -46,8 +48,9 @@ class Client:
         `timeout` bounds the wait for admission and the wait at the end, each in seconds.
         """
         name = name or uuid.uuid4().hex
-        admitted = self._register(name, Deadline(timeout))
-        coflow = Coflow(self, name, admitted["id"], admitted["ticket"])
+        caller = secrets.randbits(64) | 1  # It tells this block from others that share the name.
+        admitted = self._register({"name": name, "caller": caller}, Deadline(timeout))
+        coflow = Coflow(self, name, admitted["id"], admitted["ticket"], caller)
         owner = os.getpid()  # A forked process that leaves the block does not end it.
         try:
             yield coflow
@@ -58,15 +61,15 @@ class Client:
                 coflow._cancel(error)
             raise
 
-    def _register(self, name: str, deadline: Deadline) -> dict[str, Any]:
+    def _register(self, request: dict[str, Any], deadline: Deadline) -> dict[str, Any]:
         try:
-            return self._call("/v1/register", {"name": name}, deadline)
+            return self._call("/v1/register", request, deadline)
         except BaseException as error:
             # Unless it was refused, it may be queued. It would be admitted later, and hold its tenant's place.
             if not isinstance(error, Error):
                 with contextlib.suppress(Error, OSError):  # Or the cancel could overtake a request that is still on its way.
-                    self._call("/v1/register", {"name": name}, Deadline(0))
-                self._cancel({"name": name, "reason": "the job gave up waiting"})
+                    self._call("/v1/register", request, Deadline(0))
+                self._cancel({"name": request["name"], "reason": "the job gave up waiting"})
             raise
 
     def _cancel(self, request: dict[str, Any]) -> None:
@@ -75,8 +78,8 @@ class Client:
 
     def _call(self, path: str, body: dict[str, Any], deadline: Deadline) -> dict[str, Any]:
         def attempt() -> dict[str, Any]:
-            token = Path(self._token_file).read_text() if self._token_file else self._token
-            return self._agent.call(path, body, token.strip())
+            token = read_token(self._token_file) if self._token_file else token_in(self._token, "the token")
+            return self._agent.call(path, body, token)
 
         return persist(attempt, deadline)
 
@@ -84,18 +87,26 @@ class Client:
 class Coflow:
     """An admitted coflow, which `Client.coflow` makes."""
 
-    def __init__(self, client: Client, name: str, id: int, ticket: str) -> None:
+    def __init__(self, client: Client, name: str, id: int, ticket: str, caller: int) -> None:
         self.name = name
         self.id = id
         self.delivered_bytes: int | None = None
-        """All that the coflow carried, once it is complete."""
+        """What the coflow is known to have carried, once the block has succeeded."""
+        self.delivered_is_lower_bound = False
+        """The count may still rise, as it can for about a second after the end, or a fault has cost it some bytes."""
+        self.state = "active"
+        """After the block's success `complete`, or with `accept_broken` perhaps `unverified`."""
+        self.reason = ""
+        """Why it is not complete."""
+        self._caller = caller
         self._client = client
         self._ticket = ticket
         self._lock = threading.Lock()
         self._connections: list[Connection] = []
-        self._failure: Error | None = None  # of a connection that has been forgotten
+        self._failure: Error | None = None  # of a connection
         self._ended = False
         self._accept_broken = False
+        self._received = False
 
     def connect(self, host: str, port: int, *, timeout: float | None = None) -> socket.socket:
         """Returns a connection to a port on another host, whose bytes in both directions belong to the coflow.
@@ -105,7 +116,11 @@ class Coflow:
         self._check_open()
         self._forget_finished()
         request = {"ticket": self._ticket, "host": host, "port": port, "once": True}
-        connection = persist(lambda: Connection(self._client._agent, request), Deadline(timeout))
+        try:
+            connection = persist(lambda: Connection(self._client._agent, request), Deadline(timeout))
+        except BrokenAtOnce as error:
+            self._note(error)
+            raise
         connection.socket.settimeout(timeout)
         with self._lock:
             if self._ended:
@@ -117,12 +132,28 @@ class Coflow:
     def accept_broken(self) -> None:
         """Says that the job has its answers, or has retried what broke.
 
-        Connections that have broken, or break later, then fail neither the block nor the coflow. A job that speaks TLS
-        needs this: TLS's closing message to a peer that has already closed cannot be told from a lost upload.
+        Connections that have broken, or break later, then fail neither the block nor the coflow, which is `unverified`.
         """
-        # This is off until called, because complete then no longer proves that every byte was taken. How many
+        # This is off until called, because the block can then succeed although bytes were lost. How many
         # failures it spares was not measured. See journal/bugs/clients/https-failed-after-a-whole-exchange.md.
         self._accept_broken = True
+
+    def confirm_received(self) -> None:
+        """Passes on the receivers' word that they have all their bytes: each upload has been answered, and each download read.
+
+        The coflow is then complete even if connections have broken, or could not be observed. A job that speaks TLS needs
+        this or `accept_broken`: TLS's closing message to a peer that has already closed cannot be told from a lost upload.
+        """
+        self._received = True
+
+    def _note(self, error: Error) -> None:
+        if self._failure is None or isinstance(error, LeftBehind):
+            self._failure = error
+
+    def _raise_unless_excused(self) -> None:
+        accepted = self._accept_broken and not isinstance(self._failure, LeftBehind)
+        if self._failure and not accepted and not self._received:
+            raise self._failure
 
     def _check_open(self) -> None:
         if self._ended:
@@ -131,12 +162,13 @@ class Coflow:
     def _forget_finished(self) -> None:
         """Lets go of the connections that are over, or a long job would run out of files."""
         with self._lock:
-            for connection in [c for c in self._connections if c.is_over()]:
-                self._connections.remove(connection)
+            for connection in list(self._connections):
                 try:
-                    connection.finish(Deadline(None))
+                    if connection.is_over():
+                        self._connections.remove(connection)
+                        connection.finish(Deadline(None))
                 except Error as error:
-                    self._failure = self._failure or error
+                    self._note(error)
             if sum(c.withheld for c in self._connections) >= MAX_WITHHELD:
                 advice = "call shutdown(SHUT_WR) on each that is whole"
                 raise Error("agent_full", f"{MAX_WITHHELD} closed sockets wait for the end of the block: {advice}")
@@ -148,29 +180,35 @@ class Coflow:
 
     def _finish(self, deadline: Deadline) -> None:
         connections = self._end()
-        if self._failure and not self._accept_broken:
-            raise self._failure
-        if unsure := [connection for connection in connections if connection.may_have_unknown_files()]:
-            files = files_of({connection.inode for connection in unsure})
-            for connection in unsure:
-                connection.adopt(files)
-        for step in Connection.half_close, Connection.finish:
+        self._raise_unless_excused()
+        half_close = functools.partial(Connection.half_close, descriptors=functools.cache(_kernel.descriptors))
+        for step in half_close, Connection.finish:
             for connection in connections:
                 try:
                     step(connection, deadline)
-                except Error:
-                    if not self._accept_broken:
-                        raise
-        # The agent adds its own host, and the coordinators add every other that registered the name.
+                except Error as error:
+                    self._note(error)
+                self._raise_unless_excused()
+        self._seal_and_wait(deadline)
+
+    def _seal_and_wait(self, deadline: Deadline) -> None:
+        seal = {
+            "id": self.id,
+            "hosts": [],  # The agent adds its own host, and the coordinators add every other that registered the name.
+            "caller": self._caller,
+            "received": self._received or self._failure is None,
+            "accept_broken": self._accept_broken or self._failure is not None,
+        }
         try:
-            self._client._call("/v1/seal", {"id": self.id, "hosts": [], "accept_broken": self._accept_broken}, deadline)
+            self._client._call("/v1/seal", seal, deadline)
         except Error as error:
             if error.code != "coflow_closed":  # Another block with this name may have sealed it. The wait will tell.
                 raise
         while True:
             found = self._client._call("/v1/wait", {"id": self.id}, deadline)
-            if found["state"] == "complete":
-                self.delivered_bytes = found["service_bytes"]
+            self.state, self.reason = found["state"], found["reason"]
+            if self.state == "complete" or (self.state == "unverified" and (seal["accept_broken"] or found["accept_broken"])):
+                self.delivered_bytes, self.delivered_is_lower_bound = found["service_bytes"], found["service_is_lower_bound"]
                 return
             if found["state"] != "active":
                 raise Error(found["state"], f"coflow {self.name} did not complete: {found['reason']}")

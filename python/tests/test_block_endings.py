@@ -1,7 +1,10 @@
 """How a block ends. These need a running cluster whose tenant may have one active coflow.
 
-`go test ./internal/agent/tunnel -run TestHowAPythonBlockEnds` starts one for each.
+`go test ./internal/agent/tunnel -run TestHowAPythonBlockEnds` starts one, and gives each case a process, a tenant and a port.
 """
+
+# How these cases nest their blocks, and which files they leave open, is what they test.
+# ruff: noqa: SIM115, SIM117
 
 import asyncio
 import contextlib
@@ -29,7 +32,7 @@ from unittest import mock
 import shufflefair
 
 SERVER_IP = os.environ["TEST_SERVER_IP"]  # h1's
-PORT = 8080
+PORT = int(os.environ["TEST_SERVER_PORT"])
 TOO_MUCH = 200_000_000  # for a server that does not read
 
 
@@ -43,10 +46,9 @@ def read_to_the_end(connection):
     return f"a clean end after {count} bytes"
 
 
-def hide_other_processes(path, listdir=os.listdir):
-    if path.startswith("/proc/") and not path.startswith("/proc/self/"):
-        raise PermissionError(path)
-    return listdir(path)
+def closed_but_for_its_file(s):
+    with s:
+        return s.makefile("w")
 
 
 def greet(connection):
@@ -101,7 +103,7 @@ class Endings(unittest.TestCase):
                 os.kill(os.getpid(), signal.SIGTERM)
                 s.sendall(bytes(50_000))
         """
-        subprocess.run([sys.executable, "-B", "-c", job])
+        subprocess.run([sys.executable, "-B", "-c", job], check=False)
         self.assertEqual(outcomes.get(timeout=10), "reset")
 
     def test_success_means_that_the_server_read_the_bytes(self):
@@ -154,14 +156,55 @@ class Endings(unittest.TestCase):
                 file.write(bytes(1000))
             self.assertEqual(outcomes.get(timeout=10), "a clean end after 1000 bytes")
 
-    def test_a_socket_that_was_wrapped_is_ended_too(self):
-        """`SSLContext.wrap_socket` takes a socket over in just this way."""
+    def test_a_bare_sendall_is_ended_by_the_block(self):
         outcomes = self.serve(read_to_the_end)
-        with self.client.coflow(timeout=10) as c:
-            wrapped = socket.socket(fileno=c.connect("h1", PORT).detach())
-            self.addCleanup(wrapped.close)
-            wrapped.sendall(b"hello")
-        self.assertEqual(outcomes.get(timeout=10), "a clean end after 5 bytes")
+        with self.client.coflow() as c:
+            c.connect("h1", PORT).sendall(b"hello")
+        self.assertEqual((outcomes.get(timeout=30), c.state), ("a clean end after 5 bytes", "complete"))
+        with tempfile.TemporaryFile() as file, self.client.coflow() as c:
+            file.truncate(5)
+            s = c.connect("h1", PORT)
+            repr(s)
+            s.sendfile(file)
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def test_what_was_handed_out_ends_cleanly_only_on_the_programs_word(self):
+        ways = {
+            "another socket": lambda s: closed_but_for_its_file(socket.socket(fileno=s.detach())),
+            "around the socket's file": lambda s: io.TextIOWrapper(s.makefile("wb")),
+            "around its two-way file": lambda s: io.TextIOWrapper(s.makefile("rwb")),
+            "borrowed": lambda s: open(s.fileno(), "w", closefd=False),
+            "taken over": lambda s: open(s.detach(), "w"),
+            "duplicated": lambda s: os.fdopen(os.dup(s.fileno()), "w"),
+        }
+        outcomes = self.serve(read_to_the_end)
+        for name, way in ways.items():
+            with self.subTest(name):
+                with self.assertRaisesRegex(shufflefair.Error, "shutdown"), self.client.coflow() as c:
+                    left_behind = way(c.connect("h1", PORT))
+                    left_behind.write("hello")
+                    c.accept_broken()
+                self.assertEqual(outcomes.get(timeout=30), "reset")
+                with contextlib.suppress(OSError):
+                    left_behind.close()
+                with self.client.coflow() as c, c.connect("h1", PORT) as s, way(s) as file:
+                    file.write("hello")
+                self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+                with self.client.coflow() as c:
+                    s = c.connect("h1", PORT)
+                    file = way(s)
+                    print("hello", end="", file=file, flush=True)
+                    s.shutdown(socket.SHUT_WR)
+                self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def test_the_shutdown_of_a_socket_that_took_over_counts(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow() as c:
+            for _ in range(2):
+                with socket.socket(fileno=c.connect("h1", PORT).detach()) as other:
+                    other.sendall(bytes(3_000_000))
+                    other.shutdown(socket.SHUT_WR)
+        self.assertEqual({outcomes.get(timeout=30) for _ in range(2)}, {"a clean end after 3000000 bytes"})
 
     def test_a_forked_worker_does_not_hold_the_block_up(self):
         """A pool that starts while a socket is open inherits it. ProcessPoolExecutor starts at its first task."""
@@ -275,7 +318,7 @@ class Endings(unittest.TestCase):
                 time.sleep(0.2)
                 os.kill(os.getpid(), signal.SIGKILL)
         """
-        subprocess.run([sys.executable, "-B", "-c", job])
+        subprocess.run([sys.executable, "-B", "-c", job], check=False)
         self.assertEqual(outcomes.get(timeout=30), "reset")
 
     def test_a_socket_that_is_closed_in_good_order_ends_at_once(self):
@@ -303,10 +346,11 @@ class Endings(unittest.TestCase):
             self.assertEqual(outcomes.get(timeout=30), "reset")
             c.connect("h1", PORT).sendall(bytes(10))
 
-        with self.client.coflow() as c:
-            retry(c)
-            c.accept_broken()
-        self.assertEqual(outcomes.get(timeout=30), "a clean end after 10 bytes")
+        for word, state in (shufflefair.Coflow.accept_broken, "unverified"), (shufflefair.Coflow.confirm_received, "complete"):
+            with self.client.coflow() as c:
+                retry(c)
+                word(c)
+            self.assertEqual((outcomes.get(timeout=30), c.state), ("a clean end after 10 bytes", state))
         with self.assertRaisesRegex(shufflefair.Error, "ValueError"), self.client.coflow() as c:
             retry(c)
 
@@ -328,9 +372,23 @@ class Endings(unittest.TestCase):
         self.serve(lambda connection: connection.sendall(connection.recv(1)))
         with self.client.coflow() as c:
             for _ in range(100):
-                with socket.socket(fileno=c.connect("h1", PORT).detach()) as s, s.makefile("rb") as answer:
+                with c.connect("h1", PORT) as own, socket.socket(fileno=own.detach()) as s, s.makefile("rb") as answer:
                     s.sendall(b"?")
                     self.assertEqual(answer.read(), b"?")
+            self.assertLess(len(os.listdir("/proc/self/fd")), 100)
+
+    def test_answered_writers_of_asyncio_in_turn_hold_few_files(self):
+        async def ask(c):
+            for _ in range(100):
+                reader, writer = await asyncio.open_connection(sock=c.connect("h1", PORT))
+                writer.write(b"?")
+                self.assertEqual(await reader.read(), b"?")
+                writer.close()
+                await writer.wait_closed()
+
+        self.serve(lambda connection: connection.sendall(connection.recv(1)))
+        with self.client.coflow() as c:
+            asyncio.run(ask(c))
             self.assertLess(len(os.listdir("/proc/self/fd")), 100)
 
     def test_bytes_in_a_wrapped_sockets_file_are_sent_or_missed(self):
@@ -340,13 +398,6 @@ class Endings(unittest.TestCase):
                 file = socket.socket(fileno=c.connect("h1", PORT).detach()).makefile("wb")
                 file.write(bytes(1000))
             self.assertEqual(outcomes.get(timeout=30), "a clean end after 1000 bytes")
-
-    def test_bytes_in_a_wrapped_sockets_text_file_are_sent(self):
-        outcomes = self.serve(read_to_the_end)
-        with self.client.coflow() as c:
-            file = socket.socket(fileno=c.connect("h1", PORT).detach()).makefile("w")
-            file.write("hello")
-        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
     def test_text_in_a_wrapped_sockets_two_way_file_is_sent_or_missed(self):
         outcomes = self.serve(read_to_the_end)
@@ -375,6 +426,18 @@ class Endings(unittest.TestCase):
 
         return self.serve(read), client
 
+    def test_uploads_through_tls_arrive_whole_and_hold_few_files(self):
+        outcomes, context = self.serve_tls(below_tls=True)
+        with self.client.coflow() as c:
+            for _ in range(60):
+                with context.wrap_socket(c.connect("h1", PORT)) as s:
+                    s.sendall(bytes(5))
+                self.assertRegex(outcomes.get(timeout=30), "a clean end after [1-9]")
+            self.assertLess(len(os.listdir("/proc/self/fd")), 60)
+        self.assertEqual(c.state, "complete")
+        with context.wrap_socket(socket.socket()) as other:
+            self.assertIs(type(other), ssl.SSLSocket)
+
     def test_a_failed_job_ends_no_tls_stream(self):
         outcomes, context = self.serve_tls()
         with self.assertRaises(ValueError), self.client.coflow() as c:
@@ -402,9 +465,8 @@ class Endings(unittest.TestCase):
 
     def test_text_in_any_file_of_a_socket_is_sent(self):
         ways = {
-            "two-way, of a wrapped socket": lambda s: socket.socket(fileno=s.detach()).makefile("rw"),
-            "around the socket's file": lambda s: io.TextIOWrapper(s.makefile("wb")),
-            "around its two-way file": lambda s: io.TextIOWrapper(s.makefile("rwb")),
+            "its own": lambda s: s.makefile("w"),
+            "two-way": lambda s: s.makefile("rw"),
             "of a duplicate": lambda s: s.dup().makefile("w"),
         }
         outcomes = self.serve(read_to_the_end)
@@ -414,21 +476,6 @@ class Endings(unittest.TestCase):
                     file = way(c.connect("h1", PORT))
                     file.write("hello")
                 self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
-
-    def test_text_in_a_file_of_the_descriptor_is_sent(self):
-        ways = {
-            "borrowed": lambda s: open(s.fileno(), "w", closefd=False),
-            "taken over": lambda s: open(s.detach(), "w"),
-            "duplicated": lambda s: os.fdopen(os.dup(s.fileno()), "w"),
-            "with more than the socket takes at once": lambda s: open(s.fileno(), "w", buffering=1 << 25, closefd=False),
-        }
-        outcomes = self.serve(read_to_the_end)
-        for (name, way), size in zip(ways.items(), (5, 5, 5, 12_000_000)):
-            with self.subTest(name):
-                with self.client.coflow() as c:
-                    file = way(c.connect("h1", PORT))
-                    file.write("x" * size)
-                self.assertEqual(outcomes.get(timeout=30), f"a clean end after {size} bytes")
 
     def test_a_send_through_tls_that_timed_out_ends_in_a_reset(self):
         go_on = threading.Event()
@@ -608,7 +655,7 @@ class Endings(unittest.TestCase):
         if not hasattr(self, "outcomes"):
             self.go_on = threading.Semaphore(0)
             self.outcomes = self.serve(lambda connection: self.go_on.acquire() and read_to_the_end(connection))
-        with self.assertRaisesRegex(shufflefair.Error, "cut short|lost bytes"), self.client.coflow() as c:
+        with self.assertRaisesRegex(shufflefair.Error, "cut short|lost bytes|handed out"), self.client.coflow() as c:
             try:
                 job(c.connect("h1", PORT))
             finally:
@@ -829,7 +876,8 @@ class Endings(unittest.TestCase):
         with self.client.coflow(timeout=5) as c:
             with c.connect("h1", PORT) as s:
                 file = os.fdopen(os.dup(s.fileno()), "w")
-            file.write("hello")
+            with file:
+                file.write("hello")
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
     def test_a_copy_of_the_descriptor_ends_no_stream_of_a_failed_job(self):
@@ -855,24 +903,6 @@ class Endings(unittest.TestCase):
             raise ValueError
         self.assertEqual(outcomes.get(timeout=30), "reset")
 
-    def test_a_child_whose_descriptors_are_hidden_ends_no_stream_of_a_failed_job(self):
-        outcomes = self.serve(read_to_the_end)
-        for hidden in mock.patch("os.listdir", hide_other_processes), mock.patch("os.readlink", side_effect=PermissionError):
-            with self.assertRaises(ValueError), self.client.coflow() as c:
-                s = c.connect("h1", PORT)
-                child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=s)
-                with hidden:
-                    s.close()
-                child.communicate(bytes(5))
-                time.sleep(0.3)
-                raise ValueError
-            self.assertEqual(outcomes.get(timeout=30), "reset")
-        with subprocess.Popen(["true"]) as zombie, self.client.coflow() as c:  # Nobody but root sees a zombie's descriptors.
-            os.waitid(os.P_PID, zombie.pid, os.WEXITED | os.WNOWAIT)
-            with mock.patch("os.listdir", hide_other_processes), c.connect("h1", PORT) as s:
-                s.sendall(bytes(5))
-            self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
-
     def test_the_next_connect_ends_no_stream_that_a_child_has_yet_to_write(self):
         outcomes = self.serve(greet)
         with self.client.coflow(timeout=30) as c:
@@ -884,41 +914,38 @@ class Endings(unittest.TestCase):
             child.communicate(bytes(5))
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
-    def start_a_hidden_family(self):
+    def start_a_family(self):
         """Once the child has read a line, it starts a grandchild, which writes one."""
         script = "read x && sh -c 'echo; read x'; true"
         child = subprocess.Popen(["sh", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
         self.addCleanup(child.communicate)
-        hidden = mock.patch("os.listdir", hide_other_processes)
-        hidden.start()
-        self.addCleanup(hidden.stop)
         return child
 
-    def test_a_hidden_child_that_is_older_than_a_socket_holds_up_no_end(self):
+    def test_a_child_that_is_older_than_a_socket_holds_up_no_end(self):
         outcomes = self.serve(read_to_the_end)
         with self.client.coflow(timeout=30) as c:
-            child = self.start_a_hidden_family()
+            child = self.start_a_family()
             with c.connect("h1", PORT) as s:
                 child.stdin.write(b"\n")
                 child.stdout.readline()
                 s.sendall(bytes(5))
             self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
-    def test_a_hidden_child_that_is_sent_a_descriptor_ends_no_stream_of_a_failed_job(self):
+    def test_an_older_child_that_is_sent_a_duplicate_ends_no_stream_of_a_failed_job(self):
         outcomes = self.serve(read_to_the_end)
         ours, theirs = socket.socketpair()
         script = "import socket; s = socket.socket(fileno=0); socket.recv_fds(s, 1, 1); s.send(b'x'); s.recv(1)"
         with subprocess.Popen([sys.executable, "-c", script], stdin=theirs), ours, theirs:
             with self.assertRaises(ValueError), self.client.coflow() as c:
-                with mock.patch("os.listdir", hide_other_processes), c.connect("h1", PORT) as s:
-                    socket.send_fds(ours, [b"x"], [s.fileno()])
+                with c.connect("h1", PORT) as s, s.dup() as copy:
+                    socket.send_fds(ours, [b"x"], [copy.fileno()])
                     ours.recv(1)
                 raise ValueError
             self.assertEqual(outcomes.get(timeout=30), "reset")
 
-    def test_a_hidden_child_holds_up_no_end_of_a_socket_that_was_only_polled(self):
+    def test_an_older_child_holds_up_no_end_of_a_socket_that_was_only_polled(self):
         outcomes = self.serve(read_to_the_end)
-        self.start_a_hidden_family()
+        self.start_a_family()
         with self.client.coflow(timeout=30) as c:
             with c.connect("h1", PORT) as s:
                 select.select([], [s], [])
@@ -942,7 +969,7 @@ class Endings(unittest.TestCase):
     def test_an_exit_stack_ends_no_stream_after_a_callback_has_failed(self):
         def send(s, fails):
             with contextlib.ExitStack() as stack:
-                stack.enter_context(contextlib.closing(s))
+                stack.enter_context(s)
                 stack.callback(int, "no number" if fails else "0")
                 s.sendall(bytes(5))
 
@@ -966,27 +993,6 @@ class Endings(unittest.TestCase):
                 s.sendall(bytes(5))
                 s.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         self.assertEqual(outcomes.get(timeout=30), "reset")
-
-    def test_only_a_socket_that_asyncio_has_shown_is_searched_for_copies(self):
-        """The search passes over all descriptors, so one for each of thousands of sockets would take minutes."""
-
-        async def upload(s, copy_it):
-            _, writer = await asyncio.open_connection(sock=s)
-            copy = os.dup(writer.get_extra_info("socket").fileno()) if copy_it else None
-            writer.write(bytes(5))
-            writer.close()
-            await writer.wait_closed()
-            return copy
-
-        outcomes = self.serve(read_to_the_end)
-        with self.client.coflow(timeout=20) as c, mock.patch("os.listdir", wraps=os.listdir) as listdir:
-            asyncio.run(upload(c.connect("h1", PORT), copy_it=False))
-            self.assertNotIn(mock.call("/proc/self/fd"), listdir.call_args_list)
-        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
-        with self.client.coflow(timeout=20) as c:
-            file = os.fdopen(asyncio.run(upload(c.connect("h1", PORT), copy_it=True)), "w")
-            file.write("hello")
-        self.assertEqual(outcomes.get(timeout=30), "a clean end after 10 bytes")
 
     def test_a_socket_whose_descriptor_was_not_copied_ends_at_once(self):
         outcomes = self.serve(read_to_the_end)
@@ -1083,18 +1089,17 @@ class Endings(unittest.TestCase):
                 if fails:
                     raise ValueError
 
-        self.check_a_try(self.serve(read_to_the_end), send, "a clean end after 5 bytes")
+        def within_its_with(s, fails):
+            with s:
+                send(s, fails)
 
-    def test_asyncios_close_asks_no_child_for_its_descriptors(self):
-        async def send(s):
-            _, writer = await asyncio.open_connection(sock=s)
-            writer.close()
-            await writer.wait_closed()
-
-        self.serve(read_to_the_end)
-        with self.client.coflow() as c, mock.patch("shufflefair._connection._a_descendant_holds", return_value=False) as search:
-            asyncio.run(send(c.connect("h1", PORT)))
-        search.assert_not_called()
+        outcomes = self.serve(read_to_the_end)
+        with self.assertRaisesRegex(shufflefair.Error, "handed out"), self.client.coflow() as c:
+            c.accept_broken()
+            with contextlib.suppress(ValueError):
+                send(c.connect("h1", PORT), fails=True)
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+        self.check_a_try(outcomes, within_its_with, "a clean end after 5 bytes")
 
     def check_a_try(self, outcomes, send, whole):
         """A try that fails must be reset, though its block succeeds. The same try without the failure must end cleanly."""
@@ -1131,7 +1136,7 @@ class Endings(unittest.TestCase):
                 with self.client.coflow() as c:
                     with opened(c, mode) as file:
                         file.write(data)
-                    self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+                self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
 
 if __name__ == "__main__":

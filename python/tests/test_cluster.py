@@ -9,6 +9,7 @@ import socketserver
 import tempfile
 import threading
 import time
+import traceback
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -127,6 +128,26 @@ class WithoutServer(unittest.TestCase):
             with client.coflow() as c:
                 pass
         self.assertEqual(c.delivered_bytes, 0)
+
+    def test_a_token_file_gives_its_token_or_a_cause_that_hides_it(self):
+        token = os.environ["SHUFFLEFAIR_TOKEN"]
+
+        def refuse(cause, **settings):
+            with self.assertRaisesRegex(shufflefair.Error, cause) as caught, shufflefair.Client(**settings).coflow():
+                pass
+            self.assertNotIn(token, "".join(traceback.format_exception(None, caught.exception, None)))
+
+        with tempfile.TemporaryDirectory() as directory:
+            file = Path(directory, "token")
+            file.write_bytes(f"{token}\r\n".encode("utf-8-sig"))
+            with shufflefair.Client(token_file=file).coflow() as c:
+                pass
+            self.assertEqual(c.state, "complete")
+            for cause, content in {"empty": b"", "several": f"# etl\n{token}\n".encode(), "UTF-8": token.encode("utf-16")}.items():
+                file.write_bytes(content)
+                refuse(cause, token_file=file)
+        refuse("name of a file", token_file=token)
+        refuse("several", token=f"{token}\n{token}")
 
 
 if __name__ == "__main__":

@@ -4,120 +4,56 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// Each case of python/tests/test_block_endings.py is a subtest, on a cluster of its own.
+// Each case of python/tests/test_block_endings.py is a subtest, with a port and a tenant of its own on one cluster.
 func TestHowAPythonBlockEnds(t *testing.T) {
 	testenv.Long(t)
 	testenv.Need(t, "python3")
 	t.Parallel()
-	for _, name := range []string{
-		"an_exception_inside_the_sockets_own_with_resets_it",
-		"a_job_that_is_terminated_resets_its_sockets",
-		"success_means_that_the_server_read_the_bytes",
-		"a_server_that_hangs_up_at_once_is_no_success",
-		"a_connection_that_was_made_is_not_made_again",
-		"bytes_in_a_sockets_file_are_sent_or_missed",
-		"a_socket_that_was_wrapped_is_ended_too",
-		"a_forked_worker_does_not_hold_the_block_up",
-		"giving_up_in_the_queue_leaves_no_coflow",
-		"giving_up_withdraws_a_registration_that_is_still_on_its_way",
-		"every_other_way_of_failing_resets_too",
-		"a_job_that_is_killed_resets_its_sockets",
-		"a_socket_that_is_closed_in_good_order_ends_at_once",
-		"a_retry_needs_the_jobs_word",
-		"a_forked_process_that_exits_leaves_the_block_alone",
-		"wrapped_sockets_in_turn_hold_few_files",
-		"bytes_in_a_wrapped_sockets_file_are_sent_or_missed",
-		"bytes_in_a_wrapped_sockets_text_file_are_sent",
-		"bytes_in_an_asyncio_writer_are_sent_or_missed",
-		"text_in_a_wrapped_sockets_two_way_file_is_sent_or_missed",
-		"a_failed_job_ends_no_tls_stream",
-		"a_failed_task_of_asyncio_ends_no_tls_stream",
-		"text_in_any_file_of_a_socket_is_sent",
-		"text_in_a_file_of_the_descriptor_is_sent",
-		"a_send_through_tls_that_timed_out_ends_in_a_reset",
-		"only_a_job_that_succeeds_ends_its_tls_stream",
-		"a_failed_job_shuts_no_tls_socket_down",
-		"the_collector_ends_no_tls_stream_of_a_failed_task",
-		"a_send_that_timed_out_ends_in_a_reset",
-		"a_files_write_that_timed_out_ends_in_a_reset",
-		"a_sendfile_that_timed_out_ends_in_a_reset",
-		"a_files_write_through_tls_that_timed_out_ends_in_a_reset",
-		"a_job_may_go_on_from_where_it_timed_out",
-		"a_write_that_a_signal_interrupts_ends_in_a_reset",
-		"a_duplicate_ends_no_failed_stream",
-		"a_cancelled_write_of_asyncio_ends_in_a_reset",
-		"a_failed_task_ends_no_stream_with_write_eof",
-		"a_write_that_outlasts_the_block_ends_in_a_reset",
-		"a_failed_jobs_shutdown_wakes_its_threads",
-		"a_failed_job_ends_no_stream_through_a_wrapped_duplicate",
-		"many_small_writes_in_an_asyncio_writer_are_sent_or_missed",
-		"a_sendall_that_refuses_its_argument_cuts_nothing_short",
-		"a_tls_socket_needs_no_name",
-		"closing_one_descriptor_leaves_the_others_their_stream",
-		"a_copy_of_the_descriptor_ends_no_stream_of_a_failed_job",
-		"a_grandchild_ends_no_stream_of_a_failed_job",
-		"a_child_whose_descriptors_are_hidden_ends_no_stream_of_a_failed_job",
-		"an_exit_stack_ends_no_stream_after_a_callback_has_failed",
-		"a_hidden_child_that_is_older_than_a_socket_holds_up_no_end",
-		"a_hidden_child_that_is_sent_a_descriptor_ends_no_stream_of_a_failed_job",
-		"an_abort_resets_a_stream_whose_server_has_greeted_and_hung_up",
-		"the_next_connect_ends_no_stream_that_a_child_has_yet_to_write",
-		"a_copy_that_is_left_open_holds_up_no_reset",
-		"only_a_socket_that_asyncio_has_shown_is_searched_for_copies",
-		"a_socket_whose_descriptor_was_not_copied_ends_at_once",
-		"a_try_that_fails_is_reset_although_the_job_goes_on",
-		"a_try_through_tls_that_fails_is_reset_although_the_job_goes_on",
-		"a_file_that_is_dropped_ends_no_stream_of_a_failed_job",
-		"asyncios_close_asks_no_child_for_its_descriptors",
-	} {
-		t.Run(name, func(t *testing.T) {
+	const script = "../../../python/tests/test_block_endings.py"
+	cases := regexp.MustCompile(`(?m)^    def test_(\w+)`).FindAllStringSubmatch(string(must(os.ReadFile(script))), -1)
+	if len(cases) == 0 {
+		t.Fatal("found no case in", script)
+	}
+	var tenants []config.Tenant
+	for i := range cases {
+		tenants = append(tenants, config.Tenant{Name: fmt.Sprint("case", i), Weight: 1, MaxActive: 1})
+	}
+	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, Capacity: 4 * capacity, Tenants: tenants, Edit: func(c *config.Cluster) {
+		c.TunnelPorts = config.Ports{{First: allowedPort, Last: uint16(allowedPort + len(cases))}}
+	}})
+	server, _, _ := net.SplitHostPort(c.Config.Hosts[1].Address)
+	for i, found := range cases {
+		t.Run(found[1], func(t *testing.T) {
 			t.Parallel()
-			runBlock(t, name)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			tests := exec.CommandContext(ctx, "python3", "-B", script, "Endings.test_"+found[1])
+			tests.Env = append(os.Environ(), "PYTHONPATH=../../../python", "TEST_SERVER_IP="+server, fmt.Sprint("TEST_SERVER_PORT=", allowedPort+i),
+				"SHUFFLEFAIR_AGENT="+c.Socket(0), "SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+c.Secrets.TenantTokens[tenants[i].Name])
+			if out, err := tests.CombinedOutput(); err != nil {
+				t.Errorf("%v\n%s", err, out)
+			}
 		})
 	}
-}
-
-func runBlock(t *testing.T, name string) {
-	b := newTestbed(t)
-	must(b.job.Cancel(b.ctx, b.coflow.ID, "not needed"))
-	must(b.Admin.Admin().PutTenant(b.ctx, &apiv1.PutTenantRequest{Name: cluster.DefaultTenant, MaxActive: new(uint32(1))}))
-	tests := exec.CommandContext(b.ctx, "python3", "-B", "../../../python/tests/test_block_endings.py", "Endings.test_"+name)
-	tests.Env = append(os.Environ(), "PYTHONPATH=../../../python", "TEST_SERVER_IP="+b.targetIP(),
-		"SHUFFLEFAIR_AGENT="+b.Socket(0), "SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+b.Secrets.TenantTokens[cluster.DefaultTenant])
-	if out, err := tests.CombinedOutput(); err != nil {
-		t.Errorf("%v\n%s", err, out)
-	}
-}
-
-func TestAPythonBlockResetsAFailedTryInAFileOfTheBareDescriptor(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T210", Symptom: "'a clean end after 5 bytes' != 'reset'", Parallel: true}) {
-		return
-	}
-	testenv.Need(t, "python3")
-	runBlock(t, "a_try_that_fails_in_a_file_of_the_bare_descriptor_is_reset")
-}
-
-func TestAPythonBlockEndsACopyOfAClosedSocketsDescriptor(t *testing.T) {
-	testenv.Long(t)
-	testenv.Need(t, "python3")
-	t.Parallel()
-	runBlock(t, "a_copy_of_the_descriptor_outlives_its_socket")
 }
 
 func TestGosCoflowLeavesNoCoflowWhenItGivesUpInTheQueue(t *testing.T) {
@@ -267,12 +203,4 @@ func TestGosCoflowCarriesHTTPS(t *testing.T) {
 			t.Errorf("%s: %d of %d calls failed after a whole and correct exchange: %v", way, len(failures), rounds, failures[0])
 		}
 	}
-}
-
-func TestAPythonBlockEndsAPolledSocketDespiteAHiddenChild(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S61", Symptom: "the server is still waiting for the end", Parallel: true}) {
-		return
-	}
-	testenv.Need(t, "python3")
-	runBlock(t, "a_hidden_child_holds_up_no_end_of_a_socket_that_was_only_polled")
 }

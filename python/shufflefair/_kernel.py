@@ -1,0 +1,77 @@
+"""What the block asks the kernel about a socket, and about who else may hold it."""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import glob
+import os
+import socket
+import stat
+import struct
+import sys
+
+RESET = struct.pack("ii", 1, 0)  # The values of SO_LINGER.
+CLEAN = struct.pack("ii", 0, 0)
+
+# Of Linux's struct tcp_info: the state, the milliseconds since data was last sent and received, and the bytes received.
+TCP_INFO = struct.Struct("B43xI4xI72xQ")
+CLOSE_WAIT = 8
+
+
+def disconnect(s: socket.socket) -> None:
+    """Resets a socket, and wakes the threads that wait in it. A close does neither while another descriptor is open.
+
+    Where this fails, the reset comes when the socket's last user lets go of it, or when the coflow is cancelled.
+    """
+    if sys.platform == "linux":
+        with contextlib.suppress(ImportError, OSError, AttributeError):
+            import ctypes
+
+            nowhere = bytes(16)  # an address of the family AF_UNSPEC, which Python's own `connect` refuses
+            ctypes.CDLL(None).connect(s.fileno(), nowhere, len(nowhere))
+
+
+def can_send(s: socket.socket) -> bool:
+    """Reports whether a socket is neither broken nor shut down, through whichever of its descriptors."""
+    try:
+        s.send(b"", socket.MSG_DONTWAIT | getattr(socket, "MSG_NOSIGNAL", 0))
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return True
+
+
+def has_answered_and_hung_up(s: socket.socket) -> bool:
+    """Reports whether the peer has spoken last, to within a tick of the kernel's clock, and has then ended its stream."""
+    try:
+        info = s.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+        state, since_sent, since_received, received = TCP_INFO.unpack(info)
+    except (OSError, AttributeError, struct.error):
+        return False
+    return bool(state == CLOSE_WAIT and received > 1 and since_received <= since_sent)  # The FIN counts as a byte.
+
+
+def descriptors() -> collections.Counter[int]:
+    """Counts this process's descriptors of each socket, by its inode."""
+    counts: collections.Counter[int] = collections.Counter()
+    for descriptor in os.listdir("/proc/self/fd" if sys.platform == "linux" else "/dev/fd"):
+        with contextlib.suppress(OSError):  # It has been closed since.
+            status = os.fstat(int(descriptor))
+            counts[status.st_ino] += stat.S_ISSOCK(status.st_mode)
+    return counts
+
+
+def children() -> set[object]:
+    """Returns this process's children. Where they cannot be listed, each call gives one that is new."""
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return set()
+    except AttributeError:  # This system cannot tell.
+        pass
+    lists = glob.glob("/proc/self/task/*/children")
+    found: set[object] = set() if lists else {object()}
+    for path in lists:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError), open(path) as file:  # A thread may end at any time.
+            found.update(file.read().split())
+    return found
