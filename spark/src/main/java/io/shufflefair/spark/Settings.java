@@ -61,7 +61,12 @@ final class Settings {
       throw new CannotStart(
           "no token: set " + TOKEN_FILE + ", or SHUFFLEFAIR_TOKEN in the driver's environment");
     }
-    return token::trim;
+    try {
+      String checked = tokenIn(token, "SHUFFLEFAIR_TOKEN");
+      return () -> checked;
+    } catch (IOException e) {
+      throw new CannotStart(e.getMessage());
+    }
   }
 
   /** Reads the file at each use, since a token that expires is replaced there. */
@@ -69,16 +74,32 @@ final class Settings {
     AtomicReference<String> last = new AtomicReference<>(readToken(file));
     return () -> {
       try {
-        String fresh = readToken(file);
-        return last.updateAndGet(old -> fresh.isEmpty() ? old : fresh);
-      } catch (IOException e) {
-        return last.get(); // It is being replaced.
+        last.set(readToken(file));
+      } catch (IOException beingReplaced) {
+        // The last token stays in use.
       }
+      return last.get();
     };
   }
 
   private static String readToken(Path file) throws IOException {
-    return new String(Files.readAllBytes(file), StandardCharsets.UTF_8).trim();
+    if (!Files.exists(file) && file.toString().matches("(?s)(sf_|eyJ)[\\w-]{16}.*")) {
+      throw new IOException("it is set to a token, and must name a file that holds one");
+    }
+    return tokenIn(new String(Files.readAllBytes(file), StandardCharsets.UTF_8), file.toString());
+  }
+
+  /** Its error quotes none of the text, as that of an HTTP header would. */
+  private static String tokenIn(String text, String source) throws IOException {
+    String token = text.replaceFirst("^\uFEFF", "").trim();
+    if (token.isEmpty()) {
+      throw new IOException(source + " is empty");
+    } else if (token.matches("(?s).*[^\\s!-~].*")) {
+      throw new IOException(source + " has characters that no token has: save it as UTF-8");
+    } else if (token.matches("(?s).*\\s.*")) {
+      throw new IOException(source + " has several lines or words: leave only the token in it");
+    }
+    return token;
   }
 
   /** Returns null if there is none. */
