@@ -53,7 +53,9 @@ func TestInPlace(t *testing.T) {
 			checkUntouched(r)
 		})
 		r.step("an agent is killed in mid-shuffle", func(r rig) {
-			got := must(r.midShuffle(app, job, func(client.Coflow) { r.outage(fault.KillAgent, 1, 3*time.Second) }))(r)
+			var struck client.Coflow
+			got := must(r.midShuffle(app, job, func(cf client.Coflow) { struck = cf; r.outage(fault.KillAgent, 1, 3*time.Second) }))(r)
+			r.expectEnd(struck, client.Complete)
 			if got.Value != want {
 				r.Errorf("the sort gave %s, want %s", got.Value, want)
 			}

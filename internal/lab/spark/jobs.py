@@ -71,6 +71,15 @@ def python(rows, partitions):
     return digest(sorted(sums.collect()))
 
 
+def doomed(rows, partitions):
+    """Every task of the second stage reads all its blocks, and then fails."""
+
+    def fail(pairs):
+        raise RuntimeError(f"a stage fails on purpose, after {len(list(pairs))} rows")
+
+    context.range(rows, numSlices=partitions).map(lambda i: (i, i)).partitionBy(partitions).mapPartitions(fail).count()
+
+
 def large_sort(rows, partitions):
     table(rows, partitions).orderBy("key").write.format("noop").mode("overwrite").save()
 

@@ -203,6 +203,13 @@ func (r rig) midShuffle(app *App, job Job, strike func(client.Coflow)) (Result, 
 	return result, err
 }
 
+func (r rig) expectEnd(cf client.Coflow, want client.State) {
+	r.Helper()
+	if ended, err := r.Admin.Wait(r.ctx, cf.ID); ended.State != want {
+		r.Errorf("coflow %q is %v (%v), want %v", cf.Name, ended.State, err, want)
+	}
+}
+
 func (r rig) outage(kind fault.Kind, target int, length time.Duration) {
 	r.Helper()
 	undo := must(r.Inject(r.ctx, kind, target))(r)
@@ -300,7 +307,8 @@ func TestFaultsMidShuffle(t *testing.T) {
 		}
 		r.checkCounts(app, true)
 
-		stats = survive("agent killed", func(client.Coflow) { r.outage(fault.KillAgent, 1, 3*time.Second) })
+		var struck client.Coflow
+		stats = survive("agent killed", func(cf client.Coflow) { struck = cf; r.outage(fault.KillAgent, 1, 3*time.Second) })
 		if stats.StageRetries+stats.FailedTasks != 0 || stats.Counters["brokenTunnels"] == 0 || stats.Sum("waitMs.") == 0 {
 			t.Errorf("want broken tunnels and waiting, and nothing else, from an agent's death: %+v", stats)
 		}
@@ -309,19 +317,35 @@ func TestFaultsMidShuffle(t *testing.T) {
 				t.Errorf("coflow %q has failed, though no task has: %s", cf.Name, cf.Reason)
 			}
 		}
+		r.expectEnd(struck, client.Complete)
 
-		stats = survive("executor killed", func(client.Coflow) { r.killExecutor(2) })
+		stats = survive("executor killed", func(cf client.Coflow) { struck = cf; r.killExecutor(2) })
 		if stats.StageRetries == 0 || stats.Sum("fallbacks.") != 0 {
 			t.Errorf("want a stage retry, and no fallback, from an executor's death: %+v", stats)
 		}
-		if !slices.ContainsFunc(must(r.Admin.List(r.ctx, client.Filter{}))(r), func(cf client.Coflow) bool { return cf.Inherited > 0 }) {
-			t.Error("the retried stage did not inherit its first attempt's service")
+		if !slices.ContainsFunc(must(r.Admin.List(r.ctx, client.Filter{}))(r), func(cf client.Coflow) bool { return cf.Inherited > 0 && cf.State == client.Complete }) {
+			t.Error("no retried stage has inherited its first attempt's service, and completed")
 		}
+		r.expectEnd(struck, client.Cancelled)
 
 		_, err := r.midShuffle(app, job, func(cf client.Coflow) { must(r.Admin.Cancel(r.ctx, cf.ID, "enough"))(r) })
 		if err == nil || !strings.Contains(err.Error(), "cancelled: enough") {
 			t.Errorf("cancelling the coflow gave the job %v, want the operator's reason", err)
 		}
+	})
+}
+
+// Its tasks read every byte, so the agents' evidence alone would complete the coflow.
+func TestAFailedStageIsNeverComplete(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version string) {
+		r := start(t, version, cluster.Options{Hosts: 3}, nil)
+		app := r.submit("doomed", r.Plugin(tenant))
+		if _, err := app.Run(r.ctx, Job{"doomed", 10_000, 4}); err == nil {
+			t.Fatal("the job has succeeded")
+		}
+		r.expectEnd(r.lastCoflow(), client.Cancelled)
+		r.run(app, smallQuery)
+		r.expectEnd(r.lastCoflow(), client.Complete)
 	})
 }
 

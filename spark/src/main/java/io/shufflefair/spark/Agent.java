@@ -79,11 +79,17 @@ class Agent {
   /**
    * Seals a coflow whose ticket has gone to no hosts but these. A broken connection must not fail
    * it, since each block that such a connection cut off has been fetched again or failed its task.
+   * With {@code received}, it passes on the tasks' word that they have all their blocks.
    */
-  void seal(long id, Collection<String> hosts) throws Failure {
-    ObjectNode request = JSON.createObjectNode().put("id", id).put("accept_broken", true);
+  void seal(long id, Collection<String> hosts, boolean received) throws Failure {
+    ObjectNode request =
+        JSON.createObjectNode().put("id", id).put("accept_broken", true).put("received", received);
     hosts.forEach(request.putArray("hosts")::add);
     call("/v1/seal", request);
+  }
+
+  void cancel(long id, String reason) throws Failure {
+    call("/v1/cancel", JSON.createObjectNode().put("id", id).put("reason", reason));
   }
 
   /** Returns a coflow's state and the reason for it, once it has ended or else after 2 s. */

@@ -18,10 +18,14 @@ import java.util.function.Function;
 /**
  * An application's coflows: one for each stage attempt, for as long as it has tasks that fetch.
  *
- * <p>A coflow is sealed when Spark says that its stage has ended, or else once no executor has used
- * it for a while. Spark's events can be lost. And a stage that waits for cores must not keep its
- * place under the tenant's limit, as the tasks on those cores may be waiting for that place. A
- * stage that fetches again gets a successor, which inherits the service attained so far.
+ * <p>When Spark says that an attempt has succeeded, its coflow is sealed as received, and so
+ * completes. That of a failed attempt is cancelled, but only once no executor has used it for a
+ * while, since Spark lets the attempt's other tasks run on.
+ *
+ * <p>Any other coflow that falls unused is sealed without that word. Spark's events can be lost.
+ * And a stage that waits for cores must not keep its place under the tenant's limit, as the tasks
+ * on those cores may be waiting for that place. A stage that fetches again gets a successor, which
+ * inherits the service attained so far.
  *
  * <p>While no coflow can be registered, stages go on with their tenant's standing ticket.
  */
@@ -47,11 +51,19 @@ final class Coflows {
   private final Function<Origin, String> prefix;
   private final BiConsumer<Integer, String> cancelStage;
   private final Map<String, Coflow> open = new HashMap<>(); // by stage attempt
-  private final Set<Coflow> unsealed = new LinkedHashSet<>(); // closed, and owed a seal
+  private final Set<Coflow> unsealed = new LinkedHashSet<>(); // closed, and owed their end
+  private final Map<String, Outcome> outcomes = new LruMap<>(); // by stage attempt
   private final Map<String, Integer> successors = new LruMap<>(); // by stage attempt
   private final Map<Integer, String> latestOfStage = new LruMap<>();
   private boolean sealing;
   private boolean outage;
+
+  /** What Spark has said of a stage attempt. */
+  private enum Outcome {
+    UNKNOWN,
+    SUCCEEDED,
+    FAILED
+  }
 
   /** One registration. Once it is closed its ticket goes to no one, so its hosts are final. */
   private static final class Coflow {
@@ -164,7 +176,8 @@ final class Coflows {
     }
   }
 
-  synchronized void ended(int stage, int number) {
+  synchronized void succeeded(int stage, int number) {
+    outcomes.put(attempt(stage, number), Outcome.SUCCEEDED);
     Coflow coflow = open.get(attempt(stage, number));
     if (coflow != null) {
       close(coflow);
@@ -172,10 +185,21 @@ final class Coflows {
     }
   }
 
-  /** Tries once to seal what is left. What it cannot seal expires. */
-  void sealAll() {
+  synchronized void failed(int stage, int number) {
+    outcomes.put(attempt(stage, number), Outcome.FAILED);
+  }
+
+  private synchronized Outcome outcomeOf(Coflow coflow) {
+    return outcomes.getOrDefault(coflow.attempt, Outcome.UNKNOWN);
+  }
+
+  /** Tries once to end what is left as the application stops. What it cannot end expires. */
+  void endAll() {
     synchronized (this) {
-      new ArrayList<>(open.values()).forEach(this::close);
+      for (Coflow coflow : new ArrayList<>(open.values())) {
+        outcomes.putIfAbsent(coflow.attempt, Outcome.FAILED);
+        close(coflow);
+      }
     }
     sealClosed();
   }
@@ -276,14 +300,18 @@ final class Coflows {
   private synchronized boolean cancelled(Coflow coflow, String why) {
     coflow.ticket = null;
     coflow.failure = new Failure(Reason.CANCELLED, why);
-    return open.get(coflow.attempt) == coflow;
+    return open.get(coflow.attempt) == coflow && outcomeOf(coflow) == Outcome.UNKNOWN;
   }
 
   private void sweep() {
     synchronized (this) {
       for (Coflow coflow : new ArrayList<>(open.values())) {
         // A cancelled coflow stays for its stage's end, or the stage would escape in a successor.
-        if (Clock.ms() - coflow.usedAt > UNUSED_MS && coflow.failure.reason != Reason.CANCELLED) {
+        boolean over =
+            coflow.failure.reason == Reason.CANCELLED
+                ? outcomeOf(coflow) != Outcome.UNKNOWN
+                : Clock.ms() - coflow.usedAt > UNUSED_MS;
+        if (over) {
           close(coflow);
         }
       }
@@ -309,7 +337,7 @@ final class Coflows {
     }
     for (Coflow coflow : due) {
       try {
-        coflow.tenant.agent.seal(idOf(coflow), coflow.hosts);
+        end(coflow);
       } catch (Failure failure) {
         if (failure.reason == Reason.NOT_ADMITTED) {
           continue;
@@ -320,6 +348,16 @@ final class Coflows {
       synchronized (this) {
         unsealed.remove(coflow);
       }
+    }
+  }
+
+  private void end(Coflow coflow) throws Failure {
+    long id = idOf(coflow);
+    Outcome outcome = outcomeOf(coflow);
+    if (outcome == Outcome.FAILED) {
+      coflow.tenant.agent.cancel(id, "its stage attempt has failed, or was stopped");
+    } else {
+      coflow.tenant.agent.seal(id, coflow.hosts, outcome == Outcome.SUCCEEDED);
     }
   }
 

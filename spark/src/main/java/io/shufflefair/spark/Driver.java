@@ -82,7 +82,7 @@ final class Driver implements DriverPlugin {
     own.setStandingTicket(hello.path("standing_ticket").textValue());
     Tenants tenants = new Tenants(own, Settings.tokenDir(conf), clock);
     coflows = new Coflows(tenants, clock, this::describe, this::cancel);
-    // These events only save time, so it does no harm that Spark drops some when it is busy.
+    // Spark drops events when it is busy. A coflow then ends later, and by the agents' evidence.
     spark.addSparkListener(
         new SparkListener() {
           @Override
@@ -96,7 +96,12 @@ final class Driver implements DriverPlugin {
 
           @Override
           public void onStageCompleted(SparkListenerStageCompleted event) {
-            coflows.ended(event.stageInfo().stageId(), event.stageInfo().attemptNumber());
+            StageInfo stage = event.stageInfo();
+            if (stage.failureReason().isEmpty()) {
+              coflows.succeeded(stage.stageId(), stage.attemptNumber());
+            } else {
+              coflows.failed(stage.stageId(), stage.attemptNumber());
+            }
           }
         });
     LOG.info("shufflefair: shuffles are scheduled, by way of host {}", hello.path("host").asText());
@@ -214,7 +219,7 @@ final class Driver implements DriverPlugin {
   @Override
   public void shutdown() {
     if (coflows != null) {
-      coflows.sealAll();
+      coflows.endAll();
     }
     clock.stop();
   }

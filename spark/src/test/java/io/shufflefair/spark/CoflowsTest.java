@@ -47,7 +47,9 @@ class CoflowsTest {
     final AtomicReference<Reason> nextSeal = new AtomicReference<>();
     final BlockingQueue<String> sealed = new LinkedBlockingQueue<>();
     final CountDownLatch greeted = new CountDownLatch(1);
+    final BlockingQueue<String> cancelled = new LinkedBlockingQueue<>();
     volatile String hosts; // of the last seal
+    volatile boolean received; // likewise
 
     Registry() {
       super("", () -> "");
@@ -88,13 +90,20 @@ class CoflowsTest {
     }
 
     @Override
-    synchronized void seal(long id, Collection<String> hosts) throws Failure {
+    synchronized void seal(long id, Collection<String> hosts, boolean received) throws Failure {
       Reason failure = nextSeal.getAndSet(null);
       if (failure != null) {
         throw new Failure(failure, "failed");
       }
       this.hosts = hosts.toString();
+      this.received = received;
       sealed.add(names.get((int) id - 1));
+    }
+
+    @Override
+    synchronized void cancel(long id, String reason) {
+      refusals.put(names.get((int) id - 1), Reason.CANCELLED);
+      cancelled.add(names.get((int) id - 1));
     }
   }
 
@@ -121,7 +130,7 @@ class CoflowsTest {
     registry.refusals.put("spark/my-app/7/stage-3.0", Reason.COFLOW_CLOSED);
     assertEquals("stage-3.0+1 after stage-3.0", ticket(3, 0, first));
     assertEquals("stage-3.0+1 after stage-3.0", ticket(3, 0, first));
-    coflows.ended(3, 0);
+    coflows.succeeded(3, 0);
     assertEquals("spark/my-app/7/stage-3.0+1", registry.sealed.take());
   }
 
@@ -161,10 +170,10 @@ class CoflowsTest {
   void aLongStageIsSealedDespiteAnOutage() throws Exception {
     ticket(0, 0, null);
     for (int stage = 1; stage < 10_000; stage++) {
-      coflows.ended(stage, 0);
+      coflows.succeeded(stage, 0);
     }
     registry.nextSeal.set(Reason.NO_COORDINATOR);
-    coflows.ended(0, 0);
+    coflows.succeeded(0, 0);
     assertEquals("spark/my-app/7/stage-0.0", registry.sealed.take());
   }
 
@@ -172,9 +181,10 @@ class CoflowsTest {
   void aSealNamesEveryHostThatHasTheTicketAndLaterOnesGetAnother() throws Exception {
     ticket(3, 0, null);
     coflows.ticket(3, 0, ANYONE, null, "h7");
-    coflows.ended(3, 0);
+    coflows.succeeded(3, 0);
     assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
     assertEquals("[h0, h7]", registry.hosts);
+    assertEquals(true, registry.received);
     assertEquals("stage-3.0+1 after stage-3.0", ticket(3, 0, null));
   }
 
@@ -187,14 +197,39 @@ class CoflowsTest {
       Thread.sleep(10);
     }
     assertEquals("spark/my-app/7/stage-2.0", registry.sealed.take());
+    assertEquals(false, registry.received);
     assertEquals("stage-1.0 after ", ticket(1, 0, null));
+  }
+
+  @Test
+  void aFailedAttemptKeepsItsCoflowWhileItsTasksRunAndIsNeverSealed() throws Exception {
+    String first = ticket(3, 0, null);
+    coflows.failed(3, 0);
+    assertEquals("stage-3.1 after stage-3.0", ticket(3, 1, null));
+    assertEquals(first, ticket(3, 0, null));
+    for (String name : new String[] {"stage-3.0", "stage-3.0+1"}) {
+      String cancelled;
+      do {
+        coflows.inUse(3, 1);
+      } while ((cancelled = registry.cancelled.poll(100, TimeUnit.MILLISECONDS)) == null);
+      assertEquals("spark/my-app/7/" + name, cancelled);
+      ticket(3, 0, first); // a task that fetches late
+    }
+    assertEquals(0, registry.sealed.size() + cancelledStages.size());
+  }
+
+  @Test
+  void aStageThatOutlastsItsApplicationIsCancelled() throws Exception {
+    ticket(3, 0, null);
+    coflows.endAll();
+    assertEquals("spark/my-app/7/stage-3.0", registry.cancelled.take());
   }
 
   @Test
   void aCoflowThatIsAdmittedAfterItsStageHasEndedIsSealed() throws Exception {
     registry.refusals.put("spark/my-app/7/stage-3.0", Reason.NOT_ADMITTED);
     assertThrows(Failure.class, () -> coflows.ticket(3, 0, ANYONE, null, "h0"));
-    coflows.ended(3, 0);
+    coflows.succeeded(3, 0);
     Thread.sleep(500);
     registry.refusals.clear();
     assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
@@ -203,7 +238,7 @@ class CoflowsTest {
   @Test
   void aStageIsRegisteredBeforeAnyFetchAsks() throws Exception {
     coflows.expect(3, 0, ANYONE);
-    coflows.ended(3, 0);
+    coflows.succeeded(3, 0);
     assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
     assertEquals("[]", registry.hosts);
   }
@@ -214,14 +249,14 @@ class CoflowsTest {
       registry.refusals.put("spark/my-app/7/stage-" + stage + ".0", Reason.NO_COORDINATOR);
       assertEquals("standing", ticket(stage, 0, null));
     }
-    coflows.ended(0, 0);
-    coflows.ended(1, 0);
+    coflows.succeeded(0, 0);
+    coflows.succeeded(1, 0);
     Thread.sleep(500);
     registry.refusals.clear();
     while (ticket(2, 0, null).equals("standing")) {
       Thread.sleep(10);
     }
-    coflows.ended(2, 0);
+    coflows.succeeded(2, 0);
     // Only the first may have been registered with no answer.
     assertEquals("spark/my-app/7/stage-0.0", registry.sealed.take());
     assertEquals("spark/my-app/7/stage-2.0", registry.sealed.take());
