@@ -2,7 +2,7 @@
 
 2027-01-05
 
-Status: current
+Status: current, but for what silence does to a coflow of tunnels, which is superseded by [one rule for completion](one-rule-for-completion.md)
 
 The leader used to read silence in two ways. After a minute a silent host had no tunnels, so its coflow completed. And after the same minute it had lost its flows, so its coflow failed.
 Both were guesses. Each of these was reproduced on real processes (emulated, three hosts at 10 Mbps), and is now a test in `test/blackbox/evidence_test.go`:

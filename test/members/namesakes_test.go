@@ -41,14 +41,14 @@ func TestANamesakeAnswersNoSealForADeadHost(t *testing.T) {
 	if out := outcome("before"); !strings.Contains(out, "was removed from the cluster") {
 		t.Errorf("before the namesake has joined: %s", out)
 	}
-	if out := outcome("accepting", "--accept-broken"); !strings.Contains(out, "is complete") {
+	if out := outcome("accepting", "--accept-broken"); !strings.Contains(out, "unverified") {
 		t.Errorf("with a seal that accepts broken connections: %s", out)
 	}
 	s.joinAs("h7", "h0")
-	if out := outcome("after"); !strings.Contains(out, "has lost its record") {
+	if out := outcome("after"); !strings.Contains(out, "has started or restarted") {
 		t.Errorf("after it has: %s", out)
 	}
-	if out := outcome("accepting", "--accept-broken"); !strings.Contains(out, "is complete") {
+	if out := outcome("accepting", "--accept-broken"); !strings.Contains(out, "unverified") {
 		t.Errorf("a seal that is repeated after it has: %s", out)
 	}
 	s.run("register", "young", "--tenant", "ads")
@@ -120,7 +120,7 @@ func TestTheRemovalOfASilentHostIsNoAnswerToASeal(t *testing.T) {
 	s.kill("h7")
 	s.run("settings", "--expire-hosts", "3s", "--remove-hosts", "3s")
 	s.run("seal", "job", "--tenant", "ads", "--tunnels")
-	if out, _ := s.try("wait", "job", "--tenant", "ads", "--timeout", "60s"); !strings.Contains(out, "a silent host has been removed") {
+	if out, _ := s.try("wait", "job", "--tenant", "ads", "--timeout", "60s"); !strings.Contains(out, "was removed from the cluster") {
 		t.Error(out)
 	}
 }

@@ -2,6 +2,8 @@
 
 2027-01-06
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The outside audit.
 
 **How it showed.** A tunnel of less than 200 ms ended just as the link between its agents was cut. Both programs had read everything. The exit's agent was killed later in that cut, and the coflow failed.

@@ -2,6 +2,8 @@
 
 2027-01-06
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The outside audit.
 
 **How it showed.** A tunnel or a pooled connection ended while the link between its agents was cut. Both programs had read everything. The entrance's agent was stopped in good order before the link came back, and the coflow failed.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
 **How it showed.** A pooled connection was parked, or its server read the last byte, while the link between its agents was cut. Both programs had read everything. The exit's agent was killed before the link came back, and the coflow failed.

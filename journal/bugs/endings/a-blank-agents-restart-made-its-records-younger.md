@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The outside audit.
 
 **How it showed.** A host came back with an empty disk, and its agent restarted before any leader had heard it. Coflows that had been registered between the reboot and that restart failed for the host's lost record.

@@ -2,6 +2,8 @@
 
 2027-01-06
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** A tester of [A90's fix](../clients/a-stop-failed-what-a-kill-spared.md).
 
 **How it showed.** A server answered and closed, and its client read the answer to its end. The link between the agents was cut, the client closed, and one of the agents was stopped or killed. The coflow failed although nothing was lost.

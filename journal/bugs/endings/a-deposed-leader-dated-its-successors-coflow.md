@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Someone who read the code; the record does not say who.
 
 **How it showed.** It was found by reading, as a relative of [N88](a-paused-leader-dated-a-ledger-by-its-start.md), and has the same effect.

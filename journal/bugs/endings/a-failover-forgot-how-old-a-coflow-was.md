@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The outside audit.
 
 **How it showed.** A coflow failed for a host's lost record, although it was registered after that host's reboot. Its leader was replaced before it had heard the new agent, or before it had [saved what it heard](a-failover-forgot-how-old-a-ledger-was.md).

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The simulator's `torture`.
 
 **How it showed.** A coflow failed for a host's lost record, although it was registered after that host's reboot, or although the host was new.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** An independent reader.
 
 **How it showed.** An independent reader of [T118's fix](a-seal-overtook-a-move-to-a-new-tenant.md) gave one tenant many pools, each with 2 MB of unread moves with forged tickets.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
 A reboot takes [the ledger](a-lost-disk-hid-a-lost-connection.md) with it, and so fails the strict coflows that depend on the host, even if its agent was stopped gracefully. This is a design for that case. It is not built.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Someone who read the code; the record does not say who.
 
 **How it showed.** By reading, and then in a test of one term. A leader was paused just before it applied a registration that had no provisional ticket. Its successor gave out higher IDs, and a host rebooted.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
 **How it showed.** An agent ran from a copy of its directory, with its socket in another directory in memory. Back at its old place, it vouched for a ledger with a gap.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** An independent reader.
 
 **How it showed.** An independent reader attacked [the ledger in memory](a-lost-disk-hid-a-lost-connection.md). An agent vouched for a ledger with a gap.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
 **How it showed.** A coflow completed although an upload was lost. No leader had heard of the connection, its entrance came back with an old or empty disk, and its exit had never seen it, was the same host, or had lost its disk too.

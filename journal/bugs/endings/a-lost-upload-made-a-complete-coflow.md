@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The outside review of `089a240`.
 
 **How it showed.** A program wrote 2 MB to a tunnel, and closed it with no error. Either agent restarted, or no server listened. The server read nothing, and the coflow was `complete`.

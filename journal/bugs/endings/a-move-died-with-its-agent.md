@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
 **How it showed.** A pool's owner sent `move` and wrote, and the agent was killed before it had read the order. The coflow completed without those bytes.

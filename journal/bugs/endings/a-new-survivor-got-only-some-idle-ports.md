@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
 **How it showed.** With 400 idle ports, a survivor was killed and replaced. A kill of its agent a second later failed their coflow, although nobody had connected.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The outside audit.
 
 **How it showed.** A pooled connection was parked while the link between its agents was cut. Both programs had read everything. The entrance's agent was killed before the link came back, and the coflow failed.

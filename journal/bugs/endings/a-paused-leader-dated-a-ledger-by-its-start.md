@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Someone who read the code; the record does not say who.
 
 **How it showed.** It was found by reading. A leader is paused just after its election. Its successor registers a coflow, and that coflow's entrance reboots. The first leader resumes, hears that host,

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
 **How it showed.** In a test of the planner, a coflow completed although its entrance had rebooted since its registration. The leader's clock had stood still, as a paused virtual machine's does,

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
 **How it showed.** An agent to which `/dev/shm` was read-only was killed with a connection that only it knew of. The next could write there again, and that coflow completed.

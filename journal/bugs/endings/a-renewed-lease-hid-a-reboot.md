@@ -2,6 +2,8 @@
 
 2027-01-06
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** A search for tests that fail by chance.
 
 **How it showed.** `TestALaterLeaderKnowsWhichCoflowsAreYoungerThanAnUnheardReboot` failed once in about 140 runs on crowded cores. A coflow completed although its entrance had rebooted since its registration,

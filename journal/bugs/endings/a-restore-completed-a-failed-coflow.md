@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** An independent reader.
 
 **How it showed.** A coflow lost an upload and failed. The cluster was then recovered from a log, or restored from a backup, in which that coflow was still active. Under a strict seal it now completed.

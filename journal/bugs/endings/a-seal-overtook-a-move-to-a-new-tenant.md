@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
 **How it showed.** A pool's owner read no events, moved a connection to a coflow of a tenant for which it had opened none, and wrote a byte. The coflow was sealed and completed without it.

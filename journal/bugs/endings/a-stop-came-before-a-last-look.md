@@ -2,6 +2,8 @@
 
 2027-01-06
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** A tester of [T202's fix](a-reset-met-the-next-request.md).
 
 **How it showed.** The server of a pooled connection answered and closed, and its client read the answer. The entrance's agent was stopped within 0.6 s, and the coflow failed although nothing was lost.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** An independent reader.
 
 An independent reader found this in [the survivor](a-move-died-with-its-agent.md).

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** Not recorded. It came up while other bugs were being mended and reviewed.
 
 **How it showed.** A coflow completed although its entrance had rebooted. Before any leader heard that host again, its agent was restarted in a time namespace whose clock was ahead.

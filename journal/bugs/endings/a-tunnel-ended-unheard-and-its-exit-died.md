@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The outside audit.
 
 **How it showed.** A client wrote and closed. The link between the agents was cut, and the server read everything and closed too. The exit's agent was killed before the link came back, and the coflow failed.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The outside audit.
 
 **How it showed.** With a wrong wall clock, a coflow failed for a host's lost record, although that record went back far enough.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The outside audit.
 
 **How it showed.** With a wrong wall clock, a coflow completed although a host had lost an upload together with its record of it.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** An independent reader.
 
 **How it showed.** An independent reader of [A70's fix](a-park-died-with-its-agent.md) cut an entrance off from the coordinators, uploaded through a new pooled connection, and killed the agent.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The outside audit.
 
 A18 is in the [README](../../measurements/changes-and-issues-of-release-0.2.0.md#limits). Coflows that are younger than the reboot [are spared](a-failover-forgot-how-old-a-coflow-was.md), and so are those whose seal the host [had answered](a-quick-reboot-undid-an-answer.md).

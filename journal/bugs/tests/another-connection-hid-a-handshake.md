@@ -2,6 +2,8 @@
 
 2027-01-06
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** A tester of [T190's fix](../tunnels/a-forgotten-handshake-left-no-trace.md).
 
 **How it showed.** A client wrote and reset in its handshake, and its coflow completed, although the agent had its capabilities and was not killed. There were two ways.

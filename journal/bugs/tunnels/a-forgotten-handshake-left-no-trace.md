@@ -2,6 +2,8 @@
 
 2027-01-06
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** The author of [K95's fix](a-port-closed-on-a-handshake.md).
 
 **How it showed.** A client with `TCP_QUICKACK=0` wrote, half-closed and reset, and its coflow completed without the bytes. So did the coflow of a client that wrote twice and closed while its port was flooded:

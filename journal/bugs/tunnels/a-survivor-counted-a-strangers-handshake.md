@@ -2,6 +2,8 @@
 
 2027-01-06
 
+Status: superseded by [one rule for completion](../../decisions/one-rule-for-completion.md)
+
 **Found by.** A tester of [K95's fix](a-port-closed-on-a-handshake.md).
 
 **How it showed.** Another user sent a SYN to an idle port, and ignored the answer. When the agent was killed, the port's coflow failed, although nothing was lost.
