@@ -87,11 +87,13 @@ type bpfLanes struct {
 	Returned     uint32
 	Key          uint32
 	TheirKey     uint32
+	KnowsEpoch   uint32
 	InBand       uint32
 	ToldReady    uint32
 	ToldWant     uint32
 	ToldCredit   uint32
 	ToldEpochs   uint32
+	_            [4]byte
 	ToldAt       uint64
 	PingedAt     uint64
 	Gossip       uint64
@@ -202,7 +204,7 @@ type bpfSlot struct {
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
-	_             [44]byte
+	_             [36]byte
 }
 
 type bpfSocketInfo struct {
