@@ -162,8 +162,11 @@ func (h *Host) advertise(now coflow.Time, out *Outbound) {
 	if out.gated.Unmatched() {
 		out.peer.Await(now)
 	}
-	if out.asked() == out.offset && reserved > out.offset {
-		out.want = min(out.ready, reserved)
+	if want := min(out.ready, reserved); out.asked() == out.offset && reserved > out.offset {
+		out.want = want
+		if out.usesLane() {
+			h.askOnLane(now, out, want)
+		}
 		out.askState = blocked
 	}
 	h.scheduleAsk(out)

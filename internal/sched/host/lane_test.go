@@ -269,3 +269,19 @@ func TestWhatTheKernelIsLent(t *testing.T) {
 		t.Error("a host lends at the floor")
 	}
 }
+
+// The receiver's step never returned.
+func TestALaneMayEndBeforeItsFlowHasAReader(t *testing.T) {
+	s := newLaneNet(t, 2)
+	l := &testLane{}
+	out, _ := s.hosts[0].Open(s.now, ticket, first, 1, 0, "")
+	s.hosts[0].SendOn(out, testLaneEnd{l, coflow.Egress})
+	s.run(ms)
+	s.hosts[0].FinishLane(s.now, out, 100)
+	s.run(ms)
+	in, _ := s.hosts[1].Attach(s.now, ticket, first, 0, lane.Unlimited)
+	s.hosts[1].ReceiveOn(s.now, in, testLaneEnd{l, coflow.Ingress})
+	if waiting := s.hosts[1].gates[coflow.Ingress].First(gate.NeedGrant); waiting != nil || !in.finished || in.Announced() != 100 {
+		t.Errorf("it waits: %v, is finished: %v, and has %d bytes", waiting != nil, in.finished, in.Announced())
+	}
+}

@@ -15,6 +15,7 @@ func (h *Host) ReceiveOn(now coflow.Time, in *Inbound, l lane.Lane) {
 	if in.fin {
 		h.finishInboundLane(now, in, in.ready)
 	}
+	h.LookIn(now, in)
 }
 
 // Announced is how many bytes the sender has said were the flow's own. Once the flow is finished, that is its size.
@@ -119,6 +120,7 @@ func (h *Host) finishInboundLane(now coflow.Time, in *Inbound, size coflow.Bytes
 	in.lane.announced = size
 	in.offset, in.ready, in.want, in.reviewed, in.readTo = size, size, size, size, min(in.readTo, size)
 	in.fin = true
+	h.refreshInbound(now, in)
 }
 
 func (h *Host) closeInboundLane(now coflow.Time, in *Inbound) {
