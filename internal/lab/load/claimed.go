@@ -61,16 +61,20 @@ func (t *ClaimedTCP) Abandon(ctx context.Context, c *workload.Coflow, admission 
 }
 
 // Send returns once the connection is claimed. A retry goes on under the same claim, since a seal would refuse a new one.
-func (t *ClaimedTCP) Send(ctx context.Context, s Stream) (_ Sender, err error) {
-	sender := claimedSender{ctx: ctx, carrier: t, stream: s}
+func (t *ClaimedTCP) Send(ctx context.Context, s Stream) (Sender, error) {
 	if kept, isRetry := t.retries.LoadAndDelete(s.Key); isRetry {
-		sender.tcpPair = kept.(*tcpPair)
-	} else if sender.tcpPair, err = t.borrow(s.Src, s.Dst); err != nil {
+		t.meet(s.Key) <- kept.(*tcpPair)
+		return claimedSender{kept.(*tcpPair), ctx, t, s}, nil
+	}
+	pair, err := t.borrow(s.Src, s.Dst)
+	if err != nil {
 		return nil, err
-	} else if err := sender.tellAgent(tunnel.Caller.Claim); err != nil {
+	}
+	sender := claimedSender{pair, ctx, t, s}
+	if err := sender.tellAgent(tunnel.Caller.Claim); err != nil {
 		return nil, fmt.Errorf("claiming its connection: %w", err)
 	}
-	t.meet(s.Key) <- sender.tcpPair
+	t.meet(s.Key) <- pair
 	return sender, nil
 }
 
