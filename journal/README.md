@@ -70,6 +70,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Scheduling connections that no program claims](decisions/no-way-around.md)
 - 2027-01-05 [Keeping the same promises in place as for streams](decisions/promises-in-place.md)
 - 2027-01-08 [Connections that cannot be held, and traffic that misses the programs](decisions/what-cannot-be-held.md)
+- 2027-01-08 [Overload must end](decisions/overload.md)
 
 ### Operations and security
 

@@ -54,7 +54,7 @@ type Backlog struct {
 	DrainS     float64        `json:"drain_s"`     // from the last arrival until every coflow was complete
 }
 
-// A BacklogResult is what RunBacklog measured.
+// A BacklogResult is what RunBacklog measured. See journal/decisions/overload.md.
 type BacklogResult struct {
 	Kind         string    `json:"kind"`
 	CapacityGbps float64   `json:"capacity_gbps"`
