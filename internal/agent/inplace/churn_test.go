@@ -170,6 +170,7 @@ func TestUnusualHosts(t *testing.T) {
 					t.Errorf("a transfer took %v, want at least %v", took, least)
 				}
 			}
+			b.expectRelayed("0")
 			p.close()
 			if got := b.complete(cf); got != 2*size {
 				t.Errorf("the coflow counts %d bytes, want %d", got, 2*size)

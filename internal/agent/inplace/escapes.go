@@ -44,6 +44,7 @@ type Escape struct {
 type Diagnosis struct {
 	Escapes []Escape `json:"escapes,omitempty"` // The latest comes first.
 	Faults  []string `json:"faults,omitempty"`  // These would let a connection escape now.
+	Relayed int      `json:"relayed,omitempty"` // as in Stats
 	// Overtaken tells of the last time that another tool's program was found in front of the agent's.
 	Overtaken   string    `json:"overtaken,omitempty"`
 	OvertakenAt time.Time `json:"overtaken_at,omitzero"`
@@ -59,6 +60,7 @@ func (s *Service) Diagnose(ctx context.Context) (d Diagnosis) {
 	var hosts map[netip.Addr]coflow.Host
 	s.agent.WithLock(func() {
 		d, hosts = s.diagnosis, s.hosts
+		d.Relayed = s.countRelayed()
 		d.Escapes, d.Faults = slices.Clone(d.Escapes), slices.Clone(d.Faults)
 	})
 	for _, address := range slices.SortedFunc(maps.Keys(hosts), netip.Addr.Compare) {

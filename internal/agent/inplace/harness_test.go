@@ -441,3 +441,23 @@ func (b *testbed) expectLoadsUnder(most float64) {
 		}
 	}
 }
+
+// eventually waits for as long as the test may last.
+func (b *testbed) eventually(what string, holds func() bool) {
+	b.Helper()
+	for !holds() {
+		if b.ctx.Err() != nil {
+			b.Fatalf("it never came about that %s", what)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (b *testbed) expectRelayed(connections string) {
+	b.Helper()
+	for host := range 2 {
+		b.eventually(fmt.Sprint("host ", host, " relays the signals of ", connections), func() bool {
+			return b.metric(host, "in_place_connections_relayed") == connections
+		})
+	}
+}

@@ -331,11 +331,16 @@ func (s *Service) Stats() (stats Stats) {
 		stats.Enabled = s.kernel != nil
 		stats.Sweeps = s.wheel.sweep
 		stats.Connections = len(s.byNumber)
-		for _, c := range s.byNumber {
-			if c.isSettled() && !c.InBand() {
-				stats.Relayed++
-			}
-		}
+		stats.Relayed = s.countRelayed()
 	})
 	return stats
+}
+
+func (s *Service) countRelayed() (n int) {
+	for _, c := range s.byNumber {
+		if c.isSettled() && !c.InBand() {
+			n++
+		}
+	}
+	return n
 }

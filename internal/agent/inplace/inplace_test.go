@@ -55,6 +55,7 @@ func TestBothDirectionsAreScheduledAndCounted(t *testing.T) {
 				t.Errorf("a transfer with %v took %v, want at least %v", server, took, least)
 			}
 		}
+		b.expectRelayed("0")
 		p.close()
 		if got := b.complete(cf); got != 2*size {
 			t.Errorf("the coflow with %v counts %d bytes, want %d", server, got, 2*size)

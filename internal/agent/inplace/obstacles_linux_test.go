@@ -11,7 +11,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -26,17 +25,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/ops/doctor"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
-
-// eventually waits for as long as the test may last.
-func (b *testbed) eventually(what string, holds func() bool) {
-	b.Helper()
-	for !holds() {
-		if b.ctx.Err() != nil {
-			b.Fatalf("it never came about that %s", what)
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
-}
 
 func (b *testbed) escapes(host int) int {
 	return must(strconv.Atoi(b.metric(host, "in_place_escapes_total")))

@@ -2,7 +2,6 @@ package inplace_test
 
 import (
 	"encoding/binary"
-	"fmt"
 	"io"
 	"net/netip"
 	"strconv"
@@ -102,15 +101,6 @@ func TestPathsThatAlterHeaders(t *testing.T) {
 			}
 			restart()
 			b.finish(up, down)
-		})
-	}
-}
-
-func (b *testbed) expectRelayed(connections string) {
-	b.Helper()
-	for host := range 2 {
-		b.eventually(fmt.Sprint("host ", host, " relays the signals of ", connections), func() bool {
-			return b.metric(host, "in_place_connections_relayed") == connections
 		})
 	}
 }

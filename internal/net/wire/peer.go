@@ -42,12 +42,12 @@ type Kind uint8
 // The kinds. Hangup and those before Resume travel from the end that dialled the link, which is the sender except for Inquire.
 const (
 	Open Kind = iota + 1
-	Ask       // With Bytes, it asks for a probe of that many bytes, which a connection in place has sent already.
+	Ask       // For a flow in place, its Text and that of Credit and Ack may be a signal that the agents relay. See package lane.
 	Data
 	Return
 	AbortSend
-	Detour  // about no flow, and never shown to the scheduler: the next message is on the link's stripe number Offset
-	Grant   // Data without payload, for a flow that is scheduled in place. The scheduler sees it as Data.
+	Detour // about no flow, and never shown to the scheduler: the next message is on the link's stripe number Offset
+	_
 	Inquire // from a receiver whose flow has lost its link, on a link that it dials itself: does the flow still exist?
 	Resume
 	Credit

@@ -65,8 +65,8 @@ func (e *examination) inPlace(ctx context.Context) {
 	if d := state.Diagnosis; time.Since(d.OvertakenAt) < remembered {
 		e.addFinding("order of programs", Warning, "%s, so the agent has moved in front again: have that tool attach last", d.Overtaken)
 	}
-	if state.Enabled && usesBBR() {
-		e.addFinding("congestion control", Warning, "under BBR, connections in place can stall after a network outage: set net.ipv4.tcp_congestion_control to cubic")
+	if n := state.Diagnosis.Relayed; n > 0 {
+		e.addFinding("signals", Warning, "%d connections in place are slower than they need be, because their path removes TCP option 253: have the firewalls pass it", n)
 	}
 }
 
@@ -83,12 +83,6 @@ func explainEscapes(d inplace.Diagnosis, now time.Time) []string {
 		}
 	}
 	return lines
-}
-
-// usesBBR reports whether this host's new connections use BBR. If the setting cannot be read, there is nothing to warn of.
-func usesBBR() bool {
-	setting, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_congestion_control")
-	return strings.HasPrefix(string(setting), "bbr")
 }
 
 func (e *examination) dial(ctx context.Context, network, address string) (net.Conn, error) {
