@@ -161,6 +161,7 @@ func (h *Host) advertise(now coflow.Time, out *Outbound) {
 	reserved, _ := h.gates[coflow.Egress].Advertise(&out.gated)
 	if out.gated.Unmatched() {
 		out.peer.Await(now)
+		out.pingDue = out.pingDue || out.lane != nil // No message with credit will answer.
 	}
 	if want := min(out.ready, reserved); out.asked() == out.offset && reserved > out.offset {
 		out.want = want

@@ -221,7 +221,11 @@ func (h *Host) advertiseAll(now coflow.Time, flows []*gate.Flow) {
 		if f.Unmatched() {
 			in.peer.Await(now)
 		}
-		if f.Unmatched() || !f.InSlice() || in.want <= in.offset+in.credit {
+		if in.lane != nil && f.Unmatched() { // No message with bytes will answer.
+			m := h.receiverState(in, wire.Ack)
+			m.Flags |= wire.Ping
+			h.transmit(now, in.Peer, in.peer, m, nil)
+		} else if in.lane != nil || f.Unmatched() || !f.InSlice() || in.want <= in.offset+in.credit {
 			h.reply(now, in, wire.Ack)
 		}
 	}

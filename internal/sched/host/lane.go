@@ -21,17 +21,20 @@ const (
 	lendFor = 100 * time.Millisecond
 	// shortestLaneNap is shortestNap for a lane, whose reader the shell can only poll.
 	shortestLaneNap = 25 * time.Millisecond
+	// repeatsShare is the part of a port that may go to repeating asks.
+	repeatsShare = 0.005
 	// lateStep is how late a step must be for the kernel to serve lanes out of their turn within a coflow.
 	lateStep = 200 * time.Microsecond
 )
 
 // A laneBook is what a host knows of all its lanes.
 type laneBook struct {
-	kernel    lane.Kernel
-	open      int
-	budgets   [lane.Stages]lane.Budget
-	lentUntil coflow.Time
-	ports     [2]standingAccount
+	kernel        lane.Kernel
+	open          int
+	budgets       [lane.Stages]lane.Budget
+	lentUntil     coflow.Time
+	repeatsPaidAt coflow.Time // a token bucket
+	ports         [2]standingAccount
 	// The egress port has granted so much that TCP is about to send, and so much that it has failed to.
 	unsent, stuck coflow.Bytes
 }

@@ -74,7 +74,6 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 	probe = probe && in.probing
 	h.LookIn(now, in)
 	if probe {
-		in.peer.Await(now)
 		h.relayCredit(now, in, wire.Credit, wire.Probe)
 	}
 	return now

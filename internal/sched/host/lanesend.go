@@ -161,7 +161,8 @@ func (h *Host) resumeLane(now coflow.Time, out *Outbound, receiver uint64) {
 // hearLaneReceiver takes a Credit or an Ack.
 func (h *Host) hearLaneReceiver(now coflow.Time, out *Outbound, m *wire.Message) {
 	if m.Flags&wire.Ping != 0 {
-		h.scheduleRelay(out)
+		out.lane.relayDue = out.lane.relayDue || m.Text != ""
+		h.scheduleAsk(out)
 	}
 	if !out.usesLane() {
 		return
@@ -184,14 +185,30 @@ func (h *Host) reviewOutboundLane(now coflow.Time, out *Outbound) {
 	if l.Own != l.announced {
 		h.scheduleAsk(out)
 	}
-	// A lane often waits for the others of its coflow, and is in no hurry while those move.
-	waited := now - max(out.movedAt, out.backloggedAt)
-	if out.backlogged && (min(waited, now-out.coflow.stirredAt) >= gate.ReviewPeriod/2 || waited >= inquiryPeriod) && l.mustRelay(lane.Ask) {
+	if h.mustRepeatAsk(now, out) {
 		h.scheduleRelay(out)
 	}
 	if h.reviewStanding(now, &out.flow) {
 		h.returnStanding(now, out)
 	}
+}
+
+// mustRepeatAsk is sparing, since nearly all lanes that stand still merely wait for their turns. One is in no hurry while
+// others of its coflow move.
+func (h *Host) mustRepeatAsk(now coflow.Time, out *Outbound) bool {
+	c, book := out.coflow, &h.lanes
+	waited := now - max(out.movedAt, out.backloggedAt)
+	stalls := min(waited, now-c.stirredAt) >= gate.ReviewPeriod/2 && c.askRepeatedAt != now
+	room := gate.ReviewPeriod
+	if !stalls {
+		room /= 2
+	}
+	if !out.backlogged || !stalls && waited < inquiryPeriod || !out.lane.mustRelay(lane.Ask) || book.repeatsPaidAt-now > room {
+		return false
+	}
+	c.askRepeatedAt = now
+	book.repeatsPaidAt = max(book.repeatsPaidAt, now) + (h.gateTerms.Capacity * repeatsShare).Time(wire.PeerHeader)
+	return true
 }
 
 func (h *Host) returnStanding(now coflow.Time, out *Outbound) {

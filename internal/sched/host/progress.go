@@ -28,9 +28,10 @@ type progress struct {
 	readAt   coflow.Time // the last time at which the coflow is known not to have been stalled here
 	probedAt coflow.Time // when the first flow was probed after that, or 0
 
-	unseenUntil coflow.Time // until then, a reader's word does not show that the coflow moves
-	couldSendAt coflow.Time // when one of its outbound flows was last open and backlogged, or passed the meter out of turn
-	nextToOpen  *Outbound   // during a review, the flow that may pass the meter out of turn
+	unseenUntil   coflow.Time // until then, a reader's word does not show that the coflow moves
+	couldSendAt   coflow.Time // when one of its outbound flows was last open and backlogged, or passed the meter out of turn
+	askRepeatedAt coflow.Time // when one of its lanes' asks was last repeated
+	nextToOpen    *Outbound   // during a review, the flow that may pass the meter out of turn
 }
 
 // markRead notes that a reader has taken a byte since some time, or that no flow was waiting then.
