@@ -151,7 +151,7 @@ func TestAReplacementIsNoAnswerToASealThatWaits(t *testing.T) {
 	s.kill("h0")
 	s.run("seal", "job", "--tenant", "ads", "--tunnels")
 	s.joinAs("h7", "h0", "--host", "h0")
-	if out, _ := s.try("wait", "job", "--tenant", "ads", "--timeout", "60s"); !strings.Contains(out, "has been removed or replaced") {
+	if out, _ := s.try("wait", "job", "--tenant", "ads", "--timeout", "60s"); !strings.Contains(out, "was removed from the cluster") {
 		t.Error(out)
 	}
 }

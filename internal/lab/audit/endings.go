@@ -185,12 +185,21 @@ func (m *merge) checkDoubtHasCause(s *coflowRecord, t *tally) {
 		return
 	}
 	shown := s.calls[i]
-	forgot := func(f flow) bool {
-		return f.isTunnel() && f.out != nil && m.restartedDuring(f.src, span{s.askedAt, shown.End})
+	life := span{s.askedAt, shown.End}
+	unheard := func(f flow) bool {
+		return f.isTunnel() && f.out != nil && (m.restartedDuring(f.src, life) || m.silentUntilIdle(f.src, life))
 	}
-	if !m.brokeConnection(s, shown.End) && !slices.ContainsFunc(s.flows, forgot) {
+	if !m.brokeConnection(s, shown.End) && !slices.ContainsFunc(s.flows, unheard) {
 		t.breach(shown.End, "coflow %d is unverified, though no fault had touched a connection of it or an entrance: %s", s.id, shown.Reason)
 	}
+}
+
+// silentUntilIdle reports whether a host was out of the leader's reach for an idle time-out within a span.
+func (m *merge) silentUntilIdle(host coflow.Host, life span) bool {
+	away := m.under(&flow{src: host, dst: host}, record.AgentPaused, record.AgentCut)
+	return slices.ContainsFunc(away, func(x span) bool {
+		return min(x.to, life.to)-max(x.from, life.from) >= cmp.Or(m.run.Idle, defaultIdle)-inFlight
+	})
 }
 
 // restartedDuring reports whether a host's agent has died within a span, or so shortly before that no leader need have heard the next.

@@ -157,6 +157,25 @@ func TestOnlyAnEntrancesRestartIsACauseOfDoubt(t *testing.T) {
 	)
 }
 
+func TestAnEntrancesSilenceIsACauseOfDoubtOnlyIfItLasts(t *testing.T) {
+	cut := func(host coflow.Host, from coflow.Time) func(*scene) {
+		return func(s *scene) {
+			s.run.Idle = 20 * sec
+			j := s.job("ads")
+			f := j.unnamed(sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f.serve(sec, 2*sec, 1)
+			f.end(2*sec+ms, false, false)
+			s.fault(record.AgentCut, from, 26*sec, host)
+			j.call(25*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Unverified, Reason: "silence"})
+		}
+	}
+	catches(t, report.CompleteAfterAck, 30*sec,
+		plant{"for the idle time-out", "", cut(0, 4*sec)},
+		plant{"for less", "is unverified", cut(0, 15*sec)},
+		plant{"of another host", "is unverified", cut(2, 4*sec)},
+	)
+}
+
 func TestAnEarlierRebootIsACauseOnlyIfNoLeaderCouldHearItsAgent(t *testing.T) {
 	ended := func(deafUntil coflow.Time) func(*scene) {
 		return func(s *scene) {
