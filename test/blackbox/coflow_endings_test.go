@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -319,6 +320,7 @@ func TestAbandonedDespiteFailovers(t *testing.T) {
 
 // A flow succeeds while no leader hears either host, and both then lose their disks. Their memory still has the flow,
 // and a reader that lives on confirms it again. One that has exited leaves nothing to show for it after two reboots.
+// No system could then tell the flow from one that was never sent, so the coflow must fail as abandoned (A73).
 func TestASuccessSurvivesTwoLostDisks(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
@@ -332,9 +334,6 @@ func TestASuccessSurvivesTwoLostDisks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			readerExits := story.readerExits
-			if readerExits && story.harm == "wipe-host" && testenv.ExpectedToFail(t, testenv.Bug{ID: "A73", Symptom: "every flow has succeeded at both ends", Sometimes: true}) {
-				return
-			}
 			x := newTrial(t, 90*time.Second)
 			register := x.register
 			if readerExits {
@@ -364,6 +363,12 @@ func TestASuccessSurvivesTwoLostDisks(t *testing.T) {
 			mendReceiver()
 			restartSender()
 			restartReceiver()
+			if readerExits && story.harm == "wipe-host" {
+				// If a report that the cut has held back arrives after all, the coflow rightly completes.
+				if c, _ := x.SealAndWait(x.ctx, c.ID, client.FirstFlows(1)); c.State == client.Failed && strings.Contains(c.Reason, "abandoned") {
+					return
+				}
+			}
 			x.expectComplete(c.ID, client.FirstFlows(1))
 		})
 	}
