@@ -133,3 +133,24 @@ func TestTheCountOfAStarvedCoflowKeepsUpAfterTheFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestWithNoFaultACountBecomesExact(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	sizes := map[client.ID]coflow.Bytes{}
+	for _, size := range []coflow.Bytes{1, 20 * coflow.KB, coflow.MB} {
+		cf := b.register()
+		p := b.claim(b.connect(0, 1), cf)
+		b.transfer(p.client, p.server, size)
+		b.transfer(p.server, p.client, 2*size)
+		p.client.Close()
+		p.server.Close()
+		b.complete(cf)
+		sizes[cf.ID] = 3 * size
+	}
+	b.check(cluster.AwaitFinalCounts(b.ctx, b.job))
+	for id, size := range sizes {
+		if cf := must(b.job.Get(b.ctx, id)); cf.ServiceIsLowerBound || coflow.Bytes(cf.Service) != size {
+			t.Errorf("%d bytes were read, and the coflow is %+v", size, cf)
+		}
+	}
+}

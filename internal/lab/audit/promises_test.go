@@ -231,6 +231,20 @@ func TestServiceRollback(t *testing.T) {
 			s.fault(loss, at, at+100*ms, 0)
 		}
 	}
+	// exactly has a flow of 100 bytes beside one that was given up after 40, and a count that is shown as exact.
+	exactly := func(count coflow.Bytes) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			whole, part := j.send(0, 0, 1, 100), j.send(0, 0, 1, 100)
+			whole.frame(ms, 100)
+			part.frame(ms, 40)
+			whole.end(2*ms, true, true)
+			part.end(2*ms, false, false)
+			j.get(sec, coflow.Active, 100)
+			j.get(2*sec, coflow.Failed, count)
+			s.history.Calls[len(s.history.Calls)-1].Exact = true
+		}
+	}
 	completed := func(count coflow.Bytes) func(*scene) {
 		return func(s *scene) {
 			j := s.job("ads")
@@ -293,6 +307,8 @@ func TestServiceRollback(t *testing.T) {
 		plant{"the sender loses its disk when it has had time to tell", "100000 had been delivered", senderToo(record.DiskLost, 2100*ms)},
 		plant{"complete with less than its flow's size", "its flows had 100", completed(99)},
 		plant{"complete with its flow's size", "", completed(100)},
+		plant{"an exact count that lacks a byte", "and had 140", exactly(139)},
+		plant{"an exact count with every byte", "", exactly(140)},
 		plant{"a retry for which its coflow was still waiting", "400100 had been delivered", func(s *scene) {
 			j := s.job("ads")
 			firstTry := j.send(0, 0, 1, 100)

@@ -186,7 +186,7 @@ func (c *control) conclude(r *run, got registry.Coflow, err error) {
 	if id := r.job.outcome.Coflow; id != r.job.ended {
 		r.job.ended = id
 		r.job.endedAt = c.now
-		if len(c.Faults) > 0 {
+		if len(c.Faults) > 0 && c.now < got.EndedAt+watchEnded { // The registry may be about to forget an older one.
 			c.after(exactWithin, func() { c.lookUp(id) })
 		}
 	}
