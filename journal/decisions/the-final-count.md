@@ -2,7 +2,7 @@
 
 2027-01-04, with additions on 2027-01-05
 
-Status: current
+Status: superseded by [A count rises after the end](a-count-rises-after-the-end.md). Its marks and receipts remain.
 
 A complete coflow should show all the bytes that it delivered. [The black-box audit](../measurements/black-box-audits.md#findings)
 found one that showed 0 of 39,417. Its count was the sum of what receiving agents had reported, whereas it could complete on
