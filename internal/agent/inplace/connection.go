@@ -85,7 +85,11 @@ func (c *connection) reconcile() {
 		c.claimForUser()
 	}
 	c.setMode()
-	c.followSenders(st)
+	for _, cl := range c.claims {
+		if cl.sender != nil {
+			cl.sender.follow(st)
+		}
+	}
 	c.claims = slices.DeleteFunc(c.claims, func(cl *claim) bool { return cl.finishIfDone(st) })
 	c.setMode()
 	if len(c.claims) == 0 && (c.mode == clamp.Watched || st.Has(clamp.Gone)) {
@@ -93,6 +97,9 @@ func (c *connection) reconcile() {
 		return
 	}
 	c.assignLanes(st)
+	if c.awaitEnds(st) {
+		c.reconcile()
+	}
 }
 
 // isBroken reports whether the socket has ended in some other way than by an orderly close.
@@ -100,22 +107,31 @@ func isBroken(st clamp.State) bool {
 	return st.Has(clamp.Gone) && (!st.Has(clamp.FinSent) || st.Acked != st.Sent)
 }
 
-// followSenders has the kernel wake the agent when the peer has acknowledged the last byte of one that is draining.
-func (c *connection) followSenders(st clamp.State) {
-	awaits := false
+// awaitEnds has the kernel wake the agent at the next step towards the end of the oldest flow each way. It reports whether
+// the connection has made one since it had that state.
+func (c *connection) awaitEnds(st clamp.State) (missed bool) {
+	sends, reads := false, false
 	for _, cl := range c.claims {
-		if cl.sender != nil {
-			cl.sender.follow(st)
-		}
-		if s := cl.sender; s != nil && s.stage == draining && !awaits {
-			awaits = true
-			c.AwaitAck(s.end(st))
-			if newer := c.State(); newer.Acked != st.Acked { // That ACK may have been the last.
-				s.follow(newer)
+		if s := cl.sender; s != nil && s.stage == draining && !sends {
+			sends = true
+			end := s.end(st)
+			c.Await(clamp.Acked, end)
+			if !s.isSent {
+				c.Await(clamp.Sent, end)
 			}
+			missed = missed || passed(st.Acked, c.State().Acked, end) || passed(st.Sent, c.State().Sent, end)
+		}
+		if r := cl.receiver; cl.awaitsReader() && !reads {
+			reads = true
+			end := r.ruler.Start + clamp.Seq(r.end())
+			c.Await(clamp.Read, end)
+			missed = missed || passed(st.Read, c.State().Read, end)
 		}
 	}
+	return missed
 }
+
+func passed(from, to, mark clamp.Seq) bool { return mark.Since(from) > 0 && to.Since(mark) >= 0 }
 
 // isKeptShut reports whether the connection must not run free although it has no claim.
 func (c *connection) isKeptShut() bool { return c.mustReset || c.service.locked.Now() < c.heldUntil }

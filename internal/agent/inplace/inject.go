@@ -14,6 +14,7 @@ const (
 	prompt                 injection = 1 << iota // A limit has risen.
 	narrowSendWindow                             // The limit on sending has fallen.
 	pingPeer                                     // The other host's kernel must answer.
+	hurryAck                                     // The peer's TCP must not delay its ACK.
 	advertiseReceiveWindow                       // The peer must hear of the receive window.
 	resetSocket                                  // The connection must end with an error.
 	destroySocket                                // The connection ignores resets.
@@ -68,8 +69,8 @@ func deliver(c *clamp.Conn, n injection) {
 	switch {
 	case n&resetSocket != 0:
 		c.Abort()
-	case n&(prompt|narrowSendWindow|pingPeer) != 0:
-		c.Prompt(clamp.Prompting{Narrow: n&narrowSendWindow != 0, Ping: n&pingPeer != 0})
+	case n&(prompt|narrowSendWindow|pingPeer|hurryAck) != 0:
+		c.Prompt(clamp.Prompting{Narrow: n&narrowSendWindow != 0, Ping: n&pingPeer != 0, Ack: n&hurryAck != 0})
 	}
 	if n&undoBackoff != 0 {
 		c.UndoBackoff()

@@ -5,15 +5,13 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
 // stragglerPatience is how long after the end of their flow the last segments of an ended connection may arrive.
 const stragglerPatience = 2 * time.Second
-
-// readerPeriod is how often a socket is looked at while the core waits for its program to read.
-const readerPeriod = 100 * time.Millisecond
 
 // A receiver is the agent.Meter of a flow that comes to this host. It confirms the flow once the program has read the
 // last byte from its socket, since a TCP ACK says only that the kernel has it.
@@ -30,10 +28,10 @@ type receiver struct {
 	read       clamp.Seq   // The program had read up to here at the last look.
 	overdueAt  coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
 
-	asked           bool      // The core wants to know whether the program reads.
-	readWas         clamp.Seq // It had read up to here when the core asked.
-	askedAbout      coflow.Bytes
-	askedAt, lookAt coflow.Time
+	asked      bool      // The core wants to know whether the program reads.
+	readWas    clamp.Seq // It had read up to here when the core asked.
+	askedAbout coflow.Bytes
+	askedAt    coflow.Time
 }
 
 // end is the offset in the claim up to which the sender has announced bytes.
@@ -90,7 +88,7 @@ func (r *receiver) Asked() {
 	r.asked = true
 	r.readWas = r.claim.conn.State().Read
 	r.askedAbout = r.in.Arrived()
-	r.askedAt, r.lookAt = r.claim.conn.service.locked.Now(), 0
+	r.askedAt = r.claim.conn.service.locked.Now()
 	r.checkReader(r.askedAt)
 }
 
@@ -98,16 +96,8 @@ func (r *receiver) Asked() {
 // must not stand for its coflow's progress.
 func (r *receiver) checkReader(now coflow.Time) {
 	c := r.claim.conn
-	reads := func() bool {
-		st := c.State()
-		return st.Read != r.readWas || st.Received.Since(st.Read) <= 0
-	}
-	if r.asked && !reads() && c.hasCome(r.lookAt) {
-		r.lookAt = now + readerPeriod
-		c.Refresh()
-	}
-	if r.asked && !reads() {
-		c.visitAt(min(r.lookAt, now+(now-r.askedAt))) // A reader that answers late counts as napping.
+	if st := c.State(); r.asked && st.Read == r.readWas && st.Received.Since(st.Read) > 0 {
+		c.visitAt(now + min(now-r.askedAt, gate.ReviewPeriod)) // A reader that answers late counts as napping.
 	} else if r.asked {
 		r.asked = false
 		c.service.locked.Core().Answered(now, r.in, r.askedAbout)

@@ -31,6 +31,7 @@ type sender struct {
 	claim  *claim
 	awaits bool // The sender does not answer a flow of the other host, and so expects one in return.
 	stage  stage
+	isSent bool         // It is draining, and TCP has sent its last byte.
 	isNew  bool         // The claim has had no flow yet, under any agent.
 	marked coflow.Bytes // The core has been told that so many have been sent.
 
@@ -70,6 +71,10 @@ func (s *sender) follow(st clamp.State) {
 	}
 	if s.stage == draining && (st.Acked.Since(s.end(st)) >= 0 || cl.sentOffset(st.Acked, st) > cl.Size+1 || st.Has(clamp.Gone)) {
 		s.stage = finished
+	}
+	if s.stage == draining && !s.isSent && st.Sent.Since(s.end(st)) >= 0 {
+		s.isSent = true
+		cl.conn.inject(hurryAck)
 	}
 	if s.hidesReset(st) {
 		s.dropFlow("a newer flow replaces it")

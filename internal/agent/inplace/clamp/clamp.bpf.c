@@ -38,11 +38,9 @@ static __always_inline void record_segment(struct agent *agent, struct slot *slo
 		slot->receive_window = WINDOW_OPEN;
 	count_passed(agent, slot, INGRESS, fresh);
 	record_ack(slot, ack, ack + (bpf_ntohs(s->tcp.window) << slot->scale[EGRESS]));
-	bool awaited = FRESH(slot->awaits_ack) && !after(slot->awaited, ack);
-	if (awaited)
-		slot->awaits_ack = false;
-	if (awaited || s->tcp.flags & FIN)
-		wake_agent(number, s->tcp.flags & FIN ? FIN_SEEN : 0);
+	pass_milestone(slot, number, ACKED, ack);
+	if (s->tcp.flags & FIN)
+		wake_agent(number, FIN_SEEN);
 }
 
 // ingress takes signals, and lowers the window for what this host sends.
@@ -56,6 +54,8 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	enum purpose purpose = take_purpose(skb, agent, &number, &flags);
 	if (purpose)
 		bpf_skb_change_type(skb, 0); // PACKET_HOST, whatever its link-layer address is.
+	if (purpose == OLD_BYTES)
+		return become_old_bytes(skb, link_header, number) ? NEXT_PROGRAM : DROP;
 	if (purpose && purpose != AS_IT_IS)
 		return purpose != SIGNAL && become_ack(skb, link_header, number, purpose) ? NEXT_PROGRAM : DROP;
 	if (!parse(skb, link_header, true, &s))
@@ -72,6 +72,7 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	if (tp) {
 		record_unlocked(slot, tp, sk);
 		notice_signature(skb, &s, slot, tp);
+		slot->expected = tp->rcv_nxt;
 		plausible = is_plausible(&s, slot, tp);
 	}
 	bpf_sk_release(sk);
@@ -85,6 +86,8 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 			slot->lanes.pinged_at = 0;
 			slot->lanes.in_band = true;
 		}
+		if (heard & ACK_NOW && plausible)
+			send_copy(skb, link_header, number, OLD_BYTES, 0);
 		if (heard != FORGED && pump(skb, link_header, number, heard & PING ? PONG : 0, can_copy(skb, link_header, &s)))
 			show_window(skb, link_header, slot, number, false);
 		return DROP;
@@ -155,6 +158,7 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 			return hold(skb, link_header, slot, number, now);
 	}
 	count_passed(agent, slot, EGRESS, advance(&slot->sent, s.end_seq));
+	pass_milestone(slot, number, SENT, s.end_seq);
 	if (s.tcp.flags & FIN)
 		events |= FIN_SENT;
 	if (events)
@@ -183,6 +187,6 @@ SEC("tc") int on_ingress_ip(struct __sk_buff *skb) { return ingress(skb, 0); }
 SEC("tc") int on_egress_ip(struct __sk_buff *skb) { return egress(skb, 0); }
 
 // Nothing calls this. It puts the types that no map has into the object, for bpf2go.
-static __attribute__((used)) void export_types(struct signal *s, enum mode m, enum event e, enum held h, enum prompt_option p) {}
+static __attribute__((used)) void export_types(void (*f)(struct signal, enum mode, enum event, enum held, enum progress, enum prompt_option)) {}
 
 char LICENSE[] SEC("license") = "Dual BSD/GPL";

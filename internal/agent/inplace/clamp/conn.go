@@ -100,7 +100,8 @@ func (k *Kernel) takeSlot() (number uint32, err error) {
 		s := &k.slots[number]
 		if atomic.CompareAndSwapUint32(&s.Taken, 0, 1) {
 			k.known[number] = true
-			s.Mss, s.AwaitsAck, s.ReceiveWindow = 0, 0, bpfReceiveWindowWINDOW_OPEN
+			s.Mss, s.ReceiveWindow = 0, bpfReceiveWindowWINDOW_OPEN
+			clear(s.Milestones[:])
 			atomic.StoreUint32(&s.Events, 0)
 			s.Bypassed = 0
 			atomic.StoreUint32(&s.Mode, uint32(Watched))
@@ -235,10 +236,20 @@ func (c *Conn) OwesAck() bool { return bpfHeld(atomic.LoadUint32(&c.slot.Held))&
 // SetMode takes effect with the next ACK.
 func (c *Conn) SetMode(m Mode) { atomic.StoreUint32(&c.slot.Mode, uint32(m)) }
 
-// AwaitAck has Wait return once the peer has acknowledged so much.
-func (c *Conn) AwaitAck(upTo Seq) {
-	atomic.StoreUint32(&c.slot.Awaited, uint32(upTo))
-	atomic.StoreUint32(&c.slot.AwaitsAck, 1)
+// A Progress is one of the numbers in a State.
+type Progress bpfProgress
+
+// These can be awaited.
+const (
+	Sent  = Progress(bpfProgressSENT)
+	Acked = Progress(bpfProgressACKED)
+	Read  = Progress(bpfProgressREAD)
+)
+
+// Await has Wait return once the connection has come so far. The caller must then look whether it has already.
+func (c *Conn) Await(p Progress, upTo Seq) {
+	atomic.StoreUint32(&c.slot.Milestones[p].Seq, uint32(upTo))
+	atomic.StoreUint32(&c.slot.Milestones[p].IsSet, 1)
 }
 
 // WindowReopened reports whether the peer may still take the socket's receive window for zero.

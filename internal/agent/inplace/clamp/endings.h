@@ -34,12 +34,14 @@ SEC("tp_btf/tcp_rcv_space_adjust") int on_read(__u64 *arguments)
 {
 	struct sock *sk = (void *)arguments[0];
 	__u32 number;
-	struct slot *slot = sk->__sk_common.skc_state == BPF_TCP_CLOSE ? slot_of(sk, &number) : NULL;
+	struct slot *slot = slot_of(sk, &number);
 	struct tcp_sock *tp = slot ? bpf_skc_to_tcp_sock(sk) : NULL;
 	if (!slot || !tp || !tp->bytes_received) // A disconnect clears that, and moves copied_seq past what it discards.
 		return 0;
 	advance(&slot->read, tp->copied_seq);
-	wake_agent(number, GONE);
+	pass_milestone(slot, number, READ, tp->copied_seq);
+	if (sk->__sk_common.skc_state == BPF_TCP_CLOSE)
+		wake_agent(number, GONE);
 	return 0;
 }
 

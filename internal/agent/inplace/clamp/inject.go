@@ -50,6 +50,7 @@ func (c *Conn) lastAck() segment {
 type Prompting struct {
 	Narrow bool // TCP's window may be too wide.
 	Ping   bool // The other host must send a signal in return.
+	Ack    bool // Its TCP must not delay its ACK.
 }
 
 // Prompt makes new limits take effect at once: it sends the other host a signal, and TCP an ACK, if those have anything
@@ -58,6 +59,9 @@ func (c *Conn) Prompt(p Prompting) {
 	options := bpfPromptOption(c.Number)
 	if p.Narrow {
 		options |= bpfPromptOptionPROMPT_NARROW
+	}
+	if p.Ack {
+		options |= bpfPromptOptionPROMPT_ACK
 	}
 	if p.Ping {
 		options |= bpfPromptOptionPROMPT_PING

@@ -74,7 +74,8 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	slot->ack_and_edge = (__u64)(ack + bpf_ntohs(s->tcp.window)) << 32 | ack;
 	slot->written = slot->sent = ack;
 	slot->peer_seq = slot->read = peer_seq;
-	slot->events = slot->mss = slot->awaits_ack = 0;
+	slot->events = slot->mss = 0;
+	__builtin_memset(slot->milestones, 0, sizeof slot->milestones);
 	slot->receive_window = slot->obstacle = slot->bypassed = 0;
 	slot->interface = interface;
 	slot->acked_total = slot->received_total = 0;

@@ -11,7 +11,7 @@
 #define LARGEST_HEADERS 128
 
 // A copy is to become one of these.
-enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW, AS_IT_IS };
+enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW, OLD_BYTES, AS_IT_IS };
 
 struct bare_segment {
 	struct tcp_header tcp;
@@ -78,7 +78,7 @@ static __always_inline bool leaves_checksum_to_card(struct __sk_buff *skb, __u32
 	return now == before;
 }
 
-// rebuild turns a packet into a segment of a connection, with a header of that size and no payload. It reports success.
+// rebuild turns a packet into a segment of a connection, of that size. It reports success.
 static __always_inline bool rebuild(struct __sk_buff *skb, __u32 link_header, struct slot *slot, bool incoming, struct tcp_header *tcp, __u32 size)
 {
 	struct tuple *t = &slot->tuple;
@@ -89,7 +89,6 @@ static __always_inline bool rebuild(struct __sk_buff *skb, __u32 link_header, st
 		return false;
 	tcp->source = incoming ? t->peer_port : t->local_port;
 	tcp->dest = incoming ? t->local_port : t->peer_port;
-	tcp->words = size / 4 << 4;
 	tcp->flags = ACK;
 	__u64 pseudo_header = bpf_htonl(IPPROTO_TCP + size) + sum_words(t, offsetof(struct tuple, local_port));
 	bool partial = leaves_checksum_to_card(skb, tcp_offset + offsetof(struct tcp_header, check));

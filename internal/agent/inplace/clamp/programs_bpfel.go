@@ -133,11 +133,21 @@ const (
 	bpfObstacleUNKNOWN_HOST       bpfObstacle = 9
 )
 
+type bpfProgress uint32
+
+const (
+	bpfProgressSENT       bpfProgress = 0
+	bpfProgressACKED      bpfProgress = 1
+	bpfProgressREAD       bpfProgress = 2
+	bpfProgressMILESTONES bpfProgress = 3
+)
+
 type bpfPromptOption uint32
 
 const (
 	bpfPromptOptionPROMPT_NARROW bpfPromptOption = 65536
 	bpfPromptOptionPROMPT_PING   bpfPromptOption = 131072
+	bpfPromptOptionPROMPT_ACK    bpfPromptOption = 262144
 )
 
 type bpfRank struct {
@@ -171,22 +181,27 @@ type bpfSignal struct {
 }
 
 type bpfSlot struct {
-	_             structs.HostLayout
-	Taken         uint32
-	Generation    uint32
-	AckAndEdge    uint64
-	Written       uint32
-	Read          uint32
-	Sent          uint32
-	PeerSeq       uint32
-	Reach         uint32
-	Events        uint32
-	Mode          uint32
-	Held          uint32
-	Obstacle      uint32
-	AwaitsAck     uint32
-	Awaited       uint32
+	_          structs.HostLayout
+	Taken      uint32
+	Generation uint32
+	AckAndEdge uint64
+	Written    uint32
+	Read       uint32
+	Sent       uint32
+	PeerSeq    uint32
+	Reach      uint32
+	Events     uint32
+	Mode       uint32
+	Held       uint32
+	Obstacle   uint32
+	Milestones [3]struct {
+		_     structs.HostLayout
+		IsSet uint32
+		Seq   uint32
+	}
+	Expected      uint32
 	ReceiveWindow bpfReceiveWindow
+	_             [4]byte
 	Lanes         bpfLanes
 	Mss           uint32
 	Scale         [2]uint32
@@ -204,7 +219,7 @@ type bpfSlot struct {
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
-	_             [36]byte
+	_             [12]byte
 }
 
 type bpfSocketInfo struct {

@@ -85,17 +85,24 @@ struct lanes {
 	__u64 floor_paid_at[STAGES];
 };
 
+// The agent is to be woken when the connection has sent, had acknowledged, or read so much.
+enum progress { SENT, ACKED, READ, MILESTONES };
+struct milestone {
+	__u32 is_set, seq;
+};
+
 // A slot is one connection.
 struct slot {
 	__u32 taken;        // Both the kernel and the agent take slots.
 	__u32 generation;   // Only a socket whose tag has this number belongs to the slot.
 	__u64 ack_and_edge; // The peer's newest ACK is the low half, and the true end of its window the high half.
-	__u32 written, read;  // The program had come so far when a packet last passed. Once the socket is GONE, read is exact.
+	__u32 written, read;  // The program had written so far when a packet last passed, and has read so far.
 	__u32 sent, peer_seq; // Each end has sent up to here.
 	__u32 reach;          // At its own pace, TCP sends so many bytes in about 2 ms.
 	__u32 events, mode, held;
 	__u32 obstacle; // While there is one, no program alters, refuses or makes a segment.
-	__u32 awaits_ack, awaited; // The agent is to be woken once the peer has acknowledged this much.
+	struct milestone milestones[MILESTONES];
+	__u32 expected; // This was the first byte that the socket lacked, when a packet last arrived.
 	enum receive_window receive_window;
 	struct lanes lanes;
 
@@ -315,6 +322,15 @@ __noinline int wake_agent(__u32 number, __u32 events)
 	if (!FRESH(agent->rung) && !__sync_lock_test_and_set(&agent->rung, 1))
 		bpf_ringbuf_output(&bell, &number, sizeof number, BPF_RB_FORCE_WAKEUP);
 	return 0;
+}
+
+static __always_inline void pass_milestone(struct slot *slot, __u32 number, enum progress progress, __u32 seq)
+{
+	struct milestone *m = &slot->milestones[progress];
+	if (FRESH(m->is_set) && !after(FRESH(m->seq), seq)) {
+		m->is_set = false;
+		wake_agent(number, 0);
+	}
 }
 
 static __always_inline struct slot *slot_of(void *sk, __u32 *number)

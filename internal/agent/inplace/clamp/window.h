@@ -58,10 +58,25 @@ __noinline int become_ack(struct __sk_buff *skb, __u32 link_header, __u32 number
 	if (!slot || slot->events & GONE)
 		return false;
 	__u64 newest = FRESH(slot->ack_and_edge);
-	struct tcp_header tcp = {.seq = bpf_htonl(slot->peer_seq), .ack = bpf_htonl(newest)};
+	struct tcp_header tcp = {.seq = bpf_htonl(slot->peer_seq), .ack = bpf_htonl(newest), .words = sizeof tcp / 4 << 4};
 	if (purpose == WINDOW_UPDATE)
 		tcp.window = bpf_htons(repeated_window(slot, number, newest));
 	return rebuild(skb, link_header, slot, true, &tcp, sizeof tcp);
+}
+
+// become_old_bytes is become_ack with a few bytes that the socket has had already. TCP discards those, and answers at once.
+__noinline int become_old_bytes(struct __sk_buff *skb, __u32 link_header, __u32 number)
+{
+	struct slot *slot = slot_at(number);
+	if (!slot || slot->events & GONE)
+		return false;
+	__u64 newest = FRESH(slot->ack_and_edge);
+	struct {
+		struct tcp_header tcp;
+		__u32 payload;
+	} s = {{.seq = bpf_htonl(slot->expected - sizeof s.payload), .ack = bpf_htonl(newest), .words = sizeof s.tcp / 4 << 4}};
+	s.tcp.window = bpf_htons(repeated_window(slot, number, newest));
+	return rebuild(skb, link_header, slot, true, &s.tcp, sizeof s);
 }
 
 // show_window tells TCP of a new limit. A repeated ACK can narrow a window only by shutting it. That is needed after a
