@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -12,12 +13,6 @@ import (
 	"syscall"
 	"time"
 )
-
-// maxFarewell is the longest write that may be a protocol's closing message, such as that of TLS.
-const maxFarewell = 64
-
-// copyBuffer is the most that io.Copy takes from its source at once.
-const copyBuffer = 32 << 10
 
 // writePatience is how long a write may go on after its job has returned. Its connection is then reset.
 const writePatience = time.Second
@@ -28,7 +23,8 @@ const writePatience = time.Second
 // returning nil. Close does not say that, since a job also closes its connections when it fails. If the job fails or its
 // process dies first, the server gets a reset. So call CloseWrite if the job goes on to wait for what the server does at
 // the end of the stream, or makes thousands of connections. If its last write has failed, only CloseWrite ends it cleanly.
-// The same goes for Close and CloseWrite of a tls.Conn on top of it.
+// The same goes for Close and CloseWrite of a tls.Conn on top of it. A job that gives up an upload and goes on must say so,
+// with SetLinger(0).
 type Conn struct {
 	// TCPConn is not embedded, or net.Buffers would write to it unseen.
 	TCPConn *net.TCPConn
@@ -37,21 +33,44 @@ type Conn struct {
 	// library says that a protocol library may have it, which never calls CloseWrite.
 	library bool
 
-	heard      atomic.Bool  // the job has read something
-	unanswered atomic.Int64 // how much it has written since
-	http       atomic.Bool  // its last write has been answered in HTTP, whose requests mark their own ends
-	cutShort   atomic.Bool  // its last write has failed
-	relayEnded atomic.Bool  // its last copy has ended because it closed the source, with all writes answered
-	hungUp     atomic.Bool  // the server is known to have ended its stream
-	writing    atomic.Int64 // how many writes have not returned
-	writes     atomic.Int64 // how many have begun
-	copying    atomic.Int64 // how many calls of ReadFrom may make further writes
-	whole      atomic.Bool  // it has called CloseWrite
-	abortive   atomic.Bool  // it has asked for a reset, with SetLinger(0)
-	copied     atomic.Bool  // it has called File, and may go on with the copy
+	mu       sync.Mutex
+	stream   streamState
+	answer   answerState
+	writing  int  // how many calls of Write and ReadFrom have not returned
+	abortive bool // the job has asked for a reset, with SetLinger(0)
 
-	farewell  atomic.Pointer[[]byte] // the closing message of TLS, while it is kept back
-	closeOnce sync.Once
+	closed      atomic.Bool // by the job, or by its end
+	copied      atomic.Bool // the job has called File, and may go on with the copy
+	newDeadline atomic.Bool // SetWriteDeadline has come since the last write, as it does before TLS's closing message
+	alert       heldAlert
+}
+
+// A streamState says what is known of the bytes that the job has written.
+type streamState uint8
+
+const (
+	sound    streamState = iota // its last write, if any, has succeeded
+	cutShort                    // that write has failed, or has outlasted the job
+	whole                       // the job has called CloseWrite
+)
+
+// An answerState says what the job has read since its last write.
+type answerState uint8
+
+const (
+	unanswered answerState = iota
+	answeredOtherwise
+	answeredInHTTP
+)
+
+var errCutShort = errors.New("its last write or copy failed or outlasted the job: if the stream is whole all the same, call CloseWrite")
+
+// A descriptor is one of those that this package has of a connection's socket.
+type descriptor interface {
+	io.ReadWriteCloser
+	syscall.Conn
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
 }
 
 // tcpMethods are those of a net.TCPConn that a Conn leaves as they are.
@@ -79,131 +98,92 @@ func resetOnClose(_, _ string, raw syscall.RawConn) (err error) {
 	return errors.Join(closed, err)
 }
 
-func closeCleanly(conn *net.TCPConn) error {
-	return errors.Join(conn.SetLinger(-1), conn.Close())
-}
-
-// noteRead takes in the beginning of what the job has read.
-func (c *Conn) noteRead(start []byte) {
-	c.heard.Store(true)
-	if c.unanswered.Swap(0) > 0 {
-		c.http.Store(bytes.HasPrefix(start, []byte("HTTP/1.")))
+// control ignores a descriptor that is closed, and a socket that is broken. The agent tells what became of those.
+func control(d descriptor, f func(fd int)) {
+	if raw, err := d.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 	}
 }
 
-// noteWrite comes before the write, which its answer may overtake.
-func (c *Conn) noteWrite(length int) {
-	c.http.Store(false)
-	c.unanswered.Add(int64(length))
+func closeCleanly(d descriptor) error {
+	control(d, func(fd int) {
+		_ = syscall.SetsockoptLinger(fd, syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{})
+	})
+	return d.Close()
 }
 
-func (c *Conn) noteWritten(n int64, err error) {
-	if n > 0 || !errors.Is(err, net.ErrClosed) { // What comes after Close is no part of the stream.
-		c.relayEnded.Store(false)
-		c.cutShort.Store(err != nil)
-	}
+func (c *Conn) locked(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
 }
 
 // Read is as in TCP.
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
-	if n > 0 {
-		c.noteRead(p[:n])
-	}
-	if err == io.EOF {
-		c.hungUp.Store(true)
-	}
+	c.locked(func() {
+		switch {
+		case n == 0 || c.answer != unanswered:
+		case bytes.HasPrefix(p[:n], []byte("HTTP/1.")):
+			c.answer = answeredInHTTP
+		default:
+			c.answer = answeredOtherwise
+		}
+	})
 	return n, err
 }
 
-// WriteTo copies through Read, since it matters which writes came before each read.
+// WriteTo is as in TCP.
 func (c *Conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{c}) }
+
+// SetWriteDeadline is as in TCP.
+func (c *Conn) SetWriteDeadline(t time.Time) error {
+	c.newDeadline.Store(true)
+	return c.TCPConn.SetWriteDeadline(t)
+}
 
 // Write is as in TCP.
 func (c *Conn) Write(p []byte) (int, error) {
-	c.sendFarewell(c.TCPConn)
-	if isClosingTLS(p) {
-		c.farewell.Store(new(bytes.Clone(p)))
+	if c.newDeadline.Swap(false) && mayBeAlert(p) && c.alert.send(c.TCPConn) == nil {
+		if _, err := c.TCPConn.Write(nil); err != nil {
+			return 0, err
+		}
+		c.alert.hold(p)
+		time.AfterFunc(alertDelay, func() { _ = c.alert.send(c.TCPConn) }) // After Close this fails, and the alert stays held.
 		return len(p), nil
 	}
-	c.writing.Add(1) // It is not over until its outcome has been noted.
-	defer c.writing.Add(-1)
-	n, err := c.countedWrite(p)
-	c.noteWritten(int64(n), err)
-	return n, err
+	n, err := c.watch(func() (int64, error) {
+		n, err := c.TCPConn.Write(p)
+		return int64(n), err
+	})
+	return int(n), err
 }
 
-// countedWrite lets awaitWrites see a write.
-func (c *Conn) countedWrite(p []byte) (int, error) {
-	c.noteWrite(len(p))
-	c.writes.Add(1)
-	c.writing.Add(1)
-	defer c.writing.Add(-1)
-	return c.TCPConn.Write(p)
+// ReadFrom is as in TCP. The whole copy counts as one write.
+func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
+	return c.watch(func() (int64, error) { return c.TCPConn.ReadFrom(r) })
 }
 
-// A copyWriter makes the writes of one copy.
-type copyWriter struct {
-	conn *Conn
-	// midway says that the last write has failed, or that an answer overtook it while the source seemed to have more.
-	midway bool
-}
-
-func (w *copyWriter) Write(p []byte) (int, error) {
-	n, err := w.conn.countedWrite(p)
-	w.midway = err != nil || n >= copyBuffer && w.conn.unanswered.Load() == 0
-	return n, err
-}
-
-// ReadFrom is as in TCP.
-func (c *Conn) ReadFrom(r io.Reader) (n int64, err error) {
-	c.sendFarewell(c.TCPConn)
-	if isRegularFile(r) {
-		c.noteWrite(maxFarewell + 1) // The length is not known yet.
-		c.writing.Add(1)
-		defer c.writing.Add(-1)
-		n, err = c.TCPConn.ReadFrom(r)
-	} else { // Such a source may be resting, with all that it has brought sent, so only its writes count.
-		c.copying.Add(1)
-		defer c.copying.Add(-1)
-		w := &copyWriter{conn: c}
-		n, err = io.Copy(w, r)
-		if !w.midway && saysClosed(err) && c.heard.Load() && c.unanswered.Load() == 0 && (n > 0 || !errors.Is(err, net.ErrClosed)) {
-			c.relayEnded.Store(true) // That is how a proxy stops its copy.
-			return n, err
+// watch makes a write, and notes its outcome.
+func (c *Conn) watch(write func() (int64, error)) (n int64, err error) {
+	if c.closed.Load() { // What comes after Close is no part of the stream.
+		return 0, &net.OpError{Op: "write", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: net.ErrClosed}
+	}
+	c.locked(func() { c.writing, c.answer = c.writing+1, unanswered })
+	outcome := cutShort
+	defer c.locked(func() { // also if a copy's source panics
+		c.writing--
+		if c.stream != whole {
+			c.stream = outcome
 		}
+	})
+	if err = c.alert.send(c.TCPConn); err == nil {
+		n, err = write()
 	}
-	c.noteWritten(n, err)
+	if err == nil {
+		outcome = sound
+	}
 	return n, err
-}
-
-// saysClosed reports whether a read has failed because this process has closed its source.
-func saysClosed(err error) bool {
-	return errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrClosed) || errors.Is(err, io.ErrClosedPipe)
-}
-
-func isRegularFile(r io.Reader) bool {
-	if part, is := r.(*io.LimitedReader); is {
-		r = part.R
-	}
-	file, is := r.(interface{ Stat() (os.FileInfo, error) })
-	if !is {
-		return false
-	}
-	info, err := file.Stat()
-	return err == nil && info.Mode().IsRegular()
-}
-
-// awaitWrites reports whether the writes of a job that has returned are over. One may have sent everything, and be about to return.
-// A copy that has not returned is over only if it has rested in its source all that time.
-func (c *Conn) awaitWrites() bool {
-	before := c.writes.Load()
-	for began := time.Now(); c.writing.Load() > 0 || c.copying.Load() > 0; time.Sleep(time.Millisecond) {
-		if time.Since(began) > writePatience {
-			return c.writing.Load() == 0 && c.writes.Load() == before
-		}
-	}
-	return true
 }
 
 // SyscallConn is as in TCP. A write through it that fails goes unseen, so the job must then fail too.
@@ -217,17 +197,19 @@ func (c *Conn) SyscallConn() (syscall.RawConn, error) {
 
 // CloseWrite says that the job has sent everything, and shows the server a clean end at once.
 func (c *Conn) CloseWrite() error {
-	c.sendFarewell(c.TCPConn)
-	err := c.TCPConn.CloseWrite()
+	err := c.alert.send(c.TCPConn)
 	if err == nil {
-		c.whole.Store(true)
+		err = c.TCPConn.CloseWrite()
+	}
+	if err == nil {
+		c.locked(func() { c.stream = whole })
 	}
 	return err
 }
 
 // SetLinger with 0 makes Close reset the connection, which gives it up. Other values take that back.
 func (c *Conn) SetLinger(seconds int) error {
-	c.abortive.Store(seconds == 0)
+	c.locked(func() { c.abortive = seconds == 0 })
 	return nil
 }
 
@@ -238,132 +220,132 @@ func (c *Conn) File() (*os.File, error) {
 	return c.TCPConn.File()
 }
 
-// unblock undoes what a copy's Fd does to all descriptors of a socket. Nothing could interrupt a read otherwise.
-func (c *Conn) unblock() {
-	if raw, err := c.SyscallConn(); err == nil && c.copied.Load() {
-		_ = raw.Control(func(fd uintptr) { _ = syscall.SetNonblock(int(fd), true) })
-	}
-}
+// An ending is what a connection's server may be shown at the moment.
+type ending uint8
 
-// reset closes one descriptor of the connection, and resets it even if the job has left a copy open.
-func (c *Conn) reset(descriptor interface {
-	syscall.Conn
-	io.Closer
-}) error {
-	if raw, err := descriptor.SyscallConn(); err == nil && c.copied.Load() && (c.givenUp() || !c.whole.Load()) {
-		_ = raw.Control(disconnect) // It may have been closed already.
-	}
-	return descriptor.Close()
-}
+const (
+	endCleanly     ending = iota
+	endWithJob            // cleanly, if that succeeds
+	endWithServer         // likewise, or once the server hangs up, since it has answered the last write
+	endAfterWrites        // as those under way turn out
+	endInReset
+)
 
-// givenUp reports whether the connection must be reset, even if the job succeeds.
-func (c *Conn) givenUp() bool {
-	return c.abortive.Load() || !c.whole.Load() && (c.cutShort.Load() || c.relayEnded.Load() && !c.hungUp.Load())
+func (c *Conn) ending() ending {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.abortive, c.stream == cutShort:
+		return endInReset
+	case c.stream == whole:
+		return endCleanly
+	case c.writing > 0:
+		return endAfterWrites
+	case c.library && (c.answer == answeredInHTTP || c.answer == answeredOtherwise && c.alert.held.Load()):
+		return endCleanly
+	case c.answer != unanswered:
+		return endWithServer
+	}
+	return endWithJob
 }
 
 // Close ends the job's use of the connection. Closing it with an answer unread breaks it, as in TCP.
 func (c *Conn) Close() error {
-	err := net.ErrClosed
-	c.closeOnce.Do(func() {
-		defer c.scope.forget(c)
-		switch {
-		case c.givenUp():
-			err = c.reset(c.TCPConn)
-		case c.whole.Load(), c.library && c.http.Load():
-			err = closeCleanly(c.TCPConn)
-		default:
-			err = c.withholdEnd()
-		}
-	})
-	return err
-}
-
-// withholdEnd closes the job's descriptor, and keeps the socket open with another. On an error the socket is reset.
-func (c *Conn) withholdEnd() error {
-	file, err := c.TCPConn.File()
+	if c.closed.Swap(true) {
+		return net.ErrClosed
+	}
+	defer c.scope.forget(c)
+	ending := c.ending()
+	if ending == endInReset {
+		return c.reset(c.TCPConn)
+	} else if ending == endCleanly && !c.alert.held.Load() {
+		return closeCleanly(c.TCPConn)
+	}
+	// Closing the job's descriptor wakes its readers and writers. Another keeps the socket open.
+	kept, err := c.TCPConn.File()
 	if err != nil {
-		_ = c.reset(c.TCPConn)
-		return err
+		return errors.Join(err, c.reset(c.TCPConn))
 	}
-	_ = c.TCPConn.Close()
-	if c.copied.Load() {
-		c.scope.withheld.Add(1)
-		context.AfterFunc(c.scope.job, func() { c.endWithJob(file) })
-		return nil
-	}
-	defer file.Close()
-	kept, err := net.FileConn(file)
-	if err != nil {
-		return err
-	}
+	err = c.TCPConn.Close()
 	c.scope.withheld.Add(1)
 	go func() {
 		defer c.scope.withheld.Add(-1)
-		if c.awaitVerdict(kept) {
-			c.sendFarewell(kept)
-			_ = kept.(*net.TCPConn).CloseWrite()  // Another descriptor may hold the socket open.
-			_ = closeCleanly(kept.(*net.TCPConn)) // the agent tells what became of it
-		} else {
-			_ = kept.Close()
+		defer context.AfterFunc(c.scope.ctx, func() { _ = c.reset(kept) })()
+		switch {
+		case ending == endCleanly && c.alert.send(kept) == nil:
+			_ = closeCleanly(kept)
+		case c.awaitVerdict(kept):
+			c.finish(kept)
+		default:
+			_ = c.reset(kept)
 		}
 	}()
-	return nil
+	return err
 }
 
-// endWithJob ends a connection that the job has closed, and of which it had a copy. Until the job's end, the answer and the
-// socket's mode were left to that copy.
-func (c *Conn) endWithJob(file *os.File) {
-	defer c.scope.withheld.Add(-1)
-	var kept net.Conn
-	if c.endedWhole() {
-		kept, _ = net.FileConn(file)
+// awaitVerdict reports whether a connection that the job has closed may end cleanly. It may not if it breaks first, or
+// brings an answer that nobody will read.
+func (c *Conn) awaitVerdict(kept descriptor) bool {
+	job := c.scope.job
+	if !c.copied.Load() {
+		woken := make(chan struct{})
+		defer context.AfterFunc(job, func() {
+			defer close(woken)
+			_ = kept.SetReadDeadline(time.Unix(1, 0))
+		})()
+		tooMuch := int64(1)
+		if c.alert.held.Load() {
+			tooMuch = maxTLSTrailer
+		}
+		if _, err := io.CopyN(io.Discard, kept, tooMuch); err == io.EOF && c.ending() == endWithServer {
+			c.alert.held.Store(false) // Nobody would read it.
+			return true
+		} else if err != io.EOF && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return false
+		}
+		<-woken
 	}
-	if kept == nil {
-		_ = c.reset(file)
+	<-job.Done()
+	return context.Cause(job) == errSucceeded
+}
+
+// awaitWrites gives the connection up if a write outlasts its job. One may have sent everything, and be about to return.
+func (c *Conn) awaitWrites() {
+	for began := time.Now(); c.ending() == endAfterWrites; time.Sleep(time.Millisecond) {
+		if time.Since(began) > writePatience {
+			c.locked(func() { c.stream, c.abortive = cutShort, true })
+		}
+	}
+}
+
+// finish ends the stream of a job that has succeeded, and discards what the server still sends.
+func (c *Conn) finish(d descriptor) {
+	c.awaitWrites()
+	control(d, func(fd int) { _ = syscall.SetNonblock(fd, true) }) // A copy's Fd makes all descriptors block.
+	if c.ending() == endInReset || c.alert.send(d) != nil {
+		_ = c.reset(d)
 		return
 	}
-	_ = file.Close()
-	defer context.AfterFunc(c.scope.ctx, func() { _ = kept.Close() })()
-	c.sendFarewell(kept)
-	_ = kept.(*net.TCPConn).CloseWrite() // the agent tells what became of it
-	_, _ = io.Copy(io.Discard, kept)
-	_ = closeCleanly(kept.(*net.TCPConn))
+	control(d, func(fd int) { _ = syscall.Shutdown(fd, syscall.SHUT_WR) })
+	_ = d.SetReadDeadline(time.Time{})
+	_, _ = io.Copy(io.Discard, d)
+	_ = closeCleanly(d)
 }
 
-// endedWhole reports whether a job that is over has sent everything on a connection that it has closed. Close may have
-// interrupted a write, or a copy that has yet to notice.
-func (c *Conn) endedWhole() bool {
-	return context.Cause(c.scope.job) == errSucceeded && c.awaitWrites() && !c.givenUp()
-}
-
-// sentAll reports whether no write or copy is under way, and none has been cut short. Only the job's success says that
-// of a copy whose source it has closed.
-func (c *Conn) sentAll() bool {
-	return c.writing.Load() == 0 && c.copying.Load() == 0 && !c.relayEnded.Load() && !c.givenUp()
-}
-
-// awaitVerdict reports whether a connection that the job has closed may end cleanly.
-func (c *Conn) awaitVerdict(kept net.Conn) bool {
-	job := c.scope.job
-	defer context.AfterFunc(job, func() { _ = kept.SetReadDeadline(time.Unix(1, 0)) })()
-	_, err := kept.Read(make([]byte, 1))
-	if err == io.EOF {
-		c.hungUp.Store(true)
+// reset closes one descriptor of the connection, and resets it even if the job has left a copy open.
+func (c *Conn) reset(d descriptor) error {
+	if c.copied.Load() && c.ending() != endCleanly {
+		control(d, func(fd int) { disconnect(uintptr(fd)) })
 	}
-	unanswered := c.unanswered.Load()
-	switch {
-	case err == io.EOF && c.heard.Load() && c.sentAll() && (unanswered == 0 || c.library && unanswered <= maxFarewell):
-		// The server has given its last answer and hung up. A library may write a closing message after that answer.
-		c.farewell.Store(nil) // Nobody would read it.
-		return true
-	case err == io.EOF, errors.Is(err, os.ErrDeadlineExceeded):
-		<-job.Done()
-		return c.endedWhole()
-	}
-	return false // It is broken, or an answer has come that nobody will read.
+	return d.Close()
 }
 
-// A libraryConn hides ReadFrom and WriteTo, in which a Conn cannot see what passes.
-type libraryConn struct{ net.Conn }
-
-func (c libraryConn) CloseWrite() error { return c.Conn.(*Conn).CloseWrite() }
+// explain adds this end's reason, if it has one, to the agent's word that the connection broke.
+func (c *Conn) explain(broken error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stream == cutShort {
+		return fmt.Errorf("%w (%w)", broken, errCutShort)
+	}
+	return broken
+}

@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
@@ -29,7 +28,7 @@ const cancelTimeout = 5 * time.Second
 // Calls on several hosts may share a name. The first to finish seals the coflow, which then waits for the others' connections.
 //
 // When job returns nil, Coflow half-closes the sockets that are still open, discards what their servers still send, and
-// waits until those have closed too. Then it seals the coflow, and waits until it is complete. If job fails, a
+// waits until those have closed too. Then it seals the coflow, and waits until it has Succeeded. If job fails, a
 // connection breaks or ctx ends, it cancels the coflow, also one that is still queued. It then resets every socket on
 // which the job has not called CloseWrite, even those that the job has closed: see Conn.
 func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error) (Coflow, error) {
@@ -37,8 +36,8 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	if err != nil {
 		return Coflow{}, err
 	}
-	here := []string{entrance}
-	cf, err := c.registerOrWithdraw(ctx, Registration{Name: name, Entrances: here})
+	here, caller := []string{entrance}, NewCaller()
+	cf, err := c.registerOrWithdraw(ctx, Registration{Name: name, Entrances: here, Caller: caller})
 	if err != nil {
 		return cf, err
 	}
@@ -63,9 +62,16 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	if err := s.finish(); err != nil {
 		return cf, err
 	}
-	ended, err := c.SealAndWait(ctx, cf.ID, Seal{Tunnels: true, Hosts: here, AcceptBroken: s.acceptBroken.Load()})
+	seal := Seal{Tunnels: true, Hosts: here, Caller: caller}
+	if err := s.giveWord(&seal); err != nil {
+		return cf, err
+	}
+	ended, err := c.SealAndWait(ctx, cf.ID, seal)
 	if errors.Is(err, ErrConflict) { // Another caller with this name has sealed it, and the registration covers this host.
 		ended, err = c.Wait(ctx, cf.ID)
+	}
+	if ended.State == Unverified && seal.AcceptBroken { // That caller may not have said the same.
+		err = nil
 	}
 	completed = err == nil
 	return cmp.Or(ended, cf), err
@@ -108,6 +114,7 @@ type Scope struct {
 	endJob       context.CancelCauseFunc
 	withheld     atomic.Int64
 	acceptBroken atomic.Bool
+	received     atomic.Bool
 
 	mu      sync.Mutex
 	open    map[*Conn]struct{} // those that the job has not closed
@@ -211,9 +218,13 @@ func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err er
 	if err != nil {
 		return nil, err
 	}
+	broke := func(why error) error {
+		s.fail(fmt.Errorf("the connection to %s broke: %w", net.JoinHostPort(host, strconv.Itoa(int(port))), why))
+		return why
+	}
 	dialled, err := (&net.Dialer{Control: resetOnClose}).DialContext(s.ctx, "tcp", net.JoinHostPort(listening.Host, strconv.Itoa(listening.Port)))
 	if errors.Is(err, syscall.ECONNRESET) { // The connection was made, and broke before the dial had returned.
-		return nil, whyBroken(events, err)
+		return nil, broke(whyBroken(events, err))
 	} else if err != nil {
 		return nil, err
 	}
@@ -222,7 +233,7 @@ func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err er
 	// The job must not have the socket before the agent has accepted it, since the agent cannot tell who owned a closed one.
 	if err := awaitAccepted(events, dialled.LocalAddr().String()); err != nil {
 		_ = dialled.Close()
-		return nil, err
+		return nil, broke(err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -234,7 +245,7 @@ func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err er
 	s.watchers.Go(func() {
 		defer answer.Body.Close()
 		if _, err := nextEvent(events); err != nil {
-			s.fail(fmt.Errorf("the connection to %s broke: %w", net.JoinHostPort(host, strconv.Itoa(int(port))), err))
+			_ = broke(conn.explain(err))
 		}
 	})
 	return conn, nil
@@ -251,8 +262,8 @@ func whyBroken(events *json.Decoder, symptom error) error {
 }
 
 // DialContext is Connect for a library that takes a dialer, such as http.Transport. The coflow's context governs.
-// Such a library never calls CloseWrite, so its Close ends a connection at once if it has read an answer in HTTP/1 to its
-// last write. Otherwise the end is kept back, as Conn describes.
+// Such a library never calls CloseWrite, so its Close ends a connection at once if it has read an answer to its last write,
+// in HTTP/1 or under TLS. Its protocol must then mark the ends of its requests. Otherwise the end is kept back, as Conn describes.
 func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
 	host, digits, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(digits, 10, 16)
@@ -263,7 +274,7 @@ func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	return libraryConn{conn}, nil
+	return conn, nil
 }
 
 func (s *Scope) fail(err error) {
@@ -273,12 +284,32 @@ func (s *Scope) fail(err error) {
 }
 
 // AcceptBroken says that the job has its answers, or has retried what broke. Connections that have broken, or break
-// later, then fail neither the call nor the coflow. A job that speaks TLS needs this: TLS's closing message to a peer
-// that has already closed cannot be told from a lost upload.
+// later, then fail neither the call nor the coflow, but leave it Unverified. A job that speaks TLS needs this or ConfirmReceived:
+// TLS's closing message to a peer that has already closed cannot be told from a lost upload.
 //
-// It is off until called, because complete then no longer proves that every byte was taken. How many failures it spares was not
+// It is off until called, because the call can then succeed although bytes were lost. How many failures it spares was not
 // measured. See journal/bugs/clients/https-failed-after-a-whole-exchange.md.
 func (s *Scope) AcceptBroken() { s.acceptBroken.Store(true) }
+
+// ConfirmReceived passes on the word of the job's receivers that they have all their bytes: each upload has been answered,
+// and each download read to its end. The coflow is then Complete even if connections have broken, or could not be observed.
+// It includes AcceptBroken, and is off until called because nothing checks it. See journal/decisions/when-a-client-gives-its-word.md.
+func (s *Scope) ConfirmReceived() {
+	s.AcceptBroken()
+	s.received.Store(true)
+}
+
+// giveWord fills in what the job and the agent's events have said, or returns the failure that the job has not excused.
+func (s *Scope) giveWord(seal *Seal) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seal.AcceptBroken = s.acceptBroken.Load()
+	if s.failure != nil && !seal.AcceptBroken {
+		return s.failure
+	}
+	seal.Received = s.failure == nil || s.received.Load()
+	return nil
+}
 
 func (s *Scope) forget(conn *Conn) {
 	s.mu.Lock()
@@ -296,24 +327,14 @@ func (s *Scope) finish() error {
 	}
 	for conn := range s.open {
 		s.watchers.Go(func() {
-			if !conn.awaitWrites() {
-				conn.cutShort.Store(true)
+			if conn.awaitWrites(); !conn.closed.Swap(true) {
+				conn.finish(conn.TCPConn)
 			}
-			if !conn.givenUp() {
-				_ = conn.CloseWrite() // the agent tells what became of a socket that is closed or broken
-				conn.unblock()
-				_ = conn.SetReadDeadline(time.Time{}) // The job's deadline was for its own reads.
-				_, _ = io.Copy(io.Discard, conn)
-			}
-			_ = conn.Close()
 		})
 	}
 	s.mu.Unlock()
 	s.watchers.Wait()
-	if s.acceptBroken.Load() {
-		return s.ctx.Err()
-	}
-	return cmp.Or(s.ctx.Err(), s.failure)
+	return s.ctx.Err()
 }
 
 // abandon resets the connections that have not ended, so that no server mistakes part of a stream for the whole.

@@ -132,7 +132,7 @@ class Coflow:
     def accept_broken(self) -> None:
         """Says that the job has its answers, or has retried what broke.
 
-        Connections that have broken, or break later, then fail neither the block nor the coflow, which is `unverified`.
+        Connections that have broken, or break later, then fail neither the block nor the coflow, but leave it `unverified`.
         """
         # This is off until called, because the block can then succeed although bytes were lost. How many
         # failures it spares was not measured. See journal/bugs/clients/https-failed-after-a-whole-exchange.md.
@@ -142,17 +142,18 @@ class Coflow:
         """Passes on the receivers' word that they have all their bytes: each upload has been answered, and each download read.
 
         The coflow is then complete even if connections have broken, or could not be observed. A job that speaks TLS needs
-        this or `accept_broken`: TLS's closing message to a peer that has already closed cannot be told from a lost upload.
+        this or `accept_broken`, which it includes: TLS's closing message to a peer that has closed looks like a lost upload.
         """
-        self._received = True
+        # This is off until called, because nothing checks it. See journal/decisions/when-a-client-gives-its-word.md.
+        self._received = self._accept_broken = True
 
     def _note(self, error: Error) -> None:
         if self._failure is None or isinstance(error, LeftBehind):
             self._failure = error
 
     def _raise_unless_excused(self) -> None:
-        accepted = self._accept_broken and not isinstance(self._failure, LeftBehind)
-        if self._failure and not accepted and not self._received:
+        excused = self._received if isinstance(self._failure, LeftBehind) else self._accept_broken
+        if self._failure and not excused:
             raise self._failure
 
     def _check_open(self) -> None:
@@ -197,7 +198,7 @@ class Coflow:
             "hosts": [],  # The agent adds its own host, and the coordinators add every other that registered the name.
             "caller": self._caller,
             "received": self._received or self._failure is None,
-            "accept_broken": self._accept_broken or self._failure is not None,
+            "accept_broken": self._accept_broken,
         }
         try:
             self._client._call("/v1/seal", seal, deadline)

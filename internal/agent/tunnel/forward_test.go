@@ -124,6 +124,33 @@ func TestAForwardsWordOutlivesItsAgent(t *testing.T) {
 	}
 }
 
+// A connection may have waited in the port when the agent died.
+func TestAForwardThatHasLostItsAgentGivesNoWord(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	_, interrupt := b.forward("h0", client.Unverified)
+	b.restart(0)
+	interrupt()
+}
+
+func TestAForwardReportsABrokenConnection(t *testing.T) {
+	for want, flags := range map[client.State][]string{client.Failed: nil, client.Unverified: {"--accept-broken"}} {
+		t.Run(want.String(), func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t)
+			target := b.listen(allowedPort)
+			address, interrupt := b.forward("h0", want, flags...)
+			near := b.own(must(net.Dial("tcp", address)))
+			must(near.Write([]byte{1, 2}))
+			far := b.own(must(target.Accept()))
+			must(far.Read(make([]byte, 1)))
+			far.Close()
+			b.expectReset("the client", near)
+			interrupt()
+		})
+	}
+}
+
 func TestCurl(t *testing.T) {
 	testenv.Need(t, "curl")
 	b := newTestbed(t)

@@ -186,25 +186,30 @@ func TestGosCoflowResetsAConnectionWhoseWriteOutlastsTheJob(t *testing.T) {
 	}
 }
 
-// A job that relays its input, as netcat does, leaves that copy behind.
-func TestGosCoflowEndsACopyThatRestsCleanly(t *testing.T) {
+// A job that relays its input, as netcat does, leaves that copy behind. Only the job knows whether its source has more.
+func TestGosCoflowEndsACopyThatRestsOnlyOnTheJobsWord(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
-	input, typed := io.Pipe()
-	defer typed.Close()
-	arrived := make(chan error, 1)
-	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		near := must(s.Connect("h1", allowedPort))
-		far := b.own(must(target.Accept()))
-		go io.Copy(near, input)
-		must(typed.Write([]byte("?")))
-		must(far.Read(make([]byte, 1)))
-		go func() { _, err := io.ReadAll(far); far.Close(); arrived <- err }()
-		return nil
-	})
-	if read := <-arrived; err != nil || read != nil {
-		t.Errorf("the call gave %v, and the server read to %v, want a clean end", err, read)
+	for _, whole := range []bool{true, false} {
+		input, typed := io.Pipe()
+		defer typed.Close()
+		arrived := make(chan error, 1)
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near := must(s.Connect("h1", allowedPort))
+			far := b.own(must(target.Accept()))
+			go io.Copy(near, input)
+			must(typed.Write([]byte("?")))
+			must(far.Read(make([]byte, 1)))
+			go func() { _, err := io.ReadAll(far); far.Close(); arrived <- err }()
+			if whole {
+				return near.CloseWrite()
+			}
+			return nil
+		})
+		if read := <-arrived; (err == nil) != whole || (read == nil) != whole || !whole && !strings.Contains(err.Error(), "call CloseWrite") {
+			t.Errorf("with CloseWrite %v the call gave %v, and the server read to %v", whole, err, read)
+		}
 	}
 }
 
@@ -386,22 +391,67 @@ func TestGosCoflowTakesARetryOnlyOnTheJobsWord(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
-	for _, word := range []bool{false, true} {
-		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+	for want, word := range map[client.State]func(*client.Scope){
+		client.Cancelled: func(*client.Scope) {}, client.Unverified: (*client.Scope).AcceptBroken, client.Complete: (*client.Scope).ConfirmReceived,
+	} {
+		cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 			conn := must(s.Connect("h1", allowedPort))
 			far := b.own(must(target.Accept()))
 			must(conn.Write(make([]byte, part)))
 			must(0, errors.Join(conn.SetLinger(0), conn.Close()))
 			b.expectReset("the server", far)
-			if word {
-				s.AcceptBroken()
-			}
+			word(s)
 			return nil
 		})
-		if (err == nil) != word {
-			t.Errorf("with AcceptBroken %v, a connection that was given up gave %v", word, err)
+		if got := must(b.job.Get(b.ctx, cf.ID)).State; got != want || (err != nil) != (want == client.Cancelled) {
+			t.Errorf("a connection that was given up gave %v, and its coflow is %v, want %v", err, got, want)
 		}
 	}
+}
+
+// The restarted agent cannot answer for the time before, but the call has seen all that it needs.
+func TestGosCoflowCompletesThoughItsAgentHasRestarted(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		b.restart(0)
+		_, far := b.sendPart(s, target)
+		go func() { io.Copy(io.Discard, far); far.Close() }()
+		return nil
+	})
+	if err != nil || cf.State != client.Complete {
+		t.Errorf("the coflow is %v (%v)", cf.State, err)
+	}
+}
+
+// In TLS 1.3 they look like the closing message, which is kept back.
+func TestGosCoflowCarriesTwoBytesOfTLS(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	go func() {
+		far := tls.Server(b.own(must(target.Accept())), certified.TLS)
+		defer far.Close()
+		io.Copy(far, far)
+	}()
+	must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		conn := tls.Client(must(s.Connect("h1", allowedPort)), &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS13})
+		defer conn.Close()
+		for _, writes := range [][]string{{"ab"}, {"cd", "ef"}, {"gh", "ijk"}} {
+			for _, text := range writes {
+				must(0, conn.SetWriteDeadline(time.Now().Add(time.Minute)))
+				must(io.WriteString(conn, text))
+			}
+			want := strings.Join(writes, "")
+			if got := must(io.ReadAll(io.LimitReader(conn, int64(len(want))))); string(got) != want {
+				t.Errorf("the echo is %q, want %q", got, want)
+			}
+		}
+		return nil
+	}))
 }
 
 // A trickle is an endless source that is slower than its connection, so a copy from it is nearly always between two writes.
@@ -418,7 +468,7 @@ func TestGosCoflowSeesACopyOutlastAJobThatClosesItsConnection(t *testing.T) {
 	target := b.listen(allowedPort)
 	input, typed := io.Pipe()
 	defer typed.Close()
-	for source, want := range map[io.Reader]error{trickle{}: syscall.ECONNRESET, io.MultiReader(strings.NewReader("?"), input): nil} {
+	for source, want := range map[io.Reader]error{trickle{}: syscall.ECONNRESET, io.MultiReader(strings.NewReader("?"), input): syscall.ECONNRESET} {
 		arrived := make(chan error, 1)
 		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 			near := must(s.Connect("h1", allowedPort))
@@ -469,7 +519,8 @@ func TestGosCoflowSeesACopyToAServerThatHasEndedItsAnswer(t *testing.T) {
 	}
 }
 
-// A proxy copies both ways, and closes both sides when the answer has ended. Its other copy then rests in its source.
+// A proxy copies both ways, and closes both sides when the answer has ended. Its other copy then rests in its source,
+// and is whole only if the proxy says so with CloseWrite.
 func TestHowGosCoflowEndsAProxysConnection(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
@@ -483,6 +534,7 @@ func TestHowGosCoflowEndsAProxysConnection(t *testing.T) {
 		"the connection is closed first":     {whole: true},
 		"the source is closed first":         {sourceFirst: true, whole: true},
 		"the source is a pipe":               {pipe: true, whole: true},
+		"the proxy says nothing":             {sourceFirst: true},
 		"the job fails":                      {sourceFirst: true, outcome: errors.New("the job has failed")},
 		"the upload goes on after an answer": {goesOn: true},
 		"the upload waits for room":          {pipe: true, sourceFirst: true, backsUp: true},
@@ -528,6 +580,9 @@ func TestHowGosCoflowEndsAProxysConnection(t *testing.T) {
 			if c.breaks {
 				must(0, errors.Join(user.(*net.TCPConn).SetLinger(0), user.Close()))
 				<-copied
+			}
+			if c.whole {
+				must(0, near.CloseWrite())
 			}
 			if !c.sourceFirst {
 				near.Close()
