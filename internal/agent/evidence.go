@@ -123,6 +123,21 @@ func (c *Connection) End(err error) {
 	a.core.EndConnection(a.now, c.counted)
 }
 
+// BreakAtExit takes the error that has ended a tunnel from another host: a Doubt, or any other for a loss.
+func (a *Agent) BreakAtExit(t coflow.Ticket, entrance string, err error) {
+	outcome := coflow.Lost
+	if _, inDoubt := errors.AsType[Doubt](err); inDoubt {
+		outcome = coflow.InDoubt
+	}
+	a.lock()
+	defer a.stepAndUnlock()
+	from, known := a.directory.byName[entrance]
+	if !known { // It has left the cluster.
+		from.Host = a.Host()
+	}
+	a.core.BreakAtExit(a.now, t, from.Host, outcome, err.Error())
+}
+
 func isForward(header string) bool {
 	verb, _, _ := strings.Cut(header, " ")
 	return verb == DialHeader || verb == KeepHeader || verb == FollowHeader

@@ -179,8 +179,9 @@ func TestGosCoflowCarriesHTTPS(t *testing.T) {
 	for _, way := range []string{"left open", "CloseIdleConnections", "DisableKeepAlives"} {
 		const rounds = 50
 		var failures []error
-		for range rounds {
-			_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		for round := range rounds {
+			confirms := round%2 == 1
+			cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 				web := http.Client{Transport: &http.Transport{
 					DialContext: s.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: way == "DisableKeepAlives",
 				}}
@@ -192,9 +193,16 @@ func TestGosCoflowCarriesHTTPS(t *testing.T) {
 				if got := must(io.ReadAll(answer.Body)); string(got) != "hello" {
 					t.Errorf("the answer is %q", got)
 				}
-				s.AcceptBroken() // Nothing else can tell TLS's closing message to a closed socket from a lost upload.
+				if confirms { // Only the job can tell TLS's closing message to a closed socket from a lost upload.
+					s.ConfirmReceived()
+				} else {
+					s.AcceptBroken()
+				}
 				return nil
 			})
+			if confirms && cf.State != client.Complete {
+				t.Errorf("%s: after ConfirmReceived the coflow is %v: %s", way, cf.State, cf.Reason)
+			}
 			if err != nil {
 				failures = append(failures, err)
 			}

@@ -94,7 +94,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 		return cmp.Or(context.Cause(ctx), dial.err)
 	}
 	err = splice(ctx, cancel, dial.target, in, back)
-	s.reportAtExit(ticket, err)
+	s.reportAtExit(ticket, from, err)
 	return err
 }
 
@@ -241,7 +241,7 @@ func (k *pooledExit) awaitEnd() coflow.FlowID {
 // carry carries a binding to its end.
 func (k *pooledExit) carry(l *binding, ticket coflow.Ticket, in *stream.Reader, back *stream.Writer) {
 	err := k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back)
-	k.slot.service.reportAtExit(ticket, err)
+	k.slot.service.reportAtExit(ticket, k.from, err)
 }
 
 var errGone = &Error{Stale, "the connection's other end has closed while it was parked"}

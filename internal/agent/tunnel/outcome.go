@@ -52,11 +52,11 @@ func (c *pooled) mayBeWhole(l *binding) bool {
 
 // reportAtExit tells the leader of a connection that its server or a cut has broken. The entrance may never do that.
 // A cut proves no loss here, since the server can still read what it has been given.
-func (s *Service) reportAtExit(t coflow.Ticket, err error) {
+func (s *Service) reportAtExit(t coflow.Ticket, entrance string, err error) {
 	if err == nil {
 		return
 	}
 	if code := WithCode(err).Code; code == PeerUnreachable || code == TargetFailed {
-		s.agent.BeginConnection(t).End(outcome(err, func() bool { return true }))
+		s.agent.BreakAtExit(t, entrance, outcome(err, func() bool { return true }))
 	}
 }

@@ -89,3 +89,21 @@ func TestASharedNameWaitsForEveryHostThatRegisteredIt(t *testing.T) {
 		})
 	}
 }
+
+// The exit sees the break too, and has a caller of its own, who has accepted nothing.
+func TestACallersWordCoversItsTunnelAtBothEnds(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	must(b.job.Register(b.ctx, client.Registration{Name: "shared", Entrances: []string{"h1"}, Caller: client.NewCaller()}))
+	cf, err := b.job.Coflow(b.ctx, "shared", func(s *client.Scope) error {
+		near, far := b.sendPart(s, target)
+		must(0, errors.Join(far.SetLinger(0), far.Close()))
+		b.expectReset("the client", near)
+		s.ConfirmReceived()
+		return nil
+	})
+	if err != nil || cf.State != client.Complete {
+		t.Errorf("the coflow is %v (%s, %v)", cf.State, cf.Reason, err)
+	}
+}

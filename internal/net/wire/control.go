@@ -46,6 +46,9 @@ type CoflowTally struct {
 	Coflow coflow.ID
 	coflow.Tally
 	Open bool // Some have yet to end.
+	// AtExit says that it is what an exit has seen of tunnels from Entrance. It counts for that host, whose job answers for them.
+	AtExit   bool
+	Entrance coflow.Host
 }
 
 // A RefusedMove says that a tenant's pool was ordered to a coflow with a ticket that the agent could not verify, so its

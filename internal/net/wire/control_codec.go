@@ -57,6 +57,8 @@ func (t *CoflowTally) walk(f *fields) {
 	text(f, 9, &t.Cause)
 	integer(f, 13, &t.Outcome)
 	boolean(f, 14, &t.Open)
+	boolean(f, 15, &t.AtExit)
+	integer(f, 16, &t.Entrance)
 	integer(f, 30, &t.Bytes)
 }
 

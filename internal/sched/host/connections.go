@@ -34,8 +34,15 @@ type tallier struct {
 type keptTally struct {
 	coflow.Tally
 	open   int  // connections that have begun, and not ended
-	used   bool // There is something to tell.
+	used   bool // There is something to tell of its own connections.
 	queued bool // The coflow is in queuedTallies.
+	atExit []exitTally
+}
+
+// An exitTally is the worst outcome of the tunnels that have come here from one entrance.
+type exitTally struct {
+	wire.CoflowTally
+	reported bool
 }
 
 // A Connection is something that may take a program's bytes for a coflow: a tunnel, one binding of a pooled connection,
@@ -70,6 +77,7 @@ func (h *Host) BeginConnection(now coflow.Time, conn *Connection) {
 		return
 	}
 	conn.stage = connectionBegun
+	c.tally.used = true
 	c.tally.open++
 	if c.tally.open == 1 {
 		h.queueTally(c)
@@ -99,6 +107,24 @@ func (h *Host) Doubt(now coflow.Time, t coflow.Ticket, cause string) {
 	h.worsen(now, h.coflowFor(now, t), coflow.InDoubt, cause)
 }
 
+// BreakAtExit says how a tunnel from another host has ended here, since its entrance may not live to tell.
+func (h *Host) BreakAtExit(now coflow.Time, t coflow.Ticket, entrance coflow.Host, outcome coflow.Outcome, cause string) {
+	c := h.coflowFor(now, t)
+	if !c.keepsTally() {
+		return
+	}
+	i := slices.IndexFunc(c.tally.atExit, func(e exitTally) bool { return e.Entrance == entrance })
+	if i < 0 {
+		i = len(c.tally.atExit)
+		c.tally.atExit = append(c.tally.atExit, exitTally{CoflowTally: wire.CoflowTally{Coflow: c.id, AtExit: true, Entrance: entrance}})
+	}
+	if e := &c.tally.atExit[i]; outcome > e.Outcome {
+		e.Outcome, e.Cause, e.reported = outcome, causeForJob(cause), false
+		h.queueTally(c)
+		h.reportBy(h.pace.Urgent(now))
+	}
+}
+
 // LoseInbound follows the failure of a tunnel's flow to this host. Bytes that have arrived prove a loss, even if the
 // entrance has died without a word.
 func (h *Host) LoseInbound(now coflow.Time, in *Inbound, err error) {
@@ -110,20 +136,22 @@ func (h *Host) LoseInbound(now coflow.Time, in *Inbound, err error) {
 // flowNames matches what errors say of a connection's flows, whose numbers mean nothing to a job.
 var flowNames = regexp.MustCompile(`coflow \d+ flow \d+ attempt \d+: (the flow was aborted by its \w+: )?`)
 
+func causeForJob(cause string) string {
+	cause = flowNames.ReplaceAllString(cause, "")
+	return cmp.Or(strings.ToValidUTF8(cause[:min(len(cause), coflow.MaxCause)], ""), "no reason was given")
+}
+
 // worsen keeps the first cause of the worst outcome.
 func (h *Host) worsen(now coflow.Time, c *hostCoflow, to coflow.Outcome, cause string) {
 	if to <= c.tally.Outcome || !c.keepsTally() {
 		return
 	}
-	cause = flowNames.ReplaceAllString(cause, "")
-	c.tally.Outcome = to
-	c.tally.Cause = cmp.Or(strings.ToValidUTF8(cause[:min(len(cause), coflow.MaxCause)], ""), "no reason was given")
+	c.tally.Outcome, c.tally.Cause, c.tally.used = to, causeForJob(cause), true
 	h.queueTally(c)
 	h.reportBy(h.pace.Urgent(now))
 }
 
 func (h *Host) queueTally(c *hostCoflow) {
-	c.tally.used = true
 	if !c.tally.queued {
 		c.tally.queued = true
 		h.queuedTallies = append(h.queuedTallies, c)
@@ -134,7 +162,10 @@ func (h *Host) queueTally(c *hostCoflow) {
 func (h *Host) takeTallies(full bool) (tallies []wire.CoflowTally, more bool) {
 	if full {
 		for _, c := range h.coflows {
-			if c.tally.used {
+			for i := range c.tally.atExit {
+				c.tally.atExit[i].reported = false
+			}
+			if c.tally.used || len(c.tally.atExit) > 0 {
 				h.queueTally(c)
 			}
 		}
@@ -143,17 +174,17 @@ func (h *Host) takeTallies(full bool) (tallies []wire.CoflowTally, more bool) {
 		tallies, h.repeatLosses = slices.Clone(h.pastLosses), false
 	}
 	h.queuedTallies = slices.DeleteFunc(h.queuedTallies, func(c *hostCoflow) bool {
-		routine := !full && c.tally.Outcome == coflow.Clean
+		routine := !full && c.tally.Outcome == coflow.Clean && !slices.ContainsFunc(c.tally.atExit, func(e exitTally) bool { return !e.reported })
 		switch {
 		case c.state.Ended():
 		case routine && c.told.waits: // The row says Held meanwhile.
 			return false
-		case len(tallies) == talliesPerReport:
+		case len(tallies) >= talliesPerReport:
 			more = true
 			h.markChanged(c)
 			return false
 		default:
-			tallies = append(tallies, wire.CoflowTally{Coflow: c.id, Tally: c.tally.Tally, Open: c.tally.open > 0})
+			tallies = c.tally.report(tallies, c.id)
 			h.markChanged(c)
 			if routine {
 				h.quota.SpendRows(c.ticket.Tenant, 1)
@@ -165,10 +196,29 @@ func (h *Host) takeTallies(full bool) (tallies []wire.CoflowTally, more bool) {
 	return tallies, more
 }
 
+// report appends what the leader has yet to hear.
+func (t *keptTally) report(tallies []wire.CoflowTally, id coflow.ID) []wire.CoflowTally {
+	if t.used {
+		tallies = append(tallies, wire.CoflowTally{Coflow: id, Tally: t.Tally, Open: t.open > 0})
+	}
+	for i := range t.atExit {
+		if e := &t.atExit[i]; !e.reported {
+			tallies, e.reported = append(tallies, e.CoflowTally), true
+		}
+	}
+	return tallies
+}
+
 // keepLoss follows the end of a coflow.
 func (h *Host) keepLoss(c *hostCoflow) {
-	if c.tally.Outcome == coflow.Lost && !c.state.Finished() {
-		h.pastLosses = append(h.pastLosses[max(len(h.pastLosses)+1-maxPastLosses, 0):], wire.CoflowTally{Coflow: c.id, Tally: c.tally.Tally})
+	keep := func(t wire.CoflowTally) {
+		if t.Outcome == coflow.Lost && !c.state.Finished() {
+			h.pastLosses = append(h.pastLosses[max(len(h.pastLosses)+1-maxPastLosses, 0):], t)
+		}
+	}
+	keep(wire.CoflowTally{Coflow: c.id, Tally: c.tally.Tally})
+	for _, e := range c.tally.atExit {
+		keep(e.CoflowTally)
 	}
 }
 

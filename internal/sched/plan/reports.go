@@ -24,7 +24,7 @@ type batch struct {
 	tallies []hostTally
 }
 
-// A hostTally is a tally, and the host that has reported it.
+// A hostTally is a tally, and the host for which it counts.
 type hostTally struct {
 	wire.CoflowTally
 	host coflow.Host
@@ -86,7 +86,11 @@ func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 	}
 	for _, tally := range r.Tallies {
 		b := &s.batches[tally.Coflow%shards]
-		b.tallies = append(b.tallies, hostTally{tally, h.id})
+		entrance := h.id
+		if tally.AtExit {
+			entrance = tally.Entrance
+		}
+		b.tallies = append(b.tallies, hostTally{tally, entrance})
 	}
 	for _, ack := range r.Acks {
 		b := &s.batches[ack.Coflow%shards]
