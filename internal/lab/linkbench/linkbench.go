@@ -47,8 +47,8 @@ func (o Options) measures(t load.Transport) bool {
 // Validate says what is wrong with the options, if anything.
 func (o Options) Validate() error {
 	switch {
-	case o.Streams < 1 || o.Streams > 1000:
-		return fmt.Errorf("%d streams: use from 1 to 1000", o.Streams)
+	case o.Streams < 1 || o.Streams > 8000:
+		return fmt.Errorf("%d streams: use from 1 to 8000", o.Streams)
 	case slices.ContainsFunc(o.Busy, func(n int) bool { return n < 0 || n > 50_000 }):
 		return fmt.Errorf("%v busy streams: use numbers up to 50000, or 0 for none", o.Busy)
 	case slices.ContainsFunc(o.Connections, func(n int) bool { return n < 0 || n > 8000 }):

@@ -120,6 +120,11 @@ func (r *Result) measureInPlace(ctx context.Context, o Options) (err error) {
 }
 
 func (c *Connections) measure(ctx context.Context, o Options, r rig) (err error) {
+	if c.Count > crowdedAbove {
+		if err := r.capSendBuffers(crowdedSendBuffer); err != nil {
+			return err
+		}
+	}
 	go serveFetches(r.server)
 	var further []step
 	if r.agents != nil {
@@ -132,11 +137,6 @@ func (c *Connections) measure(ctx context.Context, o Options, r rig) (err error)
 	}
 	if r.network == nil {
 		return run()
-	}
-	if c.Count > crowdedAbove {
-		if err := r.network.CapSendBuffers(0, crowdedSendBuffer); err != nil {
-			return err
-		}
 	}
 	c.Peak, err = peakDuring(ctx, r.network, o.Capacity, run)
 	return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,21 @@ type rig struct {
 }
 
 type dialer func() (net.Conn, error)
+
+// capSendBuffers bounds those of the server's later connections. Only in a namespace of its own can they still grow as needed.
+func (r rig) capSendBuffers(most coflow.Bytes) error {
+	if r.network != nil {
+		return r.network.CapSendBuffers(0, most)
+	}
+	socket, err := r.server.(*net.TCPListener).SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := socket.Control(func(fd uintptr) {
+		err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_SNDBUF, int(most/2)) // The kernel doubles it.
+	})
+	return errors.Join(closed, err)
+}
 
 // A rigger sets a rig up for the length of a call of use.
 type rigger func(ctx context.Context, o Options, use func(rig) error) error
