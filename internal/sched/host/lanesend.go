@@ -39,7 +39,7 @@ func (h *Host) LookOut(now coflow.Time, out *Outbound) {
 		out.creditAt = now
 	}
 	l.isStuck = l.isStuck && l.Moved == was.Moved && l.Limits[lane.Send] <= was.Limits[lane.Send] && out.usable(lane.Send) > 0
-	h.countUnsent(l, out.usable(lane.Send))
+	h.countUnsent(l, out.usable(lane.Send), l.isStuck || out.credit == 0) // The floor needs no credit, and sets no deadline.
 	if !l.InBand && l.mustRelay(lane.Ask) {
 		h.scheduleRelay(out)
 	}
@@ -54,11 +54,11 @@ func (h *Host) LookOut(now coflow.Time, out *Outbound) {
 	out.publishTerms(max(h.spanOfFlow(out, span+out.RTT()), 2*l.Segment))
 }
 
-func (h *Host) countUnsent(l *laneEnd, n coflow.Bytes) {
+func (h *Host) countUnsent(l *laneEnd, n coflow.Bytes, stuck bool) {
 	h.lanes.unsent -= l.unsent
 	h.lanes.stuck -= l.stuck
 	l.unsent, l.stuck = n, 0
-	if l.isStuck {
+	if stuck {
 		l.unsent, l.stuck = 0, n
 	}
 	h.lanes.unsent += l.unsent
@@ -230,7 +230,7 @@ func (h *Host) FinishLane(now coflow.Time, out *Outbound, size coflow.Bytes) {
 func (h *Host) closeOutboundLane(now coflow.Time, out *Outbound) {
 	if out.usesLane() {
 		h.LookOut(now, out)
-		h.countUnsent(out.lane, 0)
+		h.countUnsent(out.lane, 0, false)
 		h.closeLane(&out.flow)
 	}
 }

@@ -68,7 +68,7 @@ __noinline int serve(__u32 number, __u64 stage)
 	if (bpf_ktime_get_ns() > floor_begins(agent, slot)) {
 		if (receives && since(moved, limit) > segment) // The peer's kernel no longer holds it.
 			l->in_band = false;
-		ready += floor_over(agent, FLOOR_DEPTH); // This is its standing grant.
+		ready += least(floor_over(agent, FLOOR_DEPTH), MOST_REACH); // This is its standing grant.
 		__u32 to = l->in_band && stage != ASK ? earlier(ready, allowed) : receives ? moved + FAR_BEHIND : ready;
 		return after(to, from) && pay_floor(number, stage, moved, to, segment) ? RAISED : 0;
 	}

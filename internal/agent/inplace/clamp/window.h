@@ -27,7 +27,7 @@ __noinline int send_window(__u32 number, __u32 ack)
 	if (!agent || !slot || !is_limited(slot))
 		return 0xffff;
 	__u32 scale = slot->scale[EGRESS], segment = slot->lanes.segment;
-	__u32 edge = FRESH(slot->lanes.limit[SEND]);
+	__u32 edge = later(FRESH(slot->lanes.limit[SEND]), slot->sent);
 	if (!after(slot->ack_and_edge >> 32, edge))
 		return 0xffff;
 	if (!after(slot->written, edge)) // Only a segment shows the program's next write.
