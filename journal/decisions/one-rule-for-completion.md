@@ -39,6 +39,7 @@ that had been reached when it got its ticket. That costs one entry for each star
 
 A job that registers as soon as its agents look ready must come behind their starts. We first meant to hold back the first lease until the start had committed. A stalled log would then
 have kept a restarted agent at the floor. It is enough to *propose* the start before anything shows the agent, since starts go ahead of registrations.
+That alone failed 8 of 8 restarts in a test: `status` showed a host as live for a second after its agent's death. It now does so only while that agent's own connection is open.
 
 With a `caller`, `received` covers only the entrances that this caller alone has registered. Nothing on a host tells two callers' connections apart.
 

@@ -79,9 +79,9 @@ func TestUnreadBytesEndInAResetOnceAnAgentHasRestarted(t *testing.T) {
 				if err := must(b.Inject(b.ctx, kind, 0))(); err != nil {
 					b.Fatal(err)
 				}
-				b.expectFailure("accept broken connections")
+				b.expectEnd(client.Unverified, client.Failed) // It fails if the agent had the time to tell.
 				if _, err := io.ReadAll(reader); !errors.Is(err, syscall.ECONNRESET) {
-					b.Errorf("after the coflow had failed, its reader read on to %v, want a reset", err)
+					b.Errorf("after the coflow had ended, its reader read on to %v, want a reset", err)
 				}
 			})
 		})

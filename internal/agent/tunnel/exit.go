@@ -299,6 +299,11 @@ func (s observer) Linked(host string, incarnation uint64) {
 				k.leaveAloneLocked()
 			}
 		}
+		for m := range s.pooledEntrances[host] {
+			if m.answered.Flow != 0 {
+				m.leaveAloneLocked()
+			}
+		}
 	}
 	s.incarnations[host] = incarnation
 }

@@ -35,6 +35,10 @@ func (b *testbed) forwardArgs(host string) []string {
 // forward runs the command on a host. Interrupting it returns its coflow, once that has ended as wanted.
 // The command must exit 1 if that is a failure, and 0 otherwise.
 func (b *testbed) forward(host string, want client.State, flags ...string) (address string, interrupt func() client.Coflow) {
+	return b.forwardExpecting(host, want, want == client.Failed, flags...)
+}
+
+func (b *testbed) forwardExpecting(host string, want client.State, complains bool, flags ...string) (string, func() client.Coflow) {
 	ctx, cancel := context.WithCancel(b.ctx)
 	out, stdout := io.Pipe()
 	exit := make(chan int, 1)
@@ -50,7 +54,7 @@ func (b *testbed) forward(host string, want client.State, flags ...string) (addr
 	b.Cleanup(cancel)
 	return opened.Address, func() client.Coflow {
 		cancel()
-		if code := <-exit; code > 1 || (code == 1) != (want == client.Failed) {
+		if code := <-exit; code > 1 || (code == 1) != complains {
 			b.Errorf("forward exited %d on %s", code, host)
 		}
 		cf, err := b.job.Wait(b.ctx, must(b.job.Find(b.ctx, "", "forwarded")).ID)
@@ -161,7 +165,7 @@ func TestCurl(t *testing.T) {
 			b.restart(0)
 		}
 	}))
-	address, interrupt := b.forward("h0", client.Failed)
+	address, interrupt := b.forwardExpecting("h0", client.Unverified, true)
 	// In HTTP/1.0 only the connection's end marks the body's, so curl would take a clean cut for success.
 	curl := func(path string) ([]byte, error) {
 		return exec.CommandContext(b.ctx, "curl", "--silent", "--noproxy", "*", "--http1.0", "http://"+address+path).Output()

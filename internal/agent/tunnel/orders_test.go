@@ -202,8 +202,7 @@ func TestALongCutSparesTheCoflowThatAConnectionWasMovedFrom(t *testing.T) {
 			b.check(mend())
 			b.expectComplete(b.coflow, 4)
 			b.expectReset("the target", far)
-			b.coflow = next
-			b.expectLoss()
+			b.expectState(next, client.Unverified, client.Failed) // Its byte is known to be lost only if it never left the entrance.
 		})
 	}
 }

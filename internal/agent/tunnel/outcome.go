@@ -11,13 +11,14 @@ import (
 // A progress is how many bytes a program has certainly read, and how many it has written.
 type progress struct {
 	read, written uint64
-	unread        bool // More are known to wait for it.
+	unread        bool // More are known to wait for it, or it has reset the connection before it was seen to read them.
 }
 
 func (s *socket) progress() progress {
 	hidden := s.noteTaken()
+	own, _ := stateOf(s.conn)
 	read := s.taken.Load()
-	return progress{read: read, written: s.writtenSoFar(), unread: hidden == nil && read < s.written.Load()}
+	return progress{read: read, written: s.writtenSoFar(), unread: (hidden == nil || own.reset) && read < s.written.Load()}
 }
 
 // isCutOff reports whether an error says only that the connection's other agent is out of reach, or has stopped.

@@ -182,6 +182,16 @@ func (s *Server) Connected(host coflow.Host) bool {
 	return len(s.agents[host]) > 0
 }
 
+// Runs reports whether one incarnation of a host's agent has reported on a connection that is still open.
+func (s *Server) Runs(host coflow.Host, incarnation uint64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.ContainsFunc(s.agents[host], func(a *agentConn) bool {
+		last := a.incarnation.Load()
+		return last != nil && *last == incarnation
+	})
+}
+
 // Heard counts the hosts that have said something within reach.Window. Counting connections would not do, since a
 // connection that was cut stays open for longer.
 func (s *Server) Heard() (hosts int) {

@@ -47,6 +47,8 @@ type agentConn struct {
 	conn   *tls.Conn // over socket
 	frames *wire.FrameReader
 
+	incarnation atomic.Pointer[uint64] // as in its last report
+
 	heardAt   atomic.Int64 // a coflow.Time, or 0
 	leasedAt  atomic.Int64 // when the agent's last lease was queued
 	ackHeldAt coflow.Time  // when the reader last left a message for a lease to acknowledge
@@ -214,6 +216,9 @@ func (sh *shard) takeReport(a *agentConn, body []byte) error {
 	}
 	if r.Host != a.host {
 		return fmt.Errorf("%w: host %s has the number %d, and sent a report for number %d", wire.ErrMalformed, a.name, a.host, r.Host)
+	}
+	if last := a.incarnation.Load(); last == nil || *last != r.Incarnation {
+		a.incarnation.Store(new(r.Incarnation))
 	}
 	sh.batch = append(sh.batch, r)
 	sh.bytes = sh.bytes + len(body)
