@@ -61,7 +61,7 @@ def _watch_finalizers(writers: Any) -> None:
     if usual := getattr(writers, "__del__", None):
 
         def finalize(writer: Any) -> None:
-            transport = writer.get_extra_info(TRANSPORT)
+            transport = None if writer.is_closing() else writer.get_extra_info(TRANSPORT)
             if transport is None:
                 usual(writer)
             elif not transport.is_closing() and not transport._loop.is_closed():

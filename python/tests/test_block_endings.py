@@ -438,6 +438,24 @@ class Endings(unittest.TestCase):
         with context.wrap_socket(socket.socket()) as other:
             self.assertIs(type(other), ssl.SSLSocket)
 
+    def test_an_upload_through_asyncios_tls_completes_and_prints_nothing(self):
+        async def upload(s):
+            _, writer = await asyncio.open_connection(sock=s, ssl=context, server_hostname="h1")
+            writer.write(bytes(5))
+            writer.close()
+            await writer.wait_closed()
+            writer.close()
+
+        outcomes, context = self.serve_tls()
+        with mock.patch("sys.unraisablehook") as complaint:
+            with self.client.coflow() as c:
+                asyncio.run(upload(c.connect("h1", PORT)))
+                self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+                c.confirm_received()
+            gc.collect()
+        self.assertEqual(c.state, "complete")
+        complaint.assert_not_called()
+
     def test_a_failed_job_ends_no_tls_stream(self):
         outcomes, context = self.serve_tls()
         with self.assertRaises(ValueError), self.client.coflow() as c:
