@@ -31,7 +31,7 @@ const cancelTimeout = 5 * time.Second
 // waits until those have closed too. Then it seals the coflow, and waits until it has Succeeded. If job fails, a
 // connection breaks or ctx ends, it cancels the coflow, also one that is still queued. It then resets every socket on
 // which the job has not called CloseWrite, even those that the job has closed: see Conn.
-func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error) (Coflow, error) {
+func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error) (result Coflow, _ error) {
 	entrance, err := c.hostName(ctx)
 	if err != nil {
 		return Coflow{}, err
@@ -53,7 +53,8 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 			s.abandon()
 			brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
 			defer cancel()
-			_, _ = c.Cancel(brief, cf.ID, "the job failed")
+			cancelled, _ := c.Cancel(brief, cf.ID, "the job failed")
+			result = cmp.Or(cancelled, result)
 		}
 	}()
 	if err := job(s); err != nil {
@@ -305,7 +306,7 @@ func (s *Scope) giveWord(seal *Seal) error {
 	defer s.mu.Unlock()
 	seal.AcceptBroken = s.acceptBroken.Load()
 	if s.failure != nil && !seal.AcceptBroken {
-		return s.failure
+		return fmt.Errorf("%w; a job that has all its answers, as after an exchange in TLS, says so with ConfirmReceived", s.failure)
 	}
 	seal.Received = s.failure == nil || s.received.Load()
 	return nil

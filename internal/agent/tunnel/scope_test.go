@@ -403,7 +403,7 @@ func TestGosCoflowTakesARetryOnlyOnTheJobsWord(t *testing.T) {
 			word(s)
 			return nil
 		})
-		if got := must(b.job.Get(b.ctx, cf.ID)).State; got != want || (err != nil) != (want == client.Cancelled) {
+		if got := must(b.job.Get(b.ctx, cf.ID)).State; got != want || cf.State != want || (err != nil) != (want == client.Cancelled) {
 			t.Errorf("a connection that was given up gave %v, and its coflow is %v, want %v", err, got, want)
 		}
 	}

@@ -121,7 +121,7 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 		f.seal.Caller, f.seal.Received = caller, f.seen.allFinished()
 	}
 	if f.seen.broken > 0 && !f.acceptBroken {
-		err = cmp.Or(err, fmt.Errorf("%d of the connections broke, so bytes may have been lost: if their programs cope with that, pass --accept-broken", f.seen.broken))
+		err = cmp.Or(err, fmt.Errorf("%d of the connections broke, so bytes may have been lost: if their programs cope with that, or leave TLS's closing message unread, pass --accept-broken", f.seen.broken))
 	}
 	return errors.Join(err, f.sealCoflow(cmd, c, cf.ID))
 }
