@@ -2,12 +2,14 @@ package tunnel_test
 
 import (
 	"bytes"
+	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -65,4 +67,41 @@ func TestOrdinaryClientsAndServersCompleteTheirCoflow(t *testing.T) {
 			interrupt()
 		})
 	}
+}
+
+// The seal gives no word, so a single doubt would leave the coflow unverified.
+func TestOrdinaryPortsLeaveNoDoubt(t *testing.T) {
+	t.Parallel()
+	const clients, portsEach = 8, 25
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	go func() {
+		for far, err := target.Accept(); err == nil; far, err = target.Accept() {
+			go func() {
+				defer far.Close()
+				io.Copy(far, far)
+			}()
+		}
+	}()
+	var running sync.WaitGroup
+	for i := range clients {
+		request := b.request()
+		request.Once = i%2 == 0
+		running.Go(func() {
+			for range portsEach {
+				b.open(request).Close()
+				entrance := b.open(request)
+				near := b.own(must(net.Dial("tcp", entrance.Address)))
+				must(io.WriteString(near, "hello"))
+				near.CloseWrite()
+				if got, err := io.ReadAll(near); string(got) != "hello" || err != nil {
+					t.Errorf("the client read %q and %v", got, err)
+				}
+				near.Close()
+				entrance.Close()
+			}
+		})
+	}
+	running.Wait()
+	b.expectCompletes(b.coflow)
 }
