@@ -328,7 +328,8 @@ func (s *Scope) finish() error {
 	}
 	for conn := range s.open {
 		s.watchers.Go(func() {
-			if conn.awaitWrites(); !conn.closed.Swap(true) {
+			conn.awaitWrites()
+			if !conn.closed.Swap(true) {
 				conn.finish(conn.TCPConn)
 			}
 		})
