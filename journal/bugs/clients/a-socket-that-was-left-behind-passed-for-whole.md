@@ -12,4 +12,6 @@
 
 Watching the job's exceptions cannot settle it either. A job that copies records until `pickle.load` raises `EOFError`, and catches that, does the very same to its socket whether its source was whole or cut short at a record's end. One that gives up on a return value raises nothing at all. Only the job knows, so the bug stays open for as long as the block ends sockets unasked.
 
-**Test.** `TestAPythonBlockResetsAFailedTryInAFileOfTheBareDescriptor` in `internal/agent/tunnel`, which is expected to fail.
+**Later fix.** The block [resets a socket whose descriptor was handed out](../../decisions/when-a-client-gives-its-word.md) and left behind, and raises. One that was not handed out, and whose writes all succeeded, still ends with the block.
+
+**Test.** The case `a_try_that_fails_in_a_file_of_the_bare_descriptor_is_reset` of `TestHowAPythonBlockEnds`.
