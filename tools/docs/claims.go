@@ -21,6 +21,7 @@ var tables = map[string]func(*table){
 	"giants":         giants,
 	"attacks":        attacks,
 	"link":           link,
+	"programs":       programs,
 	"control":        control,
 	"spark":          spark,
 	"real":           realMachines,
@@ -31,7 +32,13 @@ var (
 	policyOf = []struct{ variant, label string }{
 		{"default", "shufflefair"}, {"aalo-strict", "Aalo, strict"}, {"aalo", "Aalo, weighted"}, {"ncdrf", "NC-DRF"}, {"fair", "fair sharing"},
 	}
-	busyKinds = []string{"crowded", "habits"}
+	busyKinds  = []string{"crowded", "habits"}
+	shapedRuns = []struct{ name, short, label string }{
+		{"shaped-peak", "`peak`", "Peak load, 50 hosts"},
+		{"shaped-crowded", "`crowded`", "Busy ports with mixed sizes, 32 hosts"},
+		{"busy-crowded", "`crowded`, busy cores", "The same, with every core busy"},
+		{"shaped-habits", "`habits`", "Busy ports with similar sizes, 32 hosts"},
+	}
 )
 
 // summary is the README's table. It gives the median of the runs, and performance.md gives each run.
@@ -47,11 +54,8 @@ func summary(t *table) {
 		}
 		t.row(label, peer, pair("small_p99", ""), pair("cct_ms", " ms"))
 	}
-	for _, w := range []struct{ name, label string }{
-		{"peak", "Peak load, 50 hosts"}, {"crowded", "Busy ports with mixed sizes, 32 hosts"}, {"habits", "Busy ports with similar sizes, 32 hosts"},
-	} {
-		name := "shaped-" + w.name
-		versus(w.label+" ([emulated](docs/performance.md#against-plain-tcp))", "plain TCP", t.emulated(name), t.find(results.Emulated, name, "tcp"))
+	for _, w := range shapedRuns {
+		versus(w.label, "plain TCP", t.find(results.Emulated, w.name, "in-place"), t.find(results.Emulated, w.name, "tcp"))
 	}
 	for _, hosts := range []float64{50, 1000} {
 		name := fmt.Sprint("peak-", hosts)
@@ -123,23 +127,23 @@ func longPaths(t *table) {
 }
 
 func plainTCP(t *table) {
-	t.header("", "plain TCP", "shufflefair", "target")
-	for _, kind := range []string{"crowded", "habits", "peak"} {
-		name := "shaped-" + kind
-		ours, tcp := t.emulated(name), t.find(results.Emulated, name, "tcp")
-		label := "`" + kind + "`: "
-		t.claim(label+"small p99 slowdown", ours.figure("small_p99"), noTarget, tcp.figure("small_p99"))
-		t.claim(label+"mean CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"))
-		makespan := atMost(1.05)
-		if kind != "peak" {
-			makespan = noTarget
-			t.claim(label+"mean CCT over TCP's", ours.over(tcp, "cct_ms"), atMost(1), "")
-		}
-		t.claim(label+"makespan over TCP's", ours.over(tcp, "makespan_ms"), makespan, "")
+	goals := map[string]struct{ tail, mean, makespan target }{
+		"shaped-peak":    {tail: atMost(3.5), makespan: atMost(1.02)},
+		"shaped-crowded": {mean: atMost(1)},
+		"busy-crowded":   {mean: atMost(0.7)},
+		"shaped-habits":  {mean: atMost(1)},
 	}
-	ours, tcp := t.emulated("outside"), t.find(results.Emulated, "outside", "tcp")
-	t.claim("A lone flow beside an unscheduled stream: CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"))
-	t.claim("The same over TCP's", ours.over(tcp, "cct_ms"), atMost(1.2), "")
+	t.header("", "plain TCP", "streams", "in place", "target")
+	for _, w := range shapedRuns {
+		ours, streams, tcp := t.find(results.Emulated, w.name, "in-place"), t.emulated(w.name), t.find(results.Emulated, w.name, "tcp")
+		goal := goals[w.name]
+		t.claim(w.short+": small p99 slowdown", ours.figure("small_p99"), goal.tail, tcp.figure("small_p99"), streams.figure("small_p99"))
+		t.claim(w.short+": mean CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"), streams.figure("cct_ms"))
+		t.claim(w.short+": mean CCT over TCP's", ours.over(tcp, "cct_ms"), goal.mean, "", streams.over(tcp, "cct_ms"))
+		t.claim(w.short+": makespan over TCP's", ours.over(tcp, "makespan_ms"), goal.makespan, "", streams.over(tcp, "makespan_ms"))
+	}
+	beside := t.emulated("outside").over(t.find(results.Emulated, "outside", "tcp"), "cct_ms")
+	t.claim("A lone flow beside unscheduled TCP: CCT over TCP's", series{}, noTarget, "", beside)
 }
 
 func giants(t *table) {
@@ -191,13 +195,28 @@ func link(t *table) {
 	row("8 encrypted streams: Gbps", noTarget, "encrypted_gbps")
 	row("1,000 streams: Gbps", atLeast(22.5), "busy_gbps")
 	row("1,000 streams: cores of both agents", noTarget, "busy_sender", "busy_receiver")
-	row("8 tunnels: Gbps", noTarget, "tunnel_gbps")
-	row("8 tunnels: cores of both agents", noTarget, "tunnel_sender", "tunnel_receiver")
-	row("8 connections in place: Gbps", noTarget, "place_gbps")
-	row("8 connections in place: cores of both agents", noTarget, "place_sender", "place_receiver")
 	row("10 MB over direct TCP with no cap: median ms", noTarget, "direct_small_ms")
 	row("A lone shuffle of 10 MB: median ms", noTarget, "small_ms")
 	row("The same beside 1,000 streams: median ms", noTarget, "busy_small_ms")
+}
+
+func programs(t *table) {
+	t.header("", "plain TCP, no cap", "tunnels", "in place", "target")
+	link := t.emulated("link")
+	row := func(label string, goal target, figure string) {
+		var direct any = ""
+		if len(link) > 0 && link[0].Figures["plain"+figure] > 0 {
+			direct = link.figure("plain" + figure)
+		}
+		t.claim(label, link.figure("place"+figure), goal, direct, link.figure("tunnel"+figure))
+	}
+	row("8 endless connections: Gbps", atLeast(24), "_gbps")
+	row("8 endless connections: cores of both agents", atMost(1.2), "_cores")
+	row("1 fetching connection: Gbps", noTarget, "1_gbps")
+	row("2,000 fetching connections: Gbps", atLeast(24), "2000_gbps")
+	row("2,000 fetching connections: cores of both agents", atMost(1.2), "2000_cores")
+	row("Another tenant's 10 MB beside those: median ms", atMost(6), "2000_small_ms")
+	row("A lone fetch of 50 KB: median ms", noTarget, "_fetch_ms")
 }
 
 func control(t *table) {

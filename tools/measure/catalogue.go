@@ -77,20 +77,22 @@ func emulations() []results.Run {
 		runs = append(runs, run)
 	}
 	const shaped = "run w.jsonl --scale 250 --links 1"
+	const inPlace = shaped + " --headroom 0.03 --transports in-place"
 	add("peak-100", "default", "peak --hosts 100", "run w.jsonl --scale 250")
-	for _, kind := range []string{"crowded", "habits"} {
-		workload := kind + " --hosts 32 --length 12s"
-		add("shaped-"+kind, "default", workload, shaped+" --headroom 0.03")
-		add("shaped-"+kind, "tcp", workload, shaped+" --plain-tcp cubic")
+	for _, workload := range []string{"peak --hosts 50", "crowded --hosts 32 --length 12s", "habits --hosts 32 --length 12s"} {
+		name := "shaped-" + strings.Fields(workload)[0]
+		add(name, "in-place", workload, inPlace)
+		add(name, "default", workload, shaped+" --headroom 0.03")
+		add(name, "tcp", workload, shaped+" --plain-tcp cubic")
 	}
-	add("shaped-peak", "default", "peak --hosts 50", shaped+" --headroom 0.03")
-	add("shaped-peak", "tcp", "peak --hosts 50", shaped+" --plain-tcp cubic")
+	add("busy-crowded", "in-place", "crowded --hosts 32 --length 12s", inPlace+" --busy-cores")
+	add("busy-crowded", "tcp", "crowded --hosts 32 --length 12s", shaped+" --plain-tcp cubic --busy-cores")
 	const outside = "run w.jsonl --scale 125 --links 1 --queue 20ms --outside 2:1"
 	add("outside", "default", "lone --hosts 4", outside+" --headroom 0.03 --congestion cubic")
 	add("outside", "tcp", "lone --hosts 4", outside+" --plain-tcp cubic")
 	add("control-2000", "default", "", "control --agents 2000 --coflows 3000 --duration 10s")
 	add("control-storm", "default", "", "control --agents 2000 --coflows 3000 --duration 10s --report-every 10ms")
 	add("control-10000", "default", "", "control --agents 10000 --coflows 15000 --duration 8s --failover")
-	add("link", "default", "", "link --duration 1500ms --busy 1000 --rounds 100")
+	add("link", "default", "", "link --duration 1500ms --busy 1000 --rounds 100 --idle 0")
 	return runs
 }

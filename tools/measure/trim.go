@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/shufflefair/shufflefair/internal/lab/linkbench"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/spark"
 	"github.com/shufflefair/shufflefair/tools/internal/results"
@@ -54,12 +55,6 @@ var (
 		"busy_sender":     "busy.0.sender_cores",
 		"busy_receiver":   "busy.0.receiver_cores",
 		"busy_small_ms":   "busy.0.small_ms.p50",
-		"tunnel_gbps":     "tunnel.gbps",
-		"tunnel_sender":   "tunnel.sender_cores",
-		"tunnel_receiver": "tunnel.receiver_cores",
-		"place_gbps":      "in_place.gbps",
-		"place_sender":    "in_place.sender_cores",
-		"place_receiver":  "in_place.receiver_cores",
 	}
 )
 
@@ -75,10 +70,12 @@ type printed struct {
 	Promises map[string]report.Verdict `json:"promises"`
 	Problems []string                  `json:"problems"`
 
-	Agents       int          `json:"agents"`
-	CapacityGbps float64      `json:"capacity_gbps"`
-	Turns        []spark.Turn `json:"turns"`
-	Costs        []spark.Cost `json:"costs"`
+	Agents       int                `json:"agents"`
+	CapacityGbps float64            `json:"capacity_gbps"`
+	Tunnel       *linkbench.Program `json:"tunnel"`
+	InPlace      *linkbench.Program `json:"in_place"`
+	Turns        []spark.Turn       `json:"turns"`
+	Costs        []spark.Cost       `json:"costs"`
 }
 
 // trim reduces a report to the figures that the documents use.
@@ -116,6 +113,8 @@ func trim(text []byte) (results.Run, error) {
 	case p.CapacityGbps > 0:
 		run.Hosts = 2
 		pick(linkFigures)
+		pickProgram("tunnel", p.Tunnel, run.Figures)
+		pickProgram("place", p.InPlace, run.Figures)
 	case len(p.Turns) > 0 || len(p.Costs) > 0:
 		run.Kind = results.Spark
 		pickSpark(p, run.Figures)
@@ -126,6 +125,31 @@ func trim(text []byte) (results.Run, error) {
 		run.Figures[name], _ = strconv.ParseFloat(strconv.FormatFloat(min(x, 1e300), 'g', 4, 64), 64)
 	}
 	return run, nil
+}
+
+// pickProgram keeps what an unmodified program got: with endless streams, and with each number of fetching connections.
+func pickProgram(name string, p *linkbench.Program, figures map[string]float64) {
+	if p == nil {
+		return
+	}
+	figures[name+"_gbps"] = p.Gbps
+	figures[name+"_cores"] = p.SenderCores + p.ReceiverCores
+	figures[name+"_fetch_ms"] = p.LoneFetchMS.P50
+	if p.PlainLoneFetchMS.P50 > 0 {
+		figures["plain_fetch_ms"] = p.PlainLoneFetchMS.P50
+	}
+	for _, c := range p.ByConnections {
+		if !c.Fetching || c.Idle > 0 {
+			continue
+		}
+		prefix := fmt.Sprint(name, c.Count)
+		figures[prefix+"_gbps"] = c.Gbps
+		figures[prefix+"_cores"] = c.SenderCores + c.ReceiverCores
+		figures[prefix+"_small_ms"] = c.SmallMS.P50
+		if c.PlainGbps > 0 {
+			figures[fmt.Sprint("plain", c.Count, "_gbps")] = c.PlainGbps
+		}
+	}
 }
 
 // pickSpark keeps a time in seconds for each side: the median of the rounds, or the 95th percentile of all short queries.
