@@ -14,7 +14,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// The floor passes a floor flow's gates, and the absent agent may grant the same bytes once it is back.
+// The absent agent must count the floor's bytes just once when it is back.
 func TestTheFloorNeverInflatesTheCount(t *testing.T) {
 	testenv.Long(t)
 	movesLittle(t)

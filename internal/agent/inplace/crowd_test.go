@@ -120,7 +120,7 @@ func TestACoflowMovesBesideManyConnectionsWithLargeUnits(t *testing.T) {
 	b.expectProgress([]*gapWatch{watch}, func() { time.Sleep(4 * time.Second) })
 }
 
-// A frame of this port is smaller than a segment, so the crowd's grants wait for TCP's timer, and the port keeps room for them.
+// A frame of this port is smaller than a segment, and the crowd's probes would fill it twice (T155).
 func TestAWideShareIsPaidBesideACrowdWithJumboFrames(t *testing.T) {
 	testenv.Long(t)
 	const rate, span = 8 * coflow.Mbps, 8 * time.Second

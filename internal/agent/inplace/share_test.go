@@ -65,8 +65,8 @@ func TestASqueezedConnectionGetsItsTenantsShare(t *testing.T) {
 	}
 }
 
-// The cluster lists so many hosts that each pair's quota is under a segment. Only two of them run.
-func TestAConnectionWithNoHeadStartGetsAWideShareOfAFastPort(t *testing.T) {
+// The cluster lists thousands of hosts, of which two run. That once left the connection a small send buffer (T152).
+func TestOneConnectionGetsAWideShareOfAFastPort(t *testing.T) {
 	testenv.Long(t)
 	const fast, span = 10_000 * coflow.Mbps, 4 * time.Second
 	settings := coflow.DefaultSettings()

@@ -46,7 +46,7 @@ func TestACountInPlaceIsNeverMoreThanWasSent(t *testing.T) {
 	}
 }
 
-// All agents are well. The coflows wait behind one another, so most of what they deliver is their head start.
+// All agents are well. The coflows wait behind one another, so most of what they deliver is their first segment.
 func TestACountInPlaceIsAtLeastWhatWasDelivered(t *testing.T) {
 	testenv.Long(t)
 	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})

@@ -46,7 +46,7 @@ func (b *testbed) expectEachServerToRead(pairs []pair, size coflow.Bytes) {
 
 // Three hosts' connections start together, towards a port that a fourth keeps full. They wait for their turns for
 // seconds, and must not pass the port meanwhile either.
-func TestHeadStartsFromManyHostsKeepToThePort(t *testing.T) {
+func TestFirstSegmentsFromManyHostsKeepToThePort(t *testing.T) {
 	testenv.Long(t)
 	const size = 20 * coflow.KB
 	for name, c := range map[string]struct {
