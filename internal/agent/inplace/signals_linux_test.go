@@ -20,6 +20,10 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
+func init() {
+	timedTests = append(timedTests, TestForgedCreditGainsNothing, TestLostSignalsStallNothing)
+}
+
 // A signal is a TCP header of this many bytes, with one option.
 const (
 	signalHeader = 56
