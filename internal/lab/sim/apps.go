@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
 const (
@@ -51,6 +52,7 @@ type source struct {
 	begun                                bool // with some agent
 	over                                 bool
 
+	socket     *socket          // only in place
 	connection *host.Connection // only for a tunnel
 }
 
@@ -71,6 +73,9 @@ type sink struct {
 	whole   bool
 
 	sender coflow.Host // of what it holds
+
+	socket  *socket      // only in place
+	counted coflow.Bytes // likewise
 
 	model    *appModel    // or nil
 	nextRead coflow.Bytes // the most that its appModel lets it read at once, or 0
@@ -137,6 +142,9 @@ func (m *machine) connect(s *source) {
 	if s.begun {
 		open = m.core.TakeOver
 	}
+	if s.socket != nil {
+		s.acked = s.socket.acked
+	}
 	out, err := open(m.local, s.ticket, s.key, s.spec.Dst, s.acked, "")
 	if err != nil {
 		m.endSource(s, err)
@@ -148,6 +156,9 @@ func (m *machine) connect(s *source) {
 	s.begun = true
 	if s.met {
 		out.HadReader()
+	}
+	if m.isInPlace(s.key) {
+		m.sendInPlace(s)
 	}
 	m.supply(s)
 }
@@ -183,7 +194,9 @@ func (m *machine) write(s *source, upTo coflow.Bytes) {
 
 // supply gives the core as many of a source's written bytes as its buffers hold.
 func (m *machine) supply(s *source) {
-	if s.out != nil && !s.over {
+	if s.socket != nil {
+		s.socket.prompt()
+	} else if s.out != nil && !s.over {
 		s.supplied = min(s.written, s.sent+m.buffer())
 		s.out.HasMore(s.supplied < s.written)
 		m.core.Supply(m.local, s.out, s.supplied, s.supplied == s.size && !s.doomed)
@@ -203,6 +216,7 @@ func (m *machine) sent(s *source, upTo coflow.Bytes) {
 // endSource ends a sending task, and tells whoever may retry it.
 func (m *machine) endSource(s *source, err error) {
 	s.over = true
+	s.socket.close()
 	m.app.SendEnded(s.key, err == nil)
 	last := len(m.sources) - 1
 	m.sources[last].index = s.index
@@ -250,7 +264,11 @@ func (m *machine) Offered(in *host.Inbound) {
 		}
 		return
 	}
-	s := &sink{key: in.Key, in: in, index: len(m.sinks), fate: m.drawFate(in.Key)}
+	if m.isInPlace(in.Key) && in.HadReader() {
+		m.later(func() { m.core.AbortReceive(m.local, in, "its socket is gone") })
+		return
+	}
+	s := &sink{key: in.Key, sender: in.Peer, in: in, index: len(m.sinks), fate: m.drawFate(in.Key)}
 	m.sinks = append(m.sinks, s)
 	in.Owner = s
 	m.app.Reading(s.key, true)
@@ -270,7 +288,11 @@ func (m *machine) Offered(in *host.Inbound) {
 
 // attach makes a sink the reader of its flow.
 func (m *machine) attach(s *sink) {
-	in, err := m.core.Attach(m.local, m.tickets.of(s.key.Coflow), s.key, s.held, m.readLimit(s))
+	limit := m.readLimit(s)
+	if m.isInPlace(s.key) {
+		limit, s.counted = lane.Unlimited, s.held
+	}
+	in, err := m.core.Attach(m.local, m.tickets.of(s.key.Coflow), s.key, s.held, limit)
 	if err != nil {
 		m.endSink(s, err)
 		return
@@ -281,6 +303,9 @@ func (m *machine) attach(s *sink) {
 	}
 	s.in = in
 	in.Owner = s
+	if m.isInPlace(s.key) {
+		m.receiveInPlace(s)
+	}
 }
 
 // rest makes a slow reader of a sink, for a while.
@@ -339,7 +364,11 @@ func (m *machine) catchUp(s *sink) {
 	if s.in == nil {
 		return
 	}
-	m.core.Taken(m.local, s.in, s.held, m.readLimit(s))
+	if s.socket != nil {
+		s.socket.prompt()
+	} else {
+		m.core.Taken(m.local, s.in, s.held, m.readLimit(s))
+	}
 	if s.asked && !s.resting {
 		s.asked = false
 		m.core.Answered(m.local, s.in, s.taken)
@@ -384,6 +413,7 @@ func (m *machine) endSink(s *sink, err error) {
 	m.sinks[s.index] = m.sinks[last]
 	m.sinks = m.sinks[:last]
 	s.index = -1
+	s.socket.close()
 	s.in = nil
 	if err == nil && m.confirmed != nil && !isTunnel(s.key) {
 		m.confirmed[s.key.Coflow] = append(m.confirmed[s.key.Coflow], s)

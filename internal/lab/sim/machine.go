@@ -44,6 +44,9 @@ type machine struct {
 	processor               processor
 	outside                 *outsideStream // or nil
 
+	kernel   kernel
+	prompted []*socket
+
 	apps
 }
 
@@ -104,7 +107,12 @@ func (m *machine) run(end coflow.Time) coflow.Time {
 		}
 		for m.inbox.next() <= now {
 			m.inbox.take(&e)
-			if m.crossIngress(&e) {
+			switch {
+			case !m.crossIngress(&e):
+			case e.kind == packetInPlace:
+				m.takePacket(&e)
+				stirred = stirred || m.kernel.rung
+			default:
 				m.handle(&e)
 				stirred = true
 			}
@@ -124,16 +132,23 @@ func (m *machine) step() {
 		return
 	}
 	m.runDeferred()
+	m.deliverPrompts()
+	m.collect()
 	next := m.core.Step(m.local)
 	for m.runDeferred() {
 		next = m.core.Step(m.local)
+	}
+	if m.deliverPrompts() {
+		next = m.local
+	} else if len(m.kernel.sockets[coflow.Egress])+len(m.kernel.sockets[coflow.Ingress]) > 0 {
+		next = min(next, m.local+sweepPeriod)
 	}
 	m.wake = m.now + max(1, coflow.Time(float64(next-m.local)/(1+m.clock.Drift))+1)
 }
 
 // crossIngress reports whether an event has crossed the ingress link, and otherwise puts it back for when it will have.
 func (m *machine) crossIngress(e *event) bool {
-	if e.kind != peerMessage || e.arrived {
+	if e.kind != peerMessage && e.kind != packetInPlace || e.arrived {
 		return true
 	}
 	at := m.processor.pass(e.at, coflow.Host(e.from), &e.message)
@@ -192,7 +207,7 @@ func (m *machine) receive(peer coflow.Host, message *wire.Message) {
 		return
 	}
 	in := m.core.Receive(m.local, peer, message)
-	if in != nil {
+	if in != nil && !m.isInPlace(in.Key) {
 		m.read(in, message)
 	}
 }
@@ -319,9 +334,17 @@ func (m *machine) tellControl(delay time.Duration, body any) {
 func (m *machine) start() {
 	setup := m.setup()
 	incarnation := m.dice.Uint64()
+	sink := m.sink
+	if m.InPlace {
+		sink = withoutLanes{sink}
+	}
 	m.core = host.New(m.local, host.Config{
-		Host: m.id, Incarnation: incarnation, Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: m.sink,
+		Host: m.id, Incarnation: incarnation, Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: sink,
 	}, m)
+	if m.InPlace {
+		m.kernel.until, m.kernel.taken = 0, [2][2]time.Duration{}
+		m.core.UseKernel(&m.kernel)
+	}
 	m.learnWeights()
 	m.core.RestoreMarks(m.local, slices.Concat(m.disk.synced.marks, m.disk.appended.marks))
 	m.core.RestoreAcks(m.local, slices.Concat(m.disk.synced.acks, m.disk.appended.acks))

@@ -53,6 +53,7 @@ type Config struct {
 	RoundTrip time.Duration // 0 for the default
 	Commit    time.Duration // 0 for the default
 	Drift     float64       // each clock is fast or slow by up to this part; 0 for the default
+	InPlace   bool          // flows are connections in place, and not streams
 	Chaos     bool          // lose, delay and repeat control messages, lengthen some paths, and rest some readers
 	SlowHosts float64       // if not 0, one host in ten can carry only this part of its ports' capacity
 	Unstated  bool          // jobs do not state their hosts

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -88,8 +89,19 @@ every promise. One seed gives one result. WORKLOAD is a file, or - for standard 
 	flags.Float64Var(&scale, "scale", 1, "divide sizes, rates and thresholds by this")
 	flags.Float64Var(&faster, "faster", 1, "replay on ports this many times faster, with arrivals as much closer together")
 	flags.IntVar(&config.Threads, "threads", 0, "the most to use, which changes no result (default: to suit the machine)")
+	simulatedTransportFlag(cmd, &config.InPlace)
 	jsonFlag(cmd)
 	return cmd
+}
+
+func simulatedTransportFlag(cmd *cobra.Command, inPlace *bool) {
+	cmd.Flags().Func("transports", "carry the flows by this `transport`: streams (the default) or in-place", func(name string) error {
+		*inPlace = name == "in-place"
+		if !*inPlace && name != "streams" {
+			return errors.New("give streams or in-place")
+		}
+		return nil
+	})
 }
 
 func simulate(cmd *cobra.Command, config sim.Config) error {

@@ -33,7 +33,7 @@ func newTortureCommand() *cobra.Command {
 	var first, count uint64
 	var record string
 	var scale float64
-	var brief bool
+	var brief, inPlace bool
 	cmd := &cobra.Command{
 		Use:     "torture",
 		GroupID: groupLab,
@@ -55,6 +55,9 @@ weights and the slice, an agent that freezes for good, and agents that come back
 				draw = sim.Brief
 				flag = " --brief"
 			}
+			if inPlace {
+				flag += " --transports in-place"
+			}
 			sum := tortureSummary{Failed: []uint64{}, Promises: map[string]margin{}}
 			var summing sync.Mutex
 			runs, ctx := errgroup.WithContext(cmd.Context())
@@ -65,7 +68,7 @@ weights and the slice, an agent that freezes for good, and agents that come back
 					if err != nil {
 						return err
 					}
-					config.Record = record
+					config.Record, config.InPlace = record, inPlace
 					config.Workload.ScaleDown(scale)
 					r, err := sim.Run(ctx, config)
 					if err != nil {
@@ -102,6 +105,7 @@ weights and the slice, an agent that freezes for good, and agents that come back
 	// This draws the older mix of faults, so that its seeds replay. It is off because that mix lacks long faults, and no gain
 	// was measured. Turn it on for a seed that is recorded with it. See journal/measurements/longer-than-every-time-out.md.
 	cmd.Flags().BoolVar(&brief, "brief", false, "draw only crashes, pauses and partitions, nearly all of under 3 s")
+	simulatedTransportFlag(cmd, &inPlace)
 	jsonFlag(cmd)
 	return cmd
 }
