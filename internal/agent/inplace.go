@@ -109,7 +109,6 @@ func (l *Locked) Accept(t coflow.Ticket, key coflow.FlowKey, limit coflow.Bytes,
 		return nil, err
 	}
 	in.Owner = m
-	in.Metered = true
 	l.core.ReceiveOn(l.now, in, m)
 	(*Agent)(l).releaseInboundClaim(in) // It is no longer an offer, and flows in place have a bound of their own.
 	(*Agent)(l).withdrawOffer(key)

@@ -135,7 +135,7 @@ func (s *sender) open(st clamp.State) {
 	s.isNew = false
 	s.flow = &outflow{sender: s, out: out, from: h.From, gone: h.Gone}
 	s.flow.tenure = tenure{claim: cl, side: coflow.Egress, notify: func(now coflow.Time) { locked.Core().LookOut(now, out) }}
-	out.Owner, out.Metered = s.flow, true
+	out.Owner = s.flow
 	locked.Core().SendOn(out, s.flow)
 }
 

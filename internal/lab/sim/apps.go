@@ -10,7 +10,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
-	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
 const (
@@ -52,8 +51,9 @@ type source struct {
 	begun                                bool // with some agent
 	over                                 bool
 
-	socket     *socket          // only in place
 	connection *host.Connection // only for a tunnel
+	inPlace    bool
+	socket     *socket // only in place
 }
 
 // Met implements host.Witness.
@@ -73,9 +73,6 @@ type sink struct {
 	whole   bool
 
 	sender coflow.Host // of what it holds
-
-	socket  *socket      // only in place
-	counted coflow.Bytes // likewise
 
 	model    *appModel    // or nil
 	nextRead coflow.Bytes // the most that its appModel lets it read at once, or 0
@@ -111,6 +108,10 @@ func doomed(spec *workload.Flow, key coflow.FlowKey) bool {
 
 // open starts a sending task.
 func (m *machine) open(s *source) {
+	if s.inPlace {
+		m.dial(s)
+		return
+	}
 	if isTunnel(s.key) && !m.openTunnel(s) {
 		return
 	}
@@ -123,6 +124,10 @@ func (m *machine) open(s *source) {
 	m.sources = append(m.sources, s)
 	m.app.Opened(s.key, s.spec.Dst)
 	m.connect(s)
+	m.startWriter(s)
+}
+
+func (m *machine) startWriter(s *source) {
 	switch {
 	case s.model != nil:
 		m.writeByModel(s)
@@ -142,9 +147,6 @@ func (m *machine) connect(s *source) {
 	if s.begun {
 		open = m.core.TakeOver
 	}
-	if s.socket != nil {
-		s.acked = s.socket.acked
-	}
 	out, err := open(m.local, s.ticket, s.key, s.spec.Dst, s.acked, "")
 	if err != nil {
 		m.endSource(s, err)
@@ -156,9 +158,6 @@ func (m *machine) connect(s *source) {
 	s.begun = true
 	if s.met {
 		out.HadReader()
-	}
-	if m.isInPlace(s.key) {
-		m.sendInPlace(s)
 	}
 	m.supply(s)
 }
@@ -189,14 +188,16 @@ func (m *machine) write(s *source, upTo coflow.Bytes) {
 	if upTo == s.size && !s.doomed {
 		m.app.Closed(s.key, upTo)
 	}
-	m.needSupply = append(m.needSupply, s)
+	if s.inPlace {
+		m.writeSocket(s.socket, upTo)
+	} else {
+		m.needSupply = append(m.needSupply, s)
+	}
 }
 
 // supply gives the core as many of a source's written bytes as its buffers hold.
 func (m *machine) supply(s *source) {
-	if s.socket != nil {
-		s.socket.prompt()
-	} else if s.out != nil && !s.over {
+	if s.out != nil && !s.over {
 		s.supplied = min(s.written, s.sent+m.buffer())
 		s.out.HasMore(s.supplied < s.written)
 		m.core.Supply(m.local, s.out, s.supplied, s.supplied == s.size && !s.doomed)
@@ -216,7 +217,6 @@ func (m *machine) sent(s *source, upTo coflow.Bytes) {
 // endSource ends a sending task, and tells whoever may retry it.
 func (m *machine) endSource(s *source, err error) {
 	s.over = true
-	s.socket.close()
 	m.app.SendEnded(s.key, err == nil)
 	last := len(m.sources) - 1
 	m.sources[last].index = s.index
@@ -264,11 +264,7 @@ func (m *machine) Offered(in *host.Inbound) {
 		}
 		return
 	}
-	if m.isInPlace(in.Key) && in.HadReader() {
-		m.later(func() { m.core.AbortReceive(m.local, in, "its socket is gone") })
-		return
-	}
-	s := &sink{key: in.Key, sender: in.Peer, in: in, index: len(m.sinks), fate: m.drawFate(in.Key)}
+	s := &sink{key: in.Key, in: in, index: len(m.sinks), fate: m.drawFate(in.Key)}
 	m.sinks = append(m.sinks, s)
 	in.Owner = s
 	m.app.Reading(s.key, true)
@@ -288,11 +284,7 @@ func (m *machine) Offered(in *host.Inbound) {
 
 // attach makes a sink the reader of its flow.
 func (m *machine) attach(s *sink) {
-	limit := m.readLimit(s)
-	if m.isInPlace(s.key) {
-		limit, s.counted = lane.Unlimited, s.held
-	}
-	in, err := m.core.Attach(m.local, m.tickets.of(s.key.Coflow), s.key, s.held, limit)
+	in, err := m.core.Attach(m.local, m.tickets.of(s.key.Coflow), s.key, s.held, m.readLimit(s))
 	if err != nil {
 		m.endSink(s, err)
 		return
@@ -303,9 +295,6 @@ func (m *machine) attach(s *sink) {
 	}
 	s.in = in
 	in.Owner = s
-	if m.isInPlace(s.key) {
-		m.receiveInPlace(s)
-	}
 }
 
 // rest makes a slow reader of a sink, for a while.
@@ -364,11 +353,7 @@ func (m *machine) catchUp(s *sink) {
 	if s.in == nil {
 		return
 	}
-	if s.socket != nil {
-		s.socket.prompt()
-	} else {
-		m.core.Taken(m.local, s.in, s.held, m.readLimit(s))
-	}
+	m.core.Taken(m.local, s.in, s.held, m.readLimit(s))
 	if s.asked && !s.resting {
 		s.asked = false
 		m.core.Answered(m.local, s.in, s.taken)
@@ -413,7 +398,6 @@ func (m *machine) endSink(s *sink, err error) {
 	m.sinks[s.index] = m.sinks[last]
 	m.sinks = m.sinks[:last]
 	s.index = -1
-	s.socket.close()
 	s.in = nil
 	if err == nil && m.confirmed != nil && !isTunnel(s.key) {
 		m.confirmed[s.key.Coflow] = append(m.confirmed[s.key.Coflow], s)

@@ -44,13 +44,15 @@ type run struct {
 	id      coflow.ID
 	spec    *workload.Coflow // as placed when the run began
 	start   coflow.Time
-	tunnels bool
+	tunnels bool // its flows are connections
+	inPlace bool // those pass through no agent
 
 	provisional   bool // its registration is not yet known to be durable
 	sealedTooSoon bool // a leader that did not know it has turned its seal down
 
 	launched   int                  // how many flows have had their first attempt
 	connecting int                  // how many tunnels have been asked for, and are neither open nor refused yet
+	read       int                  // how many connections in place have been read to their ends
 	entrances  map[coflow.Host]bool // the hosts that have opened one
 	retries    map[int]retry        // the newest attempt of each flow that has needed another
 }
@@ -74,6 +76,7 @@ const (
 	readerDied  // its retry is to run on the same host
 	readerMoved // its retry is to run on another host
 	tunnelOpened
+	readToItsEnd
 )
 
 // mostRuns is how often a job may register its coflow. Only harsh faults may make one fail.
@@ -87,6 +90,9 @@ func (c Config) mostRuns() int {
 // newRun places a job's next run on hosts that are up.
 func (c *control) newRun(j *job) *run {
 	r := &run{job: j, name: fmt.Sprint("job-", j.index), spec: j.spec, start: c.now, tunnels: c.tunnelFaults > 0}
+	if !r.tunnels && c.Transports.carriesInPlace(j.index) {
+		r.tunnels, r.inPlace = true, true
+	}
 	if r.tunnels {
 		r.entrances = map[coflow.Host]bool{}
 	}
@@ -132,13 +138,15 @@ func (c *control) launch(r *run, index int, attempt uint32) {
 		r.connecting++
 	}
 	spec := r.flow(index)
-	c.tell(spec.Src, c.hop, &source{spec: spec, ticket: c.tickets.of(r.id), key: key, burst: c.Bursts[r.spec.ID]})
+	c.tell(spec.Src, c.hop, &source{spec: spec, ticket: c.tickets.of(r.id), key: key, burst: c.Bursts[r.spec.ID], inPlace: r.inPlace})
 }
 
 func (c *control) hearTask(news taskNews) {
 	r := c.runs[news.key.Coflow]
 	switch {
 	case r == nil:
+	case news.what == readToItsEnd:
+		r.read++
 	case isTunnel(news.key): // what becomes of a connection is the program's business, and no driver's
 		if news.what == tunnelOpened {
 			r.entrances[r.flow(int(news.key.Flow-coflow.FirstTunnelFlow)).Src] = true
@@ -190,7 +198,8 @@ func (c *control) conclude(r *run, got registry.Coflow, err error) {
 			c.after(exactWithin, func() { c.lookUp(id) })
 		}
 	}
-	complete := err == nil && got.State == coflow.Complete
+	// Connections in place outlive an agent, so a job may know more than its coflow shows.
+	complete := err == nil && (got.State == coflow.Complete || got.State == coflow.Unverified && r.inPlace && r.read == len(r.spec.Flows))
 	if !complete && r.job.runs < c.mostRuns() {
 		c.begin(r.job)
 		return

@@ -10,11 +10,11 @@ import (
 type eventKind uint8
 
 const (
-	peerMessage   eventKind = iota
-	dialerGone              // the connection that the event's sender dialled is reset
-	listenerGone            // the one that it accepted is
-	packetInPlace           // of a connection in place
-	other                   // the body says what
+	peerMessage  eventKind = iota
+	dialerGone             // the connection that the event's sender dialled is reset
+	listenerGone           // the one that it accepted is
+	tcpSegment             // the body is a packet of a connection in place
+	other                  // the body says what
 )
 
 // An event is something that one node sends to another.

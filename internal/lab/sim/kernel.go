@@ -5,71 +5,224 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
-// A kernel is a model of budget.h in package clamp, and implements lane.Kernel. It outlives the agent.
-type kernel struct {
-	budgets [lane.Stages]lane.Budget // Room and Window are what is left.
-	until   coflow.Time
-	taken   [2][2]time.Duration // by side
+// This file follows lane.h, budget.h and floor.h in package clamp, and its functions have the same names. Change both together.
 
-	sockets [2]map[coflow.FlowKey]*socket // by side
-	changed []*socket
-	rung    bool
+const (
+	floorStep  = 10 * time.Millisecond
+	floorDepth = 200 * time.Millisecond
+	mostReach  = 32 << 20
+	wakeUp     = 20 * time.Microsecond // from the kernel's call until its agent runs
+)
+
+// A kernel is the part of a machine that goes on while its agent is dead or paused. It implements lane.Kernel.
+type kernel struct {
+	sockets  []*socket
+	accepted map[coflow.FlowKey]*socket // the receiving ones
+	changed  []*socket                  // since the agent last collected them
+	prompted []*socket                  // in this step
+
+	budgets    [lane.Stages]budget
+	lendsUntil coflow.Time
+	expires    coflow.Time // The agent counts as absent from then on.
+	floor      coflow.Rate // of one connection
+	ticking    bool
+}
+
+// A budget is what has been lent for one stage, and what has become of it since.
+type budget struct {
+	lane.Budget
+	spent, passed coflow.Bytes
+	takenUpTo     [2]coflow.Time
 }
 
 func (k *kernel) Taken(side coflow.Side) (by [2]time.Duration) {
-	by, k.taken[side] = k.taken[side], by
+	b := &k.budgets[lane.Granting(side)]
+	by = [2]time.Duration{b.FreeAt[0] - b.takenUpTo[0], b.FreeAt[1] - b.takenUpTo[1]}
+	b.takenUpTo = b.FreeAt
 	return by
 }
 
-// Withdraw has nothing to do, since no packet passes during a simulated step.
-func (k *kernel) Withdraw(coflow.Side, coflow.Bytes) coflow.Bytes { return 0 }
+// Withdraw has nothing to do, since a step takes no time here.
+func (*kernel) Withdraw(coflow.Side, coflow.Bytes) coflow.Bytes { return 0 }
 
 func (k *kernel) Lend(_, until coflow.Time, budgets *[lane.Stages]lane.Budget) {
-	k.until, k.budgets = until, *budgets
+	for stage := range budgets {
+		k.budgets[stage] = budget{Budget: budgets[stage], takenUpTo: budgets[stage].FreeAt}
+	}
+	k.lendsUntil = until
 }
 
 func outranks(a, b lane.Rank) bool {
 	return a.Level < b.Level || a.Level == b.Level && a.Order < b.Order
 }
 
-// spend returns how many of n bytes a lane may have at a stage.
-func (k *kernel) spend(now coflow.Time, s *socket, stage lane.Stage, n coflow.Bytes) coflow.Bytes {
-	b, rank, urgency := &k.budgets[stage], s.terms.Rank, 0
+func (b *budget) hasTurn(s *socket, now coflow.Time) bool {
+	if s.terms.Rank != b.Bar {
+		return outranks(s.terms.Rank, b.Bar)
+	}
+	first, _ := b.First.(*tenure)
+	return first != nil && first.socket == s || now > b.Due
+}
+
+func (b *budget) tokens(urgent bool, frame coflow.Bytes, now coflow.Time) coflow.Bytes {
+	opensAt := max(b.FreeAt[0], now-b.Depth)
+	if urgent {
+		opensAt = max(opensAt-b.Stretch, b.FreeAt[1], now-b.Depth) - b.Lead
+	}
+	if opensAt > now {
+		return 0
+	}
+	return frame + b.Rate.Over(now-opensAt)
+}
+
+// spend returns how many of n bytes the budget gives a lane.
+func (b *budget) spend(s *socket, stage lane.Stage, n coflow.Bytes, now coflow.Time) coflow.Bytes {
+	urgency := 0
 	if s.terms.Urgent {
 		urgency = 1
 	}
-	hasTurn := outranks(rank, b.Bar) || rank == b.Bar && (b.First == lane.Lane(s) || now > b.Due)
-	if now >= k.until || !hasTurn || b.Window[urgency] < 0 {
+	frame := max(b.Frame[urgency], s.segment)
+	room := b.Window[urgency] - (b.spent - b.passed)
+	n = min(n, room+frame)
+	if stage != lane.Ask {
+		n = min(n, b.tokens(s.terms.Urgent, frame, now))
+	}
+	if !b.hasTurn(s, now) || room < 0 || n <= 0 || b.spent+n > b.Room[urgency] {
 		return 0
 	}
-	frame := max(b.Frame[urgency], segment)
-	n = min(n, b.Window[urgency]+frame)
+	b.spent += n
 	if stage != lane.Ask {
-		opensAt := max(b.FreeAt[0], now-b.Depth)
-		if s.terms.Urgent {
-			opensAt = max(opensAt-b.Stretch, b.FreeAt[1], now-b.Depth) - b.Lead
-		}
-		if n = min(n, frame+b.Rate.Over(now-opensAt)); opensAt > now || n > b.Room[urgency] {
-			return 0
-		}
+		s.spent += n
 		for i := range urgency + 1 {
-			by := max(b.FreeAt[i], now-b.Depth) + b.Rate.Time(n) - b.FreeAt[i]
-			b.FreeAt[i] += by
-			k.taken[s.side][i] += by
+			b.FreeAt[i] = max(b.FreeAt[i], now-b.Depth) + b.Rate.Time(n)
 		}
-	}
-	for i := range b.Room {
-		b.Room[i] -= n
-		b.Window[i] -= n
 	}
 	return n
 }
 
-// passed notes n new bytes on a port.
-func (k *kernel) passed(side coflow.Side, n coflow.Bytes) {
-	b := &k.budgets[[2]lane.Stage{coflow.Egress: lane.Ask, coflow.Ingress: lane.Credit}[side]]
-	b.Window[0] += n
-	b.Window[1] += n
+func (m *machine) countPassed(s *socket, stage lane.Stage, n coflow.Bytes) {
+	if s.terms.Window > 0 {
+		m.kernel.budgets[stage].passed += n
+	}
+}
+
+func (m *machine) floorBegins(s *socket) coflow.Time {
+	if s.floorFrom != 0 {
+		return s.floorFrom
+	}
+	return m.kernel.expires
+}
+
+func (m *machine) isAtFloor(s *socket) bool { return m.local > m.floorBegins(s) }
+
+func (m *machine) payFloor(s *socket, stage lane.Stage) {
+	deepest := m.kernel.floor.Over(floorDepth)
+	if stage == lane.Credit && s.moved-s.limits[stage] > segment {
+		s.inBand = false
+	}
+	to := s.ready + min(deepest, mostReach)
+	if s.inBand && stage != lane.Ask {
+		to = min(to, s.limits[stage-1])
+	} else if stage == lane.Credit {
+		to = lane.Unlimited
+	}
+	from, paidAt := max(s.limits[stage], s.moved), max(s.floorPaidAt[stage], m.floorBegins(s))
+	if to <= from || m.local < paidAt+floorStep {
+		return
+	}
+	s.floorPaidAt[stage] = m.local
+	paid := m.kernel.floor.Over(min(m.local-paidAt, floorDepth))
+	if deepest < segment {
+		if coflow.Bytes(m.dice.IntN(segment)) >= paid {
+			return
+		}
+		paid = segment
+	}
+	m.raise(s, stage, max(min(to, from+paid, s.moved+segment+deepest), from))
+}
+
+// serve raises one limit as far as the stage before it allows, if the budget or the floor has the bytes.
+func (m *machine) serve(s *socket, stage lane.Stage) {
+	if m.isAtFloor(s) {
+		m.payFloor(s, stage)
+		return
+	}
+	if s.terms.Window == 0 {
+		return
+	}
+	b := &m.kernel.budgets[stage]
+	from, to := max(s.limits[stage], s.moved), s.ready+s.terms.Standing
+	switch {
+	case stage != lane.Ask:
+		to = min(to, s.limits[stage-1])
+	case s.terms.Urgent:
+		to = min(to, s.moved+s.terms.Window)
+	default:
+		to = min(to, s.moved+s.terms.Window, max(s.limits[lane.Credit], s.moved)+max(b.Frame[0], segment))
+	}
+	if to <= from || stage == lane.Ask && !isWorthASignal(to-from, from-s.moved) {
+		return
+	}
+	if m.local < m.kernel.lendsUntil {
+		if n := b.spend(s, stage, to-from, m.local); n > 0 {
+			from += n
+			m.raise(s, stage, from)
+		}
+	}
+	if min(s.ready, to) > from && from-s.moved < segment && outranks(s.terms.Rank, b.Bar) {
+		m.wakeAgent(s)
+	}
+}
+
+// pump does all that a lane can do when one of its packets passes.
+func (m *machine) pump(s *socket, flags signalFlags) {
+	if s.side == coflow.Ingress {
+		m.serve(s, lane.Credit)
+	} else {
+		s.ready = max(s.ready, min(s.written, s.edge, s.moved+min(leastReach+m.Workload.Link.Over(reachTime), mostReach)))
+		m.serve(s, lane.Ask)
+		m.serve(s, lane.Send)
+	}
+	m.markChanged(s)
+	m.tell(s, flags)
+}
+
+func (m *machine) markChanged(s *socket) {
+	if !s.changed {
+		s.changed = true
+		m.kernel.changed = append(m.kernel.changed, s)
+	}
+}
+
+func (m *machine) wakeAgent(s *socket) {
+	m.markChanged(s)
+	m.wake = min(m.wake, m.now+wakeUp)
+}
+
+// raise moves a limit, for the kernel or for the core.
+func (m *machine) raise(s *socket, stage lane.Stage, to coflow.Bytes) {
+	if stage != lane.Ask {
+		m.traceLane(s, trace.Granted, to-max(s.limits[stage], s.moved))
+	}
+	s.limits[stage] = to
+}
+
+// traceLane tells the audit what happens to a lane when it happens, the floor included. The core hears of that only later, or never.
+func (m *machine) traceLane(s *socket, kind trace.Kind, n coflow.Bytes) {
+	if n > 0 {
+		m.traced = trace.Event{At: m.local, Kind: kind, Side: s.side, Peer: s.peer, Flow: s.key, Offset: s.moved, Bytes: n}
+		m.sink.Trace(&m.traced)
+	}
+}
+
+// withoutLanes drops the core's own account of its lanes.
+type withoutLanes struct{ trace.Sink }
+
+func (w withoutLanes) Trace(e *trace.Event) {
+	if e.Flow.Flow < firstLaneFlow {
+		w.Sink.Trace(e)
+	}
 }

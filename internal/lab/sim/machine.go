@@ -44,10 +44,9 @@ type machine struct {
 	processor               processor
 	outside                 *outsideStream // or nil
 
-	kernel   kernel
-	prompted []*socket
-
 	apps
+	kernel kernel
+	traced trace.Event // scratch
 }
 
 // A link is this host's two connections with one peer.
@@ -73,8 +72,8 @@ type packet struct {
 // packetCost is the payload that costs a virtual machine as much as a packet does.
 const packetCost = 6 * coflow.KB
 
-// pass returns when a message that comes now is through.
-func (p *processor) pass(now coflow.Time, peer coflow.Host, m *wire.Message) coflow.Time {
+// pass returns when a message with so much payload that comes now is through.
+func (p *processor) pass(now coflow.Time, peer coflow.Host, payload coflow.Bytes) coflow.Time {
 	if p.rate == 0 {
 		return now
 	}
@@ -82,10 +81,15 @@ func (p *processor) pass(now coflow.Time, peer coflow.Host, m *wire.Message) cof
 		p.last = this
 		p.free = max(p.free, now) + p.rate.Time(packetCost)
 	}
-	if m.Kind == wire.Data {
-		p.free += p.rate.Time(m.Bytes)
-	}
+	p.free += p.rate.Time(payload)
 	return p.free
+}
+
+func payloadOf(m *wire.Message) coflow.Bytes {
+	if m.Kind == wire.Data {
+		return m.Bytes
+	}
+	return 0
 }
 
 func (m *machine) deliver(e *event) { m.inbox.add(e) }
@@ -109,9 +113,8 @@ func (m *machine) run(end coflow.Time) coflow.Time {
 			m.inbox.take(&e)
 			switch {
 			case !m.crossIngress(&e):
-			case e.kind == packetInPlace:
-				m.takePacket(&e)
-				stirred = stirred || m.kernel.rung
+			case e.kind == tcpSegment:
+				m.takePacket(e.body.(*tcpPacket))
 			default:
 				m.handle(&e)
 				stirred = true
@@ -131,38 +134,40 @@ func (m *machine) step() {
 	if !m.running() {
 		return
 	}
-	m.runDeferred()
-	m.deliverPrompts()
 	m.collect()
+	m.runDeferred()
 	next := m.core.Step(m.local)
 	for m.runDeferred() {
 		next = m.core.Step(m.local)
 	}
-	if m.deliverPrompts() {
-		next = m.local
-	} else if len(m.kernel.sockets[coflow.Egress])+len(m.kernel.sockets[coflow.Ingress]) > 0 {
-		next = min(next, m.local+sweepPeriod)
-	}
-	m.wake = m.now + max(1, coflow.Time(float64(next-m.local)/(1+m.clock.Drift))+1)
+	m.wake = min(m.wake, m.now+max(1, coflow.Time(float64(next-m.local)/(1+m.clock.Drift))+1))
+	m.deliverPrompts()
 }
 
 // crossIngress reports whether an event has crossed the ingress link, and otherwise puts it back for when it will have.
 func (m *machine) crossIngress(e *event) bool {
-	if e.kind != peerMessage && e.kind != packetInPlace || e.arrived {
+	if e.kind != peerMessage && e.kind != tcpSegment || e.arrived {
 		return true
 	}
-	at := m.processor.pass(e.at, coflow.Host(e.from), &e.message)
+	payload := payloadOf(&e.message)
+	var gotTill *coflow.Time // of the connection whose order it keeps
+	if p, isPacket := e.body.(*tcpPacket); isPacket {
+		payload, gotTill = p.bytes, &p.to.gotTill
+	} else if e.message.Kind.FromSender() {
+		gotTill = &m.links[e.from].gotTill
+	}
+	at := m.processor.pass(e.at, coflow.Host(e.from), payload)
 	if m.outside != nil {
 		m.ingressFree = m.outside.advance(e.at, m.ingressFree, m.RoundTrip)
 		at = max(at, m.ingressFree)
 	}
-	if e.message.Kind == wire.Data {
-		m.ingressFree = max(m.ingressFree+m.Workload.Link.Time(e.message.Bytes), e.at)
+	if payload > 0 {
+		m.ingressFree = max(m.ingressFree+m.Workload.Link.Time(payload), e.at)
 		at = max(at, m.ingressFree)
 	}
-	if l := &m.links[e.from]; e.message.Kind.FromSender() {
-		at = max(at, l.gotTill)
-		l.gotTill = at
+	if gotTill != nil {
+		at = max(at, *gotTill)
+		*gotTill = at
 	}
 	if at == e.at {
 		return true
@@ -171,6 +176,12 @@ func (m *machine) crossIngress(e *event) bool {
 	e.arrived = true
 	m.inbox.add(e)
 	return false
+}
+
+// crossEgress returns when some payload will have left.
+func (m *machine) crossEgress(n coflow.Bytes) coflow.Time {
+	m.egressFree = max(m.egressFree, m.now) + m.Workload.Link.Time(n)
+	return m.egressFree
 }
 
 // handle passes an event to the agent, or keeps it for later while the agent is paused.
@@ -207,7 +218,12 @@ func (m *machine) receive(peer coflow.Host, message *wire.Message) {
 		return
 	}
 	in := m.core.Receive(m.local, peer, message)
-	if in != nil && !m.isInPlace(in.Key) {
+	if in == nil {
+		return
+	}
+	if t, inPlace := in.Owner.(*tenure); inPlace {
+		t.countAnnounced()
+	} else {
 		m.read(in, message)
 	}
 }
@@ -285,7 +301,7 @@ func (m *machine) post(to coflow.Host, leaves coflow.Time, kind eventKind, conn 
 // Send implements host.Shell.
 func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbound) {
 	l := &m.links[peer]
-	leaves := m.processor.pass(m.now, peer, message)
+	leaves := m.processor.pass(m.now, peer, payloadOf(message))
 	if !message.Kind.FromSender() {
 		if l.serving {
 			m.post(peer, leaves, peerMessage, l.accepted).message = *message
@@ -299,8 +315,7 @@ func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbou
 	}
 	l.sentTill = max(l.sentTill, leaves)
 	if out != nil {
-		m.egressFree = max(m.egressFree, m.now) + m.Workload.Link.Time(message.Bytes)
-		l.sentTill = max(l.sentTill, m.egressFree)
+		l.sentTill = max(l.sentTill, m.crossEgress(message.Bytes))
 		m.sent(out.Owner.(*source), message.Offset+message.Bytes)
 	}
 	e := m.post(peer, l.sentTill, peerMessage, l.dialled)
@@ -334,21 +349,14 @@ func (m *machine) tellControl(delay time.Duration, body any) {
 func (m *machine) start() {
 	setup := m.setup()
 	incarnation := m.dice.Uint64()
-	sink := m.sink
-	if m.InPlace {
-		sink = withoutLanes{sink}
-	}
 	m.core = host.New(m.local, host.Config{
-		Host: m.id, Incarnation: incarnation, Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: sink,
-	}, m)
-	if m.InPlace {
-		m.kernel.until, m.kernel.taken = 0, [2][2]time.Duration{}
-		m.core.UseKernel(&m.kernel)
-	}
+		Host: m.id, Incarnation: incarnation, Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: withoutLanes{m.sink},
+	}, inPlaceShell{m})
 	m.learnWeights()
 	m.core.RestoreMarks(m.local, slices.Concat(m.disk.synced.marks, m.disk.appended.marks))
 	m.core.RestoreAcks(m.local, slices.Concat(m.disk.synced.acks, m.disk.appended.acks))
 	m.reattach()
+	m.restoreClaims()
 }
 
 // breakLinks resets every connection with a peer.
@@ -371,6 +379,9 @@ func (m *machine) handleBacklog() {
 }
 
 func (m *machine) resume() {
+	if m.running() {
+		m.collect()
+	}
 	m.handleBacklog()
 	m.step()
 }

@@ -114,6 +114,7 @@ func (m *machine) loseAgentLater(at coflow.Time) {
 
 func (m *machine) powerOff() {
 	m.off++
+	m.bootKernel()
 	m.endAllTasks()
 	m.after(linkTimeout, m.handleBacklog)
 	m.offSince = m.now

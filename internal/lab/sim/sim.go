@@ -50,10 +50,11 @@ type Config struct {
 	Faults   []fault.Fault
 	Changes  []Change // in order of time
 
+	Transports Transports
+
 	RoundTrip time.Duration // 0 for the default
 	Commit    time.Duration // 0 for the default
 	Drift     float64       // each clock is fast or slow by up to this part; 0 for the default
-	InPlace   bool          // flows are connections in place, and not streams
 	Chaos     bool          // lose, delay and repeat control messages, lengthen some paths, and rest some readers
 	SlowHosts float64       // if not 0, one host in ten can carry only this part of its ports' capacity
 	Unstated  bool          // jobs do not state their hosts
@@ -229,6 +230,7 @@ func (s *simulation) newMachine(id coflow.Host) *machine {
 		m.agenda.add(0, m.watchLink)
 	}
 	m.wake = coflow.Never
+	m.bootKernel()
 	if id%10 == 0 {
 		m.processor.rate = 2 * s.Workload.Link * coflow.Rate(s.SlowHosts)
 	}
@@ -300,7 +302,7 @@ func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 		tasks := 0
 		for _, m := range s.machines {
 			total += m.delivered
-			tasks += len(m.sources) + len(m.sinks)
+			tasks += len(m.sources) + len(m.sinks) + m.programsInPlace()
 		}
 		if total != delivered || c.arrived < len(c.outcomes) {
 			delivered = total

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +16,8 @@ import (
 )
 
 func init() { register("", newSimCommand) }
+
+const transportsUsage = "streams, in-place, or both, which coflows then take in turn"
 
 func newSimCommand() *cobra.Command {
 	var (
@@ -70,6 +71,7 @@ every promise. One seed gives one result. WORKLOAD is a file, or - for standard 
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&policy, "policy", "default", "default, aalo, aalo-strict, ncdrf or fair")
+	flags.Var(&config.Transports, "transports", transportsUsage)
 	flags.Uint64Var(&config.Seed, "seed", 1, "draws clocks, jitter and faults")
 	flags.StringVar(&config.Record, "record", "", "leave a record in this directory, for audit and compare")
 	flags.StringVar(&faults, "faults", "", "a list of what@start[+length], or random or brief")
@@ -89,19 +91,8 @@ every promise. One seed gives one result. WORKLOAD is a file, or - for standard 
 	flags.Float64Var(&scale, "scale", 1, "divide sizes, rates and thresholds by this")
 	flags.Float64Var(&faster, "faster", 1, "replay on ports this many times faster, with arrivals as much closer together")
 	flags.IntVar(&config.Threads, "threads", 0, "the most to use, which changes no result (default: to suit the machine)")
-	simulatedTransportFlag(cmd, &config.InPlace)
 	jsonFlag(cmd)
 	return cmd
-}
-
-func simulatedTransportFlag(cmd *cobra.Command, inPlace *bool) {
-	cmd.Flags().Func("transports", "carry the flows by this `transport`: streams (the default) or in-place", func(name string) error {
-		*inPlace = name == "in-place"
-		if !*inPlace && name != "streams" {
-			return errors.New("give streams or in-place")
-		}
-		return nil
-	})
 }
 
 func simulate(cmd *cobra.Command, config sim.Config) error {

@@ -33,7 +33,8 @@ func newTortureCommand() *cobra.Command {
 	var first, count uint64
 	var record string
 	var scale float64
-	var brief, inPlace bool
+	var brief bool
+	var transports sim.Transports
 	cmd := &cobra.Command{
 		Use:     "torture",
 		GroupID: groupLab,
@@ -55,8 +56,8 @@ weights and the slice, an agent that freezes for good, and agents that come back
 				draw = sim.Brief
 				flag = " --brief"
 			}
-			if inPlace {
-				flag += " --transports in-place"
+			if transports != sim.Streams {
+				flag += " --transports " + transports.String()
 			}
 			sum := tortureSummary{Failed: []uint64{}, Promises: map[string]margin{}}
 			var summing sync.Mutex
@@ -68,7 +69,7 @@ weights and the slice, an agent that freezes for good, and agents that come back
 					if err != nil {
 						return err
 					}
-					config.Record, config.InPlace = record, inPlace
+					config.Record, config.Transports = record, transports
 					config.Workload.ScaleDown(scale)
 					r, err := sim.Run(ctx, config)
 					if err != nil {
@@ -105,7 +106,7 @@ weights and the slice, an agent that freezes for good, and agents that come back
 	// This draws the older mix of faults, so that its seeds replay. It is off because that mix lacks long faults, and no gain
 	// was measured. Turn it on for a seed that is recorded with it. See journal/measurements/longer-than-every-time-out.md.
 	cmd.Flags().BoolVar(&brief, "brief", false, "draw only crashes, pauses and partitions, nearly all of under 3 s")
-	simulatedTransportFlag(cmd, &inPlace)
+	cmd.Flags().Var(&transports, "transports", transportsUsage)
 	jsonFlag(cmd)
 	return cmd
 }

@@ -21,7 +21,7 @@ type flow struct {
 	Owner  any           // for the shell
 	Writer coflow.Writer // a sender's shell sets it before the next Step
 	Reader coflow.Reader // likewise, if the writer has met one under an earlier agent
-	// Metered says that the flow's offsets are only its lane's. The shells call Count and Mark for its own bytes.
+	// Metered says that the flow has a lane. The shells call Count and Mark for its bytes.
 	Metered bool
 
 	count  counts.Flow

@@ -79,7 +79,8 @@ func (h *Host) UseKernel(k lane.Kernel) { h.lanes.kernel = k }
 func (f *flow) usesLane() bool { return f.lane != nil && !f.lane.over }
 
 func (h *Host) openLane(f *flow, l lane.Lane) {
-	f.lane = &laneEnd{Lane: l, State: lane.State{Moved: f.offset, Own: f.offset}}
+	f.Metered = true
+	f.lane = &laneEnd{Lane: l}
 	h.lanes.open++
 	h.gates[f.side].Follow(&f.gated, f.lane)
 }

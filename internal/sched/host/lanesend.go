@@ -146,7 +146,7 @@ func (out *Outbound) describeLane(m *wire.Message) {
 // resumeLane has the flow say again what its receiver may have missed.
 func (h *Host) resumeLane(now coflow.Time, out *Outbound, receiver uint64) {
 	l := out.lane
-	if out.Metered && l.receiver != 0 && l.receiver != receiver { // It would count the flow's bytes again.
+	if l.receiver != 0 && l.receiver != receiver { // It would count the flow's bytes again.
 		h.failOutbound(now, out, fmt.Errorf("%w: its receiver has restarted", ErrAborted))
 		return
 	}

@@ -1,0 +1,293 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
+)
+
+// This file and tenure.go stand in for package inplace, whose figures these are.
+const (
+	sweepPeriod   = 10 * time.Millisecond
+	settledRest   = 200 * time.Millisecond // It is also how often TCP tries a segment that is held back.
+	unsettledRest = 100 * time.Millisecond
+	heartbeat     = 100 * time.Millisecond
+	reopenPeriod  = 100 * time.Millisecond
+	pausedAfter   = 2500 * time.Millisecond
+	floorOfSlice  = 2.0 / 3
+	widestSlice   = 0.25
+)
+
+// firstLaneFlow is the lowest ID under which a core knows a flow in place.
+const firstLaneFlow = coflow.FirstTunnelFlow | coflow.FirstTunnelFlow>>1
+
+// A claim is what an agent keeps of a socket. Only the mark outlives the agent.
+type claim struct {
+	mark    coflow.FlowID
+	counted *host.Connection // nil until this agent has taken the socket up
+	holding bool
+	flow    *tenure // or nil
+
+	confirmed, ended bool
+
+	marked, countedFrom coflow.Bytes
+	movedAtVisit        coflow.Bytes
+	visitAt, reopenAt   coflow.Time
+	isPrompted          bool
+	promptFlags         signalFlags
+}
+
+func (m *machine) ticketOf(s *socket) coflow.Ticket { return m.tickets.of(s.key.Coflow) }
+
+// sweep runs the agent's timers and TCP's, for as long as there are sockets.
+func (m *machine) sweep() {
+	k := &m.kernel
+	k.sockets = slices.DeleteFunc(k.sockets, func(s *socket) bool { return s.ended })
+	atFloor := 0
+	for _, s := range k.sockets {
+		switch {
+		case m.now < s.visitAt:
+		case m.running():
+			m.visit(s)
+		case s.program == awaitingClaim && m.core == nil && m.now >= m.downSince+agentTimeout:
+			m.closeSocket(s)
+		case !s.gone && s.written > s.moved:
+			s.visitAt = m.now + settledRest
+			m.pump(s, 0)
+			m.transmit(s)
+		}
+		if s.floorFrom != 0 {
+			atFloor++
+		}
+	}
+	if m.running() {
+		m.renewHeartbeat()
+		m.core.KeepRoomForFloor(k.floor * coflow.Rate(atFloor))
+	}
+	if k.ticking = len(k.sockets) > 0 || !m.running(); k.ticking {
+		m.after(sweepPeriod, m.sweep)
+	}
+}
+
+func (m *machine) renewHeartbeat() {
+	k := &m.kernel
+	if k.expires < m.local {
+		for _, s := range k.sockets {
+			m.prompt(s, 0)
+		}
+	}
+	settings, capacity := m.core.Terms()
+	k.floor = capacity * coflow.Rate(floorOfSlice*min(settings.Slice, widestSlice)) / coflow.Rate(max(len(k.sockets), 1))
+	k.expires = m.local + heartbeat
+}
+
+// visit leaves a connection to the floor for as long as its other agent is absent.
+func (m *machine) visit(s *socket) {
+	l, hasMoved := &m.links[s.peer], s.moved > s.movedAtVisit
+	s.visitAt, s.movedAtVisit = m.now+settledRest, s.moved
+	switch absent := s.paired && !s.gone && (m.core.Silence(m.local, s.peer) > pausedAfter || !l.up && !l.serving); {
+	case absent:
+		if s.floorFrom == 0 {
+			s.floorFrom = m.local
+		}
+		s.visitAt = m.now + unsettledRest
+		if hasMoved {
+			s.visitAt = m.now + sweepPeriod
+			m.core.MovedAtFloor(m.local, m.ticketOf(s))
+		}
+		m.prompt(s, 0)
+		if s.inBand && max(s.ready, s.written) > s.moved {
+			m.prompt(s, ping)
+		}
+	case s.floorFrom != 0:
+		s.floorFrom = 0
+		m.prompt(s, 0)
+	}
+	m.reconcile(s)
+}
+
+// prompt has the kernel pump a connection after this step.
+func (m *machine) prompt(s *socket, flags signalFlags) {
+	if s.promptFlags |= flags; !s.isPrompted {
+		s.isPrompted = true
+		m.kernel.prompted = append(m.kernel.prompted, s)
+	}
+}
+
+func (m *machine) deliverPrompts() {
+	for _, s := range m.kernel.prompted {
+		if !s.gone {
+			m.pump(s, s.promptFlags)
+			m.transmit(s)
+		}
+		s.isPrompted, s.promptFlags = false, 0
+	}
+	m.kernel.prompted = m.kernel.prompted[:0]
+}
+
+// collect tells the core what the kernel has done.
+func (m *machine) collect() {
+	k := &m.kernel
+	for i := 0; i < len(k.changed); i++ {
+		s := k.changed[i]
+		if s.flow == nil || s.program != transferring {
+			m.reconcile(s)
+		} else {
+			s.flow.lookIfChanged()
+		}
+		s.changed = false
+	}
+	k.changed = k.changed[:0]
+}
+
+// reconcile brings a socket's flow up to date with it.
+func (m *machine) reconcile(s *socket) {
+	if s.flow == nil && s.side == coflow.Egress && !s.gone {
+		m.openLane(s)
+	}
+	if s.gone {
+		m.endClaim(s)
+	} else if s.flow != nil {
+		s.flow.follow()
+	}
+}
+
+func (m *machine) takeUp(s *socket) {
+	if s.counted == nil {
+		s.holding = m.core.Hold(m.local, m.ticketOf(s)) == nil
+		s.counted = m.core.OpenConnection(m.local, m.ticketOf(s))
+	}
+}
+
+// openLane opens a flow for the bytes that a socket has not sent.
+func (m *machine) openLane(s *socket) {
+	if m.now < s.reopenAt {
+		s.visitAt = min(s.visitAt, s.reopenAt)
+		return
+	}
+	s.reopenAt = m.now + reopenPeriod
+	m.takeUp(s)
+	if s.mark == 0 {
+		s.mark = m.core.NewMark(m.local, m.ticketOf(s))
+	}
+	key := coflow.FlowKey{Coflow: s.key.Coflow, Flow: firstLaneFlow | coflow.FlowID(m.dice.Uint64())}
+	out, err := m.core.Open(m.local, m.ticketOf(s), key, s.peer, 0, fmt.Sprintf("%d %d %d", s.key.Flow, s.mark, s.moved))
+	if err != nil {
+		m.laneFailed(s, err)
+		return
+	}
+	s.flow = &tenure{machine: m, socket: s, out: out, from: s.moved, origin: s.moved}
+	out.Owner = s.flow
+	m.core.SendOn(out, s.flow)
+	m.prompt(s, 0)
+}
+
+// laneFailed gives a connection up, unless another flow is worth trying.
+func (m *machine) laneFailed(s *socket, err error) {
+	lateLoss := s.program == succeeded && errors.Is(err, host.ErrPeerLost)
+	if s.program == awaitingClaim || lateLoss || errors.Is(err, host.ErrCoflowEnded) || errors.Is(err, host.ErrNotSealed) {
+		m.closeSocket(s)
+	}
+}
+
+// answerClaim lets a sending program begin.
+func (m *machine) answerClaim(s *socket) {
+	if s.program != awaitingClaim {
+		return
+	}
+	s.program, s.paired = transferring, true
+	m.prompt(s, ping)
+	m.core.BeginConnection(m.local, s.counted)
+	m.tellDriver(s.key, tunnelOpened)
+	m.app.Opened(s.key, s.peer)
+	s.writer.size, s.writer.socket = s.size, s
+	m.after(1, func() { m.startWriter(s.writer) })
+}
+
+// acceptLane gives an offered flow its socket.
+func (m *machine) acceptLane(in *host.Inbound) {
+	key, t := coflow.FlowKey{Coflow: in.Key.Coflow}, &tenure{machine: m, in: in}
+	var mark coflow.FlowID
+	_, err := fmt.Sscanf(in.Header, "%d %d %d", &key.Flow, &mark, &t.from)
+	s := m.kernel.accepted[key]
+	if s != nil && err == nil {
+		_, err = m.core.Attach(m.local, m.ticketOf(s), in.Key, 0, lane.Unlimited)
+	}
+	if s == nil || err != nil {
+		m.core.AbortReceive(m.local, in, "it has no socket")
+		return
+	}
+	m.takeUp(s)
+	m.dropFlow(s)
+	s.mark, s.flow, t.socket, t.origin, in.Owner = mark, t, s, s.moved, t
+	if s.marked == 0 && t.from > 0 {
+		s.countedFrom = t.from
+		in.BeganElsewhere()
+	}
+	m.core.ReceiveOn(m.local, in, t)
+	t.countAnnounced()
+	m.prompt(s, 0)
+	if s.program == awaitingClaim {
+		s.paired = true
+		m.prompt(s, ping)
+		m.startReader(s)
+	}
+}
+
+func (m *machine) dropFlow(s *socket) {
+	if t := s.flow; t != nil && t.out != nil {
+		m.core.AbortSend(m.local, t.out, "its connection has ended")
+	} else if t != nil {
+		m.core.AbortReceive(m.local, t.in, "its connection has ended, or has a newer flow")
+	}
+	s.flow = nil
+}
+
+// endClaim follows the end of a socket.
+func (m *machine) endClaim(s *socket) {
+	if s.ended {
+		return
+	}
+	s.ended = true
+	if s.side == coflow.Ingress {
+		delete(m.kernel.accepted, s.key)
+	}
+	if s.counted == nil {
+		return
+	}
+	m.dropFlow(s)
+	if s.side == coflow.Egress {
+		m.core.MarkSent(m.local, m.ticketOf(s), s.mark, s.peer, s.moved, true)
+	}
+	switch {
+	case !s.counted.AtStake() || s.confirmed:
+	case s.program == succeeded:
+		m.core.Doubt(m.local, m.ticketOf(s), "the other host is gone")
+	default:
+		m.core.Lose(m.local, m.ticketOf(s), "a connection was reset")
+	}
+	m.core.EndConnection(m.local, s.counted)
+	if s.holding {
+		m.core.Release(m.local, s.key.Coflow)
+	}
+}
+
+// restoreClaims has a new agent take over the kernel's sockets.
+func (m *machine) restoreClaims() {
+	m.kernel.Lend(0, 0, &[lane.Stages]lane.Budget{})
+	m.core.UseKernel(&m.kernel)
+	for _, s := range m.kernel.sockets {
+		s.claim, s.terms = claim{mark: s.mark, ended: s.ended}, lane.Terms{}
+		if s.paired && !s.ended {
+			m.takeUp(s)
+			if s.side == coflow.Egress {
+				m.core.BeginConnection(m.local, s.counted)
+			}
+		}
+	}
+}

@@ -1,0 +1,291 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
+)
+
+// A flow in place has a warm TCP connection of its own, which carries bytes one way. It loses none, and has no congestion window.
+
+const (
+	mss        = 1448
+	windowUnit = 128
+	segment    = (mss + windowUnit - 1) / windowUnit * windowUnit
+
+	// A kernel takes so much for ready: leastReach, and what the port carries in reachTime.
+	leastReach = 16<<10 + 2*mss
+	reachTime  = 2 * time.Millisecond
+	// One event stands for the segments of so much of a port's time.
+	trainTime   = 250 * time.Microsecond
+	leastWindow = 256 << 10
+)
+
+// A socket is one end of a connection, with its program, and with what the kernel and the agent keep of it.
+type socket struct {
+	key        coflow.FlowKey // by which the programs and the audit know the flow
+	side       coflow.Side
+	peer       coflow.Host
+	other      *socket // Only the peer's machine may look into it.
+	size       coflow.Bytes
+	signalLoss float64
+
+	moved                coflow.Bytes // sent, or received
+	written, acked, edge coflow.Bytes // a sender's
+	taken                coflow.Bytes // a receiver's
+	sentTill, gotTill    coflow.Time  // Its packets keep their order.
+	gone                 bool
+
+	writer  *source
+	resting bool // its reader
+	program programState
+
+	slot
+	claim
+}
+
+type programState uint8
+
+const (
+	awaitingClaim programState = iota
+	transferring
+	succeeded
+	gaveUp
+)
+
+// A slot is the kernel's state of one end of a lane.
+type slot struct {
+	limits                [lane.Stages]coflow.Bytes
+	ready, segment        coflow.Bytes
+	spent, returned       coflow.Bytes
+	busiest, theirBusiest coflow.Bytes
+	terms                 lane.Terms
+	epoch                 int64
+
+	told             signal
+	toldAt, pingedAt coflow.Time
+	paired, inBand   bool
+	changed          bool
+
+	floorFrom   coflow.Time
+	floorPaidAt [lane.Stages]coflow.Time
+}
+
+type packetKind uint8
+
+const (
+	synPacket packetKind = iota
+	dataPacket
+	ackPacket
+	signalPacket
+	closePacket // It is a reset to a program that has not finished.
+)
+
+type tcpPacket struct {
+	to           *socket
+	kind         packetKind
+	flags        signalFlags
+	bytes        coflow.Bytes
+	acked, taken coflow.Bytes
+	signal       signal
+}
+
+// emit sends a packet. One without payload waits only for those of its own connection, as a stream's message does.
+func (m *machine) emit(s *socket, p tcpPacket) {
+	s.sentTill = max(s.sentTill, m.processor.pass(m.now, s.peer, p.bytes))
+	if p.bytes > 0 {
+		s.sentTill = max(s.sentTill, m.crossEgress(p.bytes))
+	}
+	p.to = s.other
+	m.post(s.peer, s.sentTill, tcpSegment, 0).body = &p
+}
+
+// dial opens a source's connection. Its program writes once both agents hold that.
+func (m *machine) dial(writer *source) {
+	s := &socket{key: writer.key, side: coflow.Egress, peer: writer.spec.Dst, size: writer.spec.Bytes, writer: writer}
+	s.segment, s.signalLoss = segment, m.drawSignalLoss(s.peer)
+	s.other = &socket{key: s.key, side: coflow.Ingress, peer: m.id, other: s, size: s.size, signalLoss: s.signalLoss}
+	s.edge = m.receiveWindow()
+	m.emit(s, tcpPacket{kind: synPacket})
+	m.addSocket(s)
+	m.markChanged(s)
+}
+
+func (m *machine) addSocket(s *socket) {
+	m.kernel.sockets = append(m.kernel.sockets, s)
+	if !m.kernel.ticking {
+		m.sweep()
+	}
+}
+
+func (m *machine) receiveWindow() coflow.Bytes { return max(m.buffer(), leastWindow) }
+
+// writeSocket takes a program's bytes. The kernel sees them only if TCP tries to send.
+func (m *machine) writeSocket(s *socket, upTo coflow.Bytes) {
+	wasIdle := s.moved == s.written
+	s.written = upTo
+	if s.size == 0 {
+		m.emit(s, tcpPacket{kind: dataPacket})
+	} else if wasIdle {
+		m.pump(s, 0)
+		m.transmit(s)
+	}
+}
+
+// transmit sends what the limit allows: whole segments, or all that has been written.
+func (m *machine) transmit(s *socket) {
+	for s.side == coflow.Egress {
+		n := s.written - s.moved
+		if edge := min(s.limits[lane.Send], s.edge); edge < s.written {
+			n = (edge - (edge-s.acked)%windowUnit - s.moved) / mss * mss
+		}
+		if n <= 0 {
+			return
+		}
+		n = min(n, max(m.Workload.Link.Over(trainTime)/mss, 2)*mss)
+		m.traceLane(s, trace.Sent, n)
+		s.moved += n
+		m.countPassed(s, lane.Ask, n)
+		m.pump(s, 0)
+		m.emit(s, tcpPacket{kind: dataPacket, bytes: n})
+	}
+}
+
+// takePacket needs no agent.
+func (m *machine) takePacket(p *tcpPacket) {
+	s := p.to
+	if s.gone {
+		return
+	}
+	var answer signalFlags
+	switch p.kind {
+	case synPacket:
+		m.accept(s)
+		return
+	case closePacket:
+		m.endSocket(s)
+		return
+	case dataPacket:
+		m.traceLane(s, trace.Granted, s.moved+p.bytes-max(s.limits[lane.Credit], s.moved)) // A sender that hears no signals pays itself the floor.
+		m.traceLane(s, trace.Received, p.bytes)
+		s.moved += p.bytes
+		m.delivered += p.bytes
+		m.countPassed(s, lane.Credit, p.bytes)
+		m.readSocket(s)
+		return
+	case ackPacket:
+		s.acked, s.edge = p.acked, p.taken+m.receiveWindow()
+		if p.taken == s.size {
+			m.endProgram(s, succeeded)
+		}
+	case signalPacket:
+		m.hearSignal(s, p.signal)
+		if p.flags&pong != 0 {
+			s.pingedAt, s.inBand = 0, true
+		}
+		if p.flags&ping != 0 {
+			answer = pong
+		}
+	}
+	m.pump(s, answer)
+	m.transmit(s)
+}
+
+func (m *machine) accept(s *socket) {
+	if m.off > 0 {
+		m.loseSocket(s)
+		return
+	}
+	m.addSocket(s)
+	m.kernel.accepted[s.key] = s
+}
+
+// startReader starts a receiving program. Under chaos a few of them rest for a while.
+func (m *machine) startReader(s *socket) {
+	s.program = transferring
+	m.app.Reading(s.key, true)
+	if !m.Chaos || m.dice.IntN(50) != 0 {
+		return
+	}
+	toggle := func() {
+		if s.program == transferring {
+			s.resting = !s.resting
+			m.app.Reading(s.key, !s.resting)
+			m.readSocket(s)
+		}
+	}
+	from := time.Duration(m.dice.Int64N(int64(50 * time.Millisecond)))
+	m.after(from, toggle)
+	m.after(from+time.Duration(m.dice.Int64N(int64(2*time.Second))), toggle)
+}
+
+// readSocket has the program read all that has come, unless it rests, and TCP acknowledge that.
+func (m *machine) readSocket(s *socket) {
+	if !s.resting && s.moved > s.taken {
+		m.app.Took(s.key, s.taken, s.moved-s.taken, true)
+		s.taken = s.moved
+	}
+	if s.taken == s.size {
+		m.endProgram(s, succeeded)
+	}
+	m.pump(s, 0)
+	m.emit(s, tcpPacket{kind: ackPacket, acked: s.moved, taken: s.taken})
+}
+
+func (m *machine) endProgram(s *socket, how programState) {
+	switch {
+	case s.program >= succeeded:
+		return
+	case s.side == coflow.Ingress && s.program == transferring:
+		m.app.ReceiveEnded(s.key, how == succeeded)
+	case s.side == coflow.Ingress:
+	case s.program == awaitingClaim:
+		m.tellDriver(s.key, neverStarted)
+	default:
+		s.writer.over = true
+		m.app.SendEnded(s.key, how == succeeded)
+		if how == succeeded {
+			m.tellDriver(s.key, readToItsEnd)
+		}
+	}
+	s.program = how
+	m.wakeAgent(s)
+}
+
+func (m *machine) endSocket(s *socket) {
+	s.gone = true
+	m.endProgram(s, gaveUp)
+	m.wakeAgent(s)
+}
+
+func (m *machine) closeSocket(s *socket) {
+	if !s.gone {
+		m.endSocket(s)
+		m.emit(s, tcpPacket{kind: closePacket})
+	}
+}
+
+// loseSocket ends a socket with its host. The peer learns of that only when TCP gives up.
+func (m *machine) loseSocket(s *socket) {
+	s.sentTill = m.now + linkTimeout
+	m.closeSocket(s)
+}
+
+// bootKernel gives the machine a kernel with no sockets.
+func (m *machine) bootKernel() {
+	for _, s := range m.kernel.sockets {
+		m.loseSocket(s)
+	}
+	m.kernel = kernel{accepted: map[coflow.FlowKey]*socket{}, ticking: m.kernel.ticking}
+}
+
+func (m *machine) programsInPlace() (n int) {
+	for _, s := range m.kernel.sockets {
+		if s.program == transferring {
+			n++
+		}
+	}
+	return n
+}
