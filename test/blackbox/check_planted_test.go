@@ -115,7 +115,7 @@ func TestEveryCheckFires(t *testing.T) {
 		{"service_counts", "sent", func(s cleanRecord) { s.calls[1].answer.Service = s.flow.size }},
 		{"service_counts", "delivered", func(s cleanRecord) { s.calls[2].answer.Service-- }},
 		{"service_counts", "delivered", func(s cleanRecord) { s.calls[2].answer.Service--; s.flow.sender.err = broken }},
-		{"service_counts", "final count", func(s cleanRecord) {
+		{"service_counts", "changed its exact count", func(s cleanRecord) {
 			s.addAnswer(73*second, lookUp, client.Coflow{State: client.Complete, Service: s.flow.size + 1})
 		}},
 		{"port_capacity", "in the 100ms", func(s cleanRecord) { s.pace(span{second, second + period}, 1.06) }},
