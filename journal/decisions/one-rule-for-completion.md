@@ -50,7 +50,7 @@ Exits are asked less. An entrance sees both acknowledgements of a connection, so
 An agent now says one of three things of a connection: it was read to its end, bytes were lost, or it cannot tell. That doubt replaced the survivor, the scout that read ahead in
 pools' orders, write traps, the count of SYNs and the two ends' accounts. Resets at both ends, the read probe, the owner check and the refusal of a second dial stay.
 
-A cut or a dead peer is a doubt. Our first version called it a loss if bytes lay unread in the server's socket, but Linux lets a program read those after a reset, and the outside audit saw one do so.
+A cut or a dead peer is a doubt. Our first version called it a loss if bytes lay unread in the server's or the client's socket, but Linux lets a program read those after a reset, and the outside audit saw both do so.
 
 Claims in place outlive their agent in the kernel's notes, so a successor still waits for them and still reports their losses. It cannot give `complete`, since its predecessor may also have had a tunnel.
 

@@ -94,9 +94,10 @@ func TestWhatBecomesOfAConnectionWhoseAgentEndsInACut(t *testing.T) {
 	t.Parallel()
 	type harm int
 	const (
-		nothingLost harm = iota
-		lostUnseen       // Only the exit can know.
-		lostInSight      // of the entrance
+		nothingLost   harm = iota
+		lostUnseen         // Only the exit can know.
+		lostInSight        // of the entrance
+		stillReadable      // The client may or may not read on after the reset, and no agent sees which.
 	)
 	const plain, pooled = false, true
 	stories := map[string]struct {
@@ -111,7 +112,7 @@ func TestWhatBecomesOfAConnectionWhoseAgentEndsInACut(t *testing.T) {
 		"its server has not read":                 {pooled, "client sends", "park", lostUnseen},
 		"its server has not read what was parked": {pooled, "client sends, park", "", lostUnseen},
 		"its server writes in the cut":            {pooled, "", "server writes, park", lostUnseen},
-		"its client has not read":                 {pooled, "server sends", "park", lostInSight},
+		"its client has not read":                 {pooled, "server sends", "park", stillReadable},
 		"its client writes in the cut":            {pooled, "", "client writes, park", lostInSight},
 
 		"a tunnel's programs both end in the cut": {plain, "", "client ends, server ends", nothingLost},
@@ -160,7 +161,7 @@ func TestWhatBecomesOfAConnectionWhoseAgentEndsInACut(t *testing.T) {
 					switch harm := stories[name].harm; {
 					case harm == nothingLost && m.near == "": // The entrance may have had both acknowledgements.
 						want = []client.State{client.Unverified, client.Complete}
-					case harm == nothingLost:
+					case harm == nothingLost, harm == stillReadable && m.near == "":
 						want = want[:1]
 					case harm == lostInSight && m.near == "":
 						want = want[1:]

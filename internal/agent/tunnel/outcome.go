@@ -36,19 +36,19 @@ func outcome(err error, mayBeWhole func() bool) error {
 	return err
 }
 
-// mayBeWhole reports whether the program of a plain tunnel that has been reset had ended its stream, and read all that came.
-func (s *socket) mayBeWhole() bool { return s.drained.Load() && !s.atReset.unread }
+// mayBeWhole reports whether the program of a plain tunnel that has been reset had ended its stream.
+// Bytes that it has left unread prove no loss, since it can still read them after the reset.
+func (s *socket) mayBeWhole() bool { return s.drained.Load() }
 
-// mayBeWhole reports whether a broken binding had taken all that its program wrote, and the program had read all that came.
+// mayBeWhole reports whether a broken binding had taken all that its program wrote.
 // A client that has its whole answer looks just like one that waits for more, until it is parked.
 func (c *pooled) mayBeWhole(l *binding) bool {
 	c.socket.reset()
 	last := c.socket.atReset
-	hasRead := !last.unread || isClosed(l.written) && last.read >= l.received
 	if isClosed(l.read) {
-		return hasRead && !l.hasLateBytes(last.written)
+		return !l.hasLateBytes(last.written)
 	}
-	return hasRead && isClosed(l.mayRead) && last.written <= c.relayed
+	return isClosed(l.mayRead) && last.written <= c.relayed
 }
 
 // reportAtExit tells the leader of a connection that its server or a cut has broken. The entrance may never do that.
