@@ -145,7 +145,7 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	if c := a.named[reg.Name]; c != nil {
 		if r.AddsEntrance(reg) {
 			r.countLists(c, -1)
-			c.addEntrances(reg)
+			c.registerAgain(reg)
 			r.countLists(c, +1)
 			if c.Sealed && c.State == coflow.Active {
 				r.observer.Seal(c.ID, c.live.seal)

@@ -204,13 +204,16 @@ func (d *decoder) flows(bounds []uint64) coflow.FlowSet {
 }
 
 func encodeEnding(e plan.Ending) *storev1.Ending {
-	return &storev1.Ending{Coflow: uint64(e.Coflow), State: uint32(e.State), Reason: e.Reason, Service: int64(e.Service), Busiest: int64(e.Busiest)}
+	return &storev1.Ending{
+		Coflow: uint64(e.Coflow), State: uint32(e.State), Reason: e.Reason,
+		Service: int64(e.Service), Busiest: int64(e.Busiest), Unaccepted: e.Unaccepted,
+	}
 }
 
 func (d *decoder) ending(e *storev1.Ending) plan.Ending {
 	return plan.Ending{
 		Coflow: coflow.ID(e.Coflow), State: narrow[coflow.State](d, e.State), Reason: e.Reason,
-		Service: coflow.Bytes(e.Service), Busiest: coflow.Bytes(e.Busiest),
+		Service: coflow.Bytes(e.Service), Busiest: coflow.Bytes(e.Busiest), Unaccepted: e.Unaccepted,
 	}
 }
 

@@ -17,6 +17,9 @@ type soleCaller struct {
 	caller uint64
 }
 
+// anyone stands for a registration that names no entrance. Its ticket may be used on any host, so it replaces all sole callers.
+var anyone = soleCaller{}
+
 // withEntrances adds the registered hosts to those that a seal names, since whoever seals may not know of the others who
 // hold the name. A seal of tunnels that names none stands for all hosts already. One of flows alone would ask no host, and
 // so takes in the registered hosts' tunnels, unless it repeats one that an earlier build has stored without them.
@@ -76,7 +79,20 @@ func (r *Registry) AddsEntrance(reg Register) bool {
 		return false
 	}
 	c := a.named[reg.Name]
-	return c != nil && !c.State.Ended() && (c.lacksEntrance(reg) || len(c.sharedWith(reg)) > 0)
+	return c != nil && !c.State.Ended() && (c.lacksEntrance(reg) || len(c.sharedWith(reg)) > 0 || c.opensToAnyone(reg))
+}
+
+// opensToAnyone reports whether reg makes this a coflow that has been registered both with entrances and without.
+func (c *record) opensToAnyone(reg Register) bool {
+	return (len(reg.Entrances) == 0) != (len(c.entrances) == 0) && !slices.Contains(c.live.soleCallers, anyone)
+}
+
+// registerAgain follows AddsEntrance.
+func (c *record) registerAgain(reg Register) {
+	if c.opensToAnyone(reg) {
+		c.live.soleCallers, c.live.seal.Vouched = []soleCaller{anyone}, nil
+	}
+	c.addEntrances(reg)
 }
 
 func (c *record) lacksEntrance(reg Register) bool {
@@ -87,7 +103,7 @@ func (c *record) lacksEntrance(reg Register) bool {
 func (c *record) sharedWith(reg Register) (shared []coflow.Host) {
 	hosts := union(reg.Entrances, nil)
 	for _, sole := range c.live.soleCallers {
-		if has(hosts, sole.host) && sole.caller != reg.Caller {
+		if sole != anyone && has(hosts, sole.host) && sole.caller != reg.Caller {
 			shared = append(shared, sole.host)
 		}
 	}
@@ -104,7 +120,7 @@ func (c *record) addEntrances(reg Register) {
 			sole = append(sole, s)
 		}
 	}
-	if reg.Caller != 0 {
+	if reg.Caller != 0 && !slices.Contains(sole, anyone) {
 		for _, h := range without(union(reg.Entrances, nil), c.entrances) {
 			sole = append(sole, soleCaller{h, reg.Caller})
 		}

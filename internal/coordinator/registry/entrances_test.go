@@ -98,3 +98,45 @@ func TestACallerVouchesOnlyForTheEntrancesThatItHasToItself(t *testing.T) {
 		r = restored
 	}
 }
+
+func TestNoCallerVouchesForTheTicketOfARegistrationWithoutEntrances(t *testing.T) {
+	plain := Register{Name: "shared"}
+	block := Register{Name: "shared", Entrances: []coflow.Host{0}, Caller: 7}
+	other := Register{Name: "shared", Entrances: []coflow.Host{1}}
+	seal := Seal{Coflow: 1, Caller: 7, Seal: coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}, Received: true}}
+	for name, commands := range map[string][]Command{
+		"first":          {plain, block, seal},
+		"between others": {other, plain, block, seal},
+		"last":           {block, plain, block, seal},
+		"after the seal": {block, seal, plain},
+	} {
+		r := newCluster(t, Limits{}, 4, 1)
+		for _, command := range commands {
+			apply(t, r, 0, command)
+			restored, err := Restore(r.Snapshot().Encode())
+			if err != nil {
+				t.Fatal(err)
+			}
+			r = restored
+		}
+		if r.AddsEntrance(plain) || r.AddsEntrance(block) {
+			t.Errorf("%s: a repeated registration needs a commit", name)
+		}
+		if got := observe(r).sealed[1]; !got.Tunnels || len(got.Vouched) > 0 {
+			t.Errorf("%s: the planner is told %+v", name, got)
+		}
+	}
+}
+
+func TestAnUnacceptedEndingIsNoSuccess(t *testing.T) {
+	for _, unaccepted := range []bool{false, true} {
+		r := newCluster(t, Limits{}, 4, 1)
+		c := apply(t, r, 0, Register{Name: "shared", Entrances: []coflow.Host{0, 1}})
+		seal := Seal{Coflow: c.ID, Seal: coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}, AcceptBroken: true}}
+		apply(t, r, 0, seal)
+		apply(t, r, 0, End{{Coflow: c.ID, State: coflow.Unverified, Unaccepted: unaccepted}})
+		if got := apply(t, r, 0, seal); got.AcceptBroken == unaccepted {
+			t.Errorf("unaccepted is %v, and clients are told %+v", unaccepted, got)
+		}
+	}
+}

@@ -38,6 +38,7 @@ type Coflow struct {
 	Tunnels    bool   // The seal includes the coflow's tunnels, which Flows does not count.
 	Flows      uint64 // how many the seal names
 	// AcceptBroken is that of the seal. It outlasts the seal, since it tells clients what Unverified means to the job.
+	// An ending that it does not cover clears it.
 	AcceptBroken bool
 
 	RegisteredAt, AdmittedAt, EndedAt coflow.Time
@@ -222,6 +223,7 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	}
 	c.State = e.State
 	c.Reason = clip(e.Reason, MaxReason)
+	c.AcceptBroken = c.AcceptBroken && !e.Unaccepted
 	c.EndedAt = now
 	c.Service = max(c.Service, e.Service)
 	c.Busiest = max(c.busiestPort(), e.Busiest)

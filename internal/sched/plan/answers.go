@@ -240,7 +240,8 @@ func (c *activeCoflow) judge(now coflow.Time, timedOut bool) {
 	case coflow.Complete:
 		c.end(v.State, "")
 	case coflow.Unverified:
-		c.end(v.State, fmt.Sprintf("%s cannot show that its connections were read to their ends: %s", p.name(v.Host), v.Cause))
+		reason := fmt.Sprintf("%s cannot show that its connections were read to their ends: %s", p.name(v.Host), v.Cause)
+		c.endAs(Ending{State: v.State, Reason: reason, Unaccepted: v.Unaccepted})
 	case coflow.Failed:
 		advice := "send its bytes again in a new coflow, or let the seal accept broken connections if the job retries them"
 		if c.seal.AcceptBroken {

@@ -171,10 +171,16 @@ func (c *activeCoflow) allAcked(now coflow.Time) bool {
 
 // end records the coflow's ending.
 func (c *activeCoflow) end(state coflow.State, reason string) {
+	c.endAs(Ending{State: state, Reason: reason})
+}
+
+// endAs fills in the coflow and its counts.
+func (c *activeCoflow) endAs(e Ending) {
 	if c.ending != nil {
 		return
 	}
-	c.ending = &Ending{Coflow: c.ticket.Coflow, State: state, Reason: reason, Service: c.service(), Busiest: c.busiest}
+	e.Coflow, e.Service, e.Busiest = c.ticket.Coflow, c.service(), c.busiest
+	c.ending = &e
 	c.shard.endings = append(c.shard.endings, *c.ending)
 }
 

@@ -67,4 +67,6 @@ type Ending struct {
 	Reason  string
 	Service coflow.Bytes // all that was delivered
 	Busiest coflow.Bytes // the most through one port
+
+	Unaccepted bool // See verdict.Verdict.
 }

@@ -46,40 +46,49 @@ type Verdict struct {
 	State coflow.State
 	Host  coflow.Host // to which a failed or unverified coflow owes that
 	Cause string
+	// Unaccepted says that the coflow is unverified on a host that the seal's AcceptBroken does not cover.
+	Unaccepted bool
 }
 
 // Decide fails a coflow if any host has lost bytes. Otherwise the coflow waits while a flow or an answer is missing, and
 // is then unverified if any host's outcome is unknown. What is left is complete.
 func Decide(c Case) Verdict {
 	waits := false
+	unaccepted := false
 	var unknown, silent *Host
 	for i := range c.Hosts {
 		h := &c.Hosts[i]
 		vouched := c.Seal.Received || has(c.Seal.Vouched, h.ID)
+		strict := c.Seal.AcceptBroken && !c.Seal.AcceptsLossOn(h.ID) // Its caller may yet give the word that another has given.
 		switch {
 		case h.Outcome == coflow.Clean:
 		case h.Outcome == coflow.Lost && !c.Seal.AcceptsLossOn(h.ID):
-			if !c.Seal.AcceptBroken || h.Stage == Removed || c.TimedOut {
-				return Verdict{coflow.Failed, h.ID, h.Cause}
+			if !strict || h.Stage == Removed || c.TimedOut {
+				return Verdict{State: coflow.Failed, Host: h.ID, Cause: h.Cause}
 			}
-			waits = true // The caller on that host may yet accept the loss, as another has for its own.
-		case !vouched && unknown == nil:
+			waits = true
+		case vouched:
+		case strict:
+			unknown, unaccepted = h, true
+			waits = waits || h.Stage != Removed && !c.TimedOut
+		case unknown == nil:
 			unknown = h
 		}
 		switch {
 		case h.Stage == Pending:
 			waits = true
-		case h.Stage == Silent && !vouched && silent == nil:
+		case h.Stage == Silent && !vouched && (silent == nil || strict):
 			waits, silent = true, h
+			unaccepted = unaccepted || strict
 		}
 	}
 	switch {
 	case c.FlowsArrived && c.TimedOut && silent != nil:
-		return Verdict{coflow.Unverified, silent.ID, "it was silent until the idle time-out"}
+		return Verdict{coflow.Unverified, silent.ID, "it was silent until the idle time-out", unaccepted}
 	case !c.FlowsArrived || waits:
 		return Verdict{State: coflow.Active}
 	case unknown != nil:
-		return Verdict{coflow.Unverified, unknown.ID, unknown.Cause}
+		return Verdict{coflow.Unverified, unknown.ID, unknown.Cause, unaccepted}
 	}
 	return Verdict{State: coflow.Complete}
 }

@@ -24,7 +24,9 @@ func TestTheRule(t *testing.T) {
 	}{
 		"streams":                   {nil, false, bySeal{C, C, C, C, C, C, C}},
 		"clean":                     {[]Host{{ID: 1}}, false, bySeal{C, C, C, C, C, C, C}},
-		"in doubt":                  {[]Host{{ID: 1, Outcome: coflow.InDoubt}}, false, bySeal{U, U, C, C, C, U, U}},
+		"in doubt":                  {[]Host{{ID: 1, Outcome: coflow.InDoubt}}, false, bySeal{U, U, C, C, C, U, A}},
+		"in doubt for long":         {[]Host{{ID: 1, Outcome: coflow.InDoubt}}, true, bySeal{U, U, C, C, C, U, U}},
+		"in doubt and removed":      {[]Host{{ID: 1, Outcome: coflow.InDoubt, Stage: Removed}}, false, bySeal{U, U, C, C, C, U, U}},
 		"lost":                      {[]Host{{ID: 1, Outcome: coflow.Lost}}, false, bySeal{F, U, F, C, F, F, A}},
 		"lost for long":             {[]Host{{ID: 1, Outcome: coflow.Lost}}, true, bySeal{F, U, F, C, F, F, F}},
 		"lost and removed":          {[]Host{{ID: 1, Outcome: coflow.Lost, Stage: Removed}}, false, bySeal{F, U, F, C, F, F, F}},
@@ -42,6 +44,20 @@ func TestTheRule(t *testing.T) {
 			facts.FlowsArrived = false
 			if got := Decide(facts).State; got.Finished() || (got == F) != (want == F) {
 				t.Errorf("%s, under the seal %+v and with a flow missing: got %v", name, seals[i], got)
+			}
+		}
+	}
+}
+
+func TestOneCallerAcceptsNoDoubtOfAnother(t *testing.T) {
+	seal := &coflow.Seal{AcceptBroken: true, Strict: []coflow.Host{1}}
+	for _, own := range []Host{{Outcome: coflow.Lost}, {Stage: Silent}} {
+		for other, want := range map[Host]bool{{ID: 1}: false, {ID: 1, Outcome: coflow.InDoubt}: true, {ID: 1, Stage: Silent}: true} {
+			for _, hosts := range [][]Host{{own, other}, {other, own}} {
+				got := Decide(Case{Seal: seal, FlowsArrived: true, Hosts: hosts, TimedOut: true})
+				if got.State != coflow.Unverified || got.Unaccepted != want {
+					t.Errorf("%+v: got %+v", hosts, got)
+				}
 			}
 		}
 	}

@@ -897,10 +897,12 @@ type Ending struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Coflow uint64                 `protobuf:"varint,1,opt,name=coflow" json:"coflow,omitempty"`
 	// 1 to 6 are queued, active, complete, cancelled, failed and unverified.
-	State         uint32 `protobuf:"varint,2,opt,name=state" json:"state,omitempty"`
-	Reason        string `protobuf:"bytes,3,opt,name=reason" json:"reason,omitempty"`
-	Service       int64  `protobuf:"varint,4,opt,name=service" json:"service,omitempty"`
-	Busiest       int64  `protobuf:"varint,5,opt,name=busiest" json:"busiest,omitempty"`
+	State   uint32 `protobuf:"varint,2,opt,name=state" json:"state,omitempty"`
+	Reason  string `protobuf:"bytes,3,opt,name=reason" json:"reason,omitempty"`
+	Service int64  `protobuf:"varint,4,opt,name=service" json:"service,omitempty"`
+	Busiest int64  `protobuf:"varint,5,opt,name=busiest" json:"busiest,omitempty"`
+	// The coflow is unverified on a host that its seal's accept_broken does not cover.
+	Unaccepted    bool `protobuf:"varint,6,opt,name=unaccepted" json:"unaccepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +970,13 @@ func (x *Ending) GetBusiest() int64 {
 		return x.Busiest
 	}
 	return 0
+}
+
+func (x *Ending) GetUnaccepted() bool {
+	if x != nil {
+		return x.Unaccepted
+	}
+	return false
 }
 
 type Checkpoint struct {
@@ -3259,13 +3268,16 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06coflow\x18\x03 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\"=\n" +
 	"\x03End\x126\n" +
-	"\aendings\x18\x01 \x03(\v2\x1c.shufflefair.store.v1.EndingR\aendings\"\x82\x01\n" +
+	"\aendings\x18\x01 \x03(\v2\x1c.shufflefair.store.v1.EndingR\aendings\"\xa2\x01\n" +
 	"\x06Ending\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\x03R\aservice\x12\x18\n" +
-	"\abusiest\x18\x05 \x01(\x03R\abusiest\"F\n" +
+	"\abusiest\x18\x05 \x01(\x03R\abusiest\x12\x1e\n" +
+	"\n" +
+	"unaccepted\x18\x06 \x01(\bR\n" +
+	"unaccepted\"F\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
 	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xed\x03\n" +
