@@ -99,6 +99,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Comparing with the strongest form of each baseline](decisions/honest-baselines.md)
 - 2027-01-05 [When a run is broken, void or good](decisions/what-a-verdict-may-say.md)
 - 2027-01-05 [Generating the documents' figures and reference](decisions/generated-documents.md)
+- 2027-01-08 [One launcher, stages side by side, and marks that always show their bugs](decisions/stages-of-ci.md)
 - 2027-01-08 [Measuring the path that programs use](decisions/measuring-in-place.md)
 - 2027-01-08 [A short manual, and what left it](decisions/a-short-manual.md)
 
@@ -125,3 +126,4 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [An independent audit of the nine promises](measurements/an-independent-audit-of-nine-promises.md)
 - 2027-01-05 [Every change and known issue of release 0.2.0](measurements/changes-and-issues-of-release-0.2.0.md)
 - 2027-01-05 [Every run of the outside audit up to release 0.2.0](measurements/the-audits-of-release-0.2.0.md)
+- 2027-01-08 [The outside audit of the new endings](measurements/auditing-the-new-endings.md)

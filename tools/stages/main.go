@@ -9,6 +9,8 @@
 //
 // A failure stops nothing. Each stage's output is printed when it ends, and kept in bin/test-logs with the logs of the
 // clusters whose tests failed. The run ends with every stage's time and the list of failed tests.
+//
+// The reasons are in journal/decisions/stages-of-ci.md.
 package main
 
 import (

@@ -1,0 +1,69 @@
+# One launcher, stages side by side, and marks that always show their bugs
+
+2027-01-08
+
+Status: current
+
+Four full runs of CI in a row had each failed one test. Three failures were deadlines missed on crowded cores. The fourth, A191, could not be explained, because its log was thrown away.
+Five stages ran in turn, so the first failure hid the rest. Thirty marks of known bugs passed whether or not the bug showed.
+
+All figures are of real processes, in single runs, on pinned cores of a virtual machine whose other cores were busy.
+
+## One launcher
+
+Five packages started real clusters, each in its own way, and some drew addresses or ports at random. All but the outside audit now use `lab/cluster`.
+The audit keeps its own launcher, so that it shares no code with what it judges.
+
+| how to keep clusters apart | verdict |
+| --- | --- |
+| find a free port | Another test can take it before the node binds it, or while the node is down, which fault tests cause all the time. |
+| a network namespace for each | `make test` must work for a user who may make none. |
+| **reserve a block of 127/8** | The claim is an abstract Unix socket. It holds between users and checkouts, and dies with its process. |
+
+A failed test now keeps every node's log. Porting `members`, `disks`, `blackbox`, `scale` and `hostile` removed 794 lines and added 229, and the launcher grew by 609. So it saved no lines: the gain is in the addresses and the logs.
+
+## Stages
+
+`tools/stages` runs the lines of `test/stages` side by side, each pinned to cores of its own, and a failure stops nothing. Compiling comes first, since a linker beside a timed test looks like a stall.
+The quick tests still run twice, with and without the race detector, but no longer in turn.
+
+| stage, alone on three cores | commit | wall, s |
+| --- | --- | --- |
+| members | `b7ea2a78` | 379, of which two backups of large registries take 191 |
+| hostile | `193c0123` | 336 |
+| disks | `b7ea2a78` | 291 |
+| streams | `b7ea2a78` | 221 |
+| shaped | `b7ea2a78` | 73 |
+| scale | `b7ea2a78` | 72 |
+
+A191 did not return. Each new check caught a planted fault: a renumbered protobuf field, an added BPF program, an unused import in a Python test, an untyped Python function, a raw type in Java, and a Java file outside Maven's tree.
+Trying them also showed that mypy failed on the clean tree, and that `make test-stress` used a variable that was gone.
+
+## `make test` on two cores
+
+Both runs were an ordinary user's, from a cold build cache. Both had failures, since the rule for completion was being replaced.
+
+| | wall, s | processor, s |
+| --- | --- | --- |
+| with the linters, which took 185 s; a panic cut the tunnels' tests short | 512 | 785 |
+| `c7808299`, without them; two failing cases waited 120 s | 532 | 839 |
+
+The linters moved to `make lint`, also because one stray blank line had kept every test from running.
+
+We had guessed that sleeps were the cost. But the two cores were busy for over three quarters of both runs. We went through the sleeps of the slowest packages. Most are windows of measurement, the length of a fault, or a deadline
+that the documents give, and waiting for the event would loosen those. Others wait for one agent to hear another, which nothing outside shows. Three had an event, and now wait for it.
+
+## Marks
+
+| bug | what was done | it showed in |
+| --- | --- | --- |
+| N82 | The ticket is tried until the agent has heard of the jump, and not once after 2 s. | 5 runs of 5 |
+| A89 | Under the race detector there are 32 hosts, and not 20. | 5 of 5, without the detector |
+| X100 | 500 connections, and not 50. A second test shows that the flood loses no coflow. | 3 of 3 |
+| X89 | Unchanged, at first. | 2 of 3 |
+| | 2,500 connections, and not 1,000. The peak did not grow. | 3 of 4 |
+| | **The flood is repeated, up to twelve times.** | 6 of 6, by the second at the latest |
+
+A first draft turned X89 and T155 into passing tests, by raising one's bound to 2,000 MB and halving the other's share. We dropped it: both can be mended, so it only hid them.
+
+G34, G35 and A73 are limits that no system could lift, and their tests now demand what the documents specify. That showed that G34 costs a tenant 10.3 s of its share, where the documents said 6.
