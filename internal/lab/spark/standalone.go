@@ -161,7 +161,7 @@ func (s *Standalone) startDaemons(ctx context.Context) error {
 		return err
 	}
 	err := daemon(s.Workers, "master", "org.apache.spark.deploy.master.Master",
-		"--host", ip(s.Config.Hosts[s.Workers]), "--port", masterPort, "--webui-port", "0")
+		"--host", sparkHost(s.Config.Hosts[s.Workers]), "--port", masterPort, "--webui-port", "0")
 	if err != nil {
 		return err
 	}
@@ -179,7 +179,7 @@ func (s *Standalone) startDaemons(ctx context.Context) error {
 	}
 	for host := range s.Workers {
 		err = errors.Join(err, daemon(host, fmt.Sprint("worker", host), "org.apache.spark.deploy.worker.Worker",
-			"--host", ip(s.Config.Hosts[host]), "--webui-port", "0", "--cores", cmp.Or(s.options.Conf[workerCores], "64"), "--memory", "64g",
+			"--host", sparkHost(s.Config.Hosts[host]), "--webui-port", "0", "--cores", cmp.Or(s.options.Conf[workerCores], "64"), "--memory", "64g",
 			"--work-dir", s.dir(host), "spark://"+s.master()))
 	}
 	if err != nil {
@@ -206,6 +206,9 @@ func ip(h config.Host) string {
 	ip, _, _ := net.SplitHostPort(h.Address)
 	return ip
 }
+
+// sparkHost keeps the brackets of an IPv6 address, which Spark demands.
+func sparkHost(h config.Host) string { return h.Address[:strings.LastIndex(h.Address, ":")] }
 
 func (s *Standalone) api(h config.Host) string {
 	if s.options.Cluster.Network != nil {
@@ -236,7 +239,7 @@ func (s *Standalone) command(host int, argv ...string) *exec.Cmd {
 	}
 	h := s.Config.Hosts[host]
 	cmd := exec.CommandContext(s.ctx, argv[0], argv[1:]...)
-	cmd.Env = append(os.Environ(), "SPARK_HOME="+s.options.Home, "SPARK_LOCAL_IP="+ip(h), "SPARK_LOCAL_HOSTNAME="+ip(h),
+	cmd.Env = append(os.Environ(), "SPARK_HOME="+s.options.Home, "SPARK_LOCAL_IP="+ip(h), "SPARK_LOCAL_HOSTNAME="+sparkHost(h),
 		"SPARK_LOCAL_DIRS="+s.dir(host), "SHUFFLEFAIR_TUNNEL_API="+s.api(h), "PYSPARK_PYTHON=python3",
 		// A pip installation does not say which Scala it has, and Spark then looks for a source tree.
 		"SPARK_SCALA_VERSION=2.13")
