@@ -191,9 +191,11 @@ func (p *Player) open(ctx context.Context, q handOver) {
 			continue
 		}
 		attempts := transfers(q.Admission, id, f)
-		if route != nil {
-			attempts[0].route = route
-			attempts[0].Key.Flow += coflow.FirstTunnelFlow
+		if _, claimed := p.carrier.(*ClaimedTCP); claimed || route != nil { // The audit knows a connection by its flow's ID.
+			for i := range attempts {
+				attempts[i].route = route
+				attempts[i].Key.Flow += coflow.FirstTunnelFlow
+			}
 		}
 		if p.hosts[f.Dst] != nil {
 			p.flows.Go(func() {

@@ -23,6 +23,10 @@ func inPlaceBed(t *testing.T, w *workload.Workload) Testbed {
 
 func TestAWorkloadPlaysInPlace(t *testing.T) { playInPlace(t, "") }
 
+func TestAWorkloadPlaysInPlaceThroughAnAgentsRestart(t *testing.T) {
+	playInPlace(t, "kill-agent:0@1s+500ms")
+}
+
 func playInPlace(t *testing.T, faults string) {
 	testenv.Long(t)
 	if !inNamespace(t) {
