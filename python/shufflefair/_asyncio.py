@@ -6,6 +6,7 @@ A transport closes its socket later, in a callback that looks the same after a s
 from __future__ import annotations
 
 import functools
+import inspect
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -13,12 +14,15 @@ from typing import Any
 from ._stream import State, Stream
 
 TRANSPORT = "shufflefair.transport"  # the key of `get_extra_info` that gives a watched transport, also from above TLS
+STREAM = "shufflefair.stream"  # and the one that gives its stream
 
 
 def watch_transport(stream: Stream, descriptor: int) -> None:
     """Watches the transport that the running loop is about to make. Any other counts as a user that the block cannot see."""
     try:
-        loop = sys.modules["asyncio"].get_running_loop()  # A program that has no use for asyncio need not import it.
+        asyncio = sys.modules["asyncio"]  # A program that has no use for it need not import it.
+        _watch_sendfile(asyncio.BaseEventLoop)
+        loop = asyncio.get_running_loop()
     except (KeyError, RuntimeError):
         return
 
@@ -51,7 +55,7 @@ def _watch(stream: Stream, transport: Any) -> None:
     _precede(transport, "_force_close", abort)
     _precede(transport, "set_protocol", watch_tls)
     watch_tls(transport.get_protocol())
-    transport._extra[TRANSPORT] = transport
+    transport._extra.update({TRANSPORT: transport, STREAM: stream})
     _watch_finalizers(sys.modules["asyncio"].StreamWriter)
 
 
@@ -68,6 +72,27 @@ def _watch_finalizers(writers: Any) -> None:
                 transport.close()
 
         writers.__del__ = finalize
+
+
+@functools.cache
+def _watch_sendfile(loops: Any) -> None:
+    """A loop sends a file through the bare descriptor, so the socket would not see that fail."""
+
+    def watched(send: Any, stream_of: Callable[[Any], object]) -> Any:
+        @functools.wraps(send)
+        async def sendfile(*args: Any, **settings: Any) -> Any:
+            _, target, file, *_ = inspect.signature(send).bind(*args, **settings).args
+            stream = stream_of(target)
+            unsent = stream.unsent if isinstance(stream, Stream) else set()
+            unsent.add(file)
+            sent = await send(*args, **settings)
+            unsent.discard(file)
+            return sent
+
+        return sendfile
+
+    loops.sendfile = watched(loops.sendfile, lambda transport: transport.get_extra_info(STREAM))
+    loops.sock_sendfile = watched(loops.sock_sendfile, lambda s: getattr(s, "_stream", None))
 
 
 def _precede(owner: object, name: str, note: Callable[..., None]) -> None:

@@ -108,7 +108,10 @@ class Connection:
         if any(end.wrapped and not file.closed for s in self._sockets for file, end in s.files.items()):
             left_behind = stream.undecided
         else:
-            left_behind = stream.is_left_behind(descriptors, sum(s.is_open for s in self._sockets))
+            closed = [s.is_open_for_its_files for s in self._sockets if s.is_open]
+            if closed and all(closed):
+                stream.hold()
+            left_behind = stream.is_left_behind(descriptors, len(closed))
         if left_behind:
             stream.reset(LEFT_BEHIND)
             raise LeftBehind("client_failed", self._broke(LEFT_BEHIND))

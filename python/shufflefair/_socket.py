@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import io
 import os
 import socket
 import struct
@@ -47,6 +48,10 @@ class Watched(socket.socket):
     @property
     def is_open(self) -> bool:
         return super().fileno() >= 0
+
+    @property
+    def is_open_for_its_files(self) -> bool:
+        return self._closed and self.is_open
 
     def fileno(self) -> int:
         if self.is_open and threading.get_ident() not in self._stream.writers:
@@ -110,6 +115,8 @@ class Watched(socket.socket):
             end: Any = FileEnd(self, self._stream)
             file = socket.socket.makefile(end, mode, *args, **settings)
         file.seekable = end.note_wrapper
+        if isinstance(file, io.RawIOBase):
+            setattr(file, "tell", end.note_buffer)  # noqa: B010
         self.files[file] = end
         return file
 
@@ -214,6 +221,11 @@ class FileEnd:
         """Answers `seekable`, which `io.TextIOWrapper` asks of the file that it is put around."""
         self.wrapped = True
         return False
+
+    def note_buffer(self) -> int:
+        """Answers `tell`, which `io.BufferedWriter` asks of the file that it is put around."""
+        self.wrapped = True
+        raise io.UnsupportedOperation("seek")
 
     def send(self, data: Any) -> int:
         try:

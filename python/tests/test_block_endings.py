@@ -197,6 +197,52 @@ class Endings(unittest.TestCase):
                     s.shutdown(socket.SHUT_WR)
                 self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
+    def test_bytes_in_a_buffer_around_the_sockets_file_are_missed(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.assertRaisesRegex(shufflefair.Error, "shutdown"), self.client.coflow() as c, c.connect("h1", PORT) as s:
+            left_behind = io.BufferedWriter(s.makefile("wb", 0))
+            left_behind.write(b"hello")
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+        with self.client.coflow() as c, c.connect("h1", PORT) as s, io.BufferedWriter(s.makefile("wb", 0)) as file:
+            file.write(b"hello")
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def test_a_close_counts_although_a_file_keeps_the_socket_open(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow() as c, c.connect("h1", PORT) as s:
+            self.addCleanup(s.makefile("rb").close)
+            select.select([], [s], [])
+            s.sendall(b"hello")
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+
+    def test_a_loops_sendfile_ends_cleanly_only_if_it_has_returned(self):
+        async def upload(s, file, by_transport, cancel):
+            loop = asyncio.get_running_loop()
+            s.setblocking(False)
+            target = (await loop.create_connection(asyncio.Protocol, sock=s))[0] if by_transport else s
+            sending = asyncio.ensure_future((loop.sendfile if by_transport else loop.sock_sendfile)(target, file))
+            await loop.run_in_executor(None, begun.get)
+            if cancel:
+                sending.cancel()
+            await asyncio.wait([sending])
+            target.close()
+            go_on.put(True)
+
+        def pause(connection):
+            begun.put(connection.recv(1))
+            go_on.get()
+            return read_to_the_end(connection)
+
+        begun, go_on = queue.Queue(), queue.Queue()
+        outcomes = self.serve(pause)
+        for by_transport, cancel in itertools.product((False, True), repeat=2):
+            with self.subTest(by_transport=by_transport, cancel=cancel):
+                with tempfile.TemporaryFile() as file, self.client.coflow() as c:
+                    c.accept_broken()
+                    file.truncate(TOO_MUCH if cancel else 6)
+                    asyncio.run(upload(c.connect("h1", PORT), file, by_transport, cancel))
+                self.assertEqual(outcomes.get(timeout=30), "reset" if cancel else "a clean end after 5 bytes")
+
     def test_the_shutdown_of_a_socket_that_took_over_counts(self):
         outcomes = self.serve(read_to_the_end)
         with self.client.coflow() as c:
