@@ -24,8 +24,6 @@ type Bug struct {
 	ID string
 	// Symptom is a regular expression for the test's complaint. A test that fails in another way has failed.
 	Symptom string
-	// Sometimes says that the test does not show the bug in every run, so that it may pass.
-	Sometimes bool
 	// Parallel says that the test's set-up calls t.Parallel, so that it need not hold up the others.
 	Parallel bool
 }
@@ -62,8 +60,6 @@ func ExpectedToFail(t *testing.T, bug Bug) bool {
 		t.Skip(output)
 	case !strings.Contains(output, "--- PASS: "+t.Name()+" "):
 		t.Errorf("the test of %s did not run:\n%s", bug.ID, output)
-	case bug.Sometimes:
-		report(t, fmt.Sprintf("expected to fail at times, and passed: %s (%s)", t.Name(), bug.ID))
 	default:
 		t.Errorf("the test passes: if %s is mended, remove its mark here and its row in docs/known-issues.md", bug.ID)
 	}

@@ -16,7 +16,7 @@ func TestWithAKnownBug(t *testing.T) {
 		return
 	}
 	t.Run("a case (with signs)", func(t *testing.T) {
-		if ExpectedToFail(t, Bug{ID: "Z1", Symptom: "lost [0-9]+ bytes", Sometimes: does == "passes by luck"}) {
+		if ExpectedToFail(t, Bug{ID: "Z1", Symptom: "lost [0-9]+ bytes"}) {
 			return
 		}
 		switch does {
@@ -38,7 +38,6 @@ func TestOnlyTheKnownSymptomIsExpected(t *testing.T) {
 		{"shows the bug", "expected to fail: TestWithAKnownBug", true},
 		{"fails otherwise", "the cluster did not start", false},
 		{"passes", "remove its mark", false},
-		{"passes by luck", "expected to fail at times", true},
 		{"skips", "it needs root", true},
 	} {
 		cmd := exec.Command(os.Args[0], "-test.v", "-test.run=TestWithAKnownBug")
