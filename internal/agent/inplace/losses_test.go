@@ -88,10 +88,11 @@ func TestEveryWayOfLosingBytesFailsTheCoflow(t *testing.T) {
 		},
 		"bytes that never left": func(b *testbed, p pair) {
 			p.server.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
-			p.server.Write(make([]byte, 20*coflow.MB))
+			written, _ := p.server.Write(make([]byte, 20*coflow.MB))
 			p.server.SetLinger(0)
 			p.server.Close()
-			io.Copy(io.Discard, p.client)
+			read, _ := io.Copy(io.Discard, p.client)
+			b.Logf("%d bytes were written, and %d read", written, read)
 		},
 	}, func(b *testbed, cf client.Coflow) { b.expectFailure(cf, "in place") })
 }

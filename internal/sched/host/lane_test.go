@@ -224,19 +224,28 @@ func TestShortMessagesOfAStandingCoflowPassAFullPortButLongOnesDoNot(t *testing.
 	s.connect(large(1), 2, 1, coflow.GB)
 	s.connect(large(1), 0, 2, coflow.GB)
 	standing := coflow.StandingTicket(0, 1)
-	long, short := s.connect(standing, 0, 1, 0), s.connect(standing, 0, 1, 0)
+	long := s.connect(standing, 0, 1, 0)
+	var shorts [5]*testLane // One lane may owe only one message.
+	for i := range shorts {
+		shorts[i] = s.connect(standing, 0, 1, 0)
+	}
 	s.carry(20*ms, 1)
 	long.Ready = shortMessage + 1
-	for messages := range coflow.Bytes(20) {
-		if short.Moved == short.Ready {
+	for messages := range 20 {
+		if short := shorts[messages%len(shorts)]; short.Moved == short.Ready {
 			short.Ready += 40 * coflow.KB
-		} else if messages <= 4 {
-			t.Fatalf("message %d has waited", messages)
 		}
 		s.carry(3*ms, 1)
+		if messages < len(shorts) && shorts[messages].Moved < shorts[messages].Ready {
+			t.Fatalf("message %d has waited", messages)
+		}
 	}
-	if most := 4*shortMessage + (port * shortShare).Over(60*ms); short.Moved > most || long.Moved > 2*segment {
-		t.Errorf("%v of short messages have passed, and %v of a long one", short.Moved, long.Moved)
+	var passed coflow.Bytes
+	for _, short := range shorts {
+		passed += short.Moved
+	}
+	if most := 4*shortMessage + (port * shortShare).Over(60*ms); passed > most || long.Moved > 2*segment {
+		t.Errorf("%v of short messages have passed, and %v of a long one", passed, long.Moved)
 	}
 }
 

@@ -26,7 +26,7 @@ func (in *Inbound) Arrived() coflow.Bytes { return in.offset }
 
 // LookIn must follow any change to an inbound flow's lane, before the next step.
 func (h *Host) LookIn(now coflow.Time, in *Inbound) {
-	if !in.usesLane() {
+	if !in.usesLane() || !in.opened() {
 		return
 	}
 	l := in.lane
