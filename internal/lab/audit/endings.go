@@ -187,7 +187,7 @@ func (m *merge) checkDoubtHasCause(s *coflowRecord, t *tally) {
 	shown := s.calls[i]
 	life := span{s.askedAt, shown.End}
 	unheard := func(f flow) bool {
-		return f.isTunnel() && f.out != nil && (m.restartedDuring(f.src, life) || m.silentUntilIdle(f.src, life))
+		return f.isTunnel() && f.out != nil && (m.restartedDuring(f.src, life) || m.silentUntilIdle(f.src, life) || m.exitFellSilent(&f, life))
 	}
 	if !m.brokeConnection(s, shown.End) && !slices.ContainsFunc(s.flows, unheard) {
 		t.breach(shown.End, "coflow %d is unverified, though no fault had touched a connection of it or an entrance: %s", s.id, shown.Reason)
@@ -202,6 +202,19 @@ func (m *merge) silentUntilIdle(host coflow.Host, life span) bool {
 	})
 }
 
+// exitFellSilent reports whether a connection's exit was silent for an idle time-out before it could tell a leader of the connection's end.
+func (m *merge) exitFellSilent(f *flow, life span) bool {
+	if f.in == nil {
+		return false
+	}
+	return m.silentUntilIdle(f.dst, span{f.in.opened, min(m.reportedBy(f.dst, f.in.ended), life.to)})
+}
+
+// reportedBy returns when a leader must have heard of what happened on a host at some time.
+func (m *merge) reportedBy(host coflow.Host, at coflow.Time) coflow.Time {
+	return m.clearOf(host, at, recovery, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
+}
+
 // restartedDuring reports whether a host's agent has died within a span, or so shortly before that no leader need have heard the next.
 func (m *merge) restartedDuring(host coflow.Host, life span) bool {
 	life = life.grow(m.clockError)
@@ -209,9 +222,7 @@ func (m *merge) restartedDuring(host coflow.Host, life span) bool {
 		if fault.Effect != record.AgentKilled || !among(fault.Hosts, host) || fault.Start > life.to {
 			return false
 		}
-		heardBy := m.clearOf(host, m.nextStart(host, fault), recovery,
-			record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
-		return heardBy >= life.from
+		return m.reportedBy(host, m.nextStart(host, fault)) >= life.from
 	})
 }
 

@@ -157,7 +157,7 @@ func TestOnlyAnEntrancesRestartIsACauseOfDoubt(t *testing.T) {
 	)
 }
 
-func TestAnEntrancesSilenceIsACauseOfDoubtOnlyIfItLasts(t *testing.T) {
+func TestAHostsSilenceIsACauseOfDoubtOnlyIfItLasts(t *testing.T) {
 	cut := func(host coflow.Host, from coflow.Time) func(*scene) {
 		return func(s *scene) {
 			s.run.Idle = 20 * sec
@@ -173,6 +173,9 @@ func TestAnEntrancesSilenceIsACauseOfDoubtOnlyIfItLasts(t *testing.T) {
 		plant{"for the idle time-out", "", cut(0, 4*sec)},
 		plant{"for less", "is unverified", cut(0, 15*sec)},
 		plant{"of another host", "is unverified", cut(2, 4*sec)},
+		plant{"of the exit, with the connection open", "", cut(1, 1500*ms)},
+		plant{"of the exit, which has told of the end", "is unverified", cut(1, 9*sec)},
+		plant{"of the entrance, as late", "", cut(0, 9*sec)},
 	)
 }
 
