@@ -102,6 +102,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [One launcher, stages side by side, and marks that always show their bugs](decisions/stages-of-ci.md)
 - 2027-01-08 [Measuring the path that programs use](decisions/measuring-in-place.md)
 - 2027-01-08 [A short manual, and what left it](decisions/a-short-manual.md)
+- 2027-01-08 [Granting in the kernel, so that no byte waits for a process](decisions/in-band.md)
 
 ## Measurements
 

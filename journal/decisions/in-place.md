@@ -2,7 +2,7 @@
 
 2027-01-05
 
-Status: current
+Status: current, but for how grants travel, the standing window and the floor, which are superseded by [granting in the kernel](in-band.md)
 
 ## The problem
 

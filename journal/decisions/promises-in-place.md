@@ -2,7 +2,7 @@
 
 2027-01-05
 
-Status: current, but for completion after a restart, which is superseded by [one rule for completion](one-rule-for-completion.md)
+Status: current, but for completion after a restart, which is superseded by [one rule for completion](one-rule-for-completion.md), and for progress, capacity and speed, which are superseded by [granting in the kernel](in-band.md)
 
 Black-box audits and runs on real machines found that connections in place broke four promises. All figures here are emulated, at 80 Mbps unless they say otherwise.
 
