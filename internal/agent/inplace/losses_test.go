@@ -87,8 +87,9 @@ func TestEveryWayOfLosingBytesFailsTheCoflow(t *testing.T) {
 			p.client.Close()
 		},
 		"bytes that never left": func(b *testbed, p pair) {
+			answer := make([]byte, 20*coflow.MB) // On busy cores this can outlast the deadline, and nothing would be written.
 			p.server.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
-			written, _ := p.server.Write(make([]byte, 20*coflow.MB))
+			written, _ := p.server.Write(answer)
 			p.server.SetLinger(0)
 			p.server.Close()
 			read, _ := io.Copy(io.Discard, p.client)
