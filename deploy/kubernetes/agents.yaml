@@ -1,6 +1,6 @@
 # One agent on each node that is labelled shufflefair/agent=true.
 # Jobs reach it by mounting the node's /run/shufflefair, which holds its socket. Mount that read-only: it also holds
-# the agent's record of connections, which a job that runs as root could change.
+# the agent's copy of acknowledgements, which a job that runs as root could change.
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:

@@ -19,6 +19,8 @@ import (
 const (
 	// sharedMemory is a file system in memory that every Linux machine has. A container has one of its own.
 	sharedMemory = "/dev/shm"
+	// runtimeDir is in memory too, and no tenant can write there. The systemd unit and the Kubernetes manifest provide it.
+	runtimeDir = "/run/shufflefair"
 	// acksSuffix ends the name of the copy of acknowledgements.
 	acksSuffix = ".acks"
 	// ownerSuffix ends that of a link beside it, which leads to its host's credentials.
@@ -26,7 +28,21 @@ const (
 )
 
 // memoryDir has the files of this user's agents that outlive an agent and its disk, but not the machine's boot.
-func memoryDir() string { return filepath.Join(sharedMemory, fmt.Sprint("shufflefair-", os.Geteuid())) }
+func memoryDir() string {
+	return filepath.Join(choosePlace(runtimeDir), fmt.Sprint("shufflefair-", os.Geteuid()))
+}
+
+// choosePlace prefers a directory that this user owns, since any user can fill sharedMemory or take a name there.
+func choosePlace(own string) string {
+	if info, err := os.Stat(own); err == nil && isOwnDirectory(info) {
+		return own
+	}
+	return sharedMemory
+}
+
+func isOwnDirectory(info fs.FileInfo) bool {
+	return info.IsDir() && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid()
+}
 
 // memoryPath returns how the names of a host's files in memoryDir begin.
 func memoryPath(node *config.Node[config.Host]) (string, error) {
@@ -47,7 +63,7 @@ func makePrivate(dir string) error {
 		return err
 	}
 	info, err := os.Lstat(dir)
-	if err == nil && (!info.IsDir() || info.Mode().Perm() != 0o700 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid()) {
+	if err == nil && (!isOwnDirectory(info) || info.Mode().Perm() != 0o700) {
 		return fmt.Errorf("%s is not a directory that is private to this user: remove it, and restart the agent", dir)
 	}
 	return err
@@ -61,7 +77,7 @@ var tidyMemory = sync.OnceFunc(func() {
 	})
 })
 
-// ForgetMemory does what a reboot would to the files in /dev/shm of this user's agents whose credentials are under dir.
+// ForgetMemory does what a reboot would to the files in memory of this user's agents whose credentials are under dir.
 func ForgetMemory(dir string) error {
 	dir, err := filepath.Abs(dir)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -35,5 +36,19 @@ func TestOnlyAPrivateDirectoryHoldsAnAgentsMemory(t *testing.T) {
 		if err := makePrivate(dir); (err == nil) != c.taken {
 			t.Errorf("%s: got %v", name, err)
 		}
+	}
+}
+
+// X74
+func TestAnAgentsMemoryGoesWhereTenantsCannotWrite(t *testing.T) {
+	own := t.TempDir()
+	for runtime, want := range map[string]string{own: own, own + "/none": sharedMemory} {
+		if got := choosePlace(runtime); got != want {
+			t.Errorf("with the runtime directory %s, the memory is in %s", runtime, got)
+		}
+	}
+	unit := string(must(os.ReadFile("../../deploy/systemd/shufflefair-agent.service")))
+	if !strings.Contains(unit, "\nRuntimeDirectory="+filepath.Base(runtimeDir)+"\nRuntimeDirectoryPreserve=yes\n") {
+		t.Errorf("the systemd unit does not keep %s", runtimeDir)
 	}
 }

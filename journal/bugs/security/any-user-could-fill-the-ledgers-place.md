@@ -11,4 +11,4 @@ While a tenant kept that full, the agent could not write its ledger, and a resta
 
 **Cost.** None. The unit has not been run with this.
 
-**Test.** `TestTheLedgerGoesWhereTenantsCannotWrite` in `internal/agent`.
+**Test.** `TestAnAgentsMemoryGoesWhereTenantsCannotWrite` in `internal/agent`. The ledger has since gone, and the place holds the copy of acknowledgements.
