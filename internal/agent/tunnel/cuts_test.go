@@ -1,12 +1,14 @@
 package tunnel_test
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // T131. To both agents, a client that has its whole answer and is not parked looks like one that waits for more.
@@ -103,4 +105,59 @@ func TestAParkedConnectionsServerIsResetWhenItsEntranceRestarts(t *testing.T) {
 	b.check(b.AwaitLeases(b.ctx))
 	far.SetReadDeadline(time.Now().Add(5 * time.Second))
 	b.expectReset("the server", far)
+}
+
+// The byte dies in the socket of an agent that stands still, and the entrance has seen nothing amiss.
+func TestAnExitsDeathHidesNoWriteToItsPausedAgent(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	_, far := b.dial(1, b.coflow)
+	cut := b.prepareCut()
+	resume := b.pause(1)
+	must(far.Write([]byte{1}))
+	mend := cut()
+	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
+	time.Sleep(time.Second) // The entrance reads the order, which nothing shows.
+	b.restart(1)
+	b.check(errors.Join(resume(), mend()))
+	b.expectUnverified(b.coflow)
+}
+
+// Both programs have read all that was written, but the client has not said that it wants no more.
+func TestAnExitsDeathLeavesABindingThatHasNotEndedUnverified(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	near, far := b.dial(1, b.coflow)
+	time.Sleep(time.Second) // Both agents hear of the reads, which nothing shows.
+	b.restart(1)
+	b.expectReset("the server", far)
+	b.expectReset("the client", near)
+	b.expectUnverified(b.coflow)
+}
+
+// The exit has heard of the park, and has the last byte in the server's socket. It needs the entrance no more.
+func TestAParkedUploadWaitsForItsServerAfterTheEntrancesAgentDies(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for name, reads := range map[string]bool{"the server reads": true, "the server closes": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newPoolbed(t, 0)
+			near, far := b.dial(1, b.coflow)
+			must(near.Write([]byte{1}))
+			b.orderAt(tunnel.OpPark, client.Coflow{}, 2)
+			time.Sleep(3 * time.Second) // The reverse flow ends, which nothing shows.
+			b.restart(0)
+			if got := b.sealedState(b.coflow, 5*time.Second); got.State != client.Active {
+				t.Fatalf("the coflow is %v: %s", got.State, got.Reason)
+			}
+			if reads {
+				must(io.ReadFull(far, make([]byte, 1)))
+				b.expectUnverified(b.coflow)
+			} else {
+				far.Close()
+				b.expectLoss()
+			}
+		})
+	}
 }

@@ -89,12 +89,14 @@ func (s *scene) expectNoShortEnd(name string) {
 	}
 }
 
-// The agents cannot reach each other, and then one or both end. No coflow may complete. T170 is among these.
+// The agents cannot reach each other, and then one or both end. No coflow may complete that has lost a byte or an end.
+// T170 is among these.
 func TestWhatBecomesOfAConnectionWhoseAgentEndsInACut(t *testing.T) {
 	t.Parallel()
 	type harm int
 	const (
 		nothingLost   harm = iota
+		leftWaiting        // Nothing is lost, but a program is reset while it may expect more.
 		lostUnseen         // Only the exit can know.
 		lostInSight        // of the entrance
 		stillReadable      // The client may or may not read on after the reset, and no agent sees which.
@@ -105,7 +107,7 @@ func TestWhatBecomesOfAConnectionWhoseAgentEndsInACut(t *testing.T) {
 		beforeCut, inCut string
 		harm             harm
 	}{
-		"a pooled connection is idle":             {pooled, "", "", nothingLost},
+		"a pooled connection is idle":             {pooled, "", "", leftWaiting},
 		"it is parked in the cut":                 {pooled, "", "park", nothingLost},
 		"its client's last read is in the cut":    {pooled, "server sends, park", "client reads", nothingLost},
 		"its server's last read is in the cut":    {pooled, "client sends, park", "server reads", nothingLost},
@@ -115,9 +117,9 @@ func TestWhatBecomesOfAConnectionWhoseAgentEndsInACut(t *testing.T) {
 		"its client has not read":                 {pooled, "server sends", "park", stillReadable},
 		"its client writes in the cut":            {pooled, "", "client writes, park", lostInSight},
 
-		"a tunnel's programs both end in the cut": {plain, "", "client ends, server ends", nothingLost},
-		"the client ends in the cut":              {plain, "server ends, client drains", "client ends", nothingLost},
-		"the server ends in the cut":              {plain, "client ends, server drains", "server ends", nothingLost},
+		"a tunnel's programs both end in the cut": {plain, "", "client ends, server ends", leftWaiting},
+		"the client ends in the cut":              {plain, "server ends, client drains", "client ends", leftWaiting},
+		"the server ends in the cut":              {plain, "client ends, server drains", "server ends", leftWaiting},
 		"both read in the cut":                    {plain, "client sends, server sends, client ends, server ends", "client reads, server reads", nothingLost},
 		"the server has not read":                 {plain, "client sends, client ends, server ends, client drains", "", lostUnseen},
 		"the server has not ended":                {plain, "client ends, server drains", "", lostUnseen},
@@ -161,7 +163,7 @@ func TestWhatBecomesOfAConnectionWhoseAgentEndsInACut(t *testing.T) {
 					switch harm := stories[name].harm; {
 					case harm == nothingLost && m.near == "": // The entrance may have had both acknowledgements.
 						want = []client.State{client.Unverified, client.Complete}
-					case harm == nothingLost, harm == stillReadable && m.near == "":
+					case harm == nothingLost, harm == leftWaiting, harm == stillReadable && m.near == "":
 						want = want[:1]
 					case harm == lostInSight && m.near == "":
 						want = want[1:]

@@ -188,7 +188,7 @@ func TestAnAgentsDeathFailsOnlyTheCoflowThatAPooledConnectionIsIn(t *testing.T) 
 		b.restart(host)
 		far.Close()
 		b.expectState(b.coflow, client.Failed, client.Unverified)
-		must(b.job.SealAndWait(b.ctx, earlier.ID, client.Seal{Tunnels: true, Received: true}))
+		must(b.job.SealAndWait(b.ctx, earlier.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}, Received: host == 0})) // A living entrance needs no word.
 	}
 }
 

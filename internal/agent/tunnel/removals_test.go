@@ -14,7 +14,7 @@ import (
 )
 
 // No leader hears of the connection from its entrance, which is removed.
-func TestAPooledConnectionOfARemovedHostMakesNoCompleteCoflow(t *testing.T) {
+func TestAPooledConnectionOfARemovedHostFailsItsCoflow(t *testing.T) {
 	t.Parallel()
 	for _, writer := range []string{"client", "server"} {
 		t.Run("the "+writer+" writes", func(t *testing.T) {
@@ -32,7 +32,7 @@ func TestAPooledConnectionOfARemovedHostMakesNoCompleteCoflow(t *testing.T) {
 			far.Close()
 			must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: "h0"}))
 			time.Sleep(time.Second) // The exit reports what it knows.
-			b.expectState(b.coflow, client.Failed, client.Unverified)
+			b.expectLoss()
 		})
 	}
 }

@@ -306,3 +306,21 @@ func TestASealWaitsForTheOrdersThatCameBeforeItsLease(t *testing.T) {
 	delay(next) // There is always a delay, but each one ends.
 	l.want(coflow.Complete, "")
 }
+
+func TestNoCheckpointExcusesAHostWhoseOrdersWait(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.beat(time.Second, 0, 1, 2)
+	l.Seal(l.now, 1, ofHost0)
+	for unread, end := l.fence(l.hosts[0].leases+1), l.now+3*time.Second; l.now < end; l.pass(100 * time.Millisecond) {
+		l.report(0, wire.Report{Unread: unread})
+	}
+	l.seq[0]++ // The report that held the coflow open is lost.
+	l.beat(time.Second, 0)
+	l.want(coflow.Active, "")
+	l = l.failOver()
+	l.Seal(l.now, 1, ofHost0)
+	l.beat(5*time.Second, 1, 2)
+	l.want(coflow.Active, "")
+	l.beat(time.Second, 0)
+	l.want(coflow.Complete, "")
+}

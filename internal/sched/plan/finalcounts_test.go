@@ -126,3 +126,20 @@ func TestACountThatNobodyCanKnowStaysALowerBound(t *testing.T) {
 		})
 	}
 }
+
+// The entrance has rebooted with an empty disk, and the seal does not name the exit.
+func TestAFinalCountHasATunnelThatOnlyAnAbsentExitKnows(t *testing.T) {
+	for want, received := range map[coflow.State]bool{coflow.Unverified: false, coflow.Complete: true} {
+		l := newTerm(t, Progress{}).failOver()
+		l.restart(0, wire.Report{})
+		l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Received: received, Hosts: []coflow.Host{0}})
+		l.beat(2*ackGracePeriod, 0, 2)
+		l.want(want, "")
+		l.End(1, want)
+		l.report(1, wire.Report{Marks: []wire.Mark{{Coflow: 1, Flow: coflow.FirstTunnelFlow, Bytes: 7, Sink: wire.TunnelSink(0, 1)}}})
+		l.beat(2*ackGracePeriod, 0, 1, 2)
+		if count := l.saved.Service(); count != 7 {
+			t.Errorf("it is %v with a count of %d, and its tunnel had 7 bytes", want, count)
+		}
+	}
+}
