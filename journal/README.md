@@ -39,6 +39,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-04 [Sharding the planner by coflow and by host](decisions/books-and-desks.md)
 - 2027-01-04 [Counting a coflow's last bytes through crashes](decisions/the-final-count.md): **superseded**
 - 2027-01-08 [A count rises after the end, and says when it is exact](decisions/a-count-rises-after-the-end.md)
+- 2027-01-08 [Acknowledgements are saved first](decisions/acknowledgements-are-saved-first.md)
 - 2027-01-08 [Counts stay current at scale](decisions/counts-stay-current-at-scale.md)
 - 2027-01-05 [Provisional tickets, which let flows start before the commit](decisions/starting-before-the-commit.md)
 - 2027-01-05 [Sending the leader fewer messages](decisions/sending-less.md)

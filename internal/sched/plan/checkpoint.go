@@ -15,6 +15,15 @@ const CheckpointPeriod = 50 * time.Millisecond
 // LateSave is how long a leader may leave a mark unsaved before its leases must tell hosts to keep theirs.
 const LateSave = 4 * time.Second
 
+// A lost count only ranks a coflow wrongly, but a lost acknowledgement keeps it from completing. So a small coflow with a new
+// one does not wait for its shard's turn. See journal/decisions/acknowledgements-are-saved-first.md.
+const (
+	// maxUrgentSaves is how many of a shard's coflows one checkpoint takes out of turn.
+	maxUrgentSaves = 16
+	// maxUrgentRows bounds the acknowledgements and unsaved marks of each.
+	maxUrgentRows = 64
+)
+
 // Progress is a checkpoint of one coflow, or the part of a checkpoint that has changed.
 type Progress struct {
 	Coflow coflow.ID
@@ -132,14 +141,27 @@ func (p *Planner) checkpoint(shardsToSave int) []Progress {
 	p.ageEarlyReports()
 	var unsaved []*activeCoflow
 	rows := 0
+	take := func(c *activeCoflow) {
+		if c.unsaved {
+			c.unsaved = false
+			unsaved = append(unsaved, c)
+			rows += 1 + len(c.marks.unsaved) + len(c.marks.unsavedSinks)
+		}
+	}
 	for range shardsToSave {
 		p.checkpoints++
 		for _, c := range p.coflowShards[p.checkpoints%shards].coflows {
-			if c.unsaved {
-				unsaved = append(unsaved, c)
-				rows += 1 + len(c.marks.unsaved) + len(c.marks.unsavedSinks)
+			take(c)
+		}
+	}
+	for _, s := range p.coflowShards {
+		for _, c := range s.urgentSaves {
+			if c.maySaveUrgently() {
+				take(c)
 			}
 		}
+		clear(s.urgentSaves)
+		s.urgentSaves = s.urgentSaves[:0]
 	}
 	saved := make([]Progress, len(unsaved))
 	p.runShards(rows, func(shard int) {
@@ -150,6 +172,18 @@ func (p *Planner) checkpoint(shardsToSave int) []Progress {
 	saved = p.saveFinalCounts(saved)
 	slices.SortFunc(saved, func(a, b Progress) int { return cmp.Compare(a.Coflow, b.Coflow) })
 	return saved
+}
+
+// saveUrgently asks for a place in the next checkpoint.
+func (c *activeCoflow) saveUrgently() {
+	if s := c.shard; len(s.urgentSaves) < maxUrgentSaves && c.maySaveUrgently() {
+		s.urgentSaves = append(s.urgentSaves, c)
+	}
+}
+
+// maySaveUrgently leaves out a coflow whose ending is already on its way to the log.
+func (c *activeCoflow) maySaveUrgently() bool {
+	return c.ending == nil && !c.ended.Ended() && c.acked <= maxUrgentRows && len(c.marks.unsaved) <= maxUrgentRows
 }
 
 // save returns what has changed since the coflow was last saved.
@@ -166,6 +200,5 @@ func (c *activeCoflow) save() Progress {
 	c.marks.save(&changed)
 	c.settled.Acked = uniteLike(c.marks.folded, c.settled.Acked, changed.Acked)
 	c.newAcks = nil
-	c.unsaved = false
 	return changed
 }

@@ -32,6 +32,8 @@ type coflowShard struct {
 	toScore, sealed, ended []*activeCoflow
 	// inquiring are the sealed coflows that may have had connections. See answers.go.
 	inquiring []*activeCoflow
+	// urgentSaves go into the next checkpoint, whichever shard's turn that is.
+	urgentSaves []*activeCoflow
 
 	rows       []row            // scratch
 	updates    [shards][]update // by host shard

@@ -147,6 +147,9 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 	c.newAcks = append(c.newAcks, ack.Flow)
 	c.acked++
 	c.unsaved = true
+	if len(c.newAcks) == 1 {
+		c.saveUrgently()
+	}
 	if c.seal != nil && c.seal.Flows.Has(ack.Flow) {
 		c.awaitedFlows--
 	}

@@ -389,3 +389,39 @@ func TestARetryIsOverOnceNoHostHasItsReader(t *testing.T) {
 		})
 	}
 }
+
+// A73. The hosts of a flow may be lost with the leader, and only the log then knows that it arrived.
+func TestAnAcknowledgementIsInTheNextCheckpoint(t *testing.T) {
+	for name, c := range map[string]struct{ coflows, flows, want int }{
+		"a few":          {coflows: shards, flows: 2, want: shards},
+		"a crowd":        {coflows: shards * 100, flows: 1, want: 100 + (shards-1)*maxUrgentSaves},
+		"wide ones wait": {coflows: shards, flows: maxUrgentRows + 1, want: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			report := wire.Report{Seq: 1, Full: true}
+			for id := range coflow.ID(c.coflows) {
+				l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 10 + id, Weight: 1}})
+				for flow := range coflow.FlowID(c.flows) {
+					report.Acks = append(report.Acks, wire.Acked{Coflow: 10 + id, Flow: flow, Bytes: flowSize})
+				}
+			}
+			l.Hear(l.now, &report)
+			saved := l.Checkpoint()
+			if len(saved) != c.want {
+				t.Errorf("the next checkpoint has %d coflows, want %d", len(saved), c.want)
+			}
+			for range shards - 1 {
+				saved = append(saved, l.Checkpoint()...)
+			}
+			if len(saved) != c.coflows {
+				t.Errorf("a round of the shards has saved %d coflows, want each of %d once", len(saved), c.coflows)
+			}
+			for _, p := range saved {
+				if p.Acked.Len() != uint64(c.flows) || p.Service() != coflow.Bytes(c.flows*flowSize) {
+					t.Fatalf("coflow %d is saved with %d flows and %d bytes", p.Coflow, p.Acked.Len(), p.Service())
+				}
+			}
+		})
+	}
+}
