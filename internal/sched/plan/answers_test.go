@@ -145,6 +145,20 @@ func TestAnAgentAnswersOnlyForCoflowsThatFollowItInTheLog(t *testing.T) {
 	}
 }
 
+func TestOnlyTheWholeJobsWordCoversARestore(t *testing.T) {
+	here := []coflow.Host{0}
+	for want, seal := range map[coflow.State]coflow.Seal{
+		coflow.Unverified: {Tunnels: true, Hosts: here, Vouched: here},
+		coflow.Complete:   {Tunnels: true, Hosts: here, Received: true},
+	} {
+		l := newTerm(t, Progress{})
+		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 3, Weight: 1}, Turnover: 4, Revived: true})
+		l.Seal(l.now, 3, seal)
+		l.beat(time.Second, 0)
+		l.want(want, "")
+	}
+}
+
 func TestAStartIsProposedOnceUnlessItIsLost(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.logStalls = true

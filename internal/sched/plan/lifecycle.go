@@ -60,6 +60,9 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	if c == nil {
 		return
 	}
+	if c.revived { // The lost history may have had other callers, so none is known to be a host's only one.
+		s.Vouched = nil
+	}
 	again := c.seal != nil
 	c.seal = &s
 	c.shard.sealed = append(c.shard.sealed, c)
