@@ -18,13 +18,13 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// call makes a call that only the leader can answer. It sends what a generated Connect client would, with far less
+// Call makes any call of package apiv1 that the leader answers. It sends what a generated Connect client would, with far less
 // work, since a small shuffle waits for every call.
-func (c *Client) call(ctx context.Context, procedure string, request, response proto.Message) error {
+func (c *Client) Call(ctx context.Context, procedure string, request, response proto.Message) error {
 	return publicError(c.callRaw(ctx, procedure, request, response, func() {}))
 }
 
-// callRaw is like call, but returns the error as the coordinator gave it. It calls lost for each copy of the request
+// callRaw is like Call, but returns the error as the coordinator gave it. It calls lost for each copy of the request
 // that got no answer, and so may yet take effect.
 func (c *Client) callRaw(ctx context.Context, procedure string, request, response proto.Message, lost func()) error {
 	body, err := encode(request)
@@ -35,8 +35,7 @@ func (c *Client) callRaw(ctx context.Context, procedure string, request, respons
 		if to.hold != nil {
 			return to.hold
 		}
-		headers := []wire.CallHeader{rpc.Protobuf, {Name: "Authorization", Value: "Bearer " + c.token()}}
-		answer, err := to.conn.Call(ctx, to.valid.Done(), wire.Call{Path: procedure, Headers: headers, Body: body})
+		answer, err := to.conn.Call(ctx, to.valid.Done(), c.callOf(procedure, body))
 		switch {
 		case err != nil:
 		case answer.Status != http.StatusOK:
@@ -49,6 +48,10 @@ func (c *Client) callRaw(ctx context.Context, procedure string, request, respons
 		}
 		return err
 	})
+}
+
+func (c *Client) callOf(procedure string, body []byte) wire.Call {
+	return wire.Call{Path: procedure, Headers: []wire.CallHeader{rpc.Protobuf, {Name: "Authorization", Value: "Bearer " + c.token()}}, Body: body}
 }
 
 // encode rejects a request that cannot be sent. Sending it would look like a broken connection, and be retried for

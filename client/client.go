@@ -29,7 +29,7 @@ type Config struct {
 	Coordinators []string // API addresses, as host:port. One is enough, but all are needed to ride out a failover
 	Token        string   // a tenant's or an administrator's, or a JWT of an issuer that the cluster trusts
 	CA           []byte   // the cluster's certificate authority, as PEM
-	Agent        string   // the local agent's socket; only streams need it
+	Agent        string   // the local agent's socket; streams and provisional tickets need it
 
 	// CurrentToken, if set, replaces Token and is asked at each call, so that the client outlives a token. See TokenFile.
 	CurrentToken func() string
@@ -45,7 +45,8 @@ type Client struct {
 	token   func() string
 	agent   string
 	session *stream.Session // nil without an agent
-	derived bool            // the router is another Client's to close
+	home    homeLink
+	derived bool // the router is another Client's to close
 }
 
 // New checks the configuration. It connects on first use.
@@ -75,6 +76,7 @@ func New(config Config) (*Client, error) {
 func newClient(r *router, token func() string, agent string) *Client {
 	c := &Client{router: r, token: token, agent: agent}
 	if agent != "" {
+		c.home.ctx, c.home.hangUp = context.WithCancel(r.ctx)
 		c.session = stream.NewSession(stream.Unix(agent))
 	}
 	return c
@@ -93,9 +95,13 @@ func (c *Client) OnHost(agentSocket string) *Client { return c.derive(c.token, a
 // As returns a client that calls with another token. It shares c's connections like one from OnHost.
 func (c *Client) As(token string) *Client { return c.derive(fixed(token), c.agent) }
 
-// Close ends the client's calls and streams.
+// Close ends the client's calls and streams. It first gives the agent a moment to take over any provisional registrations.
 func (c *Client) Close() error {
 	if c.session != nil {
+		brief, cancel := context.WithTimeout(c.home.ctx, admissionPatience)
+		defer cancel()
+		_ = c.awaitCommits(brief)
+		c.home.hangUp()
 		c.session.Close()
 	}
 	if !c.derived {

@@ -72,7 +72,8 @@ func (cf Coflow) Succeeded() bool {
 
 // A Registration asks for a coflow. It has no size: the scheduler is never told one.
 type Registration struct {
-	// Name is unique within the tenant, so that registering it again returns the same coflow. If empty, one is drawn.
+	// Name is unique within the tenant, so that registering it again returns the same coflow. If empty, one is drawn,
+	// and the registration is Provisional.
 	Name string
 	// Hosts names where the job expects to send or receive. It is only a hint.
 	Hosts []string
@@ -89,13 +90,13 @@ type Registration struct {
 	Continues string
 	// Tenant is for an administrator, who registers on a tenant's behalf.
 	Tenant string
-	// Provisional lets the answer come before the registration is durable, so that a small shuffle need not wait for a
-	// commit. Such a coflow is admitted, and its ticket and ID can be used at once. This client makes it durable in the
-	// background, through a failover too, so keep the client open until then. Coflow.Durable waits for that.
+	// Provisional says that the name is new and this caller's alone, as a drawn one always is. The agent on this host may
+	// then admit the coflow by itself, at once and even with no coordinator. Such an answer has Coflow.Provisional set: its
+	// ticket and ID can be used, but only Coflow.Durable or a later answer acknowledges the registration.
 	//
-	// In the simulator a lone 10 MB had a slowdown of 1.88 with it, and 2.50 without; on real processes the median gained 0.09.
-	// It is off because a receiver may get bytes of a coflow that never becomes durable. Turn it on for small shuffles whose
-	// receivers can bear that. See journal/decisions/starting-before-the-commit.md.
+	// It saves a round trip and a commit, and hides failovers. It is off for a name that you choose, because an agent cannot
+	// know who else uses that: if the name is taken, the ticket is void. Turn it on for every name that is neither shared nor
+	// registered again by a restarted job. See journal/decisions/homes.md.
 	Provisional bool
 }
 
@@ -113,7 +114,7 @@ func (r Registration) request() *apiv1.RegisterRequest {
 		Provisional: r.Provisional,
 	}
 	if r.Name == "" {
-		request.Name = rand.Text()
+		request.Name, request.Provisional = rand.Text(), true
 	}
 	if r.IdleTimeout != 0 {
 		request.IdleTimeout = durationpb.New(r.IdleTimeout)
@@ -127,7 +128,7 @@ func (r Registration) request() *apiv1.RegisterRequest {
 func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 	request := r.request()
 	for {
-		cf, err := c.register(ctx, request)
+		cf, err := c.admit(ctx, request)
 		if refusal, refused := errors.AsType[*Refusal](err); refused {
 			select {
 			case <-time.After(refusal.RetryAfter + mathrand.N(refusal.RetryAfter/2+1)):
@@ -150,10 +151,10 @@ func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 	}
 }
 
-// TryRegister returns the leader's first answer: a coflow, which may be queued, or a *Refusal.
+// TryRegister returns the first answer: a coflow, which may be queued, or a *Refusal.
 // After a refusal the coflow does not exist, and no request that this client has sent so far can create it.
 func (c *Client) TryRegister(ctx context.Context, r Registration) (Coflow, error) {
-	return c.register(ctx, r.request())
+	return c.admit(ctx, r.request())
 }
 
 // A Seal names the flows that must be acknowledged for a coflow to be complete.
@@ -217,6 +218,10 @@ func (c *Client) SealAndWait(ctx context.Context, id ID, s Seal) (Coflow, error)
 }
 
 func (c *Client) seal(ctx context.Context, id ID, s Seal, wait *durationpb.Duration) (Coflow, error) {
+	return c.callAbout(ctx, id, apiv1.CoflowServiceSealProcedure, s.request(id, wait), new(apiv1.SealResponse))
+}
+
+func (s Seal) request(id ID, wait *durationpb.Duration) *apiv1.SealRequest {
 	request := &apiv1.SealRequest{
 		Id: uint64(id), Tunnels: s.Tunnels, Hosts: s.Hosts, Wait: wait,
 		AcceptBroken: s.AcceptBroken, Received: s.Received, Caller: s.Caller,
@@ -224,7 +229,7 @@ func (c *Client) seal(ctx context.Context, id ID, s Seal, wait *durationpb.Durat
 	for _, r := range s.Flows {
 		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
 	}
-	return c.callAbout(ctx, id, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
+	return request
 }
 
 // Cancel ends a coflow and its flows. If it has ended already, the result tells how.
@@ -240,6 +245,9 @@ func (c *Client) Get(ctx context.Context, id ID) (Coflow, error) {
 
 // Find is like Get, by name. Only an administrator needs to name the tenant.
 func (c *Client) Find(ctx context.Context, tenant, name string) (Coflow, error) {
+	if err := c.router.awaitCommit(ctx, name); err != nil {
+		return Coflow{}, err
+	}
 	return c.callForCoflow(ctx, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Tenant: tenant, Name: name}, new(apiv1.GetResponse))
 }
 
@@ -280,6 +288,9 @@ type Filter struct {
 
 // List returns coflows, newest first.
 func (c *Client) List(ctx context.Context, f Filter) ([]Coflow, error) {
+	if err := c.awaitCommits(ctx); err != nil {
+		return nil, err
+	}
 	const pageSize = 1000
 	request := &apiv1.ListRequest{Tenant: f.Tenant, Limit: pageSize}
 	for _, s := range f.States {
@@ -291,7 +302,7 @@ func (c *Client) List(ctx context.Context, f Filter) ([]Coflow, error) {
 			request.Limit = uint32(min(f.Limit-len(found), pageSize))
 		}
 		page := new(apiv1.ListResponse)
-		if err := c.call(ctx, apiv1.CoflowServiceListProcedure, request, page); err != nil {
+		if err := c.Call(ctx, apiv1.CoflowServiceListProcedure, request, page); err != nil {
 			return nil, err
 		}
 		for _, cf := range page.Coflows {
@@ -308,7 +319,7 @@ func (c *Client) List(ctx context.Context, f Filter) ([]Coflow, error) {
 // bytes rank below every coflow's. It opens no streams.
 func (c *Client) StandingTicket(ctx context.Context) (string, error) {
 	answer := new(apiv1.GetStandingTicketResponse)
-	err := c.call(ctx, apiv1.CoflowServiceGetStandingTicketProcedure, new(apiv1.GetStandingTicketRequest), answer)
+	err := c.Call(ctx, apiv1.CoflowServiceGetStandingTicketProcedure, new(apiv1.GetStandingTicketRequest), answer)
 	return answer.Ticket, err
 }
 
@@ -318,7 +329,7 @@ type coflowResponse interface {
 }
 
 func (c *Client) callForCoflow(ctx context.Context, procedure string, request proto.Message, response coflowResponse) (Coflow, error) {
-	if err := c.call(ctx, procedure, request, response); err != nil {
+	if err := c.Call(ctx, procedure, request, response); err != nil {
 		return Coflow{}, err
 	}
 	return coflowOf(response.GetCoflow()), nil

@@ -12,7 +12,7 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// maxRemembered bounds each of the two tables in generations.
+// maxRemembered bounds each of the tables in generations.
 const maxRemembered = 16_384
 
 // generations carries the fencing tokens of registrations from one call to the next; see coflow.Generation. Its keys
@@ -23,10 +23,22 @@ type generations struct {
 	mu         sync.Mutex
 	current    map[uint64]coflow.Generation // by token and tenant; knowing it saves a round trip
 	unanswered map[uint64]coflow.Generation // by those and a name, for calls that ended with no answer
+	asked      map[uint64]coflow.Generation // likewise, for all calls; only its keys matter
 }
 
 func newGenerations() *generations {
-	return &generations{seed: maphash.MakeSeed(), current: map[uint64]coflow.Generation{}, unanswered: map[uint64]coflow.Generation{}}
+	type table = map[uint64]coflow.Generation
+	return &generations{seed: maphash.MakeSeed(), current: table{}, unanswered: table{}, asked: table{}}
+}
+
+// noteName reports whether this is the first registration of its name. Only that may go to the home, which knows no others.
+func (g *generations) noteName(token string, r *apiv1.RegisterRequest) bool {
+	name := maphash.Comparable(g.seed, [...]string{token, r.Tenant, r.Name})
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	_, asked := g.asked[name]
+	remember(g.asked, name, 0)
+	return !asked
 }
 
 // resume returns where the attempts at a registration stand, and a function that saves them for the next call.
@@ -83,11 +95,7 @@ func (c *Client) register(ctx context.Context, request *apiv1.RegisterRequest) (
 		case final && err != nil:
 			return Coflow{}, publicError(err)
 		case final:
-			cf := coflowOf(response.Coflow)
-			if cf.Provisional {
-				cf.commit = c.commitProvisional(request, cf)
-			}
-			return cf, nil
+			return coflowOf(response.Coflow), nil
 		}
 	}
 }

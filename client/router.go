@@ -56,7 +56,7 @@ type router struct {
 
 	generations     *generations
 	adminGeneration atomic.Uint64 // the last that a leader has named; see apiv1.GenerationHeader
-	pendingCommits  sync.Map      // from the ID of each provisional coflow to its *redemption
+	pendingCommits  sync.Map      // from the ID and the name of each provisional coflow to its *pendingCommit
 
 	mu         sync.Mutex
 	changed    chan struct{} // closed and replaced whenever a member's view changes

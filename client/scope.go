@@ -81,7 +81,7 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 // registerOrWithdraw is Register for a caller that will not come back. If ctx ends first, it cancels the coflow, which
 // would otherwise be admitted later, and hold one of its tenant's places until it was abandoned.
 func (c *Client) registerOrWithdraw(ctx context.Context, r Registration) (Coflow, error) {
-	r.Name = cmp.Or(r.Name, rand.Text())
+	r.Name, r.Provisional = cmp.Or(r.Name, rand.Text()), r.Name == ""
 	cf, err := c.Register(ctx, r)
 	if err == nil || !expired(ctx) {
 		return cf, err

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -58,6 +59,7 @@ type Agent struct {
 	incarnation  uint64        // drawn at each start, to tell this agent from its predecessors
 	sharedMemory sock.SharedPool
 	acks         acksWriter
+	onReceipt    atomic.Pointer[func(coflow.FlowKey)]
 
 	// mu guards all that follows.
 	mu         sync.Mutex

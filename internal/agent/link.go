@@ -59,6 +59,10 @@ func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 		a.later(func() { a.core.Withdraw(a.now, kind, key, errOutOfRange) })
 		return
 	}
+	if flow := m.Key; m.Kind == wire.Taken && peer == a.Host() {
+		a.running.Go(func() { a.hearReceipt(flow) })
+		return
+	}
 	side := coflow.Ingress
 	if m.Kind.FromSender() {
 		side = coflow.Egress
@@ -194,6 +198,10 @@ func (a *Agent) readLink(l *link) error {
 		}
 		if err != nil {
 			return err
+		}
+		if f.Kind == wire.Taken {
+			a.hearReceipt(f.Key)
+			return nil
 		}
 		a.lock()
 		defer a.unlock()

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// An ID names a coflow. Each leader counts them up from a reading of its clock, so a lower ID is an older coflow.
+// An ID names a coflow. Each leader counts them up from a reading of its clock, and hands runs of them to homes.
 type ID uint64
 
 // A Host is a machine with one agent, one egress port and one ingress port. Hosts are numbered from 0.
@@ -165,9 +165,11 @@ type Ticket struct {
 	Life      Life   // of the cluster that signed it, or 0 in a ticket that an agent has made for itself
 	Token     uint64 // in a standing ticket, the mark of the token that asked for it; otherwise 0
 
-	// A standing ticket has neither of these.
-	Turnover  uint32 // in a provisional ticket, how many starts and removals the log had when it was given out
+	// A standing ticket has none of these.
+	Turnover  uint32 // in a provisional ticket, how many starts and removals the log had before it was given out
 	HostsGone uint32 // as of the ticket's signing
+	Arrival   Arrival
+	Origin    Origin
 }
 
 // HostsGone counts the numbers below next that no host has. It rises whenever a host is removed, or undone by a restore.
@@ -179,9 +181,6 @@ type Life uint64
 
 // Differs reports whether two lives are known, and not the same.
 func (l Life) Differs(other Life) bool { return l != other && l != 0 && other != 0 }
-
-// ProvisionalLifetime is how long a provisional ticket can be redeemed after the leader that gave it out is gone.
-const ProvisionalLifetime = 10 * time.Minute
 
 // A Seal closes a coflow by naming the flows that must be acknowledged for it to be complete.
 type Seal struct {

@@ -18,7 +18,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
-	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/web"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
@@ -70,15 +69,13 @@ type apiServer struct {
 
 // A call is what the server has found out about a request.
 type call struct {
-	by           registry.Caller
-	from         string
-	term         *term           // nil if a member that does not lead answers
-	token        trust.TokenHash // the caller's. Join checks it itself.
-	secret       string          // the token itself, if it has been accepted
-	generation   *uint64         // of an administrator's call, if it carries one
-	id           uint64          // shared by all copies of an administrator's call, or 0
-	provisional  bool            // A registration may be answered before it is durable.
-	earlyService coflow.Bytes    // of the provisional ticket that a registration redeems
+	by         registry.Caller
+	from       string
+	term       *term           // nil if a member that does not lead answers
+	token      trust.TokenHash // the caller's. Join checks it itself.
+	secret     string          // the token itself, if it has been accepted
+	generation *uint64         // of an administrator's call, if it carries one
+	id         uint64          // shared by all copies of an administrator's call, or 0
 }
 
 type (

@@ -401,7 +401,10 @@ const (
 // writeOf returns the activity that a command counts against. A registration counts against its tenant, because an
 // administrator may register for many tenants, and one tenant's flood must not get another refused.
 func writeOf(by registry.Caller, command registry.Command) activity {
-	if r, registering := command.(registry.Register); registering {
+	switch r := command.(type) {
+	case registry.Register:
+		by = registry.Caller{Tenant: r.Tenant}
+	case registry.Redeem:
 		by = registry.Caller{Tenant: r.Tenant}
 	}
 	return activity{writing, by}

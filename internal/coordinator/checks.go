@@ -2,11 +2,8 @@ package coordinator
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/consensus"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -16,15 +13,10 @@ const (
 	checkBurst = 16
 )
 
-// trustedFor is how long after a majority has last answered it that a leader gives provisional tickets without asking
-// again. That is well short of the silence after which the others elect another, who could revoke a token.
-const trustedFor = consensus.ElectionTimeout / 2
-
 // leadershipChecks lets any number of reads share one check that this member still leads, and one goroutine.
 type leadershipChecks struct {
-	confirm      func() error
-	pacer        clock.Pacer  // Only the goroutine of run uses the pacer.
-	trustedUntil atomic.Int64 // by the monotonic clock
+	confirm func() error
+	pacer   clock.Pacer // Only the goroutine of run uses the pacer.
 
 	mu      sync.Mutex
 	waiting []func(error) // The bounds on calls limit this list.
@@ -52,20 +44,10 @@ func (c *leadershipChecks) run() {
 		if len(reads) == 0 {
 			return
 		}
-		began := clock.Now()
 		err := c.confirm()
-		if err == nil {
-			c.ledAt(began)
-		}
 		for _, read := range reads {
 			read(err)
 		}
 		time.Sleep(c.pacer.Take(clock.Now()))
 	}
 }
-
-// ledAt notes that a check or a write which began at that time has succeeded.
-func (c *leadershipChecks) ledAt(began coflow.Time) { c.trustedUntil.Store(int64(began + trustedFor)) }
-
-// recent reports whether this member is known to have led so recently that no other can lead yet.
-func (c *leadershipChecks) recent() bool { return int64(clock.Now()) < c.trustedUntil.Load() }

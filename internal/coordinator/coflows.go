@@ -17,8 +17,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/sched/plan"
-	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -56,10 +54,9 @@ func await[Request any](ctx context.Context, start method[Request], request *Req
 }
 
 // readOrWrite answers from the registry where it can, so that retries, refusals and mistakes cost no write. Such an answer
-// is read again once the leadership is confirmed, which makes it linearizable. A provisional ticket does not wait for its
-// write, so it too needs that confirmation, unless there has been a recent one.
+// is read again once the leadership is confirmed, which makes it linearizable.
 func (c call) readOrWrite(done reply, look lookUp) {
-	if _, command, _ := c.term.state.lookUp(look); command != nil && (!c.provisional || c.term.checks.recent()) {
+	if _, command, _ := c.term.state.lookUp(look); command != nil {
 		c.write(command, done)
 		return
 	}
@@ -80,55 +77,33 @@ func (c call) write(command registry.Command, done reply) {
 	leave, entered := c.term.api.callers.enter(writeOf(c.by, command), maxWrites)
 	if !entered {
 		full := fmt.Errorf("you have %d calls in progress", maxWrites)
-		if reg, registering := command.(registry.Register); registering && reg.ID == 0 { // A provisional ticket is never refused.
+		if _, registering := command.(registry.Register); registering { // A provisional ticket is never refused.
 			done(registry.Coflow{}, &registry.Refusal{Reason: full.Error(), RetryAfter: 100 * time.Millisecond})
 		} else {
 			done(registry.Coflow{}, unavailable(full))
 		}
 		return
 	}
-	if reg, registering := command.(registry.Register); registering {
-		c.writeRegistration(reg, leave, done)
-		return
-	}
-	c.submit(command, func(found registry.Coflow, err error) {
+	answer := func(found registry.Coflow, err error) {
 		leave()
 		done(found, err)
-	})
+	}
+	switch command := command.(type) {
+	case registry.Register:
+		command.Arrival, command.Reserve, command.Asked = arrivalNow(), c.term.reserve, c.term.clocks.passed(readOwnClock())
+		c.submit(command, answer)
+	case registry.Redeem:
+		c.submitRedemption(command, answer)
+	default:
+		c.submit(command, answer)
+	}
 }
 
 func (c call) submit(command registry.Command, done reply) {
-	began := clock.Now()
 	c.term.replica.Submit(replica.Proposal{Entry: registry.Encode(c.term.Setup().Protocol(), wallTime(), command), Done: func(result any, err error) {
-		if err == nil {
-			c.term.checks.ledAt(began)
-		}
 		o, _ := result.(outcome)
 		done(o.coflow, cmp.Or(err, o.err))
 	}})
-}
-
-// writeRegistration answers with a provisional ticket if it can. It submits the entry before it answers, so that the
-// client's seal follows the registration in the log.
-func (c call) writeRegistration(reg registry.Register, leave func(), done reply) {
-	if reg.ID == 0 { // A ticket that is being redeemed is of unknown age.
-		reg.Asked = c.term.clocks.passed(readOwnClock())
-	}
-	// A ticket that overtook an agent's start would leave its coflow unverified.
-	reg, provisional, applied := c.term.provisionals.propose(c.term.state, reg, c.provisional && c.term.starting.Load() == 0)
-	var answered atomic.Bool
-	c.submit(reg, func(found registry.Coflow, err error) {
-		leave()
-		// A ticket whose entry the log has already turned down would count against no limit, so it is not given out.
-		answers := provisional == nil || err != nil && answered.CompareAndSwap(false, true)
-		applied(found, err, !answers)
-		if answers {
-			done(found, err)
-		}
-	})
-	if provisional != nil && answered.CompareAndSwap(false, true) {
-		done(*provisional, nil)
-	}
 }
 
 // tenant finds the tenant that a call is about: the caller's own, or the one that an administrator names.
@@ -153,63 +128,25 @@ func (s coflowService) Register(ctx context.Context, request *apiv1.RegisterRequ
 
 func (c *Coordinator) registered(found registry.Coflow, err error) (*apiv1.RegisterResponse, error) {
 	shown, err := c.showWithTicket(found, err)
-	return &apiv1.RegisterResponse{Coflow: shown}, err
+	return &apiv1.RegisterResponse{Coflow: shown, News: c.news(found.Tenant, found.ID)}, err
 }
 
 func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 	began := time.Now()
 	done = c.term.withCurrentCount(done)
 	counted := func(found registry.Coflow, err error) {
-		if !found.Provisional() { // A provisional registration counts when it is redeemed.
-			c.term.counts.registration(found.State, err)
-		}
-		if !found.Provisional() && err == nil {
+		c.term.counts.registration(found.State, err)
+		if err == nil {
 			c.term.options.Timed(Registering, time.Since(began))
 		}
 		done(found, err)
 	}
 	if request.ProvisionalTicket != "" {
-		c.redeem(request, c.endingVoidTicket(request, counted))
+		c.redeem(request, counted)
 	} else {
-		c.provisional = request.Provisional
 		c.admit(request, counted)
 	}
 	return nil
-}
-
-// redeem answers once a provisional registration is durable. Most often this leader gave out the ticket, and the entry
-// is on its way through the log already.
-func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
-	claims, _ := trust.ReadTicket(request.ProvisionalTicket) // A bad ticket is refused later, before any write.
-	if claims.Life != c.term.Setup().Life() {
-		c.admit(request, done)
-		return
-	}
-	following := c.term.provisionals.follow(c.by, claims.Coflow, func(found registry.Coflow, err error) {
-		if err == nil {
-			done(found, nil)
-		} else {
-			go c.admitLate(claims.Coflow, request, done)
-		}
-	})
-	if following {
-		return
-	}
-	if c.term.state.stateOf(claims.Coflow) == coflow.Unknown {
-		go c.admitLate(claims.Coflow, request, done)
-	} else {
-		c.admit(request, done)
-	}
-}
-
-// admitLate registers a coflow whose flows may have run for long, together with its count.
-func (c call) admitLate(id coflow.ID, request *apiv1.RegisterRequest, done reply) {
-	if err := c.term.awaitCounts(); err != nil {
-		done(registry.Coflow{}, err)
-		return
-	}
-	c.term.withPlanner(func(p *plan.Planner, _ coflow.Time) { c.earlyService = p.EarlyService(id) })
-	c.admit(request, done)
 }
 
 func (c call) admit(request *apiv1.RegisterRequest, done reply) {
@@ -244,14 +181,7 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 			Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Continues: request.Continues,
 			Entrances: entrances, Caller: request.Caller, Generation: generation,
 		}
-		err = unknownHost
-		if request.ProvisionalTicket != "" { // The ticket holds even if one of the stated hosts has left since.
-			var claims coflow.Ticket
-			claims, err = c.checkProvisional(request.ProvisionalTicket, tenant)
-			reg.ID, reg.Turnover = claims.Coflow, plan.Turnover(claims.Turnover)
-			reg.Service = c.earlyService
-		}
-		if err := cmp.Or(err, r.Check(wallTime(), reg), r.RoomForHosts(reg)); err != nil {
+		if err := cmp.Or(unknownHost, r.Check(wallTime(), reg), r.RoomForHosts(reg)); err != nil {
 			return registry.Coflow{}, nil, err
 		}
 		return registry.Coflow{}, reg, nil
@@ -306,6 +236,7 @@ func (c *Coordinator) sealed(found registry.Coflow, err error) (*apiv1.SealRespo
 
 func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	done = c.term.withCurrentCount(done)
+	id := coflow.ID(request.Id)
 	flows, err := flowsOf(request)
 	request.Ranges = nil // Ranges take many times their encoded size, and a wait may keep the request for minutes.
 	maxDelay, badTimeout := waitTimeout(request.Wait)
@@ -314,14 +245,24 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 		done(registry.Coflow{}, err)
 		return nil
 	}
-	isProvisional := c.term.provisionals.holds(c.by, coflow.ID(request.Id))
-	if request.Wait != nil {
-		done, abandon = c.startWaitWithSeal(&waiter{coflow: coflow.ID(request.Id), isProvisional: isProvisional, maxDelay: maxDelay}, done)
-	}
 	slices.Sort(hosts)
-	seal := registry.Seal{By: c.by, Caller: request.Caller, Coflow: coflow.ID(request.Id), Seal: coflow.Seal{
+	seal := registry.Seal{By: c.by, Caller: request.Caller, Coflow: id, Seal: coflow.Seal{
 		Flows: flows, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts), AcceptBroken: request.AcceptBroken, Received: request.Received,
 	}}
+	var w *waiter
+	if request.Wait != nil {
+		w = &waiter{coflow: id, maxDelay: maxDelay}
+	}
+	return c.afterRedemption(id, true, done, func() func() { return c.writeSeal(seal, w, done) })
+}
+
+// writeSeal also starts the wait that goes with the seal, if there is one.
+func (c call) writeSeal(seal registry.Seal, w *waiter, done reply) (abandon func()) {
+	isProvisional := c.term.isRedeeming(seal.Coflow) && c.awaitsRedemption(seal.Coflow)
+	if w != nil {
+		w.isProvisional = isProvisional
+		done, abandon = c.startWaitWithSeal(w, done)
+	}
 	c.readOrWrite(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		seal := seal
 		found, err := r.CheckSeal(seal)
@@ -385,7 +326,7 @@ func (s coflowService) Cancel(ctx context.Context, request *apiv1.CancelRequest)
 	if len(request.Reason) > registry.MaxReason {
 		return nil, invalid("reason: give at most %d bytes", registry.MaxReason)
 	}
-	shown, err := s.show(await(ctx, call.cancel, request))
+	shown, err := s.show(await(ctx, redeemed(call.cancel), request))
 	return &apiv1.CancelResponse{Coflow: shown}, err
 }
 
@@ -416,7 +357,7 @@ func (s coflowService) Get(ctx context.Context, request *apiv1.GetRequest) (*api
 	if (request.Id == 0) == (request.Name == "") {
 		return nil, invalid("request: give either an id or a name")
 	}
-	shown, err := s.showWithTicket(await(ctx, call.get, request))
+	shown, err := s.showWithTicket(await(ctx, redeemed(call.get), request))
 	return &apiv1.GetResponse{Coflow: shown}, err
 }
 
@@ -502,7 +443,7 @@ func (s coflowService) GetStandingTicket(ctx context.Context, request *apiv1.Get
 }
 
 func (s coflowService) Wait(ctx context.Context, request *apiv1.WaitRequest) (*apiv1.WaitResponse, error) {
-	return s.waited(await(ctx, call.wait, request))
+	return s.waited(await(ctx, redeemed(call.wait), request))
 }
 
 func (c *Coordinator) waited(found registry.Coflow, err error) (*apiv1.WaitResponse, error) {
@@ -527,15 +468,21 @@ func waitTimeout(timeout *durationpb.Duration) (time.Duration, error) {
 	return maxDelay, nil
 }
 
-// startWait calls done once the coflow has reached the state that w waits for, or w's time has run out.
-func (c call) startWait(w *waiter, done reply) (abandon func()) {
-	abandon = func() { c.term.waiters.release(w, context.Canceled) }
+var errTooManyWaits = unavailable(errors.New("you have too many waits in progress"))
+
+func (c call) maxWaits() int {
 	setup := c.term.Setup()
 	tenant, _ := setup.Tenant(c.by.Tenant)
 	active, queued := setup.LimitsOf(tenant)
-	leave, entered := c.term.api.callers.enter(activity{waiting, c.by}, max(maxWrites, 2*(active+queued)))
+	return max(maxWrites, 2*(active+queued))
+}
+
+// startWait calls done once the coflow has reached the state that w waits for, or w's time has run out.
+func (c call) startWait(w *waiter, done reply) (abandon func()) {
+	abandon = func() { c.term.waiters.release(w, context.Canceled) }
+	leave, entered := c.term.api.callers.enter(activity{waiting, c.by}, c.maxWaits())
 	if !entered {
-		done(registry.Coflow{}, unavailable(errors.New("you have too many waits in progress")))
+		done(registry.Coflow{}, errTooManyWaits)
 		return abandon
 	}
 	w.done = func(found registry.Coflow, err error) {
@@ -583,7 +530,7 @@ func (c *Coordinator) show(cf registry.Coflow, err error) (*apiv1.Coflow, error)
 	tenant, _ := c.Setup().Tenant(cf.Tenant)
 	return &apiv1.Coflow{
 		Id: uint64(cf.ID), Tenant: tenant.Name, Name: cf.Name, State: apiv1.State(cf.State), Reason: cf.Reason,
-		Provisional: cf.Provisional(), Sealed: cf.Sealed, Tunnels: cf.Tunnels, Flows: cf.Flows, Width: cf.Width, ServiceBytes: int64(cf.Service), InheritedBytes: int64(cf.Inherited),
+		Sealed: cf.Sealed, Tunnels: cf.Tunnels, Flows: cf.Flows, Width: cf.Width, ServiceBytes: int64(cf.Service), InheritedBytes: int64(cf.Inherited),
 		RegisteredAt: when(cf.RegisteredAt), AdmittedAt: when(cf.AdmittedAt), EndedAt: when(cf.EndedAt),
 		ServiceIsLowerBound: cf.ServiceIsLowerBound(), AcceptBroken: cf.AcceptBroken,
 	}, nil

@@ -35,7 +35,7 @@ func (a *apiServer) fastPath(slot *connlimit.Slot, from string) rpc.FastPath {
 		case apiv1.CoflowServiceSealProcedure:
 			return startFastCall(c, request, answer, call.seal, a.sealed)
 		case apiv1.CoflowServiceWaitProcedure:
-			return startFastCall(c, request, answer, call.wait, a.waited)
+			return startFastCall(c, request, answer, redeemed(call.wait), a.waited)
 		}
 		return nil, false
 	}

@@ -17,6 +17,7 @@ type stateMachine struct {
 	reconfigured func()
 	halt         func(error)
 	setup        atomic.Pointer[registry.Setup] // the registry's setup, for reading without the lock
+	highestID    atomic.Uint64                  // likewise, its LastID
 	clockJumps   clockJumps
 
 	mu       sync.RWMutex
@@ -94,6 +95,7 @@ func decodeAll(entries []replica.Entry) []decodedEntry {
 }
 
 func (m *stateMachine) publishSetup() {
+	m.highestID.Store(uint64(m.registry.LastID()))
 	if s := m.registry.Setup(); s != m.setup.Load() {
 		m.setup.Store(s)
 		m.reconfigured()
@@ -185,3 +187,5 @@ func (m *stateMachine) expects(id coflow.ID) (expected bool) {
 	m.read(func(r *registry.Registry) { expected = r.Expects(id) })
 	return expected
 }
+
+func (m *stateMachine) lastID() coflow.ID { return coflow.ID(m.highestID.Load()) }

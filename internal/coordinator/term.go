@@ -72,8 +72,11 @@ type term struct {
 	monitoring   monitoring
 	recorder     recorder
 	waiters      waiters
-	changed      []registry.Coflow // since the last call of Applied; guarded by the registry's lock
-	provisionals provisionals
+	changed      []registry.Coflow             // since the last call of Applied; guarded by the registry's lock
+	reserve      registry.Reserve              // goes with each command that takes an ID
+	turnedOver   atomic.Pointer[chan struct{}] // closed by the next start or removal
+	quotasGiven  atomic.Int64
+	redeeming    sync.Map // from the ID of each provisional ticket that is on its way into the log, to a channel; see isRedeeming
 	checks       leadershipChecks
 	configuring  sync.Mutex // allows one change of the setup at a time
 	joins        turns      // by token, for configuring
@@ -113,7 +116,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
 	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
-	config.SavesAreLate = t.savesAreLate
+	config.SavesAreLate, config.LastID = t.savesAreLate, c.state.lastID
 	c.state.read(func(r *registry.Registry) { config.ClosedUpTo, t.lastInherited = r.ClosedUpTo(), r.LastID() })
 	t.countsSaved = make(chan struct{})
 	t.planner = plan.New(clock.Now(), config)
@@ -121,7 +124,8 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.deferReports.Store(t.load.backoff > 0)
 	c.state.observe(t)
 	context.AfterFunc(ctx, t.waiters.failAll)
-	t.reserveProvisionalIDs()
+	t.reserve = registry.Reserve{Term: number, Above: unusedID(t.lastInherited, time.Now())}
+	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), t.reserve), First: true, Done: func(any, error) {}})
 	t.setTicketClock()
 	c.install(t)
 	c.agentServer.Lead(c.Setup().Life(), epoch, number)
@@ -157,10 +161,12 @@ func (t *term) propose(ctx context.Context, command registry.Command) (registry.
 
 func (t *term) Configure(c plan.Cluster) {
 	t.recorder.follow(c.Observes())
+	t.noteTurnover()
 	t.post(func(p *plan.Planner, now coflow.Time) { p.Configure(now, c) })
 }
 
 func (t *term) Started(s plan.Start) {
+	t.noteTurnover()
 	t.post(func(p *plan.Planner, _ coflow.Time) { p.Started(s) })
 }
 
@@ -379,13 +385,16 @@ func (t *term) leaseSender() func(*wire.Lease) {
 	}
 }
 
-// housekeeping expires coflows and hosts, and saves agents' new addresses, until the term ends.
+// housekeeping expires coflows, quotas and hosts, adopts tickets, and saves agents' new addresses, until the term ends.
 func (t *term) housekeeping() {
 	var absences registry.Absences
+	quotaAges := registry.QuotaAges{}
 	for clock.Pause(t.ctx, housekeepingPeriod) {
 		if expire, due := t.state.expiry(wallTime(), clock.Now()); due {
 			_, _ = t.propose(t.ctx, expire) // After a failure, the next round tries again.
 		}
+		t.adoptTickets()
+		t.fenceQuotas(quotaAges)
 		t.followWallClock()
 		t.saveAddresses()
 		t.expireHosts(&absences)

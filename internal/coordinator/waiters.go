@@ -15,6 +15,7 @@ import (
 type waiter struct {
 	coflow        coflow.ID
 	untilAdmitted bool
+	untilProposed bool
 	isProvisional bool // The coflow is the caller's, and may not be in the registry yet.
 	maxDelay      time.Duration
 	done          reply // It may be called under the registry's lock, and gets no coflow after maxDelay.
@@ -23,7 +24,13 @@ type waiter struct {
 	place   *list.Element // nil once the waiter has been taken out to be answered
 }
 
+// proposed is a state that only waiters hear of: the redemption of the coflow's ticket is on its way into the log.
+const proposed = coflow.Forgotten + 1
+
 func (w *waiter) satisfied(s coflow.State) bool {
+	if s == proposed {
+		return w.untilProposed
+	}
 	return s != coflow.Queued && (s != coflow.Active || w.untilAdmitted)
 }
 

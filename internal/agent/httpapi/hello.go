@@ -29,6 +29,7 @@ func (s *Server) hello(ctx context.Context, caller *client.Client, g greeting) (
 		answer["guard"] = s.Tunnels.Guard()
 	}
 	if caller != nil {
+		s.home.Expect(credentialOf(ctx))
 		ticket, err := s.standingTicket(ctx, caller)
 		if err != nil {
 			return nil, err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/homes"
 	"github.com/shufflefair/shufflefair/internal/agent/inplace"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
@@ -35,6 +36,7 @@ type Server struct {
 	log          *slog.Logger
 	address      *net.TCPAddr
 	http         http.Server
+	home         *homes.Service
 	coordinators atomic.Pointer[client.Client]
 
 	ctx     context.Context
@@ -45,7 +47,8 @@ type Server struct {
 	standing standingTickets
 }
 
-// Start serves tunnels and the API for a running agent. Where the operator has asked for neither, it only refuses other hosts' tunnels.
+// Start serves the home, tunnels and the API for a running agent. Where the operator has asked for neither of the last two,
+// it refuses other hosts' tunnels.
 func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host], log *slog.Logger) (*Server, error) {
 	address, err := chooseAddress(n)
 	if err != nil {
@@ -53,6 +56,13 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 	}
 	s := &Server{Tunnels: tunnel.Start(a, inPlace, n, address.IP, log), node: n, log: log, address: address, standing: standingTickets{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	if err := s.useCoordinators(n.APIAddresses()); err != nil {
+		s.Close()
+		return nil, err
+	}
+	s.running.Go(s.followCoordinators)
+	s.home = homes.Start(s.ctx, a, n.Trust, s.coordinators.Load, log)
+	s.running.Go(s.home.Wait)
 	if len(n.TunnelPorts) == 0 && n.Self.TunnelAPI == "" {
 		return s, nil
 	}
@@ -84,10 +94,6 @@ func chooseAddress(n *config.Node[config.Host]) (*net.TCPAddr, error) {
 }
 
 func (s *Server) listen() error {
-	if err := s.useCoordinators(s.node.APIAddresses()); err != nil {
-		return err
-	}
-	s.running.Go(s.followCoordinators)
 	s.running.Go(s.followAuthority)
 	listener, err := net.ListenTCP("tcp", s.address)
 	if err != nil {

@@ -1,7 +1,9 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,9 +13,13 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/homes"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const relayTimeout = 3 * time.Second // well over a failover
@@ -72,14 +78,31 @@ type registration struct {
 	Continues string `json:"continues"`
 	IdleMs    uint32 `json:"idle_ms"`
 	Caller    uint64 `json:"caller"`
+	// Provisional is off for a given name: client.Registration says why, and when to turn it on.
+	Provisional bool `json:"provisional"`
+}
+
+func credentialOf(ctx context.Context) homes.Credential {
+	return homes.Credential{Token: ctx.Value(tokenKey{}).(string)}
 }
 
 // register states this host, since the caller may share its name with programs on others.
 func (s *Server) register(ctx context.Context, caller *client.Client, r registration) (any, error) {
-	cf, err := caller.TryRegister(ctx, client.Registration{
-		Name: r.Name, Continues: r.Continues, IdleTimeout: time.Duration(r.IdleMs) * time.Millisecond,
-		Entrances: []string{s.node.Self.Name}, Caller: r.Caller,
-	})
+	if r.Name == "" {
+		r.Name, r.Provisional = rand.Text(), true
+	}
+	by, idle, here := credentialOf(ctx), time.Duration(r.IdleMs)*time.Millisecond, []string{s.node.Self.Name}
+	young := cmp.Or(s.home.Unsaved(by, r.Name, 0), s.home.Admit(by, &apiv1.RegisterRequest{
+		Name: r.Name, Continues: r.Continues, IdleTimeout: durationpb.New(idle), Entrances: here, Caller: r.Caller, Provisional: r.Provisional,
+	}))
+	if young != nil && r.Provisional {
+		s.home.Redeem(young)
+		return object{"id": young.ID, "name": r.Name, "ticket": young.Ticket, "provisional": true}, nil
+	}
+	if err := s.home.AwaitSaved(ctx, by, r.Name, 0); err != nil {
+		return nil, err
+	}
+	cf, err := caller.TryRegister(ctx, client.Registration{Name: r.Name, Continues: r.Continues, IdleTimeout: idle, Entrances: here, Caller: r.Caller})
 	switch {
 	case err != nil:
 		return nil, err
@@ -90,7 +113,7 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 	case cf.State == client.Queued:
 		return nil, &tunnel.Error{Code: tunnel.NotAdmitted, Message: fmt.Sprintf("coflow %d is queued for admission", cf.ID)}
 	}
-	return object{"id": cf.ID, "ticket": cf.Ticket}, nil
+	return object{"id": cf.ID, "name": r.Name, "ticket": cf.Ticket, "provisional": false}, nil
 }
 
 type sealing struct {
@@ -100,12 +123,27 @@ type sealing struct {
 	AcceptBroken bool   `json:"accept_broken"`
 	Received     bool   `json:"received"`
 	Caller       uint64 `json:"caller"`
+	// Provisional lets the coflow's home answer at once, and take the seal to the leader by itself. It is off because such a
+	// seal is lost with the agent. Turn it on in a job that must end during an outage. See journal/decisions/homes.md.
+	Provisional bool `json:"provisional"`
 }
 
 // seal adds this host to a list of hosts, so that an empty list does not read as no list, which stands for all hosts.
 func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (any, error) {
 	if r.Hosts != nil {
 		r.Hosts = append(r.Hosts, s.node.Self.Name)
+	}
+	by := credentialOf(ctx)
+	if r.Provisional || s.home.Unsaved(by, "", r.ID) != nil { // In an outage, this frees the coflow's slot.
+		held := s.home.Seal(by.Token, &apiv1.SealRequest{
+			Id: uint64(r.ID), Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller,
+		})
+		if held != nil && r.Provisional {
+			return object{"provisional": true}, nil
+		}
+	}
+	if err := s.home.AwaitSaved(ctx, by, "", r.ID); err != nil {
+		return nil, err
 	}
 	_, err := caller.Seal(ctx, r.ID, client.Seal{Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller})
 	return object{}, err
@@ -116,9 +154,12 @@ type waiting struct {
 }
 
 // awaitCoflow answers when the coflow has ended, or else with its present state in time for relayTimeout.
-func awaitCoflow(ctx context.Context, caller *client.Client, r waiting) (any, error) {
+func (s *Server) awaitCoflow(ctx context.Context, caller *client.Client, r waiting) (any, error) {
 	brief, stop := context.WithTimeout(ctx, relayTimeout*2/3)
 	defer stop()
+	if err := s.home.AwaitSaved(ctx, credentialOf(ctx), "", r.ID); err != nil {
+		return nil, err
+	}
 	cf, err := caller.Wait(brief, r.ID)
 	if cf.State.Ended() {
 		return showOutcome(cf), nil
@@ -135,7 +176,10 @@ type cancellation struct {
 	Reason string    `json:"reason"`
 }
 
-func cancelCoflow(ctx context.Context, caller *client.Client, r cancellation) (any, error) {
+func (s *Server) cancelCoflow(ctx context.Context, caller *client.Client, r cancellation) (any, error) {
+	if err := s.home.AwaitSaved(ctx, credentialOf(ctx), r.Name, r.ID); err != nil {
+		return nil, err
+	}
 	if r.ID == 0 && r.Name != "" {
 		found, err := caller.Find(ctx, "", r.Name)
 		if err != nil {

@@ -320,6 +320,8 @@ func TestARebootWhileARegistrationCommitsHidesNoLostUpload(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
 	b := newTestbed(t)
+	for !must(b.job.Register(b.ctx, client.Registration{})).Provisional { // until its home has a quota
+	}
 	must(b.Inject(b.ctx, fault.SlowDisk, 0))
 	heal := []func() error{must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))}
 	time.Sleep(200 * time.Millisecond) // The processes hear of that.

@@ -183,6 +183,14 @@ func (s *Issuers) Identify(token string) (registry.Caller, error) {
 	return a.as, nil
 }
 
+// Expiry returns when a JWT ends that Identify has just accepted, or the zero time if it is not remembered.
+func (s *Issuers) Expiry(token string) time.Time {
+	t := s.current.Load()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.admitted[sha256.Sum256([]byte(token))].until
+}
+
 func (t *issuerSet) admit(token string) (admission, error) {
 	// The claims are read unchecked only to choose an issuer, and to tell a stale token from one that new keys might prove.
 	var claimed jwt.Claims

@@ -18,24 +18,27 @@ import (
 // A ticket is "sft1" and then, in unpadded URL base64:
 //
 //	claims       56 bytes   big-endian: coflow 8, tenant 4, weight 8, width 4, inherited 8, life 8, token 8, expiry 8
-//	signature    64 bytes   Ed25519, of the claims, by the ticket key
+//	signature    64 bytes   Ed25519, of the claims and the extension, by the ticket key
 //	key          32 bytes   the ticket key, which is its own id
 //	key expiry    8 bytes
-//	endorsement  the rest   ECDSA, of the key and its expiry, by the cluster's authority
+//	endorsement  ASN.1      ECDSA, of the key, its expiry and its scope, by the cluster's authority
+//	extension    20 bytes   arrival 8, quota 8, home 4; what is missing at the end reads as zeros
 //
 // Only a standing ticket has a token. A coflow's has its turnover 4 and hosts gone 4 in that place.
 //
-// Since a ticket carries its key, a coordinator can change keys at any moment and tell nobody.
+// Since a ticket carries its key, a coordinator can change keys at any moment and tell nobody. A coordinator's key has no
+// scope, and may sign any ticket. That of a home is in quota.go.
 const (
-	ticketPrefix = "sft1"
-	claimsSize   = 56
-	signedSize   = claimsSize + ed25519.SignatureSize
-	keySize      = ed25519.PublicKeySize + 8
+	ticketPrefix  = "sft1"
+	claimsSize    = 56
+	extensionSize = 20
+	signedSize    = claimsSize + ed25519.SignatureSize
+	keySize       = ed25519.PublicKeySize + 8
 
 	endorsementLabel = "shufflefair ticket key"
 
 	// MaxTicket bounds a ticket's length.
-	MaxTicket = 320
+	MaxTicket = 360
 )
 
 const (
@@ -59,7 +62,7 @@ type claims struct {
 	Expiry int64 // in Unix seconds
 }
 
-// packedClaims have the layout of a ticket's claims.
+// packedClaims have the layout of a ticket's claims and its extension.
 type packedClaims struct {
 	Coflow    coflow.ID
 	Tenant    coflow.Tenant
@@ -69,6 +72,9 @@ type packedClaims struct {
 	Life      coflow.Life
 	Token     uint64
 	Expiry    int64
+
+	Arrival coflow.Arrival
+	Origin  coflow.Origin
 }
 
 func (c claims) pack() packedClaims {
@@ -76,7 +82,7 @@ func (c claims) pack() packedClaims {
 	if !t.Coflow.Standing() {
 		t.Token = uint64(t.Turnover)<<32 | uint64(t.HostsGone)
 	}
-	return packedClaims{t.Coflow, t.Tenant, t.Weight, t.Width, t.Inherited, t.Life, t.Token, c.Expiry}
+	return packedClaims{t.Coflow, t.Tenant, t.Weight, t.Width, t.Inherited, t.Life, t.Token, c.Expiry, t.Arrival, t.Origin}
 }
 
 func (p packedClaims) unpack() claims {
@@ -84,7 +90,22 @@ func (p packedClaims) unpack() claims {
 	if !t.Coflow.Standing() {
 		t.Token, t.Turnover, t.HostsGone = 0, uint32(p.Token>>32), uint32(p.Token)
 	}
+	t.Arrival, t.Origin = p.Arrival, p.Origin
 	return claims{t, p.Expiry}
+}
+
+// signWith returns the ticket that makes these claims.
+func (c claims) signWith(private ed25519.PrivateKey, endorsed []byte) string {
+	signed, _ := binary.Append(nil, binary.BigEndian, c.pack()) // Every field has a fixed size.
+	raw := slices.Concat(signed[:claimsSize], ed25519.Sign(private, signed), endorsed, signed[claimsSize:])
+	return ticketPrefix + base64.RawURLEncoding.EncodeToString(raw)
+}
+
+// A decodedTicket has not been checked.
+type decodedTicket struct {
+	claims
+	signed, signature []byte
+	endorsed          []byte // the key, its expiry and the endorsement
 }
 
 // ticketKeys is the part of a keyring that changes. A reload starts it afresh, so a withdrawn authority is forgotten.
@@ -94,7 +115,7 @@ type ticketKeys struct {
 	endorsed []byte // the key, its expiry and the endorsement
 	drawn    time.Time
 	checked  map[string]claims
-	genuine  sync.Map // the endorsed keys that have been verified: one an hour for each coordinator
+	genuine  map[string]struct{} // the endorsed keys that have been verified, each with its scope
 }
 
 // SignTicket makes the ticket for a coflow, valid from now for TicketLifetime. Only a coordinator can.
@@ -108,11 +129,7 @@ func (n *Node) SignTicketFor(t coflow.Ticket, now time.Time, life time.Duration)
 	if err != nil {
 		return "", err
 	}
-	raw, err := binary.Append(nil, binary.BigEndian, claims{t, now.Add(life).Unix()}.pack())
-	if err != nil {
-		return "", err
-	}
-	return ticketPrefix + base64.RawURLEncoding.EncodeToString(slices.Concat(raw, ed25519.Sign(private, raw), endorsed)), nil
+	return claims{t, now.Add(life).Unix()}.signWith(private, endorsed), nil
 }
 
 func (k *keyring) ticketKey(now time.Time) (private ed25519.PrivateKey, endorsed []byte, err error) {
@@ -125,16 +142,22 @@ func (k *keyring) ticketKey(now time.Time) (private ed25519.PrivateKey, endorsed
 	// The key expires by the wall clock, which may have been set since. So Round drops the monotonic reading.
 	if now.Round(0).Sub(t.drawn).Abs() >= ticketKeyLifetime {
 		public, private, _ := ed25519.GenerateKey(nil) // The system's random generator cannot fail.
-		key := binary.BigEndian.AppendUint64(public, uint64(now.Add(ticketKeyLifetime+TicketLifetime).Unix()))
-		endorsement, err := sign(k.authority.key, endorsementLabel, key)
+		endorsed, err := k.endorse(public, now.Add(ticketKeyLifetime+TicketLifetime), nil)
 		if err != nil {
 			return nil, nil, err
 		}
 		t.private = private
-		t.endorsed = append(key, endorsement...)
+		t.endorsed = endorsed
 		t.drawn = now
 	}
 	return t.private, t.endorsed, nil
+}
+
+// endorse returns a key with its expiry and its endorsement.
+func (k *keyring) endorse(public []byte, expiry time.Time, scope []byte) ([]byte, error) {
+	key := binary.BigEndian.AppendUint64(slices.Clone(public), uint64(expiry.Unix()))
+	endorsement, err := sign(k.authority.key, endorsementLabel, slices.Concat(key, scope))
+	return append(key, endorsement...), err
 }
 
 // CheckTicket returns what a genuine, unexpired ticket says. It asks no one, and is cheap for a ticket that it has seen.
@@ -184,16 +207,18 @@ func (n *Node) leaderHasPassed(c claims) bool {
 }
 
 func (k *keyring) verifyTicket(ticket string) (claims, error) {
-	c, raw, err := decodeTicket(ticket)
+	d, err := decodeTicket(ticket)
 	if err != nil {
-		return c, err
+		return claims{}, err
 	}
-	key := raw[signedSize : signedSize+keySize]
-	if !k.endorses(raw[signedSize:]) || !ed25519.Verify(key[:ed25519.PublicKeySize], raw[:claimsSize], raw[claimsSize:signedSize]) {
-		return c, ErrTicketForged
+	if !k.endorses(d.endorsed, d.Ticket) || !ed25519.Verify(d.endorsed[:ed25519.PublicKeySize], d.signed, d.signature) {
+		return claims{}, ErrTicketForged
 	}
-	c.Expiry = min(c.Expiry, int64(binary.BigEndian.Uint64(key[ed25519.PublicKeySize:])))
-	return c, nil
+	return claims{d.Ticket, min(d.Expiry, keyExpiry(d.endorsed))}, nil
+}
+
+func keyExpiry(endorsed []byte) int64 {
+	return int64(binary.BigEndian.Uint64(endorsed[ed25519.PublicKeySize:]))
 }
 
 // Issuer names the authority that has signed this node's certificate. While one replaces another, that is the one which stays
@@ -205,14 +230,15 @@ func (n *Node) Issuer() string {
 
 // TicketIssuer is like Issuer, for the authority that has endorsed a ticket's key. It is empty if no trusted one has.
 func (n *Node) TicketIssuer(ticket string) string {
-	_, raw, err := decodeTicket(ticket)
+	d, err := decodeTicket(ticket)
 	if err != nil {
 		return ""
 	}
-	endorsed := raw[signedSize:]
-	return n.current().nameRoot(func(root *x509.Certificate) bool {
-		return signedBy(root, endorsementLabel, endorsed[:keySize], endorsed[keySize:])
-	})
+	return n.current().nameRoot(func(root *x509.Certificate) bool { return endorsedBy(root, d.endorsed, scopeOf(d.Ticket)) })
+}
+
+func endorsedBy(root *x509.Certificate, endorsed, scope []byte) bool {
+	return signedBy(root, endorsementLabel, slices.Concat(endorsed[:keySize], scope), endorsed[keySize:])
 }
 
 func (k *keyring) nameRoot(chosen func(*x509.Certificate) bool) string {
@@ -222,17 +248,27 @@ func (k *keyring) nameRoot(chosen func(*x509.Certificate) bool) string {
 	return ""
 }
 
-// endorses reports whether a trusted authority has signed a ticket key. It caches each success, because this check costs
-// more than the rest of a ticket, and would delay each coflow's first byte.
-func (k *keyring) endorses(endorsed []byte) bool {
-	_, genuine := k.tickets.genuine.Load(string(endorsed))
-	if !genuine && slices.ContainsFunc(k.roots, func(root *x509.Certificate) bool {
-		return signedBy(root, endorsementLabel, endorsed[:keySize], endorsed[keySize:])
-	}) {
-		k.tickets.genuine.Store(string(endorsed), nil)
-		return true
+// endorses reports whether a trusted authority has let a key sign a ticket. It caches each success, because this check
+// costs more than the rest of a ticket, and would delay each coflow's first byte.
+func (k *keyring) endorses(endorsed []byte, ticket coflow.Ticket) bool {
+	if !withinQuota(ticket) {
+		return false
 	}
-	return genuine
+	t, scope := &k.tickets, scopeOf(ticket)
+	entry := string(endorsed) + string(scope)
+	t.mu.Lock()
+	_, genuine := t.genuine[entry]
+	t.mu.Unlock()
+	if genuine || !slices.ContainsFunc(k.roots, func(root *x509.Certificate) bool { return endorsedBy(root, endorsed, scope) }) {
+		return genuine
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.genuine == nil || len(t.genuine) >= maxRemembered {
+		t.genuine = map[string]struct{}{}
+	}
+	t.genuine[entry] = struct{}{}
+	return true
 }
 
 func (t *ticketKeys) remember(ticket string, c claims) {
@@ -277,20 +313,24 @@ func (n *Node) WasGenuine(ticket string) (coflow.Ticket, bool) {
 // ReadTicket returns what a ticket claims and checks nothing. It is for clients, which hold their own tickets, and for
 // choosing which tickets to check.
 func ReadTicket(ticket string) (coflow.Ticket, error) {
-	c, _, err := decodeTicket(ticket)
-	return c.Ticket, err
+	d, err := decodeTicket(ticket)
+	return d.Ticket, err
 }
 
-func decodeTicket(ticket string) (c claims, raw []byte, err error) {
+func decodeTicket(ticket string) (d decodedTicket, err error) {
 	text, ok := strings.CutPrefix(ticket, ticketPrefix)
 	if !ok || len(ticket) > MaxTicket {
-		return c, nil, ErrTicketMalformed
+		return d, ErrTicketMalformed
 	}
-	raw, err = base64.RawURLEncoding.Strict().DecodeString(text)
-	if err != nil || len(raw) <= signedSize+keySize {
-		return c, nil, ErrTicketMalformed
+	const lengthAt = signedSize + keySize + 1 // of the endorsement's contents
+	raw, err := base64.RawURLEncoding.Strict().DecodeString(text)
+	if err != nil || len(raw) <= lengthAt {
+		return d, ErrTicketMalformed
 	}
+	end := min(lengthAt+1+int(raw[lengthAt]), len(raw))
+	d.signed, d.signature, d.endorsed = slices.Concat(raw[:claimsSize], raw[end:]), raw[claimsSize:signedSize], raw[signedSize:end]
 	var packed packedClaims
-	_, err = binary.Decode(raw, binary.BigEndian, &packed)
-	return packed.unpack(), raw, err
+	_, err = binary.Decode(slices.Concat(d.signed, make([]byte, extensionSize)), binary.BigEndian, &packed)
+	d.claims = packed.unpack()
+	return d, err
 }

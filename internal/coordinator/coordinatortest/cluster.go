@@ -16,7 +16,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/homes"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
@@ -31,10 +33,12 @@ type Cluster struct {
 	*config.Secrets
 	config.Layout
 	Members []*coordinator.Coordinator // nil while stopped
+	Homes   []*homes.Service           // by host, once the agents run
 
-	agents  []*agent.Agent
-	logger  *slog.Logger
-	network network
+	agents    []*agent.Agent
+	stopHomes []func()
+	logger    *slog.Logger
+	network   network
 
 	mu  sync.Mutex
 	log bytes.Buffer
@@ -130,6 +134,9 @@ func (c *Cluster) StartAgents() error {
 			return err
 		}
 		c.agents = append(c.agents, a)
+		if err := c.startHome(a, node); err != nil {
+			return err
+		}
 	}
 	for _, a := range c.agents {
 		select {
@@ -138,6 +145,18 @@ func (c *Cluster) StartAgents() error {
 			return fmt.Errorf("the agent of %s got no lease", a.Name())
 		}
 	}
+	return nil
+}
+
+func (c *Cluster) startHome(a *agent.Agent, node *config.Node[config.Host]) error {
+	coordinators, err := client.New(client.Config{Coordinators: c.APIAddresses(), CurrentCA: node.Trust.Roots, CurrentToken: node.Trust.Pass, Dial: c.Dial})
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	home := homes.Start(ctx, a, node.Trust, func() *client.Client { return coordinators }, c.logger)
+	c.Homes = append(c.Homes, home)
+	c.stopHomes = append(c.stopHomes, stop, home.Wait, func() { _ = coordinators.Close() })
 	return nil
 }
 
@@ -203,6 +222,9 @@ func (w logWriter) Write(line []byte) (int, error) {
 
 // Close stops everything and removes the files.
 func (c *Cluster) Close() (err error) {
+	for _, stop := range c.stopHomes {
+		stop()
+	}
 	c.Heal()
 	for _, a := range c.agents {
 		err = errors.Join(err, a.Close())

@@ -80,18 +80,31 @@ type Register struct {
 
 	Generation coflow.Generation // must be the tenant's, unless it is 0
 
-	// ID is that of a provisional ticket, or 0. A coflow with such a ticket is admitted whatever the limits say.
+	// Arrival is the proposer's clock, or the provisional ticket's. The coflow gets that or a later one.
+	Arrival coflow.Arrival
+	// ID is for a Redeem, and for the entries of protocol 11 that did its work.
 	ID      coflow.ID
 	Service coflow.Bytes // what that ticket's flows are known to have moved
 	Reserve Reserve      // This takes effect first, even if the registration is refused.
 	// Asked has times that the members' clocks had passed before the coflow had any ticket.
 	Asked []Reading
-	// Turnover is what the log had reached when the provisional ticket was given out.
+	// Turnover is what the log had reached before the provisional ticket was given out.
 	Turnover plan.Turnover
 }
 
 func (reg Register) hostSet() []coflow.Host {
 	return union(reg.Hosts, nil)
+}
+
+// Validate says what is wrong with a registration in any registry, if anything.
+func (reg Register) Validate() error {
+	switch {
+	case !validName(reg.Name) || reg.Continues != "" && !validName(reg.Continues):
+		return fmt.Errorf("%w name: give 1 to %d bytes of printable text, unique among your coflows", ErrInvalid, MaxName)
+	case reg.Idle < 0 || reg.Idle > MaxIdle:
+		return fmt.Errorf("%w idle timeout %v: give at most %v", ErrInvalid, reg.Idle, MaxIdle)
+	}
+	return nil
 }
 
 // Check returns the error that applying reg would give. A leader asks first, so that refusals cost no log entry.
@@ -100,13 +113,11 @@ func (r *Registry) Check(now coflow.Time, reg Register) error {
 		return err
 	}
 	tenant, known := r.setup.Tenant(reg.Tenant)
-	switch {
-	case !known:
+	if !known {
 		return fmt.Errorf("%w: there is no tenant %d", ErrNotFound, reg.Tenant)
-	case !validName(reg.Name) || reg.Continues != "" && !validName(reg.Continues):
-		return fmt.Errorf("%w name: give 1 to %d bytes of printable text, unique among your coflows", ErrInvalid, MaxName)
-	case reg.Idle < 0 || reg.Idle > MaxIdle:
-		return fmt.Errorf("%w idle timeout %v: give at most %v", ErrInvalid, reg.Idle, MaxIdle)
+	}
+	if err := reg.Validate(); err != nil {
+		return err
 	}
 	a := r.tenants[tenant.ID]
 	if c := a.named[reg.Name]; c != nil && c.Sealed && !c.State.Ended() && c.lacksEntrance(reg) {
@@ -143,41 +154,18 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	}
 	a := r.tenants[reg.Tenant]
 	if c := a.named[reg.Name]; c != nil {
-		if r.AddsEntrance(reg) {
-			r.countLists(c, -1)
-			c.registerAgain(reg)
-			r.countLists(c, +1)
-			if c.Sealed && c.State == coflow.Active {
-				r.observer.Seal(c.ID, c.live.seal)
-			}
-		}
+		r.registerAgain(c, reg)
 		return c.Coflow, nil
 	}
-	id := reg.ID
-	if id == 0 {
-		r.lastID++
-		id = r.lastID
-	} else if err := r.useReservation(id); err != nil {
-		return Coflow{}, err
+	if reg.ID > r.lastID || r.coflows[reg.ID] != nil {
+		return Coflow{}, fmt.Errorf("%w: ID %d is not free", ErrConflict, reg.ID)
 	}
-	hosts := reg.hostSet()
-	c := &record{
-		Coflow: Coflow{ID: id, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
-		live:   &liveState{hosts: hosts, idle: reg.Idle, asked: reg.Asked},
-	}
-	c.addEntrances(reg)
-	c.Service, c.live.progress.WithSums = reg.Service, reg.Service
-	if earlier := a.named[reg.Continues]; earlier != nil {
-		c.Inherited = earlier.Inherited + earlier.busiestPort()
-	}
-	r.coflows[c.ID] = c
-	r.live[c.ID] = c
-	a.named[c.Name] = c
+	c := r.add(now, a, reg)
 	tenant, _ := r.setup.Tenant(reg.Tenant)
 	switch {
 	case reg.ID != 0:
 		r.admit(now, a, c, reg.Turnover)
-	case len(a.queued) == 0 && r.hasRoom(tenant, hosts, 0):
+	case len(a.queued) == 0 && r.hasRoom(tenant, c.live.hosts):
 		r.admit(now, a, c, r.turnover)
 	default:
 		c.State = coflow.Queued
@@ -188,10 +176,48 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	return c.Coflow, nil
 }
 
-// hasRoom reports whether a tenant's next coflow may be admitted, if so many others may be admitted ahead of it.
-func (r *Registry) hasRoom(t Tenant, hosts []coflow.Host, ahead int) bool {
+// registerAgain takes the entrances of a further caller who holds a coflow's name.
+func (r *Registry) registerAgain(c *record, reg Register) {
+	if r.AddsEntrance(reg) {
+		r.countLists(c, -1)
+		c.registerAgain(reg)
+		r.countLists(c, +1)
+		if c.Sealed && c.State == coflow.Active {
+			r.observer.Seal(c.ID, c.live.seal)
+		}
+	}
+}
+
+// add makes the record of a new coflow, which is neither queued nor admitted yet.
+func (r *Registry) add(now coflow.Time, a *tenantState, reg Register) *record {
+	if reg.ID == 0 {
+		r.lastID++
+		reg.ID = r.lastID
+	}
+	hosts := reg.hostSet()
+	c := &record{
+		Coflow: Coflow{ID: reg.ID, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
+		live:   &liveState{hosts: hosts, idle: reg.Idle, asked: reg.Asked},
+	}
+	if reg.Arrival != 0 { // An entry of protocol 11 has none, and neither has its snapshot.
+		r.clock = max(r.clock+1, reg.Arrival)
+		c.Arrival = r.clock
+	}
+	c.addEntrances(reg)
+	c.Service, c.live.progress.WithSums = reg.Service, reg.Service
+	if earlier := a.named[reg.Continues]; earlier != nil {
+		c.Inherited = earlier.Inherited + earlier.busiestPort()
+	}
+	r.coflows[c.ID] = c
+	r.live[c.ID] = c
+	a.named[c.Name] = c
+	return c
+}
+
+// hasRoom reports whether a tenant's next coflow may be admitted.
+func (r *Registry) hasRoom(t Tenant, hosts []coflow.Host) bool {
 	a := r.tenants[t.ID]
-	active := a.active + ahead
+	active := a.held()
 	tenantLimit, _ := r.setup.LimitsOf(t)
 	clusterLimit := r.setup.Enforced().Active
 	// The last quarter of the cluster's limit is kept for tenants that hold less than their weighted part of that limit,
@@ -199,14 +225,14 @@ func (r *Registry) hasRoom(t Tenant, hosts []coflow.Host, ahead int) bool {
 	if float64(active)*r.setup.weight >= float64(clusterLimit)*t.Weight {
 		clusterLimit -= clusterLimit / 4
 	}
-	if active >= tenantLimit || r.counts.Active+ahead >= clusterLimit {
+	if active >= tenantLimit || r.held() >= clusterLimit {
 		return false
 	}
 	limitedByOperator := t.MaxActive != 0 || r.setup.Limits.TenantActive != 0
 	if active < maxActivePerHost || limitedByOperator {
 		return true
 	}
-	return !slices.ContainsFunc(hosts, func(h coflow.Host) bool { return a.activeOn.of(h)+ahead >= maxActivePerHost })
+	return !slices.ContainsFunc(hosts, func(h coflow.Host) bool { return a.activeOn.of(h) >= maxActivePerHost })
 }
 
 // countActive counts a coflow as active if change is +1, and stops counting it if change is -1.
@@ -262,7 +288,7 @@ func (r *Registry) nextToAdmit() (next *tenantState) {
 	var least float64
 	for _, t := range r.setup.Tenants {
 		a := r.tenants[t.ID]
-		if len(a.queued) == 0 || !r.hasRoom(t, a.queued[0].live.hosts, 0) {
+		if len(a.queued) == 0 || !r.hasRoom(t, a.queued[0].live.hosts) {
 			continue
 		}
 		held := float64(a.active) / t.Weight
@@ -309,6 +335,8 @@ func (s *Setup) Ticket(c Coflow) coflow.Ticket {
 	tenant, _ := s.Tenant(c.Tenant)
 	return coflow.Ticket{
 		Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited, Life: s.Life(),
-		Turnover: uint32(c.provisionalTurnover), HostsGone: coflow.HostsGone(s.NextHost(), len(s.Hosts)),
+		HostsGone: s.hostsGone(), Arrival: c.Arrival,
 	}
 }
+
+func (s *Setup) hostsGone() uint32 { return coflow.HostsGone(s.NextHost(), len(s.Hosts)) }

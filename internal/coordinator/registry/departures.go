@@ -16,7 +16,7 @@ const maxDepartures = 16_384
 type departure struct {
 	host   coflow.Host
 	name   string
-	before coflow.ID // Coflows from this one on were registered after the removal, but for those with provisional tickets.
+	before coflow.ID // Coflows from this one on were registered after the removal.
 	number plan.Turnover
 }
 
@@ -35,14 +35,14 @@ func (r *Registry) noteDepartures(c Configure) {
 			all = append(all, departure{id, h.Name, r.lastID + 1, r.turnover})
 		}
 	}
-	oldest := r.lastID + 1 // A provisional ticket may have been given out for that.
+	oldest := r.lastID + 1
 	for id := range r.live {
 		oldest = min(oldest, id)
 	}
-	for _, reserved := range r.reserved {
-		oldest = min(oldest, reserved.id)
+	for _, q := range r.quotas {
+		oldest = min(oldest, q.First)
 	}
-	all = slices.DeleteFunc(all, func(d departure) bool { return d.before+MaxProvisional <= oldest })
+	all = slices.DeleteFunc(all, func(d departure) bool { return d.before <= oldest })
 	r.departures = all[max(len(all)-maxDepartures, 0):]
 }
 

@@ -23,10 +23,12 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 	out := &storev1.Command{Time: int64(now)}
 	switch c := command.(type) {
 	case Register:
-		out.Kind = &storev1.Command_Register{Register: &storev1.Register{
-			Tenant: uint32(c.Tenant), Name: c.Name, Hosts: convert[uint32](c.Hosts), Idle: int64(c.Idle),
-			Continues: c.Continues, Generation: uint64(c.Generation), Id: uint64(c.ID), Service: int64(c.Service), Reserve: encodeReserve(c.Reserve),
-			Entrances: convert[uint32](c.Entrances), Asked: each(c.Asked, encodeReading), Caller: c.Caller, Turnover: uint64(c.Turnover),
+		out.Kind = &storev1.Command_Register{Register: encodeRegister(c)}
+	case Redeem:
+		out.Kind = &storev1.Command_Redeem{Redeem: encodeRegister(Register(c))}
+	case Delegate:
+		out.Kind = &storev1.Command_Delegate{Delegate: &storev1.Delegate{
+			Quota: encodeQuota(c.Quota), Release: convert[uint64](c.Release), Reserve: encodeReserve(c.Reserve),
 		}}
 	case Reserve:
 		out.Kind = &storev1.Command_Reserve{Reserve: encodeReserve(c)}
@@ -99,12 +101,12 @@ func (d *decoder) require(fits bool) bool {
 func (d *decoder) command(in *storev1.Command) Command {
 	switch kind := in.Kind.(type) {
 	case *storev1.Command_Register:
-		c := kind.Register
-		return Register{
-			Tenant: coflow.Tenant(c.Tenant), Name: c.Name, Hosts: convert[coflow.Host](c.Hosts), Idle: time.Duration(c.Idle),
-			Continues: c.Continues, Generation: coflow.Generation(c.Generation), ID: coflow.ID(c.Id), Service: coflow.Bytes(c.Service), Reserve: decodeReserve(c.Reserve),
-			Entrances: convert[coflow.Host](c.Entrances), Asked: each(c.Asked, decodeReading), Caller: c.Caller, Turnover: plan.Turnover(c.Turnover),
-		}
+		return decodeRegister(kind.Register)
+	case *storev1.Command_Redeem:
+		return Redeem(decodeRegister(kind.Redeem))
+	case *storev1.Command_Delegate:
+		c := kind.Delegate
+		return Delegate{Quota: d.quota(c.Quota), Release: convert[coflow.ID](c.Release), Reserve: decodeReserve(c.Reserve)}
 	case *storev1.Command_Reserve:
 		return decodeReserve(kind.Reserve)
 	case *storev1.Command_Fence:
@@ -152,6 +154,24 @@ func convert[To, From ~uint32 | ~uint64](ids []From) []To {
 func narrow[To ~uint8](d *decoder, n uint32) To {
 	d.require(uint32(To(n)) == n)
 	return To(n)
+}
+
+func encodeRegister(c Register) *storev1.Register {
+	return &storev1.Register{
+		Tenant: uint32(c.Tenant), Name: c.Name, Hosts: convert[uint32](c.Hosts), Idle: int64(c.Idle),
+		Continues: c.Continues, Generation: uint64(c.Generation), Id: uint64(c.ID), Reserve: encodeReserve(c.Reserve),
+		Entrances: convert[uint32](c.Entrances), Asked: each(c.Asked, encodeReading), Caller: c.Caller, Turnover: uint64(c.Turnover),
+		Arrival: uint64(c.Arrival), Service: int64(c.Service),
+	}
+}
+
+func decodeRegister(c *storev1.Register) Register {
+	return Register{
+		Tenant: coflow.Tenant(c.Tenant), Name: c.Name, Hosts: convert[coflow.Host](c.Hosts), Idle: time.Duration(c.Idle),
+		Continues: c.Continues, Generation: coflow.Generation(c.Generation), ID: coflow.ID(c.Id), Reserve: decodeReserve(c.Reserve),
+		Entrances: convert[coflow.Host](c.Entrances), Asked: each(c.Asked, decodeReading), Caller: c.Caller, Turnover: plan.Turnover(c.Turnover),
+		Arrival: coflow.Arrival(c.Arrival), Service: coflow.Bytes(c.Service),
+	}
 }
 
 func encodeFence(f Fence) *storev1.Fence {

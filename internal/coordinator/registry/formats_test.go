@@ -28,6 +28,8 @@ func pinCommand[C Command](t *testing.T, name string) {
 
 func TestFormatsArePinned(t *testing.T) {
 	pinCommand[Register](t, "register")
+	pinCommand[Redeem](t, "redeem")
+	pinCommand[Delegate](t, "delegate")
 	pinCommand[Reserve](t, "reserve")
 	pinCommand[Fence](t, "fence")
 	pinCommand[Seal](t, "seal")
@@ -43,8 +45,9 @@ func TestFormatsArePinned(t *testing.T) {
 		asked: []Reading{{1011, 1012}}, turnover: 1013, soleCallers: []soleCaller{{1014, 1015}},
 	}}
 	snapshot := &Snapshot{
-		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, reserved: []reservation{{1006, 1007}},
-		live: []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
+		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, clock: 1006, closedUpTo: 1007,
+		quotas: []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022)}},
+		live:   []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
 		starts: compattest.Filled[[]plan.Start](), turnover: 1016, intactFrom: 1010,
 	}
 	snapshot.setup.protocol = compat.Newest

@@ -41,13 +41,12 @@ type Coflow struct {
 	// An ending that it does not cover clears it.
 	AcceptBroken bool
 
+	Arrival                           coflow.Arrival
 	RegisteredAt, AdmittedAt, EndedAt coflow.Time
-
-	provisionalTurnover plan.Turnover // goes into a provisional ticket, since the entry that has it may be lost
 }
 
-// Provisional reports whether c's registration has yet to be committed. The registry itself holds no such coflow.
-func (c Coflow) Provisional() bool { return c.RegisteredAt == coflow.Never }
+// order is the coflow's place by age, as in its ticket.
+func (c *Coflow) order() coflow.Arrival { return c.Arrival.Or(c.ID) }
 
 // ServiceIsLowerBound reports whether more than Service may have been delivered.
 func (c Coflow) ServiceIsLowerBound() bool { return c.State == coflow.Active || c.LowerBound }
@@ -55,10 +54,10 @@ func (c Coflow) ServiceIsLowerBound() bool { return c.State == coflow.Active || 
 // A record is all that is kept of a coflow. Once it has ended it is replaced and never changed, so snapshots share it.
 type record struct {
 	Coflow
-	digest       uint64     // of the seal. It tells a retry from a different seal after the seal itself has been dropped.
-	highestEnded coflow.ID  // the highest ID among this coflow and those of its tenant that ended before it
-	endNumber    int        // how many of its tenant's coflows this registry has kept that ended before it
-	live         *liveState // nil once ended
+	digest       uint64         // of the seal. It tells a retry from a different seal after the seal itself has been dropped.
+	highestEnded coflow.Arrival // the highest order among this coflow and those of its tenant that ended before it
+	endNumber    int            // how many of its tenant's coflows this registry has kept that ended before it
+	live         *liveState     // nil once ended
 
 	// entrances are the sorted hosts at which the coflow's registrations may open tunnels. The seal fixes them. They outlast
 	// the coflow's end, so that a later participant's seal still reads as a retry. Snapshots share the slice.
@@ -225,6 +224,9 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	c.Reason = clip(e.Reason, MaxReason)
 	c.AcceptBroken = c.AcceptBroken && !e.Unaccepted
 	c.EndedAt = now
+	if !c.State.Finished() {
+		r.closedUpTo = max(r.closedUpTo, c.Arrival)
+	}
 	c.Service = max(c.Service, e.Service)
 	c.Busiest = max(c.busiestPort(), e.Busiest)
 	c.live = nil
@@ -308,7 +310,7 @@ func (e Expire) Due(r *Registry, now coflow.Time) bool {
 			return true
 		}
 	}
-	return r.reservedTooLong(now)
+	return false
 }
 
 func (e Expire) apply(r *Registry, now coflow.Time) (Coflow, error) {
@@ -322,9 +324,6 @@ func (e Expire) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		for !e.SpareEnded && a.keptLongEnough(now, limits) {
 			r.forgetOldest(a)
 		}
-	}
-	for r.reservedTooLong(now) {
-		r.reserved = r.reserved[1:]
 	}
 	r.admitQueued(now) // An expired coflow may have held up its queue by waiting for a host that was at its limit.
 	return Coflow{}, nil
@@ -359,5 +358,6 @@ func (r *Registry) forgetOldest(a *tenantState) {
 	a.endedEntrances -= len(c.entrances)
 	delete(a.named, c.Name)
 	delete(r.coflows, c.ID)
+	r.closedUpTo = max(r.closedUpTo, c.Arrival)
 	r.counts.Ended--
 }

@@ -80,7 +80,7 @@ func (r *Registry) RoomForSeal(c Coflow, s coflow.Seal) error {
 		"the seals of your unfinished coflows have too many ranges of flows or hosts: let some end, or number the flows densely")
 }
 
-// RoomForHosts is like RoomForSeal, for the hosts that a registration names. A provisional ticket is never refused.
+// RoomForHosts is like RoomForSeal, for the hosts that a registration names.
 func (r *Registry) RoomForHosts(reg Register) error {
 	state := coflow.Queued
 	charge := chargeFor(0, len(reg.Hosts)+len(reg.Entrances))
@@ -89,8 +89,6 @@ func (r *Registry) RoomForHosts(reg Register) error {
 		state = c.State
 		named := len(c.live.hosts) + len(c.entrances)
 		charge = chargeFor(0, named+len(reg.Entrances)) - chargeFor(0, named)
-	} else if reg.ID != 0 {
-		return nil
 	} else if a := r.tenants[reg.Tenant]; a != nil && a.width+max(len(reg.Hosts), 1) > plan.MaxTenantWidth {
 		return &Refusal{Reason: "your active coflows run on too many hosts between them for their counts to stay current: let some end", RetryAfter: time.Second}
 	}

@@ -156,7 +156,7 @@ func checkBooks(t *rapid.T, r *Registry) {
 	for _, tenant := range r.setup.Tenants {
 		if n := count(Caller{Tenant: tenant.ID}); n != r.CountsOf(tenant.ID) || r.tenants[tenant.ID].activeOn.of(0) != n.Active {
 			t.Fatalf("tenant %d has %+v, and the counters say %+v", tenant.ID, n, r.tenants[tenant.ID])
-		} else if n.Queued > 0 && r.hasRoom(tenant, r.tenants[tenant.ID].queued[0].live.hosts, 0) {
+		} else if n.Queued > 0 && r.hasRoom(tenant, r.tenants[tenant.ID].queued[0].live.hosts) {
 			t.Fatalf("tenant %d queues although it has room", tenant.ID)
 		}
 	}

@@ -3,7 +3,7 @@
 //
 //	Register -> Queued -> Active -> Complete, Unverified, Cancelled or Failed -> Forgotten
 //
-// Each entry of the log is a Command. Admission is in admission.go and provisional.go, a coflow's later life in
+// Each entry of the log is a Command. Admission is in admission.go, quotas.go and redeem.go, a coflow's later life in
 // lifecycle.go, and the operator's settings in setup.go. The leader's planner follows the changes as an Observer.
 //
 // A Registry reads no clock and depends on no map's order, so the same commands with the same times give the same
@@ -33,7 +33,8 @@ var (
 	ErrForeign = fmt.Errorf("%w", ErrNotFound)
 )
 
-// A Command is one entry of the replicated log: a Register, Fence, Reserve, Seal, Cancel, End, Checkpoint, Starts, Expire or Configure.
+// A Command is one entry of the replicated log: a Register, Redeem, Delegate, Fence,
+// Reserve, Seal, Cancel, End, Checkpoint, Starts, Expire or Configure.
 // The registry may keep its slices.
 type Command interface {
 	apply(r *Registry, now coflow.Time) (Coflow, error)
@@ -53,8 +54,11 @@ type Observer interface {
 type Registry struct {
 	setup         *Setup
 	lastID        coflow.ID
-	reserved      []reservation // by ID
-	reservingTerm uint64        // the term of the last leader that could issue provisional tickets
+	reservingTerm uint64         // that of the last Reserve
+	quotas        []Quota        // by ID
+	slots         int            // of all quotas
+	clock         coflow.Arrival // that of the newest coflow
+	closedUpTo    coflow.Arrival // See ClosedUpTo.
 	coflows       map[coflow.ID]*record
 	live          map[coflow.ID]*record          // the coflows that have not ended, which are far fewer
 	tenants       map[coflow.Tenant]*tenantState // one for each tenant of setup
@@ -71,6 +75,7 @@ type Registry struct {
 type tenantState struct {
 	named    map[string]*record // all of its coflows, by name
 	active   int
+	slots    int        // of its quotas
 	lists    [2]holding // by pool
 	width    int        // the sum of its active coflows' knownWidth
 	activeOn hostCounts // for each host, how many of its active coflows have stated that host
@@ -83,10 +88,10 @@ type tenantState struct {
 }
 
 func (a *tenantState) keepEnded(c *record) {
-	c.highestEnded = c.ID
+	c.highestEnded = c.order()
 	if len(a.ended) > 0 {
 		last := a.ended[len(a.ended)-1]
-		c.highestEnded = max(c.ID, last.highestEnded)
+		c.highestEnded = max(c.order(), last.highestEnded)
 		c.endNumber = last.endNumber + 1
 	}
 	a.ended = append(a.ended, c)
@@ -157,24 +162,14 @@ func (r *Registry) StateOf(id coflow.ID) coflow.State {
 	case id == 0 || id > r.lastID:
 		return coflow.Unknown
 	}
-	if _, reserved := r.reservationOf(id); reserved {
+	if _, provisional := r.Unredeemed(id); provisional {
 		return coflow.Unknown
 	}
 	return coflow.Forgotten
 }
 
-// ClosedUpTo returns an ID above which no coflow has been cancelled, has failed or is forgotten. A new leader waits for
-// the answer, so only the newest coflows are looked at.
-func (r *Registry) ClosedUpTo() coflow.ID {
-	const newest = 1 << 14
-	id := r.lastID
-	for ; id > 0 && r.lastID-id < newest; id-- {
-		if state := r.StateOf(id); state.Ended() && !state.Finished() {
-			break
-		}
-	}
-	return id
-}
+// ClosedUpTo returns an order above which no coflow has been cancelled, has failed or is forgotten.
+func (r *Registry) ClosedUpTo() coflow.Arrival { return max(r.closedUpTo, coflow.Arrival(r.lastID)) }
 
 // Get returns a coflow that the caller may see.
 func (r *Registry) Get(by Caller, id coflow.ID) (Coflow, error) {
@@ -198,27 +193,31 @@ type Query struct {
 	By     Caller
 	States []coflow.State // An empty list matches every state.
 	Named  string         // a part of the name, in lower case
-	Before coflow.ID      // Only lower IDs match. 0 starts from the newest.
+	Before coflow.ID      // Only older coflows match. 0 starts from the newest.
 	Limit  int
 }
 
 // List returns the newest coflows that match, newest first.
 func (r *Registry) List(q Query) []Coflow {
-	// Listing holds up the log. So this keeps at most two pages of candidates, and skips the IDs up to cutoff, which are
+	// Listing holds up the log. So this keeps at most two pages of candidates, and skips those up to cutoff, which are
 	// known to be too old for the page.
 	var page []*record
-	var cutoff coflow.ID
+	var cutoff coflow.Arrival
+	older := func(c *record) bool { return q.Before == 0 || c.ID < q.Before }
+	if last := r.coflows[q.Before]; last != nil {
+		older = func(c *record) bool { return c.order() < last.order() }
+	}
 	trim := func() {
-		slices.SortFunc(page, func(a, b *record) int { return byID(b, a) })
+		slices.SortFunc(page, func(a, b *record) int { return cmp.Compare(b.order(), a.order()) })
 		if len(page) > q.Limit {
-			cutoff = page[q.Limit].ID
+			cutoff = page[q.Limit].order()
 			page = page[:q.Limit]
 		}
 	}
 	wanted := func(s coflow.State) bool { return len(q.States) == 0 || slices.Contains(q.States, s) }
 	named := func(c *record) bool { return q.Named == "" || strings.Contains(strings.ToLower(c.Name), q.Named) }
 	offer := func(c *record) {
-		if c.ID > cutoff && (q.Before == 0 || c.ID < q.Before) && q.By.Owns(c.Tenant) && wanted(c.State) && named(c) {
+		if c.order() > cutoff && older(c) && q.By.Owns(c.Tenant) && wanted(c.State) && named(c) {
 			page = append(page, c)
 			if len(page) > 2*q.Limit {
 				trim()

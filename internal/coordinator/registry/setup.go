@@ -222,10 +222,12 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	}
 	r.lastID = max(r.lastID, coflow.ID(next.Era)<<eraBits)
 	if c.Era != 0 {
-		r.intactFrom = r.NextTermsFirstID()
+		r.intactFrom = r.nextTermsFirstID()
+		r.closedUpTo = max(r.clock, coflow.Arrival(0).Add(now)) // The tickets of lost coflows may be in use.
 	}
 	r.noteDepartures(c)
 	r.setSetup(next)
+	r.dropQuotas(func(q Quota) bool { return !next.allows(q) })
 	r.observer.Configure(r.cluster())
 	r.admitQueued(now)
 	return Coflow{}, nil

@@ -13,24 +13,29 @@ import (
 
 // A Snapshot is the registry at one moment. It may be encoded while further commands are applied.
 type Snapshot struct {
-	setup         *Setup
-	lastID        coflow.ID
-	reserved      []reservation
-	reservingTerm uint64
-	live, ended   []*record
-	fences        []Fence // one for each tenant
-	starts        []plan.Start
-	turnover      plan.Turnover
-	intactFrom    coflow.ID
-	departures    []departure
+	setup             *Setup
+	lastID            coflow.ID
+	quotas            []Quota
+	clock, closedUpTo coflow.Arrival
+	reservingTerm     uint64
+	live, ended       []*record
+	fences            []Fence // one for each tenant
+	starts            []plan.Start
+	turnover          plan.Turnover
+	intactFrom        coflow.ID
+	departures        []departure
 }
 
 // Snapshot copies the unfinished coflows, and shares the rest, which never change.
 func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
-		setup: r.setup, lastID: r.lastID, reserved: slices.Clone(r.reserved), reservingTerm: r.reservingTerm,
+		setup: r.setup, lastID: r.lastID, reservingTerm: r.reservingTerm,
 		ended: make([]*record, 0, r.counts.Ended), starts: r.sortedStarts(), turnover: r.turnover, intactFrom: r.intactFrom,
-		departures: r.departures,
+		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo,
+	}
+	for _, q := range r.quotas {
+		q.redeemed = slices.Clone(q.redeemed)
+		s.quotas = append(s.quotas, q)
 	}
 	for _, t := range r.setup.Tenants {
 		s.ended = append(s.ended, r.tenants[t.ID].ended...)
@@ -65,8 +70,8 @@ func (s *Snapshot) Encode() []byte {
 	data := appendHeader(make([]byte, 0, 100*len(s.ended)+512*len(s.live)), s.setup.Protocol()) // The capacity is an estimate.
 	data = appendMessage(data, &storev1.Registry{
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), IntactFrom: uint64(s.intactFrom),
-		ReservingTerm: s.reservingTerm, Reserved: each(s.reserved, encodeReservation), Starts: each(s.starts, encodeStart),
-		Departures: each(s.departures, encodeDeparture), Turnover: uint64(s.turnover),
+		ReservingTerm: s.reservingTerm, Quotas: each(s.quotas, encodeQuota), Starts: each(s.starts, encodeStart),
+		Departures: each(s.departures, encodeDeparture), Turnover: uint64(s.turnover), Clock: uint64(s.clock), ClosedUpTo: uint64(s.closedUpTo),
 	})
 	// Protobuf messages that are laid end to end merge, so the many ended coflows need not all be converted at once.
 	// One that is unfinished may have millions of ranges.
@@ -99,7 +104,13 @@ func Restore(data []byte) (*Registry, error) {
 	r.lastID = s.lastID
 	r.intactFrom = s.intactFrom
 	r.departures = s.departures
-	r.reserved = s.reserved
+	r.quotas, r.clock, r.closedUpTo = s.quotas, s.clock, s.closedUpTo
+	for _, q := range s.quotas {
+		if !s.setup.allows(q) {
+			return nil, fmt.Errorf("%w: quota %d does not fit with the rest", errMalformed, q.First)
+		}
+		r.countSlots(q, +1)
+	}
 	r.reservingTerm = s.reservingTerm
 	r.turnover = s.turnover
 	for _, start := range s.starts {
@@ -174,18 +185,11 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 	s := &Snapshot{
 		setup: d.setup(in.Setup), lastID: coflow.ID(in.LastId), fences: each(in.Fences, decodeFence),
 		live: each(in.Live, d.record), ended: each(in.Ended, d.record), intactFrom: coflow.ID(in.IntactFrom),
-		reservingTerm: in.ReservingTerm, reserved: each(in.Reserved, decodeReservation), starts: each(in.Starts, decodeStart),
+		reservingTerm: in.ReservingTerm, quotas: each(in.Quotas, d.quota), starts: each(in.Starts, decodeStart),
 		departures: each(in.Departures, decodeDeparture), turnover: plan.Turnover(in.Turnover),
+		clock: coflow.Arrival(in.Clock), closedUpTo: coflow.Arrival(in.ClosedUpTo),
 	}
 	return s, d.err
-}
-
-func encodeReservation(x reservation) *storev1.Reservation {
-	return &storev1.Reservation{Id: uint64(x.id), At: int64(x.at)}
-}
-
-func decodeReservation(x *storev1.Reservation) reservation {
-	return reservation{coflow.ID(x.Id), coflow.Time(x.At)}
 }
 
 func encodeRecord(r *record) *storev1.Coflow {
@@ -193,7 +197,7 @@ func encodeRecord(r *record) *storev1.Coflow {
 		Id: uint64(r.ID), Tenant: uint32(r.Tenant), Name: r.Name, State: uint32(r.State), Reason: r.Reason, Width: r.Width,
 		Inherited: int64(r.Inherited), Service: int64(r.Service), Busiest: int64(r.Busiest), Sealed: r.Sealed, Tunnels: r.Tunnels, Flows: r.Flows,
 		RegisteredAt: int64(r.RegisteredAt), AdmittedAt: int64(r.AdmittedAt), EndedAt: int64(r.EndedAt), SealDigest: r.digest,
-		Entrances: convert[uint32](r.entrances), LowerBound: r.LowerBound, AcceptBroken: r.AcceptBroken,
+		Entrances: convert[uint32](r.entrances), LowerBound: r.LowerBound, AcceptBroken: r.AcceptBroken, Arrival: uint64(r.Arrival),
 	}
 	if l := r.live; l != nil {
 		out.Unfinished = &storev1.Unfinished{
@@ -211,7 +215,7 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 		AcceptBroken: in.AcceptBroken || in.Unfinished.GetSeal().GetAcceptBroken(),
 		Inherited:    coflow.Bytes(in.Inherited), Service: coflow.Bytes(in.Service), Busiest: coflow.Bytes(in.Busiest),
 		RegisteredAt: coflow.Time(in.RegisteredAt), AdmittedAt: coflow.Time(in.AdmittedAt), EndedAt: coflow.Time(in.EndedAt),
-		LowerBound: in.LowerBound,
+		LowerBound: in.LowerBound, Arrival: coflow.Arrival(in.Arrival),
 	}}
 	if u := in.Unfinished; u != nil {
 		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -34,13 +33,14 @@ func TestCoflowsFromBeforeALossOfHistoryAreRevived(t *testing.T) {
 	r := newCluster(t, Limits{}, 1, 1)
 	apply(t, r, 0, Reserve{Term: 1, Above: 1 << 40}) // This leader's clock is ahead of the era.
 	old := apply(t, r, 0, Register{Name: "old"})
+	quota := delegate(t, r, Quota{Slots: 4})
 	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Era: 1})
 	r, err := Restore(r.Snapshot().Encode())
 	if err != nil {
 		t.Fatal(err)
 	}
 	apply(t, r, 0, Reserve{Term: 2})
-	provisional := apply(t, r, 0, Register{Name: "provisional", ID: old.ID + MaxProvisional})
+	provisional := apply(t, r, 0, Redeem{Name: "provisional", ID: quota.First + coflow.QuotaIDs - 1})
 	young := apply(t, r, 0, Register{Name: "young"})
 	for id, want := range map[coflow.ID]bool{old.ID: true, provisional.ID: true, young.ID: false} {
 		if got := observe(r).active[id].Revived; got != want {
@@ -60,16 +60,18 @@ func TestARemovedHostIsRememberedWhileItsCoflowsAreUnfinished(t *testing.T) {
 		}
 	}
 	name := r.Setup().Hosts[1].Name
-	served := apply(t, r, 0, Register{Name: "served"})
+	served, quota := apply(t, r, 0, Register{Name: "served"}), delegate(t, r, Quota{Slots: 4})
 	configure(Configure{RemoveHosts: []coflow.Host{1}})
 	configure(Configure{Hosts: []Host{{ID: 10, Name: name}, {ID: 11, Name: "other"}}})
 	if r.Departed()[name] != 1 {
 		t.Errorf("the departed are %v", r.Departed())
 	}
 	apply(t, r, 0, Cancel{Coflow: served.ID})
-	for i := range MaxProvisional { // Any of these may have had a provisional ticket.
-		apply(t, r, 0, Cancel{Coflow: apply(t, r, 0, Register{Name: fmt.Sprint(i)}).ID})
+	configure(Configure{Hosts: []Host{{ID: 13, Name: "next"}}})
+	if r.Departed()[name] != 1 {
+		t.Errorf("while a provisional ticket may have used it, the departed are %v", r.Departed())
 	}
+	apply(t, r, 0, Delegate{Release: []coflow.ID{quota.First}})
 	configure(Configure{Hosts: []Host{{ID: 12, Name: "last"}}})
 	if len(r.departures) > 0 {
 		t.Errorf("with no coflow left, the departed are %v", r.Departed())

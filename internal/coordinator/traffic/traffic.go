@@ -127,7 +127,7 @@ func (l *Log) Review(now coflow.Time, found []registry.Coflow) {
 	l.Until = now
 	current := map[coflow.ID]bool{}
 	for _, c := range found {
-		if f := l.open[c.ID]; f != nil && !c.Provisional() {
+		if f := l.open[c.ID]; f != nil {
 			f.known = c
 			current[c.ID] = !c.State.Ended()
 		}

@@ -73,10 +73,12 @@ func (m *merge) checkCompletion(s *coflowRecord, t *tally) {
 		if sealed > complete+m.clockError {
 			t.breach(complete, "coflow %d was shown complete before it was sealed", s.id)
 		}
-		m.checkAcknowledged(s, named, complete, t)
+		m.checkAcknowledged(s, named, complete, "complete", t)
 	}
 	for _, c := range s.calls {
 		switch {
+		case c.Delivered:
+			m.checkAcknowledged(s, c.Flows, c.End, "delivered", t)
 		case c.Result != record.Answered:
 		case c.Start-m.clockError > complete && c.State != coflow.Complete && c.State != coflow.Forgotten:
 			t.breach(c.End, "coflow %d was shown %v after it had been complete", s.id, c.State)
@@ -111,8 +113,9 @@ func (s *coflowRecord) arrived(named int) bool {
 	return next >= named
 }
 
-// checkAcknowledged checks that each flow that a seal names had arrived whole when its coflow was shown complete.
-func (m *merge) checkAcknowledged(s *coflowRecord, named int, complete coflow.Time, t *tally) {
+// checkAcknowledged checks that each flow that a seal names had arrived whole when its coflow was shown complete
+// or delivered.
+func (m *merge) checkAcknowledged(s *coflowRecord, named int, at coflow.Time, shown string, t *tally) {
 	flows := s.flows
 	for id := coflow.FlowID(0); int(id) < named; id++ {
 		whole := coflow.Never
@@ -122,12 +125,12 @@ func (m *merge) checkAcknowledged(s *coflowRecord, named int, complete coflow.Ti
 		}
 		switch {
 		case whole == coflow.Never && known:
-			t.breach(complete, "coflow %d was shown complete, but its flow %d never arrived whole", s.id, id)
+			t.breach(at, "coflow %d was shown %s, but its flow %d never arrived whole", s.id, shown, id)
 			return
 		case whole == coflow.Never:
 			return
-		case whole > complete+m.clockError:
-			t.breach(complete, "coflow %d was shown complete %v before the last byte of its flow %d was taken", s.id, whole-complete, id)
+		case whole > at+m.clockError:
+			t.breach(at, "coflow %d was shown %s %v before the last byte of its flow %d was taken", s.id, shown, whole-at, id)
 			return
 		}
 	}

@@ -279,9 +279,14 @@ func (m *merge) findings() report.Findings {
 	})
 	m.checkAdmission()
 	shares := m.checkShares()
+	var onsets []time.Duration
+	for _, f := range m.faults {
+		onsets = append(onsets, f.Start)
+	}
 
 	return report.Findings{
 		Promises: m.verdicts(), Shares: shares, Utilisation: m.utilisation(), Stalls: m.stalled, Staleness: m.staleness.Summary(),
+		Onsets: onsets,
 		Excused: report.Excused{
 			BacklogMS: report.MS(m.backlog.all), FaultMS: report.MS(m.backlog.fault),
 			StallMS: report.MS(m.backlog.machine), PathMS: report.MS(m.backlog.path), UnrecordedMS: report.MS(m.backlog.unrecorded),

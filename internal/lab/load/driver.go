@@ -171,7 +171,7 @@ func (d *Driver) runOnce(ctx context.Context, j *job, c *workload.Coflow) error 
 	if err != nil {
 		return err
 	}
-	j.id = admission.ID
+	j.id, admission.delivered = admission.ID, &j.delivered
 	j.admitted = clock.Now()
 	over, end := context.WithCancel(ctx)
 	defer end()

@@ -1,7 +1,7 @@
 // Package load plays a workload as its jobs would: open loop, through the public client, checking every byte.
 //
 // A Player acts for some of the hosts: all of them on one machine, or one on each of many. A coflow belongs to the
-// sender of its first flow, whose player registers it, hands the ticket to the players of its other hosts, and times it.
+// host of its driver, whose player registers it, hands the ticket to the players of its other hosts, and times it.
 package load
 
 import (
@@ -43,6 +43,8 @@ type Route interface {
 type Admission struct {
 	ID     coflow.ID
 	Ticket string
+
+	delivered *coflow.Time // where to note when the job hears that every receiver has its bytes, or nil
 }
 
 // A Stream is one attempt at a flow, as a Carrier sees it. It has no size.
@@ -87,6 +89,7 @@ type Player struct {
 type job struct {
 	id                            coflow.ID
 	due, asked, admitted, learned coflow.Time
+	delivered                     coflow.Time
 	ticketAt                      coflow.Time  // when its ticket came here
 	lastByte                      atomic.Int64 // when a receiver here last finished
 }
@@ -115,7 +118,7 @@ func NewPlayer(w *workload.Workload, carrier Carrier, apps map[coflow.Host]*reco
 	return p, nil
 }
 
-func (p *Player) owns(c *workload.Coflow) bool { return p.hosts[c.Flows[0].Src] != nil }
+func (p *Player) owns(c *workload.Coflow) bool { return p.hosts[p.workload.Driver(c.Tenant)] != nil }
 
 // Play starts this player's coflows at their times, counted from origin, and returns when each has ended or ctx has.
 // Flows may outlive it until Close.
@@ -147,7 +150,7 @@ func (p *Player) drive(ctx context.Context, i int) error {
 	if err != nil {
 		return err
 	}
-	j.id = admission.ID
+	j.id, admission.delivered = admission.ID, &j.delivered
 	j.admitted = clock.Now()
 	heard := p.handOver(handOver{i, admission, j.due})
 	p.open(ctx, handOver{i, admission, j.due})
@@ -275,6 +278,8 @@ type Timing struct {
 	Admitted time.Duration `json:"admitted"`
 	LastByte time.Duration `json:"last_byte,omitempty"` // of the receivers that this player had
 	Complete time.Duration `json:"complete"`
+
+	Delivered time.Duration `json:"delivered,omitempty"`
 }
 
 // Timings lists this player's coflows, after Close.
@@ -282,7 +287,9 @@ func (p *Player) Timings() (timings []Timing) {
 	for i := range p.jobs {
 		if j := &p.jobs[i]; j.asked != 0 {
 			since := func(t coflow.Time) time.Duration { return max(0, t-j.due) }
-			timings = append(timings, Timing{i, j.id, since(j.asked), since(j.admitted), since(coflow.Time(j.lastByte.Load())), since(j.learned)})
+			timings = append(timings, Timing{
+				i, j.id, since(j.asked), since(j.admitted), since(coflow.Time(j.lastByte.Load())), since(j.learned), since(j.delivered),
+			})
 		}
 	}
 	return timings

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
@@ -24,7 +26,7 @@ import (
 type Scheduled struct {
 	Workload *workload.Workload
 	Names    []string         // of the hosts
-	Tenants  []*client.Client // beside the workload's
+	Tenants  []*client.Client // beside the workload's, each with the agent on its driver's host
 	Agents   []*client.Client // by host; only the player's own are needed
 	History  *record.History
 	Idle     time.Duration // the cluster's idle time-out, if it is not the default
@@ -131,11 +133,11 @@ func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Admission, e
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.active[cf.ID] = c.Tenant
-	return Admission{cf.ID, cf.Ticket}, nil
+	return Admission{ID: cf.ID, Ticket: cf.Ticket}, nil
 }
 
-// Finish seals and waits. A small coflow does so in one call, which goes on the record as both. The others take two,
-// or the audit would never see an acknowledged seal that a failover could lose.
+// Finish seals and waits. A small coflow leaves the seal to its home, and notes when it is delivered. The others seal at the
+// leader, or the audit would never see an acknowledged seal that a failover could lose.
 func (s *Scheduled) Finish(ctx context.Context, c *workload.Coflow, admission Admission) error {
 	return s.sealAndWait(ctx, c, admission, client.FirstFlows(len(c.Flows)))
 }
@@ -150,15 +152,35 @@ func (s *Scheduled) sealAndWait(ctx context.Context, c *workload.Coflow, admissi
 	seal := record.Call{Op: record.Seal, Coflow: admission.ID, Flows: int(flows.Flows.Len())}
 	wait := record.Call{Op: record.Wait, Coflow: admission.ID}
 	if float64(c.Bytes())*s.Workload.Scale <= float64(coflow.GB) {
-		_, err := s.call(ctx, seal, func() (client.Coflow, error) {
-			return s.call(ctx, wait, func() (client.Coflow, error) { return jobs.SealAndWait(ctx, admission.ID, flows) })
+		waiting, giveUp := context.WithCancel(ctx)
+		defer giveUp()
+		var delivery errgroup.Group
+		delivery.Go(func() error {
+			err := s.awaitDelivery(ctx, jobs, admission, flows, seal)
+			if err != nil && !errors.Is(err, client.ErrConflict) && !errors.As(err, new(*client.EndedError)) { // The coflow will not end.
+				giveUp()
+				return fmt.Errorf("sealing: %w", err)
+			}
+			return nil
 		})
-		return err
+		_, err := s.call(ctx, wait, func() (client.Coflow, error) { return jobs.Wait(waiting, admission.ID) })
+		return errors.Join(delivery.Wait(), err)
 	}
 	if _, err := s.call(ctx, seal, func() (client.Coflow, error) { return jobs.Seal(ctx, admission.ID, flows) }); err != nil {
 		return fmt.Errorf("sealing: %w", err)
 	}
 	_, err := s.call(ctx, wait, func() (client.Coflow, error) { return jobs.Wait(ctx, admission.ID) })
+	return err
+}
+
+func (s *Scheduled) awaitDelivery(ctx context.Context, jobs *client.Client, admission Admission, flows client.Seal, seal record.Call) error {
+	seal.Start, seal.Result, seal.Reason = clock.Now(), record.Errored, "provisional" // The answer acknowledges no seal.
+	err := jobs.SealAndWaitDelivered(ctx, admission.ID, flows)
+	seal.End, seal.Delivered = clock.Now(), err == nil
+	s.History.AddCall(seal)
+	if err == nil && admission.delivered != nil {
+		*admission.delivered = seal.End
+	}
 	return err
 }
 

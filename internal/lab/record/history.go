@@ -55,6 +55,8 @@ type Call struct {
 	Exact      bool          `json:"exact,omitempty"`   // The coflow had ended, and that count was no lower bound.
 	Reason     string        `json:"reason,omitempty"`  // for a refusal, an error or a failed coflow
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
+	// Delivered says that by End the job had heard that a Seal's flows have all arrived, whatever the Result.
+	Delivered bool `json:"delivered,omitempty"`
 
 	// Source is set by LoadHistory. Calls with the same Source were timed by the same clock.
 	Source int `json:"-"`

@@ -91,6 +91,7 @@ type Findings struct {
 	Staleness Summary `json:"staleness_ms,omitzero"`
 
 	Stalls map[coflow.ID]time.Duration `json:"-"` // the longest that each coflow was backlogged with nothing delivered
+	Onsets []time.Duration             `json:"-"` // when each fault began, from the start of the run
 }
 
 // Audited is false for plain TCP, which makes no promises and leaves no record of its stalls.

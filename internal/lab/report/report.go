@@ -29,6 +29,8 @@ type Outcome struct {
 	Ideal    time.Duration `json:"ideal_ns"`
 	CCT      time.Duration `json:"cct_ns"`
 	Finished bool          `json:"finished"` // its job saw it complete
+	// Delivered is like CCT, until the job heard that every receiver has its bytes. It is 0 if it heard only complete.
+	Delivered time.Duration `json:"delivered_ns,omitempty"`
 }
 
 // Infinite is the completion time and slowdown of a coflow that never finished. JSON has no infinity, and this number
@@ -63,6 +65,10 @@ type Report struct {
 	SmallByWidth map[string]Group `json:"small_by_width"`
 	// SmallByTenant shows whether a good pooled figure hides a tenant that pays for it.
 	SmallByTenant map[string]Group `json:"small_by_tenant"`
+	// Delivered has the small coflows, timed until their jobs heard that every receiver has its bytes.
+	Delivered map[string]Group `json:"delivered"`
+	// AfterFaults has those that arrived within faultWindow after a fault began: "small" until complete, and "delivered".
+	AfterFaults map[string]Group `json:"after_faults"`
 
 	Findings
 	Outcomes []Outcome `json:"-"` // in the workload's order
@@ -116,7 +122,33 @@ func New(run record.Run, outcomes []Outcome, findings Findings) *Report {
 	r.Tenants = r.groups(func(o Outcome) string { return o.Tenant })
 	r.SmallByWidth = r.groups(r.SmallWidth)
 	r.SmallByTenant = r.groups(func(o Outcome) string { return r.ifSmall(o, o.Tenant) })
+	r.addDeliveries()
 	return r
+}
+
+const faultWindow = 2 * time.Second
+
+func (r *Report) addDeliveries() {
+	small := slices.DeleteFunc(slices.Clone(r.Outcomes), func(o Outcome) bool { return r.Size(o) != Sizes[0] })
+	struck := slices.DeleteFunc(slices.Clone(small), func(o Outcome) bool {
+		return !slices.ContainsFunc(r.Onsets, func(onset time.Duration) bool { return o.At >= onset && o.At < onset+faultWindow })
+	})
+	r.Delivered, r.AfterFaults = map[string]Group{}, map[string]Group{}
+	if len(small) > 0 {
+		r.Delivered[Sizes[0]] = r.untilDelivered(small)
+	}
+	if len(struck) > 0 {
+		r.AfterFaults[Sizes[0]] = r.group(struck)
+		r.AfterFaults["delivered"] = r.untilDelivered(struck)
+	}
+}
+
+func (r *Report) untilDelivered(set []Outcome) Group {
+	set = slices.Clone(set)
+	for i, o := range set {
+		set[i].CCT = min(cmp.Or(o.Delivered, o.CCT), o.CCT)
+	}
+	return r.group(set)
 }
 
 // Err is nil if every coflow finished, no promise broke and the run is void for none.

@@ -19,7 +19,7 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintln(t, "\tcoflows\tmean CCT\tp99 CCT\tslowdown: mean\tp50\tp95\tp99\tlongest stall")
 	rows := func(prefix string, groups map[string]Group, names ...string) {
 		for _, name := range names {
-			if g, ok := groups[name]; ok {
+			if g := groups[name]; g.Coflows > 0 {
 				stall := "–"
 				if r.Audited() {
 					stall = Duration(g.MaxStallMS)
@@ -30,6 +30,8 @@ func (r *Report) Print(w io.Writer) {
 		}
 	}
 	rows("", r.Sizes, "all", Sizes[0])
+	rows("  until ", map[string]Group{"delivered": r.Delivered[Sizes[0]]}, "delivered")
+	rows("  after faults: ", r.AfterFaults, Sizes[0], "delivered")
 	rows("  flows: ", r.SmallByWidth, Widths...)
 	if len(r.SmallByTenant) > 1 {
 		rows("  worst tenant: ", r.SmallByTenant, r.WorstTenant())

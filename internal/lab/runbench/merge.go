@@ -169,7 +169,7 @@ func joinTimings(parts []*Part, w *workload.Workload) (timings []load.Timing, ha
 	for _, part := range parts {
 		timings = append(timings, part.Timings...)
 		for _, v := range part.Visits {
-			if w.Coflows[v.Index].Flows[0].Src == part.Host {
+			if w.Driver(w.Coflows[v.Index].Tenant) == part.Host {
 				owners[v.Index] = v
 			}
 			l := &last[v.Index]

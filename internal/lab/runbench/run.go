@@ -89,8 +89,8 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 		}
 		a.cramped = jobs.As(c.Secrets.TenantTokens[fault.LimitedTenant])
 	}
-	for _, tenant := range w.Tenants {
-		carrier.Tenants = append(carrier.Tenants, jobs.As(c.Secrets.TenantTokens[tenant.Name]))
+	for i, tenant := range w.Tenants {
+		carrier.Tenants = append(carrier.Tenants, jobs.As(c.Secrets.TenantTokens[tenant.Name]).OnHost(c.Socket(int(w.Driver(i)))))
 	}
 	for h := range w.Hosts {
 		carrier.Names = append(carrier.Names, cluster.HostName(h))

@@ -1,6 +1,7 @@
 package runbench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -43,9 +44,6 @@ func (site Site) hosts(count int) ([]config.Host, error) {
 // its tenant's behalf.
 func (site Site) attach(ctx context.Context, t Trial, hosts []config.Host, own ...coflow.Host) (*session, error) {
 	carrier := &load.Scheduled{Workload: t.Workload, Agents: make([]*client.Client, len(hosts))}
-	for range t.Workload.Tenants {
-		carrier.Tenants = append(carrier.Tenants, site.Admin)
-	}
 	s := newSession(ctx, t, own...)
 	for _, h := range hosts {
 		carrier.Names = append(carrier.Names, h.Name)
@@ -54,6 +52,9 @@ func (site Site) attach(ctx context.Context, t Trial, hosts []config.Host, own .
 			carrier.Agents[h.Number] = jobs
 			context.AfterFunc(s.ctx, func() { jobs.Close() })
 		}
+	}
+	for i := range t.Workload.Tenants {
+		carrier.Tenants = append(carrier.Tenants, cmp.Or(carrier.Agents[t.Workload.Driver(i)], site.Admin))
 	}
 	if err := s.makePlayer(carrier, carrier); err != nil {
 		s.close()

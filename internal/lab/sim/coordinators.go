@@ -45,9 +45,8 @@ type leader struct {
 	c           *control
 	term        uint64
 	member      int
+	began       coflow.Time
 	planner     *plan.Planner
-	proposer    *registry.Proposer
-	provisional map[coflow.ID]func(registry.Coflow, error) // who waits for each provisional registration that is not yet applied
 	gone        bool
 	handingOver bool
 	unreached   bool        // It hands over because too few agents reach it.
@@ -96,6 +95,8 @@ func (c *control) hear(body any) {
 		c.hearTask(body)
 	case writerEnded:
 		body.model.ended(body.err)
+	case receipt:
+		c.hearReceipt(body.flow)
 	case question:
 		c.answer(body)
 	}
@@ -121,17 +122,14 @@ func (c *control) between(low, high time.Duration) time.Duration {
 // lead begins a term: it builds a planner from the registry, and starts the leader's periodic work.
 func (c *control) lead(member int, term uint64) {
 	c.terms = term
-	l := &leader{c: c, term: term, member: member}
+	l := &leader{c: c, term: term, member: member, began: c.now}
 	l.planner = plan.New(c.now, plan.Config{
-		Term: l.term, ClosedUpTo: c.registry.ClosedUpTo(), StateOf: c.registry.StateOf, Expects: c.registry.Expects,
+		Term: l.term, ClosedUpTo: c.registry.ClosedUpTo(), StateOf: c.registry.StateOf, Expects: c.registry.Expects, LastID: c.registry.LastID,
 	})
 	c.latest = l
 	c.leader = l
 	c.registry.Replay(l)
-	proposer, reserve := registry.NewProposer(l.term)
-	l.proposer = proposer
-	l.provisional = map[coflow.ID]func(registry.Coflow, error){}
-	l.propose(reserve, nil)
+	quotaAges := registry.QuotaAges{}
 	c.leaderElected()
 	l.announce()
 	l.watchReach()
@@ -144,6 +142,7 @@ func (c *control) lead(member int, term uint64) {
 		if part := l.planner.Checkpoint(); len(part) > 0 {
 			l.insist(registry.Checkpoint(part))
 		}
+		l.takeOver(quotaAges)
 		if c.registry.Due(c.now) {
 			l.propose(registry.Expire{}, nil)
 		}
@@ -253,7 +252,13 @@ func (l *leader) proposeEndings() {
 func (l *leader) Configure(cluster plan.Cluster) { l.planner.Configure(l.c.now, cluster) }
 
 // Started implements registry.Observer.
-func (l *leader) Started(s plan.Start) { l.planner.Started(s) }
+func (l *leader) Started(s plan.Start) {
+	l.planner.Started(s)
+	for _, quota := range sortedKeys(l.c.awaitingStart) {
+		l.c.after(0, l.c.awaitingStart[quota])
+	}
+	clear(l.c.awaitingStart)
+}
 
 // Admit implements registry.Observer.
 func (l *leader) Admit(a plan.Admission) {

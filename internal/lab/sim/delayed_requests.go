@@ -31,7 +31,7 @@ type delays struct {
 }
 
 // registerWithRetries returns the attempts at one registration, which go on as the client's core says until an answer is final.
-func (c *control) registerWithRetries(r registerRequest) attempt {
+func (c *control) registerWithRetries(r registry.Register) attempt {
 	attempts := coflow.Attempts{Next: coflow.FirstGeneration}
 	var try attempt
 	try = func(answer func(registry.Coflow, error)) {
@@ -85,7 +85,7 @@ func (c *control) keepTrying() {
 	c.tries++
 	tenant := c.limitedTenant()
 	r := registry.Register{Tenant: tenant.ID, Name: fmt.Sprint("try-", c.tries)}
-	c.tryRegister(record.Call{Op: record.Register, Tenant: tenant.Name, Name: r.Name, Start: c.now}, r, c.registerWithRetries(registerRequest{Register: r}))
+	c.tryRegister(record.Call{Op: record.Register, Tenant: tenant.Name, Name: r.Name, Start: c.now}, r, c.registerWithRetries(r))
 	c.after(tryPeriod, c.keepTrying)
 }
 

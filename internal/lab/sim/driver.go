@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sched/home"
 )
 
 // A job's driver does what Spark's would: it places tasks on hosts that are up, retries a task that has failed with a
@@ -46,8 +47,11 @@ type run struct {
 	start   coflow.Time
 	tunnels bool
 
-	provisional   bool // its registration is not yet known to be durable
-	sealedTooSoon bool // a leader that did not know it has turned its seal down
+	home          *tenantHome
+	young         *home.Coflow // nil unless that has admitted it
+	delivered     bool         // as its home has said
+	provisional   bool         // its registration is not yet known to be durable
+	sealedTooSoon bool         // a leader that did not know it has turned its seal down
 
 	launched   int                  // how many flows have had their first attempt
 	connecting int                  // how many tunnels have been asked for, and are neither open nor refused yet

@@ -67,6 +67,9 @@ func (c *control) leaderlessUntil(end coflow.Time) coflow.Time {
 func (c *control) noticeHostFault(f fault.Fault, change int) {
 	h := &c.hosts[f.Target]
 	h.harmed = h.harmed || f.CostsTasks()
+	if f.Kind.KillsHost() || f.Kind.StopsAgent() {
+		c.loseHomes(coflow.Host(f.Target))
+	}
 	switch {
 	case f.Kind.KillsHost():
 		h.off += change

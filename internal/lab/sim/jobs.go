@@ -13,7 +13,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
-	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 const (
@@ -35,8 +34,11 @@ type jobs struct {
 	open           int
 	probes         int
 	waiters        map[coflow.ID]*waiter
-	awaitingLeader []func()    // calls that wait for a leader
-	endedAt        coflow.Time // of the last job
+	awaitingLeader []func()             // calls that wait for a leader
+	endedAt        coflow.Time          // of the last job
+	homes          []*tenantHome        // by tenant; nil until its agent has been asked
+	questions      uint64               // that homes have asked
+	awaitingStart  map[coflow.ID]func() // by quota, what answers the question that the leader holds
 	drivers
 	delays
 }
@@ -124,9 +126,6 @@ func (c *control) log(call record.Call, got registry.Coflow, err error) (again b
 	call.Result = record.Answered
 	var refusal *registry.Refusal
 	switch {
-	case got.Provisional(): // It acknowledges nothing, and may take effect at any later time.
-		call.Result = record.Errored
-		call.Reason = "provisional"
 	case err == nil:
 		call.Coflow = got.ID
 		call.State = got.State
@@ -213,102 +212,40 @@ func (c *control) begin(j *job) {
 		hosts = nil
 	}
 	reg := registry.Register{Tenant: coflow.Tenant(j.spec.Tenant), Name: r.name, Hosts: slices.Compact(hosts)}
-	c.submit(registerRequest{reg, true}, func(got registry.Coflow, err error) {
-		if got.Provisional() {
-			c.startEarly(r, reg, got)
-		} else {
-			c.admitted(r, got, err)
-		}
-	})
+	if !c.admitAtHome(r, reg) {
+		c.register(reg, func(got registry.Coflow, err error) { c.admitted(r, got, err) })
+	}
 }
 
-// A registerRequest is a client's request to register.
-type registerRequest struct {
-	registry.Register
-	provisional bool // it may be answered with a provisional ticket
-}
-
-func (c *control) register(r registry.Register, done func(registry.Coflow, error)) {
-	c.submit(registerRequest{Register: r}, done)
-}
-
-// submit registers a coflow, and repeats that until it has an answer.
-func (c *control) submit(a registerRequest, done func(registry.Coflow, error)) {
-	call := record.Call{Op: record.Register, Tenant: c.Workload.Tenants[a.Tenant].Name, Name: a.Name}
-	if c.late && a.ID == 0 {
-		c.repeat(call, c.registerWithRetries(a), done)
-	} else { // no copy outlives its attempt, or none can be refused, so there is nothing to fence off
-		c.call(call, c.registration(a), done)
+// register registers a coflow with the leader, and repeats that until it has an answer.
+func (c *control) register(reg registry.Register, done func(registry.Coflow, error)) {
+	call := record.Call{Op: record.Register, Tenant: c.Workload.Tenants[reg.Tenant].Name, Name: reg.Name}
+	if c.late {
+		c.repeat(call, c.registerWithRetries(reg), done)
+	} else { // no copy outlives its attempt, so there is nothing to fence off
+		c.call(call, c.registration(reg), done)
 	}
 }
 
 // registration is what the leader does with a request to register.
-func (c *control) registration(a registerRequest) request {
+func (c *control) registration(reg registry.Register) request {
 	return func(l *leader, answer func(registry.Coflow, error)) {
-		fence, stale := c.registry.Screen(a.Tenant, a.Generation)
-		switch err := cmp.Or(stale, c.registry.Check(c.now, a.Register)); {
+		reg.Arrival = c.arrival()
+		fence, stale := c.registry.Screen(reg.Tenant, reg.Generation)
+		switch err := cmp.Or(stale, c.registry.Check(c.now, reg)); {
 		case fence != nil:
 			l.propose(fence, answer)
 		case err != nil:
 			answer(registry.Coflow{}, err)
 		default:
-			l.register(a, answer)
+			l.propose(reg, answer)
 		}
 	}
-}
-
-// register proposes a registration, unless it confirms a provisional one whose entry is on its way.
-func (l *leader) register(a registerRequest, answer func(registry.Coflow, error)) {
-	if _, pending := l.provisional[a.ID]; pending {
-		l.provisional[a.ID] = func(got registry.Coflow, err error) {
-			if _, stale := errors.AsType[*registry.Stale](err); stale {
-				l.register(a, answer)
-			} else {
-				answer(got, err)
-			}
-		}
-		return
-	}
-	if a.ID == 0 { // All members have one clock here, since their machines never reboot.
-		a.Asked = []registry.Reading{{At: l.c.now}}
-	}
-	a.Service = l.planner.EarlyService(a.ID)
-	reg, early := l.proposer.Propose(l.c.registry, l.c.now, a.Register, a.provisional)
-	if early != nil {
-		l.provisional[reg.ID] = func(registry.Coflow, error) {}
-		answer(*early, nil)
-	}
-	l.propose(reg, func(got registry.Coflow, err error) {
-		l.proposer.Done(reg)
-		if early != nil {
-			answer = l.provisional[reg.ID]
-			delete(l.provisional, reg.ID)
-		}
-		answer(got, err)
-	})
-}
-
-// startEarly starts a run's flows on a provisional ticket, and makes the registration durable meanwhile.
-func (c *control) startEarly(r *run, reg registry.Register, early registry.Coflow) {
-	reg.ID, reg.Turnover = early.ID, plan.Turnover(c.registry.Setup().Ticket(early).Turnover)
-	r.provisional = true
-	c.submit(registerRequest{Register: reg}, func(got registry.Coflow, err error) {
-		r.provisional = false
-		if err != nil || got.ID != r.id {
-			c.conclude(r, registry.Coflow{}, err)
-			return
-		}
-		if r.sealedTooSoon {
-			c.sealIfReady(r)
-		}
-		c.awaitEnd(r)
-	})
-	c.launchRun(r, early)
 }
 
 // admitted follows the answer to a registration: it waits in the queue, starts the flows or gives the run up.
 func (c *control) admitted(r *run, got registry.Coflow, err error) {
-	r.job.outcome.Coflow = max(r.job.outcome.Coflow, got.ID)
+	r.job.outcome.Coflow = cmp.Or(got.ID, r.job.outcome.Coflow)
 	if err == nil && got.State == coflow.Queued {
 		c.wait(got.ID, record.Get, func(s coflow.State) bool { return s != coflow.Queued },
 			func(got registry.Coflow, err error) { c.admitted(r, got, err) })
@@ -318,15 +255,15 @@ func (c *control) admitted(r *run, got registry.Coflow, err error) {
 		c.conclude(r, got, err)
 		return
 	}
-	c.launchRun(r, got)
+	c.launchRun(r, c.registry.Setup().Ticket(got))
 	c.awaitEnd(r)
 }
 
-func (c *control) launchRun(r *run, got registry.Coflow) {
-	r.id = got.ID
-	r.job.outcome.Coflow = max(r.job.outcome.Coflow, r.id)
+func (c *control) launchRun(r *run, ticket coflow.Ticket) {
+	r.id = ticket.Coflow
+	r.job.outcome.Delivered = 0
 	c.runs[r.id] = r
-	c.tickets.add(c.registry.Setup().Ticket(got))
+	c.tickets.add(ticket)
 	c.wave(r)
 }
 
@@ -358,6 +295,11 @@ func (c *control) sealIfReady(r *run) {
 		call.Flows = 0
 		seal = coflow.Seal{Tunnels: len(r.entrances) > 0, Hosts: slices.Sorted(maps.Keys(r.entrances))}
 	}
+	c.sealAtHome(r, seal)
+	c.viaHome(r, func() { c.seal(r, call, seal) })
+}
+
+func (c *control) seal(r *run, call record.Call, seal coflow.Seal) {
 	provisional := r.provisional
 	c.call(call, propose(registry.Seal{By: registry.Caller{Admin: true}, Coflow: r.id, Seal: seal}), func(_ registry.Coflow, err error) {
 		switch {

@@ -271,6 +271,10 @@ func (m *machine) post(to coflow.Host, leaves coflow.Time, kind eventKind, conn 
 func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbound) {
 	l := &m.links[peer]
 	leaves := m.processor.pass(m.now, peer, message)
+	if message.Kind == wire.Taken {
+		m.tellControl(m.heldUntil(max(leaves, l.sentTill), m.id, peer)+m.distance(m.id, peer)-m.now, receipt{message.Key})
+		return
+	}
 	if !message.Kind.FromSender() {
 		if l.serving {
 			m.post(peer, leaves, peerMessage, l.accepted).message = *message

@@ -101,7 +101,7 @@ type world struct {
 }
 
 // tickets holds the coflows' tickets by ID. Hosts read it on their own threads, so it grows by pages that never move.
-type tickets [1 << 14]*[ticketsPerPage]coflow.Ticket
+type tickets [1 << 17]*[ticketsPerPage]coflow.Ticket
 
 const ticketsPerPage = 1 << 10
 
@@ -241,6 +241,7 @@ func (s *simulation) newControl() error {
 	s.control = c
 	c.shard = s.engine.seat(s.Workload.Hosts, c)
 	c.waiters = map[coflow.ID]*waiter{}
+	c.homes, c.awaitingStart = make([]*tenantHome, len(s.Workload.Tenants)), map[coflow.ID]func(){}
 	c.drivers = drivers{hosts: make([]hostState, s.Workload.Hosts), runs: map[coflow.ID]*run{}}
 	setup := registry.Configure{Settings: &s.settings}
 	for i, t := range s.Workload.Tenants {

@@ -208,3 +208,8 @@ func (w *Workload) ScaleDown(factor float64) {
 		}
 	}
 }
+
+// Driver returns the host on which a tenant's jobs run their drivers, and so the home of its coflows.
+func (w *Workload) Driver(tenant int) coflow.Host {
+	return coflow.Host(tenant * w.Hosts / len(w.Tenants))
+}

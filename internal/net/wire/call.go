@@ -49,3 +49,19 @@ func (c *Call) walk(f *fields) {
 	})
 	text(f, 5, &c.Body)
 }
+
+// HomeSocket returns where the agent with that socket takes the calls of the jobs whose home it is.
+func HomeSocket(agentSocket string) string { return agentSocket + ".home" }
+
+// MaxHomeCall bounds the frame of such a call.
+const MaxHomeCall = 16 << 10
+
+// FitsHome reports whether a call keeps to that bound.
+func (c *Call) FitsHome() bool {
+	const framing = 256
+	size := framing + len(c.Body)
+	for _, h := range c.Headers {
+		size += len(h.Value)
+	}
+	return size <= MaxHomeCall
+}

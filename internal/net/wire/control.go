@@ -210,7 +210,7 @@ type Lease struct {
 	Missing []coflow.Host
 
 	// ClosedUpTo is like a Closed for all tenants. It covers the coflows that ended before the leader's term.
-	ClosedUpTo coflow.ID
+	ClosedUpTo coflow.Arrival
 	// WallClock is the leader's, in Unix seconds, or 0. It says when tickets expire.
 	WallClock int64
 	// TicketLag is by how many seconds that has jumped ahead. Coflows' tickets last so much longer, but no standing ones.
@@ -252,8 +252,8 @@ type AckRate struct {
 	Rate   uint32
 }
 
-// Closed tells a host that none of a tenant's coflows with an ID above UpTo has been cancelled or has failed.
+// Closed tells a host that none of a tenant's coflows that arrived after UpTo has been cancelled or has failed.
 type Closed struct {
 	Tenant coflow.Tenant
-	UpTo   coflow.ID
+	UpTo   coflow.Arrival
 }

@@ -39,7 +39,8 @@ import (
 // A Kind says what a Message means.
 type Kind uint8
 
-// The kinds. Hangup and those before Resume travel from the end that dialled the link, which is the sender except for Inquire.
+// The kinds. Those before Resume and from Hangup on travel from the end that dialled the link, which is the sender except
+// for Inquire and Taken.
 const (
 	Open Kind = iota + 1
 	Ask       // With Bytes, it asks for a probe of that many bytes, which a connection in place has sent already.
@@ -56,10 +57,11 @@ const (
 	AbortReceive
 	Reopen
 	Hangup // never shown to the scheduler: the pooled connection whose last forward flow this was has been closed
+	Taken  // never shown to the scheduler: a receipt for the coflow's home, that a reader here has taken the last byte
 )
 
 // FromSender reports whether messages of this kind travel in the direction of a link's payload.
-func (k Kind) FromSender() bool { return k < Resume || k == Hangup }
+func (k Kind) FromSender() bool { return k < Resume || k >= Hangup }
 
 // Flags qualify a Message.
 type Flags uint16

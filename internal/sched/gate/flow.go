@@ -55,6 +55,7 @@ func (g *Gate) Join(f *Flow, c *Coflow, t coflow.Ticket, key coflow.FlowKey, off
 	c.flows = append(c.flows, f)
 	f.coflow = c
 	f.state.Key = key
+	f.state.Arrival = t.Arrival
 	g.Seek(f, offset)
 }
 

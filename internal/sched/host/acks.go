@@ -13,6 +13,23 @@ const Unproved coflow.Bytes = -1
 func (h *Host) acknowledge(now coflow.Time, c *hostCoflow, key coflow.FlowKey, receiver coflow.Host, size coflow.Bytes, writer coflow.Writer) {
 	ack := wire.Acked{Coflow: c.id, Flow: key.Flow, Attempt: key.Attempt, Receiver: receiver, Bytes: max(size, 0), Unproved: size == Unproved}
 	h.logAck(now, c, acklog.Entry{Acked: ack, Writer: writer})
+	if receiver == h.config.Host {
+		h.sendReceipt(c, key)
+	}
+}
+
+// maxReceipts bounds what one host sends for a coflow, so that a wide shuffle does not swamp its home. Its job hears that
+// it is delivered when it is complete.
+const maxReceipts = 1024
+
+// sendReceipt tells a coflow's home that a flow is delivered. A lost receipt only costs time, so none is repeated.
+func (h *Host) sendReceipt(c *hostCoflow, key coflow.FlowKey) {
+	if origin := c.ticket.Origin; origin.Quota != 0 && key.Flow < coflow.FirstTunnelFlow && !c.state.Ended() && c.receipts < maxReceipts {
+		c.receipts++
+		h.message = wire.Message{Kind: wire.Taken, Key: key, Tenant: c.ticket.Tenant}
+		h.headers += wire.PeerHeader
+		h.shell.Send(origin.Home, &h.message, nil)
+	}
 }
 
 // noteRetry tells the leader that a later attempt has begun or failed, since its coflow waits for it meanwhile.

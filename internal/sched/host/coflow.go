@@ -22,6 +22,7 @@ type hostCoflow struct {
 	since        coflow.Time   // when it was first mentioned
 	ports        [2]portCoflow // by side
 	holds        int           // calls of Hold that have not been released
+	receipts     int           // that have been sent to its home
 	busiestHeard coflow.Bytes  // from peers; see gossip.go
 	acks         acklog.Coflow
 	restored     map[uint32]coflow.FlowSet // by attempt: the flows that an earlier agent has received, with proved sizes

@@ -9,8 +9,8 @@ import (
 )
 
 // A ticket outlasts its coflow, and the leader tells a host of an ending only if that host has reported the coflow.
-// Telling every host of every cancellation would let one tenant load them all. So leases carry one ID for each tenant: the
-// highest among its coflows that were cancelled or have failed. A newer coflow starts at once. An older one that is new to
+// Telling every host of every cancellation would let one tenant load them all. So leases carry one Arrival for each tenant: the
+// latest among its coflows that were cancelled or have failed. A newer coflow starts at once. An older one that is new to
 // this host is in doubt, and its flows open only when the leader has answered a report that names it.
 //
 // A host that hears no leader must go on serving. So nothing waits at the floor, or once the leader has proved slow.
@@ -24,16 +24,16 @@ const (
 
 // A doubter holds back the flows of coflows that may have ended.
 type doubter struct {
-	closedUpTo   coflow.ID                   // for all tenants; see wire.Lease
-	closedOf     map[coflow.Tenant]coflow.ID // for each tenant
-	answered     coflow.Time                 // The leader has said if a coflow that came here before this time has ended.
+	closedUpTo   coflow.Arrival                   // for all tenants; see wire.Lease
+	closedOf     map[coflow.Tenant]coflow.Arrival // for each tenant
+	answered     coflow.Time                      // The leader has said if a coflow that came here before this time has ended.
 	withheld     []*Outbound
 	unasked      bool // A doubt has arisen since the last report.
 	leaderIsSlow bool
 }
 
 func (h *Host) isInDoubt(c *hostCoflow) bool {
-	return c.since >= h.answered && c.id <= max(h.closedUpTo, h.closedOf[c.ticket.Tenant]) && !c.id.Standing() && !c.state.Ended()
+	return c.since >= h.answered && c.ticket.Order() <= max(h.closedUpTo, h.closedOf[c.ticket.Tenant]) && !c.id.Standing() && !c.state.Ended()
 }
 
 // withhold reports whether a flow must wait before it opens, and if so asks the leader about its coflow.
@@ -76,7 +76,7 @@ func (h *Host) settleDoubts(now coflow.Time, l *wire.Lease) {
 	h.closedUpTo = max(h.closedUpTo, l.ClosedUpTo)
 	for _, closed := range l.Closed {
 		if h.closedOf == nil {
-			h.closedOf = map[coflow.Tenant]coflow.ID{}
+			h.closedOf = map[coflow.Tenant]coflow.Arrival{}
 		}
 		h.closedOf[closed.Tenant] = max(h.closedOf[closed.Tenant], closed.UpTo)
 	}

@@ -134,7 +134,12 @@ func (p *Planner) Checkpoint() []Progress {
 // FullCheckpoint takes the place of Checkpoint while a term is young, and returns what has changed in every shard.
 // It also reports whether every host has been heard, so that no later report will be much ahead of it.
 func (p *Planner) FullCheckpoint() (_ []Progress, heardAll bool) {
-	return p.checkpoint(shards), !slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
+	return p.checkpoint(shards), p.HasHeardAll()
+}
+
+// HasHeardAll reports whether every host has sent a full report.
+func (p *Planner) HasHeardAll() bool {
+	return !slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
 }
 
 func (p *Planner) checkpoint(shardsToSave int) []Progress {

@@ -7,7 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// closures has, for each tenant, the highest ID among its coflows that were cancelled or failed in this term. Every host
+// closures has, for each tenant, the latest Arrival among its coflows that were cancelled or failed in this term. Every host
 // is told with its next lease, and then asks before it serves such a tenant's older coflows. See doubt.go in package host.
 type closures struct {
 	all     []closure // by version
@@ -21,13 +21,13 @@ type closure struct {
 
 func (c *closures) note(t coflow.Ticket) {
 	if i := slices.IndexFunc(c.all, func(old closure) bool { return old.Tenant == t.Tenant }); i >= 0 {
-		if c.all[i].UpTo >= t.Coflow {
+		if c.all[i].UpTo >= t.Order() {
 			return
 		}
 		c.all = slices.Delete(c.all, i, i+1)
 	}
 	c.version++
-	c.all = append(c.all, closure{wire.Closed{Tenant: t.Tenant, UpTo: t.Coflow}, c.version})
+	c.all = append(c.all, closure{wire.Closed{Tenant: t.Tenant, UpTo: t.Order()}, c.version})
 }
 
 // appendNewer appends what has changed since a version.

@@ -97,6 +97,32 @@ func (p *Planner) ageEarlyReports() {
 	}
 }
 
+// AdoptAfter is how long hosts may report a provisional coflow before the leader registers it by itself.
+const AdoptAfter = 1500 * time.Millisecond
+
+// maxOrphans bounds one round of adoptions.
+const maxOrphans = 256
+
+// Orphans returns provisional coflows that are due for adoption.
+func (p *Planner) Orphans() (ids []coflow.ID) {
+	for _, s := range p.coflowShards {
+		for id, early := range s.early {
+			if early.age >= AdoptAfter {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return ids[:min(len(ids), maxOrphans)]
+}
+
+func (p *Planner) lastTicketedID() coflow.ID {
+	if p.config.LastID == nil {
+		return p.highestID
+	}
+	return p.config.LastID()
+}
+
 // applyEarlyReports brings a coflow that has just been admitted up to date. If any of its early reports were dropped, its
 // hosts are asked for full reports.
 func (c *activeCoflow) applyEarlyReports(now coflow.Time) {

@@ -60,7 +60,7 @@ func (p *Planner) fillInOrder(from uint8) (visited int) {
 		}
 	}
 	slices.SortFunc(order, func(a, b *activeCoflow) int {
-		return cmp.Or(cmp.Compare(a.queue, b.queue), cmp.Compare(a.ticket.Coflow, b.ticket.Coflow))
+		return cmp.Or(cmp.Compare(a.queue, b.queue), cmp.Compare(a.ticket.Order(), b.ticket.Order()))
 	})
 	for _, c := range order {
 		perFlow := p.evenRate(c)

@@ -9,12 +9,14 @@ import (
 // Config is fixed for a planner's life, which is one leader's term.
 type Config struct {
 	Epoch, Term uint64
-	// ClosedUpTo is an ID above which no coflow was cancelled or failed before the term.
-	ClosedUpTo coflow.ID
+	// ClosedUpTo is an Arrival above which no coflow was cancelled or failed before the term.
+	ClosedUpTo coflow.Arrival
 	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.
 	StateOf func(coflow.ID) coflow.State
 	// Expects asks whether such a coflow may be about to be admitted. It is optional, and is called as StateOf is.
 	Expects func(coflow.ID) bool
+	// LastID asks for the highest ID that a ticket may have, a provisional one included. It is optional, and must be cheap.
+	LastID func() coflow.ID
 	// SavesAreLate asks whether a checkpoint has been waiting for the log for over LateSave. It is optional.
 	SavesAreLate func() bool
 	// Spread calls do for each shard on up to so many threads, and returns when all calls have. It is optional.

@@ -32,9 +32,10 @@ func (r Rank) Before(other Rank) bool {
 // A FlowState is what a gate knows of a flow.
 type FlowState struct {
 	Key     coflow.FlowKey
-	Queue   uint8 // its coflow's
-	RanksAs uint8 // that queue, or a lower one if its tenant is over its allowance
-	Planned bool  // its coflow is within its planned rate
+	Arrival coflow.Arrival // its coflow's
+	Queue   uint8          // its coflow's
+	RanksAs uint8          // that queue, or a lower one if its tenant is over its allowance
+	Planned bool           // its coflow is within its planned rate
 
 	// These order the flows of one coflow.
 	Passed coflow.Bytes // through this gate
@@ -53,6 +54,8 @@ type FlowState struct {
 	Yields       bool        // the slice serves it after the other flows
 	VirtualClock coflow.Time // when its next reserved byte would leave, at its fair share
 }
+
+func (s *FlowState) order() uint64 { return uint64(s.Arrival.Or(s.Key.Coflow)) }
 
 // IsLargeProbe reports whether the flow waits for a large probe, and has no better claim from the slice.
 func (s *FlowState) IsLargeProbe() bool {
@@ -91,7 +94,7 @@ func rankDefault(s *FlowState) Rank {
 }
 
 // rankAalo makes each queue a level, in which the oldest coflow goes first.
-func rankAalo(s *FlowState) Rank { return Rank{Level(s.Queue), uint64(s.Key.Coflow), s.turn()} }
+func rankAalo(s *FlowState) Rank { return Rank{Level(s.Queue), s.order(), s.turn()} }
 
 // rankAaloStrict serves Aalo's queues in strict priority. The same two are urgent as under rankAalo.
 func rankAaloStrict(s *FlowState) Rank {
@@ -112,7 +115,7 @@ func rankRoundRobin(s *FlowState) Rank {
 // inQueue ranks by place, then by queue, and then oldest coflow first. Standing coflows never end, so they all have the
 // last arrival, and take turns.
 func (s *FlowState) inQueue(level Level, place uint64) Rank {
-	arrival := min(uint64(s.Key.Coflow), 1<<queueShift-1)
+	arrival := min(s.order(), 1<<queueShift-1)
 	return Rank{level, place<<placeShift | uint64(s.Queue)<<queueShift | arrival, s.turn()}
 }
 

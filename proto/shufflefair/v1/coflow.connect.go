@@ -47,6 +47,9 @@ const (
 	// CoflowServiceGetStandingTicketProcedure is the fully-qualified name of the CoflowService's
 	// GetStandingTicket RPC.
 	CoflowServiceGetStandingTicketProcedure = "/shufflefair.v1.CoflowService/GetStandingTicket"
+	// CoflowServiceLeaseQuotaProcedure is the fully-qualified name of the CoflowService's LeaseQuota
+	// RPC.
+	CoflowServiceLeaseQuotaProcedure = "/shufflefair.v1.CoflowService/LeaseQuota"
 	// CoflowServiceWatchLeaderProcedure is the fully-qualified name of the CoflowService's WatchLeader
 	// RPC.
 	CoflowServiceWatchLeaderProcedure = "/shufflefair.v1.CoflowService/WatchLeader"
@@ -70,6 +73,8 @@ type CoflowServiceClient interface {
 	// GetStandingTicket gives a ticket with which the tenant's tunnels can go on while no coflow can be registered.
 	// Their bytes rank below every coflow's, and no coordinator hears of them.
 	GetStandingTicket(context.Context, *GetStandingTicketRequest) (*GetStandingTicketResponse, error)
+	// LeaseQuota is for agents. It lets one admit the caller's coflows by itself, and sign their provisional tickets.
+	LeaseQuota(context.Context, *LeaseQuotaRequest) (*LeaseQuotaResponse, error)
 	// WatchLeader tells what the member that is asked knows of the leader. It is never forwarded.
 	WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error)
 }
@@ -127,6 +132,12 @@ func NewCoflowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(coflowServiceMethods.ByName("GetStandingTicket")),
 			connect.WithClientOptions(opts...),
 		),
+		leaseQuota: connect.NewClient[LeaseQuotaRequest, LeaseQuotaResponse](
+			httpClient,
+			baseURL+CoflowServiceLeaseQuotaProcedure,
+			connect.WithSchema(coflowServiceMethods.ByName("LeaseQuota")),
+			connect.WithClientOptions(opts...),
+		),
 		watchLeader: connect.NewClient[WatchLeaderRequest, WatchLeaderResponse](
 			httpClient,
 			baseURL+CoflowServiceWatchLeaderProcedure,
@@ -145,6 +156,7 @@ type coflowServiceClient struct {
 	list              *connect.Client[ListRequest, ListResponse]
 	wait              *connect.Client[WaitRequest, WaitResponse]
 	getStandingTicket *connect.Client[GetStandingTicketRequest, GetStandingTicketResponse]
+	leaseQuota        *connect.Client[LeaseQuotaRequest, LeaseQuotaResponse]
 	watchLeader       *connect.Client[WatchLeaderRequest, WatchLeaderResponse]
 }
 
@@ -211,6 +223,15 @@ func (c *coflowServiceClient) GetStandingTicket(ctx context.Context, req *GetSta
 	return nil, err
 }
 
+// LeaseQuota calls shufflefair.v1.CoflowService.LeaseQuota.
+func (c *coflowServiceClient) LeaseQuota(ctx context.Context, req *LeaseQuotaRequest) (*LeaseQuotaResponse, error) {
+	response, err := c.leaseQuota.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WatchLeader calls shufflefair.v1.CoflowService.WatchLeader.
 func (c *coflowServiceClient) WatchLeader(ctx context.Context, req *WatchLeaderRequest) (*WatchLeaderResponse, error) {
 	response, err := c.watchLeader.CallUnary(ctx, connect.NewRequest(req))
@@ -238,6 +259,8 @@ type CoflowServiceHandler interface {
 	// GetStandingTicket gives a ticket with which the tenant's tunnels can go on while no coflow can be registered.
 	// Their bytes rank below every coflow's, and no coordinator hears of them.
 	GetStandingTicket(context.Context, *GetStandingTicketRequest) (*GetStandingTicketResponse, error)
+	// LeaseQuota is for agents. It lets one admit the caller's coflows by itself, and sign their provisional tickets.
+	LeaseQuota(context.Context, *LeaseQuotaRequest) (*LeaseQuotaResponse, error)
 	// WatchLeader tells what the member that is asked knows of the leader. It is never forwarded.
 	WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error)
 }
@@ -291,6 +314,12 @@ func NewCoflowServiceHandler(svc CoflowServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(coflowServiceMethods.ByName("GetStandingTicket")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coflowServiceLeaseQuotaHandler := connect.NewUnaryHandlerSimple(
+		CoflowServiceLeaseQuotaProcedure,
+		svc.LeaseQuota,
+		connect.WithSchema(coflowServiceMethods.ByName("LeaseQuota")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coflowServiceWatchLeaderHandler := connect.NewUnaryHandlerSimple(
 		CoflowServiceWatchLeaderProcedure,
 		svc.WatchLeader,
@@ -313,6 +342,8 @@ func NewCoflowServiceHandler(svc CoflowServiceHandler, opts ...connect.HandlerOp
 			coflowServiceWaitHandler.ServeHTTP(w, r)
 		case CoflowServiceGetStandingTicketProcedure:
 			coflowServiceGetStandingTicketHandler.ServeHTTP(w, r)
+		case CoflowServiceLeaseQuotaProcedure:
+			coflowServiceLeaseQuotaHandler.ServeHTTP(w, r)
 		case CoflowServiceWatchLeaderProcedure:
 			coflowServiceWatchLeaderHandler.ServeHTTP(w, r)
 		default:
@@ -350,6 +381,10 @@ func (UnimplementedCoflowServiceHandler) Wait(context.Context, *WaitRequest) (*W
 
 func (UnimplementedCoflowServiceHandler) GetStandingTicket(context.Context, *GetStandingTicketRequest) (*GetStandingTicketResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.CoflowService.GetStandingTicket is not implemented"))
+}
+
+func (UnimplementedCoflowServiceHandler) LeaseQuota(context.Context, *LeaseQuotaRequest) (*LeaseQuotaResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.CoflowService.LeaseQuota is not implemented"))
 }
 
 func (UnimplementedCoflowServiceHandler) WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error) {

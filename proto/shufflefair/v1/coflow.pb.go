@@ -108,7 +108,7 @@ type Coflow struct {
 	RegisteredAt   *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
 	AdmittedAt     *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=admitted_at,json=admittedAt,proto3" json:"admitted_at,omitempty"`
 	EndedAt        *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
-	// The registration is not yet durable. Only a Register that allows it gives such an answer.
+	// The registration is not yet durable. Only the agent on the job's host gives such an answer.
 	Provisional bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// The seal also takes in every tunnel, which flows does not count.
 	Tunnels bool `protobuf:"varint,16,opt,name=tunnels,proto3" json:"tunnels,omitempty"`
@@ -346,11 +346,11 @@ type RegisterRequest struct {
 	// Start with 1. The error ABORTED, with a Stale in its details, names the generation with which to repeat the call.
 	// If a copy got no answer, ask again after the next answer, with the generation raised by one: that voids the copy.
 	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Allows an answer before the registration is durable, so that flows can start while it commits. The leader gives one
-	// only for a coflow that it will admit, and marks it provisional. Repeat the call at once with provisional_ticket.
+	// Lets the agent on the job's host answer with a provisional ticket, although the coflow has a name. A coordinator
+	// ignores it, and answers once the registration is durable.
 	Provisional bool `protobuf:"varint,7,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// The ticket of a provisional answer. The call returns once the coflow is durable, under the same id, even if the
-	// leader has changed. If the answer has another id, the name was taken meanwhile and the ticket is void.
+	// A provisional ticket to redeem. The call returns once the coflow is durable, under the ticket's id. If the answer has
+	// another id, the name was taken and the ticket is void.
 	ProvisionalTicket string `protobuf:"bytes,8,opt,name=provisional_ticket,json=provisionalTicket,proto3" json:"provisional_ticket,omitempty"`
 	// The hosts on which this caller may open tunnels. Those of every registration of the name are kept, and added to a
 	// seal that names hosts. A seal of flows alone takes in their tunnels too. A host that is new to a sealed coflow is a
@@ -508,8 +508,10 @@ func (x *Stale) GetGeneration() uint64 {
 }
 
 type RegisterResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Coflow        *Coflow                `protobuf:"bytes,1,opt,name=coflow,proto3" json:"coflow,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Coflow *Coflow                `protobuf:"bytes,1,opt,name=coflow,proto3" json:"coflow,omitempty"`
+	// Of the provisional ticket's quota, if the request had one.
+	News          *QuotaNews `protobuf:"bytes,2,opt,name=news,proto3" json:"news,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +549,13 @@ func (*RegisterResponse) Descriptor() ([]byte, []int) {
 func (x *RegisterResponse) GetCoflow() *Coflow {
 	if x != nil {
 		return x.Coflow
+	}
+	return nil
+}
+
+func (x *RegisterResponse) GetNews() *QuotaNews {
+	if x != nil {
+		return x.News
 	}
 	return nil
 }
@@ -976,7 +985,7 @@ type ListRequest struct {
 	States []State `protobuf:"varint,1,rep,packed,name=states,proto3,enum=shufflefair.v1.State" json:"states,omitempty"`
 	// For an administrator, only this tenant's.
 	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// Only ids below this one, to get the next page.
+	// Only the coflows that are older than the one with this id, to get the next page.
 	Before uint64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	// 100 if unset, and 1000 at most.
 	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -1290,6 +1299,343 @@ func (x *GetStandingTicketResponse) GetTicket() string {
 	return ""
 }
 
+type LeaseQuotaRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Proves which agent asks. The call's token says for whom.
+	Pass string `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	// With an administrator's token, for which tenant.
+	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The quota in use, if any. A quota is named by its first id.
+	Held uint64 `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
+	// How many slots a new quota should have, or 0 if none is wanted.
+	Slots uint32 `protobuf:"varint,4,opt,name=slots,proto3" json:"slots,omitempty"`
+	// The Ed25519 key that will sign the new quota's tickets. A repeat with the same key gets the same quota.
+	Key []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	// Quotas to give back.
+	Release []uint64 `protobuf:"varint,6,rep,packed,name=release,proto3" json:"release,omitempty"`
+	// With nothing new to say, the answer is held for this long, or until the log's turnover is no longer the one given.
+	Wait          *durationpb.Duration `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
+	Turnover      uint32               `protobuf:"varint,8,opt,name=turnover,proto3" json:"turnover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseQuotaRequest) Reset() {
+	*x = LeaseQuotaRequest{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseQuotaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseQuotaRequest) ProtoMessage() {}
+
+func (x *LeaseQuotaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseQuotaRequest.ProtoReflect.Descriptor instead.
+func (*LeaseQuotaRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LeaseQuotaRequest) GetPass() string {
+	if x != nil {
+		return x.Pass
+	}
+	return ""
+}
+
+func (x *LeaseQuotaRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *LeaseQuotaRequest) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *LeaseQuotaRequest) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *LeaseQuotaRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *LeaseQuotaRequest) GetRelease() []uint64 {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *LeaseQuotaRequest) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+func (x *LeaseQuotaRequest) GetTurnover() uint32 {
+	if x != nil {
+		return x.Turnover
+	}
+	return 0
+}
+
+type LeaseQuotaResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if none was wanted, or there is no room for one.
+	Quota *Quota `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
+	// Of the new quota, or else of the one that is held.
+	News          *QuotaNews `protobuf:"bytes,2,opt,name=news,proto3" json:"news,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseQuotaResponse) Reset() {
+	*x = LeaseQuotaResponse{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseQuotaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseQuotaResponse) ProtoMessage() {}
+
+func (x *LeaseQuotaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseQuotaResponse.ProtoReflect.Descriptor instead.
+func (*LeaseQuotaResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LeaseQuotaResponse) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *LeaseQuotaResponse) GetNews() *QuotaNews {
+	if x != nil {
+		return x.News
+	}
+	return nil
+}
+
+type Quota struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	FirstId uint64                 `protobuf:"varint,1,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	// How many of its coflows may be running before their registrations are durable.
+	Slots uint32 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	// For how long it may admit, counted from the first request.
+	Lifetime *durationpb.Duration `protobuf:"bytes,3,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	// The key, with the word of the cluster's authority that it may sign this quota's tickets.
+	EndorsedKey []byte `protobuf:"bytes,4,opt,name=endorsed_key,json=endorsedKey,proto3" json:"endorsed_key,omitempty"`
+	// What those tickets say of the tenant and the cluster.
+	Tenant        uint32  `protobuf:"varint,5,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Weight        float64 `protobuf:"fixed64,6,opt,name=weight,proto3" json:"weight,omitempty"`
+	Life          uint64  `protobuf:"varint,7,opt,name=life,proto3" json:"life,omitempty"`
+	TenantName    string  `protobuf:"bytes,8,opt,name=tenant_name,json=tenantName,proto3" json:"tenant_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Quota) GetFirstId() uint64 {
+	if x != nil {
+		return x.FirstId
+	}
+	return 0
+}
+
+func (x *Quota) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *Quota) GetLifetime() *durationpb.Duration {
+	if x != nil {
+		return x.Lifetime
+	}
+	return nil
+}
+
+func (x *Quota) GetEndorsedKey() []byte {
+	if x != nil {
+		return x.EndorsedKey
+	}
+	return nil
+}
+
+func (x *Quota) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *Quota) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Quota) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Quota) GetTenantName() string {
+	if x != nil {
+		return x.TenantName
+	}
+	return ""
+}
+
+type QuotaNews struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The quota must admit no more.
+	Recalled bool `protobuf:"varint,1,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	// The reading of the clock that orders coflows by age.
+	Clock uint64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	// How many starts and removals of agents the log has recorded.
+	Turnover uint32 `protobuf:"varint,3,opt,name=turnover,proto3" json:"turnover,omitempty"`
+	// How many hosts have left the cluster.
+	HostsGone     uint32 `protobuf:"varint,4,opt,name=hosts_gone,json=hostsGone,proto3" json:"hosts_gone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaNews) Reset() {
+	*x = QuotaNews{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaNews) ProtoMessage() {}
+
+func (x *QuotaNews) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaNews.ProtoReflect.Descriptor instead.
+func (*QuotaNews) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *QuotaNews) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
+	}
+	return false
+}
+
+func (x *QuotaNews) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *QuotaNews) GetTurnover() uint32 {
+	if x != nil {
+		return x.Turnover
+	}
+	return 0
+}
+
+func (x *QuotaNews) GetHostsGone() uint32 {
+	if x != nil {
+		return x.HostsGone
+	}
+	return 0
+}
+
 // A Leadership is one member's view of who leads.
 type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1306,7 +1652,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1664,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1677,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Leadership) GetLeader() string {
@@ -1373,7 +1719,7 @@ type WatchLeaderRequest struct {
 
 func (x *WatchLeaderRequest) Reset() {
 	*x = WatchLeaderRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1731,7 @@ func (x *WatchLeaderRequest) String() string {
 func (*WatchLeaderRequest) ProtoMessage() {}
 
 func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1744,7 @@ func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchLeaderRequest) GetKnown() *Leadership {
@@ -1419,7 +1765,7 @@ type WatchLeaderResponse struct {
 
 func (x *WatchLeaderResponse) Reset() {
 	*x = WatchLeaderResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1777,7 @@ func (x *WatchLeaderResponse) String() string {
 func (*WatchLeaderResponse) ProtoMessage() {}
 
 func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1790,7 @@ func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchLeaderResponse) GetLeadership() *Leadership {
@@ -1508,9 +1854,10 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"B\n" +
+	"generation\"q\n" +
 	"\x10RegisterResponse\x12.\n" +
-	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"3\n" +
+	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\x12-\n" +
+	"\x04news\x18\x02 \x01(\v2\x19.shufflefair.v1.QuotaNewsR\x04news\"3\n" +
 	"\tFlowRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa9\x02\n" +
@@ -1556,7 +1903,35 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x18GetStandingTicketRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"3\n" +
 	"\x19GetStandingTicketResponse\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"j\n" +
+	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"\xe0\x01\n" +
+	"\x11LeaseQuotaRequest\x12\x12\n" +
+	"\x04pass\x18\x01 \x01(\tR\x04pass\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\x04R\x04held\x12\x14\n" +
+	"\x05slots\x18\x04 \x01(\rR\x05slots\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\x12\x18\n" +
+	"\arelease\x18\x06 \x03(\x04R\arelease\x12-\n" +
+	"\x04wait\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1a\n" +
+	"\bturnover\x18\b \x01(\rR\bturnover\"p\n" +
+	"\x12LeaseQuotaResponse\x12+\n" +
+	"\x05quota\x18\x01 \x01(\v2\x15.shufflefair.v1.QuotaR\x05quota\x12-\n" +
+	"\x04news\x18\x02 \x01(\v2\x19.shufflefair.v1.QuotaNewsR\x04news\"\xf7\x01\n" +
+	"\x05Quota\x12\x19\n" +
+	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\rR\x05slots\x125\n" +
+	"\blifetime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12!\n" +
+	"\fendorsed_key\x18\x04 \x01(\fR\vendorsedKey\x12\x16\n" +
+	"\x06tenant\x18\x05 \x01(\rR\x06tenant\x12\x16\n" +
+	"\x06weight\x18\x06 \x01(\x01R\x06weight\x12\x12\n" +
+	"\x04life\x18\a \x01(\x04R\x04life\x12\x1f\n" +
+	"\vtenant_name\x18\b \x01(\tR\n" +
+	"tenantName\"x\n" +
+	"\tQuotaNews\x12\x1a\n" +
+	"\brecalled\x18\x01 \x01(\bR\brecalled\x12\x14\n" +
+	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12\x1a\n" +
+	"\bturnover\x18\x03 \x01(\rR\bturnover\x12\x1d\n" +
+	"\n" +
+	"hosts_gone\x18\x04 \x01(\rR\thostsGone\"j\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
@@ -1577,7 +1952,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x0eSTATE_COMPLETE\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\x04\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x05\x12\x14\n" +
-	"\x10STATE_UNVERIFIED\x10\x062\xf2\x04\n" +
+	"\x10STATE_UNVERIFIED\x10\x062\xc7\x05\n" +
 	"\rCoflowService\x12M\n" +
 	"\bRegister\x12\x1f.shufflefair.v1.RegisterRequest\x1a .shufflefair.v1.RegisterResponse\x12A\n" +
 	"\x04Seal\x12\x1b.shufflefair.v1.SealRequest\x1a\x1c.shufflefair.v1.SealResponse\x12G\n" +
@@ -1585,7 +1960,9 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x03Get\x12\x1a.shufflefair.v1.GetRequest\x1a\x1b.shufflefair.v1.GetResponse\x12A\n" +
 	"\x04List\x12\x1b.shufflefair.v1.ListRequest\x1a\x1c.shufflefair.v1.ListResponse\x12A\n" +
 	"\x04Wait\x12\x1b.shufflefair.v1.WaitRequest\x1a\x1c.shufflefair.v1.WaitResponse\x12h\n" +
-	"\x11GetStandingTicket\x12(.shufflefair.v1.GetStandingTicketRequest\x1a).shufflefair.v1.GetStandingTicketResponse\x12V\n" +
+	"\x11GetStandingTicket\x12(.shufflefair.v1.GetStandingTicketRequest\x1a).shufflefair.v1.GetStandingTicketResponse\x12S\n" +
+	"\n" +
+	"LeaseQuota\x12!.shufflefair.v1.LeaseQuotaRequest\x1a\".shufflefair.v1.LeaseQuotaResponse\x12V\n" +
 	"\vWatchLeader\x12\".shufflefair.v1.WatchLeaderRequest\x1a#.shufflefair.v1.WatchLeaderResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
 
 var (
@@ -1601,7 +1978,7 @@ func file_shufflefair_v1_coflow_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_coflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(State)(0),                        // 0: shufflefair.v1.State
 	(*Coflow)(nil),                    // 1: shufflefair.v1.Coflow
@@ -1622,52 +1999,63 @@ var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(*WaitResponse)(nil),              // 16: shufflefair.v1.WaitResponse
 	(*GetStandingTicketRequest)(nil),  // 17: shufflefair.v1.GetStandingTicketRequest
 	(*GetStandingTicketResponse)(nil), // 18: shufflefair.v1.GetStandingTicketResponse
-	(*Leadership)(nil),                // 19: shufflefair.v1.Leadership
-	(*WatchLeaderRequest)(nil),        // 20: shufflefair.v1.WatchLeaderRequest
-	(*WatchLeaderResponse)(nil),       // 21: shufflefair.v1.WatchLeaderResponse
-	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
+	(*LeaseQuotaRequest)(nil),         // 19: shufflefair.v1.LeaseQuotaRequest
+	(*LeaseQuotaResponse)(nil),        // 20: shufflefair.v1.LeaseQuotaResponse
+	(*Quota)(nil),                     // 21: shufflefair.v1.Quota
+	(*QuotaNews)(nil),                 // 22: shufflefair.v1.QuotaNews
+	(*Leadership)(nil),                // 23: shufflefair.v1.Leadership
+	(*WatchLeaderRequest)(nil),        // 24: shufflefair.v1.WatchLeaderRequest
+	(*WatchLeaderResponse)(nil),       // 25: shufflefair.v1.WatchLeaderResponse
+	(*timestamppb.Timestamp)(nil),     // 26: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 27: google.protobuf.Duration
 }
 var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	0,  // 0: shufflefair.v1.Coflow.state:type_name -> shufflefair.v1.State
-	22, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
-	22, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
-	22, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
-	23, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
-	23, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
+	26, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
+	26, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
+	26, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
+	27, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
+	27, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
 	1,  // 6: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
-	6,  // 7: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
-	23, // 8: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
-	1,  // 9: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 10: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 11: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
-	0,  // 12: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
-	1,  // 13: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
-	23, // 14: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
-	1,  // 15: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
-	19, // 16: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	19, // 17: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
-	3,  // 18: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	7,  // 19: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	9,  // 20: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	11, // 21: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	13, // 22: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	15, // 23: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	17, // 24: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
-	20, // 25: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	5,  // 26: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	8,  // 27: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	10, // 28: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	12, // 29: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	14, // 30: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	16, // 31: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	18, // 32: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
-	21, // 33: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	26, // [26:34] is the sub-list for method output_type
-	18, // [18:26] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	22, // 7: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
+	6,  // 8: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
+	27, // 9: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
+	1,  // 10: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 11: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 12: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
+	0,  // 13: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
+	1,  // 14: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
+	27, // 15: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	1,  // 16: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
+	27, // 17: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
+	21, // 18: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
+	22, // 19: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
+	27, // 20: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
+	23, // 21: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	23, // 22: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	3,  // 23: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
+	7,  // 24: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	9,  // 25: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	11, // 26: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	13, // 27: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	15, // 28: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	17, // 29: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	19, // 30: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
+	24, // 31: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	5,  // 32: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	8,  // 33: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	10, // 34: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	12, // 35: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	14, // 36: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	16, // 37: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	18, // 38: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	20, // 39: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
+	25, // 40: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	32, // [32:41] is the sub-list for method output_type
+	23, // [23:32] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_coflow_proto_init() }
@@ -1681,7 +2069,7 @@ func file_shufflefair_v1_coflow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_coflow_proto_rawDesc), len(file_shufflefair_v1_coflow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

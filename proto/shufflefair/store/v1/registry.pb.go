@@ -37,6 +37,8 @@ type Command struct {
 	//	*Command_Fence
 	//	*Command_Reserve
 	//	*Command_Starts
+	//	*Command_Redeem
+	//	*Command_Delegate
 	//	*Command_Date
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -177,6 +179,24 @@ func (x *Command) GetStarts() *Starts {
 	return nil
 }
 
+func (x *Command) GetRedeem() *Register {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Redeem); ok {
+			return x.Redeem
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDelegate() *Delegate {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Delegate); ok {
+			return x.Delegate
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDate() *Date {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Date); ok {
@@ -230,6 +250,14 @@ type Command_Starts struct {
 	Starts *Starts `protobuf:"bytes,11,opt,name=starts,oneof"`
 }
 
+type Command_Redeem struct {
+	Redeem *Register `protobuf:"bytes,12,opt,name=redeem,oneof"`
+}
+
+type Command_Delegate struct {
+	Delegate *Delegate `protobuf:"bytes,13,opt,name=delegate,oneof"`
+}
+
 type Command_Date struct {
 	Date *Date `protobuf:"bytes,20,opt,name=date,oneof"`
 }
@@ -254,6 +282,10 @@ func (*Command_Reserve) isCommand_Kind() {}
 
 func (*Command_Starts) isCommand_Kind() {}
 
+func (*Command_Redeem) isCommand_Kind() {}
+
+func (*Command_Delegate) isCommand_Kind() {}
+
 func (*Command_Date) isCommand_Kind() {}
 
 type Register struct {
@@ -271,6 +303,7 @@ type Register struct {
 	Caller        uint64                 `protobuf:"fixed64,11,opt,name=caller" json:"caller,omitempty"`
 	Service       int64                  `protobuf:"varint,30,opt,name=service" json:"service,omitempty"`
 	Turnover      uint64                 `protobuf:"varint,12,opt,name=turnover" json:"turnover,omitempty"`
+	Arrival       uint64                 `protobuf:"varint,13,opt,name=arrival" json:"arrival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +429,13 @@ func (x *Register) GetTurnover() uint64 {
 	return 0
 }
 
+func (x *Register) GetArrival() uint64 {
+	if x != nil {
+		return x.Arrival
+	}
+	return 0
+}
+
 type Reading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Clock         uint64                 `protobuf:"fixed64,1,opt,name=clock" json:"clock,omitempty"`
@@ -508,28 +548,29 @@ func (x *Reserve) GetAbove() uint64 {
 	return 0
 }
 
-type Reservation struct {
+type Delegate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
-	At            int64                  `protobuf:"varint,2,opt,name=at" json:"at,omitempty"`
+	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota" json:"quota,omitempty"`
+	Release       []uint64               `protobuf:"varint,2,rep,packed,name=release" json:"release,omitempty"`
+	Reserve       *Reserve               `protobuf:"bytes,3,opt,name=reserve" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reservation) Reset() {
-	*x = Reservation{}
+func (x *Delegate) Reset() {
+	*x = Delegate{}
 	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reservation) String() string {
+func (x *Delegate) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reservation) ProtoMessage() {}
+func (*Delegate) ProtoMessage() {}
 
-func (x *Reservation) ProtoReflect() protoreflect.Message {
+func (x *Delegate) ProtoReflect() protoreflect.Message {
 	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -541,23 +582,131 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
-func (*Reservation) Descriptor() ([]byte, []int) {
+// Deprecated: Use Delegate.ProtoReflect.Descriptor instead.
+func (*Delegate) Descriptor() ([]byte, []int) {
 	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Reservation) GetId() uint64 {
+func (x *Delegate) GetQuota() *Quota {
 	if x != nil {
-		return x.Id
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *Delegate) GetRelease() []uint64 {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *Delegate) GetReserve() *Reserve {
+	if x != nil {
+		return x.Reserve
+	}
+	return nil
+}
+
+type Quota struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	First    uint64                 `protobuf:"varint,1,opt,name=first" json:"first,omitempty"`
+	Tenant   uint32                 `protobuf:"varint,2,opt,name=tenant" json:"tenant,omitempty"`
+	Home     uint32                 `protobuf:"varint,3,opt,name=home" json:"home,omitempty"`
+	Slots    uint32                 `protobuf:"varint,4,opt,name=slots" json:"slots,omitempty"`
+	Token    []byte                 `protobuf:"bytes,5,opt,name=token" json:"token,omitempty"`
+	Key      []byte                 `protobuf:"bytes,6,opt,name=key" json:"key,omitempty"`
+	Turnover uint64                 `protobuf:"varint,7,opt,name=turnover" json:"turnover,omitempty"`
+	// As Seal.flows.
+	Redeemed      []uint64 `protobuf:"varint,8,rep,packed,name=redeemed" json:"redeemed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Quota) GetFirst() uint64 {
+	if x != nil {
+		return x.First
 	}
 	return 0
 }
 
-func (x *Reservation) GetAt() int64 {
+func (x *Quota) GetTenant() uint32 {
 	if x != nil {
-		return x.At
+		return x.Tenant
 	}
 	return 0
+}
+
+func (x *Quota) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *Quota) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *Quota) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Quota) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Quota) GetTurnover() uint64 {
+	if x != nil {
+		return x.Turnover
+	}
+	return 0
+}
+
+func (x *Quota) GetRedeemed() []uint64 {
+	if x != nil {
+		return x.Redeemed
+	}
+	return nil
 }
 
 type Fence struct {
@@ -570,7 +719,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +731,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +744,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fence) GetTenant() uint32 {
@@ -625,7 +774,7 @@ type SealCommand struct {
 
 func (x *SealCommand) Reset() {
 	*x = SealCommand{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +786,7 @@ func (x *SealCommand) String() string {
 func (*SealCommand) ProtoMessage() {}
 
 func (x *SealCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +799,7 @@ func (x *SealCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCommand.ProtoReflect.Descriptor instead.
 func (*SealCommand) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SealCommand) GetTenant() uint32 {
@@ -704,7 +853,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +865,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +878,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seal) GetFlows() []uint64 {
@@ -793,7 +942,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +954,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +967,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cancel) GetTenant() uint32 {
@@ -858,7 +1007,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1019,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1032,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *End) GetEndings() []*Ending {
@@ -909,7 +1058,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1070,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1083,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ending) GetCoflow() uint64 {
@@ -988,7 +1137,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1149,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1162,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetCoflows() []*Progress {
@@ -1057,7 +1206,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1218,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1231,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Progress) GetCoflow() uint64 {
@@ -1212,7 +1361,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1373,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1386,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tally) GetHost() uint32 {
@@ -1293,7 +1442,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1454,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1467,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Retry) GetFlow() uint64 {
@@ -1351,7 +1500,7 @@ type Starts struct {
 
 func (x *Starts) Reset() {
 	*x = Starts{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1512,7 @@ func (x *Starts) String() string {
 func (*Starts) ProtoMessage() {}
 
 func (x *Starts) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1525,7 @@ func (x *Starts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starts.ProtoReflect.Descriptor instead.
 func (*Starts) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Starts) GetAll() []*Start {
@@ -1397,7 +1546,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1558,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1571,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Start) GetHost() uint32 {
@@ -1455,7 +1604,7 @@ type Date struct {
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1616,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1629,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 type Expire struct {
@@ -1494,7 +1643,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1655,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1668,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Expire) GetSpareQueued() bool {
@@ -1564,7 +1713,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1725,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1738,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Configure) GetRevision() uint64 {
@@ -1736,7 +1885,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1897,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1910,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -1791,7 +1940,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1952,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1965,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -1871,7 +2020,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2032,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2045,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -1976,7 +2125,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2137,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2150,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -2065,7 +2214,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2226,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2239,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Host) GetId() uint32 {
@@ -2172,7 +2321,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2333,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2346,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -2219,7 +2368,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2380,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2393,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -2277,7 +2426,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2438,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2451,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -2323,7 +2472,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2484,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2497,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -2374,7 +2523,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2535,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2548,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -2423,7 +2572,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2584,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2597,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Issuer) GetName() string {
@@ -2505,7 +2654,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2666,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2679,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Rule) GetClaim() string {
@@ -2570,7 +2719,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2731,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2744,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -2615,7 +2764,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2776,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2789,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AddedMember) GetName() string {
@@ -2661,24 +2810,26 @@ func (x *AddedMember) GetAgents() string {
 type Registry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole setup, as the command that would make it. What it removes are the former tenants and hosts.
-	Setup         *Configure     `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
-	LastId        uint64         `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
-	Fences        []*Fence       `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
-	Live          []*Coflow      `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
-	Ended         []*Coflow      `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
-	ReservingTerm uint64         `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
-	Reserved      []*Reservation `protobuf:"bytes,7,rep,name=reserved" json:"reserved,omitempty"`
-	Starts        []*Start       `protobuf:"bytes,8,rep,name=starts" json:"starts,omitempty"`
-	Turnover      uint64         `protobuf:"varint,9,opt,name=turnover" json:"turnover,omitempty"`
-	IntactFrom    uint64         `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
-	Departures    []*Departure   `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
+	Setup         *Configure   `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
+	LastId        uint64       `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
+	Fences        []*Fence     `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
+	Live          []*Coflow    `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
+	Ended         []*Coflow    `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
+	ReservingTerm uint64       `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
+	Starts        []*Start     `protobuf:"bytes,8,rep,name=starts" json:"starts,omitempty"`
+	Turnover      uint64       `protobuf:"varint,9,opt,name=turnover" json:"turnover,omitempty"`
+	Quotas        []*Quota     `protobuf:"bytes,10,rep,name=quotas" json:"quotas,omitempty"`
+	Clock         uint64       `protobuf:"varint,11,opt,name=clock" json:"clock,omitempty"`
+	ClosedUpTo    uint64       `protobuf:"varint,12,opt,name=closed_up_to,json=closedUpTo" json:"closed_up_to,omitempty"`
+	IntactFrom    uint64       `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
+	Departures    []*Departure `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2841,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2854,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -2748,13 +2899,6 @@ func (x *Registry) GetReservingTerm() uint64 {
 	return 0
 }
 
-func (x *Registry) GetReserved() []*Reservation {
-	if x != nil {
-		return x.Reserved
-	}
-	return nil
-}
-
 func (x *Registry) GetStarts() []*Start {
 	if x != nil {
 		return x.Starts
@@ -2765,6 +2909,27 @@ func (x *Registry) GetStarts() []*Start {
 func (x *Registry) GetTurnover() uint64 {
 	if x != nil {
 		return x.Turnover
+	}
+	return 0
+}
+
+func (x *Registry) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+func (x *Registry) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Registry) GetClosedUpTo() uint64 {
+	if x != nil {
+		return x.ClosedUpTo
 	}
 	return 0
 }
@@ -2796,7 +2961,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2973,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2986,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Departure) GetHost() uint32 {
@@ -2875,6 +3040,7 @@ type Coflow struct {
 	Tunnels       bool        `protobuf:"varint,17,opt,name=tunnels" json:"tunnels,omitempty"`
 	Entrances     []uint32    `protobuf:"varint,18,rep,packed,name=entrances" json:"entrances,omitempty"`
 	AcceptBroken  bool        `protobuf:"varint,25,opt,name=accept_broken,json=acceptBroken" json:"accept_broken,omitempty"`
+	Arrival       uint64      `protobuf:"varint,26,opt,name=arrival" json:"arrival,omitempty"`
 	LowerBound    bool        `protobuf:"varint,30,opt,name=lower_bound,json=lowerBound" json:"lower_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2882,7 +3048,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3060,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3073,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -3043,6 +3209,13 @@ func (x *Coflow) GetAcceptBroken() bool {
 	return false
 }
 
+func (x *Coflow) GetArrival() uint64 {
+	if x != nil {
+		return x.Arrival
+	}
+	return 0
+}
+
 func (x *Coflow) GetLowerBound() bool {
 	if x != nil {
 		return x.LowerBound
@@ -3065,7 +3238,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3250,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3263,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -3152,7 +3325,7 @@ type SoleCaller struct {
 
 func (x *SoleCaller) Reset() {
 	*x = SoleCaller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3337,7 @@ func (x *SoleCaller) String() string {
 func (*SoleCaller) ProtoMessage() {}
 
 func (x *SoleCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3350,7 @@ func (x *SoleCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
 func (*SoleCaller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SoleCaller) GetHost() uint32 {
@@ -3198,7 +3371,7 @@ var File_shufflefair_store_v1_registry_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\x9a\x05\n" +
+	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\x92\x06\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.shufflefair.store.v1.RegisterH\x00R\bregister\x127\n" +
@@ -3213,9 +3386,11 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05fence\x18\t \x01(\v2\x1b.shufflefair.store.v1.FenceH\x00R\x05fence\x129\n" +
 	"\areserve\x18\n" +
 	" \x01(\v2\x1d.shufflefair.store.v1.ReserveH\x00R\areserve\x126\n" +
-	"\x06starts\x18\v \x01(\v2\x1c.shufflefair.store.v1.StartsH\x00R\x06starts\x120\n" +
+	"\x06starts\x18\v \x01(\v2\x1c.shufflefair.store.v1.StartsH\x00R\x06starts\x128\n" +
+	"\x06redeem\x18\f \x01(\v2\x1e.shufflefair.store.v1.RegisterH\x00R\x06redeem\x12<\n" +
+	"\bdelegate\x18\r \x01(\v2\x1e.shufflefair.store.v1.DelegateH\x00R\bdelegate\x120\n" +
 	"\x04date\x18\x14 \x01(\v2\x1a.shufflefair.store.v1.DateH\x00R\x04dateB\x06\n" +
-	"\x04kind\"\x88\x03\n" +
+	"\x04kind\"\xa2\x03\n" +
 	"\bRegister\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3232,17 +3407,28 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	" \x03(\v2\x1d.shufflefair.store.v1.ReadingR\x05asked\x12\x16\n" +
 	"\x06caller\x18\v \x01(\x06R\x06caller\x12\x18\n" +
 	"\aservice\x18\x1e \x01(\x03R\aservice\x12\x1a\n" +
-	"\bturnover\x18\f \x01(\x04R\bturnover\"/\n" +
+	"\bturnover\x18\f \x01(\x04R\bturnover\x12\x18\n" +
+	"\aarrival\x18\r \x01(\x04R\aarrival\"/\n" +
 	"\aReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"E\n" +
 	"\aReserve\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x14\n" +
-	"\x05above\x18\x03 \x01(\x04R\x05above\"-\n" +
-	"\vReservation\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"?\n" +
+	"\x05above\x18\x03 \x01(\x04R\x05above\"\x90\x01\n" +
+	"\bDelegate\x121\n" +
+	"\x05quota\x18\x01 \x01(\v2\x1b.shufflefair.store.v1.QuotaR\x05quota\x12\x18\n" +
+	"\arelease\x18\x02 \x03(\x04R\arelease\x127\n" +
+	"\areserve\x18\x03 \x01(\v2\x1d.shufflefair.store.v1.ReserveR\areserve\"\xbf\x01\n" +
+	"\x05Quota\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
+	"\x04home\x18\x03 \x01(\rR\x04home\x12\x14\n" +
+	"\x05slots\x18\x04 \x01(\rR\x05slots\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\fR\x05token\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\fR\x03key\x12\x1a\n" +
+	"\bturnover\x18\a \x01(\x04R\bturnover\x12\x1a\n" +
+	"\bredeemed\x18\b \x03(\x04R\bredeemed\"?\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x1e\n" +
 	"\n" +
@@ -3417,27 +3603,31 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\x9a\x04\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xce\x04\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
 	"\x06fences\x18\x03 \x03(\v2\x1b.shufflefair.store.v1.FenceR\x06fences\x120\n" +
 	"\x04live\x18\x04 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x04live\x122\n" +
 	"\x05ended\x18\x05 \x03(\v2\x1c.shufflefair.store.v1.CoflowR\x05ended\x12%\n" +
-	"\x0ereserving_term\x18\x06 \x01(\x04R\rreservingTerm\x12=\n" +
-	"\breserved\x18\a \x03(\v2!.shufflefair.store.v1.ReservationR\breserved\x123\n" +
+	"\x0ereserving_term\x18\x06 \x01(\x04R\rreservingTerm\x123\n" +
 	"\x06starts\x18\b \x03(\v2\x1b.shufflefair.store.v1.StartR\x06starts\x12\x1a\n" +
-	"\bturnover\x18\t \x01(\x04R\bturnover\x12\x1f\n" +
+	"\bturnover\x18\t \x01(\x04R\bturnover\x123\n" +
+	"\x06quotas\x18\n" +
+	" \x03(\v2\x1b.shufflefair.store.v1.QuotaR\x06quotas\x12\x14\n" +
+	"\x05clock\x18\v \x01(\x04R\x05clock\x12 \n" +
+	"\fclosed_up_to\x18\f \x01(\x04R\n" +
+	"closedUpTo\x12\x1f\n" +
 	"\vintact_from\x18\x15 \x01(\x04R\n" +
 	"intactFrom\x12?\n" +
 	"\n" +
 	"departures\x18\x16 \x03(\v2\x1f.shufflefair.store.v1.DepartureR\n" +
-	"departuresJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"i\n" +
+	"departuresJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"i\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x04\x10\x05\"\xca\x04\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x04\x10\x05\"\xe4\x04\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -3462,7 +3652,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"unfinished\x12\x18\n" +
 	"\atunnels\x18\x11 \x01(\bR\atunnels\x12\x1c\n" +
 	"\tentrances\x18\x12 \x03(\rR\tentrances\x12#\n" +
-	"\raccept_broken\x18\x19 \x01(\bR\facceptBroken\x12\x1f\n" +
+	"\raccept_broken\x18\x19 \x01(\bR\facceptBroken\x12\x18\n" +
+	"\aarrival\x18\x1a \x01(\x04R\aarrival\x12\x1f\n" +
 	"\vlower_bound\x18\x1e \x01(\bR\n" +
 	"lowerBound\"\xb8\x02\n" +
 	"\n" +
@@ -3491,100 +3682,105 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
 	(*Reading)(nil),      // 2: shufflefair.store.v1.Reading
 	(*Reserve)(nil),      // 3: shufflefair.store.v1.Reserve
-	(*Reservation)(nil),  // 4: shufflefair.store.v1.Reservation
-	(*Fence)(nil),        // 5: shufflefair.store.v1.Fence
-	(*SealCommand)(nil),  // 6: shufflefair.store.v1.SealCommand
-	(*Seal)(nil),         // 7: shufflefair.store.v1.Seal
-	(*Cancel)(nil),       // 8: shufflefair.store.v1.Cancel
-	(*End)(nil),          // 9: shufflefair.store.v1.End
-	(*Ending)(nil),       // 10: shufflefair.store.v1.Ending
-	(*Checkpoint)(nil),   // 11: shufflefair.store.v1.Checkpoint
-	(*Progress)(nil),     // 12: shufflefair.store.v1.Progress
-	(*Tally)(nil),        // 13: shufflefair.store.v1.Tally
-	(*Retry)(nil),        // 14: shufflefair.store.v1.Retry
-	(*Starts)(nil),       // 15: shufflefair.store.v1.Starts
-	(*Start)(nil),        // 16: shufflefair.store.v1.Start
-	(*Date)(nil),         // 17: shufflefair.store.v1.Date
-	(*Expire)(nil),       // 18: shufflefair.store.v1.Expire
-	(*Configure)(nil),    // 19: shufflefair.store.v1.Configure
-	(*AdminCall)(nil),    // 20: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 21: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 22: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 23: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 24: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 25: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 26: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 27: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 28: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 29: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 30: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 31: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 32: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 33: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 34: shufflefair.store.v1.Registry
-	(*Departure)(nil),    // 35: shufflefair.store.v1.Departure
-	(*Coflow)(nil),       // 36: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 37: shufflefair.store.v1.Unfinished
-	(*SoleCaller)(nil),   // 38: shufflefair.store.v1.SoleCaller
+	(*Delegate)(nil),     // 4: shufflefair.store.v1.Delegate
+	(*Quota)(nil),        // 5: shufflefair.store.v1.Quota
+	(*Fence)(nil),        // 6: shufflefair.store.v1.Fence
+	(*SealCommand)(nil),  // 7: shufflefair.store.v1.SealCommand
+	(*Seal)(nil),         // 8: shufflefair.store.v1.Seal
+	(*Cancel)(nil),       // 9: shufflefair.store.v1.Cancel
+	(*End)(nil),          // 10: shufflefair.store.v1.End
+	(*Ending)(nil),       // 11: shufflefair.store.v1.Ending
+	(*Checkpoint)(nil),   // 12: shufflefair.store.v1.Checkpoint
+	(*Progress)(nil),     // 13: shufflefair.store.v1.Progress
+	(*Tally)(nil),        // 14: shufflefair.store.v1.Tally
+	(*Retry)(nil),        // 15: shufflefair.store.v1.Retry
+	(*Starts)(nil),       // 16: shufflefair.store.v1.Starts
+	(*Start)(nil),        // 17: shufflefair.store.v1.Start
+	(*Date)(nil),         // 18: shufflefair.store.v1.Date
+	(*Expire)(nil),       // 19: shufflefair.store.v1.Expire
+	(*Configure)(nil),    // 20: shufflefair.store.v1.Configure
+	(*AdminCall)(nil),    // 21: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 22: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 23: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 24: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 25: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 26: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 27: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 28: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 29: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 30: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 31: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 32: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 33: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 34: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 35: shufflefair.store.v1.Registry
+	(*Departure)(nil),    // 36: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 37: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 38: shufflefair.store.v1.Unfinished
+	(*SoleCaller)(nil),   // 39: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
-	6,  // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
-	8,  // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
-	9,  // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
-	11, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
-	18, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
-	19, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
-	5,  // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
+	7,  // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
+	9,  // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
+	10, // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
+	12, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
+	19, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
+	20, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
+	6,  // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
 	3,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
-	15, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
-	17, // 10: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
-	3,  // 11: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
-	2,  // 12: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
-	7,  // 13: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
-	10, // 14: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
-	12, // 15: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
-	14, // 16: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
-	13, // 17: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
-	16, // 18: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
-	21, // 19: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	22, // 20: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	25, // 21: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	32, // 22: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	23, // 23: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	24, // 24: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	27, // 25: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	29, // 26: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	27, // 27: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	20, // 28: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	26, // 29: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	28, // 30: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	30, // 31: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	31, // 32: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	33, // 33: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	19, // 34: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	5,  // 35: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	36, // 36: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	36, // 37: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	4,  // 38: shufflefair.store.v1.Registry.reserved:type_name -> shufflefair.store.v1.Reservation
-	16, // 39: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
-	35, // 40: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
-	37, // 41: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	7,  // 42: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	12, // 43: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	2,  // 44: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	38, // 45: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	16, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
+	1,  // 10: shufflefair.store.v1.Command.redeem:type_name -> shufflefair.store.v1.Register
+	4,  // 11: shufflefair.store.v1.Command.delegate:type_name -> shufflefair.store.v1.Delegate
+	18, // 12: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
+	3,  // 13: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
+	2,  // 14: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
+	5,  // 15: shufflefair.store.v1.Delegate.quota:type_name -> shufflefair.store.v1.Quota
+	3,  // 16: shufflefair.store.v1.Delegate.reserve:type_name -> shufflefair.store.v1.Reserve
+	8,  // 17: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
+	11, // 18: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
+	13, // 19: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
+	15, // 20: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
+	14, // 21: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
+	17, // 22: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
+	22, // 23: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	23, // 24: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	26, // 25: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	33, // 26: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	24, // 27: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	25, // 28: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	28, // 29: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	30, // 30: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	28, // 31: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	21, // 32: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	27, // 33: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	29, // 34: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	31, // 35: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	32, // 36: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	34, // 37: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	20, // 38: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	6,  // 39: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	37, // 40: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	37, // 41: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	17, // 42: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
+	5,  // 43: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
+	36, // 44: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	38, // 45: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	8,  // 46: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	13, // 47: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	2,  // 48: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	39, // 49: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -3603,6 +3799,8 @@ func file_shufflefair_store_v1_registry_proto_init() {
 		(*Command_Fence)(nil),
 		(*Command_Reserve)(nil),
 		(*Command_Starts)(nil),
+		(*Command_Redeem)(nil),
+		(*Command_Delegate)(nil),
 		(*Command_Date)(nil),
 	}
 	type x struct{}
@@ -3611,7 +3809,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,194 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/shufflefair/shufflefair/internal/net/rpc"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// The agent on the job's host is the home of its provisional coflows. Whatever that agent fails to do in time, the client
+// asks of the leader, so a home that is gone or stuck costs only these waits.
+const (
+	admissionPatience = 250 * time.Millisecond
+	homePatience      = time.Second
+)
+
+// A homeLink is the connection to the home. It is made on first use, and again after it has broken.
+type homeLink struct {
+	ctx    context.Context
+	hangUp context.CancelFunc
+
+	mu   sync.Mutex
+	conn *rpc.Client
+}
+
+// callHome makes one attempt at a call, and reports whether the home has answered it.
+func (c *Client) callHome(ctx context.Context, procedure string, request, response proto.Message) bool {
+	body, err := encode(request)
+	call := c.callOf(procedure, body)
+	if err != nil || c.agent == "" || !call.FitsHome() {
+		return false
+	}
+	c.home.mu.Lock()
+	if c.home.conn == nil || c.home.conn.Broken() {
+		c.home.conn = nil
+		if raw, err := net.Dial("unix", wire.HomeSocket(c.agent)); err == nil {
+			c.home.conn = rpc.NewClient(c.home.ctx, raw, keepAlive)
+		}
+	}
+	conn := c.home.conn
+	c.home.mu.Unlock()
+	if conn == nil {
+		return false
+	}
+	answer, err := conn.Call(ctx, nil, call)
+	return err == nil && answer.Status == http.StatusOK && proto.Unmarshal(answer.Body, response) == nil
+}
+
+// admit asks the home for a provisional ticket where the request allows that, and otherwise the leader.
+func (c *Client) admit(ctx context.Context, request *apiv1.RegisterRequest) (Coflow, error) {
+	if isNew := c.router.generations.noteName(c.token(), request); isNew && request.Provisional && len(c.router.members) > 0 {
+		brief, cancel := context.WithTimeout(ctx, admissionPatience)
+		defer cancel()
+		if answer := new(apiv1.RegisterResponse); c.callHome(brief, apiv1.CoflowServiceRegisterProcedure, request, answer) {
+			cf := coflowOf(answer.Coflow)
+			cf.commit = c.redeem(request, cf)
+			return cf, nil
+		}
+	}
+	if err := c.router.awaitCommit(ctx, request.Name); err != nil {
+		return Coflow{}, err
+	}
+	return c.register(ctx, request)
+}
+
+// A pendingCommit turns a provisional answer into a durable registration, in the background.
+type pendingCommit struct {
+	by      *Client
+	over    chan struct{}
+	durable Coflow
+	err     error
+}
+
+// Durable waits until a provisional coflow's registration is on the disks of a majority, and returns the coflow as it
+// was then. Any other coflow is returned at once.
+//
+// It fails with ErrConflict if the name turns out to be another coflow's, or if neither this client nor its agent could
+// reach the leader for ten minutes, and with ErrDenied if the token has been revoked. The job must then start again.
+func (cf Coflow) Durable(ctx context.Context) (Coflow, error) {
+	if cf.commit == nil {
+		return cf, nil
+	}
+	return cf.commit.await(ctx)
+}
+
+func (r *pendingCommit) await(ctx context.Context) (Coflow, error) {
+	select {
+	case <-r.over:
+		return r.durable, r.err
+	case <-ctx.Done():
+		return Coflow{}, ctx.Err()
+	}
+}
+
+// redeem has a provisional ticket registered, unless the client is closed first. Flows may be using the ticket, so the end
+// of the caller's context must not stop it.
+func (c *Client) redeem(first *apiv1.RegisterRequest, provisional Coflow) *pendingCommit {
+	request := proto.CloneOf(first)
+	request.ProvisionalTicket = provisional.Ticket
+	r := &pendingCommit{by: c, over: make(chan struct{})}
+	c.router.pendingCommits.Store(provisional.ID, r)
+	c.router.pendingCommits.Store(request.Name, r)
+	go func() {
+		defer c.router.pendingCommits.CompareAndDelete(request.Name, r)
+		defer c.router.pendingCommits.Delete(provisional.ID)
+		defer close(r.over)
+		brief, cancel := context.WithTimeout(c.router.ctx, homePatience)
+		defer cancel()
+		answer := new(apiv1.RegisterResponse)
+		if !c.callHome(brief, apiv1.CoflowServiceRegisterProcedure, request, answer) {
+			r.err = c.Call(context.Background(), apiv1.CoflowServiceRegisterProcedure, request, answer)
+		}
+		r.durable = coflowOf(answer.Coflow)
+		if r.err == nil && r.durable.ID != provisional.ID {
+			r.err = fmt.Errorf("%w: the name %q belongs to coflow %d, so provisional coflow %d is void",
+				ErrConflict, request.Name, r.durable.ID, provisional.ID)
+		}
+	}()
+	return r
+}
+
+// awaitCommit keeps a call about a name from overtaking its provisional registration.
+func (r *router) awaitCommit(ctx context.Context, name string) error {
+	if pending, provisional := r.pendingCommits.Load(name); provisional {
+		_, _ = pending.(*pendingCommit).await(ctx) // The call itself finds out how that has ended.
+	}
+	return ctx.Err()
+}
+
+// awaitCommits is like awaitCommit, for all of the client's provisional registrations.
+func (c *Client) awaitCommits(ctx context.Context) error {
+	for _, pending := range c.router.pendingCommits.Range {
+		if pending := pending.(*pendingCommit); pending.by == c {
+			_, _ = pending.await(ctx)
+		}
+	}
+	return ctx.Err()
+}
+
+// callAbout makes a call about one coflow. If the coflow is provisional and the leader does not know it, the call is
+// repeated once the coflow is durable.
+func (c *Client) callAbout(ctx context.Context, id ID, procedure string, request proto.Message, response coflowResponse) (Coflow, error) {
+	pending, provisional := c.router.pendingCommits.Load(id)
+	cf, err := c.callForCoflow(ctx, procedure, request, response)
+	if !provisional || !errors.Is(err, ErrNotFound) {
+		return cf, err
+	}
+	if _, err := pending.(*pendingCommit).await(ctx); err != nil {
+		return Coflow{}, err
+	}
+	return c.callForCoflow(ctx, procedure, request, response)
+}
+
+// SealAndWaitDelivered is like SealAndWait, but returns as soon as every flow that s names has been taken whole by its
+// receiver. If the coflow had a provisional ticket, this host's agent can tell that from the receivers' receipts, before
+// any commit and with no coordinator. Otherwise it comes with the coflow's success.
+//
+// A nil error acknowledges neither the registration nor the seal. The agent sees to both, and the coflow completes as usual
+// unless that agent dies first. A job that needs to know calls SealAndWait afterwards.
+func (c *Client) SealAndWaitDelivered(ctx context.Context, id ID, s Seal) error {
+	atLeader, delivered := context.WithCancelCause(ctx)
+	defer delivered(nil)
+	homeIsDone := make(chan struct{})
+	go func() {
+		defer close(homeIsDone)
+		if c.callHome(atLeader, apiv1.CoflowServiceSealProcedure, s.request(id, durationpb.New(homePatience)), new(apiv1.SealResponse)) {
+			delivered(errDelivered)
+		}
+	}()
+	select {
+	case <-homeIsDone:
+	case <-time.After(homePatience):
+	}
+	err := atLeader.Err()
+	if err == nil {
+		_, err = c.SealAndWait(atLeader, id, s)
+	}
+	if context.Cause(atLeader) == errDelivered {
+		return nil
+	}
+	return err
+}
+
+var errDelivered = errors.New("the home has every receipt")

@@ -1,0 +1,41 @@
+package agent
+
+import (
+	"net"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// These methods are what package homes needs of the agent.
+
+// ServeHome calls serve for each connection to the home's socket, until the agent stops.
+func (a *Agent) ServeHome(serve func(*net.UnixConn)) error {
+	listener, err := a.listenLocal(wire.HomeSocket(a.node.Paths.Socket))
+	if err == nil {
+		a.running.Go(func() { a.accept(listener, func(c net.Conn) { serve(c.(*net.UnixConn)) }) })
+	}
+	return err
+}
+
+// OnReceipt has hear called, without the agent's lock, for each receipt that a receiver sends to this host.
+func (a *Agent) OnReceipt(hear func(coflow.FlowKey)) { a.onReceipt.Store(&hear) }
+
+func (a *Agent) hearReceipt(flow coflow.FlowKey) {
+	if hear := a.onReceipt.Load(); hear != nil {
+		(*hear)(flow)
+	}
+}
+
+// Admits reports whether the directory allows a new coflow with such a ticket, which states these hosts.
+func (a *Agent) Admits(t coflow.Ticket, hosts ...[]string) bool {
+	a.mu.Lock()
+	d, life := a.directory, a.core.Life()
+	a.mu.Unlock()
+	unusable := func(name string) bool {
+		e, known := d.byName[name]
+		return !known || e.Drained
+	}
+	return a.CheckMembership() == nil && !t.Life.Differs(life) && d.checkAccess(t) == nil && !slices.ContainsFunc(slices.Concat(hosts...), unusable)
+}

@@ -1,0 +1,121 @@
+package homes
+
+import (
+	"crypto/ed25519"
+	"crypto/subtle"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/home"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// Any user of the host can show tokens. Beyond these bounds on all accounts, and on those that no leader has answered,
+// a registration goes to the leader.
+const maxAccounts, maxUnproven = 1024, 128
+
+// An account is what the home has for one credential. The token stays in memory, and is written nowhere.
+type account struct {
+	Credential
+	core     home.Account
+	template coflow.Ticket // of its latest quota, with the token's mark
+	name     string        // its tenant's
+}
+
+func (a *account) isOpenedBy(token string) bool {
+	return subtle.ConstantTimeCompare([]byte(a.Token), []byte(token)) == 1
+}
+
+// Expect leases a quota for a job that is about to register, unless the home has one.
+func (s *Service) Expect(by Credential) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a := s.accountOf(by); a != nil {
+		a.core.Use(clock.Now())
+	}
+}
+
+// accountOf finds or opens an account. It returns nil if there is no room for one.
+func (s *Service) accountOf(by Credential) *account {
+	a := s.accounts[by]
+	if a == nil && len(s.accounts) < maxAccounts && s.unproven < maxUnproven {
+		a = &account{Credential: Credential{strings.Clone(by.Token), strings.Clone(by.Tenant)}}
+		a.core.Use(clock.Now())
+		s.accounts[a.Credential] = a
+		s.unproven++
+		s.spawn(func() { s.keep(a) })
+	}
+	return a
+}
+
+// keep asks the leader an account's questions until the account is closed, or its token is refused.
+func (s *Service) keep(a *account) {
+	issuer := s.trust.Issuer()
+	err := s.ask(a)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unproven--
+	for open := true; open && s.ctx.Err() == nil; {
+		period := a.core.Pause(clock.Now())
+		open = err == nil && a.template.Origin.Quota != 0 && !a.core.Closed(clock.Now())
+		s.mu.Unlock()
+		if clock.Pause(s.ctx, period) && open { // An account that has got nothing stays for a period, so that it is not asked for again at once.
+			err = s.ask(a)
+		}
+		renewed := s.trust.Issuer()
+		s.mu.Lock()
+		if renewed != issuer { // The authority behind the quota's key is about to be retired.
+			issuer = renewed
+			a.core.Retire()
+		}
+	}
+	delete(s.accounts, a.Credential)
+}
+
+func (s *Service) ask(a *account) error {
+	s.mu.Lock()
+	question := a.core.Question(clock.Now())
+	s.mu.Unlock()
+	request := &apiv1.LeaseQuotaRequest{
+		Pass: s.trust.Pass(), Tenant: a.Tenant, Held: uint64(question.Held), Slots: uint32(question.Slots),
+		Wait: durationpb.New(question.Wait), Turnover: question.Turnover,
+	}
+	for _, id := range question.Release {
+		request.Release = append(request.Release, uint64(id))
+	}
+	var private ed25519.PrivateKey
+	if question.Slots > 0 {
+		request.Key, private, _ = ed25519.GenerateKey(nil) // The system's random generator cannot fail.
+	}
+	answer := new(apiv1.LeaseQuotaResponse)
+	if err := s.call(a, apiv1.CoflowServiceLeaseQuotaProcedure, request, answer); err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		a.core.Retire()
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var given *home.Quota
+	if q := answer.Quota; q != nil {
+		a.template = coflow.Ticket{
+			Tenant: coflow.Tenant(q.Tenant), Weight: q.Weight, Life: coflow.Life(q.Life),
+			Origin: coflow.Origin{Quota: coflow.ID(q.FirstId), Home: s.agent.Host()},
+		}
+		given = &home.Quota{
+			Template: a.template, Slots: int(q.Slots), Lifetime: q.Lifetime.AsDuration(), Key: trust.QuotaKey{Private: private, Endorsed: q.EndorsedKey},
+		}
+		a.template.Token, a.name = trust.HashToken(a.Token).Mark(), q.TenantName
+	}
+	a.core.Answer(clock.Now(), question, given, newsOf(answer.News))
+	return nil
+}
+
+// newsOf takes the lack of news for a recall.
+func newsOf(n *apiv1.QuotaNews) home.News {
+	return home.News{Recalled: n == nil || n.Recalled, Clock: coflow.Arrival(n.GetClock()), Turnover: n.GetTurnover(), HostsGone: n.GetHostsGone()}
+}

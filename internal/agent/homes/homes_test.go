@@ -1,0 +1,221 @@
+package homes_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+)
+
+func TestMain(m *testing.M) {
+	cluster.RunChild()
+	os.Exit(m.Run())
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// A testbed is a cluster of real processes. Its job's home is h0, and its flows go from h1 to h2.
+type testbed struct {
+	*cluster.Cluster
+	t             *testing.T
+	ctx           context.Context
+	job, from, to *client.Client
+}
+
+// newTestbed returns once the home has a quota.
+func newTestbed(t *testing.T, tenants ...config.Tenant) *testbed {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	withAPI := func(c *config.Cluster) { c.TunnelPorts = []config.PortRange{{First: 9000, Last: 9000}} }
+	b := &testbed{Cluster: cluster.ForTest(t, cluster.Options{Hosts: 3, Tenants: tenants, Edit: withAPI}), t: t, ctx: ctx}
+	b.job, b.from, b.to = b.Client(cluster.DefaultTenant, 0), b.Client(cluster.DefaultTenant, 1), b.Client(cluster.DefaultTenant, 2)
+	b.awaitQuota(b.job)
+	return b
+}
+
+func (b *testbed) awaitQuota(job *client.Client) {
+	for provisional := false; !provisional; {
+		cf := must(job.Register(b.ctx, client.Registration{}))
+		must(job.SealAndWait(b.ctx, cf.ID, client.FirstFlows(0)))
+		provisional = cf.Provisional
+	}
+}
+
+func (b *testbed) check(err error) {
+	b.t.Helper()
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *testbed) provisional(name string) client.Coflow {
+	b.t.Helper()
+	cf := must(b.job.Register(b.ctx, client.Registration{Name: name, Provisional: true, Hosts: []string{"h1", "h2"}}))
+	if !cf.Provisional || cf.Width != 2 {
+		b.t.Fatalf("the answer was %+v", cf)
+	}
+	return cf
+}
+
+const payload = "a small shuffle"
+
+// move carries one flow, and returns what confirms it.
+func (b *testbed) move(cf client.Coflow, flow client.FlowID) (confirm func()) {
+	w := must(b.from.Send(b.ctx, cf.Ticket, client.Flow{ID: flow}, "h2"))
+	must(io.WriteString(w, payload))
+	closed := make(chan error, 1)
+	go func() { closed <- w.Close() }()
+	r := must(b.to.Receive(b.ctx, cf.Ticket, client.Flow{ID: flow}, client.ConfirmExplicitly))
+	if got := must(io.ReadAll(r)); string(got) != payload {
+		b.t.Errorf("the reader got %q", got)
+	}
+	return func() { b.check(errors.Join(r.Confirm(b.ctx), <-closed)) }
+}
+
+func (b *testbed) expectComplete(cf client.Coflow) {
+	b.t.Helper()
+	ended, err := b.to.Wait(b.ctx, cf.ID)
+	if named := must(b.to.Find(b.ctx, "", cf.Name)); err != nil || named.ID != cf.ID || ended.Service != int64(len(payload)) {
+		b.t.Errorf("coflow %d ended as %+v (%v), and its name is that of %d", cf.ID, ended, err, named.ID)
+	}
+}
+
+// There are more shuffles than slots, and their job is gone before the coordinators are back.
+func TestShufflesAreDeliveredWithNoCoordinatorAndCompleteLater(t *testing.T) {
+	b := newTestbed(t)
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	var all []client.Coflow
+	for i := range 100 {
+		cf := b.provisional(fmt.Sprint("stage-", i))
+		b.move(cf, 0)()
+		b.check(b.job.SealAndWaitDelivered(b.ctx, cf.ID, client.FirstFlows(1)))
+		all = append(all, cf)
+	}
+	brief, cancel := context.WithTimeout(b.ctx, 100*time.Millisecond)
+	defer cancel()
+	if cf, err := all[0].Durable(brief); err == nil {
+		t.Errorf("with no coordinator, %+v was acknowledged", cf)
+	}
+	b.check(errors.Join(b.job.Close(), revive()))
+	for _, cf := range all {
+		b.expectComplete(cf)
+	}
+}
+
+func TestDeliveredWaitsForTheLastReceiver(t *testing.T) {
+	b := newTestbed(t)
+	cf := b.provisional("")
+	b.move(cf, 0)()
+	b.move(cf, 2)() // The seal will not name it.
+	confirmLast := b.move(cf, 1)
+	delivered := make(chan error, 1)
+	go func() { delivered <- b.job.SealAndWaitDelivered(b.ctx, cf.ID, client.FirstFlows(2)) }()
+	for !must(b.job.Get(b.ctx, cf.ID)).Sealed {
+	}
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	if len(delivered) > 0 {
+		t.Fatalf("before its last flow was confirmed, the answer was %v", <-delivered)
+	}
+	confirmLast()
+	b.check(<-delivered)
+}
+
+func TestAJobOutlastsItsHome(t *testing.T) {
+	for _, kind := range []fault.Kind{fault.KillAgent, fault.PauseAgent, fault.WipeAgent, fault.RewindAgent} {
+		t.Run(string(kind), func(t *testing.T) {
+			b := newTestbed(t)
+			b.check(b.KeepAgentDisk(0))
+			revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+			cf := b.provisional("begun in an outage")
+			heal := must(b.Inject(b.ctx, kind, 0))
+			b.move(cf, 0)()
+			b.check(revive())
+			b.check(b.job.SealAndWaitDelivered(b.ctx, cf.ID, client.FirstFlows(1)))
+			b.expectComplete(cf)
+			if homeless := must(b.job.Register(b.ctx, client.Registration{})); homeless.Provisional {
+				t.Errorf("with no home, the answer was %+v", homeless)
+			}
+			b.check(heal())
+			b.awaitQuota(b.job)
+			if next := must(b.provisional("").Durable(b.ctx)); next.ID == cf.ID {
+				t.Errorf("ID %d was given out again", cf.ID)
+			}
+		})
+	}
+}
+
+func TestThreeHomesFillATenantsLimitAndNoMore(t *testing.T) {
+	const limit = 64
+	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1, MaxActive: limit})
+	b.awaitQuota(b.from)
+	tickets, provisional := 0, 0
+	for i := range 2 * limit {
+		cf := must([]*client.Client{b.job, b.from, b.to}[i%3].TryRegister(b.ctx, client.Registration{}))
+		if cf.Ticket != "" {
+			tickets++
+		}
+		if cf.Provisional {
+			provisional++
+		}
+	}
+	active := 0
+	for active < limit { // The homes give their slots back.
+		active = len(must(b.job.List(b.ctx, client.Filter{States: []client.State{client.Active}})))
+	}
+	if tickets > limit || active > limit || provisional == 0 {
+		t.Errorf("%d coflows are active, and %d had tickets at once, %d of them provisional", active, tickets, provisional)
+	}
+}
+
+type answer struct {
+	ID                         client.ID
+	Name, Ticket, State, Error string
+	Provisional                bool
+}
+
+func (b *testbed) post(path string, body map[string]any) (a answer) {
+	request := must(http.NewRequestWithContext(b.ctx, http.MethodPost, "http://"+must(b.TunnelAPI(0))+path, bytes.NewReader(must(json.Marshal(body)))))
+	request.Header.Set("Authorization", "Bearer "+b.Secrets.TenantTokens[cluster.DefaultTenant])
+	response := must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	b.check(json.NewDecoder(response.Body).Decode(&a))
+	return a
+}
+
+func TestTheHTTPAPISaysWhatItHasAcknowledged(t *testing.T) {
+	b := newTestbed(t)
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	first := b.post("/v1/register", nil)
+	if again := b.post("/v1/register", map[string]any{"name": first.Name, "provisional": true}); !first.Provisional || again != first {
+		t.Fatalf("in an outage the answer was %+v, and then %+v", first, again)
+	}
+	if refusal := b.post("/v1/register", map[string]any{"name": first.Name}); refusal.Error != "no_coordinator" {
+		t.Errorf("in an outage it was acknowledged: %+v", refusal)
+	}
+	if held := b.post("/v1/seal", map[string]any{"id": first.ID, "hosts": []string{}, "provisional": true}); !held.Provisional {
+		t.Errorf("the seal's answer was %+v", held)
+	}
+	b.check(revive())
+	must(b.Leader(b.ctx))
+	if durable := b.post("/v1/register", map[string]any{"name": first.Name}); durable.Provisional || durable.ID != first.ID && durable.Error != "coflow_closed" {
+		t.Errorf("afterwards the answer was %+v", durable)
+	}
+	must(b.to.Wait(b.ctx, first.ID))
+}

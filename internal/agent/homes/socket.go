@@ -1,0 +1,109 @@
+package homes
+
+import (
+	"net"
+	"net/http"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/net/budget"
+	"github.com/shufflefair/shufflefair/internal/net/connlimit"
+	"github.com/shufflefair/shufflefair/internal/net/rpc"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// The Go client makes three calls here, in package rpc's framing and with the coordinators' messages:
+//
+//	Register                           is answered at once, with a provisional ticket
+//	Register, with provisional_ticket  is answered once the registration is durable
+//	Seal                               is answered once the coflow is delivered
+//
+// Every failure is a bare status 503. The client then asks the leader, which explains whatever is wrong.
+
+func (s *Service) listen() {
+	limiter := connlimit.New(s.log)
+	unread := budget.NewPool(16<<20, 1<<20) // bytes of answers that clients leave waiting
+	err := s.agent.ServeHome(func(conn *net.UnixConn) {
+		user := sock.PeerUser(conn)
+		slot := limiter.AdmitFrom(conn, user)
+		defer slot.Release()
+		limits := rpc.Limits{MaxFrame: wire.MaxHomeCall, Claim: func() budget.Claim { return unread.Claim(user) }}
+		_ = rpc.Serve(s.ctx, conn, s.serve, nil, limits) // The client learns of any failure.
+	})
+	if err != nil {
+		s.log.Warn("cannot admit the coflows of Go programs and commands here, so they will wait for the leader", "error", err)
+	}
+}
+
+func (s *Service) serve(call *wire.Call, answer rpc.Answer) (abandon func(), taken bool) {
+	reply := func(ok bool, response proto.Message) {
+		answer(func() wire.Call {
+			body, err := proto.Marshal(response)
+			if !ok || err != nil {
+				return wire.Call{Status: http.StatusServiceUnavailable}
+			}
+			return wire.Call{Status: http.StatusOK, Body: body}
+		})
+	}
+	var token string
+	for _, h := range call.Headers {
+		if h.Name == "Authorization" {
+			token = strings.TrimPrefix(h.Value, "Bearer ")
+		}
+	}
+	registration, seal := new(apiv1.RegisterRequest), new(apiv1.SealRequest)
+	switch {
+	case call.Path == apiv1.CoflowServiceSealProcedure && proto.Unmarshal(call.Body, seal) == nil:
+		s.serveSeal(token, seal, reply)
+	case call.Path != apiv1.CoflowServiceRegisterProcedure || proto.Unmarshal(call.Body, registration) != nil:
+		reply(false, nil)
+	case registration.ProvisionalTicket != "":
+		s.serveRedemption(token, registration.ProvisionalTicket, reply)
+	default:
+		s.serveAdmission(token, registration, reply)
+	}
+	return nil, true
+}
+
+func (s *Service) serveAdmission(token string, r *apiv1.RegisterRequest, reply func(bool, proto.Message)) {
+	c := s.Admit(Credential{token, r.Tenant}, r)
+	if c == nil {
+		reply(false, nil)
+		return
+	}
+	claims, _ := c.core.Ticket()
+	reply(true, &apiv1.RegisterResponse{Coflow: &apiv1.Coflow{
+		Id: uint64(c.ID), Tenant: c.tenant, Name: c.Name, State: apiv1.State_STATE_ACTIVE, Ticket: c.Ticket, Width: claims.Width, Provisional: true,
+	}})
+}
+
+func (s *Service) serveRedemption(token, ticket string, reply func(bool, proto.Message)) {
+	claims, _ := trust.ReadTicket(ticket) // A bad one names no coflow.
+	s.mu.Lock()
+	c := s.find(token, claims.Coflow)
+	if c != nil {
+		c.settled.after(func() { reply(c.durable != nil, &apiv1.RegisterResponse{Coflow: c.durable}) })
+	}
+	s.mu.Unlock()
+	if c == nil {
+		reply(false, nil)
+	} else {
+		s.Redeem(c)
+	}
+}
+
+func (s *Service) serveSeal(token string, r *apiv1.SealRequest, reply func(bool, proto.Message)) {
+	c := s.Seal(token, r)
+	if c == nil {
+		reply(false, nil)
+		return
+	}
+	s.Redeem(c) // The seal may have overtaken the call that asks for this.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.delivered.after(func() { reply(c.core.Delivered() || c.complete, new(apiv1.SealResponse)) })
+}

@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/shufflefair/shufflefair/internal/auth/issuer"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sched/home"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	// A term gives out one quota for each quotaGap that it has lasted. So its IDs stay behind the clock from which the
+	// cluster would count on after a restore; see unusedID.
+	quotaGap = 10 * time.Millisecond
+	// maxReleased bounds the quotas that one call gives back.
+	maxReleased = 1024
+)
+
+var errNotAnAgent = connect.NewError(connect.CodePermissionDenied, errors.New("only the agent of one of the cluster's hosts may hold a quota"))
+
+func (s coflowService) LeaseQuota(ctx context.Context, request *apiv1.LeaseQuotaRequest) (*apiv1.LeaseQuotaResponse, error) {
+	c := callOf(ctx)
+	tenant, err := c.tenant(s.Setup(), request.Tenant)
+	answer, about := new(apiv1.LeaseQuotaResponse), request.Held
+	if err == nil && (request.Slots > 0 || len(request.Release) > 0) {
+		answer.Quota, err = c.delegate(ctx, tenant, request)
+	}
+	if answer.Quota != nil {
+		about = answer.Quota.FirstId
+	}
+	changed := *c.term.turnedOver.Load()
+	answer.News = s.news(tenant, coflow.ID(about))
+	if err != nil || answer.Quota != nil || answer.News.Recalled || answer.News.Turnover != request.Turnover {
+		return answer, err
+	}
+	select { // A ticket that knows of no agent's start leaves connections through that agent unverified.
+	case <-changed:
+	case <-time.After(min(request.Wait.AsDuration(), defaultWait)):
+	case <-ctx.Done():
+	case <-c.term.ctx.Done():
+	}
+	answer.News = s.news(tenant, coflow.ID(about))
+	return answer, nil
+}
+
+// noteTurnover answers the homes that wait for news.
+func (t *term) noteTurnover() {
+	if last := t.turnedOver.Swap(new(make(chan struct{}))); last != nil {
+		close(*last)
+	}
+}
+
+func (c *Coordinator) news(tenant coflow.Tenant, id coflow.ID) *apiv1.QuotaNews {
+	var news home.News
+	c.state.read(func(r *registry.Registry) { news = r.News(arrivalNow(), tenant, id) })
+	return &apiv1.QuotaNews{Recalled: news.Recalled, Clock: uint64(news.Clock), Turnover: news.Turnover, HostsGone: news.HostsGone}
+}
+
+func arrivalNow() coflow.Arrival { return coflow.Arrival(1).Add(wallTime()) }
+
+// delegate returns no quota if there is no room for one.
+func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1.LeaseQuotaRequest) (*apiv1.Quota, error) {
+	t := c.term
+	agent := t.node.Trust.CheckPass(request.Pass)
+	if host, member := t.Setup().Host(agent.Host); agent.Role != trust.Agent || !member || host.Name != agent.Name {
+		return nil, errNotAnAgent
+	}
+	command := registry.Delegate{Quota: registry.Quota{Tenant: tenant, Home: agent.Host, Slots: int(request.Slots), Token: c.token}, Reserve: t.reserve}
+	if request.Slots > 0 && len(request.Key) != len(command.Key) || len(request.Release) > maxReleased {
+		return nil, invalid("request: give an Ed25519 key with the slots, and release at most %d quotas", maxReleased)
+	}
+	copy(command.Key[:], request.Key)
+	for _, first := range request.Release {
+		command.Release = append(command.Release, coflow.ID(first))
+	}
+	t.state.read(func(r *registry.Registry) { command.Slots = r.SlotsFor(command.Quota) })
+	if command.Slots > 0 && !t.awaitIDs(ctx) {
+		command.Slots = 0
+	}
+	if command.Slots > 0 || len(command.Release) > 0 {
+		if _, err := t.propose(ctx, command); err != nil {
+			return nil, err
+		}
+	}
+	var quota registry.Quota
+	var given bool
+	t.state.read(func(r *registry.Registry) { quota, given = r.QuotaOf(command.Quota) })
+	if !given {
+		return nil, nil
+	}
+	setup := t.Setup()
+	template := setup.Template(quota)
+	named, _ := setup.Tenant(tenant)
+	endorsed, err := t.node.Trust.EndorseQuotaKey(quota.Key, template, time.Now())
+	return &apiv1.Quota{
+		FirstId: uint64(quota.First), Slots: uint32(quota.Slots), Lifetime: durationpb.New(c.quotaLifetime()), EndorsedKey: endorsed,
+		Tenant: uint32(tenant), TenantName: named.Name, Weight: template.Weight, Life: uint64(template.Life),
+	}, err
+}
+
+// awaitIDs takes the IDs for one quota, unless that means a long wait.
+func (t *term) awaitIDs(ctx context.Context) bool {
+	wait := t.began + time.Duration(t.quotasGiven.Add(1))*quotaGap - clock.Now()
+	if wait > time.Second {
+		t.quotasGiven.Add(-1)
+		return false
+	}
+	return wait <= 0 || clock.Pause(ctx, wait)
+}
+
+// quotaLifetime ends with the caller's token, if that is sooner than usual.
+func (c call) quotaLifetime() time.Duration {
+	switch end := c.term.Setup().ExpiryOf(c.token); {
+	case issuer.IsJWT(c.secret):
+		return min(coflow.QuotaLifetime, time.Until(c.term.issuers.Expiry(c.secret)))
+	case end != 0:
+		return min(coflow.QuotaLifetime, time.Until(time.Unix(end, 0)))
+	}
+	return coflow.QuotaLifetime
+}
+
+// fenceQuotas ends the quotas of homes that are gone.
+func (t *term) fenceQuotas(ages registry.QuotaAges) {
+	var overdue []registry.Delegate
+	t.state.read(func(r *registry.Registry) { overdue = ages.Overdue(r, clock.Now()) })
+	for _, fence := range overdue {
+		_, _ = t.propose(t.ctx, fence) // After a failure, the next round tries again.
+	}
+}

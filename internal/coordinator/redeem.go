@@ -1,0 +1,164 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// redemptionPatience is how long a call about a provisional coflow waits for its registration. By then the leader has
+// adopted the ticket, if that is in use.
+const redemptionPatience = plan.AdoptAfter + time.Second
+
+// lateAfter is the age from which a ticket is registered with its count. A younger one has nothing that a failover must keep.
+const lateAfter = 500 * time.Millisecond
+
+// redeem registers the coflow of a provisional ticket.
+func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
+	setup := c.term.Setup()
+	tenant, err := c.tenant(setup, request.Tenant)
+	claims, bad := c.term.node.Trust.CheckTicket(request.ProvisionalTicket, time.Time{}) // Its quota's end comes long before its own.
+	switch {
+	case err != nil:
+	case bad != nil:
+		err = invalid("provisional ticket: %v", bad)
+	case claims.Life != setup.Life():
+		err = invalid("provisional ticket: it belongs to another life of the cluster: register again, and repeat its flows")
+	case claims.Tenant != tenant:
+		err = invalid("provisional ticket: it is another tenant's")
+	}
+	hosts, _ := hostsNamed(setup, request.Hosts) // The ticket holds even if one of the stated hosts has left since.
+	entrances, unknown := hostsNamed(setup, request.Entrances)
+	reg := registry.Register{
+		ID: claims.Coflow, Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Entrances: entrances,
+		Caller: request.Caller, Turnover: plan.Turnover(claims.Turnover), Arrival: claims.Arrival,
+	}
+	if err := cmp.Or(err, unknown, reg.Validate()); err != nil {
+		done(registry.Coflow{}, err)
+		return
+	}
+	look := func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+		if found, changes, err := r.CheckRedeem(registry.Redeem(reg)); !changes {
+			return found, nil, err
+		}
+		return registry.Coflow{}, registry.Redeem(reg), nil
+	}
+	if now := arrivalNow(); now < claims.Arrival.Add(lateAfter) && claims.Arrival < now.Add(lateAfter) {
+		c.readOrWrite(done, look)
+		return
+	}
+	go func() {
+		if reg.Service, err = c.term.earlyService(reg.ID); err != nil {
+			done(registry.Coflow{}, err)
+		} else {
+			c.readOrWrite(done, look)
+		}
+	}()
+}
+
+// earlyService returns what the flows of a late ticket have moved, so that no answer about its coflow shows less.
+func (t *term) earlyService(id coflow.ID) (service coflow.Bytes, err error) {
+	if err = t.awaitCounts(); err == nil {
+		t.withPlanner(func(p *plan.Planner, _ coflow.Time) { service = p.EarlyService(id) })
+	}
+	return service, err
+}
+
+// submitRedemption lets the coflow's seal follow at once, so that the two share a commit.
+func (c call) submitRedemption(x registry.Redeem, done reply) {
+	t, submitted := c.term, make(chan struct{})
+	t.redeeming.Store(x.ID, submitted)
+	c.submit(x, func(found registry.Coflow, err error) {
+		t.redeeming.Delete(x.ID)
+		done(found, err)
+	})
+	close(submitted)
+	t.waiters.wake([]registry.Coflow{{ID: x.ID, State: proposed}})
+}
+
+// isRedeeming reports whether a coflow's redemption has been submitted, and not yet applied.
+func (t *term) isRedeeming(id coflow.ID) bool {
+	submitted, pending := t.redeeming.Load(id)
+	if pending {
+		<-submitted.(chan struct{})
+	}
+	return pending
+}
+
+// redeemed returns a method that starts by afterRedemption.
+func redeemed[Request any, P interface {
+	*Request
+	GetId() uint64
+}](start method[Request]) method[Request] {
+	return func(c call, request *Request, done reply) func() {
+		return c.afterRedemption(coflow.ID(P(request).GetId()), false, done, func() func() { return start(c, request, done) })
+	}
+}
+
+// afterRedemption starts a call about a coflow. A job's call can overtake the registration that its home makes, and then
+// waits for that. A seal waits only until it is on its way into the log.
+func (c call) afterRedemption(id coflow.ID, isSeal bool, done reply, start func() (abandon func())) (abandon func()) {
+	t := c.term
+	if !c.awaitsRedemption(id) || isSeal && t.isRedeeming(id) {
+		return start()
+	}
+	leave, entered := t.api.callers.enter(activity{waiting, c.by}, c.maxWaits())
+	if !entered {
+		done(registry.Coflow{}, errTooManyWaits)
+		return nil
+	}
+	abandoned, abandon := context.WithCancel(context.Background())
+	w := &waiter{coflow: id, untilAdmitted: true, untilProposed: isSeal, maxDelay: redemptionPatience}
+	w.done = func(registry.Coflow, error) {
+		go func() {
+			leave()
+			if abandon := start(); abandon != nil {
+				context.AfterFunc(abandoned, abandon)
+			}
+		}()
+	}
+	err := errRedeemed
+	t.state.read(func(r *registry.Registry) {
+		if _, still := r.Unredeemed(id); still {
+			err = t.waiters.add(w)
+		}
+	})
+	if err != nil {
+		w.done(registry.Coflow{}, err)
+	}
+	return abandon
+}
+
+var errRedeemed = errors.New("the ticket has just been redeemed")
+
+// awaitsRedemption reports whether the caller may have a provisional ticket with an ID that has no coflow yet.
+func (c call) awaitsRedemption(id coflow.ID) (awaits bool) {
+	c.term.state.read(func(r *registry.Registry) {
+		tenant, unredeemed := r.Unredeemed(id)
+		awaits = unredeemed && c.by.Owns(tenant)
+	})
+	return awaits
+}
+
+// adoptTickets registers the coflows whose flows are running, and whose homes and jobs have not been heard.
+func (t *term) adoptTickets() {
+	var adoptions []registry.Redeem
+	t.withPlanner(func(p *plan.Planner, _ coflow.Time) {
+		for _, id := range p.Orphans() {
+			adoptions = append(adoptions, registry.Redeem{ID: id, Arrival: arrivalNow(), Service: p.EarlyService(id)})
+		}
+	})
+	for _, x := range adoptions {
+		var unredeemed bool
+		t.state.read(func(r *registry.Registry) { x.Tenant, unredeemed = r.Unredeemed(x.ID) })
+		if unredeemed && !t.isRedeeming(x.ID) {
+			call{term: t}.submitRedemption(x, func(registry.Coflow, error) {})
+		}
+	}
+}

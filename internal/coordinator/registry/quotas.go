@@ -1,0 +1,182 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/home"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
+)
+
+// A quota lets a home admit one tenant's coflows ahead of the log; see package home. Its slots count against the limits as
+// active coflows do, so a ticket of it is never refused. A redeemed ticket counts on top of them, and its slot is used again
+// only if the answer does not recall the quota. That keeps the limits across all homes together.
+
+const (
+	// minQuota keeps quotas from tenants with small limits, who would miss an idle slot.
+	minQuota = 4
+	// fenceAfter leaves a home time to redeem the last tickets of a quota.
+	fenceAfter = coflow.QuotaLifetime + time.Minute
+)
+
+// A Quota is one that has been committed, and neither released nor fenced.
+type Quota struct {
+	First  coflow.ID // of its coflow.QuotaIDs
+	Tenant coflow.Tenant
+	Home   coflow.Host
+	Slots  int
+	Token  TokenHash // the one that the home was shown
+	Key    TokenHash // signs its tickets, and tells a repeated request from another
+
+	turnover plan.Turnover  // when it was committed
+	redeemed coflow.FlowSet // IDs, counted from First
+}
+
+// Delegate ends some of a home's quotas, and gives it a new one of up to Slots if there is room.
+type Delegate struct {
+	Quota   // without First
+	Release []coflow.ID
+	Reserve Reserve // This takes effect first.
+}
+
+func (d Delegate) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	_, _ = d.Reserve.apply(r, now) // A Reserve cannot fail.
+	r.dropQuotas(func(q Quota) bool {
+		return q.Home == d.Home && q.Tenant == d.Tenant && slices.Contains(d.Release, q.First)
+	})
+	r.admitQueued(now)
+	q := d.Quota
+	q.First, q.Slots, q.turnover, q.redeemed = r.lastID+1, r.SlotsFor(q), r.turnover, nil
+	if q.Slots > 0 {
+		r.lastID += coflow.QuotaIDs
+		r.quotas = append(r.quotas, q)
+		r.countSlots(q, +1)
+	}
+	return Coflow{}, nil
+}
+
+// SlotsFor returns how many slots a wanted quota would get. Quotas come only from the lower half of each limit, so homes
+// that have died with theirs never take a tenant's whole room. Each gets at most half of what is left there.
+func (r *Registry) SlotsFor(wanted Quota) int {
+	tenant, _ := r.setup.Tenant(wanted.Tenant)
+	if _, repeated := r.QuotaOf(wanted); repeated || !r.setup.allows(wanted) || len(r.tenants[tenant.ID].queued) > 0 {
+		return 0
+	}
+	limit, _ := r.setup.LimitsOf(tenant)
+	room := min(limit/2-r.tenants[tenant.ID].held(), r.setup.Enforced().Active/2-r.held())
+	if slots := min(wanted.Slots, room/2); slots >= minQuota {
+		return slots
+	}
+	return 0
+}
+
+// allows reports whether a quota's tenant, home and token are all still good.
+func (s *Setup) allows(q Quota) bool {
+	_, tenant := s.Tenant(q.Tenant)
+	_, host := s.Host(q.Home)
+	return tenant && host && !slices.ContainsFunc(s.Revoked, func(e Expiry) bool { return e.Token == q.Token })
+}
+
+// held is what counts against the limit on active coflows.
+func (r *Registry) held() int { return r.counts.Active + r.slots }
+
+func (a *tenantState) held() int { return a.active + a.slots }
+
+func (r *Registry) countSlots(q Quota, sign int) {
+	r.slots += sign * q.Slots
+	if a := r.tenants[q.Tenant]; a != nil {
+		a.slots += sign * q.Slots
+	}
+}
+
+// dropQuotas makes the unredeemed tickets of the chosen quotas void.
+func (r *Registry) dropQuotas(chosen func(Quota) bool) {
+	r.quotas = slices.DeleteFunc(r.quotas, func(q Quota) bool {
+		dropped := chosen(q)
+		if dropped {
+			r.countSlots(q, -1)
+		}
+		return dropped
+	})
+}
+
+// QuotaOf returns the quota that a Delegate has made of wanted.
+func (r *Registry) QuotaOf(wanted Quota) (Quota, bool) {
+	for _, q := range slices.Backward(r.quotas) {
+		if q.Key == wanted.Key && q.Tenant == wanted.Tenant && q.Home == wanted.Home {
+			q.redeemed = nil
+			return q, true
+		}
+	}
+	return Quota{}, false
+}
+
+// quotaWith returns the quota that has an ID, or nil.
+func (r *Registry) quotaWith(id coflow.ID) *Quota {
+	i, _ := slices.BinarySearchFunc(r.quotas, id, func(q Quota, id coflow.ID) int { return cmp.Compare(q.First+coflow.QuotaIDs-1, id) })
+	if i == len(r.quotas) || id < r.quotas[i].First {
+		return nil
+	}
+	return &r.quotas[i]
+}
+
+// Template returns all that the tickets of a quota have in common.
+func (s *Setup) Template(q Quota) coflow.Ticket {
+	t := s.Ticket(Coflow{Tenant: q.Tenant})
+	t.Origin = coflow.Origin{Quota: q.First, Home: q.Home}
+	return t
+}
+
+// News returns what to tell a home of the tenant's quota that has an ID.
+func (r *Registry) News(clock coflow.Arrival, t coflow.Tenant, id coflow.ID) home.News {
+	news := home.News{Recalled: true, Clock: max(r.clock, clock), Turnover: uint32(r.turnover), HostsGone: r.setup.hostsGone()}
+	if q := r.quotaWith(id); q != nil && q.Tenant == t {
+		tenant, _ := r.setup.Tenant(t)
+		limit := r.setup.Enforced().Active
+		var hosts []coflow.Host
+		if c := r.live[id]; c != nil {
+			hosts = c.live.hosts
+		}
+		news.Recalled = len(r.tenants[t].queued) > 0 || r.held() >= limit-limit/4 || !r.hasRoom(tenant, hosts) ||
+			r.RoomForHosts(Register{Tenant: t, Hosts: hosts}) != nil
+	}
+	return news
+}
+
+// QuotaAges is since when one leader has seen each quota, by its monotonic clock. A home counts a quota's lifetime from
+// before the commit, so no leader fences it too soon, whatever the wall clocks show and however long an outage has lasted.
+type QuotaAges map[coflow.ID]coflow.Time
+
+// Overdue returns the commands that fence the quotas whose homes should have released them by now.
+func (seen QuotaAges) Overdue(r *Registry, now coflow.Time) (fences []Delegate) {
+	for first := range seen {
+		if r.quotaWith(first) == nil {
+			delete(seen, first)
+		}
+	}
+	for _, q := range r.quotas {
+		if since, known := seen[q.First]; !known {
+			seen[q.First] = now
+		} else if now-since >= fenceAfter {
+			fences = append(fences, Delegate{Quota: Quota{Tenant: q.Tenant, Home: q.Home}, Release: []coflow.ID{q.First}})
+		}
+	}
+	return fences
+}
+
+func encodeQuota(q Quota) *storev1.Quota {
+	return &storev1.Quota{
+		First: uint64(q.First), Tenant: uint32(q.Tenant), Home: uint32(q.Home), Slots: uint32(q.Slots), Token: q.Token[:], Key: q.Key[:],
+		Turnover: uint64(q.turnover), Redeemed: encodeFlows(q.redeemed),
+	}
+}
+
+func (d *decoder) quota(q *storev1.Quota) Quota {
+	return Quota{
+		First: coflow.ID(q.GetFirst()), Tenant: coflow.Tenant(q.GetTenant()), Home: coflow.Host(q.GetHome()), Slots: int(q.GetSlots()),
+		Token: d.token(q.GetToken()), Key: d.token(q.GetKey()), turnover: plan.Turnover(q.GetTurnover()), redeemed: d.flows(q.GetRedeemed()),
+	}
+}

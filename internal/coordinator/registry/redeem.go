@@ -1,0 +1,104 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// Redeem registers the coflow of a provisional ticket, under the ticket's ID and whatever the limits say. If the name is
+// another coflow's, it returns that one, and the ticket's own is cancelled as "void-ticket-ID".
+//
+// Without a Name it is a leader's adoption of a ticket that is in use and has not been redeemed. The coflow is then called
+// "ticket-ID", until a redemption brings its name after all.
+type Redeem Register
+
+// Unredeemed returns whose provisional ticket may have an ID, if that has no coflow yet.
+func (r *Registry) Unredeemed(id coflow.ID) (coflow.Tenant, bool) {
+	if q := r.quotaWith(id); q != nil && !q.redeemed.Has(coflow.FlowID(id-q.First)) {
+		return q.Tenant, true
+	}
+	return 0, false
+}
+
+// Expects reports whether a coflow is active or may have a provisional ticket, so that agents' reports of it are worth keeping.
+func (r *Registry) Expects(id coflow.ID) bool {
+	_, provisional := r.Unredeemed(id)
+	return provisional || r.StateOf(id) == coflow.Active
+}
+
+// CheckRedeem returns what applying x would give, if that would change nothing.
+func (r *Registry) CheckRedeem(x Redeem) (_ Coflow, changes bool, _ error) {
+	if err := Register(x).Validate(); err != nil && x.Name != "" {
+		return Coflow{}, false, err
+	}
+	if tenant, open := r.Unredeemed(x.ID); open && tenant == x.Tenant {
+		return Coflow{}, true, nil
+	}
+	c := r.coflows[x.ID]
+	if c == nil || c.Tenant != x.Tenant {
+		return Coflow{}, false, fmt.Errorf("%w: the provisional ticket of coflow %d has been used or has expired: register again, and repeat its flows", ErrConflict, x.ID)
+	}
+	if isAdopted := strings.HasPrefix(c.Name, fmt.Sprint("ticket-", c.ID)); x.Name == "" || isAdopted && x.Name != c.Name {
+		return c.Coflow, x.Name != "", nil
+	}
+	if named, exists := r.Named(x.Tenant, x.Name); exists {
+		return named, false, nil
+	}
+	return Coflow{}, false, fmt.Errorf("%w: the provisional ticket of coflow %d has been redeemed as %q", ErrConflict, x.ID, c.Name)
+}
+
+func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	if found, changes, err := r.CheckRedeem(x); !changes {
+		return found, err
+	}
+	a, reg := r.tenants[x.Tenant], Register(x)
+	namesake := a.named[x.Name]
+	if namesake != nil {
+		reg.Name = a.unusedName(fmt.Sprint("void-ticket-", x.ID))
+	} else if x.Name == "" {
+		reg.Name = a.unusedName(fmt.Sprint("ticket-", x.ID))
+	}
+	c := r.coflows[x.ID]
+	if c != nil {
+		c = r.rename(a, c, reg)
+	} else {
+		q := r.quotaWith(x.ID)
+		q.redeemed.Add(coflow.FlowID(x.ID - q.First))
+		reg.Continues = "" // The ticket says that nothing is inherited.
+		c = r.add(now, a, reg)
+		r.admit(now, a, c, min(max(x.Turnover, q.turnover), r.turnover))
+		r.countLists(c, +1)
+	}
+	if namesake == nil {
+		return c.Coflow, nil
+	}
+	reason := fmt.Sprintf("its provisional ticket is void: its name belongs to coflow %d", namesake.ID)
+	_, err := Cancel{By: Caller{Tenant: x.Tenant}, Coflow: x.ID, Reason: reason}.apply(r, now)
+	return namesake.Coflow, err
+}
+
+func (a *tenantState) unusedName(name string) string {
+	for a.named[name] != nil {
+		name += "+"
+	}
+	return name
+}
+
+// rename gives an adopted coflow the name and the entrances of its registration.
+func (r *Registry) rename(a *tenantState, c *record, reg Register) *record {
+	delete(a.named, c.Name)
+	if c.State.Ended() { // Snapshots share its record.
+		i := slices.Index(a.ended, c)
+		c = new(*c)
+		a.ended[i], r.coflows[c.ID] = c, c
+	}
+	c.Name = reg.Name
+	a.named[c.Name] = c
+	if !c.Sealed { // A seal has fixed the entrances.
+		r.registerAgain(c, reg)
+	}
+	return c
+}

@@ -1,0 +1,186 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+const (
+	// An account asks for as many slots as it has had registrations in a demandWindow. Slots are freed by the commit, so
+	// all but a few of them are for an outage.
+	demandWindow       = 5 * time.Second
+	minSlots, maxSlots = 16, 1024
+	// replaceAfter leaves most of a quota's lifetime for an outage.
+	replaceAfter = coflow.QuotaLifetime / 5
+
+	// The leader is asked in each busyPeriod, or in each idlePeriod once the account has not been used for idleAfter.
+	busyPeriod, idlePeriod = time.Second, 5 * time.Second
+	idleAfter              = time.Minute
+	// minPause spares the leader while agents start one after the other.
+	minPause = 100 * time.Millisecond
+	// closeAfter is how long an unused account keeps a quota.
+	closeAfter = 30 * time.Minute
+)
+
+// A Quota is what a leader has committed for one account.
+type Quota struct {
+	Template coflow.Ticket // all that its tickets have in common
+	Slots    int
+	Lifetime time.Duration
+	Key      any // the shell's own, with which it signs those tickets
+}
+
+// News is what a leader says of a quota, in each answer that concerns it.
+type News struct {
+	Recalled bool // The quota must admit no more, since its room is needed or it is gone.
+	Clock    coflow.Arrival
+
+	Turnover, HostsGone uint32 // as in coflow.Ticket
+}
+
+// A Question is what a home asks the leader for an account.
+type Question struct {
+	Held    coflow.ID   // the quota in use, if any
+	Slots   int         // for a new quota, or 0 if none is wanted
+	Release []coflow.ID // quotas that admit no more, and whose tickets are all settled
+	// With nothing new to say, the leader holds its answer for Wait, or until its Turnover is no longer this one.
+	Wait     time.Duration
+	Turnover uint32
+
+	askedAt coflow.Time
+}
+
+type quota struct {
+	Quota
+	wanted  int // slots
+	askedAt coflow.Time
+	retired bool
+
+	news    News
+	heardAt coflow.Time // when news.Clock was right
+
+	issued, unsettled, running int // tickets
+}
+
+func (q *quota) id() coflow.ID { return q.Template.Origin.Quota }
+
+func (q *quota) clock(now coflow.Time) coflow.Arrival { return q.news.Clock.Add(now - q.heardAt) }
+
+// hear takes answers in any order.
+func (q *quota) hear(now coflow.Time, news News) {
+	q.retired = q.retired || news.Recalled
+	q.news.Turnover, q.news.HostsGone = max(q.news.Turnover, news.Turnover), max(q.news.HostsGone, news.HostsGone)
+	if news.Clock > q.clock(now) {
+		q.news.Clock, q.heardAt = news.Clock, now
+	}
+}
+
+func (q *quota) issue(now coflow.Time, width int) coflow.Ticket {
+	t := q.Template
+	t.Coflow, t.Width, t.Arrival = q.id()+coflow.ID(q.issued), uint32(width), q.clock(now)
+	t.Turnover, t.HostsGone = q.news.Turnover, q.news.HostsGone
+	q.issued++
+	q.unsettled++
+	q.running++
+	return t
+}
+
+// An Account holds the quotas that one credential has got at this home. Its owner asks the leader its Question, passes
+// on the Answer, and asks again after a Pause.
+type Account struct {
+	quotas []*quota // Only the last may be in use.
+	usedAt coflow.Time
+
+	demand      [2]int // registrations in this window and the last
+	windowBegan coflow.Time
+}
+
+// Use keeps the account open, and its quota at hand, although nothing is being registered.
+func (a *Account) Use(now coflow.Time) { a.usedAt = now }
+
+func (a *Account) noteDemand(now coflow.Time) {
+	a.Use(now)
+	a.ageDemand(now)
+	a.demand[0]++
+}
+
+func (a *Account) ageDemand(now coflow.Time) {
+	if now-a.windowBegan >= demandWindow {
+		a.demand, a.windowBegan = [2]int{0, a.demand[0]}, now
+	}
+}
+
+// current returns the quota that may admit, or nil.
+func (a *Account) current(now coflow.Time) *quota {
+	if len(a.quotas) == 0 {
+		return nil
+	}
+	q := a.quotas[len(a.quotas)-1]
+	q.retired = q.retired || now-q.askedAt >= q.Lifetime || q.issued == coflow.QuotaIDs || now-a.usedAt >= closeAfter
+	if q.retired {
+		return nil
+	}
+	return q
+}
+
+// Retire stops the use of the present quota. The next Question asks for another.
+func (a *Account) Retire() {
+	for _, q := range a.quotas {
+		q.retired = true
+	}
+}
+
+// Pause is how long to wait between an Answer and the next Question.
+func (a *Account) Pause(now coflow.Time) time.Duration {
+	if a.current(now) != nil { // The leader does the waiting.
+		return minPause
+	}
+	return a.period(now)
+}
+
+func (a *Account) period(now coflow.Time) time.Duration {
+	if now-a.usedAt >= idleAfter {
+		return idlePeriod
+	}
+	return busyPeriod
+}
+
+// Closed reports whether the account has long been unused, and has given everything back.
+func (a *Account) Closed(now coflow.Time) bool {
+	return len(a.quotas) == 0 && now-a.usedAt >= closeAfter
+}
+
+// Question returns what to ask the leader now.
+func (a *Account) Question(now coflow.Time) Question {
+	a.ageDemand(now)
+	wanted := min(max(a.demand[0], a.demand[1], minSlots), maxSlots)
+	ask := Question{askedAt: now}
+	if q := a.current(now); q != nil {
+		ask.Held, ask.Wait, ask.Turnover = q.id(), a.period(now), q.news.Turnover
+		if now-q.askedAt >= replaceAfter || q.issued >= coflow.QuotaIDs/2 || wanted >= q.wanted*3/2 {
+			ask.Slots = wanted
+		}
+	} else if now-a.usedAt < closeAfter {
+		ask.Slots = wanted
+	}
+	for _, q := range a.quotas {
+		if q.retired && q.unsettled == 0 {
+			ask.Release = append(ask.Release, q.id())
+		}
+	}
+	return ask
+}
+
+// Answer takes the leader's answer. The news is of the new quota if there is one, and else of the one that was held.
+func (a *Account) Answer(now coflow.Time, asked Question, given *Quota, news News) {
+	a.quotas = slices.DeleteFunc(a.quotas, func(q *quota) bool { return slices.Contains(asked.Release, q.id()) })
+	if given != nil {
+		a.Retire()
+		a.quotas = append(a.quotas, &quota{Quota: *given, wanted: asked.Slots, askedAt: asked.askedAt, heardAt: now})
+	}
+	if q := a.current(now); q != nil {
+		q.hear(now, news)
+	}
+}

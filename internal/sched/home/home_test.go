@@ -1,0 +1,101 @@
+package home
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// grant answers an account's question with the quota that it wants, if any.
+func grant(a *Account, now coflow.Time, first coflow.ID) Question {
+	asked := a.Question(now)
+	var given *Quota
+	if asked.Slots > 0 {
+		given = &Quota{Template: coflow.Ticket{Origin: coflow.Origin{Quota: first}}, Slots: asked.Slots, Lifetime: coflow.QuotaLifetime}
+	}
+	a.Answer(now, asked, given, News{Clock: 1e6})
+	return asked
+}
+
+func TestDeliveredMeansSealedAndEveryFlowReceived(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var a Account
+		grant(&a, 0, 1)
+		c := New().Admit(0, &a, 0)
+		flows := rapid.SliceOf(rapid.Map(rapid.IntRange(0, 8), func(n int) coflow.FlowID { return coflow.FlowID(n) }))
+		named, early, late := flows.Draw(t, "named"), flows.Draw(t, "early"), flows.Draw(t, "late")
+		for _, flow := range early {
+			c.Receipt(flow)
+		}
+		if c.Delivered() {
+			t.Fatal("it is delivered before its seal")
+		}
+		c.Seal(coflow.Seal{Flows: coflow.SetOf(named)})
+		for _, flow := range append(late, named...) {
+			whole := !slices.ContainsFunc(named, func(f coflow.FlowID) bool { return !slices.Contains(early, f) })
+			if c.Delivered() != whole {
+				t.Fatalf("with the receipts %v of %v, delivered is %v", early, named, c.Delivered())
+			}
+			c.Receipt(flow)
+			early = append(early, flow)
+		}
+		if !c.Delivered() {
+			t.Fatal("it is not delivered")
+		}
+	})
+}
+
+func TestInAnOutageOnlyDeliveryFreesASlotAndOnlyUntilTheQuotaEnds(t *testing.T) {
+	var a Account
+	grant(&a, 0, 1)
+	h := New()
+	var last *Coflow
+	for range minSlots {
+		last = h.Admit(0, &a, 0)
+	}
+	last.Seal(coflow.Seal{Tunnels: true})
+	if h.Admit(0, &a, 0) != nil {
+		t.Fatal("a seal of connections has freed a slot without the receivers' word")
+	}
+	last.Seal(coflow.Seal{Tunnels: true, Received: true})
+	next := h.Admit(time.Second, &a, 0)
+	if ticket, _ := next.Ticket(); ticket.Coflow != 1+minSlots || ticket.Arrival != 2e6 {
+		t.Fatalf("a second later the freed slot gave %+v", ticket)
+	}
+	last.Settle(time.Second, News{})
+	if h.Admit(time.Second, &a, 0) != nil {
+		t.Fatal("one coflow has freed two slots")
+	}
+	next.Seal(coflow.Seal{})
+	if h.Admit(coflow.QuotaLifetime, &a, 0) != nil {
+		t.Error("the quota has outlasted its lifetime")
+	}
+}
+
+func TestAnAccountFollowsDemandAndGivesEverythingBack(t *testing.T) {
+	var a Account
+	h := New()
+	grant(&a, 0, 1)
+	straggler := h.Admit(0, &a, 0)
+	for range 99 {
+		h.Admit(0, &a, 0).Settle(0, News{})
+	}
+	if asked := grant(&a, time.Second, 10_000); asked.Slots != 100 {
+		t.Fatalf("after 100 registrations it asked for %d slots", asked.Slots)
+	}
+	if asked := grant(&a, 2*time.Second, 0); asked.Slots != 0 || len(asked.Release) > 0 {
+		t.Fatalf("with a ticket of its first quota unsettled, it asked %+v", asked)
+	}
+	straggler.Settle(0, News{})
+	if asked := grant(&a, closeAfter, 0); !slices.Equal(asked.Release, []coflow.ID{1, 10_000}) || !a.Closed(closeAfter) {
+		t.Errorf("long unused, it asked %+v", asked)
+	}
+	h.Sweep(closeAfter)
+	if len(h.byID)+len(h.byTenant) > 0 {
+		t.Errorf("it still has %d coflows", len(h.byID))
+	}
+}
