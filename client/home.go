@@ -163,7 +163,7 @@ func (c *Client) callAbout(ctx context.Context, id ID, procedure string, request
 
 // SealAndWaitDelivered is like SealAndWait, but returns as soon as every flow that s names has been taken whole by its
 // receiver. If the coflow had a provisional ticket, this host's agent can tell that from the receivers' receipts, before
-// any commit and with no coordinator. Otherwise it comes with the coflow's success.
+// any commit and with no coordinator. Otherwise it comes when the coflow is complete.
 //
 // A nil error acknowledges neither the registration nor the seal. The agent sees to both, and the coflow completes as usual
 // unless that agent dies first. A job that needs to know calls SealAndWait afterwards.
@@ -183,7 +183,10 @@ func (c *Client) SealAndWaitDelivered(ctx context.Context, id ID, s Seal) error 
 	}
 	err := atLeader.Err()
 	if err == nil {
-		_, err = c.SealAndWait(atLeader, id, s)
+		var ended Coflow
+		if ended, err = c.SealAndWait(atLeader, id, s); ended.State == Unverified { // AcceptBroken does not make it delivered.
+			err = &EndedError{ended}
+		}
 	}
 	if context.Cause(atLeader) == errDelivered {
 		return nil

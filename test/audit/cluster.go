@@ -48,6 +48,7 @@ type cluster struct {
 	tasks           atomic.Uint32
 	tokens          map[string]string
 	clients         map[string]*client.Client
+	drivers         map[string][]*client.Client // by tenant and host; only an agent gives a provisional ticket
 	https           *http.Client
 }
 
@@ -99,9 +100,13 @@ func newCluster(bin, state string, p plan) *cluster {
 	pool := x509.NewCertPool()
 	pool.AppendCertsFromPEM(ca)
 	c.https = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: pool}, MaxIdleConnsPerHost: 16}}
+	c.drivers = map[string][]*client.Client{}
 	for name := range weights {
 		c.tokens[name] = strings.TrimSpace(string(must(os.ReadFile(c.dir + "/tenants/" + name + ".token"))))
 		c.clients[name] = must(client.New(client.Config{Coordinators: api, CA: ca, Token: c.tokens[name]}))
+		for _, n := range c.agents {
+			c.drivers[name] = append(c.drivers[name], c.clients[name].OnHost(n.dir+"/agent.sock"))
+		}
 	}
 	for _, n := range slices.Concat(c.coords, c.agents) {
 		c.start(n)

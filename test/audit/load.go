@@ -117,6 +117,9 @@ func (l *load) job(tenant, kind, fate string, flows ...flow) {
 		twin.Go(func() { l.ask(l.coords[rand.IntN(len(l.coords))], "Register", tenant, name) })
 	}
 	cf, err := l.do("try", tenant, name, func(c *client.Client) (client.Coflow, error) {
+		if provisional {
+			c = l.drivers[tenant][rand.IntN(len(l.agents))]
+		}
 		return c.TryRegister(ctx, client.Registration{Name: name, Provisional: provisional})
 	})
 	if err != nil || cf.Ticket == "" {

@@ -141,9 +141,12 @@ func writerLeftWaiting(c *cluster) {
 	}
 }
 
-// provisionalFailovers takes tickets from a leader that can no longer commit, and then loses that leader.
+// provisionalFailovers takes tickets while the leader can no longer commit, and then loses that leader.
 func provisionalFailovers(c *cluster) {
-	jobs := c.clients["small"]
+	jobs := c.drivers["small"][0]
+	for !must(jobs.Register(soon(10), client.Registration{})).Provisional { // until the agent has a quota
+		sleep(10 * ms)
+	}
 	for round, how := range []string{"killed", "wiped", "left cut off", "killed with all the others", "killed, and then its successor"} {
 		members := c.leaderFirst()
 		c.register("small", fmt.Sprint("warm-", round))

@@ -25,14 +25,17 @@ func init() {
 
 func newRegisterCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "register NAME",
+		Use:     "register [NAME]",
 		GroupID: groupJobs,
 		Short:   "Register a coflow, and print the ticket that opens its flows",
 		Long: `Register waits through queueing and refusals until the coflow is admitted. Its ticket, which is a secret, goes to
 stdout and its ID to stderr. Registering the same name again gives the same coflow, so it is safe to repeat.
-A name cannot be all digits, so that other commands can take either a name or an ID.`,
+A name cannot be all digits, so that other commands can take either a name or an ID.
+
+With no name, one is drawn, and the agent on this host may answer at once, even with no coordinator. Such a ticket is
+provisional: it works, but only a later answer of a coordinator, as to "show", acknowledges the registration.`,
 		Example: "  export SHUFFLEFAIR_TICKET=$(shufflefair register nightly-42 --hosts h0,h1)",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MaximumNArgs(1),
 	}
 	var r client.Registration
 	flags := cmd.Flags()
@@ -40,14 +43,16 @@ A name cannot be all digits, so that other commands can take either a name or an
 	flags.DurationVar(&r.IdleTimeout, "idle-timeout", 0, "fail the coflow once nothing has happened in it for this long; 0 for the cluster's limit")
 	flags.StringVar(&r.Continues, "continues", "", "the `name` of an earlier attempt, whose attained service this one inherits")
 	flags.StringVar(&r.Tenant, "tenant", "", "with an administrator's token, the tenant to register for")
+	// client.Registration says what this gains, why it is off and when to turn it on. See journal/decisions/homes.md.
+	flags.BoolVar(&r.Provisional, "provisional", false, "say that the name is new and not shared, and so allow a provisional ticket")
 	// This answers at once under overload; that was not measured. It is off because most callers need a ticket. Turn it on in a
 	// script that queues or retries by itself. See journal/decisions/admission.md.
 	once := flags.Bool("no-wait", false, "take the first answer: a queued coflow has no ticket yet, and a refusal is a failure")
 	return clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, args []string) error {
-		if _, err := strconv.ParseUint(args[0], 10, 64); err == nil {
-			return badInputf("the name %s would be taken for an ID: put a letter in it", args[0])
+		r.Name = strings.Join(args, "")
+		if _, err := strconv.ParseUint(r.Name, 10, 64); err == nil {
+			return badInputf("the name %s would be taken for an ID: put a letter in it", r.Name)
 		}
-		r.Name = args[0]
 		ask := c.Register
 		if *once {
 			ask = c.TryRegister
@@ -123,6 +128,9 @@ restart. --accept-broken turns such a failure into unverified, and --received tu
 	// This completes a coflow whose agents lack the evidence. It is off because nothing checks that word. Turn it on once every
 	// receiver has said so. See journal/decisions/when-a-client-gives-its-word.md.
 	received := cmd.Flags().Bool("received", false, "with --tunnels, say that every receiver has all its bytes, as the job has checked")
+	// This lets a script go on a commit sooner, and during an outage. It is off because the answer acknowledges no seal. Turn it
+	// on for a coflow with a provisional ticket. See journal/decisions/homes.md.
+	delivered := cmd.Flags().Bool("wait-delivered", false, "wait until every receiver has its bytes; by a provisional coflow's ID, that needs no coordinator")
 	cmd.MarkFlagsOneRequired("flows", "ids", "tunnels")
 	return coflowCommand(cmd, defaultTimeout, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
 		seal := client.Seal{Flows: coflow.FirstFlows(int(*count)), Tunnels: *tunnels, Hosts: *hosts, AcceptBroken: *acceptBroken, Received: *received}
@@ -141,7 +149,13 @@ restart. --accept-broken turns such a failure into unverified, and --received tu
 			}
 			seal.Flows.AddRange(coflow.FlowRange{First: coflow.FlowID(first), End: coflow.FlowID(last + 1)})
 		}
-		return c.Seal(ctx, id, seal)
+		if !*delivered {
+			return c.Seal(ctx, id, seal)
+		}
+		if err := c.SealAndWaitDelivered(ctx, id, seal); err != nil {
+			return client.Coflow{}, err
+		}
+		return client.Coflow{}, emit(cmd, map[string]any{"id": id, "delivered": true}, func(w io.Writer) { fmt.Fprintf(w, "Coflow %d is delivered.\n", id) })
 	})
 }
 
@@ -222,6 +236,8 @@ func summary(cf client.Coflow) string {
 		text += ": " + cf.Reason
 	case cf.Sealed:
 		text += ", and sealed"
+	case cf.Provisional:
+		text += ", on a provisional ticket"
 	}
 	return text + "."
 }
