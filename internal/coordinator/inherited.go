@@ -29,7 +29,7 @@ func (t *term) countsLag() bool {
 }
 
 func (t *term) hasInherited(c registry.Coflow) bool {
-	return c.State == coflow.Active && c.ID <= t.lastInherited
+	return c.State == coflow.Active && c.Arrival.Or(c.ID) <= t.lastInherited
 }
 
 func (t *term) awaitCounts() error {

@@ -63,8 +63,8 @@ type term struct {
 	deferReports  atomic.Bool
 	backlogFullAt atomic.Int64 // when reports were last left in their sockets
 
-	lastInherited coflow.ID     // the highest ID at the term's start
-	countsSaved   chan struct{} // closed once the log has the hosts' first reports; see inherited.go
+	lastInherited coflow.Arrival // the order of the newest coflow at the term's start
+	countsSaved   chan struct{}  // closed once the log has the hosts' first reports; see inherited.go
 
 	ticketOffset atomic.Int64 // See ticketLag.
 	lateSaves    atomic.Int64 // how many checkpoints have waited for the log for over plan.LateSave
@@ -117,14 +117,16 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.monitoring.history.Store(new([]survey.Sample))
 	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
 	config.SavesAreLate, config.LastID = t.savesAreLate, c.state.lastID
-	c.state.read(func(r *registry.Registry) { config.ClosedUpTo, t.lastInherited = r.ClosedUpTo(), r.LastID() })
+	c.state.read(func(r *registry.Registry) {
+		config.ClosedUpTo, t.lastInherited = r.ClosedUpTo(), r.LastArrival()
+		t.reserve = registry.Reserve{Term: number, Above: unusedID(r.LastID(), time.Now())}
+	})
 	t.countsSaved = make(chan struct{})
 	t.planner = plan.New(clock.Now(), config)
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
 	t.deferReports.Store(t.load.backoff > 0)
 	c.state.observe(t)
 	context.AfterFunc(ctx, t.waiters.failAll)
-	t.reserve = registry.Reserve{Term: number, Above: unusedID(t.lastInherited, time.Now())}
 	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), t.reserve), First: true, Done: func(any, error) {}})
 	t.setTicketClock()
 	c.install(t)

@@ -154,6 +154,9 @@ func (r *Registry) CountsOf(t coflow.Tenant) Counts {
 // LastID is the highest ID that has been given out, set aside or skipped.
 func (r *Registry) LastID() coflow.ID { return r.lastID }
 
+// LastArrival returns an order that no coflow is above.
+func (r *Registry) LastArrival() coflow.Arrival { return r.clock.Or(r.lastID) }
+
 // StateOf answers for any ID, also one that has been forgotten or has not been given out yet.
 func (r *Registry) StateOf(id coflow.ID) coflow.State {
 	switch c := r.coflows[id]; {

@@ -316,7 +316,7 @@ func Outcomes(w *workload.Workload, timings []Timing) []report.Outcome {
 	for _, t := range timings {
 		o := &outcomes[t.Index]
 		o.Coflow = t.ID
-		o.CCT = t.Complete
+		o.CCT, o.Delivered = t.Complete, t.Delivered
 		o.Finished = t.Complete > 0
 	}
 	return outcomes
