@@ -9,6 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // The ways in which a stream fails. Test for them with errors.Is; the error's text has the details.
@@ -41,10 +42,16 @@ func (f Flow) withTicket(ticket string) stream.Flow {
 }
 
 // ConnectAgent opens the connection to this host's agent ahead of the first stream, which would otherwise wait for that.
+// It also has the agent lease a quota, so that even the first registration can be provisional.
 // It is optional, and a way to learn at start-up that the agent's socket is missing.
 func (c *Client) ConnectAgent() error {
 	if c.session == nil {
 		return ErrNoAgent
+	}
+	if len(c.router.members) > 0 {
+		brief, cancel := context.WithTimeout(c.home.ctx, admissionPatience)
+		defer cancel()
+		c.callHome(brief, apiv1.CoflowServiceLeaseQuotaProcedure, new(apiv1.LeaseQuotaRequest), new(apiv1.LeaseQuotaResponse))
 	}
 	return c.session.Connect()
 }

@@ -54,7 +54,8 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 		return
 	}
 	go func() {
-		if reg.Service, err = c.term.earlyService(reg.ID); err != nil {
+		reg.Service, err = c.term.earlyService(reg.ID)
+		if err != nil {
 			done(registry.Coflow{}, err)
 		} else {
 			c.readOrWrite(done, look)

@@ -16,8 +16,9 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// The Go client makes three calls here, in package rpc's framing and with the coordinators' messages:
+// The Go client makes four calls here, in package rpc's framing and with the coordinators' messages:
 //
+//	LeaseQuota                         is answered at once, and only says that registrations will follow
 //	Register                           is answered at once, with a provisional ticket
 //	Register, with provisional_ticket  is answered once the registration is durable
 //	Seal                               is answered once the coflow is delivered
@@ -57,6 +58,9 @@ func (s *Service) serve(call *wire.Call, answer rpc.Answer) (abandon func(), tak
 	}
 	registration, seal := new(apiv1.RegisterRequest), new(apiv1.SealRequest)
 	switch {
+	case call.Path == apiv1.CoflowServiceLeaseQuotaProcedure:
+		s.Expect(Credential{Token: token})
+		reply(true, new(apiv1.LeaseQuotaResponse))
 	case call.Path == apiv1.CoflowServiceSealProcedure && proto.Unmarshal(call.Body, seal) == nil:
 		s.serveSeal(token, seal, reply)
 	case call.Path != apiv1.CoflowServiceRegisterProcedure || proto.Unmarshal(call.Body, registration) != nil:

@@ -49,6 +49,11 @@ func (s *Scheduled) Connect(ctx context.Context) error {
 			}
 		}
 	}
+	for _, driver := range s.Tenants {
+		if err := driver.ConnectAgent(); err != nil && !errors.Is(err, client.ErrNoAgent) { // Another player may have its host.
+			return err
+		}
+	}
 	_, err := s.Tenants[0].List(ctx, client.Filter{Limit: 1})
 	return err
 }

@@ -34,18 +34,33 @@ type receipt struct{ flow coflow.FlowKey }
 // arrival is the leaders' clock. Like a real one, it is far above all IDs.
 func (c *control) arrival() coflow.Arrival { return coflow.Arrival(1 << 50).Add(c.now) }
 
+// homeOf finds or starts a tenant's home. It returns nil while that agent is down.
+func (c *control) homeOf(tenant coflow.Tenant) *tenantHome {
+	host := c.Workload.Driver(int(tenant))
+	if c.isDown(host) {
+		return nil
+	}
+	if c.homes[tenant] == nil {
+		c.homes[tenant] = &tenantHome{tenant: tenant, host: host, core: home.New()}
+		c.homes[tenant].account.Use(c.now)
+		c.ask(c.homes[tenant])
+	}
+	return c.homes[tenant]
+}
+
+// greetHomes does what a driver does as it starts, ahead of its first shuffle.
+func (c *control) greetHomes() {
+	for tenant := range c.homes {
+		c.homeOf(coflow.Tenant(tenant))
+	}
+}
+
 // admitAtHome gives a run a provisional ticket, and reports whether its home could do that.
 func (c *control) admitAtHome(r *run, reg registry.Register) bool {
-	host := c.Workload.Driver(int(reg.Tenant))
-	if c.isDown(host) {
+	r.home = c.homeOf(reg.Tenant)
+	if r.home == nil {
 		return false
 	}
-	if c.homes[reg.Tenant] == nil {
-		c.homes[reg.Tenant] = &tenantHome{tenant: reg.Tenant, host: host, core: home.New()}
-		c.homes[reg.Tenant].account.Use(c.now)
-		c.ask(c.homes[reg.Tenant])
-	}
-	r.home = c.homes[reg.Tenant]
 	r.young = r.home.core.Admit(c.now, &r.home.account, len(reg.Hosts))
 	if r.young == nil {
 		return false

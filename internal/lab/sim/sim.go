@@ -266,6 +266,7 @@ func (s *simulation) newControl() error {
 	if err := c.formCluster(); err != nil {
 		return err
 	}
+	c.agenda.add(warmUp/2, c.greetHomes)
 	c.agenda.add(warmUp, c.watch)
 	if len(c.outcomes) > 0 {
 		c.agenda.add(warmUp+c.outcomes[0].At, c.arrive)

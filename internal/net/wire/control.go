@@ -49,6 +49,8 @@ type CoflowTally struct {
 	// AtExit says that it is what an exit has seen of tunnels from Entrance. It counts for that host, whose job answers for them.
 	AtExit   bool
 	Entrance coflow.Host
+	// Turnover is from the coflow's ticket, which a leader that has adopted it has never seen.
+	Turnover uint32
 }
 
 // A RefusedMove says that a tenant's pool was ordered to a coflow with a ticket that the agent could not verify, so its

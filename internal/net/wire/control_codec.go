@@ -60,6 +60,7 @@ func (t *CoflowTally) walk(f *fields) {
 	boolean(f, 15, &t.AtExit)
 	integer(f, 16, &t.Entrance)
 	integer(f, 30, &t.Bytes)
+	integer(f, 40, &t.Turnover)
 }
 
 func (m *Mark) pack(r *row) int {

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,12 +52,17 @@ func TestAuditAndCompareRecordedRuns(t *testing.T) {
 	if told := string(lab(t, 3, "audit", ours)); !strings.Contains(told, "void") {
 		t.Error(told)
 	}
+	saved, err := report.Load(ours)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := saved.Outcomes[0].Coflow
 	var lie record.History
-	lie.AddCall(record.Call{Op: record.Get, Start: 1e12, End: 1e12, Coflow: 1, Result: record.Answered})
+	lie.AddCall(record.Call{Op: record.Get, Start: 1e12, End: 1e12, Coflow: first, Result: record.Answered})
 	if err := lie.Save(ours, "planted"); err != nil {
 		t.Fatal(err)
 	}
-	if told := string(lab(t, 1, "audit", ours)); !strings.Contains(told, "coflow 1 was shown unknown after it had been complete") {
+	if told := string(lab(t, 1, "audit", ours)); !strings.Contains(told, fmt.Sprintf("coflow %d was shown unknown after it had been complete", first)) {
 		t.Error(told)
 	}
 	lab(t, 2, "audit", "runs")

@@ -184,7 +184,7 @@ func (h *Host) takeTallies(full bool) (tallies []wire.CoflowTally, more bool) {
 			h.markChanged(c)
 			return false
 		default:
-			tallies = c.tally.report(tallies, c.id)
+			tallies = c.tally.report(tallies, c.id, c.ticket.Turnover)
 			h.markChanged(c)
 			if routine {
 				h.quota.SpendRows(c.ticket.Tenant, 1)
@@ -197,9 +197,9 @@ func (h *Host) takeTallies(full bool) (tallies []wire.CoflowTally, more bool) {
 }
 
 // report appends what the leader has yet to hear.
-func (t *keptTally) report(tallies []wire.CoflowTally, id coflow.ID) []wire.CoflowTally {
+func (t *keptTally) report(tallies []wire.CoflowTally, id coflow.ID, turnover uint32) []wire.CoflowTally {
 	if t.used {
-		tallies = append(tallies, wire.CoflowTally{Coflow: id, Tally: t.Tally, Open: t.open > 0})
+		tallies = append(tallies, wire.CoflowTally{Coflow: id, Tally: t.Tally, Open: t.open > 0, Turnover: turnover})
 	}
 	for i := range t.atExit {
 		if e := &t.atExit[i]; !e.reported {

@@ -106,6 +106,7 @@ func (c *activeCoflow) questionFor(id coflow.Host) int {
 func (c *activeCoflow) applyTally(t hostTally) {
 	t.Cause = t.Cause[:min(len(t.Cause), coflow.MaxCause)]
 	t.Outcome = min(t.Outcome, coflow.Lost)
+	c.turnover = max(c.turnover, Turnover(t.Turnover))
 	before, known := c.evidence.Of(t.host)
 	c.evidence.Hear(t.host, t.Tally, t.Open)
 	after, _ := c.evidence.Of(t.host)
