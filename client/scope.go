@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // cancelTimeout is how long Coflow tries to cancel after a failure. A coflow that is not cancelled expires.
@@ -167,8 +168,25 @@ func (c *Client) tunnelAPI() string {
 	return cmp.Or(string(bytes.TrimSpace(text)), "127.0.0.1:7404")
 }
 
+// restartPatience is how long an agent may refuse connections, and still be taken to be restarting.
+const restartPatience = 5 * time.Second
+
+// callAgent sits out a restart of the agent, which leaves its socket behind.
 func (c *Client) callAgent(ctx context.Context, path string, fields map[string]any) (*http.Response, error) {
 	body, _ := json.Marshal(fields)
+	for began := time.Now(); ; {
+		answer, err := c.postToAgent(ctx, path, body)
+		gone := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
+		if !gone || time.Since(began) > restartPatience {
+			return answer, err
+		}
+		if _, noSocket := os.Stat(c.agent); noSocket != nil || !clock.Pause(ctx, 20*time.Millisecond) {
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) postToAgent(ctx context.Context, path string, body []byte) (*http.Response, error) {
 	api := c.tunnelAPI()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+api+path, bytes.NewReader(body))
 	if err != nil {

@@ -8,7 +8,7 @@ import socket
 import threading
 import uuid
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, Literal
 
 from . import _kernel
 from ._agent import Agent, BrokenAtOnce, Deadline, Error, persist
@@ -41,21 +41,37 @@ class Client:
         self._agent = Agent(agent)
 
     @contextlib.contextmanager
-    def coflow(self, name: str | None = None, *, timeout: float | None = None) -> Iterator[Coflow]:
+    def coflow(
+        self,
+        name: str | None = None,
+        *,
+        timeout: float | None = None,
+        provisional: bool = False,
+        until: Literal["complete", "delivered"] = "complete",
+    ) -> Iterator[Coflow]:
         """Registers a coflow for the block, and at its end seals it and waits until it is complete.
 
         If the block raises or one of its connections breaks, the coflow is cancelled.
         `timeout` bounds the wait for admission and the wait at the end, each in seconds.
+
+        With no name, the agent on this host admits the coflow by itself, at once and even with no coordinator.
+        `provisional` allows that for a name too, which must then be new and not shared.
+        `until="delivered"` ends the block once its own connections have ended well, and leaves the rest to that agent.
         """
+        # Those two let a block start and end during an outage. They are off because a name may be shared, and because
+        # "delivered" acknowledges no seal. Turn them on wherever neither matters. See journal/decisions/homes.md.
+        if until not in ("complete", "delivered"):
+            raise ValueError(f'until is {until!r}: use "complete" or "delivered"')
+        provisional = provisional or not name
         name = name or uuid.uuid4().hex
         caller = secrets.randbits(64) | 1  # It tells this block from others that share the name.
-        admitted = self._register({"name": name, "caller": caller}, Deadline(timeout))
+        admitted = self._register({"name": name, "caller": caller, "provisional": provisional}, Deadline(timeout))
         coflow = Coflow(self, name, admitted["id"], admitted["ticket"], caller)
         owner = os.getpid()  # A forked process that leaves the block does not end it.
         try:
             yield coflow
             if os.getpid() == owner:
-                coflow._finish(Deadline(timeout))
+                coflow._finish(Deadline(timeout), until)
         except BaseException as error:
             if os.getpid() == owner:
                 coflow._cancel(error)
@@ -79,7 +95,10 @@ class Client:
     def _call(self, path: str, body: dict[str, Any], deadline: Deadline) -> dict[str, Any]:
         def attempt() -> dict[str, Any]:
             token = read_token(self._token_file) if self._token_file else token_in(self._token, "the token")
-            return self._agent.call(path, body, token)
+            try:
+                return self._agent.call(path, body, token)
+            finally:
+                body.pop("provisional", None)  # An agent that has restarted would take a repeat for a new call.
 
         return persist(attempt, deadline)
 
@@ -95,7 +114,7 @@ class Coflow:
         self.delivered_is_lower_bound = False
         """The count may still rise, as it can for about a second after the end, or a fault has cost it some bytes."""
         self.state = "active"
-        """After the block's success `complete`, or with `accept_broken` perhaps `unverified`."""
+        """After the block's success `complete` or `delivered`, or with `accept_broken` perhaps `unverified`."""
         self.reason = ""
         """Why it is not complete."""
         self._caller = caller
@@ -179,7 +198,7 @@ class Coflow:
             self._ended = True
             return self._connections
 
-    def _finish(self, deadline: Deadline) -> None:
+    def _finish(self, deadline: Deadline, until: str) -> None:
         connections = self._end()
         self._raise_unless_excused()
         half_close = functools.partial(Connection.half_close, descriptors=functools.cache(_kernel.descriptors))
@@ -190,9 +209,9 @@ class Coflow:
                 except Error as error:
                     self._note(error)
                 self._raise_unless_excused()
-        self._seal_and_wait(deadline)
+        self._seal_and_wait(deadline, until)
 
-    def _seal_and_wait(self, deadline: Deadline) -> None:
+    def _seal_and_wait(self, deadline: Deadline, until: str) -> None:
         seal = {
             "id": self.id,
             "hosts": [],  # The agent adds its own host, and the coordinators add every other that registered the name.
@@ -200,8 +219,12 @@ class Coflow:
             "received": self._received or self._failure is None,
             "accept_broken": self._accept_broken,
         }
+        early = until == "delivered" and seal["received"]
         try:
-            self._client._call("/v1/seal", seal, deadline)
+            self._client._call("/v1/seal", {**seal, "provisional": early}, deadline)
+            if early:
+                self.state = "delivered"
+                return
         except Error as error:
             if error.code != "coflow_closed":  # Another block with this name may have sealed it. The wait will tell.
                 raise

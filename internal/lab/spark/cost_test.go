@@ -101,6 +101,13 @@ func TestOutagesStopNoNewStage(t *testing.T) {
 		late = must(r.Submit(r.ctx, "late", 1, r.Plugin(tenant).with(Conf{"spark.shufflefair.whenUnavailable": "direct"})))(r)
 		query(r, late, 2)
 		for _, app := range []*App{app, late} {
+			if stats := r.awaitCounter(app, "tunnelledBytes", 1_000_000); stats.Sum("unregisteredBytes") != 0 {
+				r.Errorf("stages had no coflows of their own: %v", stats.Counters)
+			}
+		}
+		must(0, must(r.Inject(r.ctx, fault.KillAgent, r.Workers))(r)())(r) // The drivers' new agent has no quota.
+		for _, app := range []*App{app, late} {
+			query(r, app, 2)
 			if stats := r.awaitCounter(app, "unregisteredBytes", 1_000_000); stats.Sum("fallbacks.") != 0 {
 				r.Errorf("fetches went direct: %v", stats.Counters)
 			}

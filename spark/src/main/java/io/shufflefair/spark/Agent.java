@@ -66,14 +66,18 @@ class Agent {
     }
   }
 
-  /** Returns the coflow's id and ticket. It is safe to repeat. */
-  JsonNode register(String name, String continues, long idleMs) throws Failure {
+  /**
+   * Returns the coflow's id and ticket. It is safe to repeat. For a name that {@code isNew}, the
+   * agent may answer by itself, and says so with {@code provisional}.
+   */
+  JsonNode register(String name, String continues, long idleMs, boolean isNew) throws Failure {
     return call(
         "/v1/register",
         JSON.createObjectNode()
             .put("name", name)
             .put("continues", continues)
-            .put("idle_ms", idleMs));
+            .put("idle_ms", idleMs)
+            .put("provisional", isNew));
   }
 
   /**

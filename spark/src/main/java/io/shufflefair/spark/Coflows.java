@@ -27,7 +27,8 @@ import java.util.function.Function;
  * on those cores may be waiting for that place. A stage that fetches again gets a successor, which
  * inherits the service attained so far.
  *
- * <p>While no coflow can be registered, stages go on with their tenant's standing ticket.
+ * <p>The driver's agent admits new stages by itself, also with no coordinator. Only while neither
+ * it nor a leader can do so, stages go on with their tenant's standing ticket.
  */
 final class Coflows {
   /** How long a coflow may carry nothing before it is taken for a dead driver's. */
@@ -77,6 +78,8 @@ final class Coflows {
     String ticket; // null while there is none that works
     Failure failure = new Failure(Reason.NOT_ADMITTED, "the coflow is being registered");
     boolean registering;
+    boolean asked; // a registration has been sent
+    boolean provisional; // the agent has admitted it by itself
     boolean watched; // a question about its state is under way
     boolean mayExist; // it was asked for while the coordinators seemed to be there
     long askedAt = Long.MIN_VALUE / 2;
@@ -150,7 +153,9 @@ final class Coflows {
       coflow.registering = true;
       coflow.mayExist |= !outage;
       coflow.askedAt = Clock.ms();
-      clock.execute(() -> register(coflow));
+      boolean isNew = !coflow.asked;
+      coflow.asked = true;
+      clock.execute(() -> register(coflow, isNew));
     }
   }
 
@@ -181,7 +186,17 @@ final class Coflows {
     Coflow coflow = open.get(attempt(stage, number));
     if (coflow != null) {
       close(coflow);
-      clock.execute(this::sweep);
+      boolean mustQueue = coflow.provisional && unsealed.size() > 1;
+      clock.execute(mustQueue ? () -> endOutOfTurn(coflow) : this::sweep);
+    }
+  }
+
+  /** An outage holds up the other seals, but the agent needs this one to admit a further stage. */
+  private void endOutOfTurn(Coflow coflow) {
+    try {
+      end(coflow);
+    } catch (Failure repeatedInItsTurn) {
+      // It is still among the unsealed.
     }
   }
 
@@ -234,9 +249,9 @@ final class Coflows {
     coflow.mayExist = true;
   }
 
-  private void register(Coflow coflow) {
+  private void register(Coflow coflow, boolean isNew) {
     try {
-      admitted(coflow, coflow.tenant.agent.register(coflow.name, coflow.continues, IDLE_MS));
+      admitted(coflow, coflow.tenant.agent.register(coflow.name, coflow.continues, IDLE_MS, isNew));
     } catch (Failure failure) {
       refused(coflow, failure);
     }
@@ -245,6 +260,7 @@ final class Coflows {
   private synchronized void admitted(Coflow coflow, JsonNode answer) {
     coflow.id = answer.path("id").asLong();
     coflow.ticket = answer.path("ticket").asText();
+    coflow.provisional = answer.path("provisional").asBoolean();
     coflow.registering = false;
     coflow.askedAt -= RETRY_MS;
     outage = false;
@@ -368,6 +384,7 @@ final class Coflows {
         return coflow.id;
       }
     }
-    return coflow.tenant.agent.register(coflow.name, coflow.continues, IDLE_MS).path("id").asLong();
+    JsonNode answer = coflow.tenant.agent.register(coflow.name, coflow.continues, IDLE_MS, false);
+    return answer.path("id").asLong();
   }
 }

@@ -10,8 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -43,6 +45,7 @@ class CoflowsTest {
   /** Its tickets read "NAME after EARLIER". */
   private static final class Registry extends Agent {
     final List<String> names = new ArrayList<>();
+    final Set<String> asked = new HashSet<>();
     final Map<String, Reason> refusals = new ConcurrentHashMap<>();
     final AtomicReference<Reason> nextSeal = new AtomicReference<>();
     final BlockingQueue<String> sealed = new LinkedBlockingQueue<>();
@@ -56,7 +59,11 @@ class CoflowsTest {
     }
 
     @Override
-    synchronized JsonNode register(String name, String continues, long idleMs) throws Failure {
+    synchronized JsonNode register(String name, String continues, long idleMs, boolean isNew)
+        throws Failure {
+      if (isNew != asked.add(name)) {
+        throw new Failure(Reason.BAD_REQUEST, name + " is said to be new: " + isNew);
+      }
       if (refusals.containsKey(name)) {
         throw new Failure(refusals.get(name), "refused");
       }

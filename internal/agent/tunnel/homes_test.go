@@ -1,0 +1,81 @@
+package tunnel_test
+
+import (
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// serveSink reads every connection to its end.
+func (b *testbed) serveSink() {
+	target := b.listen(allowedPort)
+	go func() {
+		for conn, err := target.Accept(); err == nil; conn, err = target.Accept() {
+			_, _ = io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+	}()
+}
+
+// There are more blocks than a quota has slots.
+const pythonBlocks = `
+import shufflefair
+for _ in range(40):
+    with shufflefair.Client().coflow(until="delivered") as c:
+        c.connect("h1", 8080).sendall(bytes(1000))
+    print(c.id)
+`
+
+func TestPythonBlocksStartAndFinishWithNoCoordinator(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("python3"); err != nil {
+		testenv.Missing(t, "install Python to run this test")
+	}
+	b := newTestbed(t)
+	b.serveSink()
+	for !must(b.job.Register(b.ctx, client.Registration{})).Provisional { // until its home has a quota
+	}
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	job := exec.CommandContext(b.ctx, "python3", "-B", "-c", pythonBlocks)
+	job.Env = append(os.Environ(), "PYTHONPATH=../../../python",
+		"SHUFFLEFAIR_AGENT="+b.Socket(0), "SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+b.Secrets.TenantTokens[cluster.DefaultTenant])
+	out, err := job.CombinedOutput()
+	ids := strings.Fields(string(out))
+	if err != nil || len(ids) != 40 {
+		t.Fatalf("%v: %s", err, out)
+	}
+	b.check(revive())
+	for _, id := range ids {
+		if ended, err := b.job.Wait(b.ctx, client.ID(must(strconv.ParseUint(id, 10, 64)))); ended.State != client.Complete || ended.Service != 1000 {
+			t.Errorf("coflow %s ended as %+v: %v", id, ended, err)
+		}
+	}
+}
+
+func TestAGoBlockSitsOutARestartOfItsAgent(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	b.serveSink()
+	restarted := make(chan error, 1)
+	ended, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		restart := must(b.Inject(b.ctx, fault.KillAgent, 0))
+		go func() { restarted <- restart() }()
+		conn, err := s.Connect("h1", allowedPort)
+		if err == nil {
+			_, err = conn.Write([]byte("later"))
+		}
+		return err
+	})
+	b.check(<-restarted)
+	if ended.State != client.Complete || ended.Service != 5 {
+		t.Errorf("it ended as %+v: %v", ended, err)
+	}
+}
