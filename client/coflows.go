@@ -73,7 +73,7 @@ func (cf Coflow) Succeeded() bool {
 // A Registration asks for a coflow. It has no size: the scheduler is never told one.
 type Registration struct {
 	// Name is unique within the tenant, so that registering it again returns the same coflow. If empty, one is drawn,
-	// and the registration is Provisional.
+	// and Register takes that for Provisional.
 	Name string
 	// Hosts names where the job expects to send or receive. It is only a hint.
 	Hosts []string
@@ -151,10 +151,13 @@ func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 	}
 }
 
-// TryRegister returns the first answer: a coflow, which may be queued, or a *Refusal.
+// TryRegister returns the leader's first answer: a coflow, which may be queued, or a *Refusal. The home answers only if
+// Provisional is set.
 // After a refusal the coflow does not exist, and no request that this client has sent so far can create it.
 func (c *Client) TryRegister(ctx context.Context, r Registration) (Coflow, error) {
-	return c.admit(ctx, r.request())
+	request := r.request()
+	request.Provisional = r.Provisional
+	return c.admit(ctx, request)
 }
 
 // A Seal names the flows that must be acknowledged for a coflow to be complete.

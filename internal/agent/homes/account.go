@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/subtle"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -41,6 +42,9 @@ func (s *Service) Expect(by Credential) {
 
 // accountOf finds or opens an account. It returns nil if there is no room for one.
 func (s *Service) accountOf(by Credential) *account {
+	if own := s.accounts[Credential{Token: by.Token}]; own != nil && own.name == by.Tenant { // A tenant may name itself.
+		return own
+	}
 	a := s.accounts[by]
 	if a == nil && len(s.accounts) < maxAccounts && s.unproven < maxUnproven {
 		a = &account{Credential: Credential{strings.Clone(by.Token), strings.Clone(by.Tenant)}}
@@ -54,13 +58,18 @@ func (s *Service) accountOf(by Credential) *account {
 
 // keep asks the leader an account's questions until the account is closed, or its token is refused.
 func (s *Service) keep(a *account) {
+	select { // A quota must come behind this agent's start in the log, or its connections would be unverified.
+	case <-s.agent.Leased():
+	case <-s.ctx.Done():
+	}
 	issuer := s.trust.Issuer()
+	pacer := clock.Pacer{Gap: 100 * time.Millisecond, Burst: 16} // It spares the leader while agents start one after the other.
 	err := s.ask(a)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unproven--
 	for open := true; open && s.ctx.Err() == nil; {
-		period := a.core.Pause(clock.Now())
+		period := max(a.core.Pause(clock.Now()), pacer.Take(clock.Now()))
 		open = err == nil && a.template.Origin.Quota != 0 && !a.core.Closed(clock.Now())
 		s.mu.Unlock()
 		if clock.Pause(s.ctx, period) && open { // An account that has got nothing stays for a period, so that it is not asked for again at once.

@@ -82,6 +82,13 @@ type registration struct {
 	Provisional bool `json:"provisional"`
 }
 
+type admission struct {
+	ID          client.ID `json:"id"`
+	Ticket      string    `json:"ticket"`
+	Name        string    `json:"name"`
+	Provisional bool      `json:"provisional"` // The registration has not been acknowledged.
+}
+
 func credentialOf(ctx context.Context) homes.Credential {
 	return homes.Credential{Token: ctx.Value(tokenKey{}).(string)}
 }
@@ -97,7 +104,7 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 	}))
 	if young != nil && r.Provisional {
 		s.home.Redeem(young)
-		return object{"id": young.ID, "name": r.Name, "ticket": young.Ticket, "provisional": true}, nil
+		return admission{young.ID, young.Ticket, r.Name, true}, nil
 	}
 	if err := s.home.AwaitSaved(ctx, by, r.Name, 0); err != nil {
 		return nil, err
@@ -113,7 +120,7 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 	case cf.State == client.Queued:
 		return nil, &tunnel.Error{Code: tunnel.NotAdmitted, Message: fmt.Sprintf("coflow %d is queued for admission", cf.ID)}
 	}
-	return object{"id": cf.ID, "name": r.Name, "ticket": cf.Ticket, "provisional": false}, nil
+	return admission{ID: cf.ID, Ticket: cf.Ticket, Name: r.Name}, nil
 }
 
 type sealing struct {

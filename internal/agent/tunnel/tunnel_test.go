@@ -240,6 +240,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	}
 
 	token := b.Secrets.TenantTokens[cluster.DefaultTenant]
+	named := must(b.job.Register(b.ctx, client.Registration{Name: "a"}))
 	for _, c := range [][4]string{
 		{"hello", "", "", `"ports":[{"first":8080,"last":8080}]`},
 		{"hello", "guess", "", "bad_token"},
@@ -247,8 +248,8 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		{"register", token, `{"name":`, "bad_request"},
 		{"tunnel", "", `{"ticket":"` + b.coflow.Ticket + `","host":"h1"}`, "no port"},
 		{"tunnel", "", `{"onec":true}`, "unknown field"},
-		{"register", token, `{"name":"a"}`, fmt.Sprintf(`"id":%d,"ticket"`, b.coflow.ID+1)},
-		{"seal", token, fmt.Sprintf(`{"id":%d}`, b.coflow.ID+1), "{}"},
+		{"register", token, `{"name":"a"}`, fmt.Sprintf(`"id":%d,"ticket"`, named.ID)},
+		{"seal", token, fmt.Sprintf(`{"id":%d}`, named.ID), "{}"},
 		{"register", token, `{"name":"a"}`, "coflow_closed"},
 	} {
 		request := must(http.NewRequestWithContext(b.ctx, http.MethodPost, "http://"+b.api()+"/v1/"+c[0], strings.NewReader(c[2])))

@@ -1,7 +1,9 @@
 package trust_test
 
 import (
+	"crypto/ed25519"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/auth/trust/trusttest"
@@ -16,6 +18,12 @@ func TestATicketsFormatIsPinned(t *testing.T) {
 	ofCoflow, standing := compattest.Filled[coflow.Ticket](), compattest.Filled[coflow.Ticket]()
 	ofCoflow.Token = 0
 	standing.Coflow, standing.Turnover, standing.HostsGone = coflow.StandingTicket(standing.Tenant, 1).Coflow, 0, 0
+	public, private, _ := ed25519.GenerateKey(nil)
+	endorsed, _ := cluster.Coordinator("c0").EndorseQuotaKey([32]byte(public), ofCoflow, time.Now())
+	compattest.Pin(t, "provisional-ticket", ofCoflow, func(ticket coflow.Ticket) []byte {
+		return []byte(trust.SignUnchecked(trust.QuotaKey{Private: private, Endorsed: endorsed}, ticket))
+	}, decode)
+	ofCoflow.Origin, standing.Origin = coflow.Origin{}, coflow.Origin{}
 	compattest.Pin(t, "ticket", ofCoflow, encode, decode)
 	compattest.Pin(t, "standing-ticket", standing, encode, decode)
 }

@@ -129,6 +129,7 @@ func (n *Node) SignTicketFor(t coflow.Ticket, now time.Time, life time.Duration)
 	if err != nil {
 		return "", err
 	}
+	t.Origin = coflow.Origin{}
 	return claims{t, now.Add(life).Unix()}.signWith(private, endorsed), nil
 }
 

@@ -186,8 +186,12 @@ func (m *merge) checkDoubtHasCause(s *coflowRecord, t *tally) {
 	}
 	shown := s.calls[i]
 	life := span{s.askedAt, shown.End}
+	var home *coflow.Host
+	for _, c := range s.calls {
+		home = cmp.Or(home, c.Home)
+	}
 	unheard := func(f flow) bool {
-		return f.isTunnel() && f.out != nil && (m.restartedDuring(f.src, life) || m.silentUntilIdle(f.src, life) || m.exitFellSilent(&f, life))
+		return f.isTunnel() && f.out != nil && (m.restartedDuring(f.src, home, life) || m.silentUntilIdle(f.src, life) || m.exitFellSilent(&f, life))
 	}
 	if !m.brokeConnection(s, shown.End) && !slices.ContainsFunc(s.flows, unheard) {
 		t.breach(shown.End, "coflow %d is unverified, though no fault had touched a connection of it or an entrance: %s", s.id, shown.Reason)
@@ -216,13 +220,18 @@ func (m *merge) reportedBy(host coflow.Host, at coflow.Time) coflow.Time {
 }
 
 // restartedDuring reports whether a host's agent has died within a span, or so shortly before that no leader need have heard the next.
-func (m *merge) restartedDuring(host coflow.Host, life span) bool {
+// For a provisional ticket, the home that signed it must have heard that from a leader too.
+func (m *merge) restartedDuring(host coflow.Host, home *coflow.Host, life span) bool {
 	life = life.grow(m.clockError)
 	return slices.ContainsFunc(m.faults, func(fault record.Fault) bool {
 		if fault.Effect != record.AgentKilled || !among(fault.Hosts, host) || fault.Start > life.to {
 			return false
 		}
-		return m.reportedBy(host, m.nextStart(host, fault)) >= life.from
+		heardBy := m.reportedBy(host, m.nextStart(host, fault))
+		if home != nil { // With no fault of the home, this adds nothing.
+			heardBy = m.clearOf(*home, heardBy-recovery, recovery, record.AgentPaused, record.AgentCut, record.LeaderLost, record.RequestsLate)
+		}
+		return heardBy >= life.from
 	})
 }
 

@@ -111,6 +111,8 @@ func (k Kind) Effects() []record.Effect {
 		return []record.Effect{record.CapacityLowered}
 	case CutLeaderAgents:
 		return []record.Effect{record.LeaderIsolated}
+	case LateRequests:
+		return []record.Effect{record.Coordinators, record.RequestsLate}
 	case RetryHere, RetryElsewhere, Tunnels:
 		return nil // they are what ordinary jobs do, and excuse nothing
 	}

@@ -55,6 +55,8 @@ type Call struct {
 	Exact      bool          `json:"exact,omitempty"`   // The coflow had ended, and that count was no lower bound.
 	Reason     string        `json:"reason,omitempty"`  // for a refusal, an error or a failed coflow
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
+	// Home is the host whose agent gave a Register its provisional ticket, if one did.
+	Home *coflow.Host `json:"home,omitempty"`
 	// Delivered says that by End the job had heard that a Seal's flows have all arrived, whatever the Result.
 	Delivered bool `json:"delivered,omitempty"`
 
@@ -80,6 +82,7 @@ const (
 	TasksExited Effect = "tasks-exited" // the tasks that had finished were gone, and the agent was stopped gracefully
 	DiskLost    Effect = "disk-lost"    // the agent came back with an empty or an old disk
 
+	RequestsLate    Effect = "requests-late"    // clients and homes reach the coordinators badly
 	LeaderIsolated  Effect = "leader-isolated"  // one member, which led at Start, reached no agent
 	CapacityLowered Effect = "capacity-lowered" // it excuses nothing, and a Change says what Hosts were given
 )

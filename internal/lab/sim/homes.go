@@ -67,7 +67,7 @@ func (c *control) admitAtHome(r *run, reg registry.Register) bool {
 	}
 	ticket, _ := r.young.Ticket()
 	reg.ID, reg.Arrival, reg.Turnover = ticket.Coflow, ticket.Arrival, plan.Turnover(ticket.Turnover)
-	call := record.Call{Op: record.Register, Tenant: c.Workload.Tenants[reg.Tenant].Name, Name: reg.Name}
+	call := record.Call{Op: record.Register, Tenant: c.Workload.Tenants[reg.Tenant].Name, Name: reg.Name, Home: &r.home.host}
 	provisional := call // It acknowledges nothing, and may take effect at any later time.
 	provisional.Start, provisional.End, provisional.Result, provisional.Reason = c.now, c.now, record.Errored, "provisional"
 	c.history.AddCall(provisional)
@@ -130,11 +130,11 @@ func (c *control) loseHomes(host coflow.Host) {
 
 // ask puts a home's questions to the leader, one after the other, for as long as its agent lives.
 func (c *control) ask(h *tenantHome) {
-	again := func() { c.after(h.account.Pause(c.now), func() { c.ask(h) }) }
+	again := func() { c.ask(h) }
 	if c.homes[h.tenant] != h {
 		return
 	} else if c.isDown(h.host) || c.hosts[h.host].muted > 0 {
-		again()
+		c.after(watchPeriod, again)
 		return
 	}
 	question := h.account.Question(c.now)
@@ -155,7 +155,7 @@ func (c *control) ask(h *tenantHome) {
 		news := c.registry.News(c.arrival(), h.tenant, cmp.Or(quota.First, question.Held))
 		c.after(c.hop, func() {
 			h.account.Answer(c.now, question, given, news)
-			again()
+			c.after(h.account.Pause(c.now), again)
 		})
 	}
 	try = func() {

@@ -11,15 +11,13 @@ const (
 	// An account asks for as many slots as it has had registrations in a demandWindow. Slots are freed by the commit, so
 	// all but a few of them are for an outage.
 	demandWindow       = 5 * time.Second
-	minSlots, maxSlots = 16, 1024
+	minSlots, maxSlots = 8, 1024
 	// replaceAfter leaves most of a quota's lifetime for an outage.
 	replaceAfter = coflow.QuotaLifetime / 5
 
 	// The leader is asked in each busyPeriod, or in each idlePeriod once the account has not been used for idleAfter.
 	busyPeriod, idlePeriod = time.Second, 5 * time.Second
 	idleAfter              = time.Minute
-	// minPause spares the leader while agents start one after the other.
-	minPause = 100 * time.Millisecond
 	// closeAfter is how long an unused account keeps a quota.
 	closeAfter = 30 * time.Minute
 )
@@ -135,7 +133,7 @@ func (a *Account) Retire() {
 // Pause is how long to wait between an Answer and the next Question.
 func (a *Account) Pause(now coflow.Time) time.Duration {
 	if a.current(now) != nil { // The leader does the waiting.
-		return minPause
+		return 0
 	}
 	return a.period(now)
 }
