@@ -64,6 +64,8 @@ type quota struct {
 
 func (q *quota) id() coflow.ID { return q.Template.Origin.Quota }
 
+func (q *quota) isSpent() bool { return q.retired && q.unsettled == 0 }
+
 func (q *quota) clock(now coflow.Time) coflow.Arrival { return q.news.Clock.Add(now - q.heardAt) }
 
 // hear takes answers in any order.
@@ -135,6 +137,9 @@ func (a *Account) Pause(now coflow.Time) time.Duration {
 	if a.current(now) != nil { // The leader does the waiting.
 		return 0
 	}
+	if slices.ContainsFunc(a.quotas, (*quota).isSpent) { // A queued coflow may be waiting for its slots.
+		return 0
+	}
 	return a.period(now)
 }
 
@@ -164,7 +169,7 @@ func (a *Account) Question(now coflow.Time) Question {
 		ask.Slots = wanted
 	}
 	for _, q := range a.quotas {
-		if q.retired && q.unsettled == 0 {
+		if q.isSpent() {
 			ask.Release = append(ask.Release, q.id())
 		}
 	}
