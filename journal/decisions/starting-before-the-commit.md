@@ -2,7 +2,7 @@
 
 2027-01-05
 
-Status: current
+Status: superseded by [The job's own agent admits its coflows](homes.md)
 
 A lone 10 MB takes 3.2 ms on its port. In the simulator it took 8.0 ms at a round trip of 0.2 ms, and 15.7 at 2 ms. The rest is two commits of 2 ms, and eight one-way trips: the registration and its answer,
 the ticket's way to the task, the opening and its credit, the data, the report, and the last answer.

@@ -99,3 +99,17 @@ func TestAnAccountFollowsDemandAndGivesEverythingBack(t *testing.T) {
 		t.Errorf("it still has %d coflows", len(h.byID))
 	}
 }
+
+func TestARecalledQuotaIsGivenBackAtOnce(t *testing.T) {
+	var a Account
+	grant(&a, 0, 1)
+	a.Answer(0, a.Question(0), nil, News{Recalled: true})
+	asked := a.Question(0)
+	if a.Pause(0) != 0 || !slices.Equal(asked.Release, []coflow.ID{1}) {
+		t.Fatalf("it pauses for %v, and then asks %+v", a.Pause(0), asked)
+	}
+	a.Answer(0, asked, nil, News{Recalled: true})
+	if a.Pause(0) == 0 {
+		t.Error("with no quota to be had, it asks again at once")
+	}
+}
