@@ -167,7 +167,7 @@ func TestThreeHomesFillATenantsLimitAndNoMore(t *testing.T) {
 	b.awaitQuota(b.from)
 	tickets, provisional := 0, 0
 	for i := range 2 * limit {
-		cf := must([]*client.Client{b.job, b.from, b.to}[i%3].TryRegister(b.ctx, client.Registration{}))
+		cf := must([]*client.Client{b.job, b.from, b.to}[i%3].TryRegister(b.ctx, client.Registration{Provisional: true}))
 		if cf.Ticket != "" {
 			tickets++
 		}
