@@ -36,7 +36,8 @@ func TestACommitTakesTheConfiguredTime(t *testing.T) {
 		config := scenario(t, "peak", 4, time.Second, 1, "")
 		config.Commit = commit
 		var took coflow.Time
-		probe(t, config, map[time.Duration]func(*control){0: func(c *control) {
+		const whileIdle = -warmUp/2 - 1 // just before the homes ask for their quotas
+		probe(t, config, map[time.Duration]func(*control){whileIdle: func(c *control) {
 			began := c.now
 			c.leader.propose(registry.Expire{}, func(registry.Coflow, error) { took = c.now - began })
 		}})
