@@ -63,6 +63,20 @@ Emulated at 100 hosts and scale 250, with the same pause, three runs of each wer
 | p99 wait for a ticket, ms | 335, 156, 176 | 6, 54, 135 |
 | the sandbox's wait for cores, s | 296, 116, 239 | 7, 384, 473 |
 
+## The outside audit
+
+These are all of its random runs with homes. The story `provisional-failovers` passed too.
+
+| seed | starved | verdict |
+| --- | --- | --- |
+| 7101 | 6.4% | Passed |
+| 7102 | 4.5% | **Failed**: `complete_after_ack` 1, `progress` 2 |
+| 7102, to keep a record | 8.2% | **Failed**: `complete_after_ack` 4 |
+| 7102, with `c005497e` | 4.3% | Passed |
+
+Four of the five wrong endings were [fault B](../measurements/auditing-the-new-endings.md), which also happened without homes, and which that commit mends. The fifth coflow shared a pooled connection with a failed one.
+The stalls are not explained, and nothing was changed for them. Two flows between the same hosts stood still for 1.03 s just after an outage, until the receiver's agent was killed. Their reader had waited 0.115 s for a core.
+
 ## What went wrong
 
 - That run used up the room for quotas, because a tenant that named itself got a second account. They now share one, and the least quota went from 16 slots to 8.
