@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // cancelTimeout is how long Coflow tries to cancel after a failure. A coflow that is not cancelled expires.
@@ -81,7 +83,7 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 // registerOrWithdraw is Register for a caller that will not come back. If ctx ends first, it cancels the coflow, which
 // would otherwise be admitted later, and hold one of its tenant's places until it was abandoned.
 func (c *Client) registerOrWithdraw(ctx context.Context, r Registration) (Coflow, error) {
-	r.Name = cmp.Or(r.Name, rand.Text())
+	r.Name, r.Provisional = cmp.Or(r.Name, rand.Text()), r.Name == ""
 	cf, err := c.Register(ctx, r)
 	if err == nil || !expired(ctx) {
 		return cf, err
@@ -167,8 +169,25 @@ func (c *Client) tunnelAPI() string {
 	return cmp.Or(string(bytes.TrimSpace(text)), "127.0.0.1:7404")
 }
 
+// restartPatience is how long an agent may refuse connections, and still be taken to be restarting.
+const restartPatience = 5 * time.Second
+
+// callAgent sits out a restart of the agent, which leaves its socket behind.
 func (c *Client) callAgent(ctx context.Context, path string, fields map[string]any) (*http.Response, error) {
 	body, _ := json.Marshal(fields)
+	for began := time.Now(); ; {
+		answer, err := c.postToAgent(ctx, path, body)
+		gone := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
+		if !gone || time.Since(began) > restartPatience {
+			return answer, err
+		}
+		if _, noSocket := os.Stat(c.agent); noSocket != nil || !clock.Pause(ctx, 20*time.Millisecond) {
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) postToAgent(ctx context.Context, path string, body []byte) (*http.Response, error) {
 	api := c.tunnelAPI()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+api+path, bytes.NewReader(body))
 	if err != nil {

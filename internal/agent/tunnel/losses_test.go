@@ -188,7 +188,7 @@ func TestAnAgentsDeathFailsOnlyTheCoflowThatAPooledConnectionIsIn(t *testing.T) 
 		b.restart(host)
 		far.Close()
 		b.expectState(b.coflow, client.Failed, client.Unverified)
-		must(b.job.SealAndWait(b.ctx, earlier.ID, client.Seal{Tunnels: true, Received: true}))
+		must(b.job.SealAndWait(b.ctx, earlier.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}, Received: host == 0})) // A living entrance needs no word.
 	}
 }
 
@@ -320,6 +320,8 @@ func TestARebootWhileARegistrationCommitsHidesNoLostUpload(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
 	b := newTestbed(t)
+	for !must(b.job.Register(b.ctx, client.Registration{})).Provisional { // until its home has a quota
+	}
 	must(b.Inject(b.ctx, fault.SlowDisk, 0))
 	heal := []func() error{must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))}
 	time.Sleep(200 * time.Millisecond) // The processes hear of that.

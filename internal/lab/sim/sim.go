@@ -103,7 +103,7 @@ type world struct {
 }
 
 // tickets holds the coflows' tickets by ID. Hosts read it on their own threads, so it grows by pages that never move.
-type tickets [1 << 14]*[ticketsPerPage]coflow.Ticket
+type tickets [1 << 17]*[ticketsPerPage]coflow.Ticket
 
 const ticketsPerPage = 1 << 10
 
@@ -244,6 +244,7 @@ func (s *simulation) newControl() error {
 	s.control = c
 	c.shard = s.engine.seat(s.Workload.Hosts, c)
 	c.waiters = map[coflow.ID]*waiter{}
+	c.homes, c.awaitingStart = make([]*tenantHome, len(s.Workload.Tenants)), map[coflow.ID]func(){}
 	c.drivers = drivers{hosts: make([]hostState, s.Workload.Hosts), runs: map[coflow.ID]*run{}}
 	setup := registry.Configure{Settings: &s.settings}
 	for i, t := range s.Workload.Tenants {
@@ -268,6 +269,7 @@ func (s *simulation) newControl() error {
 	if err := c.formCluster(); err != nil {
 		return err
 	}
+	c.agenda.add(warmUp/2, c.greetHomes)
 	c.agenda.add(warmUp, c.watch)
 	if len(c.outcomes) > 0 {
 		c.agenda.add(warmUp+c.outcomes[0].At, c.arrive)

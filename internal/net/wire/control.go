@@ -49,6 +49,8 @@ type CoflowTally struct {
 	// AtExit says that it is what an exit has seen of tunnels from Entrance. It counts for that host, whose job answers for them.
 	AtExit   bool
 	Entrance coflow.Host
+	// Turnover is from the coflow's ticket, which a leader that has adopted it has never seen.
+	Turnover uint32
 }
 
 // A RefusedMove says that a tenant's pool was ordered to a coflow with a ticket that the agent could not verify, so its
@@ -210,7 +212,7 @@ type Lease struct {
 	Missing []coflow.Host
 
 	// ClosedUpTo is like a Closed for all tenants. It covers the coflows that ended before the leader's term.
-	ClosedUpTo coflow.ID
+	ClosedUpTo coflow.Arrival
 	// WallClock is the leader's, in Unix seconds, or 0. It says when tickets expire.
 	WallClock int64
 	// TicketLag is by how many seconds that has jumped ahead. Coflows' tickets last so much longer, but no standing ones.
@@ -252,8 +254,8 @@ type AckRate struct {
 	Rate   uint32
 }
 
-// Closed tells a host that none of a tenant's coflows with an ID above UpTo has been cancelled or has failed.
+// Closed tells a host that none of a tenant's coflows that arrived after UpTo has been cancelled or has failed.
 type Closed struct {
 	Tenant coflow.Tenant
-	UpTo   coflow.ID
+	UpTo   coflow.Arrival
 }

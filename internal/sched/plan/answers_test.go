@@ -145,6 +145,20 @@ func TestAnAgentAnswersOnlyForCoflowsThatFollowItInTheLog(t *testing.T) {
 	}
 }
 
+func TestOnlyTheWholeJobsWordCoversARestore(t *testing.T) {
+	here := []coflow.Host{0}
+	for want, seal := range map[coflow.State]coflow.Seal{
+		coflow.Unverified: {Tunnels: true, Hosts: here, Vouched: here},
+		coflow.Complete:   {Tunnels: true, Hosts: here, Received: true},
+	} {
+		l := newTerm(t, Progress{})
+		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 3, Weight: 1}, Turnover: 4, Revived: true})
+		l.Seal(l.now, 3, seal)
+		l.beat(time.Second, 0)
+		l.want(want, "")
+	}
+}
+
 func TestAStartIsProposedOnceUnlessItIsLost(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.logStalls = true
@@ -304,5 +318,23 @@ func TestASealWaitsForTheOrdersThatCameBeforeItsLease(t *testing.T) {
 	delay(func() wire.Fence { return first })
 	l.want(coflow.Active, "")
 	delay(next) // There is always a delay, but each one ends.
+	l.want(coflow.Complete, "")
+}
+
+func TestNoCheckpointExcusesAHostWhoseOrdersWait(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.beat(time.Second, 0, 1, 2)
+	l.Seal(l.now, 1, ofHost0)
+	for unread, end := l.fence(l.hosts[0].leases+1), l.now+3*time.Second; l.now < end; l.pass(100 * time.Millisecond) {
+		l.report(0, wire.Report{Unread: unread})
+	}
+	l.seq[0]++ // The report that held the coflow open is lost.
+	l.beat(time.Second, 0)
+	l.want(coflow.Active, "")
+	l = l.failOver()
+	l.Seal(l.now, 1, ofHost0)
+	l.beat(5*time.Second, 1, 2)
+	l.want(coflow.Active, "")
+	l.beat(time.Second, 0)
 	l.want(coflow.Complete, "")
 }

@@ -60,6 +60,9 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 	if c == nil {
 		return
 	}
+	if c.revived { // The lost history may have had other callers, so none is known to be a host's only one.
+		s.Vouched = nil
+	}
 	again := c.seal != nil
 	c.seal = &s
 	c.shard.sealed = append(c.shard.sealed, c)
@@ -147,6 +150,9 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 	c.newAcks = append(c.newAcks, ack.Flow)
 	c.acked++
 	c.unsaved = true
+	if len(c.newAcks) == 1 {
+		c.saveUrgently()
+	}
 	if c.seal != nil && c.seal.Flows.Has(ack.Flow) {
 		c.awaitedFlows--
 	}
