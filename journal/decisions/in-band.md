@@ -99,3 +99,4 @@ These are the gains of single changes with 2,000 connections, one run each on 4 
 - With no messages between the agents, an unanswered `Await` made a healthy peer look paused.
 - The last bytes waited for a delayed ACK and then for a sweep. Asking for that ACK, and waking the agent at the last read, cut the median time to completion from 38 ms to 17.
 - The first outside audit broke `progress` 13 times, by up to 0.225 s, for streams and tunnels too, while the whole cluster stood nearly still for 0.7 s. The cause was not proved. The same seed on later code, and another seed, broke nothing.
+- With 1,000 connections that started at once at 80 Mbps, a link once carried 106% in 100 ms, with the agents' messages. The gate now counts signals, keeps room for announcements that are due, and lets both take 8% of a window and not 3.5%. Peaks fell from 102-105% to 101-103.5% in 16 runs.

@@ -59,18 +59,20 @@ type windows struct {
 	credit   slidingSum // granted, also if it came back
 	payload  slidingSum // sent, or arrived. With the credit that is out, it bounds what senders can have released.
 	overhead slidingSum // the agents' own messages, which on a slow port are 1 to 4% of it
+
+	maxOverhead time.Duration
 }
 
 func newWindows() windows {
 	// Payload reaches the wire up to about maxDepth late, and then shares a window with later grants.
-	return windows{credit: newSlidingSum(window), payload: newSlidingSum(window + maxDepth), overhead: newSlidingSum(window)}
+	return windows{credit: newSlidingSum(window), payload: newSlidingSum(window + maxDepth), overhead: newSlidingSum(window), maxOverhead: maxOverhead}
 }
 
 // opensAt returns when n more bytes keep the port under a limit, besides the credit that senders hold.
 func (w *windows) opensAt(now coflow.Time, n, held coflow.Bytes, limit coflow.Rate) coflow.Time {
 	w.overhead.advance(now)
 	room := limit.Over(window) - n
-	return max(w.credit.fallsTo(now, room), w.payload.fallsTo(now, room-held-min(w.overhead.total, limit.Over(maxOverhead))))
+	return max(w.credit.fallsTo(now, room), w.payload.fallsTo(now, room-held-min(w.overhead.total, limit.Over(w.maxOverhead))))
 }
 
 // room is the most n for which opensAt would return now.
@@ -78,7 +80,7 @@ func (w *windows) room(now coflow.Time, held coflow.Bytes, limit coflow.Rate) co
 	w.overhead.advance(now)
 	w.credit.advance(now)
 	w.payload.advance(now)
-	return limit.Over(window) - max(w.credit.total, w.payload.total+held+min(w.overhead.total, limit.Over(maxOverhead)))
+	return limit.Over(window) - max(w.credit.total, w.payload.total+held+min(w.overhead.total, limit.Over(w.maxOverhead)))
 }
 
 // A slidingSum adds up the bytes of a span that ends now, in a ring of slots.

@@ -43,6 +43,8 @@ const (
 	bulkLimit   = 1.04
 	// maxOverhead is the most of a window that the agents' messages take from payload, so that no flood of them shuts a port.
 	maxOverhead = 3500 * time.Microsecond
+	// maxLaneOverhead replaces that on a port that has had lanes. One segment may cost two signals and an announcement.
+	maxLaneOverhead = 8 * time.Millisecond
 )
 
 // The slice.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
@@ -23,6 +24,10 @@ const (
 	shortestLaneNap = 25 * time.Millisecond
 	// repeatsShare is the part of a port that may go to repeating asks.
 	repeatsShare = 0.005
+	// mostOwed is the most of every 100 ms that a port keeps for announcements.
+	mostOwed = 5 * time.Millisecond
+	// signalSize is that of a signal's TCP option.
+	signalSize = 36
 	// lateStep is how late a step must be for the kernel to serve lanes out of their turn within a coflow.
 	lateStep = 200 * time.Microsecond
 )
@@ -37,6 +42,8 @@ type laneBook struct {
 	ports         [2]standingAccount
 	// The egress port has granted so much that TCP is about to send, and so much that it has failed to.
 	unsent, stuck coflow.Bytes
+	// A review announces the bytes of all lanes at once, so each port keeps room for those messages.
+	owed [2]coflow.Bytes
 }
 
 // A laneEnd is a flow's lane.
@@ -48,6 +55,7 @@ type laneEnd struct {
 	over      bool         // the flow no longer uses it
 	granted   coflow.Bytes // So much has been granted and has not moved.
 	announced coflow.Bytes // The sender has said that so many bytes were the flow's own.
+	owed      coflow.Bytes // its part of the laneBook's
 
 	relayed  [2]coflow.Bytes // The last signal that was relayed had this Ready, and this limit of its author's.
 	relayDue bool            // The flow's next message is to carry a signal.
@@ -88,8 +96,14 @@ func (h *Host) openLane(f *flow, l lane.Lane) {
 func (h *Host) closeLane(f *flow) {
 	h.lanes.open--
 	h.dropStanding(f)
+	h.owe(f, 0)
 	f.lane.setTerms(lane.Terms{})
 	f.lane.over = true
+}
+
+func (h *Host) owe(f *flow, announcement coflow.Bytes) {
+	h.lanes.owed[f.side] += announcement - f.lane.owed
+	f.lane.owed = announcement
 }
 
 // look takes in what the kernel and TCP have done, on either side. It returns the state before that.
@@ -112,7 +126,14 @@ func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
 			l.granted -= granted
 		}
 		g.Arrived(now, n)
+		h.owe(f, wire.PeerHeader)
 		h.advance(now, f, n)
+	}
+	if l.Limits[lane.Ask] != was.Limits[lane.Ask] || l.Ready != was.Ready {
+		g.Overhead(now, signalSize)
+	}
+	if l.Limits[lane.Credit] != was.Limits[lane.Credit] {
+		h.gates[1-f.side].Overhead(now, signalSize)
 	}
 	f.ready = max(l.Ready, f.offset)
 	f.more = f.ready-f.offset >= l.Segment
@@ -195,6 +216,9 @@ func (h *Host) held(side coflow.Side) coflow.Bytes {
 	soon, late := h.live, h.late
 	if side == coflow.Egress {
 		soon, late = h.lanes.unsent, h.lanes.stuck
+	}
+	if owed := h.lanes.owed[side]; owed > 0 {
+		soon += min(owed, h.gates[side].Rate().Over(mostOwed))
 	}
 	if late == 0 {
 		return soon

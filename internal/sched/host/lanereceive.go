@@ -101,6 +101,7 @@ func (h *Host) takeLaneState(now coflow.Time, in *Inbound, m *wire.Message) {
 		return
 	}
 	l.announced = max(l.announced, m.Offset)
+	h.owe(&in.flow, 0)
 	if m.Kind == wire.Ask && m.Text != "" {
 		l.Hear(m.Text)
 	}
@@ -132,6 +133,9 @@ func (h *Host) closeInboundLane(now coflow.Time, in *Inbound) {
 }
 
 func (h *Host) reviewInboundLane(now coflow.Time, in *Inbound) {
+	if now-in.movedAt > gate.ReviewPeriod { // The announcement has overtaken the bytes.
+		h.owe(&in.flow, 0)
+	}
 	if in.expired > 0 && now-max(in.creditAt, in.inquiredAt) >= inquiryPeriod && in.linked() && h.spendSpare(now, wire.PeerHeader) {
 		in.inquiredAt = now
 		h.repeatCredit(now, in)

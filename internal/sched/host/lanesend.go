@@ -184,6 +184,8 @@ func (h *Host) reviewOutboundLane(now coflow.Time, out *Outbound) {
 	l := out.lane
 	if l.Own != l.announced {
 		h.scheduleAsk(out)
+	} else {
+		h.owe(&out.flow, 0)
 	}
 	if h.mustRepeatAsk(now, out) {
 		h.scheduleRelay(out)

@@ -217,6 +217,7 @@ func (h *Host) sendState(now coflow.Time, out *Outbound, kind wire.Kind, n coflo
 	}
 	if out.lane != nil {
 		out.describeLane(m)
+		h.owe(&out.flow, 0)
 	}
 	out.toldReady = out.ready
 	out.finSent = out.fin
