@@ -335,7 +335,7 @@ func TestAnExpiredTicketHoldsUpNoOtherFlow(t *testing.T) {
 }
 
 // loseUpload leaves a tunnel's bytes unread while no coordinator runs. Both agents then lose their disks.
-// It calls meanwhile when every node is down, and wants the coflow to fail.
+// It calls meanwhile when every node is down, and wants the coflow unverified, since nobody is left who knows of the loss.
 func (s *site) loseUpload(meanwhile func()) {
 	s.Helper()
 	cf := s.register()
@@ -359,7 +359,7 @@ func (s *site) loseUpload(meanwhile func()) {
 	startFar()
 	startMembers()
 	s.check(s.AwaitLeases(s.ctx))
-	if ended, err := s.job.SealAndWait(s.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}); ended.State != client.Failed {
+	if ended, err := s.job.SealAndWait(s.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}); ended.State != client.Unverified {
 		s.Errorf("the coflow is %v (%v), although its bytes were never read", ended.State, err)
 	}
 }
@@ -386,21 +386,23 @@ func TestNoClockFailsASoundCoflow(t *testing.T) {
 			t.Run(whose+" "+name, func(t *testing.T) {
 				s := newSite(t)
 				time.Sleep(time.Second) // Both agents write their files.
-				cf := s.register()
+				cf, vouched := s.register(), s.register()
 				starts := []func(){s.inject(fault.KillCoordinators, 0), s.inject(fault.KillAgent, 0), s.inject(fault.KillAgent, 1)}
 				s.setClocks(jump, nodes...)
 				for _, start := range starts {
 					start()
 				}
 				s.check(s.AwaitLeases(s.ctx))
-				_, err := s.job.SealAndWait(s.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}})
+				s.wantEnd(cf, client.Unverified)
+				s.wantEnd(s.register(), client.Complete)
+				_, err := s.job.SealAndWait(s.ctx, vouched.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}, Received: true})
 				s.check(err)
 			})
 		}
 	}
 }
 
-// A stopped process's clocks run on, so the leader that wakes can still tell which coflows are older than a reboot.
+// The leader that wakes can still tell which coflows are older than a reboot.
 func TestStoppedCoordinatorsHideNoReboot(t *testing.T) {
 	s := newSite(t)
 	time.Sleep(time.Second) // Both agents write their files.
@@ -410,6 +412,6 @@ func TestStoppedCoordinatorsHideNoReboot(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	resumeSecond()
 	resumeFirst()
-	s.wantEnd(cf, client.Failed)
+	s.wantEnd(cf, client.Unverified)
 	s.wantEnd(s.register(), client.Complete)
 }

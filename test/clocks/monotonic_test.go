@@ -89,10 +89,10 @@ func TestALeaderWhoseClocksStoodStillHidesNoReboot(t *testing.T) {
 	start()
 	s.moveLeadership(0)
 	s.check(s.AwaitLeases(s.ctx))
-	s.wantEnd(cf, client.Failed)
+	s.wantEnd(cf, client.Unverified)
 }
 
-// N60. The leader that registers the coflow never hears h0, and its successor runs on another machine.
+// N60. Each leader runs on another machine. The first never hears h0's new agent, so the log cannot show that it is the older.
 func TestALeaderOnAnotherMachineKnowsWhichCoflowsAreYoungerThanAReboot(t *testing.T) {
 	s := newSiteWithNamespaces(t)
 	older := s.register()
@@ -101,28 +101,37 @@ func TestALeaderOnAnotherMachineKnowsWhichCoflowsAreYoungerThanAReboot(t *testin
 	resume := s.inject(fault.PauseAgent, 0)
 	start()
 	s.moveMembersApart()
+	unheard := s.register()
+	restart := s.inject(fault.KillLeader, 0)
+	s.register()
+	resume()
+	s.wantEnd(unheard, client.Unverified)
+	s.wantEnd(older, client.Unverified)
+
+	restart()
+	s.awaitMembers()
+	resume = s.inject(fault.PauseAgent, 0)
 	younger := s.register()
 	s.inject(fault.KillLeader, 0)
 	s.register()
 	resume()
 	s.wantEnd(younger, client.Complete)
-	s.wantEnd(older, client.Failed)
 }
 
-// N85. The ledger's times are on the monotonic clock, which a container can shift.
+// N85. A container can shift the monotonic clock.
 func TestAnAgentInANewTimeNamespaceHidesNoReboot(t *testing.T) {
 	s := newSiteWithNamespaces(t)
 	time.Sleep(2 * time.Second) // The agent saves its state, so that its successor is not blank.
 	older := s.register()
 	start := s.inject(fault.KillCoordinators, 0)
 	s.inject(fault.RebootHost, 0)()
-	time.Sleep(time.Second) // The agent writes its ledger.
+	time.Sleep(time.Second) // The agent writes its files.
 	restart := s.inject(fault.KillAgent, 0)
 	s.setMonotonic(time.Hour, "h0", false)
 	restart()
 	start()
 	s.check(s.AwaitLeases(s.ctx))
-	s.wantEnd(older, client.Failed)
+	s.wantEnd(older, client.Unverified)
 	s.wantEnd(s.register(), client.Complete)
 }
 
