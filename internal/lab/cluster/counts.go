@@ -7,11 +7,22 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // AwaitFinalCounts returns once the coflows that have ended have had their turn to become exact. It learns that from
 // further coflows, whose counts must become exact one after the other. So every agent must be running.
 func AwaitFinalCounts(ctx context.Context, c *client.Client) error {
+	for { // The count of a coflow that is older than an agent never becomes exact.
+		status, err := c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{})
+		if err != nil {
+			return fmt.Errorf("waiting for the agents: %w", err)
+		}
+		if status.HostsLive >= status.HostsKnown {
+			break
+		}
+		clock.Pause(ctx, 20*time.Millisecond)
+	}
 	for range 2 { // The first may overtake a coflow that hosts were still reporting.
 		cf, err := c.Register(ctx, client.Registration{})
 		if err == nil {
