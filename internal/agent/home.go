@@ -39,3 +39,8 @@ func (a *Agent) Admits(t coflow.Ticket, hosts ...[]string) bool {
 	}
 	return a.CheckMembership() == nil && !t.Life.Differs(life) && d.checkAccess(t) == nil && !slices.ContainsFunc(slices.Concat(hosts...), unusable)
 }
+
+// IsOnly reports whether a list names this host, and no other.
+func (a *Agent) IsOnly(hosts []string) bool {
+	return len(hosts) > 0 && !slices.ContainsFunc(hosts, func(name string) bool { return name != a.node.Self.Name })
+}

@@ -20,6 +20,13 @@ type Origin struct {
 	Home  Host
 }
 
+// FirstEntranceID is where the second half of a quota's IDs begins. That half is for registrations that name the home as
+// their entrance, so a leader that adopts a ticket knows this from its ID alone.
+const FirstEntranceID = QuotaIDs / 2
+
+// EntersAtHome reports whether the coflow of one of the quota's IDs has its home as an entrance.
+func (o Origin) EntersAtHome(id ID) bool { return id-o.Quota >= FirstEntranceID }
+
 // An Arrival orders coflows by age, which IDs do not. It is a reading of a hybrid logical clock: the leader's wall clock
 // in microseconds, or more where that keeps it rising. A wrong one costs time, and never a right answer.
 type Arrival uint64

@@ -117,7 +117,13 @@ func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 	if a == nil || !s.agent.Admits(a.template, r.Hosts, r.Entrances) {
 		return nil
 	}
-	admitted := s.core.Admit(clock.Now(), &a.core, len(slices.Compact(slices.Sorted(slices.Values(r.Hosts)))))
+	admit := s.core.Admit
+	if s.agent.IsOnly(r.Entrances) {
+		admit = s.core.AdmitEntrance
+	} else if len(r.Entrances) > 0 {
+		return nil
+	}
+	admitted := admit(clock.Now(), &a.core, len(slices.Compact(slices.Sorted(slices.Values(r.Hosts)))))
 	if admitted == nil {
 		return nil
 	}
@@ -228,7 +234,8 @@ func (s *Service) AwaitSaved(ctx context.Context, by Credential, name string, id
 
 // Seal takes a young coflow's first seal to the leader, in the background. It returns nil for any other seal.
 func (s *Service) Seal(token string, r *apiv1.SealRequest) *Coflow {
-	seal := coflow.Seal{Tunnels: r.Tunnels, Received: r.Received}
+	// One caller's word does not cover the other hosts of its seal.
+	seal := coflow.Seal{Tunnels: r.Tunnels, Received: r.Received && (r.Caller == 0 || s.agent.IsOnly(r.Hosts))}
 	for _, flows := range r.Ranges {
 		seal.Flows = append(seal.Flows, coflow.FlowRange{First: coflow.FlowID(flows.First), End: coflow.FlowID(flows.End)})
 	}

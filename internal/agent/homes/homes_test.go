@@ -137,6 +137,27 @@ func TestDeliveredWaitsForTheLastReceiver(t *testing.T) {
 	b.check(<-delivered)
 }
 
+func TestAHomeCallsNoConnectionDeliveredWithoutAWordThatCoversIt(t *testing.T) {
+	b := newTestbed(t)
+	here, both := []string{"h0"}, []string{"h0", "h1"}
+	if cf := must(b.job.Register(b.ctx, client.Registration{Entrances: both})); cf.Provisional {
+		t.Error("the home has admitted an entrance that an adoption would forget")
+	}
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	deliver := func(ctx context.Context, seal client.Seal) error {
+		return b.job.SealAndWaitDelivered(ctx, must(b.job.Register(b.ctx, client.Registration{Entrances: here, Caller: 7})).ID, seal)
+	}
+	for _, seal := range []client.Seal{client.FirstFlows(0), {Tunnels: true, Hosts: both, Received: true, Caller: 7}} {
+		brief, cancel := context.WithTimeout(b.ctx, 500*time.Millisecond)
+		if deliver(brief, seal) == nil {
+			t.Errorf("delivered, under the seal %+v", seal)
+		}
+		cancel()
+	}
+	b.check(deliver(b.ctx, client.Seal{Tunnels: true, Hosts: here, Received: true, Caller: 7}))
+	b.check(deliver(b.ctx, client.Seal{Tunnels: true, Hosts: both, Received: true}))
+}
+
 func TestAJobOutlastsItsHome(t *testing.T) {
 	for _, kind := range []fault.Kind{fault.KillAgent, fault.PauseAgent, fault.WipeAgent, fault.RewindAgent} {
 		t.Run(string(kind), func(t *testing.T) {

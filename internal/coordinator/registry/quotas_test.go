@@ -238,3 +238,15 @@ func TestCoflowsAreListedAndDoubtedByAgeAndNotByID(t *testing.T) {
 		t.Errorf("the pages have %v, and coflows are closed up to %d", names, closed)
 	}
 }
+
+func TestAnAdoptedCoflowKeepsItsEntrance(t *testing.T) {
+	r := newCluster(t, Limits{}, 3, 1)
+	q := delegate(t, r, Quota{Home: 1, Slots: 4})
+	for id, want := range map[coflow.ID][]coflow.Host{q.First: nil, q.First + coflow.FirstEntranceID: {1}} {
+		apply(t, r, 0, Redeem{ID: id})
+		apply(t, r, 0, Seal{Coflow: id})
+		if got := observe(r).sealed[id]; !slices.Equal(got.Hosts, want) {
+			t.Errorf("the planner is told %+v, want hosts %v", got, want)
+		}
+	}
+}

@@ -68,6 +68,9 @@ func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		q := r.quotaWith(x.ID)
 		q.redeemed.Add(coflow.FlowID(x.ID - q.First))
 		reg.Continues = "" // The ticket says that nothing is inherited.
+		if (coflow.Origin{Quota: q.First}).EntersAtHome(x.ID) {
+			reg.Entrances = union(reg.Entrances, []coflow.Host{q.Home})
+		}
 		c = r.add(now, a, reg)
 		r.admit(now, a, c, min(max(x.Turnover, q.turnover), r.turnover))
 		r.countLists(c, +1)

@@ -48,6 +48,15 @@ func New() *Home {
 
 // Admit returns a new coflow of so many stated hosts, or nil if the leader must be asked. The caller must Settle it.
 func (h *Home) Admit(now coflow.Time, a *Account, width int) *Coflow {
+	return h.admit(now, a, width, false)
+}
+
+// AdmitEntrance is Admit for a registration that names this host as its entrance. Only the leader can admit one that names another.
+func (h *Home) AdmitEntrance(now coflow.Time, a *Account, width int) *Coflow {
+	return h.admit(now, a, width, true)
+}
+
+func (h *Home) admit(now coflow.Time, a *Account, width int, enters bool) *Coflow {
 	a.noteDemand(now)
 	q := a.current(now)
 	if q == nil || q.running >= q.Slots {
@@ -58,7 +67,7 @@ func (h *Home) Admit(now coflow.Time, a *Account, width int) *Coflow {
 	if len(h.byTenant[tenant]) >= maxKept {
 		return nil
 	}
-	c := &Coflow{ticket: q.issue(now, width), quota: q, admittedAt: now}
+	c := &Coflow{ticket: q.issue(now, width, enters), quota: q, admittedAt: now}
 	h.byID[c.ticket.Coflow] = c
 	h.byTenant[tenant] = append(h.byTenant[tenant], c)
 	return c
@@ -125,9 +134,10 @@ func (c *Coflow) Settle(now coflow.Time, news News) {
 }
 
 // Seal names the flows that must have receipts. Only the first seal counts. Connections have no receipts, so a seal of
-// those counts only with the receivers' word.
+// those counts only with the receivers' word. Any seal takes in the connections of a registered entrance.
 func (c *Coflow) Seal(s coflow.Seal) {
-	if c.phase == unsealed && (!s.Tunnels || s.Received) {
+	onlyStreams := !s.Tunnels && !c.ticket.Origin.EntersAtHome(c.ticket.Coflow)
+	if c.phase == unsealed && (onlyStreams || s.Tunnels && s.Received) {
 		c.phase, c.awaited = sealed, s.Flows
 		c.checkReceipts()
 	}
