@@ -100,3 +100,5 @@ These are the gains of single changes with 2,000 connections, one run each on 4 
 - The last bytes waited for a delayed ACK and then for a sweep. Asking for that ACK, and waking the agent at the last read, cut the median time to completion from 38 ms to 17.
 - The first outside audit broke `progress` 13 times, by up to 0.225 s, for streams and tunnels too, while the whole cluster stood nearly still for 0.7 s. The cause was not proved. The same seed on later code, and another seed, broke nothing.
 - With 1,000 connections that started at once at 80 Mbps, a link once carried 106% in 100 ms, with the agents' messages. The gate now counts signals, keeps room for announcements that are due, and lets both take 8% of a window and not 3.5%. Peaks fell from 102-105% to 101-103.5% in 16 runs.
+- `TestNoConnectionStallsAcrossFailovers` failed once with BBR, with a stall of 1.77 s. Its links drop packets, and in the stalls that were examined TCP had nothing in flight and waited for a grant.
+  With 14 copies on 4 busy cores, 2 of 28 runs had a stall of over a second, the worst 1.11 s. The old code had one in 18 of 28, the worst 1.68 s.
