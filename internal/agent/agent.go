@@ -59,7 +59,7 @@ type Agent struct {
 	incarnation  uint64        // drawn at each start, to tell this agent from its predecessors
 	sharedMemory sock.SharedPool
 	acks         acksWriter
-	onReceipt    atomic.Pointer[func(coflow.FlowKey)]
+	onReceipt    atomic.Pointer[func(coflow.FlowKey, wire.Stage)]
 
 	// mu guards all that follows.
 	mu         sync.Mutex

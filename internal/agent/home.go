@@ -20,16 +20,20 @@ func (a *Agent) ServeHome(serve func(*net.UnixConn)) error {
 }
 
 // OnReceipt has hear called, without the agent's lock, for each receipt that a receiver sends to this host.
-func (a *Agent) OnReceipt(hear func(coflow.FlowKey)) { a.onReceipt.Store(&hear) }
+func (a *Agent) OnReceipt(hear func(coflow.FlowKey, wire.Stage)) { a.onReceipt.Store(&hear) }
 
-func (a *Agent) hearReceipt(flow coflow.FlowKey) {
+func (a *Agent) hearReceipt(flow coflow.FlowKey, stage wire.Stage) {
 	if hear := a.onReceipt.Load(); hear != nil {
-		(*hear)(flow)
+		(*hear)(flow, stage)
 	}
 }
 
 // Admits reports whether the directory allows a new coflow with such a ticket, which states these hosts.
-func (a *Agent) Admits(t coflow.Ticket, hosts ...[]string) bool {
+// A ticket's ID can tell of no entrance but this host.
+func (a *Agent) Admits(t coflow.Ticket, hosts, entrances []string) bool {
+	if slices.ContainsFunc(entrances, func(name string) bool { return name != a.node.Self.Name }) {
+		return false
+	}
 	a.mu.Lock()
 	d, life := a.directory, a.core.Life()
 	a.mu.Unlock()
@@ -37,10 +41,5 @@ func (a *Agent) Admits(t coflow.Ticket, hosts ...[]string) bool {
 		e, known := d.byName[name]
 		return !known || e.Drained
 	}
-	return a.CheckMembership() == nil && !t.Life.Differs(life) && d.checkAccess(t) == nil && !slices.ContainsFunc(slices.Concat(hosts...), unusable)
-}
-
-// IsOnly reports whether a list names this host, and no other.
-func (a *Agent) IsOnly(hosts []string) bool {
-	return len(hosts) > 0 && !slices.ContainsFunc(hosts, func(name string) bool { return name != a.node.Self.Name })
+	return a.CheckMembership() == nil && !t.Life.Differs(life) && d.checkAccess(t) == nil && !slices.ContainsFunc(slices.Concat(hosts, entrances), unusable)
 }

@@ -59,8 +59,9 @@ func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 		a.later(func() { a.core.Withdraw(a.now, kind, key, errOutOfRange) })
 		return
 	}
-	if flow := m.Key; m.Kind == wire.Taken && peer == a.Host() {
-		a.running.Go(func() { a.hearReceipt(flow) })
+	if m.Kind == wire.Taken && peer == a.Host() {
+		flow, stage := m.Key, m.Stage()
+		a.running.Go(func() { a.hearReceipt(flow, stage) })
 		return
 	}
 	side := coflow.Ingress
@@ -200,7 +201,7 @@ func (a *Agent) readLink(l *link) error {
 			return err
 		}
 		if f.Kind == wire.Taken {
-			a.hearReceipt(f.Key)
+			a.hearReceipt(f.Key, f.Stage())
 			return nil
 		}
 		a.lock()

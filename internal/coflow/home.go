@@ -10,6 +10,9 @@ import (
 const (
 	// QuotaIDs is how many consecutive IDs a quota has. The first one names it.
 	QuotaIDs = 8192
+	// FirstEntranceID divides a quota's IDs. Those from here on go to coflows whose registration names the home as an
+	// entrance, so that a leader which adopts a ticket knows that from the ID alone.
+	FirstEntranceID = QuotaIDs / 2
 	// QuotaLifetime is the longest that a home admits from one quota, counted from when it asked.
 	QuotaLifetime = 10 * time.Minute
 )
@@ -19,13 +22,6 @@ type Origin struct {
 	Quota ID
 	Home  Host
 }
-
-// FirstEntranceID is where the second half of a quota's IDs begins. That half is for registrations that name the home as
-// their entrance, so a leader that adopts a ticket knows this from its ID alone.
-const FirstEntranceID = QuotaIDs / 2
-
-// EntersAtHome reports whether the coflow of one of the quota's IDs has its home as an entrance.
-func (o Origin) EntersAtHome(id ID) bool { return id-o.Quota >= FirstEntranceID }
 
 // An Arrival orders coflows by age, which IDs do not. It is a reading of a hybrid logical clock: the leader's wall clock
 // in microseconds, or more where that keeps it rising. A wrong one costs time, and never a right answer.

@@ -19,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -60,6 +61,7 @@ type Coflow struct {
 	ID     coflow.ID
 	Name   string
 	Ticket string
+	Caller uint64
 
 	core      *home.Coflow
 	account   *account
@@ -72,6 +74,9 @@ type Coflow struct {
 	delivered signal // or else its seal has been turned down
 	complete  bool
 }
+
+// isVoid reports whether the leader has turned the ticket down, or has answered with another coflow.
+func (c *Coflow) isVoid() bool { return c.settled.raised && coflow.ID(c.durable.GetId()) != c.ID }
 
 // Start runs a home until ctx ends.
 func Start(ctx context.Context, a *agent.Agent, node *trust.Node, coordinators func() *client.Client, log *slog.Logger) *Service {
@@ -117,19 +122,14 @@ func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 	if a == nil || !s.agent.Admits(a.template, r.Hosts, r.Entrances) {
 		return nil
 	}
-	admit := s.core.Admit
-	if s.agent.IsOnly(r.Entrances) {
-		admit = s.core.AdmitEntrance
-	} else if len(r.Entrances) > 0 {
-		return nil
-	}
-	admitted := admit(clock.Now(), &a.core, len(slices.Compact(slices.Sorted(slices.Values(r.Hosts)))))
+	width := len(slices.Compact(slices.Sorted(slices.Values(r.Hosts))))
+	admitted := s.core.Admit(clock.Now(), &a.core, home.Registration{Width: width, IsEntrance: len(r.Entrances) > 0})
 	if admitted == nil {
 		return nil
 	}
 	claims, key := admitted.Ticket()
 	ticket, err := s.trust.SignProvisional(key.(trust.QuotaKey), claims)
-	c := &Coflow{ID: claims.Coflow, Name: r.Name, Ticket: ticket, core: admitted, account: a, tenant: a.name, request: r}
+	c := &Coflow{ID: claims.Coflow, Name: r.Name, Ticket: ticket, Caller: r.Caller, core: admitted, account: a, tenant: a.name, request: r}
 	admitted.Owner = c
 	if err != nil {
 		s.settle(c, nil)
@@ -234,15 +234,18 @@ func (s *Service) AwaitSaved(ctx context.Context, by Credential, name string, id
 
 // Seal takes a young coflow's first seal to the leader, in the background. It returns nil for any other seal.
 func (s *Service) Seal(token string, r *apiv1.SealRequest) *Coflow {
-	// One caller's word does not cover the other hosts of its seal.
-	seal := coflow.Seal{Tunnels: r.Tunnels, Received: r.Received && (r.Caller == 0 || s.agent.IsOnly(r.Hosts))}
+	seal := coflow.Seal{Tunnels: r.Tunnels, Received: r.Received}
 	for _, flows := range r.Ranges {
 		seal.Flows = append(seal.Flows, coflow.FlowRange{First: coflow.FlowID(flows.First), End: coflow.FlowID(flows.End)})
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.find(token, coflow.ID(r.Id))
-	if c == nil || c.sealed || r.FirstFlows != 0 || !seal.Flows.Valid() {
+	lacksTunnels := !r.Tunnels && (r.Received || r.AcceptBroken || len(r.Hosts) > 0)
+	if c == nil || c.sealed || r.FirstFlows != 0 || !seal.Flows.Valid() || lacksTunnels || len(seal.Flows) > registry.MaxSealRanges {
+		return nil
+	}
+	if c.isVoid() || !s.agent.Admits(c.account.template, r.Hosts, nil) { // The leader must say what is wrong.
 		return nil
 	}
 	c.sealed = true
@@ -266,11 +269,11 @@ func (s *Service) Seal(token string, r *apiv1.SealRequest) *Coflow {
 	return c
 }
 
-func (s *Service) hearReceipt(flow coflow.FlowKey) {
+func (s *Service) hearReceipt(flow coflow.FlowKey, stage wire.Stage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.core.Find(flow.Coflow); c != nil {
-		c.Receipt(flow.Flow)
+		c.Receipt(flow, stage)
 		if c.Delivered() {
 			c.Owner.(*Coflow).delivered.raise()
 		}

@@ -137,25 +137,54 @@ func TestDeliveredWaitsForTheLastReceiver(t *testing.T) {
 	b.check(<-delivered)
 }
 
-func TestAHomeCallsNoConnectionDeliveredWithoutAWordThatCoversIt(t *testing.T) {
+// expectUndelivered seals with no coordinator, so that only the home can answer.
+func (b *testbed) expectUndelivered(id client.ID, seal client.Seal) {
+	b.t.Helper()
+	brief, cancel := context.WithTimeout(b.ctx, 500*time.Millisecond)
+	defer cancel()
+	if b.job.SealAndWaitDelivered(brief, id, seal) == nil {
+		b.t.Errorf("coflow %d is delivered after %+v", id, seal)
+	}
+}
+
+// Even with the receivers' word, the leader would wait for an open connection, and fail the coflow for a known loss.
+func TestAHomeCallsNoConnectionDelivered(t *testing.T) {
 	b := newTestbed(t)
 	here, both := []string{"h0"}, []string{"h0", "h1"}
-	if cf := must(b.job.Register(b.ctx, client.Registration{Entrances: both})); cf.Provisional {
-		t.Error("the home has admitted an entrance that an adoption would forget")
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	for _, seal := range []client.Seal{
+		client.FirstFlows(0), {Tunnels: true, Hosts: both, Received: true, Caller: 7},
+		{Tunnels: true, Hosts: here, Received: true, Caller: 7}, {Tunnels: true, Hosts: both, Received: true},
+	} {
+		b.expectUndelivered(must(b.job.Register(b.ctx, client.Registration{Entrances: here, Caller: 7, Provisional: true})).ID, seal)
+	}
+}
+
+func TestDeliveredWaitsForARetryOfADeliveredFlow(t *testing.T) {
+	b := newTestbed(t)
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	cf := b.provisional("")
+	b.move(cf, 0)()
+	retry := client.Flow{Attempt: 1}
+	must(io.WriteString(must(b.from.Send(b.ctx, cf.Ticket, retry, "h2")), payload))
+	must(must(b.to.Receive(b.ctx, cf.Ticket, retry)).Read(make([]byte, 1)))
+	b.move(cf, 1)() // Its receipt follows the news of the retry.
+	b.expectUndelivered(cf.ID, client.FirstFlows(2))
+}
+
+func TestAHomeLeavesToTheLeaderWhatOnlyThatCanRecordOrRefuse(t *testing.T) {
+	b := newTestbed(t)
+	if cf := must(b.job.Register(b.ctx, client.Registration{Provisional: true, Entrances: []string{"h0", "h1"}})); cf.Provisional {
+		t.Error("the home has admitted an entrance on another host")
 	}
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	deliver := func(ctx context.Context, seal client.Seal) error {
-		return b.job.SealAndWaitDelivered(ctx, must(b.job.Register(b.ctx, client.Registration{Entrances: here, Caller: 7})).ID, seal)
+	first := b.post("/v1/register", map[string]any{"caller": 1})
+	if second := b.post("/v1/register", map[string]any{"name": first.Name, "provisional": true, "caller": 3}); second.Ticket != "" {
+		t.Error("a second caller has a ticket, and the first one's word would cover its connections")
 	}
-	for _, seal := range []client.Seal{client.FirstFlows(0), {Tunnels: true, Hosts: both, Received: true, Caller: 7}} {
-		brief, cancel := context.WithTimeout(b.ctx, 500*time.Millisecond)
-		if deliver(brief, seal) == nil {
-			t.Errorf("delivered, under the seal %+v", seal)
-		}
-		cancel()
+	if b.post("/v1/seal", map[string]any{"id": first.ID, "hosts": []string{"nowhere"}, "provisional": true}).Provisional {
+		t.Error("the home has taken a seal that names an unknown host")
 	}
-	b.check(deliver(b.ctx, client.Seal{Tunnels: true, Hosts: here, Received: true, Caller: 7}))
-	b.check(deliver(b.ctx, client.Seal{Tunnels: true, Hosts: both, Received: true}))
 }
 
 func TestAJobOutlastsItsHome(t *testing.T) {

@@ -102,7 +102,7 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 	young := cmp.Or(s.home.Unsaved(by, r.Name, 0), s.home.Admit(by, &apiv1.RegisterRequest{
 		Name: r.Name, Continues: r.Continues, IdleTimeout: durationpb.New(idle), Entrances: here, Caller: r.Caller, Provisional: r.Provisional,
 	}))
-	if young != nil && r.Provisional {
+	if young != nil && r.Provisional && young.Caller == r.Caller { // The log must know of a second caller before that has the ticket.
 		s.home.Redeem(young)
 		return admission{young.ID, young.Ticket, r.Name, true}, nil
 	}

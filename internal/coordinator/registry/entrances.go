@@ -2,9 +2,11 @@ package registry
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
@@ -20,20 +22,28 @@ type soleCaller struct {
 // anyone stands for a registration that names no entrance. Its ticket may be used on any host, so it replaces all sole callers.
 var anyone = soleCaller{}
 
-// withEntrances adds the registered hosts to those that a seal names, since whoever seals may not know of the others who
-// hold the name. A seal of tunnels that names none stands for all hosts already. One of flows alone would ask no host, and
-// so takes in the registered hosts' tunnels, unless it repeats one that an earlier build has stored without them.
+// adoptedCaller stands for the caller of an adopted ticket, until the redemption tells who that is.
+const adoptedCaller = math.MaxUint64 - 1
+
+// withEntrances leaves a seal of flows as it is only if it repeats one that an earlier build has stored without them.
 func (c *record) withEntrances(s Seal) Seal {
-	if !s.Seal.Tunnels && len(c.entrances) > 0 && (c.Tunnels || !c.Sealed) {
-		s.Seal.Tunnels, s.Seal.Hosts = true, c.entrances
-	}
-	if len(s.Seal.Hosts) > 0 && len(c.entrances) > 0 {
-		if s.Seal.AcceptBroken {
-			s.Seal.Strict = without(c.entrances, s.Seal.Hosts)
-		}
-		s.Seal.Hosts = union(s.Seal.Hosts, c.entrances)
+	if s.Seal.Tunnels || c.Tunnels || !c.Sealed {
+		s.Seal = verdict.WithEntrances(s.Seal, c.entrances)
 	}
 	return s
+}
+
+// identifyCaller replaces adoptedCaller in a new list, since snapshots share the old one.
+func (l *liveState) identifyCaller(caller uint64) {
+	var sole []soleCaller
+	for _, s := range l.soleCallers {
+		if s.caller != adoptedCaller {
+			sole = append(sole, s)
+		} else if caller != 0 {
+			sole = append(sole, soleCaller{s.host, caller})
+		}
+	}
+	l.soleCallers = sole
 }
 
 // sealAfter returns what an unfinished coflow's seal will be once s has been applied.
@@ -52,7 +62,7 @@ func (c *record) sealAfter(s Seal) coflow.Seal {
 	default:
 		var own []coflow.Host
 		for _, sole := range c.live.soleCallers {
-			if sole.caller == s.Caller {
+			if sole.caller == s.Caller || sole.caller == adoptedCaller && len(c.entrances) == 1 {
 				own = append(own, sole.host)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -63,7 +64,7 @@ func TestHomesKeepTheLimitAndEveryTicketIsHonoured(t *testing.T) {
 			}
 			switch kind := (step*7 + rapid.IntRange(0, 19).Draw(t, "kind")) % 20; {
 			case kind < 5 || some == nil:
-				if young := core.Admit(0, &accounts[host], 0); young != nil {
+				if young := core.Admit(0, &accounts[host], home.Registration{}); young != nil {
 					claims, _ := young.Ticket()
 					tickets = append(tickets, &ticket{Redeem: Redeem{ID: claims.Coflow, Name: name}, young: young})
 				}
@@ -205,6 +206,30 @@ func TestAnAdoptedCoflowGetsItsNameLaterEvenIfItHasEnded(t *testing.T) {
 	}
 	if _, err := Restore(r.Snapshot().Encode()); err != nil || len(r.tenants[0].named) != 2 || !bytes.Equal(earlier.Encode(), want) {
 		t.Errorf("the renaming has left %d names, or changed a snapshot: %v", len(r.tenants[0].named), err)
+	}
+}
+
+func TestAnAdoptedCoflowIsSealedAsItsRegistrationWouldHaveBeen(t *testing.T) {
+	seals := []coflow.Seal{{}, {Tunnels: true, Hosts: []coflow.Host{2}}, {Tunnels: true, Hosts: []coflow.Host{1}, Received: true}}
+	for _, seal := range seals {
+		var want coflow.Seal
+		for i, names := range [][]string{{"job"}, {""}, {"", "job"}} { // A redemption with no name is an adoption.
+			r := newCluster(t, Limits{}, 3, 1)
+			id := delegate(t, r, Quota{Home: 1, Slots: 4}).First + coflow.FirstEntranceID
+			for _, name := range names {
+				x := Redeem{ID: id, Name: name}
+				if name != "" {
+					x.Entrances, x.Caller = []coflow.Host{1}, 7
+				}
+				apply(t, r, 0, x)
+			}
+			apply(t, r, 0, Seal{Coflow: id, Seal: seal, Caller: 7})
+			if got := r.live[id].live.seal; i == 0 {
+				want = got
+			} else if !reflect.DeepEqual(got, want) {
+				t.Errorf("after the redemptions %q, the seal %+v became %+v, and not %+v", names, seal, got, want)
+			}
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // another coflow's, it returns that one, and the ticket's own is cancelled as "void-ticket-ID".
 //
 // Without a Name it is a leader's adoption of a ticket that is in use and has not been redeemed. The coflow is then called
-// "ticket-ID", until a redemption brings its name after all.
+// "ticket-ID", until a redemption brings its name after all. Its ID tells whether its home is an entrance.
 type Redeem Register
 
 // Unredeemed returns whose provisional ticket may have an ID, if that has no coflow yet.
@@ -68,8 +68,8 @@ func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		q := r.quotaWith(x.ID)
 		q.redeemed.Add(coflow.FlowID(x.ID - q.First))
 		reg.Continues = "" // The ticket says that nothing is inherited.
-		if (coflow.Origin{Quota: q.First}).EntersAtHome(x.ID) {
-			reg.Entrances = union(reg.Entrances, []coflow.Host{q.Home})
+		if x.Name == "" && x.ID-q.First >= coflow.FirstEntranceID {
+			reg.Entrances, reg.Caller = []coflow.Host{q.Home}, adoptedCaller
 		}
 		c = r.add(now, a, reg)
 		r.admit(now, a, c, min(max(x.Turnover, q.turnover), r.turnover))
@@ -90,7 +90,7 @@ func (a *tenantState) unusedName(name string) string {
 	return name
 }
 
-// rename gives an adopted coflow the name and the entrances of its registration.
+// rename gives an adopted coflow the name, the caller and the entrances of its registration.
 func (r *Registry) rename(a *tenantState, c *record, reg Register) *record {
 	delete(a.named, c.Name)
 	if c.State.Ended() { // Snapshots share its record.
@@ -100,6 +100,11 @@ func (r *Registry) rename(a *tenantState, c *record, reg Register) *record {
 	}
 	c.Name = reg.Name
 	a.named[c.Name] = c
+	if c.live != nil {
+		r.countLists(c, -1)
+		c.live.identifyCaller(reg.Caller)
+		r.countLists(c, +1)
+	}
 	if !c.Sealed { // A seal has fixed the entrances.
 		r.registerAgain(c, reg)
 	}

@@ -96,7 +96,7 @@ func (c *control) hear(body any) {
 	case writerEnded:
 		body.model.ended(body.err)
 	case receipt:
-		c.hearReceipt(body.flow)
+		c.hearReceipt(body.flow, body.stage)
 	case question:
 		c.answer(body)
 	}

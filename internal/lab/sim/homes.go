@@ -9,6 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
@@ -29,7 +30,10 @@ type tenantHome struct {
 }
 
 // A receipt is on its way to a home.
-type receipt struct{ flow coflow.FlowKey }
+type receipt struct {
+	flow  coflow.FlowKey
+	stage wire.Stage
+}
 
 // arrival is the leaders' clock. Like a real one, it is far above all IDs.
 func (c *control) arrival() coflow.Arrival { return coflow.Arrival(1 << 50).Add(c.now) }
@@ -61,7 +65,7 @@ func (c *control) admitAtHome(r *run, reg registry.Register) bool {
 	if r.home == nil {
 		return false
 	}
-	r.young = r.home.core.Admit(c.now, &r.home.account, len(reg.Hosts))
+	r.young = r.home.core.Admit(c.now, &r.home.account, home.Registration{Width: len(reg.Hosts)})
 	if r.young == nil {
 		return false
 	}
@@ -189,15 +193,15 @@ func (c *control) sealAtHome(r *run, seal coflow.Seal) {
 	}
 }
 
-func (c *control) hearReceipt(flow coflow.FlowKey) {
+func (c *control) hearReceipt(flow coflow.FlowKey, stage wire.Stage) {
 	if r := c.runs[flow.Coflow]; r != nil && !c.isDown(r.home.host) && c.homes[r.home.tenant] == r.home {
-		r.young.Receipt(flow.Flow)
+		r.young.Receipt(flow, stage)
 		c.noteDelivery(r)
 	}
 }
 
 func (c *control) noteDelivery(r *run) {
-	if r.delivered || !r.young.Delivered() || r.tunnels {
+	if r.delivered || !r.young.Delivered() {
 		return
 	}
 	r.delivered = true

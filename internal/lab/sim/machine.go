@@ -272,7 +272,7 @@ func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbou
 	l := &m.links[peer]
 	leaves := m.processor.pass(m.now, peer, message)
 	if message.Kind == wire.Taken {
-		m.tellControl(m.heldUntil(max(leaves, l.sentTill), m.id, peer)+m.distance(m.id, peer)-m.now, receipt{message.Key})
+		m.tellControl(m.heldUntil(max(leaves, l.sentTill), m.id, peer)+m.distance(m.id, peer)-m.now, receipt{message.Key, message.Stage()})
 		return
 	}
 	if !message.Kind.FromSender() {

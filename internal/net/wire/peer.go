@@ -57,11 +57,29 @@ const (
 	AbortReceive
 	Reopen
 	Hangup // never shown to the scheduler: the pooled connection whose last forward flow this was has been closed
-	Taken  // never shown to the scheduler: a receipt for the coflow's home, that a reader here has taken the last byte
+	Taken  // never shown to the scheduler: a receipt, from a flow's receiver to its coflow's home
 )
 
 // FromSender reports whether messages of this kind travel in the direction of a link's payload.
 func (k Kind) FromSender() bool { return k < Resume || k >= Hangup }
+
+// receiptFlags are those with which a Taken tells of a retry that is not delivered.
+var receiptFlags = map[Stage]Flags{Begun: More, Failed: Stalled}
+
+// TakenAt returns the Taken that tells of an attempt's stage.
+func TakenAt(tenant coflow.Tenant, attempt coflow.FlowKey, stage Stage) Message {
+	return Message{Kind: Taken, Key: attempt, Tenant: tenant, Flags: receiptFlags[stage]}
+}
+
+// Stage returns the one that a Taken tells of.
+func (m *Message) Stage() Stage {
+	for stage, flag := range receiptFlags {
+		if m.Flags&flag != 0 {
+			return stage
+		}
+	}
+	return Delivered
+}
 
 // Flags qualify a Message.
 type Flags uint16

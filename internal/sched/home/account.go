@@ -12,8 +12,6 @@ const (
 	// all but a few of them are for an outage.
 	demandWindow       = 5 * time.Second
 	minSlots, maxSlots = 8, 1024
-	// maxTickets of a quota fit into either half of its IDs.
-	maxTickets = coflow.FirstEntranceID
 	// replaceAfter leaves most of a quota's lifetime for an outage.
 	replaceAfter = coflow.QuotaLifetime / 5
 
@@ -61,8 +59,8 @@ type quota struct {
 	news    News
 	heardAt coflow.Time // when news.Clock was right
 
-	issued, unsettled, running int // tickets
-	entering                   int // those of the issued ones whose entrance is the home
+	plain, withEntrance int // IDs that have been taken from each half
+	unsettled, running  int // tickets
 }
 
 func (q *quota) id() coflow.ID { return q.Template.Origin.Quota }
@@ -80,16 +78,18 @@ func (q *quota) hear(now coflow.Time, news News) {
 	}
 }
 
-func (q *quota) issue(now coflow.Time, width int, enters bool) coflow.Ticket {
-	offset := q.issued - q.entering
-	if enters {
-		offset = coflow.FirstEntranceID + q.entering
-		q.entering++
+// issued counts the IDs of the fuller half.
+func (q *quota) issued() int { return max(q.plain, q.withEntrance) }
+
+func (q *quota) issue(now coflow.Time, r Registration) coflow.Ticket {
+	first, taken := q.id(), &q.plain
+	if r.IsEntrance {
+		first, taken = first+coflow.FirstEntranceID, &q.withEntrance
 	}
 	t := q.Template
-	t.Coflow, t.Width, t.Arrival = q.id()+coflow.ID(offset), uint32(width), q.clock(now)
+	t.Coflow, t.Width, t.Arrival = first+coflow.ID(*taken), uint32(r.Width), q.clock(now)
 	t.Turnover, t.HostsGone = q.news.Turnover, q.news.HostsGone
-	q.issued++
+	*taken++
 	q.unsettled++
 	q.running++
 	return t
@@ -126,7 +126,7 @@ func (a *Account) current(now coflow.Time) *quota {
 		return nil
 	}
 	q := a.quotas[len(a.quotas)-1]
-	q.retired = q.retired || now-q.askedAt >= q.Lifetime || q.issued == maxTickets || now-a.usedAt >= closeAfter
+	q.retired = q.retired || now-q.askedAt >= q.Lifetime || q.issued() == coflow.FirstEntranceID || now-a.usedAt >= closeAfter
 	if q.retired {
 		return nil
 	}
@@ -170,7 +170,7 @@ func (a *Account) Question(now coflow.Time) Question {
 	ask := Question{askedAt: now}
 	if q := a.current(now); q != nil {
 		ask.Held, ask.Wait, ask.Turnover = q.id(), a.period(now), q.news.Turnover
-		if now-q.askedAt >= replaceAfter || q.issued >= maxTickets/2 || wanted >= q.wanted*3/2 {
+		if now-q.askedAt >= replaceAfter || q.issued() >= coflow.FirstEntranceID/2 || wanted >= q.wanted*3/2 {
 			ask.Slots = wanted
 		}
 	} else if now-a.usedAt < closeAfter {

@@ -12,7 +12,8 @@
 //	                   Receipt, from each receiver
 //	           <-      delivered
 //
-// Delivered is a fact about the past, and no state of the coflow: the leader alone ends coflows, from hosts' reports. So a
+// A coflow is delivered when verdict.Decide would complete it on what the home knows.
+// That is a fact about the past, and no state of the coflow: the leader alone ends coflows, from hosts' reports. So a
 // receipt may be lost, and a home may die with all that it knows. A quota is never saved, which is why an old disk cannot
 // bring one back. The leader adopts the tickets that hosts report and nobody redeems, and fences a quota once its
 // lifetime is over.
@@ -24,6 +25,8 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 )
 
 const (
@@ -33,6 +36,8 @@ const (
 	maxKept = 8192
 	// maxRanges bounds the receipts of one coflow. Jobs number their flows densely, so the ranges soon merge.
 	maxRanges = 1024
+	// maxRetries bounds those that run at once. A coflow that has reached it is left to the leader.
+	maxRetries = 1024
 )
 
 // A Home holds the young coflows that one agent has admitted.
@@ -46,17 +51,14 @@ func New() *Home {
 	return &Home{byID: map[coflow.ID]*Coflow{}, byTenant: map[coflow.Tenant][]*Coflow{}}
 }
 
-// Admit returns a new coflow of so many stated hosts, or nil if the leader must be asked. The caller must Settle it.
-func (h *Home) Admit(now coflow.Time, a *Account, width int) *Coflow {
-	return h.admit(now, a, width, false)
+// A Registration is what a home needs to know of a new coflow. One with an entrance on another host is for the leader.
+type Registration struct {
+	Width      int  // how many hosts the job has stated
+	IsEntrance bool // The job may open connections on the home's host.
 }
 
-// AdmitEntrance is Admit for a registration that names this host as its entrance. Only the leader can admit one that names another.
-func (h *Home) AdmitEntrance(now coflow.Time, a *Account, width int) *Coflow {
-	return h.admit(now, a, width, true)
-}
-
-func (h *Home) admit(now coflow.Time, a *Account, width int, enters bool) *Coflow {
+// Admit returns a new coflow, or nil if the leader must be asked. The caller must Settle it.
+func (h *Home) Admit(now coflow.Time, a *Account, r Registration) *Coflow {
 	a.noteDemand(now)
 	q := a.current(now)
 	if q == nil || q.running >= q.Slots {
@@ -67,7 +69,10 @@ func (h *Home) admit(now coflow.Time, a *Account, width int, enters bool) *Coflo
 	if len(h.byTenant[tenant]) >= maxKept {
 		return nil
 	}
-	c := &Coflow{ticket: q.issue(now, width, enters), quota: q, admittedAt: now}
+	c := &Coflow{ticket: q.issue(now, r), quota: q, admittedAt: now, hasSlot: true}
+	if r.IsEntrance {
+		c.entrances = []coflow.Host{c.ticket.Origin.Home}
+	}
 	h.byID[c.ticket.Coflow] = c
 	h.byTenant[tenant] = append(h.byTenant[tenant], c)
 	return c
@@ -96,17 +101,20 @@ func (h *Home) forgetOld(now coflow.Time, tenant coflow.Tenant) {
 	}
 }
 
-// A Coflow is one that a home has admitted. It holds a slot of its quota until it is settled or delivered.
+// A Coflow is one that a home has admitted. It holds a slot of its quota until it is settled, or has nothing left to send.
 type Coflow struct {
 	Owner any // the shell's own
 
 	ticket     coflow.Ticket
+	entrances  []coflow.Host
 	quota      *quota
 	admittedAt coflow.Time
 	settled    bool
+	hasSlot    bool
 	phase      phase
-	awaited    coflow.FlowSet // the ranges of the seal, from the first that lacks a receipt
+	seal       coflow.Seal // Its Flows begin at the first range that lacks a receipt.
 	receipts   coflow.FlowSet
+	retries    map[coflow.FlowKey]struct{} // those that are running
 }
 
 type phase uint8
@@ -128,41 +136,61 @@ func (c *Coflow) Settle(now coflow.Time, news News) {
 	c.settled = true
 	c.quota.hear(now, news)
 	c.quota.unsettled--
-	if c.phase != delivered {
+	c.freeSlot()
+}
+
+func (c *Coflow) freeSlot() {
+	if c.hasSlot {
+		c.hasSlot = false
 		c.quota.running--
 	}
 }
 
-// Seal names the flows that must have receipts. Only the first seal counts. Connections have no receipts, so a seal of
-// those counts only with the receivers' word. Any seal takes in the connections of a registered entrance.
+// Seal names the flows that must have receipts. Only the first seal counts.
 func (c *Coflow) Seal(s coflow.Seal) {
-	onlyStreams := !s.Tunnels && !c.ticket.Origin.EntersAtHome(c.ticket.Coflow)
-	if c.phase == unsealed && (onlyStreams || s.Tunnels && s.Received) {
-		c.phase, c.awaited = sealed, s.Flows
-		c.checkReceipts()
+	if c.phase == unsealed {
+		c.phase, c.seal = sealed, verdict.WithEntrances(s, c.entrances)
+		c.judge()
 	}
 }
 
-// Receipt notes that a receiving application has taken the last byte of one attempt at a flow.
-func (c *Coflow) Receipt(flow coflow.FlowID) {
-	if c.phase != delivered && len(c.receipts) < maxRanges {
-		c.receipts.Add(flow)
-		c.checkReceipts()
-	}
-}
-
-func (c *Coflow) checkReceipts() {
-	for len(c.awaited) > 0 && c.receipts.Covers(c.awaited[0]) {
-		c.awaited = c.awaited[1:]
-	}
-	if c.phase != sealed || len(c.awaited) > 0 {
+// Receipt takes a receiver's word that an attempt at a flow is delivered, or that a retry has begun or failed.
+func (c *Coflow) Receipt(attempt coflow.FlowKey, stage wire.Stage) {
+	if c.phase == delivered || len(c.retries) == maxRetries {
 		return
 	}
-	c.phase, c.awaited, c.receipts = delivered, nil, nil
-	if !c.settled {
-		c.quota.running--
+	if stage == wire.Begun {
+		if c.retries == nil {
+			c.retries = map[coflow.FlowKey]struct{}{}
+		}
+		c.retries[attempt] = struct{}{}
+		return
+	}
+	delete(c.retries, attempt)
+	if stage == wire.Delivered && len(c.receipts) < maxRanges {
+		c.receipts.Add(attempt.Flow)
+	}
+	c.judge()
+}
+
+func (c *Coflow) judge() {
+	if c.phase != sealed {
+		return
+	}
+	for len(c.seal.Flows) > 0 && c.receipts.Covers(c.seal.Flows[0]) {
+		c.seal.Flows = c.seal.Flows[1:]
+	}
+	if len(c.seal.Flows) == 0 && (!c.seal.Tunnels || c.seal.Received) {
+		c.freeSlot()
+	}
+	facts := verdict.Case{Seal: &c.seal, FlowsArrived: len(c.seal.Flows) == 0 && len(c.retries) == 0}
+	if c.seal.Tunnels { // Hosts answer for their connections to the leader alone.
+		facts.Hosts = []verdict.Host{{Stage: verdict.Pending}}
+	}
+	if verdict.Decide(facts).State == coflow.Complete {
+		c.phase, c.seal, c.receipts, c.retries = delivered, coflow.Seal{}, nil, nil
 	}
 }
 
-// Delivered reports whether every flow of the seal has a receipt.
+// Delivered reports whether the coflow lacks nothing to be complete but commits.
 func (c *Coflow) Delivered() bool { return c.phase == delivered }

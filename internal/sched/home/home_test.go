@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // grant answers an account's question with the quota that it wants, if any.
@@ -25,11 +26,11 @@ func TestDeliveredMeansSealedAndEveryFlowReceived(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var a Account
 		grant(&a, 0, 1)
-		c := New().Admit(0, &a, 0)
+		c := New().Admit(0, &a, Registration{})
 		flows := rapid.SliceOf(rapid.Map(rapid.IntRange(0, 8), func(n int) coflow.FlowID { return coflow.FlowID(n) }))
 		named, early, late := flows.Draw(t, "named"), flows.Draw(t, "early"), flows.Draw(t, "late")
 		for _, flow := range early {
-			c.Receipt(flow)
+			c.Receipt(coflow.FlowKey{Flow: flow}, wire.Delivered)
 		}
 		if c.Delivered() {
 			t.Fatal("it is delivered before its seal")
@@ -40,7 +41,7 @@ func TestDeliveredMeansSealedAndEveryFlowReceived(t *testing.T) {
 			if c.Delivered() != whole {
 				t.Fatalf("with the receipts %v of %v, delivered is %v", early, named, c.Delivered())
 			}
-			c.Receipt(flow)
+			c.Receipt(coflow.FlowKey{Flow: flow}, wire.Delivered)
 			early = append(early, flow)
 		}
 		if !c.Delivered() {
@@ -53,25 +54,25 @@ func TestInAnOutageOnlyDeliveryFreesASlotAndOnlyUntilTheQuotaEnds(t *testing.T) 
 	var a Account
 	grant(&a, 0, 1)
 	h := New()
-	var last *Coflow
+	var other, last *Coflow
 	for range minSlots {
-		last = h.Admit(0, &a, 0)
+		other, last = last, h.Admit(0, &a, Registration{})
 	}
-	last.Seal(coflow.Seal{Tunnels: true})
-	if h.Admit(0, &a, 0) != nil {
+	other.Seal(coflow.Seal{Tunnels: true})
+	if h.Admit(0, &a, Registration{}) != nil {
 		t.Fatal("a seal of connections has freed a slot without the receivers' word")
 	}
 	last.Seal(coflow.Seal{Tunnels: true, Received: true})
-	next := h.Admit(time.Second, &a, 0)
+	next := h.Admit(time.Second, &a, Registration{})
 	if ticket, _ := next.Ticket(); ticket.Coflow != 1+minSlots || ticket.Arrival != 2e6 {
 		t.Fatalf("a second later the freed slot gave %+v", ticket)
 	}
 	last.Settle(time.Second, News{})
-	if h.Admit(time.Second, &a, 0) != nil {
+	if h.Admit(time.Second, &a, Registration{}) != nil {
 		t.Fatal("one coflow has freed two slots")
 	}
 	next.Seal(coflow.Seal{})
-	if h.Admit(coflow.QuotaLifetime, &a, 0) != nil {
+	if h.Admit(coflow.QuotaLifetime, &a, Registration{}) != nil {
 		t.Error("the quota has outlasted its lifetime")
 	}
 }
@@ -80,9 +81,9 @@ func TestAnAccountFollowsDemandAndGivesEverythingBack(t *testing.T) {
 	var a Account
 	h := New()
 	grant(&a, 0, 1)
-	straggler := h.Admit(0, &a, 0)
+	straggler := h.Admit(0, &a, Registration{})
 	for range 99 {
-		h.Admit(0, &a, 0).Settle(0, News{})
+		h.Admit(0, &a, Registration{}).Settle(0, News{})
 	}
 	if asked := grant(&a, time.Second, 10_000); asked.Slots != 100 {
 		t.Fatalf("after 100 registrations it asked for %d slots", asked.Slots)
@@ -111,5 +112,33 @@ func TestARecalledQuotaIsGivenBackAtOnce(t *testing.T) {
 	a.Answer(0, asked, nil, News{Recalled: true})
 	if a.Pause(0) == 0 {
 		t.Error("with no quota to be had, it asks again at once")
+	}
+}
+
+func TestASealThatCoversConnectionsIsLeftToTheLeader(t *testing.T) {
+	var a Account
+	grant(&a, 0, 1)
+	for _, seal := range []coflow.Seal{{}, {Tunnels: true}, {Tunnels: true, Received: true}} {
+		c := New().Admit(0, &a, Registration{IsEntrance: true})
+		c.Seal(seal)
+		if ticket, _ := c.Ticket(); c.Delivered() || ticket.Coflow < 1+coflow.FirstEntranceID {
+			t.Errorf("after %+v, delivered is %v for coflow %d", seal, c.Delivered(), ticket.Coflow)
+		}
+	}
+}
+
+func TestARunningRetryHoldsUpDelivered(t *testing.T) {
+	var a Account
+	grant(&a, 0, 1)
+	for _, end := range []wire.Stage{wire.Delivered, wire.Failed} {
+		c := New().Admit(0, &a, Registration{})
+		c.Receipt(coflow.FlowKey{}, wire.Delivered)
+		c.Receipt(coflow.FlowKey{Attempt: 1}, wire.Begun)
+		c.Seal(coflow.Seal{Flows: coflow.FirstFlows(1)})
+		early := c.Delivered()
+		c.Receipt(coflow.FlowKey{Attempt: 1}, end)
+		if early || !c.Delivered() {
+			t.Errorf("delivered was %v during the retry, and %v after its stage %v", early, c.Delivered(), end)
+		}
 	}
 }

@@ -14,7 +14,7 @@ func (h *Host) acknowledge(now coflow.Time, c *hostCoflow, key coflow.FlowKey, r
 	ack := wire.Acked{Coflow: c.id, Flow: key.Flow, Attempt: key.Attempt, Receiver: receiver, Bytes: max(size, 0), Unproved: size == Unproved}
 	h.logAck(now, c, acklog.Entry{Acked: ack, Writer: writer})
 	if receiver == h.config.Host {
-		h.sendReceipt(c, key)
+		h.sendReceipt(c, key, wire.Delivered)
 	}
 }
 
@@ -22,11 +22,12 @@ func (h *Host) acknowledge(now coflow.Time, c *hostCoflow, key coflow.FlowKey, r
 // it is delivered when it is complete.
 const maxReceipts = 1024
 
-// sendReceipt tells a coflow's home that a flow is delivered. A lost receipt only costs time, so none is repeated.
-func (h *Host) sendReceipt(c *hostCoflow, key coflow.FlowKey) {
-	if origin := c.ticket.Origin; origin.Quota != 0 && key.Flow < coflow.FirstTunnelFlow && !c.state.Ended() && c.receipts < maxReceipts {
+// sendReceipt tells a coflow's home what the leader is told of an attempt that is received here. None is repeated.
+func (h *Host) sendReceipt(c *hostCoflow, key coflow.FlowKey, stage wire.Stage) {
+	hasRoom := c.receipts < maxReceipts || stage == wire.Begun
+	if origin := c.ticket.Origin; origin.Quota != 0 && key.Flow < coflow.FirstTunnelFlow && !c.state.Ended() && hasRoom {
 		c.receipts++
-		h.message = wire.Message{Kind: wire.Taken, Key: key, Tenant: c.ticket.Tenant}
+		h.message = wire.TakenAt(c.ticket.Tenant, key, stage)
 		h.headers += wire.PeerHeader
 		h.shell.Send(origin.Home, &h.message, nil)
 	}
@@ -41,6 +42,7 @@ func (h *Host) noteRetry(now coflow.Time, f *flow, stage wire.Stage) {
 	if f.side == coflow.Ingress {
 		ack.Receiver = h.config.Host
 		h.reportBy(h.pace.Urgent(now))
+		h.sendReceipt(f.coflow, f.Key, stage)
 	}
 	h.logAck(now, f.coflow, acklog.Entry{Acked: ack})
 }

@@ -93,6 +93,25 @@ func Decide(c Case) Verdict {
 	return Verdict{State: coflow.Complete}
 }
 
+// WithEntrances returns what a job's seal means for a coflow with these sorted, registered entrances. They are added to
+// the hosts that it names, since whoever seals may not know of the others who hold the name. A seal of tunnels that names
+// none stands for all hosts already. One of flows alone would ask no host, and so takes in the entrances' tunnels.
+func WithEntrances(s coflow.Seal, entrances []coflow.Host) coflow.Seal {
+	switch {
+	case len(entrances) == 0:
+	case !s.Tunnels:
+		s.Tunnels, s.Hosts = true, entrances
+	case len(s.Hosts) > 0:
+		others := slices.DeleteFunc(slices.Clone(entrances), func(h coflow.Host) bool { return has(s.Hosts, h) })
+		if s.AcceptBroken && len(others) > 0 {
+			s.Strict = others
+		}
+		s.Hosts = slices.Concat(s.Hosts, others)
+		slices.Sort(s.Hosts)
+	}
+	return s
+}
+
 func has(sorted []coflow.Host, h coflow.Host) bool {
 	_, found := slices.BinarySearch(sorted, h)
 	return found
