@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -72,8 +73,7 @@ func (cf Coflow) Succeeded() bool {
 
 // A Registration asks for a coflow. It has no size: the scheduler is never told one.
 type Registration struct {
-	// Name is unique within the tenant, so that registering it again returns the same coflow. If empty, one is drawn,
-	// and Register takes that for Provisional.
+	// Name is unique within the tenant, so that registering it again returns the same coflow. If empty, one is drawn.
 	Name string
 	// Hosts names where the job expects to send or receive. It is only a hint.
 	Hosts []string
@@ -94,9 +94,9 @@ type Registration struct {
 	// then admit the coflow by itself, at once and even with no coordinator. Such an answer has Coflow.Provisional set: its
 	// ticket and ID can be used, but only Coflow.Durable or a later answer acknowledges the registration.
 	//
-	// It saves a round trip and a commit, and hides failovers. It is off for a name that you choose, because an agent cannot
-	// know who else uses that: if the name is taken, the ticket is void. Turn it on for every name that is neither shared nor
-	// registered again by a restarted job. See journal/decisions/homes.md.
+	// It saves a round trip and a commit, and hides failovers. It is off because the answer is no acknowledgement, and an agent
+	// cannot know who else uses a name: if that is taken, the ticket is void. Turn it on for every name that is neither shared
+	// nor registered again by a restarted job. See journal/decisions/homes.md.
 	Provisional bool
 }
 
@@ -105,16 +105,13 @@ func NewCaller() uint64 { return mathrand.Uint64() | 1 }
 
 func (r Registration) request() *apiv1.RegisterRequest {
 	request := &apiv1.RegisterRequest{
-		Name:        r.Name,
+		Name:        cmp.Or(r.Name, rand.Text()),
 		Hosts:       r.Hosts,
 		Entrances:   r.Entrances,
 		Caller:      r.Caller,
 		Continues:   r.Continues,
 		Tenant:      r.Tenant,
 		Provisional: r.Provisional,
-	}
-	if r.Name == "" {
-		request.Name, request.Provisional = rand.Text(), true
 	}
 	if r.IdleTimeout != 0 {
 		request.IdleTimeout = durationpb.New(r.IdleTimeout)
@@ -151,13 +148,10 @@ func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 	}
 }
 
-// TryRegister returns the leader's first answer: a coflow, which may be queued, or a *Refusal. The home answers only if
-// Provisional is set.
+// TryRegister returns the first answer: a coflow, which may be queued, or a *Refusal.
 // After a refusal the coflow does not exist, and no request that this client has sent so far can create it.
 func (c *Client) TryRegister(ctx context.Context, r Registration) (Coflow, error) {
-	request := r.request()
-	request.Provisional = r.Provisional
-	return c.admit(ctx, request)
+	return c.admit(ctx, r.request())
 }
 
 // A Seal names the flows that must be acknowledged for a coflow to be complete.

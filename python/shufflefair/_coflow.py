@@ -7,7 +7,7 @@ import secrets
 import socket
 import threading
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, Literal
 
 from . import _kernel
@@ -62,11 +62,14 @@ class Client:
         # "delivered" acknowledges no seal. Turn them on wherever neither matters. See journal/decisions/homes.md.
         if until not in ("complete", "delivered"):
             raise ValueError(f'until is {until!r}: use "complete" or "delivered"')
+        unasked = not provisional and until == "complete"
         provisional = provisional or not name
         name = name or uuid.uuid4().hex
         caller = secrets.randbits(64) | 1  # It tells this block from others that share the name.
         admitted = self._register({"name": name, "caller": caller, "provisional": provisional}, Deadline(timeout))
         coflow = Coflow(self, name, admitted["id"], admitted["ticket"], caller)
+        if unasked and admitted.get("provisional"):
+            coflow._acknowledge = functools.partial(coflow._await_commit, timeout)
         owner = os.getpid()  # A forked process that leaves the block does not end it.
         try:
             yield coflow
@@ -107,8 +110,8 @@ class Coflow:
     """An admitted coflow, which `Client.coflow` makes."""
 
     def __init__(self, client: Client, name: str, id: int, ticket: str, caller: int) -> None:
-        self.name = name
-        self.id = id
+        self._name = name
+        self._id = id
         self.delivered_bytes: int | None = None
         """What the coflow is known to have carried, once the block has succeeded."""
         self.delivered_is_lower_bound = False
@@ -124,8 +127,33 @@ class Coflow:
         self._connections: list[Connection] = []
         self._failure: Error | None = None  # of a connection
         self._ended = False
+        self._acknowledge: Callable[[], None] | None = None
         self._accept_broken = False
         self._received = False
+
+    @property
+    def id(self) -> int:
+        """Reading it in the block waits until the registration is durable, unless the block has asked for less."""
+        return self._identity()[0]
+
+    @property
+    def name(self) -> str:
+        """It waits as `id` does, so that another process may be given either."""
+        return self._identity()[1]
+
+    def _identity(self) -> tuple[int, str]:
+        acknowledge = self._acknowledge
+        if acknowledge and not self._ended:
+            acknowledge()
+            self._acknowledge = None
+        return self._id, self._name
+
+    def _await_commit(self, timeout: float | None) -> None:
+        registration = {"name": self._name, "caller": self._caller}
+        durable = self._client._call("/v1/register", registration, Deadline(timeout))["id"]
+        if durable != self._id:
+            self._client._cancel({"id": durable, "reason": "its block has another ticket"})
+            raise Error("no_agent", f"the agent stopped before it had registered coflow {self._id}")
 
     def connect(self, host: str, port: int, *, timeout: float | None = None) -> socket.socket:
         """Returns a connection to a port on another host, whose bytes in both directions belong to the coflow.
@@ -177,7 +205,7 @@ class Coflow:
 
     def _check_open(self) -> None:
         if self._ended:
-            raise Error("coflow_closed", f"the block of coflow {self.name} has been left")
+            raise Error("coflow_closed", f"the block of coflow {self._name} has been left")
 
     def _forget_finished(self) -> None:
         """Lets go of the connections that are over, or a long job would run out of files."""
@@ -213,7 +241,7 @@ class Coflow:
 
     def _seal_and_wait(self, deadline: Deadline, until: str) -> None:
         seal = {
-            "id": self.id,
+            "id": self._id,
             "hosts": [],  # The agent adds its own host, and the coordinators add every other that registered the name.
             "caller": self._caller,
             "received": self._received or self._failure is None,
@@ -229,16 +257,16 @@ class Coflow:
             if error.code != "coflow_closed":  # Another block with this name may have sealed it. The wait will tell.
                 raise
         while True:
-            found = self._client._call("/v1/wait", {"id": self.id}, deadline)
+            found = self._client._call("/v1/wait", {"id": self._id}, deadline)
             self.state, self.reason = found["state"], found["reason"]
             if self.state == "complete" or (self.state == "unverified" and (seal["accept_broken"] or found["accept_broken"])):
                 self.delivered_bytes, self.delivered_is_lower_bound = found["service_bytes"], found["service_is_lower_bound"]
                 return
             if found["state"] != "active":
-                raise Error(found["state"], f"coflow {self.name} did not complete: {found['reason']}")
-            deadline.remaining(f"coflow {self.name} is sealed, and still active")
+                raise Error(found["state"], f"coflow {self._name} did not complete: {found['reason']}")
+            deadline.remaining(f"coflow {self._name} is sealed, and still active")
 
     def _cancel(self, why: BaseException) -> None:
         for connection in self._end():
             connection.reset()
-        self._client._cancel({"id": self.id, "reason": f"the job raised {type(why).__name__}"})
+        self._client._cancel({"id": self._id, "reason": f"the job raised {type(why).__name__}"})

@@ -144,7 +144,7 @@ func writerLeftWaiting(c *cluster) {
 // provisionalFailovers takes tickets while the leader can no longer commit, and then loses that leader.
 func provisionalFailovers(c *cluster) {
 	jobs := c.drivers["small"][0]
-	for !must(jobs.Register(soon(10), client.Registration{})).Provisional { // until the agent has a quota
+	for !must(jobs.Register(soon(10), client.Registration{Provisional: true})).Provisional { // until the agent has a quota
 		sleep(10 * ms)
 	}
 	for round, how := range []string{"killed", "wiped", "left cut off", "killed with all the others", "killed, and then its successor"} {

@@ -52,7 +52,7 @@ func newTestbed(t *testing.T, tenants ...config.Tenant) *testbed {
 
 func (b *testbed) awaitQuota(job *client.Client) {
 	for provisional := false; !provisional; {
-		cf := must(job.Register(b.ctx, client.Registration{}))
+		cf := must(job.Register(b.ctx, client.Registration{Provisional: true}))
 		must(job.SealAndWait(b.ctx, cf.ID, client.FirstFlows(0)))
 		provisional = cf.Provisional
 	}
@@ -187,6 +187,14 @@ func TestAHomeLeavesToTheLeaderWhatOnlyThatCanRecordOrRefuse(t *testing.T) {
 	}
 }
 
+func TestRegisterAcknowledgesUnlessItsCallerAllowsLess(t *testing.T) {
+	b := newTestbed(t)
+	cf := must(b.job.Register(b.ctx, client.Registration{}))
+	if named := must(b.to.Find(b.ctx, "", cf.Name)); cf.Provisional || named.ID != cf.ID {
+		t.Errorf("the answer was %+v, and another host finds %+v", cf, named)
+	}
+}
+
 func TestAJobOutlastsItsHome(t *testing.T) {
 	for _, kind := range []fault.Kind{fault.KillAgent, fault.PauseAgent, fault.WipeAgent, fault.RewindAgent} {
 		t.Run(string(kind), func(t *testing.T) {
@@ -199,7 +207,7 @@ func TestAJobOutlastsItsHome(t *testing.T) {
 			b.check(revive())
 			b.check(b.job.SealAndWaitDelivered(b.ctx, cf.ID, client.FirstFlows(1)))
 			b.expectComplete(cf)
-			if homeless := must(b.job.Register(b.ctx, client.Registration{})); homeless.Provisional {
+			if homeless := must(b.job.Register(b.ctx, client.Registration{Provisional: true})); homeless.Provisional {
 				t.Errorf("with no home, the answer was %+v", homeless)
 			}
 			b.check(heal())

@@ -32,6 +32,11 @@ for _ in range(40):
     with shufflefair.Client().coflow(until="delivered") as c:
         c.connect("h1", 8080).sendall(bytes(1000))
     print(c.id)
+try:
+    with shufflefair.Client().coflow(timeout=0.1) as c:
+        print(c.id)  # Nobody has acknowledged it.
+except TimeoutError:
+    pass
 `
 
 func TestPythonBlocksStartAndFinishWithNoCoordinator(t *testing.T) {
@@ -41,7 +46,7 @@ func TestPythonBlocksStartAndFinishWithNoCoordinator(t *testing.T) {
 	}
 	b := newTestbed(t)
 	b.serveSink()
-	for !must(b.job.Register(b.ctx, client.Registration{})).Provisional { // until its home has a quota
+	for !must(b.job.Register(b.ctx, client.Registration{Provisional: true})).Provisional { // until its home has a quota
 	}
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	job := exec.CommandContext(b.ctx, "python3", "-B", "-c", pythonBlocks)

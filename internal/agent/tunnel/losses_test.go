@@ -320,7 +320,7 @@ func TestARebootWhileARegistrationCommitsHidesNoLostUpload(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
 	b := newTestbed(t)
-	for !must(b.job.Register(b.ctx, client.Registration{})).Provisional { // until its home has a quota
+	for !must(b.job.Register(b.ctx, client.Registration{Provisional: true})).Provisional { // until its home has a quota
 	}
 	must(b.Inject(b.ctx, fault.SlowDisk, 0))
 	heal := []func() error{must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))}
