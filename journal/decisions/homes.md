@@ -85,3 +85,4 @@ The stalls are not explained, and nothing was changed for them. Two flows betwee
 - A recalled quota was given back only after a second, which kept a queued coflow waiting. It now goes at once.
 - The change was meant to delete as much as it added. It added about 2,700 lines to the product, and deleted 870.
 - Spark still needs the standing ticket as a last resort, when its driver's agent has no quota. A restart of that agent during an outage is enough.
+- **A home forgot its coflows' entrances.** It took a seal of flows for delivered while a tunnel was unread, and an adoption registered no entrance, so a seal from another host completed a coflow that had lost an upload. [A second reader](../measurements/a-second-reader-of-the-endings.md) showed both on real processes. The upper half of a quota's IDs now says that the home is the entrance, and a home admits no other entrance. That changes no format, and halves a quota's tickets to 4,096. A bit in the ticket would not do, since the leader adopts by ID.
