@@ -38,6 +38,9 @@ func (v *verdict) contact(a *attempt, t int64) int64 {
 	return t
 }
 
+// unknowable is the exception for a count that is short because of proofLost.
+const unknowable = "count-unknowable"
+
 // rollback holds every answer to what the promise would demand if the leader had been lost just before it.
 func (v *verdict) rollback(p string) {
 	const framing = 64 // at most, for a connection: our key, its answer, and the agents' own bytes
@@ -114,6 +117,9 @@ func (v *verdict) rollback(p string) {
 				tell(open, "%s: %s shows %d, and %d had been read a second before", name, k.Op, k.Service, due)
 			} else if due := delivered(sec, false); due > k.Service && !k.LowerBound {
 				tell(open, "%s: %s shows %d, and does not say that it is a lower bound, though %d had been read a second before", name, k.Op, k.Service, due)
+			} else if due > k.Service && !told[unknowable] { // Every running count says so, so that alone must not hide it.
+				told[unknowable] = true
+				v.allow(unknowable, p, open, "%s: %s shows at least %d, and %d had been read a second before", name, k.Op, k.Service, due)
 			}
 			for worst < 5*sec && delivered(worst, true) > k.Service {
 				worst += 10 * ms

@@ -22,7 +22,7 @@ func (v *verdict) unverified(p string, k call) {
 	case seal.Received:
 		v.fail(p, k.To, "%s is unverified (%s), though its job gave the receivers' word", k.Name, k.Detail)
 	case v.touched(k, v.ownHosts(k.Name)), slices.ContainsFunc(v.attempts[k.Name], func(a *attempt) bool { return v.hampered(a, k.To) }):
-	case len(seal.Hosts) == 0 && v.touched(k, v.Plan.everyHost()), v.redeemedLate(k):
+	case len(seal.Hosts) == 0 && v.touched(k, v.Plan.everyHost()):
 		v.allow("connections-unnamed", p, k.To, "%s is unverified (%s), though only other machines had a fault", k.Name, k.Detail)
 	default:
 		v.fail(p, k.To, "%s is unverified (%s), though no fault had touched its hosts", k.Name, k.Detail)
@@ -80,13 +80,6 @@ func (v *verdict) recovered(host int, f *fault) int64 {
 		}
 	}
 	return back
-}
-
-// redeemedLate says whether a coflow had a provisional ticket from a leader that a fault may have kept from committing it.
-func (v *verdict) redeemedLate(k call) bool {
-	return slices.ContainsFunc(v.calls[k.Name], func(given call) bool {
-		return given.Answer == "provisional" && v.hit(given.From, min(given.To+sec, k.To), func(f *fault) bool { return len(f.Unsure) == v.Plan.Hosts })
-	})
 }
 
 // ending is the first answer which says that a coflow has ended, if there is one.
