@@ -319,3 +319,27 @@ func TestAHostThatIgnoresALoweredLimit(t *testing.T) {
 			plant{"a slice", "host 0 still went by", ignores(record.Change{Setting: record.Slice, Value: 0.01}, 3*sec, func(*scene) {})})
 	})
 }
+
+// The coflow's home is host 2, and it is registered at 6 s.
+func TestADeafHomeIsACauseOfDoubtOnlyIfItHasMissedAnEntrancesRestart(t *testing.T) {
+	ended := func(restarted, cut coflow.Host, from, to coflow.Time) func(*scene) {
+		return func(s *scene) {
+			s.run.Idle = 60 * sec
+			s.fault(record.AgentKilled, sec, 2*sec, restarted)
+			s.fault(record.AgentCut, from, to, cut)
+			j := s.register(6*sec, "ads", coflow.Active)
+			s.history.Calls[len(s.history.Calls)-1].Home = new(coflow.Host(2))
+			f := j.unnamed(10*sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f.serve(10*sec, 20*sec, 1)
+			f.end(20*sec+ms, false, false)
+			j.call(20*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Unverified, Reason: "a restart"})
+		}
+	}
+	catches(t, report.CompleteAfterAck, 30*sec,
+		plant{"it has missed it", "", ended(0, 2, sec, 9*sec)},
+		plant{"it was cut off only later", "is unverified", ended(0, 2, 5*sec, 9*sec)},
+		plant{"it was back in time", "is unverified", ended(0, 2, sec, 3*sec)},
+		plant{"another host was cut off", "is unverified", ended(0, 3, sec, 9*sec)},
+		plant{"another host has restarted", "is unverified", ended(3, 2, sec, 9*sec)},
+	)
+}

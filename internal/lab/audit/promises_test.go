@@ -113,9 +113,17 @@ func TestCompleteAfterAck(t *testing.T) {
 	whole := func(then func(j *job)) func(*scene) {
 		return pair(func(j *job, f *stream) { f.frame(50*ms, 100); f.end(51*ms, true, true); then(j) })
 	}
+	delivered := func(at coflow.Time) func(*scene) {
+		return whole(func(j *job) {
+			j.call(at, record.Call{Op: record.Seal, Coflow: j.id, Flows: j.flows, State: coflow.Active, Delivered: true})
+			j.get(sec, coflow.Complete, 200)
+		})
+	}
 	catches(t, report.CompleteAfterAck, 20*sec,
 		plant{"before the seal", "before it was sealed", whole(func(j *job) { j.get(60*ms, coflow.Complete, 200); j.seal(70 * ms) })},
 		plant{"before the last byte", "1ms before the last byte of its flow 1", whole(func(j *job) { j.seal(30 * ms); j.get(48*ms, coflow.Complete, 200) })},
+		plant{"delivered before the last byte", "shown delivered 1ms before the last byte", delivered(48 * ms)},
+		plant{"delivered after it", "", delivered(50 * ms)},
 		plant{"with half a flow", "flow 1 never arrived whole", pair(func(j *job, f *stream) { f.frame(40*ms, 50); j.seal(30 * ms); j.get(sec, coflow.Complete, 150) })},
 		plant{"with a flow never opened", "flow 2 never arrived", whole(func(j *job) { j.flows++; j.seal(30 * ms); j.get(sec, coflow.Complete, 200) })},
 		plant{"reverts", "active after it had been complete", whole(func(j *job) { j.seal(30 * ms); j.get(sec, coflow.Complete, 200); j.get(2*sec, coflow.Active, 200) })},
