@@ -62,6 +62,7 @@ spec:
             - --listen-metrics=:7405
             - --insecure-listen
             - --log-format=json
+            - --real-time
           ports:
             - {name: peers, containerPort: 7403}
             - {name: metrics, containerPort: 7405}
@@ -77,8 +78,9 @@ spec:
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
-            # Without these two, another user of the node can fail a tunnel's coflow. A node without tunnels needs neither.
-            capabilities: {drop: [ALL], add: [BPF, NET_ADMIN]}
+            # Without the first two, another user of the node can fail a tunnel's coflow. A node without tunnels needs neither.
+            # SYS_NICE lets the agent go ahead of the jobs, for up to half of the node's cores.
+            capabilities: {drop: [ALL], add: [BPF, NET_ADMIN, SYS_NICE]}
           volumeMounts:
             - {name: state, mountPath: /var/lib/shufflefair}
             - {name: socket, mountPath: /run/shufflefair}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sys/priority"
 )
 
 const (
@@ -238,7 +240,7 @@ func (s *session) open(m *wire.Local) error {
 		}
 	}
 	if err != nil && m.Stream == 0 {
-		at.send(wire.Local{Op: wire.OpForget, Key: m.Key}, nil)
+		at.send(forgetting(m), nil)
 	} else if err != nil {
 		a.counts.FlowsRefused++
 		if errors.Is(err, wire.Denied) {
@@ -250,6 +252,16 @@ func (s *session) open(m *wire.Local) error {
 		}
 	}
 	return nil
+}
+
+// forgetting answers a confirmation that is of no use. One with no ticket is a ping, and also learns the agent's priority.
+func forgetting(m *wire.Local) wire.Local {
+	answer := wire.Local{Op: wire.OpForget, Key: m.Key}
+	if m.Ticket == "" {
+		text, _ := json.Marshal(priority.Current()) // Strings and numbers cannot fail.
+		answer.Text = string(text)
+	}
+	return answer
 }
 
 // checkTicket runs without the lock, because the first check of a ticket verifies a signature.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/net/stream"
 )
 
 // callsAtOnce is how many connections a program keeps to its agent's API.
@@ -27,4 +29,10 @@ func (c *Cluster) WarmCallers(ctx context.Context) (callers []tunnel.Caller) {
 		callers = append(callers, tunnel.Caller{API: tunnel.DefaultAPI, HTTP: &http.Client{Transport: transport}})
 	}
 	return callers
+}
+
+// IsRealTime reports whether the first host's agent says that it runs in real time.
+func (c *Cluster) IsRealTime() bool {
+	status, _ := stream.PriorityOf(stream.Unix(c.Socket(0)), time.Minute) // An agent that does not answer fails the run anyway.
+	return status.RealTime
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/ops/metrics"
+	"github.com/shufflefair/shufflefair/internal/sys/priority"
 )
 
 // childArgument, as the first argument, makes this program a child of a Cluster. A child reads a childConfig from
@@ -40,6 +41,7 @@ const childArgument = "lab-node"
 const ProfileEnv = "SHUFFLEFAIR_LAB_PROFILES"
 
 type childConfig struct {
+	Prioritize bool
 	Member     bool
 	Dirs       []string // one for each node
 	Faulty     bool
@@ -113,8 +115,22 @@ func (c *child) run(input *json.Decoder) (err error) {
 	if o.Record != "" && len(c.hosts) > 1 {
 		c.closers = append(c.closers, startStallProbe(o.Record, c.hosts))
 	}
+	if o.Prioritize {
+		prioritize(o.Member)
+	}
 	c.followConditions(input)
 	return nil
+}
+
+// prioritize gives this process what the files in deploy/ would.
+func prioritize(member bool) {
+	raise := priority.Favour
+	if !member {
+		raise = func() error { return priority.RealTime(context.Background()) }
+	}
+	if err := raise(); err != nil {
+		slog.Warn("the node has no priority", "error", err)
+	}
 }
 
 // followConditions applies the conditions, and each change of them, until the input ends or a signal says to stop.

@@ -59,6 +59,8 @@ type Options struct {
 	// Pin gives each process of agents a fixed core, and keeps some for the coordinators and the caller. It pays when
 	// the machine runs nothing else and has fewer cores than hosts.
 	Pin bool
+	// Prioritize gives the nodes the processor priority that the files in deploy/ do, where that is allowed.
+	Prioritize bool
 
 	// Faulty makes nodes dial through a wrapper that can be cut. Faults other than those of the network do not need it.
 	Faulty bool

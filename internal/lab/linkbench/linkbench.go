@@ -31,6 +31,7 @@ type Options struct {
 	Open     int
 
 	Transports []load.Transport // These are measured, or all if there are none.
+	Prioritize bool             // This is as in cluster.Options.
 	BusyCores  bool             // Another process spins on each core meanwhile.
 
 	// These are for an unmodified TCP program.

@@ -38,7 +38,7 @@ type pair struct {
 
 func withPair(ctx context.Context, o Options, encrypt bool, use func(pair) error) error {
 	edit := func(c *config.Cluster) { c.EncryptPayload = encrypt }
-	return withCluster(ctx, cluster.Options{Hosts: 2, Capacity: coflow.Rate(o.Capacity), Edit: edit}, func(c *cluster.Cluster) error {
+	return withCluster(ctx, cluster.Options{Hosts: 2, Capacity: coflow.Rate(o.Capacity), Prioritize: o.Prioritize, Edit: edit}, func(c *cluster.Cluster) error {
 		return use(pair{c, c.Client(cluster.DefaultTenant, 0), c.Client(cluster.DefaultTenant, 1)})
 	})
 }

@@ -55,7 +55,7 @@ type rigger func(ctx context.Context, o Options, use func(rig) error) error
 
 // pairOptions describe two hosts, in a cluster that lists more. Those have closed ports, and nobody dials them.
 func pairOptions(o Options) cluster.Options {
-	return cluster.Options{Hosts: 2, Capacity: coflow.Rate(o.Capacity), Tenants: jobTenants, WarmLinks: -1, Edit: func(c *config.Cluster) {
+	return cluster.Options{Hosts: 2, Capacity: coflow.Rate(o.Capacity), Tenants: jobTenants, WarmLinks: -1, Prioritize: o.Prioritize, Edit: func(c *config.Cluster) {
 		c.TunnelPorts = serverPorts
 		for h := len(c.Hosts); h < o.Listed; h++ {
 			address := fmt.Sprintf("127.0.%d.%d:1", 1+h/250, 1+h%250)

@@ -22,6 +22,7 @@ type Machine struct {
 	Stolen   float64 `json:"stolen"`               // the part of Busy that a hypervisor gave to others
 	PeakBusy float64 `json:"peak_busy"`            // Busy, in the busiest second
 	Spinning bool    `json:"busy_cores,omitempty"` // The benchmark itself kept every core busy.
+	RealTime bool    `json:"real_time,omitempty"`  // The agents ran in a real-time class.
 	// LateMS is how long after its time the load generator asked to register a coflow. It counts towards the CCT.
 	LateMS report.Summary `json:"late_arrival_ms"`
 

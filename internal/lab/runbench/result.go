@@ -129,6 +129,9 @@ func (r *Result) Print(w io.Writer) {
 		fmt.Fprintf(w, ": agents used %.1f, coordinators %.1f and the load generator %.1f", m.AgentCores, m.CoordinatorCores, m.GeneratorCores)
 	}
 	fmt.Fprintln(w, ".")
+	if m.RealTime {
+		fmt.Fprintln(w, "The agents ran in real time, as deployed ones do.")
+	}
 	if r.Fleet != nil {
 		r.Fleet.print(w)
 	}

@@ -29,6 +29,7 @@ type Testbed struct {
 	Outside         []Route        // streams that share the links of Network from before the first arrival
 	Dir             string         // keeps the nodes' logs and disks, if set
 	Unpinned        bool           // leaves it to the kernel where nodes run, even with more hosts than cores
+	Prioritize      bool           // as in cluster.Options
 	Faults          []fault.Fault
 	Executable      func(node string) string // as in cluster.Options
 	// Announce, if set, is told of each fault when it begins and when it has been undone.
@@ -43,7 +44,7 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	w := t.Workload
 	o := cluster.Options{
 		Hosts: w.Hosts, Members: bed.Members, Capacity: w.Link * coflow.Rate(1-bed.Headroom), Settings: t.Settings, Dir: bed.Dir, Record: t.Record,
-		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network, Executable: bed.Executable,
+		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network, Executable: bed.Executable, Prioritize: bed.Prioritize,
 	}
 	if w.Hosts > maxWarmHosts && bed.Network == nil {
 		// With more to a process, or links opened before they are needed, it would run out of descriptors.
@@ -80,6 +81,7 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	}
 	defer c.Close()
 
+	realTime := c.IsRealTime()
 	a := &faultPlayer{cluster: c, capacity: o.Capacity, lowered: map[int]int{}, stopTries: map[fault.Fault]context.CancelFunc{}}
 	jobs := c.Admin
 	if fault.Has(bed.Faults, fault.LateRequests) {
@@ -144,6 +146,7 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	spent := cpuOf(c)
 	outsideMbps := outside.measure(run.Start)
 	r.Machine = s.play(run.Start)
+	r.Machine.RealTime = realTime
 	r.OutsideMbps = outsideMbps()
 	r.Machine.attribute(spent, cpuOf(c), clock.Now()-run.Start)
 	problems := s.close()

@@ -1,24 +1,40 @@
 package stream
 
 import (
+	"encoding/json"
 	"fmt"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/priority"
 )
 
 // Ping reports whether an agent takes a new client and answers it. It needs no ticket, since an agent answers a
 // confirmation of no coflow by telling the client to forget it.
 func Ping(dial Dialer, timeout time.Duration) error {
+	_, err := ping(dial, timeout)
+	return err
+}
+
+// PriorityOf returns what an agent says of its processor priority, in its answer to a ping.
+func PriorityOf(dial Dialer, timeout time.Duration) (status priority.Status, err error) {
+	text, err := ping(dial, timeout)
+	if err == nil {
+		err = json.Unmarshal([]byte(text), &status)
+	}
+	return status, err
+}
+
+func ping(dial Dialer, timeout time.Duration) (text string, _ error) {
 	socket, err := dial()
 	if err != nil {
-		return err
+		return "", err
 	}
 	conn, err := sock.JoinLocal(socket, timeout)
 	if err != nil {
-		return fmt.Errorf("the agent does not greet a new client: %w", err)
+		return "", fmt.Errorf("the agent does not greet a new client: %w", err)
 	}
 	defer conn.Close()
 	defer time.AfterFunc(timeout, conn.Close).Stop()
@@ -28,10 +44,10 @@ func Ping(dial Dialer, timeout time.Duration) error {
 	var payload bufchain.Chain
 	defer payload.Reset()
 	if err := m.ReadFrame(conn, &payload); err != nil {
-		return fmt.Errorf("the agent does not answer a new client: %w", err)
+		return "", fmt.Errorf("the agent does not answer a new client: %w", err)
 	}
 	if m.Cause != 0 {
-		return &Error{m.Cause, m.Text}
+		return "", &Error{m.Cause, m.Text}
 	}
-	return nil
+	return m.Text, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/ops/metrics"
+	"github.com/shufflefair/shufflefair/internal/sys/priority"
 )
 
 func init() { register("", newAgentCommand) }
@@ -35,6 +36,10 @@ Without a coordinator it goes on at the floor.`,
 	var recordDir string
 	cmd.Flags().IntVar(&options.WarmLinks, "warm-links", agent.DefaultWarmLinks, "keep links to this many hosts open before flows need them; -1 for none")
 	cmd.Flags().StringVar(&recordDir, "record", "", "record what the gates grant in this `directory`, for the audit")
+	// This keeps the ports full while jobs use every core. It is off because it takes a privilege, and because the budgets of
+	// several agents on one machine add up. The files in deploy/ turn it on, and so should any host that runs one agent.
+	// See journal/decisions/a-core-for-the-agent.md.
+	realTime := cmd.Flags().Bool("real-time", false, "go ahead of other programs, for up to half of the cores; needs CAP_SYS_NICE or RLIMIT_RTPRIO")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		options.Logger, err = daemon.logger(cmd)
 		if err != nil {
@@ -79,6 +84,11 @@ Without a coordinator it goes on at the floor.`,
 			options.Logger.Warn("cannot serve profiles", "error", err)
 		} else {
 			defer profiles.Close()
+		}
+		if *realTime {
+			if err := priority.RealTime(cmd.Context()); err != nil {
+				options.Logger.Warn("the agent must wait its turn for a core, which slows flows on a busy host", "error", err)
+			}
 		}
 		options.Logger.Info("agent started", "host", a.Name(), "address", node.Self.Listen, "socket", node.Paths.Socket)
 		coordinators := func() []string { return node.Current().APIAddresses() }

@@ -57,6 +57,7 @@ With --peers it also measures one agent's memory while it has --open streams to 
 	f.IntVar(&o.Idle, "idle", 2000, "silent connections to keep open in one more case; 0 for none")
 	f.IntVar(&o.Listed, "listed-hosts", 2000, "hosts that the cluster lists while a program is measured")
 	busyCoresFlag(cmd, &o.BusyCores)
+	priorityFlag(cmd, &o.Prioritize)
 	f.StringVar(&o.Congestion, "congestion", "cubic", "TCP congestion control of the connections in place; empty for this machine's")
 	f.DurationVar(&o.Duration, "duration", 5*time.Second, "how long to measure each throughput, and idleness")
 	f.IntVar(&o.Rounds, "rounds", 200, "lone coflows to time")

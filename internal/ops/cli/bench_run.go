@@ -84,6 +84,7 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	flags.StringSliceVar(&b.outside, "outside", nil, "run an endless, unscheduled CUBIC stream between the hosts `FROM:TO`; needs --links")
 	flags.StringSliceVar(&b.transports, "transports", nil, "streams, or in-place with --links and as root; with --host, a `list` of those and tunnels, which coflows take in turn, to the agent's port plus 100")
 	busyCoresFlag(cmd, &b.trial.BusyCores)
+	priorityFlag(cmd, &b.bed.Prioritize)
 	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")
 
 	// This measures real machines and links, and speeds up nothing. It is off because it loads a cluster that others may use.
@@ -112,6 +113,10 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 // it on for figures that should hold under such load. See journal/decisions/measuring-in-place.md.
 func busyCoresFlag(cmd *cobra.Command, on *bool) {
 	cmd.Flags().BoolVar(on, "busy-cores", false, "keep every core busy with a spinning process, as executors would")
+}
+
+func priorityFlag(cmd *cobra.Command, on *bool) {
+	cmd.Flags().BoolVar(on, "priority", true, "give the daemons the processor priority that deploy/ does, where that is allowed")
 }
 
 func (b *benchRun) prepare(path string) (err error) {

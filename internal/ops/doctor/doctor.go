@@ -73,6 +73,7 @@ func Examine(ctx context.Context, p Target) ([]Finding, error) {
 	e.versions()
 	e.certificates(e.reachability(ctx))
 	e.localAgent()
+	e.priority()
 	e.shaping(ctx)
 	e.inPlace(ctx)
 	e.tunnelPorts(ctx)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/priority"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -55,5 +56,13 @@ func TestAgentsThatCannotTalkFail(t *testing.T) {
 				t.Errorf("with protocols 9-10 and %s the finding is %+v, want %s", other, f, want)
 			}
 		}
+	}
+}
+
+func TestAnAgentThatWasRefusedRealTimeGetsAWarningWithTheRemedy(t *testing.T) {
+	var e examination
+	e.judgePriority(priority.Status{Refusal: "not permitted"})
+	if f := e.findings[0]; f.Verdict != Warning || !strings.Contains(f.Detail, "not permitted") || !strings.Contains(f.Detail, "CAP_SYS_NICE") {
+		t.Errorf("got %+v", f)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	"github.com/shufflefair/shufflefair/internal/sys/priority"
 )
 
 // sharePeriod is the step of the sliding window over which an agent measures tenants' shares.
@@ -40,6 +41,7 @@ func ServeAgent(a *agent.Agent, tunnels *tunnel.Service, n *config.Node[config.H
 		measure: func(s scrape) {
 			stats := a.Stats()
 			s.agent(stats)
+			s.priority(priority.Current())
 			s.ports(stats)
 			s.margins(stats, *shares.Load())
 			s.tunnels(tunnels.Stats())
@@ -62,6 +64,11 @@ func followShares(ctx context.Context, a *agent.Agent, latest *atomic.Pointer[su
 		before = after
 		latest.Store(new(window.Add(clock.Now(), gained)))
 	}
+}
+
+func (s scrape) priority(p priority.Status) {
+	s.gauge("agent_real_time", "Whether the agent runs in a real-time class while it keeps to its budget of processor time.", flag(p.RealTime))
+	s.counter("agent_real_time_demotions_total", "Times that it has overdrawn that budget, and run as an ordinary process for a while.", float64(p.Demotions))
 }
 
 func (s scrape) agent(a agent.Stats) {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package priority
+
+import "errors"
+
+func setClass(class) error { return errors.ErrUnsupported }
