@@ -123,6 +123,22 @@ func (c *Chain) GrowIn(arena *Arena, n int) []byte {
 	return b.buf[:n]
 }
 
+// Fill appends what read puts into room for up to n bytes, and sums it while it is in the cache. It copies only bytes that
+// would leave most of their block empty.
+func (c *Chain) Fill(n int, read func([]byte) (int, error)) error {
+	n = min(n, MaxPiece)
+	b := newBlock(n)
+	got, err := read(b.buf[:n])
+	if got <= len(b.buf)/2 {
+		defer b.release()
+		c.Append(b.buf[:got])
+	} else {
+		c.push(piece{b.buf[:got:got], b, 0})
+	}
+	c.Presum()
+	return err
+}
+
 // Append copies p to the end.
 func (c *Chain) Append(p []byte) { c.AppendIn(nil, p) }
 

@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -48,40 +47,30 @@ func (w *Writer) affordable() coflow.Bytes {
 	return max(coflow.Bytes(w.claim.Room()/4), minHeld) - coflow.Bytes(w.bytes.Len())
 }
 
-var relayBuffers = sync.Pool{New: func() any { return new([bufchain.MaxPiece]byte) }}
-
 // RelayUpTo writes what it reads from a socket, until either gives an error; the socket's end is io.EOF. It stops with no error
 // after so many bytes, and returns how many it has read. It reads only what the flow has room for, so an idle or stalled
 // connection holds no buffer. Nothing else may write meanwhile.
 func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readErr, writeErr error) {
 	raw, readErr := from.SyscallConn()
-	var buffer *[bufchain.MaxPiece]byte
-	var n int
+	var batch bufchain.Chain
+	defer batch.Reset()
 	read := func(fd uintptr) (done bool) {
 		w.mu.Lock()
-		room := min(int(w.room()), bufchain.MaxPiece)
+		room := w.room()
 		w.mu.Unlock()
 		if room <= 0 {
 			return true
 		}
-		buffer = relayBuffers.Get().(*[bufchain.MaxPiece]byte)
-		n, readErr = readOnce(fd, buffer[:min(uint64(room), most-total)])
-		if readErr == nil {
-			return true
-		}
-		relayBuffers.Put(buffer)
-		buffer = nil
+		readErr = batch.Fill(int(min(uint64(room), most-total, bufchain.MaxPiece)), func(p []byte) (int, error) { return readOnce(fd, p) })
 		return readErr != syscall.EAGAIN
 	}
 	for readErr == nil && writeErr == nil && total < most {
 		if err := raw.Read(read); err != nil {
 			return total, err, nil
 		}
-		if buffer != nil {
-			total += uint64(n)
-			writeErr = w.keepAll(buffer[:n])
-			relayBuffers.Put(buffer)
-			buffer = nil
+		if batch.Len() > 0 {
+			total += uint64(batch.Len())
+			writeErr = w.keepAll(&batch)
 		} else if readErr == nil || readErr == syscall.EAGAIN {
 			readErr = nil
 			writeErr = w.awaitRoom()
@@ -130,14 +119,17 @@ func readOnce(fd uintptr, p []byte) (int, error) {
 }
 
 // keepAll takes bytes for which there was room when they were read. To wait for room again would hold their buffer.
-func (w *Writer) keepAll(p []byte) error {
+func (w *Writer) keepAll(batch *bufchain.Chain) error {
 	w.mu.Lock()
 	defer w.unlock()
 	if err := w.failure(); err != nil {
 		return err
 	}
-	w.ready = w.written + coflow.Bytes(len(p))
-	w.keep(p)
+	w.written += coflow.Bytes(batch.Len())
+	w.ready = w.written
+	batch.MoveTo(&w.bytes)
+	w.charge()
+	w.pass()
 	return nil
 }
 
