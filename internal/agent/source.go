@@ -93,6 +93,7 @@ func (s *source) handle(m *wire.Local, payload *bufchain.Chain) error {
 	switch {
 	case m.Op == wire.OpData && (s.size < 0 || m.Offset+coflow.Bytes(payload.Len()) <= s.size):
 		s.take(m.Offset, payload)
+		s.filled = s.filled || m.Bytes > 0
 	case m.Op == wire.OpEnd && s.size < 0 && m.Offset >= s.end():
 		s.size = m.Offset
 		s.setLimit(s.limit)

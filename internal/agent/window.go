@@ -111,7 +111,7 @@ func (s *source) windowSize() coflow.Bytes {
 	least := min(wire.FirstWindow+s.sent, minFullWindow)
 	full := min(max(capacity.Over(windowTime)+inFlight, least), windowBudget/4)
 	room := a.windows.free() + s.extra()
-	if room >= 2*full {
+	if room >= 2*full || s.session.inProcess {
 		return full
 	}
 	if s.running() {
@@ -142,6 +142,9 @@ func (s *source) displaces(other *source) bool {
 
 // reserve sets the window's size. It may overdraw the pool, and then has other windows evicted.
 func (s *source) reserve(n coflow.Bytes) {
+	if s.session.inProcess { // A tunnel's source shares its writer's bytes, which have a budget of their own.
+		return
+	}
 	a := s.session.agent
 	was := s.extra()
 	a.windows.reserved += n - s.reserved

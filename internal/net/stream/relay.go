@@ -35,16 +35,18 @@ func (s *Session) claimFor(flow Flow) *budget.Claim {
 	return new(s.pool.Claim(ticket.Tenant))
 }
 
-// charge updates the claim after each change to the bytes that a writer holds.
+// charge updates the claim after each change to the bytes that a writer holds. It leaves out minHeld, or a few thousand
+// writers that only wait would leave no room for those that are being served.
 func (b *base) charge() {
 	if b.claim != nil {
-		b.claim.Set(b.bytes.Len())
+		b.claim.Set(max(b.bytes.Len()-int(minHeld), 0))
 	}
 }
 
-// affordable is how much more a writer may hold. Each may have a quarter of its tenant's room, which leaves some for the next.
+// affordable is how much more a writer may hold. Beyond minHeld each may have a quarter of its tenant's room, which leaves some
+// for the next.
 func (w *Writer) affordable() coflow.Bytes {
-	return max(coflow.Bytes(w.claim.Room()/4), minHeld) - coflow.Bytes(w.bytes.Len())
+	return minHeld + coflow.Bytes(w.claim.Room()/4-w.bytes.Len())
 }
 
 // RelayUpTo writes what it reads from a socket, until either gives an error; the socket's end is io.EOF. It stops with no error
@@ -54,6 +56,7 @@ func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readEr
 	raw, readErr := from.SyscallConn()
 	var batch bufchain.Chain
 	defer batch.Reset()
+	var wanted int
 	read := func(fd uintptr) (done bool) {
 		w.mu.Lock()
 		room := w.room()
@@ -61,7 +64,8 @@ func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readEr
 		if room <= 0 {
 			return true
 		}
-		readErr = batch.Fill(int(min(uint64(room), most-total, bufchain.MaxPiece)), func(p []byte) (int, error) { return readOnce(fd, p) })
+		wanted = int(min(uint64(room), most-total, bufchain.MaxPiece))
+		readErr = batch.Fill(wanted, func(p []byte) (int, error) { return readOnce(fd, p) })
 		return readErr != syscall.EAGAIN
 	}
 	for readErr == nil && writeErr == nil && total < most {
@@ -70,7 +74,7 @@ func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readEr
 		}
 		if batch.Len() > 0 {
 			total += uint64(batch.Len())
-			writeErr = w.keepAll(&batch)
+			writeErr = w.keepAll(&batch, batch.Len() == wanted)
 		} else if readErr == nil || readErr == syscall.EAGAIN {
 			readErr = nil
 			writeErr = w.awaitRoom()
@@ -119,7 +123,7 @@ func readOnce(fd uintptr, p []byte) (int, error) {
 }
 
 // keepAll takes bytes for which there was room when they were read. To wait for room again would hold their buffer.
-func (w *Writer) keepAll(batch *bufchain.Chain) error {
+func (w *Writer) keepAll(batch *bufchain.Chain, more bool) error {
 	w.mu.Lock()
 	defer w.unlock()
 	if err := w.failure(); err != nil {
@@ -127,6 +131,7 @@ func (w *Writer) keepAll(batch *bufchain.Chain) error {
 	}
 	w.written += coflow.Bytes(batch.Len())
 	w.ready = w.written
+	w.more = more
 	batch.MoveTo(&w.bytes)
 	w.charge()
 	w.pass()

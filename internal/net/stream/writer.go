@@ -45,6 +45,8 @@ type Writer struct {
 	left    coflow.Bytes // the bytes below it have left the host, as far as the agent has said
 	flushAt coflow.Bytes // what Flush waits for
 
+	more bool // RelayUpTo has probably left bytes in its socket
+
 	closed   bool // the application has ended the flow
 	vacating bool // vacate is running
 	delayed  bool // a goroutine waits to pass more bytes
@@ -174,7 +176,11 @@ func (w *Writer) pass() {
 			w.delay()
 			return
 		}
-		w.send(wire.Local{Op: wire.OpData, Offset: w.passed}, &payload)
+		m := wire.Local{Op: wire.OpData, Offset: w.passed}
+		if w.more {
+			m.Bytes = 1
+		}
+		w.send(m, &payload)
 		w.passed += n
 	}
 }

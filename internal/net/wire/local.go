@@ -44,7 +44,7 @@ const (
 	// flow's size. Stream is 0 if the earlier agent had answered.
 	OpReconfirm
 	// OpData carries payload, which starts at Offset. To a reader it also has a Receipt, and Bytes says how much to read
-	// between one OpTaken and the next.
+	// between one OpTaken and the next. From a tunnel, Bytes is 1 if more is probably waiting.
 	OpData
 	// OpEnd says that the flow ends at Offset.
 	OpEnd
