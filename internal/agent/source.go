@@ -75,6 +75,9 @@ func (a *Agent) openSource(at streamAddress, ticket coflow.Ticket, m *wire.Local
 	}
 	a.sending[to.Host]++
 	s.sendWindow = a.newSendWindow(ticket.Tenant)
+	if out.IsNarrowAndNew(narrowCoflow) { // It is about to be served, and has no round trips to spare for earning a window.
+		s.earned = windowBudget
+	}
 	out.Owner = s
 	at.session.ends[at.number] = s
 	s.resumed = m.Start == wire.Resumed

@@ -25,6 +25,8 @@ const (
 	minFullWindow coflow.Bytes = 120 << 10
 	// windowGrowth is how many bytes of window a flow earns for each byte that it sends.
 	windowGrowth = 32
+	// narrowCoflow is how many flows of a new coflow need not earn their windows.
+	narrowCoflow = 4
 )
 
 // A window is stale, and the first to be evicted, when its flow has waited this long.

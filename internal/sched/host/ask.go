@@ -276,3 +276,8 @@ func (out *Outbound) Reserved() coflow.Bytes { return max(out.gated.Reserved()-o
 func (h *Host) Outranks(a, b *Outbound) bool {
 	return h.gates[coflow.Egress].Outranks(&a.gated, &b.gated)
 }
+
+// IsNarrowAndNew reports whether a flow's coflow is in the top queue, and has at most so many flows from this host.
+func (out *Outbound) IsNarrowAndNew(flows int) bool {
+	return out.gated.Queue() == 0 && len(out.coflow.ports[coflow.Egress].gated.Flows()) <= flows
+}
