@@ -6,7 +6,7 @@
 // wire/local.go. When that connection breaks, the session dials again and has each stream introduce itself anew.
 //
 // The reasons are in journal/decisions/who-holds-the-bytes.md, journal/decisions/lending-memory.md and
-// journal/decisions/a-thousand-streams.md.
+// journal/decisions/a-thousand-streams.md. For tunnels, see journal/decisions/thousands-of-tunnels.md.
 package stream
 
 import (
