@@ -76,6 +76,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Keeping the same promises in place as for streams](decisions/promises-in-place.md)
 - 2027-01-08 [Connections that cannot be held, and traffic that misses the programs](decisions/what-cannot-be-held.md)
 - 2027-01-08 [Overload must end](decisions/overload.md)
+- 2027-01-08 [A core for the agent](decisions/a-core-for-the-agent.md)
 - 2027-01-08 [Thousands of tunnels, and a small stream beside a crowd](decisions/thousands-of-tunnels.md)
 
 ### Operations and security

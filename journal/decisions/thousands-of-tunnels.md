@@ -43,6 +43,7 @@ Instead a tunnel now reads straight into the blocks that are sent, and so copies
 | the same code, copying | (13.7); 23.9; 24.6 | (5.2); 9.5; 9.1 |
 
 By `perf`, 60 to 68% of each agent is in system calls, mostly the kernel's four copies and its clearing of pages, and 11 to 17% in checksums. On three cores, both agents moved 10 Gbps with 2.1.
+That suggested too many threads or too large windows, but neither was it. With 3 threads in place of 7, 17 to 18 Gbps took 6 cores, and with 4, 19 to 22 took 8. Windows of 2 MB gave 24 Gbps on 10.
 
 ## The small stream
 
