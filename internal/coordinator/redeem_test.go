@@ -39,7 +39,7 @@ func TestShufflesCompleteOnProvisionalTickets(t *testing.T) {
 	unredeemed(t, c)
 	path, stranger := newPath(t, c, connect(t, c, "ads")), connect(t, c, "ads")
 	for range 50 {
-		cf := must(path.from.Register(ctx, client.Registration{}))(t)
+		cf := must(path.from.Register(ctx, client.Registration{Provisional: true}))(t)
 		carried := make(chan error, 1)
 		go func() {
 			_, err := stranger.Get(ctx, cf.ID) // It may overtake the registration.
@@ -128,7 +128,7 @@ func TestAClientCarriesAProvisionalCoflowThroughAFailover(t *testing.T) {
 	unredeemed(t, c)
 	path := newPath(t, c, connect(t, c, "ads"))
 	c.Cut(settled(t, c))
-	cf := must(path.from.Register(ctx, client.Registration{}))(t)
+	cf := must(path.from.Register(ctx, client.Registration{Provisional: true}))(t)
 	must(0, path.carry(ctx, cf.Ticket, 0, []byte("early")))(t)
 	if ended := must(path.from.SealAndWait(ctx, cf.ID, client.FirstFlows(1)))(t); !cf.Provisional || ended.Service != 5 {
 		t.Errorf("it began as %+v, and ended as %+v", cf, ended)
@@ -200,7 +200,7 @@ func TestARevokedTokenGetsNoMoreTicketsAndItsUnredeemedOnesAreVoid(t *testing.T)
 		t.Errorf("a reader with the void ticket got: %v", err)
 	}
 	coordinatortest.Eventually(t, "the home's refusal", func() bool {
-		cf, refusal := path.from.Register(ctx, client.Registration{})
+		cf, refusal := path.from.Register(ctx, client.Registration{Provisional: true})
 		if _, err := cf.Durable(ctx); !errors.Is(errors.Join(refusal, err), client.ErrDenied) {
 			t.Fatalf("a revoked token has registered %+v: %v, %v", cf, refusal, err)
 		}
