@@ -75,6 +75,9 @@ func (a *Agent) openSource(at streamAddress, ticket coflow.Ticket, m *wire.Local
 	}
 	a.sending[to.Host]++
 	s.sendWindow = a.newSendWindow(ticket.Tenant)
+	if out.IsNarrowAndNew(narrowCoflow) { // It is about to be served, and has no round trips to spare for earning a window.
+		s.earned = windowBudget
+	}
 	out.Owner = s
 	at.session.ends[at.number] = s
 	s.resumed = m.Start == wire.Resumed
@@ -93,6 +96,7 @@ func (s *source) handle(m *wire.Local, payload *bufchain.Chain) error {
 	switch {
 	case m.Op == wire.OpData && (s.size < 0 || m.Offset+coflow.Bytes(payload.Len()) <= s.size):
 		s.take(m.Offset, payload)
+		s.filled = s.filled || m.Bytes > 0
 	case m.Op == wire.OpEnd && s.size < 0 && m.Offset >= s.end():
 		s.size = m.Offset
 		s.setLimit(s.limit)

@@ -25,6 +25,8 @@ const (
 	minFullWindow coflow.Bytes = 120 << 10
 	// windowGrowth is how many bytes of window a flow earns for each byte that it sends.
 	windowGrowth = 32
+	// narrowCoflow is how many flows of a new coflow need not earn their windows.
+	narrowCoflow = 4
 )
 
 // A window is stale, and the first to be evicted, when its flow has waited this long.
@@ -111,7 +113,7 @@ func (s *source) windowSize() coflow.Bytes {
 	least := min(wire.FirstWindow+s.sent, minFullWindow)
 	full := min(max(capacity.Over(windowTime)+inFlight, least), windowBudget/4)
 	room := a.windows.free() + s.extra()
-	if room >= 2*full {
+	if room >= 2*full || s.session.inProcess {
 		return full
 	}
 	if s.running() {
@@ -142,6 +144,9 @@ func (s *source) displaces(other *source) bool {
 
 // reserve sets the window's size. It may overdraw the pool, and then has other windows evicted.
 func (s *source) reserve(n coflow.Bytes) {
+	if s.session.inProcess { // A tunnel's source shares its writer's bytes, which have a budget of their own.
+		return
+	}
 	a := s.session.agent
 	was := s.extra()
 	a.windows.reserved += n - s.reserved

@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -36,52 +35,46 @@ func (s *Session) claimFor(flow Flow) *budget.Claim {
 	return new(s.pool.Claim(ticket.Tenant))
 }
 
-// charge updates the claim after each change to the bytes that a writer holds.
+// charge updates the claim after each change to the bytes that a writer holds. It leaves out minHeld, or a few thousand
+// writers that only wait would leave no room for those that are being served.
 func (b *base) charge() {
 	if b.claim != nil {
-		b.claim.Set(b.bytes.Len())
+		b.claim.Set(max(b.bytes.Len()-int(minHeld), 0))
 	}
 }
 
-// affordable is how much more a writer may hold. Each may have a quarter of its tenant's room, which leaves some for the next.
+// affordable is how much more a writer may hold. Beyond minHeld each may have a quarter of its tenant's room, which leaves some
+// for the next.
 func (w *Writer) affordable() coflow.Bytes {
-	return max(coflow.Bytes(w.claim.Room()/4), minHeld) - coflow.Bytes(w.bytes.Len())
+	return minHeld + coflow.Bytes(w.claim.Room()/4-w.bytes.Len())
 }
-
-var relayBuffers = sync.Pool{New: func() any { return new([bufchain.MaxPiece]byte) }}
 
 // RelayUpTo writes what it reads from a socket, until either gives an error; the socket's end is io.EOF. It stops with no error
 // after so many bytes, and returns how many it has read. It reads only what the flow has room for, so an idle or stalled
 // connection holds no buffer. Nothing else may write meanwhile.
 func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readErr, writeErr error) {
 	raw, readErr := from.SyscallConn()
-	var buffer *[bufchain.MaxPiece]byte
-	var n int
+	var batch bufchain.Chain
+	defer batch.Reset()
+	var wanted int
 	read := func(fd uintptr) (done bool) {
 		w.mu.Lock()
-		room := min(int(w.room()), bufchain.MaxPiece)
+		room := w.room()
 		w.mu.Unlock()
 		if room <= 0 {
 			return true
 		}
-		buffer = relayBuffers.Get().(*[bufchain.MaxPiece]byte)
-		n, readErr = readOnce(fd, buffer[:min(uint64(room), most-total)])
-		if readErr == nil {
-			return true
-		}
-		relayBuffers.Put(buffer)
-		buffer = nil
+		wanted = int(min(uint64(room), most-total, bufchain.MaxPiece))
+		readErr = batch.Fill(wanted, func(p []byte) (int, error) { return readOnce(fd, p) })
 		return readErr != syscall.EAGAIN
 	}
 	for readErr == nil && writeErr == nil && total < most {
 		if err := raw.Read(read); err != nil {
 			return total, err, nil
 		}
-		if buffer != nil {
-			total += uint64(n)
-			writeErr = w.keepAll(buffer[:n])
-			relayBuffers.Put(buffer)
-			buffer = nil
+		if batch.Len() > 0 {
+			total += uint64(batch.Len())
+			writeErr = w.keepAll(&batch, batch.Len() == wanted)
 		} else if readErr == nil || readErr == syscall.EAGAIN {
 			readErr = nil
 			writeErr = w.awaitRoom()
@@ -130,14 +123,18 @@ func readOnce(fd uintptr, p []byte) (int, error) {
 }
 
 // keepAll takes bytes for which there was room when they were read. To wait for room again would hold their buffer.
-func (w *Writer) keepAll(p []byte) error {
+func (w *Writer) keepAll(batch *bufchain.Chain, more bool) error {
 	w.mu.Lock()
 	defer w.unlock()
 	if err := w.failure(); err != nil {
 		return err
 	}
-	w.ready = w.written + coflow.Bytes(len(p))
-	w.keep(p)
+	w.written += coflow.Bytes(batch.Len())
+	w.ready = w.written
+	w.more = more
+	batch.MoveTo(&w.bytes)
+	w.charge()
+	w.pass()
 	return nil
 }
 
