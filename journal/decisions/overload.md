@@ -64,6 +64,22 @@ arrivals it carried 426 to 446, and was back after 20 s. No coflow stalled for a
 - **That turns alone would do.** Before the walk was paced they made it worse: 825 stalls, at worst 2.8 s, against 64 and 1.3 s. Probably ports then closed one by one, and shared even fewer walks.
 - **That waiting tunnels hoard their tenant's memory,** and leave the one being served 32 KB. With 2 GB instead of 112 MB, two hosts carried 67% against 72%.
 
+## Batches of probes broke a slow host
+
+`TestPromisesHoldUnderAFloodAtASlowHost` passed at 9599f8eb. With the batches a tenant was 55 s of its share short, and 1,272 of 4,587 coflows did not finish.
+A slow host [pays for each packet](gathering-messages.md#packets-without-payload). A review's probes had shared one packet for each peer, and now took up to sixteen, as did the answers.
+
+Simulated: the first 75 s of `workload squeeze --hosts 4 --seed 1 | sim - --scale 250 --slow-hosts 0.8`, with `--seed` 1 to 8.
+
+| probes leave in batches | seconds of the share short, of 1 allowed |
+| --- | --- |
+| always | **17.2 to 19.6** |
+| never | 0 to 0.42 |
+| unless the host counts as flooded, with a queue of 30 ms | 0 to 0.93 |
+| unless its queue is over 10 ms. Chosen. | 0 to 0.42 |
+
+The gain of the batches on real agents was not measured again. An agent with such a queue goes without it.
+
 ## What is left
 
 - At a hundred times the usual backlog an agent's one thread is 95% busy, so tunnels keep 70% of their best and connections in place 85 to 91%. `progress` costs about three probes a second for each waiting coflow.

@@ -13,6 +13,9 @@ const (
 	leastProbeBatch = 16
 	probeBatches    = 16
 	probeBatchGap   = 4 * time.Millisecond
+	// longestPacedQueue is the host's own queue beyond which probes leave together. Such a host is short of processor time,
+	// and each batch would cost it packets of its own. See journal/decisions/overload.md.
+	longestPacedQueue = 10 * time.Millisecond
 )
 
 // A probePacer holds the flows that are to be probed.
@@ -24,6 +27,10 @@ type probePacer struct {
 
 // queueProbe probes a flow in its turn.
 func (h *Host) queueProbe(now coflow.Time, in *Inbound) {
+	if h.queues[coflow.Ingress].Median > longestPacedQueue {
+		h.probe(now, in)
+		return
+	}
 	p := &h.probePacer
 	if len(p.queue) == 0 {
 		*p = probePacer{nextAt: now}
