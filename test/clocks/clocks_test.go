@@ -131,7 +131,7 @@ func (s *site) inject(kind fault.Kind, target int) (undo func()) {
 
 func (s *site) register() client.Coflow {
 	s.Helper()
-	cf, err := cluster.Register(s.ctx, s.job)
+	cf, err := s.job.Register(s.ctx, client.Registration{})
 	s.check(err)
 	return cf
 }

@@ -106,7 +106,7 @@ func (s site) logs() string {
 
 func (s site) register(t *testing.T, tenant string) client.Coflow {
 	t.Helper()
-	cf, err := cluster.Register(t.Context(), s.Client(tenant, 0))
+	cf, err := s.Client(tenant, 0).Register(t.Context(), client.Registration{})
 	check(t, err)
 	return cf
 }

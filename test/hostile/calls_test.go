@@ -67,7 +67,7 @@ func TestATenantsValidCallsOverHTTP2LoseNobodysCoflow(t *testing.T) {
 	s.callsOverHTTP2(flood, leader, 50)()
 	time.AfterFunc(3*time.Second, stop)
 	for ; flood.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		if cf, err := cluster.Register(flood, ann); err == nil {
+		if cf, err := ann.Register(flood, client.Registration{}); err == nil {
 			given = append(given, cf)
 		}
 	}
@@ -77,7 +77,7 @@ func TestATenantsValidCallsOverHTTP2LoseNobodysCoflow(t *testing.T) {
 		_, err := ann.Get(ctx, cf.ID)
 		check(t, err)
 	}
-	_, err = cluster.Register(ctx, ann)
+	_, err = ann.Register(ctx, client.Registration{})
 	check(t, err)
 }
 

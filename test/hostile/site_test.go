@@ -98,7 +98,7 @@ func (s site) admin(line string) string {
 
 func (s site) register(tenant string) client.Coflow {
 	s.t.Helper()
-	cf, err := cluster.Register(s.t.Context(), s.Client(tenant, 0))
+	cf, err := s.Client(tenant, 0).Register(s.t.Context(), client.Registration{})
 	check(s.t, err)
 	return cf
 }

@@ -68,7 +68,7 @@ func (s site) task(socket string) *client.Client {
 func (s site) on(host int) *client.Client { return s.task(s.Socket(host)) }
 
 func (s site) register(tenant string) client.Coflow {
-	c, err := cluster.Register(s.ctx, s.Client(tenant, 0))
+	c, err := s.Client(tenant, 0).Register(s.ctx, client.Registration{})
 	s.check(err)
 	return c
 }

@@ -144,7 +144,7 @@ func (b *testbed) check(err error) {
 func (b *testbed) caller(host int) tunnel.Caller { return must(b.Caller(host)) }
 
 func (b *testbed) register() client.Coflow {
-	cf := must(cluster.Register(b.ctx, b.job))
+	cf := must(b.job.Register(b.ctx, client.Registration{}))
 	b.lastRegistered.Store(uint64(cf.ID))
 	return cf
 }

@@ -69,7 +69,7 @@ func startTestbed(t *testing.T, maxTunnels int, metrics bool, edits ...func(*con
 		}
 	}})
 	job := c.Client(cluster.DefaultTenant, 0)
-	return &testbed{t, c, ctx, job, must(cluster.Register(ctx, job))}
+	return &testbed{t, c, ctx, job, must(job.Register(ctx, client.Registration{}))}
 }
 
 func must[T any](v T, err error) T {

@@ -13,7 +13,6 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -85,7 +84,7 @@ func (b poolbed) park(id uint64, cf client.Coflow) client.Coflow {
 	return must(b.job.Wait(b.ctx, cf.ID))
 }
 
-func (b *testbed) register() client.Coflow { return must(cluster.Register(b.ctx, b.job)) }
+func (b *testbed) register() client.Coflow { return must(b.job.Register(b.ctx, client.Registration{})) }
 
 func TestPooledConnectionCountsAgainstEachCoflowInTurn(t *testing.T) {
 	b := newPoolbed(t, 0)

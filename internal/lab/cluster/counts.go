@@ -24,7 +24,7 @@ func AwaitFinalCounts(ctx context.Context, c *client.Client) error {
 		clock.Pause(ctx, 20*time.Millisecond)
 	}
 	for range 2 { // The first may overtake a coflow that hosts were still reporting.
-		cf, err := Register(ctx, c)
+		cf, err := c.Register(ctx, client.Registration{})
 		if err == nil {
 			cf, err = c.Cancel(ctx, cf.ID, "it has no flows")
 		}

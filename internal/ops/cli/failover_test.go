@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -41,7 +42,7 @@ func BenchmarkFailover(b *testing.B) {
 				must(err)
 				time.Sleep(5 * time.Millisecond) // for a cut to reach the processes
 				began := time.Now()
-				_, err = cluster.Register(ctx, c.Client(cluster.DefaultTenant, 0))
+				_, err = c.Client(cluster.DefaultTenant, 0).Register(ctx, client.Registration{})
 				must(err)
 				failovers = append(failovers, time.Since(began))
 				began = time.Now()
