@@ -21,6 +21,20 @@ func (a *Agent) HoldForOrder(ticket string) (coflow.Ticket, error) {
 	return a.hold(ticket, (*host.Host).HoldForOrder)
 }
 
+// AwaitOrder holds a coflow that an unread order names, until the result is called. The ticket is as for LoseOrder.
+func (a *Agent) AwaitOrder(t coflow.Ticket) (applied func()) {
+	a.lock()
+	defer a.stepAndUnlock()
+	if a.checkTenant(t) != nil || !a.core.AwaitOrder(a.now, t) {
+		return func() {}
+	}
+	return func() {
+		a.lock()
+		defer a.stepAndUnlock()
+		a.core.OrderApplied(a.now, t.Coflow)
+	}
+}
+
 // LoseOrder follows the refusal of a move, after which its program may have written. The ticket must be genuine, but may
 // have expired. One that has been revoked fails no coflow.
 func (a *Agent) LoseOrder(t coflow.Ticket, why error) {

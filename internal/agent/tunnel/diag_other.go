@@ -54,3 +54,5 @@ func (*callers) close() {}
 func (*callers) strangerOf(*net.TCPConn) (user uint32, noted bool) { return 0, false }
 
 func offeredMultipath(*net.TCPConn) bool { return false }
+
+func makeRoom(syscall.RawConn, int) {}

@@ -43,6 +43,12 @@ func TestAClientIsResetWhenItsParkCrossesItsServersClose(t *testing.T) {
 
 // The exit's pause stands for the time that a busy machine takes over so many connections.
 func TestClosingALargePoolFailsNoCoflowWhoseBytesWereAllRead(t *testing.T) {
+	t.Parallel()
+	t.Run("parked", func(t *testing.T) { closeLargePool(t, true, client.Complete) })
+	t.Run("not parked", func(t *testing.T) { closeLargePool(t, false, client.Unverified) })
+}
+
+func closeLargePool(t *testing.T, parked bool, want client.State) {
 	testenv.Long(t)
 	t.Parallel()
 	b := newPoolbed(t, 0)
@@ -61,10 +67,12 @@ func TestClosingALargePoolFailsNoCoflowWhoseBytesWereAllRead(t *testing.T) {
 	}
 	resume := b.pause(1)
 	for id := range uint64(batches * each) {
-		b.order(tunnel.OpPark, id+1, client.Coflow{})
+		if parked {
+			b.order(tunnel.OpPark, id+1, client.Coflow{})
+		}
 	}
 	b.pool.Close()
 	time.Sleep(1200 * time.Millisecond)
 	b.check(resume())
-	b.expectCompletes(b.coflow)
+	b.expectState(b.coflow, want)
 }

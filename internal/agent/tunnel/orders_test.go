@@ -95,7 +95,7 @@ func TestASealDoesNotOvertakeAMoveThatWaitsForLong(t *testing.T) {
 }
 
 // Another connection is in the coflow, so the agent hears of the seal before it reads the order.
-func TestASealWaitsForAPoolsOrders(t *testing.T) {
+func TestOnlyAPoolsOwnTenantWaitsForItsOrders(t *testing.T) {
 	t.Parallel()
 	b := newNarrowPoolbed(t)
 	near, far := b.dial(1, b.coflow)
@@ -108,6 +108,8 @@ func TestASealWaitsForAPoolsOrders(t *testing.T) {
 	b.order(tunnel.OpPark, 3, client.Coflow{})
 	b.sealEntrance()
 
+	other := b.Client(otherTenant, 0)
+	must(other.SealAndWait(b.ctx, must(other.Register(b.ctx, client.Registration{})).ID, client.Seal{Tunnels: true}))
 	b.expectStaysActive()
 	go func() {
 		for _, err := b.pool.Next(); err == nil; _, err = b.pool.Next() {
@@ -280,12 +282,14 @@ func TestForgedTicketsHideNoMoveToANewTenant(t *testing.T) {
 	}))
 }
 
-// A backlog costs the pool nothing, if its owner goes on to read its events.
+// A backlog that the agent can see costs the pool nothing, and holds up no other tenant.
 func TestAPoolWithALongBacklogIsKept(t *testing.T) {
 	t.Parallel()
 	b := newNarrowPoolbed(t)
 	near, far := b.dial(1, b.coflow)
 	b.clog(1 << 20)
+	other := b.Client(otherTenant, 0)
+	must(other.SealAndWait(b.ctx, must(other.Register(b.ctx, client.Registration{})).ID, client.Seal{Tunnels: true}))
 	go func() {
 		for _, err := b.pool.Next(); err == nil; _, err = b.pool.Next() {
 		}
@@ -332,7 +336,7 @@ func TestAPoolThatGivesManyBadTicketsIsClosed(t *testing.T) {
 	b.expectReset("the client", near)
 }
 
-func TestAStalledPoolHoldsUpAnotherTenantsSealOnlyUntilItIsClosed(t *testing.T) {
+func TestAForgedTicketInAPoolHoldsUpNoSeal(t *testing.T) {
 	t.Parallel()
 	b := newNarrowPoolbed(t)
 	b.dial(1, b.coflow)
@@ -344,5 +348,8 @@ func TestAStalledPoolHoldsUpAnotherTenantsSealOnlyUntilItIsClosed(t *testing.T) 
 	b.orderAt(tunnel.OpMove, client.Coflow{Ticket: string(forged)}, 1)
 	if got := b.sealedState(theirs, 30*time.Second); got.State != client.Complete {
 		t.Errorf("the coflow is %v: %s", got.State, got.Reason)
+	}
+	if strings.Contains(b.log("h0"), "closed a pool") {
+		t.Error("the seal has waited until the pool was closed")
 	}
 }

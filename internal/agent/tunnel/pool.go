@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net"
 	"os"
 	"slices"
@@ -38,7 +39,12 @@ type pool struct {
 	admitting     context.Context // ends when the agent hangs up
 	stopAdmitting context.CancelFunc
 
-	// Only the goroutine that applies orders uses these.
+	// The service's lookingAhead guards these.
+	lookedTo int64                           // The coflows that are named before this position are held.
+	opaqueTo int64                           // Looking ahead has given up on some order before this one.
+	named    map[coflow.Tenant]coflow.Ticket // tenants, and those that waiting orders may add
+
+	// Only the goroutine that applies orders changes these, and tenants only under the service's lock.
 	tenants    map[coflow.Tenant]coflow.Ticket // for each, the last with which the pool has opened a connection
 	badTickets map[[sha256.Size]byte]error
 	refusedFor map[[sha256.Size]byte]bool // those of them whose coflows have been told of a move
@@ -67,7 +73,8 @@ func (s *Service) ServePool(control *net.TCPConn, early []byte, owner uint32, sl
 	p.tenants, p.badTickets = map[coflow.Tenant]coflow.Ticket{}, map[[sha256.Size]byte]error{}
 	p.refusedFor = map[[sha256.Size]byte]bool{}
 	p.admitting, p.stopAdmitting = context.WithCancel(s.ctx)
-	p.orders = newOrderReader(p.control)
+	p.orders = newOrderReader(p.control, early)
+	p.lookedTo, p.opaqueTo, p.named = math.MinInt64, math.MinInt64, map[coflow.Tenant]coflow.Ticket{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.spawn(func() { p.serve(io.MultiReader(bytes.NewReader(early), p.orders)) }) {
@@ -226,6 +233,9 @@ func (p *pool) open(o Order) error {
 	owed.Release() // The quota counts the connection until it ends.
 	if o.Port == 0 {
 		return errNoPort
+	}
+	if len(p.tenants) == 0 {
+		makeRoom(p.orders.raw, ordersRoom)
 	}
 	m := &pooledEntrance{pooled: pooled{orders: p.orders, onAbandon: make(chan struct{})}}
 	m.slot, err = p.reserve(ticket.Tenant, entering)

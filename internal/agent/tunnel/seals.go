@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
@@ -13,12 +14,14 @@ import (
 )
 
 // A seal must not overtake a move that was ordered before it, since the client may have written after that order. That
-// holds also for a move that will be refused. An unread order may name any coflow, so all of a host's seals wait for
-// its pools' orders, and a pool that keeps them waiting is closed.
+// holds also for a move that will be refused. An unread order may name any coflow, so all of a host's seals wait until
+// its pools' orders have been applied, or lookAhead has found whom they name. A pool that allows neither is closed.
 
 const (
-	// ordersPatience is how long an order may wait. It is counted in patienceSteps, so that a pause of the agent uses up only one.
+	// ordersPatience is how long seals may wait. It is counted in patienceSteps, so that a pause of the agent uses up only one.
 	ordersPatience, patienceSteps = 5 * time.Second, 10
+	// lookAheadAfter is longer than a pool that keeps up needs for its orders.
+	lookAheadAfter = 10 * time.Millisecond
 	// maxBadTickets is how many different tickets that cannot be verified a pool may give. Each costs the check of a signature.
 	maxBadTickets = 64
 )
@@ -43,17 +46,23 @@ func (s observer) CatchUp() {
 }
 
 func (p *pool) delaySeals() {
-	release := p.agent.DelaySeals()
+	resume := sync.OnceFunc(p.agent.DelaySeals())
 	waiting, applied := context.WithCancel(p.admitting)
-	p.orders.onceApplied(func() {
+	due := p.orders.onceApplied(func() {
 		applied()
-		release()
+		resume()
 	})
 	go func() {
-		for range patienceSteps {
-			if !clock.Pause(waiting, ordersPatience/patienceSteps) {
+		pause := lookAheadAfter
+		for range 1 + patienceSteps {
+			if !clock.Pause(waiting, pause) {
 				return
 			}
+			if p.lookAhead(due) {
+				resume()
+				return
+			}
+			pause = ordersPatience / patienceSteps
 		}
 		p.expel(errOrdersWait)
 	}()

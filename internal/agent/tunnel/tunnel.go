@@ -64,6 +64,8 @@ type Service struct {
 	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
 
+	lookingAhead sync.Mutex // lets only one pool at a time have a copy of its waiting orders; taken before all other locks
+
 	mu              sync.Mutex // taken under the agent's lock, so never held while calling the agent
 	entrances       map[coflow.ID]map[*entrance]bool
 	flowPairs       map[coflow.FlowKey]*flowPair        // connections that entered here, by their forward flow

@@ -43,8 +43,9 @@ type hostCoflow struct {
 	seal  *coflow.Seal     // or nil
 	state coflow.State     // Unknown until it has ended
 
-	doubtedUntil coflow.Time // see doubt.go; 0 if no flow has waited
-	sealedBehind bool        // The seal came while orders were unread. See DelaySeals.
+	doubtedUntil  coflow.Time // see doubt.go; 0 if no flow has waited
+	sealedBehind  bool        // The seal came while orders were unread. See DelaySeals.
+	awaitedOrders int         // see AwaitOrder
 
 	endedAt      coflow.Time
 	activeAt     coflow.Time // when it ended or last took a late retry; for a standing coflow, when it was last in use

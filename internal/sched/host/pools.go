@@ -39,7 +39,7 @@ func (h *Host) oldestSealDelay() wire.Fence {
 // HoldForOrder is Hold for an order, which may have been given before a seal that the host has heard of since.
 func (h *Host) HoldForOrder(now coflow.Time, t coflow.Ticket) error {
 	c := h.coflowsByID[t.Coflow]
-	if c == nil || c.state.Ended() || !c.sealedBehind || len(h.sealDelays) == 0 {
+	if c == nil || c.state.Ended() || c.seal == nil || !h.takesOrders(c) {
 		return h.Hold(now, t)
 	}
 	c.holds++
@@ -47,15 +47,48 @@ func (h *Host) HoldForOrder(now coflow.Time, t coflow.Ticket) error {
 	return nil
 }
 
-// LoseOrder is Lose for an order that was refused, unless that came after the seal. It may go beyond the bound of
-// AdmitCoflow, but only up to twice the pool. From there on, each tenant still has its reserve.
+// LoseOrder is Lose for an order that was refused, unless that came after the seal.
 func (h *Host) LoseOrder(now coflow.Time, t coflow.Ticket, reason string) {
-	if len(h.coflows) >= 2*coflowsPool && h.AdmitCoflow(t.Coflow, t.Tenant) != nil {
-		return
-	}
-	if c := h.coflowFor(now, t); c.seal == nil || c.sealedBehind && len(h.sealDelays) > 0 {
+	if c := h.coflowForOrder(now, t); c != nil {
 		h.worsen(now, c, coflow.Lost, reason)
 	}
+}
+
+// coflowForOrder returns nil if an order comes too late for its coflow. It may go beyond the bound of AdmitCoflow, but only
+// up to twice the pool. From there on, each tenant still has its reserve.
+func (h *Host) coflowForOrder(now coflow.Time, t coflow.Ticket) *hostCoflow {
+	if len(h.coflows) >= 2*coflowsPool && h.AdmitCoflow(t.Coflow, t.Tenant) != nil {
+		return nil
+	}
+	if c := h.coflowFor(now, t); h.takesOrders(c) {
+		return c
+	}
+	return nil
+}
+
+// takesOrders reports whether an order that is read now may have been given before the coflow's seal.
+func (h *Host) takesOrders(c *hostCoflow) bool {
+	return c.seal == nil || c.awaitedOrders > 0 || c.sealedBehind && len(h.sealDelays) > 0
+}
+
+// AwaitOrder does for one coflow what DelaySeals does for all. If it returns true, OrderApplied must follow.
+func (h *Host) AwaitOrder(now coflow.Time, t coflow.Ticket) bool {
+	c := h.coflowForOrder(now, t)
+	if c == nil || c.state.Ended() {
+		return false
+	}
+	c.awaitedOrders++
+	c.holds++
+	h.markRankChanged(now, c)
+	return true
+}
+
+// OrderApplied undoes AwaitOrder.
+func (h *Host) OrderApplied(now coflow.Time, id coflow.ID) {
+	if c := h.coflowsByID[id]; c != nil && c.awaitedOrders > 0 {
+		c.awaitedOrders--
+	}
+	h.Release(now, id)
 }
 
 // maxRefusedMoves bounds the refusedMoves of one tenant. Beyond it the oldest are forgotten.
