@@ -345,3 +345,20 @@ func TestAConnectionOwesOneShortMessageAtMost(t *testing.T) {
 		t.Errorf("another %d bytes passed out of turn", more)
 	}
 }
+
+// No credit comes from a paused agent, but its kernel spends what it was lent, and then pays the floor.
+func TestAPausedAgentLetsAShortMessagePassAndThenOnlyTheFloor(t *testing.T) {
+	b := newTestbed(t, intercepting(2))
+	p := b.connect(0, 1)
+	b.transfer(p.server, p.client, 100)
+	b.inject(fault.PauseAgent, 1)
+	p.server.SetDeadline(time.Now().Add(4 * time.Second))
+	b.transfer(p.client, p.server, 40*coflow.KB)
+
+	p.server.SetDeadline(time.Now().Add(time.Second))
+	go p.client.Write(make([]byte, 20*coflow.MB))
+	floor := coflow.Rate(2*coflow.DefaultSettings().Slice) * capacity
+	if more, _ := io.Copy(io.Discard, p.server); coflow.Bytes(more) > floor.Over(time.Second) {
+		t.Errorf("another %d bytes passed within a second", more)
+	}
+}
