@@ -49,6 +49,7 @@ Exits are asked less. An entrance sees both acknowledgements of a connection, so
 
 An agent now says one of three things of a connection: it was read to its end, bytes were lost, or it cannot tell. That doubt replaced the survivor, the scout that read ahead in
 pools' orders, write traps, the count of SYNs and the two ends' accounts. Resets at both ends, the read probe, the owner check and the refusal of a second dial stay.
+A smaller look ahead [has since returned](../measurements/the-tests-that-changed-since-0.2.0.md#restored), so that one tenant's pool does not delay another's seal.
 
 A cut or a dead peer is a doubt. Our first version called it a loss if bytes lay unread in the server's or the client's socket, but Linux lets a program read those after a reset, and the outside audit saw both do so.
 

@@ -1,0 +1,72 @@
+# The tests that changed since 0.2.0
+
+2027-01-08
+
+A reader who wrote none of the changes compared the tests with those of `e726fda`. Of its 1,779 tests in Go, Python and Java, 198 were removed, renamed or moved, and 213 were edited.
+The question was whether each successor is as strict, given [the three endings](../decisions/one-rule-for-completion.md). The harnesses, both audits and the stages of CI were read too.
+This was mostly reading. About a dozen tests of the ledger, its dating, the survivor and proofs of growth were judged only by their names and their authors' accounts. All runs were real processes on one machine.
+
+## Restored
+
+| test | what it had lost | with that back |
+| --- | --- | --- |
+| `OnlyAPoolsOwnTenantWaitsForItsOrders`, `APoolWithALongBacklogIsKept`, `AForgedTicketInAPoolHoldsUpNoSeal` | Another tenant's seal had to wait until a stalled pool was closed. | **Failed.** Mended in `d4c77cdc`; see below. |
+| X74, now `AnAgentsMemoryGoesWhereTenantsCannotWrite` | It went with the ledger, and so did its fix. Any user could deny the agent its copy of acknowledgements. | **The fix was gone.** Mended in `495eaac0`. |
+| `WhatBecomesOfAConnectionWhoseAgentEndsInACut` | Four stories allowed `complete` although a program was reset while it expected more. | Passed. |
+| `AnExitsDeathHidesNoWriteToItsPausedAgent`, `AnExitsDeathLeavesABindingThatHasNotEndedUnverified`, `AParkedUploadWaitsForItsServerAfterTheEntrancesAgentDies` | That table was said to replace these faults, and lacked them. | Passed. |
+| `AnAgentsDeathFailsOnlyTheCoflowThatAPooledConnectionIsIn` | Its seal had gained `received`, even where the entrance lives. | Passed. |
+| `APooledConnectionOfARemovedHostFailsItsCoflow` | A loss that the exit knows of could be `unverified`. | Passed. |
+| `ClosingALargePoolFailsNoCoflowWhoseBytesWereAllRead` | Its load had gained parks. It now runs both ways. | Passed, as `unverified` without them. |
+| `NoCheckpointExcusesAHostWhoseOrdersWait`, `AFinalCountHasATunnelThatOnlyAnAbsentExitKnows` | They had no successor. | Passed. |
+| `APausedAgentLetsAShortMessagePassAndThenOnlyTheFloor` | The pause had become a full port. | Passed, against `floor`. The old limit of 64 KB fails (76 and 129 KB), since the kernel now grants by itself. |
+| T91, `EachCoflowOfACrowdMovesEachSecond` | Its 200 coflows had become 300, beside a passing test of 160. | The bug shows at 200, in six runs of six. |
+| the audit's `connections-unnamed` | It excused `unverified` after a coordinator's fault, even if the seal named its hosts. No promise does. Its other half is promised, and stays. | Seeds 801 and 804 did not need it. |
+| the audit's `proof-lost` | It was said to be gone, since the count must now be flagged. But every running count is, so the excuse was only no longer counted. It is now `count-unknowable`. | Neither seed used it. |
+
+The simulator's audit also got seven plants for two checks that had none: an early `delivered`, and a home that has missed a restart.
+
+**The stalled pool.** An unread order may name any coflow, so every seal on the host waited, for up to 5 s. The agent now peeks at the waiting orders, holds the coflows whose tickets it finds, and lets other seals go.
+Unlike the former scout, that needs nothing on the wire and decodes no JSON. Delaying only the pool's own tenants would have been simpler, but lets a seal overtake a move to a new one. Without the holds, four tests fail.
+A pool with over 3 MB waiting, a JSON escape, or a bad ticket of its own tenant still delays every seal for up to 5 s.
+
+## Not accepted
+
+- **K61** became a test that the connection is reset. Its coflow can still be `complete`, which the test no longer looks at. A commit on the connection's path would lift this, so it is a price and no impossibility.
+- **T210** passes for a bare descriptor. An ordinary socket that is left open after a caught failure still ends short and clean, and no marked test shows that.
+- **N32** became a test that the count is flagged. A sync before each delivery would lift it.
+- **Two Python cases changed their programs.** One put `closing(s)` on an `ExitStack`, and one sent a bare descriptor to an older child. 0.2.0 reset those uploads when the job failed, and nothing checks that now. The changelog has a step for each.
+
+## Accepted
+
+| group | why |
+| --- | --- |
+| Tests of the ledger, its dating, the survivor, accounts and write traps | The mechanisms are gone. After a restart, the successors demand exactly `unverified`. |
+| `failed` became `unverified`, or either: tunnels, in place, planner, members, clocks | Nobody who lives knows of a loss, and none allows `complete`. Resets are still checked. |
+| `complete` became `unverified` after a restart or removal, or under `accept_broken` | A fault touched its host, or its seal named none, or bytes were lost. |
+| The same with no fault: unparked pooled connections, and dropped handshakes | K100 and T190 show that `complete` was unsound. The upgrade step for pools was missing, and is added. Two more tests gained a park, and `WhatShowsThatAnUnparkedClientHasWrittenNoMore` has their old cases. |
+| `c005497e` | Bytes in a socket can be read after its reset, so no loss is known. The test demands one ending. |
+| `9cb5d9be`, and C21's other tests | The lost assertion is back. Their clients now call new ports, which is the fix. One that still calls the old ports is answered by a stray founder. |
+| `83f51e07`, `5d954531`, `04ee87f0`, and a home that has missed a restart | Each loosened a new check after a seed had failed. Each cause of `unverified` is a fault of the coflow's own hosts, and no promise makes a count exact. |
+| `44ac1c1f` (A73), N30, N110, C132, T45, T131, K153, G34, G35 | No living node can tell these from their twins. G34's bound is 15 s, where 10.3 s was measured. |
+| C113, K113, T28, T47, N111 | These are choices, not impossibilities, but each ends rightly or visibly. N111's load of 800 is now refused at 200. K113 was missing from the known issues. |
+| Tests that a count delays an ending | That is now forbidden. The same totals are checked after the end. |
+| The leader's provisional tickets | Homes have the same cases. `ProvisionalTicketsDoNotEscapeAdmission` no longer gets a ticket, but two tests of homes fill the limit. |
+| Head starts, large probes, and the layouts of Go and C | The mechanisms are gone, and the types are generated. `SmallWritesDoNotOutrunTheGate` has a slower port and the same limit. |
+| `7a76108d` | The test was wrong: it could write nothing, and so lose nothing. Its assertion is the same. |
+| N82, A89, X89, X100 | They have the same limits under harder loads. |
+| Go's and Python's blocks, Spark, and the move to one harness | Assertions were kept or added, or follow an upgrade step. |
+| CI | No package or test has left it. `make test` no longer lints, but CI does. |
+
+## Runs of the outside audit
+
+| code | seed | verdict |
+| --- | --- | --- |
+| `7280898b`, with the stricter audit | 801 | Passed. Applications waited for a core for 7.6% of it. |
+| `d827c47b`, likewise | 804 | **Failed** `complete_after_ack` once. A seal with no hosts was unverified for a bystander that had restarted before the registration. |
+
+Another host was cut off at that time, so the likely cause is a home that had missed the restart. The record was not kept. The promises allow that ending, and the audit was not changed for it.
+
+## Finding the two decisions
+
+From the README, `docs/architecture.md` links to `Rank` and `Decide`. Each took two steps, and both together under a minute. Nothing was wrong, but the README does not name them.
+`Rank` only forwards to `rankDefault`, and gives an order: the gate's queues hand out the byte. `Decide` is given `FlowsArrived`, so the rule for streams is really the planner's `allAcked`.
