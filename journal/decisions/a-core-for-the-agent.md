@@ -42,6 +42,7 @@ So the priority takes away most of the loss, and **streams on busy cores are sti
 On idle cores it costs nothing that showed. The first 12 s of `peak` on 100 hosts, without coflows of a terabyte or more, had a small p99 of 3.4; 3.5; 3.0 with it, and 3.8; 3.0; 3.2 without. The second run without it was stopped unfinished, at a limit of 45 s.
 
 Connections in place, whose every grant still woke both agents, did badly on `crowded` even in real time: a mean CCT of 3,769; 3,201; 2,947 ms on idle cores, and on busy ones no run ended within 45 s. `progress` broke in three of those six runs, by up to 0.6 s.
+The busy runs had probably used up the load generator's 20,000 files on their backlog. A small run under a low limit hung in the same way, with idle agents. It now ends with an error that says so.
 
 ## Not tested
 

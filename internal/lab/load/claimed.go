@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -94,7 +95,7 @@ func (s claimedSender) tellAgent(call func(tunnel.Caller, context.Context, tunne
 	claim := tunnel.Claim{Ticket: s.stream.Ticket, Local: local.AddrPort(), Remote: remote.AddrPort()}
 	for {
 		err := call(s.carrier.agents[s.stream.Src], s.ctx, claim)
-		if err == nil || isFinalRefusal(err) || !sleep(s.ctx, agentRetryGap) {
+		if err == nil || isFinalRefusal(err) || errors.Is(err, syscall.EMFILE) || !sleep(s.ctx, agentRetryGap) {
 			return err
 		}
 	}
@@ -110,6 +111,8 @@ func (s claimedSender) Close() error {
 		return err
 	}
 	if err := s.tellAgent(tunnel.Caller.Release); err != nil {
+		s.sender.Close() // Otherwise the claim would keep its coflow from ending.
+		s.receiver.Close()
 		return fmt.Errorf("releasing its connection: %w", err)
 	}
 	if err := s.awaitAnswer(); err != nil {

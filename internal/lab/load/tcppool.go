@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
@@ -82,7 +84,9 @@ func (t *tcpPool) borrow(src, dst coflow.Host) (*tcpPair, error) {
 	}
 	t.mu.Unlock()
 	sender, receiver, err := t.connect(src, dst)
-	if err != nil {
+	if errors.Is(err, syscall.EMFILE) {
+		return nil, fmt.Errorf("%w: each flow under way takes two, so raise ulimit -n or use a lighter workload", err)
+	} else if err != nil {
 		return nil, err
 	}
 	pair := &tcpPair{hosts: hosts, sender: sender, receiver: receiver, in: bufio.NewReaderSize(receiver, readSize)}

@@ -90,6 +90,8 @@ type connector struct {
 	network   *netns.Network
 	dialer    net.Dialer
 	listeners []net.Listener
+	accepting context.Context // It ends once a listener has failed.
+	fail      context.CancelCauseFunc
 
 	mu       sync.Mutex
 	arrivals map[[2]string]chan net.Conn // by the dialler's address and the listener's
@@ -97,6 +99,7 @@ type connector struct {
 
 func newConnector(network *netns.Network, hosts int, port uint16, congestion string) (*connector, error) {
 	b := &connector{network: network, arrivals: map[[2]string]chan net.Conn{}}
+	b.accepting, b.fail = context.WithCancelCause(context.Background())
 	b.dialer.Control = func(_, _ string, socket syscall.RawConn) (err error) {
 		if congestion == "" {
 			return nil
@@ -115,13 +118,19 @@ func newConnector(network *netns.Network, hosts int, port uint16, congestion str
 			return b, err
 		}
 		b.listeners = append(b.listeners, listener)
-		go func() {
-			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-				b.arrival(conn.RemoteAddr(), conn.LocalAddr()) <- conn
-			}
-		}()
+		go func() { b.fail(b.accept(listener)) }()
 	}
 	return b, nil
+}
+
+func (b *connector) accept(listener net.Listener) error {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		b.arrival(conn.RemoteAddr(), conn.LocalAddr()) <- conn
+	}
 }
 
 func (b *connector) arrival(from, to net.Addr) chan net.Conn {
@@ -145,6 +154,8 @@ func (b *connector) connect(src, dst coflow.Host) (sender, receiver net.Conn, er
 	select {
 	case receiver = <-b.arrival(sender.LocalAddr(), sender.RemoteAddr()):
 		return sender, receiver, nil
+	case <-b.accepting.Done():
+		return nil, nil, errors.Join(context.Cause(b.accepting), sender.Close())
 	case <-time.After(time.Minute):
 		return nil, nil, errors.Join(fmt.Errorf("host %d did not accept a connection", dst), sender.Close())
 	}
