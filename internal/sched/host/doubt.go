@@ -16,8 +16,9 @@ import (
 // A host that hears no leader must go on serving. So nothing waits at the floor, or once the leader has proved slow.
 
 const (
-	// doubtPatience is the longest that a coflow waits for the leader's word.
-	doubtPatience = 500 * time.Millisecond
+	// doubtPatience is the longest that a coflow waits for the leader's word. A connection's two ends wait one after
+	// the other, and a probe must still fit into the second that progress allows.
+	doubtPatience = 200 * time.Millisecond
 	// promptAnswer is how soon a leader must answer for later coflows to wait for it.
 	promptAnswer = 100 * time.Millisecond
 )

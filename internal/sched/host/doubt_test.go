@@ -2,6 +2,7 @@ package host
 
 import (
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -74,6 +75,26 @@ func TestNoCoflowWaitsForALeaderThatIsGoneOrSlow(t *testing.T) {
 	a.lease(func(*wire.Lease) {})
 	a.expireLease()
 	want("at the floor", false)
+}
+
+// A connection's exit opens its flow only once the entrance's has arrived.
+func TestTwoWaitsForASilentLeaderLeaveTimeForAProbe(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.run(ms)
+	for _, h := range s.hosts {
+		h.lease(func(l *wire.Lease) { l.ClosedUpTo = 100 })
+	}
+	s.run(ms)
+	deadline := s.now + time.Second - probeAfter - probeAllAfter
+	for from := range coflow.Host(2) {
+		s.flow(coflow.FlowKey{Coflow: first.Coflow, Flow: coflow.FlowID(from)}, from, 1-from, 100, coflow.GB)
+		for s.hosts[1-from].got == 0 && s.now < deadline {
+			s.run(ms)
+		}
+	}
+	if s.hosts[0].got == 0 {
+		t.Error("the answer has not arrived")
+	}
 }
 
 // X72. Without an answer, a second flow would find the coflow's patience over, and nothing would wait for the leader any more.
