@@ -65,7 +65,9 @@ type machine struct {
 }
 
 // boot joins until the cluster lets it, as a supervisor that restarts a failed unit does.
-func (f fleet) boot(disk, name, ip string) *machine {
+func (f fleet) boot(disk, name, ip string) *machine { return f.bootWith(disk, name, ip, inplace.Open) }
+
+func (f fleet) bootWith(disk, name, ip string, open func(*config.Node[config.Host], *slog.Logger) *inplace.Service) *machine {
 	t := f.t
 	eventually(t, func() error {
 		if o := f.join(disk, name, ip); o.code != 0 {
@@ -76,7 +78,7 @@ func (f fleet) boot(disk, name, ip string) *machine {
 	node, err := config.LoadAgent(config.Overrides{File: filepath.Join(f.dir, disk, config.FileName)})
 	check(t, err)
 	quiet := slog.New(slog.DiscardHandler)
-	inPlace := inplace.Open(node, quiet)
+	inPlace := open(node, quiet)
 	a, err := agent.Start(node, agent.Options{WarmLinks: 4, InPlace: inPlace})
 	check(t, err)
 	tunnels, err := httpapi.Start(a, inPlace, node, quiet)

@@ -103,8 +103,8 @@ type Request struct {
 
 // Claim puts a connection into a coflow, and returns once both agents hold it. It closes any earlier claim.
 func (s *Service) Claim(ctx context.Context, r Request) error {
-	if s.unavailable != nil {
-		return s.unavailable
+	if err := s.Unavailable(); err != nil {
+		return err
 	}
 	<-s.running
 	ticket, refusal := s.agent.Hold(r.Ticket)

@@ -52,7 +52,7 @@ type Diagnosis struct {
 
 // Diagnose looks at the interfaces, and at the route to each host.
 func (s *Service) Diagnose(ctx context.Context) (d Diagnosis) {
-	if s.kernel == nil {
+	if s.Unavailable() != nil {
 		return d
 	}
 	s.followInterfaces()

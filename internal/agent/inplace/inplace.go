@@ -34,6 +34,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 
@@ -68,6 +69,9 @@ type Service struct {
 	identity    uint64 // This is the kernel's Identity, or 0.
 	unavailable error  // This says why kernel is nil.
 
+	loaded       chan struct{} // The fields above may be read once this is closed.
+	inBackground bool          // The agent does not wait for that.
+
 	agent  *agent.Agent
 	locked *agent.Locked
 
@@ -97,7 +101,27 @@ type Service struct {
 // Open loads the kernel's programs if the operator has turned them on, and else removes any that are left. If it cannot
 // load them, it logs why, and the service refuses every claim with that reason.
 func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
-	s := &Service{
+	s := newService(n, log)
+	s.load()
+	return s
+}
+
+// OpenInBackground is like Open, but lets the agent carry streams and tunnels while the programs load, for which the kernel
+// can take seconds. Only claims wait. It is just Open if an earlier agent has left connections, which the first report must
+// have, or if connections that nobody claims would escape meanwhile.
+func OpenInBackground(n *config.Node[config.Host], log *slog.Logger) *Service {
+	pinned, _ := os.ReadDir(n.InPlace.PinsOf(n.Self.Name)) // What cannot be listed cannot be taken over.
+	if len(pinned) > 0 || len(n.InPlace.UnclaimedPorts) > 0 {
+		return Open(n, log)
+	}
+	s := newService(n, log)
+	s.inBackground = true
+	go s.load()
+	return s
+}
+
+func newService(n *config.Node[config.Host], log *slog.Logger) *Service {
+	return &Service{
 		node:      n,
 		log:       log,
 		byTuple:   map[clamp.Tuple]*connection{},
@@ -108,7 +132,13 @@ func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
 		claims:    map[coflow.Tenant]int{},
 		running:   make(chan struct{}),
 		adopted:   make(chan struct{}, 1),
+		loaded:    make(chan struct{}),
 	}
+}
+
+func (s *Service) load() {
+	defer close(s.loaded)
+	n, log := s.node, s.log
 	pins := n.InPlace.PinsOf(n.Self.Name)
 	if len(n.InPlace.Interfaces) == 0 {
 		s.unavailable = fmt.Errorf("%w on %s: the configuration lists no in_place.interfaces", ErrUnavailable, n.Self.Name)
@@ -116,13 +146,13 @@ func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
 		if removed {
 			log.Info("removed the programs that scheduled connections in place", "pins", pins)
 		}
-		return s
+		return
 	}
 	kernel, err := clamp.Open(pins, n.InPlace.Interfaces)
 	if err != nil {
 		s.unavailable = fmt.Errorf("%w on %s: %w", ErrUnavailable, n.Self.Name, err)
 		log.Error("cannot schedule connections in place, so programs must use tunnels", "error", err)
-		return s
+		return
 	}
 	s.kernel = kernel
 	s.identity = kernel.Identity()
@@ -132,18 +162,20 @@ func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
 	s.unclaimedState = newUnclaimedState(n.InPlace, log)
 	kernel.Intercept(n.InPlace.UnclaimedPorts.Contains)
 	log.Info("scheduling connections in place", "interfaces", n.InPlace.Interfaces, "pins", pins)
-	return s
 }
 
-// Unavailable says why this host takes no claims, if it takes none.
-func (s *Service) Unavailable() error { return s.unavailable }
+// Unavailable says why this host takes no claims, if it takes none. It waits for the programs to load.
+func (s *Service) Unavailable() error {
+	<-s.loaded
+	return s.unavailable
+}
 
 // Close leaves the connections to the kernel's floor. Call it after closing the agent.
 func (s *Service) Close() error {
 	s.offers.Wait()
 	s.injector.delivering.Lock()
 	defer s.injector.delivering.Unlock()
-	if s.kernel != nil {
+	if s.Unavailable() == nil {
 		s.kernel.Close()
 	}
 	return nil
@@ -153,10 +185,13 @@ func (s *Service) Close() error {
 func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
 	s.agent = a
 	s.locked = l
-	if s.kernel == nil {
-		return
+	if !s.inBackground && s.kernel != nil {
+		s.takeOverKernel()
 	}
-	l.Core().UseKernel(s.kernel)
+}
+
+func (s *Service) takeOverKernel() {
+	s.locked.Core().UseKernel(s.kernel)
 	for _, conn := range s.kernel.FindAll() {
 		s.watch(conn)
 	}
@@ -165,9 +200,12 @@ func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
 
 // Run implements agent.InPlace.
 func (s *Service) Run(ctx context.Context) {
-	if s.kernel == nil {
+	if s.Unavailable() != nil {
 		close(s.running)
 		return
+	}
+	if s.inBackground {
+		s.agent.WithLock(s.takeOverKernel)
 	}
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
@@ -326,6 +364,7 @@ type Stats struct {
 
 // Stats takes a snapshot.
 func (s *Service) Stats() (stats Stats) {
+	<-s.loaded
 	s.agent.WithLock(func() {
 		stats = s.stats
 		stats.Enabled = s.kernel != nil

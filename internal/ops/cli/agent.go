@@ -64,7 +64,7 @@ Without a coordinator it goes on at the floor.`,
 			defer func() { err = errors.Join(err, gate.Close()) }()
 			options.Trace = gate
 		}
-		inPlace := inplace.Open(node, options.Logger)
+		inPlace := inplace.OpenInBackground(node, options.Logger)
 		defer inPlace.Close()
 		options.InPlace = inPlace
 		a, err := agent.Start(node, options)

@@ -1,0 +1,16 @@
+# A booting agent waited for the kernel
+
+2027-01-08
+
+**Found by.** [The outside audit](../../measurements/auditing-the-new-endings.md), seed 810.
+
+**How it showed.** After two hosts had rebooted, their agents refused every tunnel, pool and claim for 1.5 and 1.6 s. The cores were not short.
+
+**Cause.** An agent loaded its BPF programs before it opened any socket. That takes 0.15 s on a quiet machine, and took over 0.7 s in at least 6 of 38 reboots in four runs.
+What the kernel waited for is not known. Other tests were making and removing network namespaces, which takes a lock that attaching to an interface needs too.
+
+**Fix.** With nothing pinned there is nothing to restore, so the programs load in the background. Streams and tunnels start at once. Claims and `/v1/hello` wait for the outcome, and are not refused.
+
+**What is left.** An agent still waits after an upgrade, since its first report must have the connections that it takes over. So does one with `unclaimed_ports`, whose connections would escape while it looked ready.
+
+**Test.** `TestAnAgentServesWhileItsKernelProgramsLoad` in `test/e2e`.
