@@ -36,9 +36,13 @@ type Options struct {
 	InPlace InPlace
 }
 
-// Threads returns how many threads an agent with ports of that capacity can keep busy. More would only hand work
-// around.
-func Threads(capacity coflow.Rate) int { return 1 + int(capacity/(4000*coflow.Mbps)) }
+// ThreadRate is how much of a port one thread can carry.
+const ThreadRate = 4000 * coflow.Mbps
+
+// Threads returns how many threads an agent with ports of that capacity can keep busy. More would only hand work around.
+// However slow its ports, it needs a second, or the flows that are running would wait behind the signatures and handshakes of
+// a burst of new ones. See journal/decisions/a-second-thread.md.
+func Threads(capacity coflow.Rate) int { return max(2, 1+int(capacity/ThreadRate)) }
 
 // An Agent is one host's running daemon. A process may hold several.
 type Agent struct {
