@@ -65,7 +65,7 @@ Emulated at 100 hosts and scale 250, with the same pause, three runs of each wer
 
 ## The outside audit
 
-These are all of its random runs with homes. The story `provisional-failovers` passed too.
+These are the random runs that were made while homes were built. [Later ones](../measurements/auditing-the-new-endings.md) are listed apart. The story `provisional-failovers` passed too.
 
 | seed | starved | verdict |
 | --- | --- | --- |
@@ -73,9 +73,28 @@ These are all of its random runs with homes. The story `provisional-failovers` p
 | 7102 | 4.5% | **Failed**: `complete_after_ack` 1, `progress` 2 |
 | 7102, to keep a record | 8.2% | **Failed**: `complete_after_ack` 4 |
 | 7102, with `c005497e` | 4.3% | Passed |
+| 7102 at `be4aa4bf`, to study its stalls | 0.6% | Passed |
 
 Four of the five wrong endings were [fault B](../measurements/auditing-the-new-endings.md), which also happened without homes, and which that commit mends. The fifth coflow shared a pooled connection with a failed one.
-The stalls are not explained, and nothing was changed for them. Two flows between the same hosts stood still for 1.03 s just after an outage, until the receiver's agent was killed. Their reader had waited 0.115 s for a core.
+The stalls left no record. Two flows between the same hosts stood still for 1.03 s just after an outage, until the receiver's agent was killed. Their reader had waited 0.115 s for a core.
+
+### Looking for the stalls
+
+All of this is on real processes.
+
+- **The first guess was wrong:** a burst of redemptions. One home delivered 4,000 coflows in an outage of 43 s, on three cores. All were complete 2.1 s after the coordinators were started, and no flow into that host took over 0.15 s meanwhile.
+- The last run above was judged again with a limit of 0.47 s. Of its 30 longer stalls, about half lasted 0.50 s and began just after the leader was lost. That is [the wait for the leader's word](../bugs/security/a-cancelled-ticket-worked-on-other-hosts.md) on a coflow that is older than a cancelled one.
+- A connection's exit opens its flow only once the entrance's has arrived, so the two wait in turn. A download that began just after all coordinators were killed got its first byte after 1.009, 1.008 and 1.007 s. That breaks `progress` on an idle cluster, with a ticket from the leader.
+- `55759eee` cuts the wait from 500 to 200 ms, and the same download takes 0.405 s in all three runs. In return, a cancelled ticket works after a silence of 200 ms. Sparing only the exit would have left 0.5 s, which is too close to a second once a probe's 0.4 s is added.
+
+This fits the audit's stalls in length and in time, but without their record that is not proved.
+
+## One rule for delivered and complete
+
+The home first had a rule of its own. Now it asks `verdict.Decide`, and shares `verdict.WithEntrances` with the registry. That closed two more gaps, which were found by reading.
+
+- The leader waits for a running retry, and the home did not. Receivers now also tell the home when a retry begins or fails.
+- The home took `received` for delivered, where the leader would wait for an open connection, or fail the coflow for a known loss. Sending every tally to the home too would double that traffic. So the home never answers for connections, and `received` only frees the slot.
 
 ## What went wrong
 
@@ -86,3 +105,6 @@ The stalls are not explained, and nothing was changed for them. Two flows betwee
 - The change was meant to delete as much as it added. It added about 2,700 lines to the product, and deleted 870.
 - Spark still needs the standing ticket as a last resort, when its driver's agent has no quota. A restart of that agent during an outage is enough.
 - **A home forgot its coflows' entrances.** It took a seal of flows for delivered while a tunnel was unread, and an adoption registered no entrance, so a seal from another host completed a coflow that had lost an upload. [A second reader](../measurements/a-second-reader-of-the-endings.md) showed both on real processes. The upper half of a quota's IDs now says that the home is the entrance, and a home admits no other entrance. That changes no format, and halves a quota's tickets to 4,096. A bit in the ticket would not do, since the leader adopts by ID.
+- Go's `Register` with no name had become provisional, which broke programs of 0.2.0. It is durable again unless `Provisional` is set. A Python block still starts at once, and waits for the commit only if its ID or name is read.
+- A second caller of an uncommitted name got the first one's ticket unrecorded, so the first one's `received` would have covered its connections. It now waits for the leader.
+- An adopted coflow lost its caller, whose `received` then counted for nothing.

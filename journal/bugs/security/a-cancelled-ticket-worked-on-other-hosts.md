@@ -14,7 +14,7 @@ would let one tenant load them all, and a restarted agent would need fourteen da
 **Fix.** Leases carry one number for each tenant: the highest ID among its coflows that were cancelled or have failed. A coflow above it starts at once, as before.
 One at or below it that is new to a host opens no flow there until the leader has answered a report that names it. A new leader starts from one such number for all tenants.
 
-A host that hears no leader goes on serving. Nothing waits at the floor, and nothing waits for over 0.5 s. After an answer that took over 0.1 s, nothing waits until a lease has come promptly again.
+A host that hears no leader goes on serving. Nothing waits at the floor, and nothing waits for over 0.5 s ([since cut to 0.2 s](../../decisions/homes.md#looking-for-the-stalls)). After an answer that took over 0.1 s, nothing waits until a lease has come promptly again.
 
 **Cost.** A coflow that is older than a cancelled one of its tenant waits one round trip to the leader on each host that it reaches for the first time. Leases have two more fields, and reports one.
 
