@@ -207,7 +207,7 @@ func (c *control) noteDelivery(r *run) {
 	r.delivered = true
 	r.job.outcome.Delivered = c.now - warmUp - r.job.spec.At
 	c.history.AddCall(record.Call{
-		Op: record.Seal, Coflow: r.id, Flows: len(r.spec.Flows), Start: c.now, End: c.now, Result: record.Errored, Reason: "provisional", Delivered: true,
+		Op: record.Seal, Coflow: r.id, Flows: r.sealedFlows(), Start: c.now, End: c.now, Result: record.Errored, Reason: "provisional", Delivered: true,
 	})
 }
 

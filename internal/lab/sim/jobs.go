@@ -289,14 +289,21 @@ func (c *control) sealIfReady(r *run) {
 	if r.launched < len(r.spec.Flows) || r.connecting > 0 {
 		return
 	}
-	call := record.Call{Op: record.Seal, Coflow: r.id, Flows: len(r.spec.Flows)}
+	call := record.Call{Op: record.Seal, Coflow: r.id, Flows: r.sealedFlows()}
 	seal := coflow.Seal{Flows: coflow.FirstFlows(call.Flows)}
 	if r.tunnels {
-		call.Flows = 0
 		seal = coflow.Seal{Tunnels: len(r.entrances) > 0, Hosts: slices.Sorted(maps.Keys(r.entrances))}
 	}
 	c.sealAtHome(r, seal)
 	c.viaHome(r, func() { c.seal(r, call, seal) })
+}
+
+// sealedFlows is how many flows a run's seal lists. A seal lists no tunnels, and is empty if all of them were refused.
+func (r *run) sealedFlows() int {
+	if r.tunnels {
+		return 0
+	}
+	return len(r.spec.Flows)
 }
 
 func (c *control) seal(r *run, call record.Call, seal coflow.Seal) {
