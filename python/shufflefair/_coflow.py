@@ -56,7 +56,7 @@ class Client:
 
         With no name, the agent on this host admits the coflow by itself, at once and even with no coordinator.
         `provisional` allows that for a name too, which must then be new and not shared.
-        `until="delivered"` ends the block once its own connections have ended well, and leaves the rest to that agent.
+        `until="delivered"` ends such a block once its connections have ended well, and leaves the rest to that agent.
         """
         # Those two let a block start and end during an outage. They are off because a name may be shared, and because
         # "delivered" acknowledges no seal. Turn them on wherever neither matters. See journal/decisions/homes.md.
@@ -64,6 +64,8 @@ class Client:
             raise ValueError(f'until is {until!r}: use "complete" or "delivered"')
         unasked = not provisional and until == "complete"
         provisional = provisional or not name
+        if not provisional:  # Only the leader knows of other blocks that share the name.
+            until = "complete"
         name = name or uuid.uuid4().hex
         caller = secrets.randbits(64) | 1  # It tells this block from others that share the name.
         admitted = self._register({"name": name, "caller": caller, "provisional": provisional}, Deadline(timeout))

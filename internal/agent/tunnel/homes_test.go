@@ -39,20 +39,37 @@ except TimeoutError:
     pass
 `
 
+func (b *testbed) runBlocks(script string) ([]byte, error) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		testenv.Missing(b.T, "install Python to run this test")
+	}
+	job := exec.CommandContext(b.ctx, "python3", "-B", "-c", script)
+	job.Env = append(os.Environ(), "PYTHONPATH=../../../python",
+		"SHUFFLEFAIR_AGENT="+b.Socket(0), "SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+b.Secrets.TenantTokens[cluster.DefaultTenant])
+	return job.CombinedOutput()
+}
+
+func TestABlockWhoseNameMayBeSharedWaitsUntilItIsComplete(t *testing.T) {
+	t.Parallel()
+	out, err := newTestbed(t).runBlocks(`
+import shufflefair
+with shufflefair.Client().coflow("shared", until="delivered") as c:
+    pass
+print(c.state)
+`)
+	if string(out) != "complete\n" {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
 func TestPythonBlocksStartAndFinishWithNoCoordinator(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("python3"); err != nil {
-		testenv.Missing(t, "install Python to run this test")
-	}
 	b := newTestbed(t)
 	b.serveSink()
 	for !must(b.job.Register(b.ctx, client.Registration{Provisional: true})).Provisional { // until its home has a quota
 	}
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	job := exec.CommandContext(b.ctx, "python3", "-B", "-c", pythonBlocks)
-	job.Env = append(os.Environ(), "PYTHONPATH=../../../python",
-		"SHUFFLEFAIR_AGENT="+b.Socket(0), "SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+b.Secrets.TenantTokens[cluster.DefaultTenant])
-	out, err := job.CombinedOutput()
+	out, err := b.runBlocks(pythonBlocks)
 	ids := strings.Fields(string(out))
 	if err != nil || len(ids) != 40 {
 		t.Fatalf("%v: %s", err, out)
