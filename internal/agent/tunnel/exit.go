@@ -65,6 +65,9 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 		return err
 	}
 	defer place.release()
+	if h.verb != keep { // A pool's open has no client yet, and its bindings report for themselves.
+		defer func() { s.reportAtExit(ticket, from, err) }()
+	}
 	dial := s.dialTarget(ctx, h.port, place.intake)
 	defer dial.close()
 	// The entrance must hear something before it gives up. A pool's owner has yet to write, so the target gets the blame. Any
@@ -93,9 +96,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	if dial.err != nil {
 		return cmp.Or(context.Cause(ctx), dial.err)
 	}
-	err = splice(ctx, cancel, dial.target, in, back)
-	s.reportAtExit(ticket, from, err)
-	return err
+	return splice(ctx, cancel, dial.target, in, back)
 }
 
 // A targetDial has its socket or its error once done is closed.

@@ -410,6 +410,24 @@ func TestAConnectionThatASealOfFlowsLeavesOutIsResetAndReported(t *testing.T) {
 	b.expectReset("the server", far)
 }
 
+// K61. The leader hears only the exit, whose server refuses the connection.
+func TestAnExitTellsOfARefusalThatItsEntranceCannot(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	must(b.Inject(b.ctx, fault.CutAgent, 0))
+	entrance := b.openOnce()
+	if near, err := net.Dial("tcp", entrance.Address); err == nil { // The reset can overtake the dial's return.
+		defer near.Close()
+		_, _ = near.Write([]byte("ab"))
+	}
+	b.expect(entrance, tunnel.Accepted, "")
+	b.expect(entrance, tunnel.Broken, tunnel.TargetFailed)
+	// The flow never comes, so the coflow waits for the exit's report.
+	if ended, err := b.job.SealAndWait(b.ctx, b.coflow.ID, client.FirstFlows(1)); ended.State != client.Failed || !strings.Contains(ended.Reason, "refused") {
+		t.Errorf("the coflow is %v (%v)", ended.State, err)
+	}
+}
+
 // The coflow is registered as a block does that, and sealed by a job of streams that shares its name.
 func TestASealOfFlowsAloneWaitsForARegisteredEntrance(t *testing.T) {
 	t.Parallel()
