@@ -18,6 +18,7 @@ var (
 	workloadFigures = map[string]string{
 		"small_p50":   "sizes.small.slowdown.p50",
 		"small_p99":   "sizes.small.slowdown.p99",
+		"delivered":   "delivered.small.slowdown.p99",
 		"cct_ms":      "sizes.all.cct_ms.mean",
 		"slowdown":    "sizes.all.slowdown.mean",
 		"stall_ms":    "sizes.all.max_stall_ms",

@@ -27,7 +27,7 @@ func TestTrimFindsTheFiguresOfASimulation(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := []string{"cct_ms", "lone.mean", "lone.p99", "makespan_ms", "slowdown", "small_p50", "small_p99", "stall_ms", "unfinished"}
+	want := []string{"cct_ms", "delivered", "lone.mean", "lone.p99", "makespan_ms", "slowdown", "small_p50", "small_p99", "stall_ms", "unfinished"}
 	if got := slices.Sorted(maps.Keys(run.Figures)); !slices.Equal(got, want) || run.Figures["cct_ms"] < 3.2 || run.Kind != "simulated" {
 		t.Errorf("got %+v, want the figures %v", run, want)
 	}
