@@ -24,7 +24,7 @@ Meanwhile one coordinator is killed, paused, cut off, or given an old or empty d
 
 Five defects were planted in a record: a late read, an unread byte, a count one too high and one too low, and a causeless `unverified`. Each was reported.
 
-**Not checked:** rates, `progress`, shares, rollback of a running count, linearizability, admission, power loss, whether abandoned coflows end, Spark, IPv6 and security. The test machine refused Multipath sockets and has no `netem`, so Multipath and reordered packets were not tried.
+**Not checked:** rates and `progress` but for one run below, shares, rollback of a running count, linearizability, admission, power loss, whether abandoned coflows end, Spark, IPv6 and security. The test machine refused Multipath sockets and has no `netem`, so Multipath and reordered packets were not tried.
 
 ## Every random run
 
@@ -41,16 +41,23 @@ Five defects were planted in a record: a late read, an unread byte, a count one 
 | 9 | a draft of `a8e0253a` | 29, with outages | 100 | 3,076 | 2,632 | 1,485 | none |
 | 10 | a draft of signals in place | 21, and 2% of packets lost | 70 | 2,614 | 2,295 | 1,499 | none |
 | 11 | `e62966e6` | 30 | 100 | 6,632 | 5,830 | 4,544 | none (b) |
+| 12 | `d62e6171` | 22, with outages | 80 | 4,033 | 3,547 | 2,385 | none |
+| 13 | `d4c77cdc`, with both redesigns | 24 | 80 | 5,758 | 5,116 | 3,523 | none (b) |
 
 - (a) Eight TLS clients took a reset for a clean end. Python 3.11.7 does the same on plain TCP, unless it is given `suppress_ragged_eofs=False`. Later runs pass that, and the package's guide now says so.
-- (b) One provisional ticket never became a coflow. Its host and job lost power as it was signed.
+- (b) Three provisional tickets never became coflows. Their hosts and jobs lost power as they were signed.
 
-Nine coflows failed although every byte was read. In each, an agent had just ended or been cut off, and five were pools that closed before the last read was confirmed. `unverified` would have been more exact.
+Ten coflows failed although every byte was read. In each, an agent had just ended or been cut off, and seven were pools that closed before the last read was confirmed. `unverified` would have been more exact.
 
 ## Staged cases
 
-There were 58 Python programs, run under this release and under 0.2.0; 25 odd uses of connections in place, on a claimed and an unclaimed port; 22 of tunnels and pools; and 22 of shared names, homes, files, removals and restores.
+There were 58 Python programs, run under this release and under 0.2.0; 25 odd uses of connections in place, on a claimed and an unclaimed port; 23 of tunnels and pools; and 22 of shared names, homes, files, removals and restores.
 The cases of connections in place, tunnels and pools found nothing. They included T190 and K133. D70 held too.
+An exit that the seal does not name was killed or rebooted with bytes unread or an answer unsent. That never gave `complete`.
+
+Nine pairings of curl, wget, OpenSSL, Python's HTTPS server and iperf3 ran through `forward` with no fault, three or five times each. Five always completed and four always failed, exactly as under 0.2.0. The four were iperf3, and curl (TLS 1.2 and 1.3) and OpenSSL against Python's server.
+
+In one run on a draft of signals, 102 connections in place of 12 coflows went to one port of 100 Mbps for 70 s. The coordinator and agents were killed, agents were paused, and the receiver was cut off. The readers' fullest 100 ms had 102.0 Mbps, or 50.7 at the floor. No coflow waited over 0.40 s, or 0.97 s while an agent was down.
 
 | wrong answer | cause | mended in |
 | --- | --- | --- |
@@ -67,8 +74,22 @@ Five of the seven have one root. The rule is sound for the hosts and callers tha
 
 ## What stays
 
-- **K61.** A ticket from a plain registration opens a tunnel on a host that cannot reach the leader, and the upload is refused. `seal --flows 0` then gives `complete`. With no fault it gave `failed`, three times of three.
+- **K61.** A ticket from a plain registration opens a tunnel, and the leader hears of it from neither host. `seal --flows 0` then gives `complete`. With no fault it gave `failed`, three times of three.
 - **D121.** The same misuse fails its coflow. Both agents restart, an older backup is restored, and the same seal gives `complete`. Without the restarts it fails again.
 - **T210.** A Python job writes half an upload, catches an exception of its own, and leaves the socket open. The server sees a clean end. So it does if a file of the bare descriptor failed, and the job closes the socket afterwards.
 
 The first two need a seal that leaves out `tunnels`, which the guides forbid. [The decision](../decisions/one-rule-for-completion.md) gives the cost of closing them. T300 was read in the code, and not staged.
+
+### An attempt at K61
+
+The staged case needed only the entrance to be cut off from the leader. Its exit had seen the server refuse, and told nobody.
+
+| option | result |
+| --- | --- |
+| The exit reports a refused dial, as it does a broken connection. | Built in `8f472055`. Its test hung before, and now sees the coflow fail. |
+| A seal of flows also asks every host that is reporting. | Not built. It would close only the race with a new connection, since the other cases have silent hosts. Every coflow of streams would wait for a heartbeat of every host. |
+| A seal of flows doubts every silent host. | Not built. A dead bystander would leave coflows of streams unverified. |
+| An agent opens no connection until the leader knows of its port. | Not built. A plain ticket would open nothing during an outage. |
+
+The rest cannot be closed under today's promises. To the leader, a cut-off entrance looks like a dead bystander, so it must complete the coflow. To the entrance, the cut looks like an outage, so it must take the connection.
+Only a ticket that says whether it may open connections would tell them apart, and every job that shares a plain ticket with `forward` would have to ask for that.
