@@ -141,7 +141,8 @@ func (c *connection) assignLane(side coflow.Side, t *tenure, st clamp.State) {
 		old.notify(now)
 		c.SetTerms(side, lane.Terms{}, 0)
 	}
-	if c.tenures[side] = t; t != nil {
+	c.tenures[side] = t
+	if t != nil {
 		seq, total := moved(side, st)
 		t.origin = ruler{Start: seq - clamp.Seq(t.moved), Before: total - int64(t.moved)}
 		t.seen = sighting{}

@@ -69,7 +69,8 @@ func (m *machine) sweep() {
 		m.renewHeartbeat()
 		m.core.KeepRoomForFloor(k.floor * coflow.Rate(atFloor))
 	}
-	if k.ticking = len(k.sockets) > 0 || !m.running(); k.ticking {
+	k.ticking = len(k.sockets) > 0 || !m.running()
+	if k.ticking {
 		m.after(sweepPeriod, m.sweep)
 	}
 }
@@ -113,7 +114,8 @@ func (m *machine) visit(s *socket) {
 
 // prompt has the kernel pump a connection after this step.
 func (m *machine) prompt(s *socket, flags signalFlags) {
-	if s.promptFlags |= flags; !s.isPrompted {
+	s.promptFlags |= flags
+	if !s.isPrompted {
 		s.isPrompted = true
 		m.kernel.prompted = append(m.kernel.prompted, s)
 	}

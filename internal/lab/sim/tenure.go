@@ -154,7 +154,8 @@ func (m inPlaceShell) SendEnded(out *host.Outbound, err error) {
 		return
 	}
 	m.update(t, func(s *socket) {
-		if s.flow, s.confirmed = nil, err == nil; s.confirmed {
+		s.flow, s.confirmed = nil, err == nil
+		if s.confirmed {
 			m.closeSocket(s)
 		} else {
 			m.laneFailed(s, err)

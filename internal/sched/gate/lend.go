@@ -56,7 +56,8 @@ func (g *Gate) Taken(by [2]time.Duration) {
 func (g *Gate) Lend(now coflow.Time, need Need, held coflow.Bytes) (b lane.Budget, first *Flow) {
 	unlimited := [2]coflow.Bytes{lane.Unlimited, lane.Unlimited}
 	b = lane.Budget{Bar: lane.Last, Frame: [2]coflow.Bytes{g.bulkFrame, g.frame}, Room: unlimited, Window: unlimited}
-	if first = g.First(need); first != nil {
+	first = g.First(need)
+	if first != nil {
 		b.Bar = lane.Rank{Level: first.rank.Level, Order: first.rank.Coflow}
 		if g.terms.Rules.WeightedLevels() { // Ranks alone do not say whose turn it is.
 			b.Bar = lane.Rank{}

@@ -102,7 +102,8 @@ func (s *laneNet) connect(t coflow.Ticket, from, to coflow.Host, written coflow.
 	l := &testLane{State: lane.State{Ready: written}}
 	key := coflow.FlowKey{Coflow: t.Coflow, Flow: coflow.FirstTunnelFlow + coflow.FlowID(len(s.lanes))}
 	var err error
-	if l.out, err = s.hosts[from].Open(s.now, t, key, to, 0, ""); err == nil {
+	l.out, err = s.hosts[from].Open(s.now, t, key, to, 0, "")
+	if err == nil {
 		l.in, err = s.hosts[to].Attach(s.now, t, key, 0, lane.Unlimited)
 	}
 	if err != nil {
@@ -119,7 +120,8 @@ func (s *laneNet) carry(span time.Duration, at coflow.Host) (arrived coflow.Byte
 	for end := s.now + span; s.now < end; s.run(1) {
 		for _, l := range s.lanes {
 			before := l.Moved
-			if l.send(); l.out.Peer == at {
+			l.send()
+			if l.out.Peer == at {
 				arrived += l.Moved - before
 			}
 			if l.in.HasSender() && (l.State != l.seen || l.in.lane.Segment == 0) {
@@ -271,10 +273,12 @@ func TestWhatTheKernelIsLent(t *testing.T) {
 	}
 
 	s.hosts[1].leaseEnds = s.now + gate.ReviewPeriod/2
-	if s.carry(ms, 1); s.kernel(1).until != s.hosts[1].leaseEnds {
+	s.carry(ms, 1)
+	if s.kernel(1).until != s.hosts[1].leaseEnds {
 		t.Error("a budget outlasts the lease")
 	}
-	if s.carry(gate.ReviewPeriod, 1); s.kernel(1).until > s.now {
+	s.carry(gate.ReviewPeriod, 1)
+	if s.kernel(1).until > s.now {
 		t.Error("a host lends at the floor")
 	}
 }

@@ -68,7 +68,8 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 	case h.inWindow > 0 && h.inWindow+min(g.Quota(f), in.want-in.offset-in.credit) > h.creditLimit(g.Class(f), true):
 		return coflow.Never
 	}
-	if opens = h.grantLane(now, &in.flow, min(most, max(in.limit, in.offset+in.least()))); opens > now {
+	opens = h.grantLane(now, &in.flow, min(most, max(in.limit, in.offset+in.least())))
+	if opens > now {
 		return opens
 	}
 	probe = probe && in.probing

@@ -103,7 +103,8 @@ func (h *Host) reviewStanding(now coflow.Time, f *flow) (recall bool) {
 		h.setTier(f, l.tier-1, l.Limits[lane.Granting(f.side)]-f.ready)
 		f.publishTerms(l.terms.Window)
 	}
-	if recall = l.kept > l.allowed && now-l.recalledAt >= standingIdle; recall {
+	recall = l.kept > l.allowed && now-l.recalledAt >= standingIdle
+	if recall {
 		l.recalledAt = now
 	}
 	return recall
@@ -140,7 +141,8 @@ func (h *Host) favourShortMessage(now coflow.Time, f *flow) {
 			l.short += more
 		}
 	}
-	if l.short = min(l.short, max(l.shortTo-l.Limits[lane.Granting(f.side)], 0)); l.short > 0 {
+	l.short = min(l.short, max(l.shortTo-l.Limits[lane.Granting(f.side)], 0))
+	if l.short > 0 {
 		h.gates[f.side].ProbeFor(now, &f.gated, f.Peer, l.shortTo-f.offset)
 	}
 }
