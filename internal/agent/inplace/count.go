@@ -53,7 +53,7 @@ func (s *sender) mark(st clamp.State, final bool) {
 
 // mark tells the core how many bytes have arrived, as far as the sender has said that they are this claim's.
 func (r *receiver) mark(st clamp.State) {
-	arrived := min(r.ruler.offset(st.Received, st.ReceivedTotal), r.end())
+	arrived := min(r.ruler.offset(st.Received, st.ReceivedTotal), r.from+r.in.Foretold())
 	if cl := r.claim; r.markNumber != 0 && arrived > cl.arrived {
 		cl.conn.service.locked.Core().MarkArrived(r.in, r.markNumber, arrived, max(arrived-max(cl.arrived, cl.countedFrom), 0))
 		cl.arrived = arrived

@@ -51,6 +51,29 @@ func TestTheFloorNeverInflatesTheCount(t *testing.T) {
 	}
 }
 
+// The sender's agent is gone for good, as after a reboot, before it has said that the last bytes were sent.
+func TestAReceiverCountsWhatItsSenderHadWritten(t *testing.T) {
+	movesLittle(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	b.check(p.server.SetReadBuffer(64 << 10))
+	b.check(p.client.SetWriteBuffer(200 << 10))
+	p.client.SetWriteDeadline(time.Now().Add(time.Second))
+	written, _ := p.client.Write(make([]byte, 10*coflow.MB))
+	first := must(io.ReadFull(p.server, make([]byte, written/4)))
+	time.Sleep(time.Second) // No event shows that the receiver has heard of those.
+	b.inject(fault.KillAgent, 0)
+	must(io.ReadFull(p.server, make([]byte, written-first)))
+	counted := int64(0)
+	for until := time.Now().Add(20 * time.Second); counted < int64(written) && time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
+		counted = must(b.job.Get(b.ctx, cf.ID)).Service
+	}
+	if counted != int64(written) {
+		t.Errorf("the coflow counts %d bytes, and %d have been read", counted, written)
+	}
+}
+
 // One coflow at a time has the port, and the others move little but their probes.
 func TestAStarvedConnectionsCountKeepsUp(t *testing.T) {
 	testenv.Long(t)

@@ -98,12 +98,16 @@ func (s *sender) end(st clamp.State) clamp.Seq {
 
 // sent is how many of the claim's bytes have left.
 func (s *sender) sent(st clamp.State) coflow.Bytes {
-	cl := s.claim
-	sent := cl.sentOffset(clamp.Earlier(st.Sent, st.Written), st)
+	return s.ownUpTo(clamp.Earlier(st.Sent, st.Written), st)
+}
+
+// ownUpTo is how many of the claim's bytes come before a sequence number.
+func (s *sender) ownUpTo(seq clamp.Seq, st clamp.State) coflow.Bytes {
+	own := s.claim.sentOffset(seq, st)
 	if s.stage != open {
-		sent = min(sent, cl.Size)
+		own = min(own, s.claim.Size)
 	}
-	return max(sent, 0)
+	return max(own, 0)
 }
 
 // hidesReset reports whether the flow's end would pass for a release, although the socket has been reset. The reset may be lost.
@@ -146,7 +150,8 @@ func newKey(t coflow.Ticket) coflow.FlowKey {
 
 func (f *outflow) Look() lane.State {
 	s := f.tenure.Look()
-	s.Own = f.sender.sent(f.claim.conn.State()) - f.from
+	st := f.claim.conn.State()
+	s.Own, s.Written = f.sender.sent(st)-f.from, f.sender.ownUpTo(st.Written, st)-f.from
 	return s
 }
 

@@ -55,6 +55,7 @@ type laneEnd struct {
 	over      bool         // the flow no longer uses it
 	granted   coflow.Bytes // So much has been granted and has not moved.
 	announced coflow.Bytes // The sender has said that so many bytes were the flow's own.
+	foretold  coflow.Bytes // The sender has said that so many are written.
 	owed      coflow.Bytes // its part of the laneBook's
 
 	relayed  [2]coflow.Bytes // The last signal that was relayed had this Ready, and this limit of its author's.

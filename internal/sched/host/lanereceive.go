@@ -21,6 +21,9 @@ func (h *Host) ReceiveOn(now coflow.Time, in *Inbound, l lane.Lane) {
 // Announced is how many bytes the sender has said were the flow's own. Once the flow is finished, that is its size.
 func (in *Inbound) Announced() coflow.Bytes { return in.lane.announced }
 
+// Foretold is how many bytes are known to be the flow's own, including those that have yet to be sent.
+func (in *Inbound) Foretold() coflow.Bytes { return in.lane.foretold }
+
 // Arrived is the offset up to which the flow's bytes have come.
 func (in *Inbound) Arrived() coflow.Bytes { return in.offset }
 
@@ -102,6 +105,7 @@ func (h *Host) takeLaneState(now coflow.Time, in *Inbound, m *wire.Message) {
 		return
 	}
 	l.announced = max(l.announced, m.Offset)
+	l.foretold = max(l.foretold, m.Ready)
 	h.owe(&in.flow, 0)
 	if m.Kind == wire.Ask && m.Text != "" {
 		l.Hear(m.Text)
@@ -118,7 +122,7 @@ func (h *Host) takeLaneState(now coflow.Time, in *Inbound, m *wire.Message) {
 func (h *Host) finishInboundLane(now coflow.Time, in *Inbound, size coflow.Bytes) {
 	h.closeInboundLane(now, in)
 	h.addToShare(in, 0)
-	in.lane.announced = size
+	in.lane.announced, in.lane.foretold = size, size
 	in.offset, in.ready, in.want, in.reviewed, in.readTo = size, size, size, size, min(in.readTo, size)
 	in.fin = true
 	h.refreshInbound(now, in)

@@ -136,6 +136,9 @@ func (out *Outbound) describeLane(m *wire.Message) {
 	l := out.lane
 	if !l.over {
 		m.Offset, m.Ready, m.Want = l.Own, l.Own, l.Own
+		if out.phase == resumed { // The receiver can then count what arrives, even if this host dies before its next message.
+			m.Ready = max(l.Own, l.Written)
+		}
 		if l.relayDue && m.Kind != wire.Open {
 			m.Text = l.relay(lane.Ask)
 		}

@@ -53,6 +53,8 @@ type State struct {
 	Segment coflow.Bytes
 	// Own is how many of the flow's bytes its sender has sent. A lane also carries those of the flows before and after it.
 	Own coflow.Bytes
+	// Written is how many of the flow's bytes its program has written, if that is known.
+	Written coflow.Bytes
 	// Since the last look, the kernel has Spent so much of this port's budget, and the sender has Returned so much credit.
 	Spent, Returned coflow.Bytes
 	Busiest         coflow.Bytes // from the other host's Terms
