@@ -42,4 +42,13 @@ The time until flows resumed after a restart did not clearly change, and no such
 
 ## The cost
 
-About a tenth of a core, or a fifth more, in `bench backlog --hosts 2 --capacity 500Mbps`.
+About a tenth of a core, or a fifth more. These are three runs each, in turn, of `bench backlog --hosts 2 --capacity 500Mbps --coflows 4,400 --duration 3s` on three cores.
+
+| | agent's cores, 1 thread | 2 threads | % of the ports, 1 thread | 2 threads |
+| --- | --- | --- | --- | --- |
+| streams, 4 coflows | 0.45; 0.51; 0.50 | 0.56; 0.59; 0.57 | 96; 98; 99 | 97; 98; 99 |
+| streams, 400 | 0.52; 0.52; 0.55 | 0.64; 0.62; 0.61 | 96; 97; 98 | 97; 99; 99 |
+| tunnels, 4 | 0.64; 0.61; 0.64 | 0.75; 0.41; 0.71 | 91; 93; 95 | 94; **71**; 95 |
+| tunnels, 400 | 0.72; 0.72; 0.73 | 0.87; 0.48; 0.82 | 88; 90; 93 | 95; **68**; 96 |
+
+A build shared the cores during the run in bold.
