@@ -82,10 +82,12 @@ These are the gains of single changes with 2,000 connections, one run each on 4 
 ## Targets that were missed
 
 - **One fetching connection** rose from 10-11 Gbps to 9-15, which is 0.53 of unshaped plain TCP in the quietest run. The target was 0.85.
-- **A port of 100 Gbps** fell from 76-87 Gbps to 32-41 with 8 connections, and from 53-68 to 33-36 with 200, on that machine. The agents were nearly idle. On another the new code gave 99.1 against plain TCP's 99.9. The cause is not known.
+- **A port of 100 Gbps with 8 connections** fell from 86-90 Gbps to 52-57, where plain TCP had 63-91 (three runs, 32 idle cores). With 200 it rose from 65-80 to 92-98.
+  With 8 the agents now take 0.1 cores and not 3.2, and TCP waits for its window. Either the window is too small, or the programs' threads now do the sending that the agents' did. On another machine the new code gave 99.1.
 - **`crowded` on 32 hosts** at `--scale 250` has not gained: a mean of 1,558 and 1,686 ms against 1,624 before, and about 870 for plain TCP. Small coflows' p99 slowdown was 268 and 388 against 89.
   One new run and two old ones left coflows unfinished. The agents took 14 cores, for the claim and release of each flow, which this work did not touch.
-- Busy cores, and `peak` on 50 hosts, were not measured.
+- **With every core busy,** one run of `bench link --busy-cores` gave 20.6 to 24.5 Gbps with 8 and 2,000 connections, and 8 to 23 ms for 10 MB. Two more, and all three of the old code, were stopped after 60 s.
+- `peak` on 50 hosts was not measured.
 
 **Progress has a bound that no design removes.** A coflow moves by at least one segment, so a port can move only so many in a second: about 45 starved coflows for each Mbps, or 10 with jumbo frames. It was 35.
 
@@ -102,3 +104,4 @@ These are the gains of single changes with 2,000 connections, one run each on 4 
 - With 1,000 connections that started at once at 80 Mbps, a link once carried 106% in 100 ms, with the agents' messages. The gate now counts signals, keeps room for announcements that are due, and lets both take 8% of a window and not 3.5%. Peaks fell from 102-105% to 101-103.5% in 16 runs.
 - `TestNoConnectionStallsAcrossFailovers` failed once with BBR, with a stall of 1.77 s. Its links drop packets, and in the stalls that were examined TCP had nothing in flight and waited for a grant.
   With 14 copies on 4 busy cores, 2 of 28 runs had a stall of over a second, the worst 1.11 s. The old code had one in 18 of 28, the worst 1.68 s.
+- A third seed broke `service_rollback`: [a receiver did not count its sender's last bytes](../bugs/in-place/a-receiver-did-not-count-its-senders-last-bytes.md).
