@@ -84,7 +84,7 @@ func (m *merge) checkLeases(d *digest) {
 		if len(m.changes[key]) == 0 {
 			return
 		}
-		allowed := m.inForce(d.host, key, first, slices.Max)
+		allowed := m.inForce([]coflow.Host{d.host}, key, first, slices.Max)
 		for _, l := range d.leased {
 			for i, s := range allowed {
 				// One lease may have been given before the stretch.

@@ -42,7 +42,7 @@ func (m *merge) takeChanges(history *record.History) {
 	}
 	m.otherPolicy = make([]spans, len(m.digests))
 	for h := range m.otherPolicy {
-		policy := m.inForce(coflow.Host(h), setting{name: record.Policy}, float64(coflow.Default), slices.Max)
+		policy := m.inForce([]coflow.Host{coflow.Host(h)}, setting{name: record.Policy}, float64(coflow.Default), slices.Max)
 		for i, s := range policy {
 			if s.value != float64(coflow.Default) {
 				m.otherPolicy[h].push(span{s.from, policy.end(i)})
@@ -61,13 +61,16 @@ func (m *merge) heardBy(h coflow.Host, committed coflow.Time) coflow.Time {
 	return min(committed+recovery+m.clockError, coflow.Never)
 }
 
-// inForce follows a setting on one host from its first value. Where several values may be in force, it chooses one.
-func (m *merge) inForce(h coflow.Host, key setting, first float64, choose func([]float64) float64) timeline {
+// inForce follows a setting on some hosts from its first value. Where several values may be in force, it chooses one.
+func (m *merge) inForce(hosts []coflow.Host, key setting, first float64, choose func([]float64) float64) timeline {
 	values := []float64{first}
 	lives := []span{{always, coflow.Never}}
 	moments := []coflow.Time{always}
 	for i, c := range m.changes[key] {
-		lives[i].to = m.heardBy(h, c.Committed)
+		lives[i].to = always
+		for _, h := range hosts {
+			lives[i].to = max(lives[i].to, m.heardBy(h, c.Committed))
+		}
 		lives = append(lives, span{c.Asked - m.clockError, coflow.Never})
 		values = append(values, c.Value)
 		moments = append(moments, lives[i].to, lives[i+1].from)
@@ -83,15 +86,35 @@ func (m *merge) inForce(h coflow.Host, key setting, first float64, choose func([
 	})
 }
 
-// weightOn follows a tenant's weight on one host.
-func (m *merge) weightOn(h coflow.Host, tenant int, choose func([]float64) float64) timeline {
-	return m.inForce(h, setting{name: record.Weight, tenant: m.tenants[tenant]}, m.weights[tenant], choose)
+// weightOn follows a tenant's weight on some hosts.
+func (m *merge) weightOn(hosts []coflow.Host, tenant int, choose func([]float64) float64) timeline {
+	return m.inForce(hosts, setting{name: record.Weight, tenant: m.tenants[tenant]}, m.weights[tenant], choose)
 }
 
-// sliceOn follows the least that the slice of a host's ports can be, in bytes a second.
-func (m *merge) sliceOn(h coflow.Host) timeline {
-	capacity := m.inForce(h, setting{name: record.Capacity, host: h}, float64(m.run.Capacity), slices.Min)
-	return m.inForce(h, setting{name: record.Slice}, m.run.Slice, slices.Min).times(capacity)
+// sliceOn returns the hosts that deal a port's slice, and follows the least that this can be, in bytes a second.
+func (m *merge) sliceOn(port int) (hosts []coflow.Host, slice timeline) {
+	var capacity timeline
+	if rack := m.rackOf(port); rack < 0 {
+		hosts = []coflow.Host{coflow.Host(port / 2)}
+		capacity = m.inForce(hosts, setting{name: record.Capacity, host: hosts[0]}, float64(m.run.Capacity), slices.Min)
+	} else {
+		for h := range coflow.Host(len(m.digests)) { // A flow's far end deals too.
+			hosts = append(hosts, h)
+		}
+		capacity = m.uplinkOf(rack)
+	}
+	return hosts, m.inForce(hosts, setting{name: record.Slice}, m.run.Slice, slices.Min).times(capacity)
+}
+
+// uplinkOf follows the capacity of a rack's ports.
+func (m *merge) uplinkOf(rack int) timeline {
+	capacity := timeline{{always, float64(m.run.Racks.Uplink)}}
+	for _, f := range m.faults {
+		if f.Effect == record.UplinkHalved && f.Rack == rack {
+			capacity = capacity.times(timeline{{always, 1}, {f.Start - m.clockError, 0.5}, {f.End + m.clockError, 1}})
+		}
+	}
+	return capacity
 }
 
 // sample makes the timeline of a value that changes only at some moments, of which one is always.

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -32,29 +34,49 @@ type change struct {
 	flows   int32 // of that tenant, backlogged from then on
 }
 
+// Ports are numbered by side, first those of the hosts and then those of the racks.
 func portOf(h coflow.Host, side coflow.Side) int { return 2*int(h) + int(side) }
+
+// portsOf returns the ports that a flow passes.
+func (m *merge) portsOf(f *flow) []int {
+	ports := []int{portOf(f.src, coflow.Egress), portOf(f.dst, coflow.Ingress)}
+	if racks, first := m.run.Racks, len(m.digests); racks.Apart(f.src, f.dst) {
+		ports = append(ports, portOf(coflow.Host(first+racks.Of(f.src)), coflow.Egress), portOf(coflow.Host(first+racks.Of(f.dst)), coflow.Ingress))
+	}
+	return ports
+}
+
+// rackOf returns the rack that a port belongs to, or a negative number for a host's port.
+func (m *merge) rackOf(port int) int { return port/2 - len(m.digests) }
+
+func (m *merge) portName(port int) string {
+	if rack := m.rackOf(port); rack >= 0 {
+		return fmt.Sprintf("%s port of rack %d", [2]string{coflow.Egress: "up", coflow.Ingress: "down"}[port%2], rack)
+	}
+	return fmt.Sprintf("%v port of host %d", coflow.Side(port%2), port/2)
+}
 
 // checkShares checks tenant_share on every port, and sums up what each tenant was owed and got.
 func (m *merge) checkShares() map[string]report.Share {
-	loads := make([]portLoad, 2*len(m.digests))
+	loads := make([]portLoad, 2*(len(m.digests)+m.run.Racks.Count(len(m.digests))))
 	for _, s := range m.coflows {
 		for i := range s.flows {
 			f := &s.flows[i]
 			if f.in == nil || f.tenant < 0 {
 				continue
 			}
-			in := &loads[portOf(f.dst, coflow.Ingress)]
-			in.flows = append(in.flows, f)
-			if out := &loads[portOf(f.src, coflow.Egress)]; f.out != nil {
-				out.flows = append(out.flows, f)
+			for _, p := range m.portsOf(f) {
+				if f.out != nil || coflow.Side(p%2) == coflow.Ingress {
+					loads[p].flows = append(loads[p].flows, f)
+				}
 			}
 		}
 	}
-	parallel(len(loads), func(p int) { loads[p].trace(m, coflow.Host(p/2)) })
+	parallel(len(loads), func(p int) { loads[p].trace(m, p) })
 
 	shares := map[string]report.Share{}
 	parallel(len(loads), func(p int) {
-		l := ledger{merge: m, loads: loads, host: coflow.Host(p / 2), side: coflow.Side(p % 2)}
+		l := ledger{merge: m, loads: loads, port: p}
 		for flows := loads[p].flows; len(flows) > 0; {
 			tenant := flows[0].tenant
 			n, _ := slices.BinarySearchFunc(flows, tenant+1, func(f *flow, t int) int { return f.tenant - t })
@@ -64,7 +86,7 @@ func (m *merge) checkShares() map[string]report.Share {
 			m.mu.Lock()
 			m.share.add(found)
 			sum := shares[m.tenants[tenant]]
-			if l.side == coflow.Ingress { // each byte passes two ports
+			if coflow.Side(p%2) == coflow.Ingress && m.rackOf(p) < 0 { // each byte passes just one such port
 				sum.Entitled = sum.Entitled + share.Entitled
 				sum.Delivered = sum.Delivered + share.Delivered
 			}
@@ -80,14 +102,14 @@ func (m *merge) checkShares() map[string]report.Share {
 }
 
 // trace works out the port's changes from its flows' backlogs and from the operator's changes.
-func (c *portLoad) trace(m *merge, h coflow.Host) {
+func (c *portLoad) trace(m *merge, port int) {
 	slices.SortStableFunc(c.flows, func(a, b *flow) int { return a.tenant - b.tenant })
-	slice := m.sliceOn(h)
+	hosts, slice := m.sliceOn(port)
 	c.reserved = map[int]timeline{}
 	for _, f := range c.flows {
 		if c.reserved[f.tenant] == nil {
-			c.reserved[f.tenant] = slice.times(m.weightOn(h, f.tenant, slices.Min))
-			for _, s := range m.weightOn(h, f.tenant, slices.Max)[1:] {
+			c.reserved[f.tenant] = slice.times(m.weightOn(hosts, f.tenant, slices.Min))
+			for _, s := range m.weightOn(hosts, f.tenant, slices.Max)[1:] {
 				c.changes = append(c.changes, change{at: s.from, tenant: int32(f.tenant), weight: s.value})
 			}
 		}
@@ -159,8 +181,7 @@ func (k *cursor) share() float64 { return k.reserved[0].value / k.weights }
 type ledger struct {
 	*merge
 	loads []portLoad
-	host  coflow.Host
-	side  coflow.Side
+	port  int
 
 	owed, delivered, largest []float64 // bytes, bytes, and the largest share in bytes a second
 	unready                  []float64 // of what accrued in the window that begins after the step, the bytes that never waited in it
@@ -212,8 +233,8 @@ func (l *ledger) check(tenant int, flows []*flow) (t tally, share report.Share) 
 		}
 		if short > allowedShortfall.Seconds() && last >= complained+width {
 			complained = last
-			t.breach(coflow.Time(last+1)*l.grid, "in the 60 s until then, tenant %s got %.0f bytes through the %v port of host %d and was owed %.0f: %.2f s of its share short",
-				l.tenants[tenant], got, l.side, l.host, owed, short)
+			t.breach(coflow.Time(last+1)*l.grid, "in the 60 s until then, tenant %s got %.0f bytes through the %s and was owed %.0f: %.2f s of its share short",
+				l.tenants[tenant], got, l.portName(l.port), owed, short)
 		}
 	}
 	return t, share
@@ -240,7 +261,7 @@ func between(sums []float64, before, last int) float64 {
 	return sums[min(last, len(sums)-1)] - sums[before]
 }
 
-// accrue adds a flow's due, the smaller over its two ports of its tenant's share over its tenant's flows.
+// accrue adds a flow's due, the smallest over its ports of its tenant's share over its tenant's flows.
 func (l *ledger) accrue(f *flow) {
 	if len(f.claims) == 0 {
 		return
@@ -248,6 +269,9 @@ func (l *ledger) accrue(f *flow) {
 	supply := slices.Collect(f.out.ready.marks())
 	first := max(f.claims[0].wait.from, 0) / l.grid
 	l.accrued = append(l.accrued[:0], make([]float64, f.claims[len(f.claims)-1].to/l.grid-first+1)...)
+	path := l.portsOf(f)
+	ports := make([]cursor, len(path))
+	here := &ports[slices.Index(path, l.port)]
 	var current *wait
 	var ready, accrued float64 // the offsets up to which it has bytes, and has a claim
 	for _, c := range f.claims {
@@ -255,19 +279,22 @@ func (l *ledger) accrue(f *flow) {
 			current = c.wait
 			accrued = float64(c.wait.base)
 		}
-		ports := [2]cursor{
-			l.loads[portOf(f.src, coflow.Egress)].cursor(f.tenant, c.from),
-			l.loads[portOf(f.dst, coflow.Ingress)].cursor(f.tenant, c.from),
+		for i, p := range path {
+			ports[i] = l.loads[p].cursor(f.tenant, c.from)
 		}
 		for now := c.from; now < c.to; {
 			step := now / l.grid
 			due := 0.0
-			largest := ports[l.side].share()
+			largest := here.share()
 			for end := min(c.to, (step+1)*l.grid); now < end; {
-				next := min(end, ports[0].advance(now), ports[1].advance(now))
-				due += float64(next-now) * min(ports[0].share()/ports[0].flows, ports[1].share()/ports[1].flows)
+				next, rate := end, math.Inf(1)
+				for i := range ports {
+					next = min(next, ports[i].advance(now))
+					rate = min(rate, ports[i].share()/ports[i].flows)
+				}
+				due += float64(next-now) * rate
 				now = next
-				largest = max(largest, ports[l.side].share())
+				largest = max(largest, here.share())
 			}
 			for ; len(supply) > 0 && supply[0].from < now; supply = supply[1:] {
 				ready += float64(supply[0].bytes)

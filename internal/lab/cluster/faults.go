@@ -16,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -258,6 +259,8 @@ func (s Injection) String() string {
 	text := string(s.Kind)
 	if s.Kind.OnAgent() {
 		text += " on " + HostName(s.Target)
+	} else if s.Kind == fault.HalveUplink {
+		text += " on " + workload.RackName(s.Target)
 	} else if s.Kind.OnLeader() || s.Kind.OnMember() {
 		text += " on " + MemberName(s.Target)
 	}

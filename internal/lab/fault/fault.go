@@ -3,7 +3,9 @@ package fault
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,6 +47,7 @@ const (
 	WipeAgent       Kind = "wipe-agent"        // it is killed, and comes back with an empty disk
 	RewindAgent     Kind = "rewind-agent"      // it is killed, and comes back with its disk as it was when the run began
 	LowerCapacity   Kind = "lower-capacity"    // the operator sets a host's capacity to LoweredTo of what it was
+	HalveUplink     Kind = "halve-uplink"      // a rack loses half of its uplink, both ways
 	RetryHere       Kind = "retry-here"        // a host's readers die, some after their last byte, and are retried on that host
 	RetryElsewhere  Kind = "retry-elsewhere"   // as retry-here, but the retries run on other hosts
 	Tunnels         Kind = "tunnels"           // jobs that arrive meanwhile use tunnels, which no seal names, instead of flows
@@ -71,7 +74,7 @@ var (
 	// briefKinds are those that the list "brief" draws.
 	briefKinds = slices.Concat(leaderKinds, []Kind{KillCoordinators, LagPlanner}, memberKinds, agentKinds, []Kind{BreakLinks})
 	// Kinds lists them all.
-	Kinds = slices.Concat(briefKinds, hostKinds, []Kind{CutLeaderAgents, Tunnels, LateRequests})
+	Kinds = slices.Concat(briefKinds, hostKinds, []Kind{CutLeaderAgents, Tunnels, LateRequests, HalveUplink})
 )
 
 // OnLeader reports whether the kind strikes whichever member leads when it starts.
@@ -109,6 +112,8 @@ func (k Kind) Effects() []record.Effect {
 		return []record.Effect{record.PathBroken}
 	case LowerCapacity:
 		return []record.Effect{record.CapacityLowered}
+	case HalveUplink:
+		return []record.Effect{record.UplinkHalved}
 	case CutLeaderAgents:
 		return []record.Effect{record.LeaderIsolated}
 	case LateRequests:
@@ -122,7 +127,7 @@ func (k Kind) Effects() []record.Effect {
 // A Fault is one thing that goes wrong in a run.
 type Fault struct {
 	Kind   Kind
-	Target int // see OnMember and OnAgent; otherwise 0
+	Target int // see OnMember and OnAgent; a rack for HalveUplink; otherwise 0
 	Start  time.Duration
 	Length time.Duration // 0 if none was given
 }
@@ -165,6 +170,11 @@ func Capacity(normal coflow.Rate, lowered int) coflow.Rate {
 	return normal
 }
 
+// Uplink is the capacity of a rack's ports while so many faults of the kind halve-uplink are in force there.
+func Uplink(normal coflow.Rate, halved int) coflow.Rate {
+	return coflow.Rate(math.Ldexp(float64(normal), -halved))
+}
+
 // LimitedTenant has room for two coflows. Under late-requests it keeps registering more, so that some are refused while
 // copies of them are on their way.
 const LimitedTenant = "cramped-probe"
@@ -172,7 +182,7 @@ const LimitedTenant = "cramped-probe"
 // String gives the form that Parse reads.
 func (f Fault) String() string {
 	s := string(f.Kind)
-	if f.Kind.OnMember() || f.Kind.OnAgent() {
+	if f.Kind.OnMember() || f.Kind.OnAgent() || f.Kind == HalveUplink {
 		s += ":" + strconv.Itoa(f.Target)
 	}
 	s += "@" + f.Start.String()
@@ -220,6 +230,9 @@ func (d generator) parse(item string) ([]Fault, error) {
 	if mix == nil && !slices.Contains(Kinds, f.Kind) {
 		return nil, fmt.Errorf("unknown kind: use random, brief or one of %v", Kinds)
 	}
+	if f.Kind == HalveUplink && d.load.Racks.Hosts == 0 {
+		return nil, errors.New("the workload has no racks")
+	}
 	var err error
 	f.Start, f.Length, err = parseTimes(when)
 	if err != nil {
@@ -251,6 +264,8 @@ func (d generator) parseTarget(k Kind, text string) (int, error) {
 	count := d.load.Hosts
 	if k.OnMember() {
 		count = d.members
+	} else if k == HalveUplink {
+		count = d.load.Racks.Count(d.load.Hosts)
 	} else if !k.OnAgent() {
 		return 0, fmt.Errorf("%s takes no target", k)
 	}

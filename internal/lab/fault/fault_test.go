@@ -74,6 +74,8 @@ func TestRandomHasEveryKindAndOutlastsEveryTimeOut(t *testing.T) {
 	seen := map[Kind]bool{}
 	var longest time.Duration
 	var staysDead bool
+	load := new(*load)
+	load.Racks = workload.Racks{Hosts: 10, Uplink: 1}
 	for seed := range uint64(200) {
 		faults := Random(seed, 3, load)
 		for _, f := range faults {

@@ -47,7 +47,20 @@ func (d generator) mix(start, length, longest time.Duration) []Fault {
 		// Each change of leader restarts the leader's time-outs, so in half of the runs the long fault meets none.
 		faults = append(dropOverlapping(faults, long[0], d.rng.IntN(2) == 0), long...)
 	}
-	return Witnessed(faults, d.load.Hosts)
+	return append(Witnessed(faults, d.load.Hosts), d.uplinks(start, length)...)
+}
+
+// uplinks draws up to two failures of uplinks, which may be the same rack's.
+func (d generator) uplinks(start, length time.Duration) (faults []Fault) {
+	if d.load.Racks.Hosts == 0 {
+		return nil
+	}
+	for range d.rng.IntN(3) {
+		at := start + time.Duration(d.rng.Float64()*float64(length)/2).Truncate(time.Millisecond)
+		lasts := []time.Duration{300 * time.Millisecond, 5 * time.Second, length}[d.rng.IntN(3)]
+		faults = append(faults, Fault{Kind: HalveUplink, Target: d.target(HalveUplink, at), Start: at, Length: min(lasts, length)})
+	}
+	return faults
 }
 
 // Witnessed returns the faults without the losses of an agent's disk that have no witness.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
@@ -71,6 +72,8 @@ func (d generator) target(k Kind, at time.Duration) int {
 		return d.rng.IntN(d.members)
 	case k.OnAgent():
 		return d.busyHost(at)
+	case k == HalveUplink:
+		return d.load.Racks.Of(coflow.Host(d.busyHost(at)))
 	}
 	return 0
 }

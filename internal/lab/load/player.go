@@ -310,7 +310,7 @@ func Outcomes(w *workload.Workload, timings []Timing) []report.Outcome {
 	for i := range w.Coflows {
 		c := &w.Coflows[i]
 		outcomes[i] = report.Outcome{
-			Tenant: w.Tenants[c.Tenant].Name, Class: c.Class, Bytes: c.Bytes(), Flows: len(c.Flows), At: c.At, Ideal: c.Ideal(w.Link),
+			Tenant: w.Tenants[c.Tenant].Name, Class: c.Class, Bytes: c.Bytes(), Flows: len(c.Flows), At: c.At, Ideal: w.Ideal(c),
 		}
 	}
 	for _, t := range timings {

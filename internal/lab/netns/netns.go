@@ -1,4 +1,4 @@
-// Package netns builds a small rack on one machine: a network namespace for each host, joined by a bridge, on links
+// Package netns builds a small network on one machine: a network namespace for each host, joined by bridges, on links
 // that the kernel shapes and counts. It shares no code with the scheduler, so its counters are an independent check.
 //
 // The calling process first moves into a namespace of its own with Isolate, and plays the switch. Nothing is named
@@ -67,12 +67,16 @@ type Config struct {
 	Queue      time.Duration // how much each end of a link buffers before it drops; 0 for 10 ms
 	MTU        int           // 0 for 1500
 	Congestion string        // the hosts' TCP congestion control, such as cubic or bbr; empty for this machine's
+
+	RackHosts int         // how many hosts share an uplink; 0 for no racks
+	Uplink    coflow.Rate // of each rack, as Rate
 }
 
 // maxHosts is how many ports a Linux bridge has.
 const maxHosts = 1023
 
-// A Network is a set of hosts on one bridge. The calling process is on the bridge too, at Hub, and is not shaped.
+// A Network is a set of hosts on one bridge, or on their racks' bridges below it. The calling process is on that
+// bridge too, at Hub, and is not shaped.
 type Network struct {
 	config Config
 	number uint8      // tells apart the addresses and devices of one process's networks
@@ -110,6 +114,11 @@ func (n *Network) build() error {
 	if err := run(bridge, "ip", "-batch", "-"); err != nil {
 		return err
 	}
+	for rack := range n.racks() {
+		if err := n.buildRack(rack); err != nil {
+			return err
+		}
+	}
 	for host := range n.config.Hosts {
 		namespace, err := newNamespace()
 		if err != nil {
@@ -117,7 +126,7 @@ func (n *Network) build() error {
 		}
 		n.hosts = append(n.hosts, namespace)
 		outer := fmt.Sprintf("link add name %[1]s mtu %[2]d type veth peer name eth0 mtu %[2]d netns %[3]s\nlink set %[1]s master %[4]s up",
-			n.port(host), n.config.MTU, n.path(host), n.bridge())
+			n.port(host), n.config.MTU, n.path(host), n.bridgeOf(host))
 		inner := fmt.Sprintf("link set lo up\naddr add %s/16 dev eth0\nlink set eth0 up", n.Addr(host))
 		if n.config.Congestion != "" {
 			inner += fmt.Sprintf("\nroute change 10.%d.0.0/16 dev eth0 congctl %s", n.number, n.config.Congestion)
@@ -141,12 +150,17 @@ func (n *Network) shape(host int) error {
 	if rate == 0 {
 		return nil
 	}
-	// A shallower bucket loses throughput whenever the kernel's timer is late.
-	burst := max(rate.Over(2*time.Millisecond), 2*coflow.Bytes(n.config.MTU+ethernetHeader))
-	bucket := fmt.Sprintf("root tbf rate %.0fbit burst %d limit %d", rate*8, burst, burst+rate.Over(n.config.Queue))
+	bucket := n.bucket(rate)
 	return errors.Join(
 		run("qdisc add dev "+n.port(host)+" "+bucket, "tc", "-batch", "-"),
 		run("qdisc add dev eth0 "+bucket, n.Wrap(host, "tc", "-batch", "-")...))
+}
+
+// bucket describes a token bucket to tc.
+func (n *Network) bucket(rate coflow.Rate) string {
+	// A shallower bucket loses throughput whenever the kernel's timer is late.
+	burst := max(rate.Over(2*time.Millisecond), 2*coflow.Bytes(n.config.MTU+ethernetHeader))
+	return fmt.Sprintf("root tbf rate %.0fbit burst %d limit %d", rate*8, burst, burst+rate.Over(n.config.Queue))
 }
 
 // Hub is the calling process's address on the network.
@@ -202,7 +216,7 @@ func (n *Network) Counters() ([][2]coflow.Bytes, error) {
 
 // Cut has the switch drop all of a host's packets, both ways and with no sign to any host, until heal is called.
 func (n *Network) Cut(host int) (heal func() error, err error) {
-	heal = func() error { return run("link set "+n.port(host)+" master "+n.bridge(), "ip", "-batch", "-") }
+	heal = func() error { return run("link set "+n.port(host)+" master "+n.bridgeOf(host), "ip", "-batch", "-") }
 	return heal, run("link set "+n.port(host)+" nomaster", "ip", "-batch", "-")
 }
 
@@ -211,6 +225,9 @@ func (n *Network) Close() error {
 	script := "link del " + n.bridge()
 	for host := range n.hosts {
 		script += "\nlink del " + n.port(host)
+	}
+	for rack := range n.racks() {
+		script += fmt.Sprintf("\nlink del %[1]s\nlink del %[1]su", n.rackBridge(rack))
 	}
 	err := run(script, "ip", "-force", "-batch", "-")
 	for _, namespace := range n.hosts {

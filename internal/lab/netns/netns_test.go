@@ -118,3 +118,34 @@ func TestCloseLeavesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUplinkIsShapedAndCanBeChanged(t *testing.T) {
+	n := start(t, Config{Hosts: 3, RackHosts: 2, Uplink: 1000 * coflow.Mbps})
+	defer n.Close()
+	const rate = 50 * coflow.Mbps
+	if err := n.SetUplink(1, rate); err != nil {
+		t.Fatal(err)
+	}
+	listener, err := n.Listen(2, ":7000")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	sender, err := n.Dial(t.Context(), 0, n.Addr(2).String()+":7000")
+	if err != nil {
+		t.Fatal(err)
+	}
+	began := time.Now()
+	go func() {
+		sender.Write(make([]byte, load))
+		sender.Close()
+	}()
+	receiver, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer receiver.Close()
+	if got, err := io.Copy(io.Discard, receiver); got != int64(load) || time.Since(began) < rate.Time(load) {
+		t.Errorf("%d bytes came in %v: %v", got, time.Since(began), err)
+	}
+}

@@ -84,6 +84,7 @@ const (
 
 	RequestsLate    Effect = "requests-late"    // clients and homes reach the coordinators badly
 	LeaderIsolated  Effect = "leader-isolated"  // one member, which led at Start, reached no agent
+	UplinkHalved    Effect = "uplink-halved"    // it excuses nothing, and halves the slice of a Rack's ports
 	CapacityLowered Effect = "capacity-lowered" // it excuses nothing, and a Change says what Hosts were given
 )
 
@@ -100,6 +101,7 @@ type Fault struct {
 	End    coflow.Time   `json:"end"`
 	Hosts  []coflow.Host `json:"hosts,omitempty"` // none stands for all
 	Peers  []coflow.Host `json:"peers,omitempty"` // likewise
+	Rack   int           `json:"rack,omitempty"`
 }
 
 // A Stall is a time in which a machine ran nothing, or a path carried nothing, as a probe saw it.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
 // The kinds of run.
@@ -37,6 +38,7 @@ type Run struct {
 	Hosts    int                `json:"hosts"`
 	Scale    float64            `json:"scale"`
 	Capacity coflow.Rate        `json:"capacity"` // of every port, after scaling
+	Racks    workload.Racks     `json:"racks,omitzero"`
 	Slice    float64            `json:"slice"`
 	Lease    time.Duration      `json:"lease_ns"`
 	Weights  map[string]float64 `json:"weights"` // by tenant
@@ -67,6 +69,8 @@ func (r Run) Validate() error {
 		return fmt.Errorf("hosts is %d: it must be between 1 and %d", r.Hosts, 1<<20)
 	case !(r.Capacity > 0 && r.Scale > 0 && r.Slice > 0 && r.Lease > 0):
 		return errors.New("capacity, scale, slice and lease must all be positive")
+	case r.Racks.Hosts < 0 || r.Racks.Hosts > 0 && !(r.Racks.Uplink > 0):
+		return errors.New("racks need a positive number of hosts and a positive uplink")
 	case r.End < r.Start || r.End-r.Start > 7*24*time.Hour || r.End-r.Start < 0:
 		return errors.New("the run must end after it starts, and within a week")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -55,6 +56,7 @@ func (b Testbed) playable() []fault.Fault {
 type faultPlayer struct {
 	*session
 	cluster  *cluster.Cluster
+	network  *netns.Network // nil on loopback
 	capacity coflow.Rate
 	driver   *load.Driver   // nil unless the faults are harsh
 	delay    *cluster.Delay // nil unless requests are to be late
@@ -62,6 +64,7 @@ type faultPlayer struct {
 
 	mu        sync.Mutex
 	lowered   map[int]int                        // by host, the faults in force
+	halved    map[int]int                        // by rack, likewise
 	stopTries map[fault.Fault]context.CancelFunc // by fault of the kind late-requests
 	setting   sync.Mutex                         // held while the operator's command runs
 }
@@ -81,6 +84,11 @@ func (a *faultPlayer) notice(s cluster.Injection, change int) {
 		a.apps[host].CapacitySet(capacity)
 		committed := a.history.AddChange(record.Change{Setting: record.Capacity, Host: host, Value: float64(capacity), Asked: clock.Now()})
 		a.background.Go(func() { a.setCapacity(s.Target, committed) })
+	case s.Kind == fault.HalveUplink:
+		a.halved[s.Target] += change
+		if err := a.network.SetUplink(s.Target, fault.Uplink(a.network.Uplink(), a.halved[s.Target])); err != nil {
+			a.stop(err)
+		}
 	case s.Kind == fault.LateRequests && change > 0:
 		during, stop := context.WithCancel(a.ctx)
 		a.stopTries[s.Planned] = stop

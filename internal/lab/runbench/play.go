@@ -45,7 +45,7 @@ func (t Trial) describe(kind string) record.Run {
 	w := t.Workload
 	run := record.Run{
 		Kind: kind, Workload: t.Name, Policy: t.Settings.Policy.String(), Seed: t.Seed, Hosts: w.Hosts, Scale: w.Scale,
-		Capacity: w.Link, Slice: t.Settings.Slice, Lease: t.Settings.Lease, Weights: map[string]float64{},
+		Capacity: w.Link, Racks: w.Racks, Slice: t.Settings.Slice, Lease: t.Settings.Lease, Weights: map[string]float64{},
 		RoundTrip: 200 * time.Microsecond, Idle: t.Idle,
 	}
 	for _, tenant := range w.Tenants {

@@ -82,7 +82,7 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	defer c.Close()
 
 	realTime := c.IsRealTime()
-	a := &faultPlayer{cluster: c, capacity: o.Capacity, lowered: map[int]int{}, stopTries: map[fault.Fault]context.CancelFunc{}}
+	a := &faultPlayer{cluster: c, network: bed.Network, capacity: o.Capacity, lowered: map[int]int{}, halved: map[int]int{}, stopTries: map[fault.Fault]context.CancelFunc{}}
 	jobs := c.Admin
 	if fault.Has(bed.Faults, fault.LateRequests) {
 		jobs, a.delay, err = c.DelayedAdmin()
@@ -201,6 +201,9 @@ func effects(s cluster.Injection) (faults []record.Fault) {
 	f := record.Fault{Name: string(s.Kind), Start: s.From, End: s.To}
 	for _, h := range s.Hosts {
 		f.Hosts = append(f.Hosts, coflow.Host(h))
+	}
+	if s.Kind == fault.HalveUplink {
+		f.Rack = s.Target
 	}
 	all := s.Kind.Effects()
 	if s.Led && s.Kind != fault.SlowDisk && s.Kind != fault.CutLeaderAgents {

@@ -8,8 +8,9 @@
 //     the applications (apps.go, appmodel.go, tasks.go), and the agent's deaths and restarts (outage.go, disk.go, catchup.go).
 //   - One more node, the control, holds the coordinators (coordinators.go, members.go, handover.go) and the jobs that
 //     call them (jobs.go, driver.go, delayed_requests.go).
+//   - The fabric holds the ports of racks (fabric.go).
 //
-// faults.go injects faults into both kinds of node, and random.go draws whole runs from a seed. Package audit judges
+// faults.go injects faults into all kinds of node, and random.go draws whole runs from a seed. Package audit judges
 // every run.
 //
 // The reasons are in journal/decisions/the-simulator.md and journal/decisions/honest-baselines.md.

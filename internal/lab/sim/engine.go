@@ -15,7 +15,7 @@ import (
 // nodesPerThread is how many nodes must have work in a window for it to be worth waking one more thread.
 const nodesPerThread = 200
 
-// A node is a host, or the one that holds the coordinators and the jobs.
+// A node is a host, the fabric, or the one that holds the coordinators and the jobs.
 type node interface {
 	// deliver takes an event that lies in the future.
 	deliver(e *event)
@@ -51,12 +51,13 @@ type engine struct {
 	finished bell // a helper has ended the window
 }
 
-// newEngine deals all nodes but the last evenly to so many shards, and gives the last one its own.
-func newEngine(nodes, threads int, hop time.Duration) *engine {
+// newEngine deals the hosts evenly to so many shards, and gives the other nodes, which follow them, one more.
+func newEngine(hosts, others, threads int, hop time.Duration) *engine {
+	nodes := hosts + others
 	e := &engine{hop: hop, shardOf: make([]int32, nodes), finished: make(bell, 1), nodesPerThread: nodesPerThread}
 	for i := range threads + 1 {
-		first := (nodes - 1) * i / threads
-		end := min((nodes-1)*(i+1)/threads, nodes)
+		first := hosts * i / threads
+		end := hosts * (i + 1) / threads
 		if i == threads {
 			end = nodes
 		}

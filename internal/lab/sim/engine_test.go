@@ -29,7 +29,7 @@ func processorTime(t *testing.T) time.Duration {
 // It counts the whole process's processor time, so it must not run in parallel with other tests.
 func TestThreadsThatWaitUseNoProcessor(t *testing.T) {
 	const threads, windows, nap = 4, 10, 50 * time.Millisecond
-	e := newEngine(threads+1, threads, time.Millisecond)
+	e := newEngine(threads, 1, threads, time.Millisecond)
 	e.nodesPerThread = 1
 	for id := range threads + 1 {
 		e.seat(id, sleeper{nap * time.Duration(id%2)})

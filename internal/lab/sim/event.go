@@ -22,12 +22,20 @@ type event struct {
 	at       coflow.Time
 	seq      uint64
 	from, to int32
-	conn     uint32 // counts the connections that a flow's sender has dialled to its receiver
+	conn     uint32      // counts the connections that a flow's sender has dialled to its receiver
+	bound    coflow.Host // where an event in the fabric is going
 	kind     eventKind
 	first    bool // on its connection
 	arrived  bool // it has crossed the ingress link
 	message  wire.Message
 	body     any
+}
+
+func (e *event) payload() coflow.Bytes {
+	if p, isPacket := e.body.(*tcpPacket); isPacket {
+		return p.bytes
+	}
+	return payloadOf(&e.message)
 }
 
 func (e *event) before(other *event) bool {

@@ -19,6 +19,11 @@ func (c *control) schedule(f fault.Fault, machines []*machine) {
 		for _, m := range machines {
 			m.breakAgain(start, end)
 		}
+	case f.Kind == fault.HalveUplink:
+		u := &c.fabric.uplinks[f.Target]
+		c.fabric.agenda.add(start, func() { u.halved++ })
+		c.fabric.agenda.add(end, func() { u.halved-- })
+		note.Rack = f.Target
 	case f.Kind.OnAgent():
 		m := machines[f.Target]
 		m.agenda.add(start, func() { m.applyFault(f, 1) })

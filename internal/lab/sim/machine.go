@@ -149,10 +149,10 @@ func (m *machine) crossIngress(e *event) bool {
 	if e.kind != peerMessage && e.kind != tcpSegment || e.arrived {
 		return true
 	}
-	payload := payloadOf(&e.message)
+	payload := e.payload()
 	var gotTill *coflow.Time // of the connection whose order it keeps
 	if p, isPacket := e.body.(*tcpPacket); isPacket {
-		payload, gotTill = p.bytes, &p.to.gotTill
+		gotTill = &p.to.gotTill
 	} else if e.message.Kind.FromSender() {
 		gotTill = &m.links[e.from].gotTill
 	}
@@ -289,7 +289,7 @@ func (m *machine) dropAccepted(peer coflow.Host) {
 
 // post sends an event to a peer, and returns it for the caller to complete.
 func (m *machine) post(to coflow.Host, leaves coflow.Time, kind eventKind, conn uint32) *event {
-	e := m.shard.post(int32(to), m.heldUntil(leaves, m.id, to)+m.distance(m.id, to))
+	e := m.route(to, m.heldUntil(leaves, m.id, to)+m.distance(m.id, to))
 	m.posted++
 	e.from = int32(m.id)
 	e.seq = m.posted

@@ -50,6 +50,9 @@ func brief(seed uint64, second string) (Config, error) {
 // since tests and documents name them.
 const FirstSeedWithExtras = 800_000
 
+// FirstSeedWithRacks is the first seed for which Harsh also draws racks, and uplinks that fail.
+const FirstSeedWithRacks = 2_000_000
+
 // Harsh draws the run that Brief does, with slow coflows added, and with faults of every kind and length.
 func Harsh(seed uint64) (Config, error) {
 	extras := seed >= FirstSeedWithExtras
@@ -63,6 +66,9 @@ func Harsh(seed uint64) (Config, error) {
 		return c, err
 	}
 	addTrickles(c.Workload, rand.New(rand.NewPCG(seed, 0x52)))
+	if seed >= FirstSeedWithRacks {
+		addRacks(&c, rand.New(rand.NewPCG(seed, 0x54)))
+	}
 	c.Faults = fault.Random(seed, Members, c.Workload)
 	if extras {
 		addExtras(&c, dice)

@@ -36,6 +36,15 @@ func addExtras(c *Config, dice *rand.Rand) {
 	slices.SortStableFunc(c.Workload.Coflows, func(a, b workload.Coflow) int { return cmp.Compare(a.At, b.At) })
 }
 
+// addRacks puts the hosts into two or more racks.
+func addRacks(c *Config, dice *rand.Rand) {
+	w := c.Workload
+	size := 1 + dice.IntN(w.Hosts-1)
+	oversubscription := pick(dice, 1, 2.5, 4, 4, 10)
+	w.Racks = workload.Racks{Hosts: size, Uplink: w.Link * coflow.Rate(float64(size)/oversubscription)}
+	c.Name += fmt.Sprintf(" in racks of %d at %g:1", size, oversubscription)
+}
+
 type extras struct {
 	*Config
 	dice *rand.Rand

@@ -77,6 +77,8 @@ func (c Config) Validate() error {
 	switch {
 	case c.RoundTrip != 0 && (c.RoundTrip < 2*time.Microsecond || c.RoundTrip > time.Second):
 		return fmt.Errorf("the round trip is %v: give one from 2µs to 1s", c.RoundTrip)
+	case c.RoundTrip != 0 && c.RoundTrip < 4*time.Microsecond && c.Workload != nil && c.Workload.Racks.Hosts > 0:
+		return fmt.Errorf("the round trip is %v: with racks, give at least 4µs", c.RoundTrip)
 	case c.Commit < 0 || c.Commit > time.Second:
 		return fmt.Errorf("the commit time is %v: give one up to 1s", c.Commit)
 	case !(c.Drift >= 0 && c.Drift <= maxDrift):
@@ -96,6 +98,7 @@ type world struct {
 	hop      time.Duration
 	late     bool // some requests will arrive late
 	tickets  tickets
+	fabric   *fabric         // a node, which others touch only before the run
 	direct   []time.Duration // the delay of a control message without chaos
 
 	impairments []impairment
@@ -185,7 +188,13 @@ func newSimulation(c Config) (*simulation, error) {
 			return nil, err
 		}
 	}
-	s := &simulation{world: w, engine: newEngine(hosts+1, c.Threads, w.hop), about: w.describe()}
+	racks, window := c.Workload.Racks.Count(hosts), w.hop
+	if racks > 1 { // The fabric lies halfway between hosts.
+		window /= 2
+	}
+	s := &simulation{world: w, engine: newEngine(hosts, 2, c.Threads, window), about: w.describe()}
+	w.fabric = &fabric{world: w, uplinks: make([]uplink, racks)}
+	w.fabric.shard = s.engine.seat(hosts+1, w.fabric)
 	if c.eager {
 		s.engine.nodesPerThread = 1
 	}
@@ -200,7 +209,7 @@ func newSimulation(c Config) (*simulation, error) {
 func (w *world) describe() record.Run {
 	run := record.Run{
 		Kind: record.Simulated, Workload: w.Name, Policy: w.settings.Policy.String(), Seed: w.Seed,
-		Hosts: w.Workload.Hosts, Scale: w.Workload.Scale, Capacity: w.Workload.Link,
+		Hosts: w.Workload.Hosts, Scale: w.Workload.Scale, Capacity: w.Workload.Link, Racks: w.Workload.Racks,
 		Slice: w.settings.Slice, Lease: w.settings.Lease, Weights: map[string]float64{}, RoundTrip: w.RoundTrip, Listening: true, Start: warmUp,
 	}
 	if w.Chaos {
@@ -263,7 +272,7 @@ func (s *simulation) newControl() error {
 		spec := &s.Workload.Coflows[i]
 		c.outcomes = append(c.outcomes, report.Outcome{
 			Tenant: s.Workload.Tenants[spec.Tenant].Name, Class: spec.Class, Bytes: spec.Bytes(), Flows: len(spec.Flows),
-			At: spec.At, Ideal: spec.Ideal(s.Workload.Link),
+			At: spec.At, Ideal: s.Workload.Ideal(spec),
 		})
 	}
 	if err := c.formCluster(); err != nil {

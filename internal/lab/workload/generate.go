@@ -27,6 +27,7 @@ type Shape struct {
 	Seed   uint64
 	// Stretch, if not 0, multiplies the times of arrival, and so divides the load.
 	Stretch float64
+	Racks   RackShape
 }
 
 // Generate makes a workload of the named kind, on 25 Gbps ports.
@@ -40,7 +41,11 @@ func Generate(name string, s Shape) (*Workload, error) {
 	case s.Length < 0 || !(s.Stretch >= 0 && s.Stretch <= 1e4):
 		return nil, fmt.Errorf("a length of %v stretched by %g: give a positive length, and a factor up to 10000", s.Length, s.Stretch)
 	}
+	if err := s.Racks.validate(name, s.Hosts); err != nil {
+		return nil, err
+	}
 	b := newBuilder(s.Hosts, cmp.Or(s.Length, Kinds[i].Length), s.Seed)
+	b.rackShape = s.Racks
 	Kinds[i].fill(b)
 	for i, c := range b.coflows {
 		b.coflows[i].At = time.Duration(float64(c.At) * cmp.Or(s.Stretch, 1))
@@ -64,6 +69,9 @@ type builder struct {
 	coflows  []Coflow
 	owners   []string      // each coflow's tenant, by name, since the indexes are known only once all tenants are
 	hostPool []coflow.Host // to draw hosts from; a busy host is in it three times, and every other host twice
+
+	rackShape RackShape
+	racks     Racks
 }
 
 func newBuilder(hosts int, length time.Duration, seed uint64) *builder {
@@ -100,7 +108,7 @@ func (b *builder) add(at time.Duration, tenant, class string, flows []Flow) {
 }
 
 func (b *builder) finish() *Workload {
-	w := &Workload{Hosts: b.hosts, Link: link, Scale: 1, Tenants: sortedTenants(b.weights), Coflows: b.coflows}
+	w := &Workload{Hosts: b.hosts, Link: link, Racks: b.racks, Scale: 1, Tenants: sortedTenants(b.weights), Coflows: b.coflows}
 	for i, name := range b.owners {
 		w.Coflows[i].Tenant, _ = w.tenantIndex(name)
 	}

@@ -34,19 +34,14 @@ type racksJSON struct {
 	Uplink float64 `json:"uplink_mbps"`
 }
 
-// checkRacks refuses uplinks that could ever hold a flow back, since no run models them.
-func (h *headerJSON) checkRacks() error {
-	if h.Racks == nil {
-		return nil
+func (r *racksJSON) decode() (Racks, error) {
+	switch {
+	case r == nil:
+		return Racks{}, nil
+	case r.Hosts < 1 || !isWhole(r.Hosts) || r.Uplink < 0.001 || r.Uplink > 1e12:
+		return Racks{}, errors.New(`racks needs a whole number of hosts and a rate, both above 0, such as {"hosts": 40, "uplink_mbps": 250000}`)
 	}
-	size := h.Racks.Hosts
-	if size < 1 || !isWhole(size) || h.Racks.Uplink <= 0 {
-		return errors.New(`racks needs a whole number of hosts and a rate, both above 0, such as {"hosts": 40, "uplink_mbps": 1000000}`)
-	}
-	if most := min(size, h.Hosts-size) * h.Link; h.Racks.Uplink < most {
-		return fmt.Errorf("racks: oversubscribed uplinks are not modelled, so the result would be wrong: leave racks out, or raise uplink_mbps to %.0f", math.Ceil(most))
-	}
-	return nil
+	return Racks{int(min(r.Hosts, maxHosts)), coflow.Rate(r.Uplink) * coflow.Mbps}, nil
 }
 
 type coflowJSON struct {
@@ -181,7 +176,9 @@ func decodeHeader(text []byte) (*Workload, error) {
 			return nil, fmt.Errorf("tenant %q has weight %g: each needs a name and a weight above 0", t.Name, t.Weight)
 		}
 	}
-	return w, h.checkRacks()
+	var err error
+	w.Racks, err = h.Racks.decode()
+	return w, err
 }
 
 func (w *Workload) decodeCoflow(text []byte) (Coflow, error) {
@@ -245,6 +242,9 @@ func (w *Workload) Write(to io.Writer) error {
 	h := headerJSON{Hosts: float64(w.Hosts), Link: float64(w.Link / coflow.Mbps), Tenants: map[string]float64{}}
 	for _, t := range w.Tenants {
 		h.Tenants[t.Name] = t.Weight
+	}
+	if r := w.Racks; r.Hosts > 0 {
+		h.Racks = &racksJSON{float64(r.Hosts), float64(r.Uplink / coflow.Mbps)}
 	}
 	if err := enc.Encode(h); err != nil {
 		return err

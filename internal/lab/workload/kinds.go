@@ -17,6 +17,7 @@ var Kinds = append([]Kind{
 	{"mesh", "10 MB shuffles behind a giant full mesh of up to 38 by 38 hosts", 20 * time.Second, behindMesh},
 	{"greedy", "one tenant of weight 1 floods a few ports with small coflows, which others need too", 70 * time.Second, greedy},
 	{"squeeze", "small coflows overfill the ports of host 0, where a few large ones have only the slice to live on", 70 * time.Second, squeeze},
+	{"racks", "ordinary jobs of up to 1 TB, in racks whose oversubscribed uplinks are busy", 30 * time.Second, inRacks},
 }, slices.Concat(attacks, busyKinds)...)
 
 // A band is a range of sizes, and how many such jobs the full cluster gets in a second.
@@ -25,12 +26,14 @@ type band struct {
 	perSecond float64
 }
 
+var everyday = []band{
+	{10 * coflow.MB, 100 * coflow.MB, 700}, {100 * coflow.MB, coflow.GB, 300}, {coflow.GB, 10 * coflow.GB, 80},
+	{10 * coflow.GB, 100 * coflow.GB, 12}, {100 * coflow.GB, coflow.TB, 1.3},
+	{coflow.TB, 10 * coflow.TB, 0.1}, {40 * coflow.TB, 40 * coflow.TB, 1.0 / 30},
+}
+
 func steady(b *builder) {
-	for _, band := range []band{
-		{10 * coflow.MB, 100 * coflow.MB, 700}, {100 * coflow.MB, coflow.GB, 300}, {coflow.GB, 10 * coflow.GB, 80},
-		{10 * coflow.GB, 100 * coflow.GB, 12}, {100 * coflow.GB, coflow.TB, 1.3},
-		{coflow.TB, 10 * coflow.TB, 0.1}, {40 * coflow.TB, 40 * coflow.TB, 1.0 / 30},
-	} {
+	for _, band := range everyday {
 		b.jobs(band, 0, b.length)
 	}
 }
@@ -57,8 +60,11 @@ func (b *builder) jobs(band band, from, to time.Duration) {
 }
 
 // job makes an ordinary job's flows: some come in waves, some are produced slowly, and a few tasks are retried.
-func (b *builder) job(size coflow.Bytes) []Flow {
-	s, width := b.layOut(size)
+func (b *builder) job(size coflow.Bytes) []Flow { return b.jobWithin(size, 15*time.Second) }
+
+// jobWithin spreads the job out until a port carries it for no longer than some time.
+func (b *builder) jobWithin(size coflow.Bytes, longest time.Duration) []Flow {
+	s, width := b.layOut(size, longest)
 	flows := b.shuffle(size, s, width, skewed)
 	takes := float64(link.Time(size)) / float64(min(len(s.mappers), len(s.reducers)))
 	switch draw := b.rng.Float64(); {
@@ -84,7 +90,7 @@ func (b *builder) job(size coflow.Bytes) []Flow {
 }
 
 // layOut picks a job's hosts and its number of flows, which follows its size only loosely.
-func (b *builder) layOut(size coflow.Bytes) (site, int) {
+func (b *builder) layOut(size coflow.Bytes, longest time.Duration) (site, int) {
 	width := round(4 * math.Pow(float64(size)/float64(10*coflow.MB), 0.4) * b.logNormal(1.1))
 	switch draw := b.rng.Float64(); {
 	case draw < 0.02:
@@ -97,8 +103,8 @@ func (b *builder) layOut(size coflow.Bytes) (site, int) {
 	reducers := width / mappers
 	width = mappers * reducers
 
-	least := 1 + int(size/link.Over(15*time.Second)) // With so many hosts a side, a port carries at most 15 s of the job.
-	if b.rng.IntN(10) == 0 {                         // The job's data is partitioned, so a reducer needs few mappers.
+	least := 1 + int(size/link.Over(longest)) // hosts a side
+	if b.rng.IntN(10) == 0 {                  // The job's data is partitioned, so a reducer needs few mappers.
 		least = max(least, width/b.between(2, 4))
 	}
 	mappers = min(max(mappers, least), b.hosts/2)

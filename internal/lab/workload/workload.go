@@ -20,10 +20,11 @@ import (
 // A Workload is a cluster and the coflows offered to it.
 type Workload struct {
 	Hosts   int
-	Link    coflow.Rate // of every port
-	Scale   float64     // what sizes and rates have been divided by; 1 as read
-	Tenants []Tenant    // in order of name
-	Coflows []Coflow    // in order of arrival
+	Link    coflow.Rate // of every host's port
+	Racks   Racks
+	Scale   float64  // what sizes and rates have been divided by; 1 as read
+	Tenants []Tenant // in order of name
+	Coflows []Coflow // in order of arrival
 }
 
 // A Tenant owns coflows.
@@ -114,7 +115,7 @@ func (c *Coflow) Senders() (senders []coflow.Host) {
 	return slices.Compact(senders)
 }
 
-// Ideal is the completion time that physics allows the coflow alone on ports of the given rate.
+// Ideal is the completion time that physics allows the coflow alone on hosts' ports of the given rate.
 func (c *Coflow) Ideal(link coflow.Rate) (ideal time.Duration) {
 	// Going backwards, a port's sum is the bytes that open at or after the flow in hand.
 	egress := map[coflow.Host]coflow.Bytes{}
@@ -136,6 +137,7 @@ func (w *Workload) Unit() time.Duration { return (w.Link * coflow.Rate(w.Scale))
 // SpeedUp makes ports, arrivals and producers faster by factor, in place. Sizes and load stay as they are.
 func (w *Workload) SpeedUp(factor float64) {
 	w.Link *= coflow.Rate(factor)
+	w.Racks.Uplink *= coflow.Rate(factor)
 	for i := range w.Coflows {
 		c := &w.Coflows[i]
 		c.At = time.Duration(float64(c.At) / factor)
@@ -196,6 +198,7 @@ func (w *Workload) ScaleDown(factor float64) {
 	}
 	w.Scale *= factor
 	w.Link /= coflow.Rate(factor)
+	w.Racks.Uplink /= coflow.Rate(factor)
 	for _, c := range w.Coflows {
 		for i := range c.Flows {
 			f := &c.Flows[i]

@@ -71,7 +71,6 @@ func TestErrorsSayWhereAndWhat(t *testing.T) {
 		"line 3: it arrives at 1ms":                      head + job("a", "2", flow) + job("b", "1", flow),
 		`line 1: unknown field "rack"`:                   `{"hosts": 2, "link_mbps": 1, "tenants": {"a": 1}, "rack": 1}`,
 		`line 2: unknown field "after"`:                  head + job("a", "0", `{"src": 0, "dst": 1, "bytes": 1, "after": 5}`),
-		"line 1: racks: oversubscribed":                  `{"hosts": 8, "link_mbps": 10, "tenants": {"a": 1}, "racks": {"hosts": 4, "uplink_mbps": 39}}`,
 		"line 1: racks needs":                            `{"hosts": 8, "link_mbps": 10, "tenants": {"a": 1}, "racks": {"hosts": 8}}`,
 		`line 1: "a" is given twice`:                     `{"hosts": 2, "link_mbps": 1, "tenants": {"a": 1, "a": 2}}`,
 		"line 1: hosts is 8.5":                           `{"hosts": 8.5}`,
@@ -99,8 +98,6 @@ func TestWhatChangesNoResultIsAccepted(t *testing.T) {
 		{`{`, "\ufeff{"},
 		{`8`, `8.0`},
 		{`7`, `7.0`},
-		{`8`, `8, "racks": {"hosts": 4, "uplink_mbps": 40}`},
-		{`8`, `8, "racks": {"hosts": 8, "uplink_mbps": 1}`},
 		{`8`, `8, "history": {"a": {"etl/3": [9, 12]}}`},
 		{`"x"`, `"x", "job": "etl/3"`},
 	} {

@@ -165,6 +165,9 @@ func (b *benchRun) prepare(path string) (err error) {
 	if err != nil {
 		return err
 	}
+	if t.Workload.Oversubscribed() && b.links == 0 && b.seat.Host == "" {
+		return errors.New("the workload has oversubscribed racks, and loopback has no uplinks: add --links 1")
+	}
 	t.Workload.ScaleDown(b.scale)
 	if err := new(config.Rate).Set(config.Rate(t.Workload.Link).String()); err != nil {
 		return fmt.Errorf("at --scale %g: %w", b.scale, err)
@@ -181,6 +184,9 @@ func (b *benchRun) prepare(path string) (err error) {
 		return err
 	}
 	for _, f := range b.bed.Faults {
+		if f.Kind == fault.HalveUplink && b.links == 0 {
+			return fmt.Errorf("the fault %v needs uplinks: add --links 1", f)
+		}
 		if b.bed.InPlace && fault.Harsh([]fault.Fault{f}) {
 			return fmt.Errorf("the fault %v needs jobs that run their tasks again, which only streams have here: leave out --transports", f)
 		}
@@ -226,6 +232,7 @@ func (b *benchRun) play(ctx context.Context) (*runbench.Result, error) {
 	if w := b.trial.Workload; b.links > 0 {
 		b.network.Hosts = w.Hosts
 		b.network.Rate = netns.RateFor(w.Link * coflow.Rate(b.links))
+		b.network.RackHosts, b.network.Uplink = w.Racks.Hosts, netns.RateFor(w.Racks.Uplink*coflow.Rate(b.links))
 		network, err := netns.New(b.network)
 		if err != nil {
 			return nil, err

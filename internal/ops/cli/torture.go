@@ -43,7 +43,8 @@ func newTortureCommand() *cobra.Command {
 over a minute of crashes, pauses and partitions, with two leaders at once. One fault outlasts a time-out, for up to 12
 minutes or for good. Meanwhile hosts reboot, agents lose their disks, capacities change, tasks are retried, jobs use tunnels and
 requests arrive late. Seeds from 800000 on also draw unequal ports, flows that come in bursts, live changes of the policy, the
-weights and the slice, an agent that freezes for good, and agents that come back with old disks. A seed fails if a promise breaks or a job is left unfinished, and then the command that replays it is printed.`,
+weights and the slice, an agent that freezes for good, and agents that come back with old disks. Seeds from 2000000 on
+also draw racks, with uplinks that fail. A seed fails if a promise breaks or a job is left unfinished, and then the command that replays it is printed.`,
 		Example: "  shufflefair torture --seed 800000 --count 100\n  shufflefair torture --seed 17 --record run17",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -1,8 +1,10 @@
 package cli
 
 import (
-	"github.com/spf13/cobra"
+	"fmt"
 	"io"
+
+	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
@@ -25,6 +27,9 @@ The same kind, hosts, length and seed always give the same file. docs/benchmarks
 	cmd.Flags().DurationVar(&shape.Length, "length", 0, "for how long coflows arrive (default: the kind's own)")
 	cmd.Flags().Float64Var(&shape.Stretch, "stretch", 1, "spread the same arrivals over this many times the length, for a lighter load")
 	cmd.Flags().Uint64Var(&shape.Seed, "seed", 1, "picks one of many such workloads")
+	cmd.Flags().IntVar(&shape.Racks.Hosts, "rack-hosts", 0, fmt.Sprintf("for the kind racks, the hosts in each (default %d, or half of a smaller cluster)", workload.UsualRackHosts))
+	cmd.Flags().Float64Var(&shape.Racks.Oversubscription, "oversubscription", 0, fmt.Sprintf("for the kind racks, the capacity of a rack's hosts over that of its uplink (default %d)", workload.UsualOversubscription))
+	cmd.Flags().Float64Var(&shape.Racks.Load, "load", 0, fmt.Sprintf("for the kind racks, the `part` of their capacity that uplinks are offered (default %g)", workload.UsualUplinkLoad))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 0 {
 			return say(cmd, func(w io.Writer) {

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+)
+
+// The fabric is the node that holds all racks' ports. Everything that a host sends to another rack waits in two queues
+// there, first in and first out: that of its own rack's up port, and that of the other's down port. The queues drop nothing.
+type fabric struct {
+	*world
+	shard   *shard
+	inbox   inbox
+	agenda  agenda
+	uplinks []uplink // by rack
+}
+
+type uplink struct {
+	free   [2]coflow.Time // by side
+	halved int            // faults in force
+}
+
+func (f *fabric) deliver(e *event) { f.inbox.add(e) }
+
+// run implements node.
+func (f *fabric) run(end coflow.Time) coflow.Time {
+	for {
+		now := min(f.inbox.next(), f.agenda.next())
+		switch {
+		case now >= end:
+			return now
+		case f.agenda.next() == now:
+			f.agenda.doNext()
+		default:
+			e := new(event)
+			f.inbox.take(e)
+			f.cross(e, coflow.Host(e.from), coflow.Egress)
+			f.agenda.add(e.at, func() { f.descend(e) })
+		}
+	}
+}
+
+// descend takes an event that has left its own rack to its host.
+func (f *fabric) descend(e *event) {
+	f.cross(e, e.bound, coflow.Ingress)
+	e.to = int32(e.bound)
+	e.at += f.hop - f.hop/2
+	*f.shard.post(e.to, e.at) = *e
+}
+
+// cross moves an event's time to when it is through a port of a host's rack.
+func (f *fabric) cross(e *event, h coflow.Host, side coflow.Side) {
+	u := &f.uplinks[f.Workload.Racks.Of(h)]
+	u.free[side] = max(u.free[side]+fault.Uplink(f.Workload.Racks.Uplink, u.halved).Time(e.payload()), e.at)
+	e.at = u.free[side]
+}
+
+// route returns an event for the caller to complete, which reaches a peer at some time unless it meets a queue.
+func (m *machine) route(to coflow.Host, at coflow.Time) *event {
+	if !m.Workload.Racks.Apart(m.id, to) {
+		return m.shard.post(int32(to), at)
+	}
+	e := m.shard.post(int32(m.Workload.Hosts+1), at-(m.hop-m.hop/2))
+	e.bound = to
+	return e
+}
