@@ -17,11 +17,12 @@ ALL_BUT = $$(go list $(SLOWEST) ./... | grep -vxF "$$(go list $(1))")
 STAGED = $(shell grep 'go test' test/stages | grep -oE ' \./[a-z][a-z0-9/]+')
 
 SPARK_JAR = spark/target/shufflefair-spark.jar
+FLINK_JAR = flink/target/shufflefair-flink.jar
 HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 -m pip --version >/dev/null 2>&1
 NEED_JAVA = a JDK, Maven and pip; on Debian: apt-get install openjdk-17-jdk-headless maven python3-pip
 SHA256SUM = $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
-.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit race-others fetch-spark test-spark spark spark-demo release release-binaries clean
+.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit race-others fetch-spark test-spark spark fetch-engines test-engines flink spark-demo release release-binaries clean
 
 build:
 	$(BUILD) -o bin/shufflefair ./cmd/shufflefair
@@ -60,9 +61,9 @@ lint-python:
 	ruff check --no-cache .
 	mypy --cache-dir /dev/null
 
-# Maven compiles spark/src with the compiler's lint as errors. Only these two files are older than that rule.
+# Maven compiles spark/src and flink/src with the compiler's lint as errors. Only these two files are older than that rule.
 lint-java:
-	@unlinted=$$(find . -name '*.java' ! -path './spark/src/*' ! -path '*/spark/testdata/Crowd.java' ! -path '*/spark/testdata/HelperThread.java'); \
+	@unlinted=$$(find . -name '*.java' ! -path './spark/src/*' ! -path './flink/src/*' ! -path '*/spark/testdata/Crowd.java' ! -path '*/spark/testdata/HelperThread.java'); \
 		test -z "$$unlinted" || { echo "move to spark/src, where the compiler's lint sees them: $$unlinted"; exit 1; }
 
 check-generated:
@@ -83,19 +84,30 @@ test-spark:
 		echo "Skipping the Spark tests, which need $(NEED_JAVA)"; test -z "$$CI"; \
 	fi
 
-spark:
-	@command -v mvn >/dev/null || { echo "The Spark plugin needs $(NEED_JAVA)"; exit 1; }
-	mvn --batch-mode --no-transfer-progress --file spark/pom.xml package
+# test/engines runs Dask and Flink, which it fetches before it does anything else.
+fetch-engines:
+	@if $(HAVE_JAVA); then SHUFFLEFAIR_TEST_ENGINES=1 $(GO_TEST) -list none ./test/engines; fi
+
+test-engines:
+	@if $(HAVE_JAVA); then \
+		$(MAKE) flink && SHUFFLEFAIR_TEST_ENGINES=1 $(GO_TEST) -count=1 -parallel 8 ./test/engines; \
+	else \
+		echo "Skipping the tests of Dask and Flink, which need $(NEED_JAVA)"; test -z "$$CI"; \
+	fi
+
+spark flink:
+	@command -v mvn >/dev/null || { echo "The jar needs $(NEED_JAVA)"; exit 1; }
+	mvn --batch-mode --no-transfer-progress --file $@/pom.xml package
 
 spark-demo: build spark
 	bin/shufflefair bench spark --jar $(SPARK_JAR)
 
-# release fills dist/ with the binaries, the Spark plugin, the Python package and their checksums.
+# release fills dist/ with the binaries, the jars for Spark and Flink, the Python package and their checksums.
 release:
 	@$(HAVE_JAVA) || { echo "A release needs $(NEED_JAVA). 'make release-binaries' needs only Go"; exit 1; }
 	rm -rf dist
-	$(MAKE) release-binaries spark
-	cp $(SPARK_JAR) dist/
+	$(MAKE) release-binaries spark flink
+	cp $(SPARK_JAR) $(FLINK_JAR) dist/
 	python3 -m pip wheel --quiet --no-deps --wheel-dir dist ./python
 	cd dist && $(SHA256SUM) shufflefair* > SHA256SUMS
 
@@ -105,4 +117,4 @@ release-binaries:
 	done
 
 clean:
-	rm -rf bin dist spark/target
+	rm -rf bin dist spark/target flink/target

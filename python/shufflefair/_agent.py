@@ -104,7 +104,7 @@ class Agent:
             raise Error("bad_request", f"{address} is no agent, or one of a release before 0.2.0: upgrade the agent")
         return answer
 
-    def call(self, path: str, body: dict[str, Any], token: str) -> dict[str, Any]:
+    def call(self, path: str, body: dict[str, Any], token: str | None = None) -> dict[str, Any]:
         answer = self.open(path, body, token)
         try:
             return answer.next()

@@ -98,14 +98,14 @@ class Client:
             self._call("/v1/cancel", request, Deadline(CANCEL_PATIENCE))
 
     def _call(self, path: str, body: dict[str, Any], deadline: Deadline) -> dict[str, Any]:
-        def attempt() -> dict[str, Any]:
-            token = read_token(self._token_file) if self._token_file else token_in(self._token, "the token")
-            try:
-                return self._agent.call(path, body, token)
-            finally:
-                body.pop("provisional", None)  # An agent that has restarted would take a repeat for a new call.
+        return persist(functools.partial(self._call_once, path, body), deadline)
 
-        return persist(attempt, deadline)
+    def _call_once(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
+        token = read_token(self._token_file) if self._token_file else token_in(self._token, "the token")
+        try:
+            return self._agent.call(path, body, token)
+        finally:
+            body.pop("provisional", None)  # An agent that has restarted would take a repeat for a new call.
 
 
 class Coflow:

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/pip"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
@@ -32,59 +33,14 @@ import (
 var Versions = []string{"3.5.10", "4.3.0"}
 
 // Fetch returns the home of a release of Spark, which pip installs into the user's cache the first time.
-// Callers take turns, also across processes, so only one of them fetches it.
 func Fetch(ctx context.Context, version string, progress io.Writer) (string, error) {
 	for _, tool := range []string{"java", "python3"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			return "", fmt.Errorf("running Spark needs %s: install a JDK (17 or 21), python3 and its pip", tool)
 		}
 	}
-	cache, err := os.UserCacheDir()
-	if err != nil {
-		return "", err
-	}
-	dir := filepath.Join(cache, "shufflefair", "pyspark-"+version)
-	home := filepath.Join(dir, "pyspark")
-	if _, err := os.Stat(home); err == nil { // A cache that has it may be read-only.
-		return home, nil
-	}
-	turn, err := lock(ctx, dir+".lock")
-	if err != nil {
-		return "", err
-	}
-	defer turn.Close()
-	if _, err := os.Stat(home); err == nil {
-		return home, nil
-	}
-	fmt.Fprintf(progress, "fetching Spark %s (about 400 MB) into %s\n", version, dir)
-	partial := fmt.Sprint(dir, ".partial-", os.Getpid())
-	defer os.RemoveAll(partial)
-	pip := exec.CommandContext(ctx, "python3", "-m", "pip", "install", "--quiet", "--no-deps", "--target", partial, "pyspark=="+version)
-	if out, err := pip.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("fetching Spark %s with pip: %w: %s", version, err, out)
-	}
-	return home, os.Rename(partial, dir)
-}
-
-// lock waits for the sole use of a file, which lasts until the result is closed or the process ends.
-func lock(ctx context.Context, path string) (io.Closer, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return nil, err
-	}
-	file, err := os.Create(path)
-	if err != nil {
-		return nil, err
-	}
-	for {
-		err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		if err == nil {
-			return file, nil
-		}
-		if err != syscall.EWOULDBLOCK || !clock.Pause(ctx, 100*time.Millisecond) {
-			file.Close()
-			return nil, fmt.Errorf("locking %s: %w", path, cmp.Or(ctx.Err(), err))
-		}
-	}
+	dir, err := pip.Install(ctx, "pyspark-"+version, progress, []string{"--no-deps"}, "pyspark=="+version)
+	return filepath.Join(dir, "pyspark"), err
 }
 
 // Conf is a set of Spark's settings.

@@ -27,11 +27,13 @@ func wantStated(t *testing.T, file, pattern, want string) {
 func TestEveryPartOfAReleaseHasTheSameVersion(t *testing.T) {
 	wantStated(t, "CHANGELOG.md", `(?m)^## (\d\S*)`, String())
 	wantStated(t, "spark/pom.xml", `<artifactId>shufflefair-spark</artifactId>\s*<version>(.*)</version>`, String())
+	wantStated(t, "flink/pom.xml", `<artifactId>shufflefair-flink</artifactId>\s*<version>(.*)</version>`, String())
 	wantStated(t, "python/pyproject.toml", `(?m)^version = "(.*)"`, String())
 }
 
 func TestEveryPartOfAReleaseSpeaksTheSameProtocols(t *testing.T) {
 	protocols := compat.Supported().String()
 	wantStated(t, "spark/src/main/java/io/shufflefair/spark/Agent.java", `PROTOCOLS = "(.*)"`, protocols)
+	wantStated(t, "flink/src/main/java/io/shufflefair/flink/Agent.java", `PROTOCOLS = "(.*)"`, protocols)
 	wantStated(t, "python/shufflefair/_agent.py", `PROTOCOLS = "(.*)"`, protocols)
 }

@@ -1,0 +1,93 @@
+"""The scheduler's part: it registers a coflow for each run of a shuffle, and ends it."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+from typing import Any
+
+from distributed import Scheduler, SchedulerPlugin
+from distributed.protocol.pickle import dumps
+from distributed.shuffle._core import barrier_key, id_from_key
+
+from .._agent import RESTART_PATIENCE, Error
+from .._coflow import Client
+from ._patience import logger, patiently
+from ._worker import Senders
+
+# A shuffle may pause for as long as its inputs take to compute. Only a dead scheduler's coflows reach this time-out.
+IDLE_MS = 24 * 3600 * 1000
+
+
+class Run:
+    """One attempt at a shuffle, and its coflow."""
+
+    def __init__(self, client: Client, run_id: int, name: str) -> None:
+        self.id = run_id
+        self.hosts: set[str] = set()  # They have been given the ticket.
+        self._client = client
+        self._name = name
+        self.admission = asyncio.ensure_future(self._call("/v1/register", name=name, idle_ms=IDLE_MS, provisional=True))
+
+    async def _call(self, path: str, **body: Any) -> dict[str, Any]:
+        return await patiently(functools.partial(self._client._call_once, path, body))
+
+    async def end(self, outcome: str) -> None:
+        """Seals the coflow if the barrier has passed, and otherwise cancels it."""
+        await asyncio.wait([self.admission])
+        coflow = {"name": self._name} if self.admission.exception() else {"id": self.admission.result()["id"]}  # It may be queued.
+        try:
+            if outcome == "memory":  # Every worker has had an answer to each shard that it sent, also to those that it sent again.
+                await self._call("/v1/seal", **coflow, hosts=sorted(self.hosts), received=True, accept_broken=True)
+            else:
+                await self._call("/v1/cancel", **coflow, reason=f"the shuffle was {outcome}")
+        except Error as error:
+            logger.warning("Coflow %s could not be ended: %s", self._name, error)
+
+
+class Coflows(SchedulerPlugin):
+    def __init__(self, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        self._client = Client()
+        self._runs: dict[str, Run] = {}  # by the shuffle's ID
+        self._endings: set[asyncio.Future[None]] = set()
+
+    async def greet(self) -> None:
+        """Fails for a missing agent or a wrong token, and has the agent fetch a quota."""
+        await patiently(functools.partial(self._client._call_once, "/v1/hello", {}), RESTART_PATIENCE)
+
+    async def start(self, scheduler: Scheduler) -> None:
+        scheduler.handlers["shufflefair_ticket"] = self._ticket
+        await scheduler.register_worker_plugin(None, dumps(Senders()), name="shufflefair", idempotent=False)
+
+    async def _ticket(self, shuffle_id: str, run_id: int, host: str) -> str | None:
+        """Returns None if that run is over."""
+        shuffle = self._scheduler.plugins["shuffle"].active_shuffles.get(shuffle_id)
+        if shuffle is None or shuffle.run_id != run_id or self._scheduler.tasks[barrier_key(shuffle_id)].state == "memory":
+            return None
+        run = self._runs.get(shuffle_id)
+        if run is None or run.id != run_id:
+            self._end(shuffle_id, "restarted")
+            run = self._runs[shuffle_id] = Run(self._client, run_id, f"dask/{self._scheduler.id[-12:]}/{shuffle_id}.{run_id}")
+        run.hosts.add(host)
+        ticket: str = (await asyncio.shield(run.admission))["ticket"]
+        return ticket
+
+    def transition(self, key: Any, start: str, finish: str, *args: Any, **kwargs: Any) -> None:
+        if finish in ("memory", "released", "erred", "forgotten") and (shuffle_id := id_from_key(key)):
+            self._end(shuffle_id, finish)
+
+    def _end(self, shuffle_id: str, outcome: str) -> None:
+        if run := self._runs.pop(shuffle_id, None):
+            ending = asyncio.ensure_future(run.end(outcome))
+            self._endings.add(ending)
+            ending.add_done_callback(self._endings.discard)
+
+    def restart(self, scheduler: Scheduler) -> None:
+        for shuffle_id in list(self._runs):
+            self._end(shuffle_id, "stopped with its scheduler")
+
+    async def close(self) -> None:
+        self.restart(self._scheduler)
+        if self._endings:
+            await asyncio.wait(self._endings, timeout=RESTART_PATIENCE)

@@ -1,0 +1,162 @@
+"""A worker's part: each run of a shuffle sends its shards on connections of its own, which belong to its coflow."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from distributed import Worker, WorkerPlugin
+from distributed.comm import (
+    Comm,
+    connect,
+    get_address_host_port,
+    parse_address,
+    unparse_host_port,
+)
+from distributed.core import PooledRPCCall
+from distributed.shuffle._exceptions import ShuffleClosedError
+
+from .._agent import RESTART_PATIENCE, Agent, Answer, Error
+from ._patience import patiently
+
+# A run keeps this many unused connections, and closes the oldest.
+MAX_IDLE = 256
+
+
+class Senders(WorkerPlugin):
+    async def setup(self, worker: Worker) -> None:
+        agent = Agent(None)
+        ip, port = get_address_host_port(worker.address)
+        hello = await patiently(functools.partial(agent.call, "/v1/hello", {"host": ip, "port": port}), RESTART_PATIENCE)
+        runs = worker.plugins["shuffle"].shuffle_runs
+        refresh = runs._refresh
+
+        async def refresh_and_schedule(**which: Any) -> Any:
+            run = await refresh(**which)
+            if run.rpc is worker.rpc:
+                run.rpc = pool = Pool(worker, agent, {"shuffle_id": run.id, "run_id": run.run_id, "host": hello["host"]})
+                run.inputs_done = pool.closing_after(run.inputs_done)
+                run.close = pool.closing_after(run.close)
+            return run
+
+        runs._refresh = refresh_and_schedule
+
+
+class Pool:
+    """Stands in for the worker's ConnectionPool in one run."""
+
+    def __init__(self, worker: Worker, agent: Agent, run: dict[str, Any]) -> None:
+        self._worker = worker
+        self._agent = agent
+        self._run = run
+        self._ticket: str | None = None
+        self._idle: dict[Comm, str] = {}  # with its peer's address, the oldest first
+        self._tunnels: dict[Comm, Answer] = {}
+        self._not_in_place: set[str] = set()
+        self._closed = False
+
+    def __call__(self, address: str) -> PooledRPCCall:
+        stock = self._worker.rpc
+        return stock(address) if address == self._worker.address else PooledRPCCall(address, self, stock.serializers, stock.deserializers)
+
+    async def connect(self, address: str) -> Comm:
+        for comm in [comm for comm, peer in self._idle.items() if peer == address]:
+            del self._idle[comm]
+            if not comm.closed():
+                return comm
+            self._discard(comm)
+        self._ticket = self._ticket or await self._worker.scheduler.shufflefair_ticket(**self._run)
+        if self._ticket is None:
+            raise ShuffleClosedError(f"shuffle {self._run['shuffle_id']} is over")
+        if address not in self._not_in_place:
+            try:
+                return await self._in_place(address)
+            except Error as error:
+                if error.code != "not_in_place":
+                    raise
+                self._not_in_place.add(address)
+        return await self._through_tunnel(address)
+
+    async def _dial(self, address: str) -> Comm:
+        stock = self._worker.rpc
+        comm = await connect(address, timeout=stock.timeout, deserialize=stock.deserialize, **stock.connection_args)
+        comm.allow_offload = stock.allow_offload
+        return comm
+
+    async def _in_place(self, address: str) -> Comm:
+        comm = await self._dial(address)
+        try:
+            ends = comm.stream.socket
+            claim = {
+                "ticket": self._ticket,
+                "local": unparse_host_port(*ends.getsockname()[:2]),
+                "remote": unparse_host_port(*ends.getpeername()[:2]),
+                "host": get_address_host_port(address)[0],
+            }
+            await patiently(functools.partial(self._agent.call, "/v1/claim", claim))
+        except BaseException as error:
+            if isinstance(error, Error) and error.code == "same_host":
+                return comm
+            was_closed = comm.closed()
+            comm.abort()
+            if was_closed and isinstance(error, Exception):  # Dask sends again after this kind of error.
+                raise ConnectionResetError(f"the connection to {address} broke before it was claimed") from error
+            raise
+        return comm
+
+    async def _through_tunnel(self, address: str) -> Comm:
+        host, port = get_address_host_port(address)
+
+        def open_tunnel() -> tuple[Answer, str]:
+            with contextlib.ExitStack() as undo:
+                events = self._agent.open("/v1/tunnel", {"ticket": self._ticket, "host": host, "port": port, "once": True})
+                undo.callback(events.close)
+                entrance = events.next()
+                undo.pop_all()
+                return events, unparse_host_port(entrance["host"], entrance["port"])
+
+        events, entrance = await patiently(open_tunnel)
+        try:
+            comm = await self._dial(f"{parse_address(address)[0]}://{entrance}")
+        except BaseException:
+            events.close()
+            raise
+        self._tunnels[comm] = events
+        return comm
+
+    def reuse(self, address: str, comm: Comm) -> None:
+        if self._closed or comm.closed():
+            self._discard(comm)
+            return
+        self._idle[comm] = address
+        if len(self._idle) > MAX_IDLE:
+            self._discard(next(iter(self._idle)))
+
+    def _discard(self, comm: Comm) -> None:
+        """Closes a connection that is not in use, so each of its requests has been answered or has failed."""
+        self._idle.pop(comm, None)
+        comm.abort()
+        if events := self._tunnels.pop(comm, None):
+            asyncio.get_running_loop().run_in_executor(None, _await_end, events)
+
+    def closing_after(self, step: Callable[[], Awaitable[None]]) -> Callable[[], Awaitable[None]]:
+        """The coflow cannot end while it has a connection, and the run lives on until its output has been read."""
+
+        async def step_and_close() -> None:
+            try:
+                await step()
+            finally:
+                self._closed = True
+                for comm in list(self._idle):
+                    self._discard(comm)
+
+        return step_and_close
+
+
+def _await_end(events: Answer) -> None:
+    with contextlib.closing(events), contextlib.suppress(Error):
+        while events.next()["event"] != "finished":
+            pass

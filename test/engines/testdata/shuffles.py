@@ -1,0 +1,39 @@
+"""For each line "MEGABYTES" or "MEGABYTES fail", shuffles so much, and prints a checksum of each partition. It knows nothing of the connector."""
+
+import sys
+import time
+from typing import Any
+
+import dask.dataframe
+import distributed
+import numpy
+import pandas
+
+PARTITIONS = 12
+
+
+def partition(index: int, megabytes: int, fails: bool) -> Any:
+    if fails and index == PARTITIONS - 1:
+        runs = distributed.get_worker().plugins["shuffle"].shuffle_runs
+        while not any(run["comm"]["read"] for run in runs.heartbeat().values()):  # Fail only once shards are moving.
+            time.sleep(0.05)
+        raise ValueError("the job was told to fail")
+    rows = megabytes * 1_000_000 // 80 // PARTITIONS
+    return pandas.DataFrame(numpy.random.default_rng(index).integers(1 << 62, size=(rows, 10)), columns=list("abcdefghij"))
+
+
+def checksum(frame: Any) -> Any:
+    return pandas.Series([pandas.util.hash_pandas_object(frame, index=False).sum()], dtype="uint64")
+
+
+if __name__ == "__main__":
+    distributed.Client(sys.argv[1]).wait_for_workers(3)
+    for number, order in enumerate(sys.stdin):
+        frame = dask.dataframe.from_map(
+            partition, range(PARTITIONS), args=[int(order.split()[0]), "fail" in order], meta=partition(0, 0, False), label=f"job{number}"
+        )
+        try:
+            sums = frame.shuffle("a", shuffle_method="p2p", force=True).map_partitions(checksum, meta=(None, "uint64")).compute()
+            print("RESULT", list(sums), flush=True)
+        except Exception as error:  # noqa: BLE001
+            print("RESULT failed:", repr(error), repr(error.__cause__), flush=True)
