@@ -16,7 +16,7 @@ type greeting struct {
 
 func (s *Server) hello(ctx context.Context, caller *client.Client, g greeting) (any, error) {
 	if g.Host != "" || g.Port != 0 {
-		if err := s.Tunnels.CheckServer(ctx, g.Host, g.Port); err != nil {
+		if err := s.Tunnels.CheckServer(ctx, podOf(ctx), g.Host, g.Port); err != nil {
 			return nil, err
 		}
 	}

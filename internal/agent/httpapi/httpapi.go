@@ -70,6 +70,7 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		s.Close()
 		return nil, fmt.Errorf("tunnel API: %w", err)
 	}
+	s.running.Go(func() { inPlace.ServePods(s.ctx, s.servePod) })
 	return s, nil
 }
 
@@ -115,6 +116,9 @@ func (s *Server) listen() error {
 
 // admitByUser keeps one user's flood from closing another's connections to the API. Unknown users count as one.
 func (s *Server) admitByUser(conn net.Conn) *connlimit.Slot {
+	if local, inPod := conn.LocalAddr().(podAddr); inPod {
+		return s.Tunnels.Limiter().AdmitFrom(conn, local.pod)
+	}
 	user, err := tunnel.UserOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), s.address.AddrPort())
 	if err != nil {
 		return s.Tunnels.Limiter().AdmitFrom(conn, nil)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/netip"
 	"time"
@@ -51,6 +50,10 @@ func (s *Server) serveTunnel(w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
+	if podOf(r.Context()) != nil {
+		refuse(w, tunnel.ErrInPod)
+		return
+	}
 	// From here on the connection is either refused and closed, or counted against its tenant.
 	w.Header().Set("Connection", "close")
 	connlimit.SlotOf(r).Release()
@@ -74,8 +77,7 @@ func (s *Server) servePool(w http.ResponseWriter, r *http.Request) {
 		refuse(w, &tunnel.Error{Code: tunnel.BadRequest, Message: "send the header 'Upgrade: " + tunnel.PoolProtocol + "', as docs/tunnels.md describes"})
 		return
 	}
-	caller, _ := netip.ParseAddrPort(r.RemoteAddr)
-	owner, err := tunnel.UserOf(caller, s.address.AddrPort())
+	owner, err := s.claimantOf(r)
 	if err != nil {
 		refuse(w, &tunnel.Error{Code: tunnel.BadRequest, Message: err.Error()})
 		return
@@ -87,11 +89,11 @@ func (s *Server) servePool(w http.ResponseWriter, r *http.Request) {
 	control.SetDeadline(time.Time{})
 	io.WriteString(control, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+tunnel.PoolProtocol+"\r\n\r\n")
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
-	s.Tunnels.ServePool(control.(*net.TCPConn), early, owner, connlimit.SlotOf(r))
+	s.Tunnels.ServePool(tcpOf(control), early, owner, connlimit.SlotOf(r))
 }
 
 // onOwnSocket serves a call that needs to know which user makes it.
-func (s *Server) onOwnSocket(call func(context.Context, tunnel.Claim, uint32) error) http.Handler {
+func (s *Server) onOwnSocket(call func(context.Context, tunnel.Claim, tunnel.Claimant) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var c tunnel.Claim
 		err := decode(w, r, &c)
@@ -102,13 +104,12 @@ func (s *Server) onOwnSocket(call func(context.Context, tunnel.Claim, uint32) er
 			refuse(w, err)
 			return
 		}
-		caller, _ := netip.ParseAddrPort(r.RemoteAddr)
-		user, err := tunnel.UserOf(caller, s.address.AddrPort())
+		who, err := s.claimantOf(r)
 		if err != nil {
 			refuse(w, &tunnel.Error{Code: tunnel.BadRequest, Message: err.Error()})
 			return
 		}
-		err = call(r.Context(), c, user)
+		err = call(r.Context(), c, who)
 		if err != nil {
 			refuse(w, err)
 			return

@@ -62,6 +62,9 @@ func (s *Service) Diagnose(ctx context.Context) (d Diagnosis) {
 		d, hosts = s.diagnosis, s.hosts
 		d.Relayed = s.countRelayed()
 		d.Escapes, d.Faults = slices.Clone(d.Escapes), slices.Clone(d.Faults)
+		if s.podFault != "" {
+			d.Faults = append(d.Faults, s.podFault)
+		}
 	})
 	for _, address := range slices.SortedFunc(maps.Keys(hosts), netip.Addr.Compare) {
 		if err := s.kernel.CheckRoute(address); err != nil {

@@ -22,10 +22,11 @@
 //	floor.go                           what an agent does while the other one is absent
 //	unclaimed.go                       connections that nobody claims
 //	locate.go                          the addresses of the cluster's hosts
+//	pods.go                            other network namespaces, and the hosts of servers in them
 //	escapes.go                         connections that run unscheduled
 //	probe.go                           the server for other hosts' doctors
 //
-// The reasons are in journal/decisions/in-place.md, journal/decisions/in-band.md, journal/decisions/no-way-around.md and
+// The reasons are in journal/decisions/in-place.md, journal/decisions/in-band.md, journal/decisions/no-way-around.md, journal/decisions/pods.md and
 // journal/decisions/promises-in-place.md.
 package inplace
 
@@ -91,6 +92,7 @@ type Service struct {
 	warnAt      coflow.Time
 	stats       Stats
 	diagnosis   Diagnosis
+	podFault    string // This is why some pod lacks the programs.
 
 	running  chan struct{} // The channel is closed once the agent may grant.
 	adopted  chan struct{}
@@ -148,7 +150,7 @@ func (s *Service) load() {
 		}
 		return
 	}
-	kernel, err := clamp.Open(pins, n.InPlace.Interfaces)
+	kernel, err := clamp.Open(pins, n.InPlace.Interfaces, n.InPlace.Pods)
 	if err != nil {
 		s.unavailable = fmt.Errorf("%w on %s: %w", ErrUnavailable, n.Self.Name, err)
 		log.Error("cannot schedule connections in place, so programs must use tunnels", "error", err)
@@ -160,6 +162,9 @@ func (s *Service) load() {
 		s.reportEscapes(uint64(dropped), errOtherLayout)
 	}
 	s.unclaimedState = newUnclaimedState(n.InPlace, log)
+	kernel.NameHost(n.Name, n.Self.Number, func(port uint16) bool {
+		return n.TunnelPorts.Contains(port) || n.InPlace.UnclaimedPorts.Contains(port) || port == n.InPlace.Probe()
+	})
 	kernel.Intercept(n.InPlace.UnclaimedPorts.Contains)
 	log.Info("scheduling connections in place", "interfaces", n.InPlace.Interfaces, "pins", pins)
 }
@@ -219,6 +224,9 @@ func (s *Service) Run(ctx context.Context) {
 			s.followInterfaces()
 		}
 	})
+	if s.node.InPlace.Pods != "" {
+		helpers.Go(func() { s.followPods(ctx) })
+	}
 	s.agent.WithLock(s.sweep)
 	close(s.running)
 	defer s.kernel.StopWaiting()

@@ -117,7 +117,7 @@ func (s *Service) locateHosts(ctx context.Context) {
 		_, service, _ := net.SplitHostPort(server)
 		port, _ := strconv.ParseUint(service, 10, 16)
 		for _, address := range found[i] {
-			if i < len(entries) {
+			if i < len(entries) && entries[i].Host != s.node.Self.Number { // A pod's connection to its own host passes no port.
 				hosts[address.Unmap()] = entries[i].Host
 			}
 			if port != 0 && s.node.InPlace.UnclaimedPorts.Contains(uint16(port)) {

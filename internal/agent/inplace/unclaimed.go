@@ -70,7 +70,7 @@ func (c *connection) takeOverIntercepted() {
 
 func (c *connection) claimForUser() {
 	s := c.service
-	peer, inCluster := s.hosts[c.Peer.Addr()]
+	peer, inCluster := c.serverHost()
 	if !inCluster {
 		c.interception = notIntercepted // Like all traffic that leaves the cluster, it is no agent's to schedule.
 		return

@@ -28,13 +28,36 @@ func (c Claim) tuple() clamp.Tuple {
 	return clamp.Tuple{Local: plain(c.Local), Peer: plain(c.Remote)}
 }
 
-// Claim puts a connection of a user into a coflow.
-func (s *Service) Claim(ctx context.Context, c Claim, user uint32) error {
-	err := s.inPlace.Unavailable()
+// A Claimant is a Unix user of the host, or a pod. A pod's users count as one, since it chooses them itself.
+type Claimant struct {
+	Pod  *inplace.Pod
+	User uint32
+}
+
+// ErrInPod refuses a tunnel, whose port a pod could not reach.
+var ErrInPod = &Error{PortNotAllowed, "a pod has no tunnels: connect directly, and claim the connection"}
+
+// Claim puts a claimant's connection into a coflow.
+func (s *Service) Claim(ctx context.Context, c Claim, by Claimant) error {
+	t := c.tuple()
+	err := cmp.Or(s.inPlace.Unavailable(), s.inPlace.CheckPod(t, by.Pod))
 	if err != nil {
 		return withClaimCode(err)
 	}
-	t := c.tuple()
+	if by.Pod == nil {
+		if err := s.checkUser(t, by.User); err != nil {
+			return err
+		}
+	}
+	releaseEarlier := s.inPlace.Releaser(t, by.User)
+	err = s.claimOwn(ctx, c, by)
+	if refusal, refused := errors.AsType[*Error](err); refused && refusal.Code != PeerDown {
+		releaseEarlier() // The program takes the connection for unclaimed now, and would never release it.
+	}
+	return err
+}
+
+func (s *Service) checkUser(t clamp.Tuple, user uint32) error {
 	owner, err := userOfOutgoing(t.Local, t.Peer)
 	if err != nil {
 		return &Error{ClientFailed, fmt.Sprintf("%s has no connection from %v: connect first, and then claim", s.node.Self.Name, t)}
@@ -43,35 +66,49 @@ func (s *Service) Claim(ctx context.Context, c Claim, user uint32) error {
 		s.limiter.Refuse("refused a claim on another user's connection", fmt.Sprint("user ", user), fmt.Errorf("%v is user %d's", t, owner))
 		return &Error{WrongUser, fmt.Sprintf("user %d tried to claim a connection of user %d", user, owner)}
 	}
-	releaseEarlier := s.inPlace.Releaser(t, user)
-	err = s.claimOwn(ctx, c, user)
-	if refusal, refused := errors.AsType[*Error](err); refused && refusal.Code != PeerDown {
-		releaseEarlier() // The program takes the connection for unclaimed now, and would never release it.
-	}
-	return err
+	return nil
 }
 
-// claimOwn claims a connection that is known to be the user's.
-func (s *Service) claimOwn(ctx context.Context, c Claim, user uint32) error {
-	t := c.tuple()
-	hosts := s.agent.Hosts()
+// findServer believes the connection's handshake before the claim's word.
+func (s *Service) findServer(ctx context.Context, c Claim, by Claimant) (peer wire.HostEntry, err error) {
+	t, hosts := c.tuple(), s.agent.Hosts()
+	number, named, err := s.inPlace.ServerOf(t)
+	if err != nil {
+		return peer, withClaimCode(err)
+	}
+	if i := slices.IndexFunc(hosts, func(h wire.HostEntry) bool { return named && h.Host == number }); i >= 0 {
+		return hosts[i], nil
+	}
 	name, err := s.names.resolve(ctx, cmp.Or(c.Host, t.Peer.Addr().String()), hosts)
+	if err != nil && by.Pod != nil {
+		return peer, withClaimCode(s.inPlace.Unnamed())
+	} else if err != nil {
+		return peer, err
+	}
+	return hosts[slices.IndexFunc(hosts, func(h wire.HostEntry) bool { return h.Name == name })], nil
+}
+
+// claimOwn claims a connection that is known to be the claimant's.
+func (s *Service) claimOwn(ctx context.Context, c Claim, by Claimant) error {
+	peer, err := s.findServer(ctx, c, by)
 	if err != nil {
 		return err
 	}
-	if name == s.node.Self.Name {
-		return &Error{SameHost, "both ends are on " + name + ", so there is nothing to schedule"}
+	if peer.Name == s.node.Self.Name {
+		return &Error{SameHost, "both ends are on " + peer.Name + ", so there is nothing to schedule"}
 	}
-	peer := hosts[slices.IndexFunc(hosts, func(h wire.HostEntry) bool { return h.Name == name })]
 	if s.isDown(ctx, peer) { // A claim that fails would take the earlier one along, and with it the kernel's floor.
-		return &Error{PeerDown, "the agent of " + name + " cannot be reached"}
+		return &Error{PeerDown, "the agent of " + peer.Name + " cannot be reached"}
 	}
-	return withClaimCode(s.inPlace.Claim(ctx, inplace.Request{Ticket: c.Ticket, Tuple: t, Peer: peer.Host, User: user}))
+	return withClaimCode(s.inPlace.Claim(ctx, inplace.Request{Ticket: c.Ticket, Tuple: c.tuple(), Peer: peer.Host, User: by.User}))
 }
 
-// Release ends a user's claim.
-func (s *Service) Release(_ context.Context, c Claim, user uint32) error {
-	return withClaimCode(s.inPlace.Release(c.tuple(), user))
+// Release ends a claimant's claim.
+func (s *Service) Release(_ context.Context, c Claim, by Claimant) error {
+	if err := s.inPlace.CheckPod(c.tuple(), by.Pod); err != nil {
+		return withClaimCode(err)
+	}
+	return withClaimCode(s.inPlace.Release(c.tuple(), by.User))
 }
 
 var claimCodes = map[error]Code{

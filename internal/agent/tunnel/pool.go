@@ -29,7 +29,7 @@ type pool struct {
 	*Service
 	control   *net.TCPConn
 	orders    *orderReader
-	owner     uint32
+	owner     Claimant
 	life      context.Context
 	serving   sync.WaitGroup
 	notifying sync.Mutex
@@ -67,7 +67,7 @@ const (
 
 // ServePool takes over a connection on which a user gives orders, the first of which may have been read already.
 // The slot is the connection's in Limiter.
-func (s *Service) ServePool(control *net.TCPConn, early []byte, owner uint32, slot *connlimit.Slot) {
+func (s *Service) ServePool(control *net.TCPConn, early []byte, owner Claimant, slot *connlimit.Slot) {
 	p := &pool{Service: s, control: control, owner: owner, limiterSlot: slot, members: map[uint64]*pooledEntrance{}}
 	p.claiming = make(chan struct{}, maxClaiming)
 	p.tenants, p.badTickets = map[coflow.Tenant]coflow.Ticket{}, map[[sha256.Size]byte]error{}
@@ -205,8 +205,8 @@ func (p *pool) claimSoon(o Order) error {
 	}
 	claim := Claim{Ticket: o.Ticket, Local: o.Local, Remote: o.Remote, Host: o.Host}
 	_, owed, err := p.admit(o)
-	if err != nil && p.admitting.Err() == nil { // The owner will hear of the refusal, and take the connection for unclaimed.
-		p.inPlace.Releaser(claim.tuple(), p.owner)()
+	if err != nil && p.admitting.Err() == nil && p.inPlace.CheckPod(claim.tuple(), p.owner.Pod) == nil { // The owner will hear of the refusal, and take the connection for unclaimed.
+		p.inPlace.Releaser(claim.tuple(), p.owner.User)()
 	}
 	if err != nil {
 		return err
@@ -226,6 +226,9 @@ func (p *pool) claimSoon(o Order) error {
 }
 
 func (p *pool) open(o Order) error {
+	if p.owner.Pod != nil {
+		return ErrInPod
+	}
 	ticket, owed, err := p.admit(o)
 	if err != nil {
 		return err

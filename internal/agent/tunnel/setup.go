@@ -7,6 +7,8 @@ import (
 	"net"
 	"strconv"
 	"syscall"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace"
 )
 
 // Guard is what /v1/hello says of the agent's means to keep other users from failing a coflow at a tunnel's port.
@@ -27,12 +29,16 @@ func (s *Service) Guard() Guard {
 	return Guard{Enabled: true}
 }
 
-// CheckServer returns why other hosts' tunnels would not reach a server on this host, or nil.
-func (s *Service) CheckServer(ctx context.Context, host string, number uint16) error {
+// CheckServer returns why other hosts' tunnels would not reach a server on this host, or nil. A pod's server gets only
+// connections in place, for which its port is enough.
+func (s *Service) CheckServer(ctx context.Context, pod *inplace.Pod, host string, number uint16) error {
 	self := s.node.Self.Name
 	port := strconv.Itoa(int(number))
 	if !s.node.TunnelPorts.Contains(number) {
 		return &Error{PortNotAllowed, fmt.Sprintf("%s takes no tunnels to port %s, since tunnel_ports is %v", self, port, s.node.TunnelPorts)}
+	}
+	if pod != nil {
+		return nil
 	}
 	if name, _ := s.names.resolve(ctx, host, s.agent.Hosts()); name != self {
 		return &Error{UnknownHost, fmt.Sprintf("tunnels to %q would not come to this host, %s, whose agent is on %s", host, self, s.node.Self.Address)}

@@ -41,10 +41,9 @@ func newBPFFileSystem() (*os.File, error) {
 	return os.NewFile(uintptr(root), "bpf"), nil
 }
 
-// On calls f on a host. The sockets that f opens stay there.
-func (n *Network) On(host int, f func() error) error {
+func enter(namespace *os.File, f func() error) error {
 	return onOwnThread(func() error {
-		if err := unix.Setns(int(n.hosts[host].Fd()), unix.CLONE_NEWNET); err != nil {
+		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err != nil {
 			return err
 		}
 		return f()

@@ -11,8 +11,7 @@ import (
 
 func newNamespace() (*os.File, error) { return nil, ErrUnavailable }
 
-// On calls f on a host. The sockets that f opens stay there.
-func (n *Network) On(int, func() error) error { return ErrUnavailable }
+func enter(*os.File, func() error) error { return ErrUnavailable }
 
 // SetCongestionControl picks a TCP socket's algorithm, such as cubic or bbr.
 func SetCongestionControl(uintptr, string) error { return ErrUnavailable }

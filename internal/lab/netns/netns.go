@@ -287,9 +287,7 @@ const portName = "n%dh%d"
 
 func (n *Network) bridge() string       { return fmt.Sprintf("bridge%d", n.number) }
 func (n *Network) port(host int) string { return fmt.Sprintf(portName, n.number, host) }
-func (n *Network) path(host int) string {
-	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), n.hosts[host].Fd())
-}
+func (n *Network) path(host int) string { return pathOf(n.hosts[host]) }
 
 // run gives a script to a tool.
 func run(script string, argv ...string) error {

@@ -21,6 +21,11 @@ type InPlace struct {
 	Pins       string   `toml:"pins,omitempty"`       // a directory on a BPF file system
 	ProbePort  uint16   `toml:"probe_port,omitempty"` // where `shufflefair doctor` on other hosts connects
 
+	// Pods is a pattern for the files of network namespaces, such as "/run/netns/*". Their connections are scheduled like the
+	// host's own. It is off because entering them takes CAP_SYS_ADMIN. Turn it on where jobs run in containers with addresses
+	// of their own, as the Helm chart does. See journal/decisions/pods.md.
+	Pods string `toml:"pods,omitempty"`
+
 	// A connection to one of these ports is scheduled even if nobody claims it. It belongs to the tenant that its Unix
 	// user maps to, by name or number, or else to the default one.
 	//
@@ -40,7 +45,12 @@ func (p InPlace) PinsOf(host string) string { return filepath.Join(cmp.Or(p.Pins
 func (p InPlace) Probe() uint16 { return cmp.Or(p.ProbePort, DefaultProbePort) }
 
 func (p InPlace) check(tunnelPorts Ports) error {
+	_, badPattern := filepath.Match(p.Pods, "")
 	switch catches := len(p.UnclaimedPorts) > 0; {
+	case p.Pods != "" && (badPattern != nil || !filepath.IsAbs(p.Pods)):
+		return errors.New(`pods must be a pattern for the files of network namespaces, such as "/run/netns/*"`)
+	case p.Pods != "" && len(p.Interfaces) == 0:
+		return errors.New("pods needs interfaces, for the host's own connections")
 	case catches && p.DefaultTenant == "":
 		return errors.New("unclaimed_ports needs a default_tenant, for the users that map to none")
 	case len(p.Interfaces) > 0 && len(tunnelPorts) == 0 && !catches:

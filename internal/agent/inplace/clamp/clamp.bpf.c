@@ -127,6 +127,10 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 		check_syn(skb, &s.tuple);
 		return NEXT_PROGRAM;
 	}
+	if (skb->ingress_ifindex) // This host forwards it. If it is a pod's, it has met this program there.
+		return NEXT_PROGRAM;
+	if ((s.tcp.flags & (SYN | RST | ACK)) == (SYN | ACK))
+		name_host(skb, link_header, agent, &s);
 	struct slot *slot = find_slot(&s.tuple, &number);
 	if (!slot || s.tcp.flags & (SYN | RST))
 		return NEXT_PROGRAM;

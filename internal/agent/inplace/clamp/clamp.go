@@ -6,7 +6,7 @@
 // process's heartbeat is overdue, the kernel raises each limit at a floor rate by itself.
 package clamp
 
-//go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs -type signal -type socket_info -type mode -type event -type held -type progress -type prompt_option -type obstacle -type receive_window -type lanes -type terms -type budget -type rank bpf clamp.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
+//go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs -type signal -type socket_info -type mode -type event -type held -type progress -type prompt_option -type obstacle -type receive_window -type lanes -type terms -type budget -type rank -type naming bpf clamp.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
 
 import (
 	"errors"
@@ -34,6 +34,7 @@ import (
 type Kernel struct {
 	pins string
 	path
+	pods     podSet
 	dropped  int // See Dropped.
 	loaded   *ebpf.Collection
 	mappings [][]byte
@@ -47,17 +48,16 @@ type Kernel struct {
 }
 
 // Open takes over the maps and programs that are pinned in a directory, or loads them, and attaches to the named interfaces
-// and to no others.
-func Open(pins string, interfaces []string) (*Kernel, error) {
+// and to no others. If pods is not empty, it also attaches inside each network namespace whose file matches that pattern.
+func Open(pins string, interfaces []string, pods string) (*Kernel, error) {
 	if runtime.GOOS != "linux" {
 		return nil, errors.New("the agent needs Linux")
 	}
 	k := &Kernel{pins: pins}
-	err := k.findDevices(interfaces)
-	if err != nil {
-		return nil, err
+	err := errors.Join(k.findDevices(interfaces), k.pods.open(pods))
+	if err == nil {
+		err = k.load()
 	}
-	err = k.load()
 	if err == nil {
 		err = k.attach()
 	}
@@ -68,6 +68,7 @@ func Open(pins string, interfaces []string) (*Kernel, error) {
 		k.Close()
 		return nil, explain(err)
 	}
+	_, _ = k.FollowPods() // The next call meets the same failure, and reports it.
 	return k, nil
 }
 
@@ -115,7 +116,7 @@ func (k *Kernel) load() error {
 	if k.agent.Secret == [2]uint32{} {
 		k.agent.Secret = [2]uint32{rand.Uint32(), rand.Uint32()}
 	}
-	k.agent.Namespace, err = namespaceCookie()
+	k.namespace, err = namespaceCookie()
 	if err != nil {
 		return err
 	}
@@ -202,6 +203,7 @@ func isLinked(path string, program *ebpf.Program) bool {
 // Close leaves the programs at work. No Conn may be used afterwards.
 func (k *Kernel) Close() {
 	k.StopWaiting()
+	k.pods.close()
 	if k.ring != nil {
 		k.ring.Close()
 	}
@@ -215,15 +217,17 @@ func (k *Kernel) Close() {
 
 // Intercept has the kernel hold each connection that this host opens from now on to one of the chosen ports on a
 // host that SetCluster has named.
-func (k *Kernel) Intercept(chosen func(port uint16) bool) {
-	for word := range k.agent.Ports {
+func (k *Kernel) Intercept(chosen func(port uint16) bool) { setPorts(k.agent.Ports[:], chosen) }
+
+func setPorts(set []uint64, chosen func(port uint16) bool) {
+	for word := range set {
 		var bits uint64
 		for bit := range 64 {
 			if chosen(uint16(64*word + bit)) {
 				bits |= 1 << bit
 			}
 		}
-		k.agent.Ports[word] = bits
+		set[word] = bits
 	}
 }
 
@@ -238,11 +242,11 @@ func (k *Kernel) SetCluster(hosts []netip.Addr, exempt []netip.AddrPort) error {
 	for i, entry := range entries {
 		keys[i] = endpointOf(entry)
 	}
-	return replaceSet(k.loaded.Maps["cluster"], keys)
+	return replaceSet(k.loaded.Maps["cluster"], keys, func(bpfEndpoint) bool { return true })
 }
 
-// replaceSet adds keys to a map in their order, and then deletes all others.
-func replaceSet[K comparable](set *ebpf.Map, keys []K) error {
+// replaceSet adds keys to a map in their order, and then deletes all others that are within some scope.
+func replaceSet[K comparable](set *ebpf.Map, keys []K, within func(K) bool) error {
 	wanted := map[K]bool{}
 	for _, key := range keys {
 		wanted[key] = true
@@ -256,7 +260,7 @@ func replaceSet[K comparable](set *ebpf.Map, keys []K) error {
 	var value uint8
 	old := set.Iterate()
 	for old.Next(&key, &value) {
-		if !wanted[key] {
+		if !wanted[key] && within(key) {
 			stale = append(stale, key)
 		}
 	}

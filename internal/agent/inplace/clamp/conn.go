@@ -31,6 +31,7 @@ const searchedInterfaces = 16
 type Conn struct {
 	Tuple
 	Number uint32 // Wait tells of the connection by this.
+	Pod    *Pod   // It is nil for the host's own sockets.
 
 	kernel *Kernel
 	slot   *bpfSlot
@@ -47,7 +48,11 @@ func (k *Kernel) Find(number uint32) *Conn {
 	}
 	k.known[number] = true
 	s.Lanes.Terms, s.Lanes.Spent, s.Lanes.Returned = [2]bpfTerms{}, [lane.Stages]uint32{}, 0 // Those were an earlier agent's.
-	return &Conn{Tuple: s.Tuple.parse(), Number: number, kernel: k, slot: s}
+	c := &Conn{Tuple: s.Tuple.parse(), Number: number, Pod: k.pods.withCookie(s.Namespace), kernel: k, slot: s}
+	if c.Pod == nil && s.Namespace != k.namespace {
+		c.Abandon()
+	}
+	return c
 }
 
 // FindAll is Find for every slot.
@@ -74,7 +79,11 @@ func (k *Kernel) Adopt(t Tuple) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Tuple: t, Number: number, kernel: k, slot: &k.slots[number]}
+	c := &Conn{Tuple: t, Number: number, Pod: k.PodAt(t.Local.Addr()), kernel: k, slot: &k.slots[number]}
+	c.slot.Namespace = k.namespace
+	if c.Pod != nil {
+		c.slot.Namespace = c.Pod.cookie
+	}
 	c.slot.Tuple = t.key()
 	_, err = c.search()
 	if err == nil {
@@ -124,14 +133,22 @@ func (c *Conn) Free() {
 	atomic.StoreUint32(&c.slot.Taken, 0)
 }
 
-// search is the first inspect. It tries the attached interfaces, and then the others.
-func (c *Conn) search() (info bpfSocketInfo, err error) {
-	var candidates []net.Interface
-	for _, d := range c.kernel.devices {
-		candidates = append(candidates, d.now())
+// candidates are the interfaces to which a socket may be bound: the attached ones, and then the host's others.
+func (k *Kernel) candidates(pod *Pod) (devices []net.Interface) {
+	if pod != nil {
+		return pod.network().devices
 	}
-	all := *c.kernel.all.Load()
-	for _, device := range append(candidates, all[:min(len(all), searchedInterfaces)]...) {
+	for _, d := range k.devices {
+		devices = append(devices, d.now())
+	}
+	all := *k.all.Load()
+	return append(devices, all[:min(len(all), searchedInterfaces)]...)
+}
+
+// search is the first inspect.
+func (c *Conn) search() (info bpfSocketInfo, err error) {
+	err = ErrNoSocket
+	for _, device := range c.kernel.candidates(c.Pod) {
 		atomic.StoreUint32(&c.slot.Interface, uint32(device.Index))
 		info, err = c.inspect()
 		if err == nil {
@@ -159,12 +176,17 @@ func (c *Conn) inspect() (info bpfSocketInfo, err error) {
 
 // run runs a program that looks for the socket. One that is bound to an interface is found only by a packet from there.
 func (c *Conn) run(program string, packet []byte, mark uint32) error {
-	err := run(c.kernel.loaded.Programs[program], packet, mark, int(atomic.LoadUint32(&c.slot.Interface)))
-	if errors.Is(err, unix.ENODEV) {
-		err = run(c.kernel.loaded.Programs[program], packet, mark, 0)
-	}
-	return err
+	return c.Pod.Enter(func() error {
+		err := run(c.kernel.loaded.Programs[program], packet, mark, int(atomic.LoadUint32(&c.slot.Interface)))
+		if errors.Is(err, unix.ENODEV) {
+			err = run(c.kernel.loaded.Programs[program], packet, mark, 0)
+		}
+		return err
+	})
 }
+
+// Abandon takes the connection for closed, as when its pod has gone.
+func (c *Conn) Abandon() { atomic.OrUint32(&c.slot.Events, uint32(Gone|Abandoned)) }
 
 // Refresh looks at the socket itself. Otherwise State is as old as the connection's last packet.
 func (c *Conn) Refresh() {

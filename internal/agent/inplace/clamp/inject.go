@@ -102,7 +102,7 @@ func (c *Conn) Abort() {
 // Destroy ends a connection that ignores Abort, as one with a socket filter can. Its program gets ECONNABORTED.
 func (c *Conn) Destroy() {
 	if !c.State().Has(Gone) {
-		_ = destroy(c.Tuple, int(atomic.LoadUint32(&c.slot.Interface))) // The caller sees whether it is Gone.
+		_ = c.Pod.Enter(func() error { return destroy(c.Tuple, int(atomic.LoadUint32(&c.slot.Interface))) }) // The caller sees whether it is Gone.
 	}
 }
 
@@ -125,12 +125,14 @@ func (c *Conn) inject(s segment) {
 
 // receive has an IP packet arrive on the connection's interface, unless the connection has an Obstacle.
 func (c *Conn) receive(packet []byte) {
-	device, listed := c.kernel.listed(atomic.LoadUint32(&c.slot.Interface))
-	if !listed || atomic.LoadUint32(&c.slot.Obstacle) != 0 || c.State().Has(Gone) {
+	index := atomic.LoadUint32(&c.slot.Interface)
+	if _, listed := c.kernel.listed(index); !listed && c.Pod == nil || atomic.LoadUint32(&c.slot.Obstacle) != 0 || c.State().Has(Gone) {
 		return
 	}
 	frame := make([]byte, ethernetHeader, ethernetHeader+len(packet))
-	_ = run(c.kernel.loaded.Programs["inject"], append(c.frame(frame), packet...), uint32(device.Index), 0)
+	_ = c.Pod.Enter(func() error {
+		return run(c.kernel.loaded.Programs["inject"], append(c.frame(frame), packet...), index, 0)
+	})
 }
 
 var network = binary.BigEndian

@@ -39,7 +39,7 @@ static __always_inline bool tag_socket(struct bpf_sock *sk, struct slot *slot, _
 static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 {
 	struct agent *agent = find_agent();
-	if (!agent || classify_server(agent, &s->tuple) != LISTED_SERVER || obstacle_in_segment(skb, s))
+	if (!agent || !(has_port(agent->ports, s->tuple.peer_port) || has_port(agent->named_ports, s->tuple.peer_port)))
 		return;
 	struct bpf_sock *sk = find_socket(skb, &s->tuple, true);
 	if (!sk)
@@ -47,7 +47,11 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
 	__u32 ack = bpf_ntohl(s->tcp.ack);
 	__u32 interface = skb->ifindex;
-	bool answers = tp && after(ack, tp->snd_una) && !after(ack, tp->write_seq) && !obstacle_now(tp, &interface);
+	bool answers = tp && after(ack, tp->snd_una) && !after(ack, tp->write_seq);
+	if (answers && agent->has_pods)
+		note_server(skb, agent, s, sk);
+	answers = answers && classify_server(agent, &s->tuple, server_of(sk)) == LISTED_SERVER && !obstacle_in_segment(skb, s) && !obstacle_now(tp, &interface);
+	__u64 namespace = tp ? namespace_of(tp) : 0;
 	__u32 user = tp ? ((struct sock *)tp)->sk_uid.val : 0;
 	__u32 number;
 	if (answers && find_slot(&s->tuple, &number)) // TCP did not take the SYN-ACK before this one.
@@ -77,6 +81,7 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	slot->events = slot->mss = 0;
 	__builtin_memset(slot->milestones, 0, sizeof slot->milestones);
 	slot->receive_window = slot->obstacle = slot->bypassed = 0;
+	slot->namespace = namespace;
 	slot->interface = interface;
 	slot->acked_total = slot->received_total = 0;
 	slot->mode = BOTH_WAYS;

@@ -21,6 +21,7 @@ import (
 
 // A path is the interfaces to which the programs are attached.
 type path struct {
+	namespace uint64 // This is the cookie of the host's own.
 	devices   []*device
 	all       atomic.Pointer[[]net.Interface] // The host had these at the last look.
 	insisting atomic.Bool
@@ -104,28 +105,38 @@ type hook struct {
 
 func (k *Kernel) hooks() (hooks []hook) {
 	for _, d := range k.devices {
-		device := d.now()
-		for name, direction := range map[string]ebpf.AttachType{"on_ingress": ebpf.AttachTCXIngress, "on_egress": ebpf.AttachTCXEgress} {
-			if carriesBareIP(device) {
-				name += "_ip"
-			}
-			hooks = append(hooks, hook{
-				TCXOptions: link.TCXOptions{Interface: device.Index, Program: k.loaded.Programs[name], Attach: direction, Anchor: link.Head()},
-				device:     device.Name,
-				pin:        filepath.Join(k.pins, fmt.Sprintf("%s%s_%d", linkPrefix, name, device.Index)),
-			})
-		}
+		hooks = append(hooks, k.hooksOf(d.now(), linkPrefix)...)
 	}
 	return hooks
 }
 
-// attach replaces a predecessor's programs in their links, so that no packet passes between the two.
+func (k *Kernel) hooksOf(device net.Interface, pinPrefix string) (hooks []hook) {
+	for name, direction := range map[string]ebpf.AttachType{"on_ingress": ebpf.AttachTCXIngress, "on_egress": ebpf.AttachTCXEgress} {
+		if carriesBareIP(device) {
+			name += "_ip"
+		}
+		hooks = append(hooks, hook{
+			TCXOptions: link.TCXOptions{Interface: device.Index, Program: k.loaded.Programs[name], Attach: direction, Anchor: link.Head()},
+			device:     device.Name,
+			pin:        filepath.Join(k.pins, fmt.Sprintf("%s%s_%d", pinPrefix, name, device.Index)),
+		})
+	}
+	return hooks
+}
+
+// attach puts the programs on the host's own interfaces.
 func (k *Kernel) attach() error {
-	var pins []string
-	var indices []uint32
-	for _, h := range k.hooks() {
-		pins = append(pins, h.pin)
-		indices = append(indices, uint32(h.Interface))
+	hooks := k.hooks()
+	err := attachAll(hooks)
+	if err != nil {
+		return err
+	}
+	return errors.Join(k.listInterfaces(k.namespace, hooks), k.detachAllBut(linkPrefix, hooks))
+}
+
+// attachAll replaces a predecessor's programs in their links, so that no packet passes between the two.
+func attachAll(hooks []hook) error {
+	for _, h := range hooks {
 		if h.updateLink() == nil {
 			continue
 		}
@@ -134,7 +145,16 @@ func (k *Kernel) attach() error {
 			return err
 		}
 	}
-	return errors.Join(replaceSet(k.loaded.Maps["interfaces"], indices), k.detachAllBut(pins))
+	return nil
+}
+
+// listInterfaces tells the programs where in a namespace they are attached.
+func (k *Kernel) listInterfaces(namespace uint64, hooks []hook) error {
+	var keys []bpfInterface
+	for _, h := range hooks {
+		keys = append(keys, bpfInterface{Namespace: namespace, Index: uint64(h.Interface)}, bpfInterface{Namespace: namespace})
+	}
+	return replaceSet(k.loaded.Maps["interfaces"], keys, func(key bpfInterface) bool { return key.Namespace == namespace })
 }
 
 func (h hook) updateLink() error {
@@ -180,10 +200,10 @@ func (h hook) inFront() (others []ebpf.ProgramID, err error) {
 	return nil, fmt.Errorf("the agent's programs have been detached from %s: restart the agent", h.device)
 }
 
-func (k *Kernel) detachAllBut(wanted []string) error {
-	paths, err := filepath.Glob(filepath.Join(k.pins, linkPrefix+"*"))
+func (k *Kernel) detachAllBut(pinPrefix string, wanted []hook) error {
+	paths, err := filepath.Glob(filepath.Join(k.pins, pinPrefix+"*"))
 	for _, path := range paths {
-		if !slices.Contains(wanted, path) {
+		if !slices.ContainsFunc(wanted, func(h hook) bool { return h.pin == path }) {
 			err = errors.Join(err, os.Remove(path))
 		}
 	}

@@ -5,7 +5,7 @@
 
 #pragma once
 
-#include "holdable.h"
+#include "server.h"
 
 #define LOOPBACK 1 // This is its index in every namespace.
 #define REPORTED MAX_CONNS // A socket whose tag has this number has no slot, and the agent has been told so.
@@ -18,26 +18,33 @@ static __always_inline __u32 outgoing_interface(struct tcp_sock *tp)
 	return route ? route->dev->ifindex : 0;
 }
 
+static __always_inline __u64 namespace_of(struct tcp_sock *tp) { return ((struct sock *)tp)->__sk_common.skc_net.net->net_cookie; }
+
+static __always_inline bool is_attached(struct tcp_sock *tp, __u32 index)
+{
+	return bpf_map_lookup_elem(&interfaces, &(struct interface){namespace_of(tp), index});
+}
+
 // is_unlisted takes 0 for an interface that is not known. It notes any other.
-static __always_inline bool is_unlisted(__u32 index, __u32 *noted)
+static __always_inline bool is_unlisted(struct tcp_sock *tp, __u32 index, __u32 *noted)
 {
 	if (!index)
 		return false;
 	*noted = index;
-	return !bpf_map_lookup_elem(&interfaces, &index);
+	return !is_attached(tp, index);
 }
 
 // obstacle_now also notes the interface that the connection uses.
 static __always_inline enum obstacle obstacle_now(struct tcp_sock *tp, __u32 *interface)
 {
-	return is_unlisted(outgoing_interface(tp), interface) ? UNLISTED_INTERFACE : obstacle_in_socket(tp);
+	return is_unlisted(tp, outgoing_interface(tp), interface) ? UNLISTED_INTERFACE : obstacle_in_socket(tp);
 }
 
 // obstacle_to_adoption also asks where packets arrive, which the agent's own packets would later hide.
 static __always_inline enum obstacle obstacle_to_adoption(struct tcp_sock *tp, __u32 *interface)
 {
 	struct sock *sk = (void *)tp;
-	if (bpf_core_field_exists(sk->sk_rx_dst_ifindex) && is_unlisted(sk->sk_rx_dst_ifindex, interface))
+	if (bpf_core_field_exists(sk->sk_rx_dst_ifindex) && is_unlisted(tp, sk->sk_rx_dst_ifindex, interface))
 		return UNLISTED_INTERFACE;
 	return obstacle_now(tp, interface) ?: obstacle_asked_for(tp);
 }
@@ -49,18 +56,19 @@ static __always_inline void review_obstacle(struct slot *slot, struct tcp_sock *
 		slot->obstacle = obstacle_now(tp, &slot->interface) ?: slot->bypassed > BYPASS_TOLERANCE ? BYPASSED : NO_OBSTACLE;
 }
 
-enum server { UNLISTED_SERVER, LISTED_SERVER, LISTED_PORT_ELSEWHERE };
+enum listing { UNLISTED_SERVER, LISTED_SERVER, TRANSLATED_SERVER, LISTED_PORT_ELSEWHERE };
 
 // classify_server says whether connections to a server must be scheduled. The cluster's own links never are.
-static __always_inline enum server classify_server(struct agent *agent, struct tuple *t)
+static __always_inline enum listing classify_server(struct agent *agent, struct tuple *t, struct server *named)
 {
-	__u16 port = bpf_ntohs(t->peer_port);
-	if (!(agent->ports[port / 64] >> port % 64 & 1))
+	if (!has_port(agent->ports, t->peer_port))
 		return UNLISTED_SERVER;
 	struct endpoint server = {.port = t->peer_port};
 	__builtin_memcpy(server.address, t->peer, sizeof server.address);
 	if (bpf_map_lookup_elem(&cluster, &server))
 		return UNLISTED_SERVER;
+	if (named)
+		return named->naming == MISNAMED ? TRANSLATED_SERVER : named->host == agent->host ? UNLISTED_SERVER : LISTED_SERVER;
 	server.port = 0;
 	return bpf_map_lookup_elem(&cluster, &server) ? LISTED_SERVER : LISTED_PORT_ELSEWHERE;
 }
@@ -86,7 +94,7 @@ static __always_inline void report_early(struct agent *agent, struct bpf_sock *s
 static __always_inline void check_syn(struct __sk_buff *skb, struct tuple *t)
 {
 	struct agent *agent = find_agent();
-	if (!agent || classify_server(agent, t) != LISTED_SERVER)
+	if (!agent || agent->has_pods || classify_server(agent, t, NULL) != LISTED_SERVER) // With pods, the SYN-ACK tells.
 		return;
 	struct bpf_sock *sk = find_socket(skb, t, true);
 	if (sk) {
@@ -105,14 +113,16 @@ static __always_inline void check_connected(struct sock *sk)
 	struct agent *agent = find_agent();
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
 	__u32 number;
-	if (!agent || !tp || sk->__sk_common.skc_net.net->net_cookie != agent->namespace || slot_of(sk, &number))
+	if (!agent || !tp || !is_attached(tp, 0) || slot_of(sk, &number))
 		return;
 	struct tag *tag = bpf_sk_storage_get(&tags, sk, NULL, 0);
 	struct miss miss = {.tuple = tuple_of(sk), .user = sk->sk_uid.val, .obstacle = UNKNOWN_HOST};
-	enum server server = classify_server(agent, &miss.tuple);
+	enum listing server = classify_server(agent, &miss.tuple, server_of(sk));
 	if (server == UNLISTED_SERVER || outgoing_interface(tp) == LOOPBACK || (tag && tag->number == REPORTED))
 		return;
 	if (server == LISTED_SERVER)
 		miss.obstacle = obstacle_now(tp, &miss.interface) ?: obstacle_asked_for(tp) ?: BYPASSED;
+	else if (server == TRANSLATED_SERVER)
+		miss.obstacle = TRANSLATED;
 	report(agent, &miss);
 }

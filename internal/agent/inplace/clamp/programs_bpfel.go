@@ -20,7 +20,9 @@ type bpfAgent struct {
 	Expires     uint64
 	Floor       uint64
 	Unreported  uint64
-	Namespace   uint64
+	Host        uint32
+	Cluster     uint32
+	HasPods     uint64
 	Secret      [2]uint32
 	Connections uint32
 	NextSlot    uint32
@@ -28,6 +30,7 @@ type bpfAgent struct {
 	Unused      uint32
 	Changed     [512]uint64
 	Ports       [1024]uint64
+	NamedPorts  [1024]uint64
 }
 
 type bpfBudget struct {
@@ -73,6 +76,12 @@ const (
 	bpfHeldHELD_ACK   bpfHeld = 2
 )
 
+type bpfInterface struct {
+	_         structs.HostLayout
+	Namespace uint64
+	Index     uint64
+}
+
 type bpfLanes struct {
 	_            structs.HostLayout
 	Limit        [3]uint32
@@ -116,6 +125,14 @@ const (
 	bpfModeWATCHED   bpfMode = 0
 	bpfModeSENDING   bpfMode = 1
 	bpfModeBOTH_WAYS bpfMode = 2
+)
+
+type bpfNaming uint32
+
+const (
+	bpfNamingUNNAMED  bpfNaming = 0
+	bpfNamingNAMED    bpfNaming = 1
+	bpfNamingMISNAMED bpfNaming = 2
 )
 
 type bpfObstacle uint32
@@ -163,6 +180,12 @@ const (
 	bpfReceiveWindowWINDOW_SHUT     bpfReceiveWindow = 1
 	bpfReceiveWindowWINDOW_REOPENED bpfReceiveWindow = 2
 )
+
+type bpfServer struct {
+	_      structs.HostLayout
+	Host   uint32
+	Naming bpfNaming
+}
 
 type bpfSignal struct {
 	_           structs.HostLayout
@@ -214,12 +237,13 @@ type bpfSlot struct {
 	AckedTotal    int64
 	ReceivedTotal int64
 	Tuple         bpfTuple
+	_             [4]byte
+	Namespace     uint64
 	Interface     uint32
 	Bypassed      uint32
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
-	_             [12]byte
 }
 
 type bpfSocketInfo struct {
@@ -264,9 +288,11 @@ const (
 	bpfMapInterfaces   = "interfaces"
 	bpfMapMisses       = "misses"
 	bpfMapNotes        = "notes"
+	bpfMapServers      = "servers"
 	bpfMapSlotNumbers  = "slot_numbers"
 	bpfMapSlots        = "slots"
 	bpfMapTags         = "tags"
+	bpfProgFindServer  = "find_server"
 	bpfProgInject      = "inject"
 	bpfProgInspect     = "inspect"
 	bpfProgOnDestroy   = "on_destroy"
@@ -323,6 +349,7 @@ type bpfSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfProgramSpecs struct {
+	FindServer  *ebpf.ProgramSpec `ebpf:"find_server"`
 	Inject      *ebpf.ProgramSpec `ebpf:"inject"`
 	Inspect     *ebpf.ProgramSpec `ebpf:"inspect"`
 	OnDestroy   *ebpf.ProgramSpec `ebpf:"on_destroy"`
@@ -347,6 +374,7 @@ type bpfMapSpecs struct {
 	Interfaces  *ebpf.MapSpec `ebpf:"interfaces"`
 	Misses      *ebpf.MapSpec `ebpf:"misses"`
 	Notes       *ebpf.MapSpec `ebpf:"notes"`
+	Servers     *ebpf.MapSpec `ebpf:"servers"`
 	SlotNumbers *ebpf.MapSpec `ebpf:"slot_numbers"`
 	Slots       *ebpf.MapSpec `ebpf:"slots"`
 	Tags        *ebpf.MapSpec `ebpf:"tags"`
@@ -384,6 +412,7 @@ type bpfMaps struct {
 	Interfaces  *ebpf.Map `ebpf:"interfaces"`
 	Misses      *ebpf.Map `ebpf:"misses"`
 	Notes       *ebpf.Map `ebpf:"notes"`
+	Servers     *ebpf.Map `ebpf:"servers"`
 	SlotNumbers *ebpf.Map `ebpf:"slot_numbers"`
 	Slots       *ebpf.Map `ebpf:"slots"`
 	Tags        *ebpf.Map `ebpf:"tags"`
@@ -397,6 +426,7 @@ func (m *bpfMaps) Close() error {
 		m.Interfaces,
 		m.Misses,
 		m.Notes,
+		m.Servers,
 		m.SlotNumbers,
 		m.Slots,
 		m.Tags,
@@ -413,6 +443,7 @@ type bpfVariables struct {
 //
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfPrograms struct {
+	FindServer  *ebpf.Program `ebpf:"find_server"`
 	Inject      *ebpf.Program `ebpf:"inject"`
 	Inspect     *ebpf.Program `ebpf:"inspect"`
 	OnDestroy   *ebpf.Program `ebpf:"on_destroy"`
@@ -429,6 +460,7 @@ type bpfPrograms struct {
 
 func (p *bpfPrograms) Close() error {
 	return _BpfClose(
+		p.FindServer,
 		p.Inject,
 		p.Inspect,
 		p.OnDestroy,

@@ -3,6 +3,7 @@ package clamp
 import (
 	"encoding/binary"
 	"net/netip"
+	"os"
 	"runtime"
 	"syscall"
 	"unsafe"
@@ -96,7 +97,7 @@ func isPrivileged() bool {
 	return (uint64(sets[1].Effective)<<32|uint64(sets[0].Effective))&needed == needed
 }
 
-// namespaceCookie names this process's network namespace.
+// namespaceCookie names this thread's network namespace.
 func namespaceCookie() (uint64, error) {
 	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -104,6 +105,20 @@ func namespaceCookie() (uint64, error) {
 	}
 	defer unix.Close(fd)
 	return unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
+}
+
+// setNamespace moves this thread to a network namespace. Like run, it does not tell Go's scheduler.
+func setNamespace(namespace *os.File) error {
+	raw, err := namespace.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var errno unix.Errno
+	err = raw.Control(func(fd uintptr) { _, _, errno = unix.RawSyscall(unix.SYS_SETNS, fd, unix.CLONE_NEWNET, 0) })
+	if errno != 0 {
+		return errno
+	}
+	return err
 }
 
 func isOnBPFFileSystem(dir string) bool {

@@ -5,6 +5,7 @@ package clamp
 import (
 	"errors"
 	"net/netip"
+	"os"
 
 	"github.com/cilium/ebpf"
 )
@@ -22,3 +23,5 @@ func namespaceCookie() (uint64, error) { return 0, errors.ErrUnsupported }
 func isOnBPFFileSystem(string) bool { return false }
 
 func routeTo(netip.Addr) (uint32, bool) { return 0, false }
+
+func setNamespace(*os.File) error { return errors.ErrUnsupported }

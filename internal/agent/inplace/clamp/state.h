@@ -114,6 +114,7 @@ struct slot {
 	__u64 answered_until, trickled_until;
 	__s64 acked_total, received_total;
 	struct tuple tuple;
+	__u64 namespace; // This is the cookie of the socket's network namespace.
 	__u32 interface; // This is the index of the one that the connection uses.
 	__u32 bypassed;  // TCP has sent so many bytes beyond the limit since the programs last saw a segment leave.
 	__u32 addressed; // A segment has left, with these link-layer addresses.
@@ -153,12 +154,24 @@ struct agent {
 	__u64 expires;     // and from this one the kernel pays the floor.
 	__u64 floor;       // The connections then share so many bytes a second, each way.
 	__u64 unreported;  // So many misses have found their queue full.
-	__u64 namespace;   // This is the cookie of the agent's network namespace. The tracepoints see all of them.
+	__u32 host, cluster; // These are the host's number, and a hash of the cluster's name.
+	__u64 has_pods;
 	__u32 secret[2];   // This marks the packets that the programs pass to each other.
 	__u32 connections, next_slot;
 	__u32 rung, unused;            // The bell has rung since the agent last looked.
 	__u64 changed[MAX_CONNS / 64]; // It has a bit for each slot that has news,
 	__u64 ports[65536 / 64];       // and this for each port whose connections the kernel intercepts.
+	__u64 named_ports[65536 / 64]; // A SYN-ACK from one of these names this host.
+};
+
+enum naming { UNNAMED, NAMED, MISNAMED }; // A misnamed server sees other addresses than its client does.
+struct server {
+	__u32 host;
+	enum naming naming;
+};
+
+struct interface {
+	__u64 namespace, index;
 };
 
 struct miss {
@@ -202,6 +215,13 @@ struct {
 	__type(value, struct tag);
 } tags SEC(".maps");
 
+struct {
+	__uint(type, BPF_MAP_TYPE_SK_STORAGE);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__type(key, int);
+	__type(value, struct server);
+} servers SEC(".maps");
+
 // An address with port 0 is a host of the cluster. One with a port is where an agent or a coordinator listens.
 struct {
 	__uint(type, BPF_MAP_TYPE_HASH);
@@ -217,11 +237,11 @@ struct {
 	__uint(max_entries, 65536);
 } bell SEC(".maps");
 
-// The programs are attached to the interfaces with these indices.
+// The programs are attached to these. Index 0 stands for a namespace that has any, since the tracepoints see all namespaces.
 struct {
 	__uint(type, BPF_MAP_TYPE_HASH);
-	__uint(max_entries, 1024);
-	__type(key, __u32);
+	__uint(max_entries, 8192);
+	__type(key, struct interface);
 	__type(value, __u8);
 } interfaces SEC(".maps");
 

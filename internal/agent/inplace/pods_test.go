@@ -1,0 +1,281 @@
+package inplace_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// A podbed is a testbed whose hosts have pods. Every address may be on any host.
+type podbed struct {
+	*testbed
+	overVXLAN bool
+	files     []string // Each host's agent finds its pods in one of these directories.
+	made      int
+}
+
+type pod struct {
+	*netns.Namespace
+	host         int
+	address      netip.Addr
+	file, device string
+	server       net.Listener
+	api          tunnel.Caller
+}
+
+func newPodbed(t *testing.T, overVXLAN bool, o cluster.Options, edit func(*config.InPlace)) *podbed {
+	b := &podbed{testbed: newTestbed(t, o), overVXLAN: overVXLAN}
+	for host := range o.Hosts {
+		b.files = append(b.files, t.TempDir())
+		b.run(host, "sh", "-ec", "echo 1 >/proc/sys/net/ipv4/ip_forward; echo 1 >/proc/sys/net/ipv6/conf/all/forwarding")
+		if overVXLAN {
+			b.run(host, "sh", "-ec", fmt.Sprintf(`ip link add vx0 type vxlan id 1 dstport 4789 dev eth0
+				ip addr add 192.168.0.%[1]d/24 dev vx0; ip addr add fd00::%[1]d/64 dev vx0 nodad; ip link set vx0 up`, host+1))
+			for other := range o.Hosts {
+				if other != host {
+					b.run(host, "bridge", "fdb", "append", "00:00:00:00:00:00", "dev", "vx0", "dst", b.network.Addr(other).String())
+				}
+			}
+		}
+		b.reconfigure(host, func(c *config.InPlace) {
+			b.check(os.Remove(filepath.Join(b.Layout.Host(cluster.HostName(host)), config.FileName))) // It is a link to all hosts' file.
+			c.Pods = filepath.Join(b.files[host], "*")
+			if overVXLAN {
+				c.Interfaces = append(c.Interfaces, "vx0")
+			}
+			if edit != nil {
+				edit(c)
+			}
+		})
+	}
+	b.check(b.AwaitLeases(b.ctx))
+	return b
+}
+
+// wire makes a pod as a runtime and its network plugin do: first the namespace's file, and then its interface.
+func (b *podbed) wire(host int, address string) *pod {
+	b.made++
+	p := &pod{Namespace: must(netns.NewNamespace()), host: host, address: netip.MustParseAddr(address), device: fmt.Sprint("pod", b.made)}
+	b.Cleanup(func() { p.Close() })
+	p.file = filepath.Join(b.files[host], p.device)
+	b.check(os.Symlink(p.Path(), p.file))
+	gateway, options := "169.254.0.1", ""
+	if p.address.Is6() {
+		gateway, options = "fe80::1", "nodad"
+	}
+	b.run(host, "sh", "-ec", fmt.Sprintf(`ip link add %[1]s type veth peer name eth0 mtu 1400 netns %[2]s
+		ip addr add %[3]s dev %[1]s %[5]s; ip link set %[1]s up; ip route replace %[4]s dev %[1]s
+		nsenter --net=%[2]s sh -ec 'ip link set lo up; ip addr add %[4]s dev eth0 %[5]s; ip link set eth0 up; ip route add default via %[3]s dev eth0 onlink'`,
+		p.device, p.Path(), gateway, address, options))
+	for other := range b.files {
+		via := b.network.Addr(host).String()
+		if b.overVXLAN {
+			via = fmt.Sprint(map[bool]string{true: "192.168.0.", false: "fd00::"}[p.address.Is4()], host+1)
+		}
+		if other != host {
+			b.run(other, "ip", "route", "replace", address, "via", via)
+		}
+	}
+	b.check(p.On(func() (err error) {
+		p.server, err = netns.ListenTCP(netip.AddrPortFrom(p.address, serverPort).String())
+		return err
+	}))
+	b.Cleanup(func() { p.server.Close() })
+	p.api = tunnel.Caller{API: tunnel.DefaultAPI, HTTP: &http.Client{Transport: &http.Transport{DialContext: p.dial, DisableKeepAlives: true}}}
+	return p
+}
+
+func (b *podbed) start(host int, address string) *pod {
+	p := b.wire(host, address)
+	b.awaitAgentIn(p)
+	return p
+}
+
+// awaitAgentIn can wait for the API, because an agent serves that only where its programs are attached.
+func (b *podbed) awaitAgentIn(p *pod) {
+	b.eventually("the agent answers in the pod", func() bool {
+		_, err := p.api.InPlace(b.ctx)
+		return err == nil
+	})
+}
+
+func (b *podbed) remove(p *pod) {
+	b.run(p.host, "ip", "link", "del", p.device)
+	b.check(os.Remove(p.file))
+}
+
+func (p *pod) dial(ctx context.Context, network, address string) (conn net.Conn, err error) {
+	err = p.On(func() error {
+		conn, err = new(net.Dialer).DialContext(ctx, network, address)
+		return err
+	})
+	return conn, err
+}
+
+func (b *podbed) join(from *pod, to netip.Addr, server net.Listener) pair {
+	p := pair{client: must(from.dial(b.ctx, "tcp", netip.AddrPortFrom(to, serverPort).String())).(*net.TCPConn)}
+	p.server = must(server.Accept()).(*net.TCPConn)
+	deadline, _ := b.ctx.Deadline()
+	p.client.SetDeadline(deadline)
+	p.server.SetDeadline(deadline)
+	b.Cleanup(p.close)
+	return p
+}
+
+func (b *podbed) between(from, to *pod) pair { return b.join(from, to.address, to.server) }
+
+// byAddresses is a claim that names no host, as a pod's program would make it.
+func byAddresses(p pair, cf client.Coflow) tunnel.Claim {
+	claim := p.claimFor(cf)
+	claim.Host = ""
+	return claim
+}
+
+func TestPodsAreScheduledThroughTheirAgentsRestarts(t *testing.T) {
+	for name, c := range map[string]struct {
+		overVXLAN bool
+		near, far string
+	}{
+		"routed":          {false, "172.16.0.1", "172.16.0.2"},
+		"VXLAN":           {true, "172.16.0.1", "172.16.0.2"},
+		"IPv6 over VXLAN": {true, "fd01::1", "fd01::2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testenv.Long(t)
+			b := newPodbed(t, c.overVXLAN, intercepting(2), nil)
+			near, far := b.start(0, c.near), b.start(1, c.far)
+			if name != "VXLAN" { // The receiver then checks the sums of what the programs have changed.
+				b.run(1, "nsenter", "--net="+far.Path(), "ethtool", "--offload", "eth0", "tx", "off")
+				b.run(0, "nsenter", "--net="+near.Path(), "ethtool", "--offload", "eth0", "rx", "off")
+			}
+			p := b.between(near, far)
+			b.expectScheduled(p)
+
+			cf := b.register()
+			b.check(near.api.Claim(b.ctx, byAddresses(p, cf)))
+			b.expectScheduled(p)
+			b.expectRelayed("0")
+			b.check(near.api.Release(b.ctx, byAddresses(p, cf)))
+			if got := b.complete(cf); got != 6*coflow.MB {
+				t.Errorf("the coflow counts %d bytes, want just those of its claim", got)
+			}
+
+			cf = b.register()
+			b.check(near.api.Claim(b.ctx, byAddresses(p, cf)))
+			streams := []*stream{flood(p.client, p.server), flood(p.server, p.client)}
+			for host := range 2 {
+				restart := b.inject(fault.KillAgent, host)
+				born := b.between(near, far)
+				streams = append(streams, flood(born.client, born.server), flood(born.server, born.client))
+				b.await(50*coflow.KB, streams...)
+				restart()
+				b.check(b.AwaitLeases(b.ctx))
+				b.await(coflow.MB, streams...)
+			}
+			b.expectLoadsUnder(promised * 1464 / 1348) // Each packet's headers count here, also VXLAN's.
+			b.finish(streams...)
+			b.awaitAgentIn(near)
+			b.check(near.api.Release(b.ctx, byAddresses(p, cf)))
+			b.complete(cf)
+			b.expectNoPodEscaped()
+		})
+	}
+}
+
+func (b *podbed) expectNoPodEscaped() {
+	b.Helper()
+	for host := range b.files {
+		if n := b.metric(host, "in_place_escapes_total"); n != "0" {
+			b.Errorf("%s connections of host %d have escaped:\n%s", n, host, b.log(host))
+		}
+	}
+}
+
+func TestAPodClaimsOnlyItsOwnConnections(t *testing.T) {
+	testenv.Long(t)
+	b := newPodbed(t, false, cluster.Options{Hosts: 2}, nil)
+	owner, neighbour, far := b.start(0, "172.16.0.1"), b.start(0, "172.16.0.3"), b.start(1, "172.16.0.2")
+	cf := b.register()
+	ofPod, ofHost := b.between(owner, far), b.claim(b.connect(0, 1), cf)
+	b.check(owner.api.Claim(b.ctx, byAddresses(ofPod, cf)))
+	for _, try := range []struct {
+		by tunnel.Caller
+		on pair
+	}{{neighbour.api, ofPod}, {b.caller(0), ofPod}, {owner.api, ofHost}} {
+		b.expectRefusal(try.by.Claim(b.ctx, byAddresses(try.on, b.register())), tunnel.WrongUser, "another network namespace")
+		b.expectRefusal(try.by.Release(b.ctx, byAddresses(try.on, cf)), tunnel.WrongUser, "another network namespace")
+	}
+	b.expectRefusal(owner.api.Claim(b.ctx, byAddresses(b.between(owner, neighbour), cf)), tunnel.SameHost, "both ends")
+	b.transfer(ofPod.server, ofPod.client, coflow.MB)
+	b.transfer(ofHost.server, ofHost.client, coflow.MB)
+	ofPod.close()
+	ofHost.close()
+	if got := b.complete(cf); got != 2*coflow.MB {
+		t.Errorf("the coflow counts %d bytes, want those of both connections", got)
+	}
+}
+
+func TestAnAddressFollowsItsPodToAnotherHost(t *testing.T) {
+	testenv.Long(t)
+	b := newPodbed(t, true, intercepting(3), nil)
+	near, first := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
+	cut, cf := b.between(near, first), b.register()
+	b.check(near.api.Claim(b.ctx, byAddresses(cut, cf)))
+	b.await(coflow.MB, flood(cut.server, cut.client))
+	b.remove(first)
+	b.expectFailure(cf, "")
+	cut.close()
+
+	second := b.start(2, "172.16.0.2")
+	p, cf := b.between(near, second), b.register()
+	b.expectScheduled(p)
+	b.check(near.api.Claim(b.ctx, byAddresses(p, cf)))
+	b.transfer(p.server, p.client, coflow.MB)
+	p.close()
+	if got := b.complete(cf); got != coflow.MB {
+		t.Errorf("the coflow counts %d bytes, want those from the new pod", got)
+	}
+	b.expectNothingLeft()
+	b.expectNoPodEscaped()
+}
+
+func TestPodsAndHostsReachEachOther(t *testing.T) {
+	testenv.Long(t)
+	b := newPodbed(t, true, intercepting(2), nil)
+	near, neighbour := b.start(0, "172.16.0.1"), b.start(0, "172.16.0.3")
+	b.expectScheduled(b.dial(1, 0, netip.AddrPortFrom(near.address, serverPort), near.server))
+	b.expectScheduled(b.join(near, netip.MustParseAddr("192.168.0.2"), b.servers[1]))
+
+	before := b.metric(0, "in_place_unclaimed_total")
+	for _, p := range []pair{
+		b.between(near, neighbour),
+		b.join(near, b.network.Addr(0), b.servers[0]),
+		b.dial(0, 0, netip.AddrPortFrom(near.address, serverPort), near.server),
+	} {
+		b.transfer(p.server, p.client, coflow.MB)
+	}
+	if now := b.metric(0, "in_place_unclaimed_total"); now != before {
+		t.Errorf("connections within a host have raised the count from %s to %s", before, now)
+	}
+	b.expectNoPodEscaped()
+
+	b.run(0, "nft", "add table ip nat; add chain ip nat out { type nat hook postrouting priority 100; }; add rule ip nat out oifname eth0 tcp dport 8080 masquerade")
+	translated := b.join(near, b.network.Addr(1), b.servers[1])
+	b.transfer(translated.server, translated.client, coflow.MB)
+	b.expectRefusal(near.api.Claim(b.ctx, byAddresses(translated, b.register())), tunnel.NotInPlace, "translated")
+	b.eventually("the translated connection is counted", func() bool { return b.metric(0, "in_place_escapes_total") == "1" })
+}
