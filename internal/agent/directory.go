@@ -67,6 +67,17 @@ func (d *directory) neighbours(self coflow.Host, n int) (hosts []coflow.Host) {
 	return hosts
 }
 
+// rack returns the sorted hosts of the named rack. The empty name has none.
+func (d *directory) rack(name string) (hosts []coflow.Host) {
+	for _, e := range d.hosts {
+		if e.Rack == name && name != "" {
+			hosts = append(hosts, e.Host)
+		}
+	}
+	slices.Sort(hosts)
+	return hosts
+}
+
 func (d *directory) checkDrained(hosts ...coflow.Host) error {
 	for _, h := range hosts {
 		if e := d.byNumber[h]; e.Drained {

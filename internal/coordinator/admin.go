@@ -325,6 +325,7 @@ func updatedHost(s *registry.Setup, name string, request *apiv1.PutHostRequest) 
 		h = registry.Host{ID: s.NextHost(), Name: name}
 	}
 	update(&h.Address, request.Address)
+	update(&h.Rack, request.Rack)
 	update(&h.Draining, request.Draining)
 	if request.CapacityMbps != nil {
 		h.Capacity = coflow.Rate(*request.CapacityMbps) * coflow.Mbps

@@ -107,6 +107,9 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
 		h, err := admit(old, call.token, self, request.Key, inDNS)
 		self.Number = h.ID
+		if old, _ := old.Host(h.ID); old != h { // A repeated join changes nothing.
+			h.Rack = cmp.Or(request.Rack, h.Rack)
+		}
 		change.Hosts = []registry.Host{h}
 		if namesake, known := old.HostNamed(self.Name); known && namesake.ID != h.ID {
 			change.RemoveHosts = []coflow.Host{namesake.ID}

@@ -139,6 +139,7 @@ func (s insightService) GetOverview(ctx context.Context, _ *apiv1.GetOverviewReq
 	}
 	summary := call.term.monitoring.summary.Load()
 	o.Leader = s.node.Self.Name
+	o.Racks = s.showRacks(setup)
 	o.Term = call.term.number
 	o.WindowSeconds = uint32(summary.Window.Seconds())
 	for _, h := range setup.Hosts {

@@ -46,7 +46,7 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 	status := &apiv1.GetStatusResponse{
 		Member: c.node.Self.Name, Leader: self.Leader, Term: self.Term, Epoch: setup.Epoch, Members: c.rollCalls.take(ctx, c.showMembers),
 		Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced()), HostsObserving: uint32(setup.Observers()),
-		Protocol: uint32(setup.Protocol()), HostVersions: map[string]uint32{},
+		Protocol: uint32(setup.Protocol()), HostVersions: map[string]uint32{}, Racks: c.showRacks(setup),
 	}
 	for _, t := range setup.Tenants {
 		if by.Admin || t.ID == by.Tenant {
@@ -145,7 +145,7 @@ func (c *Coordinator) showHost(h registry.Host, view plan.HostView) *apiv1.Host 
 	announced, _ := c.builds.Load(h.ID)
 	software, _ := announced.(build)
 	return &apiv1.Host{
-		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Draining: h.Draining, Expired: h.Expired() && !live, Version: software.version,
+		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Rack: h.Rack, Draining: h.Draining, Expired: h.Expired() && !live, Version: software.version,
 		CapacityMbps: float64(cmp.Or(h.Capacity, view.Capacity) / coflow.Mbps),
 		Live:         live, AtFloor: live && view.Floor, Coflows: uint32(view.Coflows),
 		Drained:      h.Draining && live && view.Draining && view.Busy == 0,

@@ -63,9 +63,10 @@ type port struct {
 // An analysis holds what has been worked out about one active coflow.
 type analysis struct {
 	*Evidence
-	rules *policy.Rules
-	ports []*port // with open flows, those with the most first
-	rate  coflow.Rate
+	rules  *policy.Rules
+	ports  []*port // with open flows, those with the most first
+	rate   coflow.Rate
+	uplink *uplink // if that is the limit
 }
 
 // Explain returns the answer, complete but for its Coflow field.
@@ -85,7 +86,9 @@ func (e *Evidence) Explain() *apiv1.ExplainResponse {
 		BusiestPortBytes: float64(shape.Busiest), Ports: uint32(shape.Ports), WidthFactor: factor, Wide: factor > 1,
 	}}
 	answer.DeliveredBytes = float64(e.View.Service)
-	if at != nil {
+	if q.uplink != nil {
+		answer.Bottleneck = q.uplink.show()
+	} else if at != nil {
 		answer.Bottleneck = at.show()
 		answer.AheadCount = uint32(len(at.ahead))
 		var own []coflow.ID
@@ -144,6 +147,12 @@ func (q *analysis) limit() (apiv1.Limit, *port) {
 		return apiv1.Limit_LIMIT_FLOOR, p
 	}
 	busy := q.contended((*port).full)
+	if busy == nil {
+		q.uplink = q.fullUplink()
+		if q.uplink != nil {
+			return apiv1.Limit_LIMIT_UPLINK, nil
+		}
+	}
 	// Hosts that are short of CPU never fill their ports, and the order still decides who gets what they do carry.
 	// Only a flow's receiving end knows that both of its programs are ready.
 	if busy == nil && q.first(func(p *port) bool { return p.Waiting && p.side == coflow.Ingress }) != nil {

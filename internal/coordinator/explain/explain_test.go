@@ -67,6 +67,14 @@ func (s *scene) meets(id coflow.ID, tenant coflow.Tenant, queue uint8) *wire.Por
 	return &s.rivals[len(s.rivals)-1].Ports[coflow.Ingress]
 }
 
+// inRacks puts the two hosts into racks. The sender loads its rack's uplink, which has a quarter of the capacity, with some part of that capacity.
+func (s *scene) inRacks(sender, receiver string, load coflow.Rate) {
+	s.moves(0.1, 0.1)
+	s.Setup.Hosts[0].Rack, s.Setup.Hosts[1].Rack = sender, receiver
+	s.Setup.Uplinks = []registry.Uplink{{Rack: sender, Capacity: capacity / 4}}
+	s.Summary.Hosts = map[coflow.Host]survey.Host{0: {Crossed: [2]coflow.Rate{coflow.Egress: load * capacity}}}
+}
+
 // waits gives the coflow a lasting backlog, on ports that are far from full.
 func (s *scene) waits() {
 	s.moves(0.01, 0.6)
@@ -81,6 +89,9 @@ func TestWhatIsBlamed(t *testing.T) {
 		says  string
 	}{
 		"alone on a full port":        {func(s *scene) { s.moves(1, 1) }, "NETWORK", "it fills the egress port of h0"},
+		"behind a full uplink":        {func(s *scene) { s.inRacks("a", "b", 0.25) }, "UPLINK", "uplink of rack a: coflows take 250 Mbps of its 250 Mbps going up"},
+		"beside a full uplink":        {func(s *scene) { s.inRacks("a", "a", 0.25) }, "SENDER", "sending side"},
+		"behind an idle uplink":       {func(s *scene) { s.inRacks("a", "b", 0.1) }, "SENDER", "sending side"},
 		"behind a higher queue":       {func(s *scene) { s.meets(11, 0, 6) }, "NETWORK", `coflow 11 ("job-11"`},
 		"behind an older coflow":      {func(s *scene) { s.meets(9, 0, 7); s.meets(11, 0, 7) }, "NETWORK", "h1 is full, and it waits there behind 1 coflow."},
 		"behind another tenant":       {func(s *scene) { s.meets(9, 1, 7) }, "NETWORK", "Before it there: 1 coflow of other tenants."},

@@ -38,6 +38,11 @@ func encodeConfigure(c Configure) *storev1.Configure {
 	out.Calls = each(c.Calls, func(a AdminCall) *storev1.AdminCall { return &storev1.AdminCall{Id: a.ID, Token: a.Token} })
 	out.Expiries = encodeExpiries(c.Expiries)
 	out.Revoked = encodeExpiries(c.Revoked)
+	if c.Uplinks != nil {
+		out.Uplinks = &storev1.Uplinks{All: each(*c.Uplinks, func(u Uplink) *storev1.Uplink {
+			return &storev1.Uplink{Rack: u.Rack, Capacity: float64(u.Capacity)}
+		})}
+	}
 	if c.Issuers != nil {
 		out.Issuers = &storev1.Issuers{All: each(*c.Issuers, encodeIssuer)}
 	}
@@ -74,6 +79,9 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 	c.Calls = each(in.Calls, func(a *storev1.AdminCall) AdminCall { return AdminCall{ID: a.Id, Token: a.Token} })
 	c.Expiries = d.expiries(in.Expiries)
 	c.Revoked = d.expiries(in.Revoked)
+	if in.Uplinks != nil {
+		c.Uplinks = new(each(in.Uplinks.All, func(u *storev1.Uplink) Uplink { return Uplink{u.Rack, coflow.Rate(u.Capacity)} }))
+	}
 	if in.Issuers != nil {
 		c.Issuers = new(each(in.Issuers.All, decodeIssuer))
 	}
@@ -85,7 +93,7 @@ func encodeSetup(s *Setup) *storev1.Configure {
 		Revision: s.Revision, Epoch: s.Epoch, Settings: &s.Settings, Limits: &s.Limits, Admins: s.Admins, Invited: &s.Invited, Added: &s.Added,
 		Tenants: s.Tenants, Hosts: s.Hosts, RemoveTenants: s.FormerTenants, RemoveHosts: s.FormerHosts,
 		Expiries: &s.Expiries, Issuers: &s.Issuers, Protocol: s.protocol, Life: s.life, Era: s.Era,
-		Generation: s.Generation, Revoked: &s.Revoked, Calls: s.Calls,
+		Generation: s.Generation, Revoked: &s.Revoked, Calls: s.Calls, Uplinks: &s.Uplinks,
 	})
 }
 
@@ -99,6 +107,7 @@ func (d *decoder) setup(in *storev1.Configure) *Setup {
 		Tenants: c.Tenants, Hosts: c.Hosts, FormerTenants: c.RemoveTenants, FormerHosts: c.RemoveHosts,
 		Expiries: *cmp.Or(c.Expiries, new([]Expiry)), Issuers: *cmp.Or(c.Issuers, new([]Issuer)), protocol: c.Protocol,
 		life: c.Life, Era: c.Era, Generation: c.Generation, Revoked: *cmp.Or(c.Revoked, new([]Expiry)), Calls: c.Calls,
+		Uplinks: *cmp.Or(c.Uplinks, new([]Uplink)),
 	}
 }
 
@@ -141,14 +150,14 @@ func (d *decoder) tenant(t *storev1.Tenant) Tenant {
 func encodeHost(h Host) *storev1.Host {
 	return &storev1.Host{
 		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Capacity: float64(h.Capacity), Draining: h.Draining, JoinKey: encodeToken(h.JoinKey),
-		ExpiredAt: int64(h.ExpiredAt), Mode: uint32(h.Mode), Displaced: h.Displaced, NameInDns: h.NameInDNS,
+		ExpiredAt: int64(h.ExpiredAt), Mode: uint32(h.Mode), Displaced: h.Displaced, NameInDns: h.NameInDNS, Rack: h.Rack,
 	}
 }
 
 func (d *decoder) host(h *storev1.Host) Host {
 	return Host{
 		ID: coflow.Host(h.Id), Name: h.Name, Address: h.Address, Capacity: coflow.Rate(h.Capacity), Draining: h.Draining, JoinKey: d.token(h.JoinKey),
-		ExpiredAt: coflow.Time(h.ExpiredAt), Mode: narrow[coflow.Mode](d, h.Mode), Displaced: h.Displaced, NameInDNS: h.NameInDns,
+		ExpiredAt: coflow.Time(h.ExpiredAt), Mode: narrow[coflow.Mode](d, h.Mode), Displaced: h.Displaced, NameInDNS: h.NameInDns, Rack: h.Rack,
 	}
 }
 

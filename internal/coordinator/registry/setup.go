@@ -32,6 +32,7 @@ type Host struct {
 	Address  string      // where peers dial its agent; empty until known
 	Capacity coflow.Rate // of each port, or 0 to take the agent's word
 	Mode     coflow.Mode // the host's own mode, or 0 if it follows the cluster's
+	Rack     string      // or empty
 	Draining bool        // Registrations that state the host are refused.
 	JoinKey  TokenHash   // of the key with which the host joined, if it did. It tells a repeated join from another host's.
 
@@ -73,6 +74,7 @@ type Setup struct {
 	Admins     []TokenHash
 	Tenants    []Tenant // sorted by ID
 	Hosts      []Host   // sorted by ID
+	Uplinks    []Uplink
 	Invited    []Invitation
 	Added      []Member
 	Expiries   []Expiry
@@ -170,6 +172,11 @@ func (s *Setup) cluster() plan.Cluster {
 			c.Modes[h.ID] = h.Mode
 		}
 	}
+	for _, r := range s.Racks() {
+		if r.Uplink > 0 {
+			c.Racks = append(c.Racks, r.Rack)
+		}
+	}
 	return c
 }
 
@@ -193,6 +200,7 @@ type Configure struct {
 	Expiries *[]Expiry
 	Revoked  *[]Expiry
 	Issuers  *[]Issuer
+	Uplinks  *[]Uplink
 	Calls    []AdminCall // added
 
 	Tenants       []Tenant // added, or replaced by ID
@@ -266,6 +274,7 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	next.Invited = *cmp.Or(c.Invited, &s.Invited)
 	next.Added = *cmp.Or(c.Added, &s.Added)
 	next.Expiries = *cmp.Or(c.Expiries, &s.Expiries)
+	next.Uplinks = *cmp.Or(c.Uplinks, &s.Uplinks)
 	next.Issuers = *cmp.Or(c.Issuers, &s.Issuers)
 	if len(c.Calls) > 0 {
 		next.Calls = slices.Concat(s.Calls, c.Calls)
@@ -286,7 +295,10 @@ func (s *Setup) index() error {
 	if err := cmp.Or(s.Settings.Validate(), s.Limits.validate()); err != nil {
 		return fmt.Errorf("%w settings: %w", ErrInvalid, err)
 	}
-	var err error
+	err := checkUplinks(s.Uplinks)
+	if err != nil {
+		return err
+	}
 	s.tenantNames, err = indexNames("tenant", s.Tenants)
 	if err != nil {
 		return err
@@ -365,6 +377,9 @@ func (h Host) validate() error {
 	}
 	if h.Address != "" && !(hostAndPort.MatchString(h.Address) && validName(h.Address)) {
 		return fmt.Errorf("its address is %q: give it as host:port", h.Address)
+	}
+	if h.Rack != "" {
+		return checkRackName(h.Rack)
 	}
 	return nil
 }

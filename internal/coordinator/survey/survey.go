@@ -40,6 +40,7 @@ type Host struct {
 	Live, Floor    bool
 	Capacity       coflow.Rate
 	Granted, Moved [2]coflow.Rate
+	Crossed        [2]coflow.Rate // the part of Moved that has also passed its rack's uplink
 }
 
 // A Completion is a coflow that has completed.
@@ -127,6 +128,7 @@ func (was reading) next(view plan.HostView, gained Shares) reading {
 			for side, totals := range view.Totals {
 				now.host.Granted[side] = coflow.Rate(float64(totals.Granted-was.Totals[side].Granted) / elapsed)
 				now.host.Moved[side] = coflow.Rate(float64(totals.Moved-was.Totals[side].Moved) / elapsed)
+				now.host.Crossed[side] = coflow.Rate(float64(totals.Crossed-was.Totals[side].Crossed) / elapsed)
 			}
 		}
 	}

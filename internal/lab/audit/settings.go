@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -24,6 +25,7 @@ type setting struct {
 	name   record.Setting
 	host   coflow.Host
 	tenant string
+	rack   int
 }
 
 // takeChanges brings the operator's changes onto the run's clock.
@@ -34,7 +36,7 @@ func (m *merge) takeChanges(history *record.History) {
 		if c.Committed < coflow.Never {
 			c.Committed -= m.run.Start
 		}
-		key := setting{c.Setting, c.Host, c.Tenant}
+		key := setting{c.Setting, c.Host, c.Tenant, c.Rack}
 		m.changes[key] = append(m.changes[key], c)
 	}
 	for _, changes := range m.changes {
@@ -101,12 +103,13 @@ func (m *merge) sliceOn(port int) (hosts []coflow.Host, slice timeline) {
 		for h := range coflow.Host(len(m.digests)) { // A flow's far end deals too.
 			hosts = append(hosts, h)
 		}
-		capacity = m.uplinkOf(rack)
+		declared := m.inForce(hosts, setting{name: record.Uplink, rack: rack}, float64(m.run.Racks.Uplink), slices.Min)
+		capacity = declared.with(m.uplinkOf(rack), math.Min)
 	}
 	return hosts, m.inForce(hosts, setting{name: record.Slice}, m.run.Slice, slices.Min).times(capacity)
 }
 
-// uplinkOf follows the capacity of a rack's ports.
+// uplinkOf follows the true capacity of a rack's ports.
 func (m *merge) uplinkOf(rack int) timeline {
 	capacity := timeline{{always, float64(m.run.Racks.Uplink)}}
 	for _, f := range m.faults {
@@ -129,11 +132,15 @@ func sample(moments []coflow.Time, valueAt func(coflow.Time) float64) (t timelin
 }
 
 func (t timeline) times(other timeline) timeline {
+	return t.with(other, func(a, b float64) float64 { return a * b })
+}
+
+func (t timeline) with(other timeline, combine func(a, b float64) float64) timeline {
 	var moments []coflow.Time
 	for _, s := range slices.Concat(t, other) {
 		moments = append(moments, s.from)
 	}
-	return sample(moments, func(at coflow.Time) float64 { return t.since(at)[0].value * other.since(at)[0].value })
+	return sample(moments, func(at coflow.Time) float64 { return combine(t.since(at)[0].value, other.since(at)[0].value) })
 }
 
 // since drops the stretches that are over at a time.

@@ -118,6 +118,7 @@ type Setting string
 // The settings.
 const (
 	Capacity Setting = "capacity" // of one host's ports, in bytes a second
+	Uplink   Setting = "uplink"   // of one rack, likewise
 	Weight   Setting = "weight"   // of one tenant
 	Slice    Setting = "slice"
 	Policy   Setting = "policy" // its value is that of a coflow.Policy
@@ -128,6 +129,7 @@ const (
 type Change struct {
 	Setting   Setting     `json:"setting"`
 	Host      coflow.Host `json:"host,omitempty"`
+	Rack      int         `json:"rack,omitempty"`
 	Tenant    string      `json:"tenant,omitempty"`
 	Value     float64     `json:"value"`
 	Asked     coflow.Time `json:"asked"`

@@ -13,6 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -57,6 +58,7 @@ type faultPlayer struct {
 	*session
 	cluster  *cluster.Cluster
 	network  *netns.Network // nil on loopback
+	racks    workload.Racks // as declared
 	capacity coflow.Rate
 	driver   *load.Driver   // nil unless the faults are harsh
 	delay    *cluster.Delay // nil unless requests are to be late
@@ -85,10 +87,7 @@ func (a *faultPlayer) notice(s cluster.Injection, change int) {
 		committed := a.history.AddChange(record.Change{Setting: record.Capacity, Host: host, Value: float64(capacity), Asked: clock.Now()})
 		a.background.Go(func() { a.setCapacity(s.Target, committed) })
 	case s.Kind == fault.HalveUplink:
-		a.halved[s.Target] += change
-		if err := a.network.SetUplink(s.Target, fault.Uplink(a.network.Uplink(), a.halved[s.Target])); err != nil {
-			a.stop(err)
-		}
+		a.halveUplink(s.Target, change)
 	case s.Kind == fault.LateRequests && change > 0:
 		during, stop := context.WithCancel(a.ctx)
 		a.stopTries[s.Planned] = stop
@@ -100,15 +99,23 @@ func (a *faultPlayer) notice(s cluster.Injection, change int) {
 	}
 }
 
-// setCapacity gives a host the capacity that the faults now call for. The client tries until a leader has taken it.
+// setCapacity gives a host the capacity that the faults now call for.
 func (a *faultPlayer) setCapacity(host int, committed func(coflow.Time)) {
+	a.set(func() coflow.Rate { return fault.Capacity(a.capacity, a.lowered[host]) }, committed, func(capacity coflow.Rate) error {
+		_, err := a.cluster.Admin.Admin().PutHost(a.ctx, &apiv1.PutHostRequest{Name: cluster.HostName(host), CapacityMbps: new(float64(capacity / coflow.Mbps))})
+		return err
+	})
+}
+
+// set tries until a leader has taken the rate that is wanted by then.
+func (a *faultPlayer) set(wanted func() coflow.Rate, committed func(coflow.Time), put func(coflow.Rate) error) {
 	a.setting.Lock()
 	defer a.setting.Unlock()
 	for a.ctx.Err() == nil {
 		a.mu.Lock()
-		mbps := float64(fault.Capacity(a.capacity, a.lowered[host]) / coflow.Mbps)
+		rate := wanted()
 		a.mu.Unlock()
-		if _, err := a.cluster.Admin.Admin().PutHost(a.ctx, &apiv1.PutHostRequest{Name: cluster.HostName(host), CapacityMbps: &mbps}); err == nil {
+		if put(rate) == nil {
 			committed(clock.Now())
 			return
 		}

@@ -27,6 +27,7 @@ type Testbed struct {
 	InPlace         bool           // carries the flows on TCP connections over Network, and not on streams
 	Headroom        float64        // the part of each link that agents are not told of, which leaves room for framing and TCP's own packets
 	Outside         []Route        // streams that share the links of Network from before the first arrival
+	Undeclared      bool           // The cluster is told nothing of the workload's racks.
 	Dir             string         // keeps the nodes' logs and disks, if set
 	Unpinned        bool           // leaves it to the kernel where nodes run, even with more hosts than cores
 	Prioritize      bool           // as in cluster.Options
@@ -80,9 +81,17 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 		return nil, err
 	}
 	defer c.Close()
+	if !bed.Undeclared {
+		if err := declareRacks(ctx, c, w); err != nil {
+			return nil, err
+		}
+	}
 
 	realTime := c.IsRealTime()
 	a := &faultPlayer{cluster: c, network: bed.Network, capacity: o.Capacity, lowered: map[int]int{}, halved: map[int]int{}, stopTries: map[fault.Fault]context.CancelFunc{}}
+	if !bed.Undeclared {
+		a.racks = w.Racks
+	}
 	jobs := c.Admin
 	if fault.Has(bed.Faults, fault.LateRequests) {
 		jobs, a.delay, err = c.DelayedAdmin()

@@ -2,7 +2,10 @@ package sim
 
 import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
 // The fabric is the node that holds all racks' ports. Everything that a host sends to another rack waits in two queues
@@ -53,6 +56,45 @@ func (f *fabric) cross(e *event, h coflow.Host, side coflow.Side) {
 	u := &f.uplinks[f.Workload.Racks.Of(h)]
 	u.free[side] = max(u.free[side]+fault.Uplink(f.Workload.Racks.Uplink, u.halved).Time(e.payload()), e.at)
 	e.at = u.free[side]
+}
+
+// declared is what the operator says of the workload's racks.
+func (w *world) declared() workload.Racks {
+	if w.Undeclared {
+		return workload.Racks{}
+	}
+	return w.Workload.Racks
+}
+
+func (w *world) declareRacks(setup *registry.Configure) {
+	setup.Uplinks = new([]registry.Uplink)
+	for rack := range w.declared().Count(w.Workload.Hosts) {
+		*setup.Uplinks = append(*setup.Uplinks, registry.Uplink{Rack: workload.RackName(rack), Capacity: w.Workload.Racks.Uplink})
+		for _, h := range w.Workload.HostsOf(rack) {
+			setup.Hosts[h].Rack = workload.RackName(rack)
+		}
+	}
+}
+
+// halveUplink schedules such a fault. The operator declares each new capacity as soon as it holds.
+func (c *control) halveUplink(rack int, start, end coflow.Time) {
+	u := &c.fabric.uplinks[rack]
+	c.fabric.agenda.add(start, func() { u.halved++ })
+	c.fabric.agenda.add(end, func() { u.halved-- })
+	if !c.Undeclared {
+		c.agenda.add(start, func() { c.change(record.Uplink, rack) })
+		c.agenda.add(end, func() { c.change(record.Uplink, rack) })
+	}
+}
+
+func (w *world) wantedUplink(rack int, now coflow.Time) coflow.Rate {
+	halved := 0
+	for _, f := range w.Faults {
+		if f.Kind == fault.HalveUplink && f.Target == rack && f.Start <= now-warmUp && now-warmUp < f.End() {
+			halved++
+		}
+	}
+	return fault.Uplink(w.Workload.Racks.Uplink, halved)
 }
 
 // route returns an event for the caller to complete, which reaches a peer at some time unless it meets a queue.

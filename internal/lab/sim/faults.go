@@ -20,9 +20,7 @@ func (c *control) schedule(f fault.Fault, machines []*machine) {
 			m.breakAgain(start, end)
 		}
 	case f.Kind == fault.HalveUplink:
-		u := &c.fabric.uplinks[f.Target]
-		c.fabric.agenda.add(start, func() { u.halved++ })
-		c.fabric.agenda.add(end, func() { u.halved-- })
+		c.halveUplink(f.Target, start, end)
 		note.Rack = f.Target
 	case f.Kind.OnAgent():
 		m := machines[f.Target]

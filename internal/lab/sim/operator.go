@@ -8,6 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
 // A Change is one that the operator makes while the cluster runs.
@@ -90,6 +91,10 @@ func (c *control) command(setting record.Setting, target int) (registry.Configur
 		command.Hosts = []registry.Host{host}
 		note.Host = host.ID
 		note.Value = float64(host.Capacity)
+	case record.Uplink:
+		uplink := c.wantedUplink(target, c.now)
+		command.Uplinks = setup.WithUplink(workload.RackName(target), uplink)
+		note.Rack, note.Value = target, float64(uplink)
 	case record.Weight:
 		tenant, _ := setup.Tenant(coflow.Tenant(target))
 		tenant.Weight = c.wanted(setting, target, c.now, tenant.Weight)

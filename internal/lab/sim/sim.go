@@ -52,14 +52,15 @@ type Config struct {
 
 	Transports Transports
 
-	RoundTrip time.Duration // 0 for the default
-	Commit    time.Duration // 0 for the default
-	Drift     float64       // each clock is fast or slow by up to this part; 0 for the default
-	Chaos     bool          // lose, delay and repeat control messages, lengthen some paths, and rest some readers
-	SlowHosts float64       // if not 0, one host in ten can carry only this part of its ports' capacity
-	Unstated  bool          // jobs do not state their hosts
-	Outside   []coflow.Host // those that also receive an endless TCP stream which no agent schedules
-	DiskAge   time.Duration // if not 0, rewind-agent goes back by so much, and not to the run's beginning
+	RoundTrip  time.Duration // 0 for the default
+	Commit     time.Duration // 0 for the default
+	Drift      float64       // each clock is fast or slow by up to this part; 0 for the default
+	Chaos      bool          // lose, delay and repeat control messages, lengthen some paths, and rest some readers
+	SlowHosts  float64       // if not 0, one host in ten can carry only this part of its ports' capacity
+	Unstated   bool          // jobs do not state their hosts
+	Undeclared bool          // the operator says nothing of the workload's racks
+	Outside    []coflow.Host // those that also receive an endless TCP stream which no agent schedules
+	DiskAge    time.Duration // if not 0, rewind-agent goes back by so much, and not to the run's beginning
 	// Bursts has, by a coflow's ID in the workload, how long its flows' producers work on each piece.
 	Bursts map[string]time.Duration
 
@@ -265,6 +266,7 @@ func (s *simulation) newControl() error {
 	for id := range coflow.Host(s.Workload.Hosts) {
 		setup.Hosts = append(setup.Hosts, registry.Host{ID: id, Name: fmt.Sprint("h", id)})
 	}
+	s.declareRacks(&setup)
 	if _, err := c.registry.Apply(0, setup); err != nil {
 		return err
 	}

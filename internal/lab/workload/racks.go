@@ -34,6 +34,14 @@ func (r Racks) Count(hosts int) int {
 	return r.Of(coflow.Host(hosts-1)) + 1
 }
 
+// HostsOf lists a rack's hosts.
+func (w *Workload) HostsOf(rack int) (hosts []coflow.Host) {
+	for h := rack * w.Racks.Hosts; h < min((rack+1)*w.Racks.Hosts, w.Hosts); h++ {
+		hosts = append(hosts, coflow.Host(h))
+	}
+	return hosts
+}
+
 // RackName is what the lab's clusters call a rack.
 func RackName(rack int) string { return fmt.Sprint("r", rack) }
 

@@ -30,11 +30,12 @@ type Report struct {
 	// Uncounted lists ended coflows whose bytes still moved here when the host stopped counting them.
 	Uncounted []coflow.ID
 
-	Coflows []HostCoflow
-	Acks    []Acked       // Any that do not fit follow in the next reports, even after a full one.
-	Ports   [2]PortTotals // by side
-	Shares  []Share       // about once a second
-	Marks   []Mark        // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
+	Coflows   []HostCoflow
+	Acks      []Acked       // Any that do not fit follow in the next reports, even after a full one.
+	Ports     [2]PortTotals // by side
+	Crossings []Crossing    // all of them, in every report
+	Shares    []Share       // about once a second
+	Marks     []Mark        // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
 
 	Tallies      []CoflowTally // as Marks. A coflow is Held while its tally or some of its marks have yet to follow.
 	RefusedMoves []RefusedMove // the new ones, or the latest in a full report
@@ -146,7 +147,8 @@ const (
 // PortTotals count everything that has passed a gate.
 type PortTotals struct {
 	Granted, Moved coflow.Bytes
-	Outside        coflow.Rate // the rate of unscheduled traffic on the link, or 0 if it is small
+	Crossed        coflow.Bytes // the part of Moved that has also passed the uplink of the host's rack
+	Outside        coflow.Rate  // the rate of unscheduled traffic on the link, or 0 if it is small
 }
 
 // A Share compares what a tenant has received on the host's ingress port with what the slice entitled it to.
@@ -206,6 +208,8 @@ type Lease struct {
 	Ended   []Ended
 	Closed  []Closed
 
+	// Uplink is whole in every lease. It covers the last report's Crossings, if the uplink's capacity is known.
+	Uplink []UplinkShare
 	// AckRates replace AckRate for the tenants that the last report named in MoreAcks.
 	AckRates []AckRate
 	// Missing tells a Crowded host which others are silent or have just lost their records, and with them their sums.

@@ -43,6 +43,7 @@ func (r *Report) walk(f *fields) {
 	list(f, 43, &r.RefusedMoves, (*RefusedMove).walk)
 	boolean(f, 50, &r.Prompt)
 	list(f, 52, &r.MoreAcks, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
+	list(f, 58, &r.Crossings, (*Crossing).walk)
 	boolean(f, 60, &r.Crowded)
 	list(f, 61, &r.Uncounted, func(id *coflow.ID, f *fields) { integer(f, 1, id) })
 }
@@ -139,6 +140,7 @@ func (t *PortTotals) walk(f *fields) {
 	integer(f, 1, &t.Granted)
 	integer(f, 2, &t.Moved)
 	double(f, 3, &t.Outside)
+	integer(f, 4, &t.Crossed)
 }
 
 func (s *Share) walk(f *fields) {
@@ -184,6 +186,7 @@ func (l *Lease) Set(from *Lease) {
 	l.Closed = append(old.Closed[:0], from.Closed...)
 	l.AckRates = slices.Clone(from.AckRates)
 	l.Missing = slices.Clone(from.Missing)
+	l.Uplink = slices.Clone(from.Uplink)
 }
 
 func (l *Lease) walk(f *fields) {
@@ -209,6 +212,7 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 53, &l.AckRate)
 	list(f, 54, &l.AckRates, (*AckRate).walk)
 	integer(f, 55, &l.TicketLag)
+	list(f, 58, &l.Uplink, (*UplinkShare).walk)
 	integer(f, 60, &l.MarkBudget)
 	integer(f, 61, &l.HighestID)
 	list(f, 62, &l.Missing, walkHost)

@@ -132,6 +132,7 @@ type HostEntry struct {
 	Mode     coflow.Mode // the host's own mode, or 0 if it follows the cluster's
 	// NameInDNS says that the host chose its own name, and that programs may mean a machine by it.
 	NameInDNS bool
+	Rack      string // or empty
 }
 
 // Append appends the directory's encoding, which also suits an agent's copy on disk.
@@ -175,6 +176,7 @@ func (e *HostEntry) walk(f *fields) {
 	boolean(f, 7, &e.Expired)
 	integer(f, 8, &e.Mode)
 	boolean(f, 9, &e.NameInDNS)
+	text(f, 10, &e.Rack)
 }
 
 // A Page replaces one part of an agent's directory.

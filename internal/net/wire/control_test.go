@@ -71,11 +71,11 @@ func TestEveryControlFieldIsEncoded(t *testing.T) {
 func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 	full := fullControlMessages()
 	sparse := []controlMessage{
-		&Report{Coflows: []HostCoflow{{}}, Acks: []Acked{}, Marks: []Mark{}, Shares: []Share{}, Tallies: []CoflowTally{}},
+		&Report{Coflows: []HostCoflow{{}}, Acks: []Acked{}, Marks: []Mark{}, Shares: []Share{}, Crossings: []Crossing{}, Tallies: []CoflowTally{}},
 		&Lease{
 			Settings: coflow.DefaultSettings(), Tenants: []TenantTerms{{}}, Coflows: []CoflowTerms{{}},
 			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Hosts: []coflow.Host{}, Strict: []coflow.Host{}, Vouched: []coflow.Host{}}}}, Ended: []Ended{}, Closed: []Closed{}, AckRates: []AckRate{},
-			Missing: []coflow.Host{},
+			Missing: []coflow.Host{}, Uplink: []UplinkShare{},
 		},
 	}
 	for i, sent := range sparse {

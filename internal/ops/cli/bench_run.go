@@ -83,6 +83,7 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	flags.StringVar(&b.network.Congestion, "congestion", "", "the hosts' TCP congestion `control` (default: this machine's); needs --links")
 	flags.StringSliceVar(&b.outside, "outside", nil, "run an endless, unscheduled CUBIC stream between the hosts `FROM:TO`; needs --links")
 	flags.StringSliceVar(&b.transports, "transports", nil, "streams, or in-place with --links and as root; with --host, a `list` of those and tunnels, which coflows take in turn, to the agent's port plus 100")
+	undeclaredFlag(cmd, &b.bed.Undeclared)
 	busyCoresFlag(cmd, &b.trial.BusyCores)
 	priorityFlag(cmd, &b.bed.Prioritize)
 	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")
@@ -113,6 +114,12 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 // it on for figures that should hold under such load. See journal/decisions/measuring-in-place.md.
 func busyCoresFlag(cmd *cobra.Command, on *bool) {
 	cmd.Flags().BoolVar(on, "busy-cores", false, "keep every core busy with a spinning process, as executors would")
+}
+
+// undeclaredFlag shows what a cluster gets whose operator has declared no racks. It is off because the promises then do not
+// cover uplinks. Turn it on to see what declaring them gains. See journal/decisions/racks.md.
+func undeclaredFlag(cmd *cobra.Command, on *bool) {
+	cmd.Flags().BoolVar(on, "undeclared", false, "tell the scheduler nothing of the workload's racks")
 }
 
 func priorityFlag(cmd *cobra.Command, on *bool) {

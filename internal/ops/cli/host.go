@@ -21,7 +21,7 @@ import (
 
 func init() {
 	register("", func() *cobra.Command {
-		return &cobra.Command{Use: "host", GroupID: groupOperate, Short: "List hosts, set their capacity and mode, and drain them",
+		return &cobra.Command{Use: "host", GroupID: groupOperate, Short: "List hosts, set their capacity, mode and rack, and drain them",
 			Long: "Each command takes any number of names, or of patterns such as 'rack3-*', and changes all of those hosts or none."}
 	})
 	register("host", newHostListCommand)
@@ -91,15 +91,18 @@ func expandNames(ctx context.Context, c *client.Client, args []string) (names []
 func newHostSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "set NAME...",
-		Short:   "Change hosts' capacity or mode; running coflows follow at once",
+		Short:   "Change hosts' capacity, mode or rack; running coflows follow at once",
 		Example: "  shufflefair host set h17 'rack3-*' --capacity 10Gbps\n  shufflefair host set 'rack3-*' --mode enforce",
 	}
 	var capacity config.Rate
 	cmd.Flags().Var(&capacity, "capacity", "the payload that each can send, and receive, such as 25Gbps")
 	mode := cmd.Flags().String("mode", "", "enforce, or observe to hold nothing back; until 'settings --mode' is next given")
-	cmd.MarkFlagsOneRequired("capacity", "mode")
+	rack := cmd.Flags().String("rack", "", "the `name` of their rack, or '' for none")
+	cmd.MarkFlagsOneRequired("capacity", "mode", "rack")
 	return hostsCommand(cmd, func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
-		return changeHosts(ctx, c, names, &apiv1.PutHostRequest{CapacityMbps: ifGiven(cmd, "capacity", capacity.Mbps()), Mode: ifGiven(cmd, "mode", *mode)})
+		return changeHosts(ctx, c, names, &apiv1.PutHostRequest{
+			CapacityMbps: ifGiven(cmd, "capacity", capacity.Mbps()), Mode: ifGiven(cmd, "mode", *mode), Rack: ifGiven(cmd, "rack", *rack),
+		})
 	})
 }
 
@@ -218,6 +221,9 @@ func showHosts(w io.Writer, hosts ...*apiv1.Host) {
 		}
 		if h.Draining {
 			state += ", draining"
+		}
+		if h.Rack != "" {
+			state += ", in rack " + h.Rack
 		}
 		t.row(h.Name, h.Address, config.Mbps(h.CapacityMbps), state, h.Coflows, h.Version)
 	}

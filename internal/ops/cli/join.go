@@ -57,6 +57,8 @@ With --config, it also brings this host's configuration up to date with that fil
 	flags.StringVar(&j.wanted.Address, "address", "", "where other agents reach this host, as `HOST[:PORT]`")
 	flags.Var(&j.wanted.Capacity, "capacity", "the payload that this host can send, and receive, such as 25Gbps; by default, what the link with that address can carry")
 	fromEnvironment(flags, "capacity")
+	flags.StringVar(&j.rack, "rack", "", "the `name` of this host's rack; once it has joined, only 'host set' changes that")
+	fromEnvironment(flags, "rack")
 	_ = cmd.MarkFlagRequired("address") // The call fails only for an unknown flag.
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
 		j.wanted.Address = withPort(j.wanted.Address, defaultAgentPort, 0)
@@ -79,9 +81,9 @@ With --config, it also brings this host's configuration up to date with that fil
 }
 
 type joiner struct {
-	cmd    *cobra.Command
-	dir    string
-	wanted config.Host
+	cmd       *cobra.Command
+	dir, rack string
+	wanted    config.Host
 }
 
 func (j *joiner) file() string { return filepath.Join(j.dir, config.FileName) }
@@ -216,7 +218,7 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 		outcome += fmt.Sprintf(", with its link's capacity of %v", capacity)
 	}
 	applicant := trust.NewApplicant()
-	request := &apiv1.JoinRequest{Name: j.wanted.Name, Address: j.wanted.Address, CapacityMbps: capacity.Mbps(), Key: applicant.Key()}
+	request := &apiv1.JoinRequest{Name: j.wanted.Name, Address: j.wanted.Address, CapacityMbps: capacity.Mbps(), Key: applicant.Key(), Rack: j.rack}
 	answer, err := enrolment(c).Join(ctx, request)
 	if err != nil {
 		return "", err

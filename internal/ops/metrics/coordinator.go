@@ -49,6 +49,7 @@ func (m *Coordinator) Serve(c *coordinator.Coordinator, n *config.Node[config.Co
 			if picture := c.Summary(); picture != nil {
 				s.tenants(c, picture)
 				s.hosts(picture)
+				s.racks(c, picture)
 				s.gauge("hosts_observing", "Hosts that hold nothing back, and on which the promises that need enforcement are suspended.", float64(c.Setup().Observers()))
 				s.queues(c)
 			}
@@ -119,6 +120,18 @@ func (s scrape) hosts(p *survey.Summary) {
 	for _, side := range sides {
 		s.gauge("cluster_granted_bytes_per_second", "What all gates have granted in the last second.", float64(granted[side]), "side", side.String())
 		s.gauge("cluster_moved_bytes_per_second", "What all hosts have sent or received in the last second.", float64(moved[side]), "side", side.String())
+	}
+}
+
+func (s scrape) racks(c *coordinator.Coordinator, p *survey.Summary) {
+	for _, r := range c.Setup().Racks() {
+		if r.Uplink > 0 {
+			s.gauge("uplink_capacity_bytes_per_second", "The capacity of a rack's uplink, each way.", float64(r.Uplink), "rack", r.Name)
+		}
+		for side, rate := range p.Crossed(r) {
+			s.gauge("uplink_moved_bytes_per_second", "What coflows have moved out of a rack (up) or into it (down) in the last second.",
+				float64(rate), "rack", r.Name, "side", survey.UplinkSides[side])
+		}
 	}
 }
 

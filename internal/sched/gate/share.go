@@ -1,6 +1,10 @@
 package gate
 
-import "github.com/shufflefair/shufflefair/internal/coflow"
+import (
+	"cmp"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
 
 // This file works out what each flow is due of the slice, as an ideal fluid server would divide it. Flows come and go at
 // any time, so the sums are kept in virtual time, as in fair queueing, and a change costs the same for any number of flows.
@@ -123,6 +127,9 @@ func (g *Gate) accrue(now coflow.Time, f *Flow) {
 	elapsed := now - f.accruedAt
 	g.advance(now, t)
 	due := (t.shares[f.health].perFlow - f.perFlow) * float64(g.sliceRate())
+	if f.bound > 0 {
+		due = min(due, float64(f.bound)*elapsed.Seconds())
+	}
 	t.deficit += min(due, float64(f.advertisedThere)*elapsed.Seconds())
 	if f.accruedAt >= f.paidUntil {
 		f.deficit = max(f.deficit, 0)
@@ -162,8 +169,12 @@ func (g *Gate) tenantShare(t *tenant, h Health) coflow.Rate {
 func (g *Gate) share(f *Flow) coflow.Rate {
 	t := f.coflow.tenant
 	h := max(f.health, Faulty)
-	return g.tenantShare(t, h) / coflow.Rate(max(t.shares[h].flows, 1))
+	share := g.tenantShare(t, h) / coflow.Rate(max(t.shares[h].flows, 1))
+	return min(share, cmp.Or(f.bound, share))
 }
+
+// BoundShare says that a flow is due no more than some rate, because of a port that has no gate. 0 lifts the bound.
+func (f *Flow) BoundShare(most coflow.Rate) { f.bound = most }
 
 // recentShare is a flow's share, or what that has lately been if it was more. Other flows come and go between two
 // reviews, and what a flow has earned meanwhile must not be written off because they happen to be there at a review.

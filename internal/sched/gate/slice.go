@@ -37,6 +37,7 @@ type reservation struct {
 	// A port advertises an upper bound of the flow's share there, so that the other does not run up a deficit that
 	// could never be paid. Invariant after each review: peak <= advertised, or the other end is being told.
 	peak, advertised, advertisedThere coflow.Rate
+	bound                             coflow.Rate // See BoundShare.
 }
 
 // Reserved is the offset up to which both ports have reserved the flow's bytes.

@@ -63,14 +63,20 @@ func (p *Peer) Silence(now coflow.Time) time.Duration {
 
 // Health is the failure detector's verdict.
 func (p *Peer) Health(now coflow.Time) gate.Health {
-	silent := p.Silence(now) > p.RTT.Smoothed+AnswerTimeout
 	switch {
-	case silent, now < p.until[gate.Faulty], p.flags&wire.CPUStarved != 0:
+	case p.isSilent(now), now < p.until[gate.Faulty], p.flags&wire.CPUStarved != 0:
 		return gate.Faulty
 	case now < p.until[gate.Suspect], p.flags&wire.Noisy != 0:
 		return gate.Suspect
 	}
 	return gate.Healthy
+}
+
+func (p *Peer) isSilent(now coflow.Time) bool { return p.Silence(now) > p.RTT.Smoothed+AnswerTimeout }
+
+// IsWell reports whether nothing speaks against the peer, except perhaps a queue on the way to it.
+func (p *Peer) IsWell(now coflow.Time) bool {
+	return !p.isSilent(now) && p.flags&(wire.Noisy|wire.CPUStarved) == 0 && p.RTT.Base() <= PromisedRTT
 }
 
 // Stamp puts the timestamps into a message for the peer, whose flags must be complete.

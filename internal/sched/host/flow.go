@@ -251,6 +251,7 @@ func (h *Host) setMoving(now coflow.Time, f *flow, moving bool) {
 
 // reviewFlow adds a flow to its coflow's figures of this review.
 func (h *Host) reviewFlow(now coflow.Time, f *flow) {
+	h.reviewCrossing(now, f)
 	f.tellMissing(now)
 	f.unanswered += gate.ReviewPeriod
 	if !f.unwatched() || f.peer.Silence(now) < gate.ReviewPeriod {
@@ -293,6 +294,9 @@ func (h *Host) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 	f.credit -= n
 	p.Largest = max(p.Largest, f.offset)
 	h.moved[f.side] += n
+	if f.crossesUplink() {
+		h.rack.crossed[f.side] += n
+	}
 	h.markPassed(f, n)
 }
 

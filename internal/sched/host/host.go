@@ -113,6 +113,7 @@ type Host struct {
 	queues  [2]health.QueueDelay // by side
 	pauses  health.Pauses
 	outside outside
+	rack    rack
 	moved   [2]coflow.Bytes // payload, by side
 	headers coflow.Bytes    // bytes of messages that have been sent since the last step
 
@@ -210,6 +211,7 @@ func (h *Host) Stepped(now coflow.Time) {
 func (h *Host) review(now coflow.Time) {
 	h.reviewing = true
 	h.reviewExtremes(now)
+	h.rack.crossings = nil
 	h.reviewSender(now)
 	h.reviewReceiver(now)
 	h.reviewFormerRetries(now)

@@ -59,6 +59,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	h.repeatLossesAfterRestore(now, l)
 	h.fence = l.Fence
 	h.pace.Hear(l)
+	h.rack.hear(l)
 	if h.quota.Hear(l) {
 		h.reportBy(h.pace.Urgent(now))
 	}

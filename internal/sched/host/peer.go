@@ -12,6 +12,7 @@ import (
 type peer struct {
 	health.Peer
 
+	place  place
 	lostAt coflow.Time // when the link to it was last lost
 
 	credit   coflow.Bytes // the sum over its flows to this host
@@ -23,7 +24,7 @@ type peer struct {
 func (h *Host) peer(id coflow.Host) *peer {
 	p := h.peers[id]
 	if p == nil {
-		p = &peer{}
+		p = &peer{place: h.rack.placeOf(id)}
 		h.peers[id] = p
 	}
 	return p

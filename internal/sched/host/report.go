@@ -135,6 +135,7 @@ func (h *Host) report(now coflow.Time) {
 		Host: h.config.Host, Incarnation: h.config.Incarnation, Seq: h.seq, SentAt: now, Lease: h.fence,
 		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Uptime: now - h.startedAt + 1,
 	}
+	r.Crossings = h.rack.crossings
 	r.Prompt = h.hasDoubts()
 	r.Crowded = h.counts.IsCrowded(len(h.outbound.all) + len(h.inbound.all))
 	r.RefusedMoves = h.takeRefusedMoves(h.full)
@@ -155,7 +156,7 @@ func (h *Host) report(now coflow.Time) {
 		}
 	}
 	for side, g := range h.gates {
-		r.Ports[side] = wire.PortTotals{Granted: g.Granted, Moved: h.moved[side], Outside: h.outside.rates[side]}
+		r.Ports[side] = wire.PortTotals{Granted: g.Granted, Moved: h.moved[side], Crossed: h.rack.crossed[side], Outside: h.outside.rates[side]}
 	}
 	if now-h.sharedAt >= sharePeriod {
 		r.Shares = slices.Clone(h.shares)

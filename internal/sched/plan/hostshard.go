@@ -71,6 +71,8 @@ type host struct {
 	load       [2]float64  // scratch for planning rates, by side
 	totals     [2]wire.PortTotals
 	shares     []wire.Share
+	rack       *rack // or nil
+	crossings  []wire.Crossing
 }
 
 func (h *host) portRate() coflow.Rate { return cmp.Or(h.capacity, h.configured) }
@@ -218,6 +220,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Tenants:     l.Tenants[:0],
 		Coflows:     l.Coflows[:0],
 		Sealed:      h.takeSeals(l.Sealed[:0]),
+		Uplink:      p.appendUplinkShares(l.Uplink[:0], h),
 		Ended:       h.ended,
 		Closed:      p.closures.appendNewer(l.Closed[:0], h.closures),
 		ClosedUpTo:  p.config.ClosedUpTo,

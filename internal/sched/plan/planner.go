@@ -43,7 +43,8 @@ type Planner struct {
 	hostShards   [shards]*hostShard
 
 	hosts       map[coflow.Host]*host
-	sortedHosts []*host         // the same hosts, by number
+	sortedHosts []*host // the same hosts, by number
+	racks       []rack
 	active      []*activeCoflow // of all shards, in no order
 	closures    closures
 	missing     []coflow.Host // See findMissing.
@@ -53,6 +54,7 @@ type Planner struct {
 	plannedAt          coflow.Time
 	nextHousekeeping   coflow.Time
 	nextRates          coflow.Time
+	nextUplinks        coflow.Time
 	nextMissing        coflow.Time
 	housekeepingRounds uint64
 	checkpoints        uint64 // how many times a shard has been saved
@@ -113,6 +115,7 @@ func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 		}
 	}
 	p.configureHosts(now, cluster)
+	p.configureRacks(now, cluster.Racks)
 	p.nextRates = now // The old rates may not fit the new capacities.
 }
 
@@ -225,6 +228,9 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	}
 	if now >= p.nextMissing {
 		p.findMissing(now)
+	}
+	if now >= p.nextUplinks {
+		p.countCrossings(now)
 	}
 	p.pursueInquiries(now)
 	p.emitLeases(now, emit)

@@ -120,6 +120,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	}
 	h.configured = r.Capacity
 	h.totals = r.Ports
+	h.crossings = append(h.crossings[:0], r.Crossings...)
 	if len(r.Shares) > 0 {
 		h.shares = append(h.shares[:0], r.Shares...)
 	}

@@ -35,6 +35,7 @@ type Cluster struct {
 	Hosts    map[coflow.Host]coflow.Rate // every known host's capacity, or 0 to use what its agent reports
 	Modes    map[coflow.Host]coflow.Mode // of the hosts whose mode differs from that in Settings
 	Names    map[coflow.Host]string      // optional; they appear in the reasons why coflows fail
+	Racks    []Rack                      // those whose uplinks have a capacity
 	Removals []Removal                   // as far as an unfinished coflow may have used their hosts
 }
 

@@ -65,6 +65,8 @@ const (
 	AdminServicePutHostProcedure = "/shufflefair.v1.AdminService/PutHost"
 	// AdminServiceRemoveHostProcedure is the fully-qualified name of the AdminService's RemoveHost RPC.
 	AdminServiceRemoveHostProcedure = "/shufflefair.v1.AdminService/RemoveHost"
+	// AdminServicePutRackProcedure is the fully-qualified name of the AdminService's PutRack RPC.
+	AdminServicePutRackProcedure = "/shufflefair.v1.AdminService/PutRack"
 	// AdminServiceListTrafficProcedure is the fully-qualified name of the AdminService's ListTraffic
 	// RPC.
 	AdminServiceListTrafficProcedure = "/shufflefair.v1.AdminService/ListTraffic"
@@ -95,6 +97,8 @@ type AdminServiceClient interface {
 	// PutHost adds a host, or updates the one of that name.
 	PutHost(context.Context, *PutHostRequest) (*PutHostResponse, error)
 	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
+	// PutRack sets the capacity of a rack's uplink. PutHost puts hosts into the rack, before or after.
+	PutRack(context.Context, *PutRackRequest) (*PutRackResponse, error)
 	// ListTraffic gives the coflows that this leader has seen while any host was observing, in order of ID.
 	ListTraffic(context.Context, *ListTrafficRequest) (*ListTrafficResponse, error)
 }
@@ -188,6 +192,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RemoveHost")),
 			connect.WithClientOptions(opts...),
 		),
+		putRack: connect.NewClient[PutRackRequest, PutRackResponse](
+			httpClient,
+			baseURL+AdminServicePutRackProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("PutRack")),
+			connect.WithClientOptions(opts...),
+		),
 		listTraffic: connect.NewClient[ListTrafficRequest, ListTrafficResponse](
 			httpClient,
 			baseURL+AdminServiceListTrafficProcedure,
@@ -212,6 +222,7 @@ type adminServiceClient struct {
 	listIssuers    *connect.Client[ListIssuersRequest, ListIssuersResponse]
 	putHost        *connect.Client[PutHostRequest, PutHostResponse]
 	removeHost     *connect.Client[RemoveHostRequest, RemoveHostResponse]
+	putRack        *connect.Client[PutRackRequest, PutRackResponse]
 	listTraffic    *connect.Client[ListTrafficRequest, ListTrafficResponse]
 }
 
@@ -332,6 +343,15 @@ func (c *adminServiceClient) RemoveHost(ctx context.Context, req *RemoveHostRequ
 	return nil, err
 }
 
+// PutRack calls shufflefair.v1.AdminService.PutRack.
+func (c *adminServiceClient) PutRack(ctx context.Context, req *PutRackRequest) (*PutRackResponse, error) {
+	response, err := c.putRack.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListTraffic calls shufflefair.v1.AdminService.ListTraffic.
 func (c *adminServiceClient) ListTraffic(ctx context.Context, req *ListTrafficRequest) (*ListTrafficResponse, error) {
 	response, err := c.listTraffic.CallUnary(ctx, connect.NewRequest(req))
@@ -366,6 +386,8 @@ type AdminServiceHandler interface {
 	// PutHost adds a host, or updates the one of that name.
 	PutHost(context.Context, *PutHostRequest) (*PutHostResponse, error)
 	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
+	// PutRack sets the capacity of a rack's uplink. PutHost puts hosts into the rack, before or after.
+	PutRack(context.Context, *PutRackRequest) (*PutRackResponse, error)
 	// ListTraffic gives the coflows that this leader has seen while any host was observing, in order of ID.
 	ListTraffic(context.Context, *ListTrafficRequest) (*ListTrafficResponse, error)
 }
@@ -455,6 +477,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RemoveHost")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServicePutRackHandler := connect.NewUnaryHandlerSimple(
+		AdminServicePutRackProcedure,
+		svc.PutRack,
+		connect.WithSchema(adminServiceMethods.ByName("PutRack")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceListTrafficHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceListTrafficProcedure,
 		svc.ListTraffic,
@@ -489,6 +517,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServicePutHostHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveHostProcedure:
 			adminServiceRemoveHostHandler.ServeHTTP(w, r)
+		case AdminServicePutRackProcedure:
+			adminServicePutRackHandler.ServeHTTP(w, r)
 		case AdminServiceListTrafficProcedure:
 			adminServiceListTrafficHandler.ServeHTTP(w, r)
 		default:
@@ -550,6 +580,10 @@ func (UnimplementedAdminServiceHandler) PutHost(context.Context, *PutHostRequest
 
 func (UnimplementedAdminServiceHandler) RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.RemoveHost is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) PutRack(context.Context, *PutRackRequest) (*PutRackResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.PutRack is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListTraffic(context.Context, *ListTrafficRequest) (*ListTrafficResponse, error) {

@@ -396,7 +396,9 @@ type Host struct {
 	// The range that its agent speaks, such as "8" or "8-9". Two nodes can talk if their ranges overlap.
 	Protocols string `protobuf:"bytes,13,opt,name=protocols,proto3" json:"protocols,omitempty"`
 	// It drains, and its agent has just reported that it knows that and has no unfinished flow.
-	Drained       bool `protobuf:"varint,14,opt,name=drained,proto3" json:"drained,omitempty"`
+	Drained bool `protobuf:"varint,14,opt,name=drained,proto3" json:"drained,omitempty"`
+	// Empty if it has none.
+	Rack          string `protobuf:"bytes,15,opt,name=rack,proto3" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +531,91 @@ func (x *Host) GetDrained() bool {
 	return false
 }
 
+func (x *Host) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+type Rack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Hosts uint32                 `protobuf:"varint,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The payload that can leave it, and enter it, or 0 if that is unknown.
+	UplinkMbps float64 `protobuf:"fixed64,3,opt,name=uplink_mbps,json=uplinkMbps,proto3" json:"uplink_mbps,omitempty"`
+	// What coflows took of that in the last second. Only the leader knows.
+	UpMbps        float64 `protobuf:"fixed64,4,opt,name=up_mbps,json=upMbps,proto3" json:"up_mbps,omitempty"`
+	DownMbps      float64 `protobuf:"fixed64,5,opt,name=down_mbps,json=downMbps,proto3" json:"down_mbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rack) Reset() {
+	*x = Rack{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rack) ProtoMessage() {}
+
+func (x *Rack) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rack.ProtoReflect.Descriptor instead.
+func (*Rack) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Rack) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Rack) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *Rack) GetUplinkMbps() float64 {
+	if x != nil {
+		return x.UplinkMbps
+	}
+	return 0
+}
+
+func (x *Rack) GetUpMbps() float64 {
+	if x != nil {
+		return x.UpMbps
+	}
+	return 0
+}
+
+func (x *Rack) GetDownMbps() float64 {
+	if x != nil {
+		return x.DownMbps
+	}
+	return 0
+}
+
 type HostList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hosts         []*Host                `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
@@ -538,7 +625,7 @@ type HostList struct {
 
 func (x *HostList) Reset() {
 	*x = HostList{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +637,7 @@ func (x *HostList) String() string {
 func (*HostList) ProtoMessage() {}
 
 func (x *HostList) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +650,7 @@ func (x *HostList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostList.ProtoReflect.Descriptor instead.
 func (*HostList) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HostList) GetHosts() []*Host {
@@ -602,7 +689,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +701,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +714,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Member) GetName() string {
@@ -724,7 +811,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +823,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +836,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetStatusRequest) GetHosts() bool {
@@ -787,13 +874,14 @@ type GetStatusResponse struct {
 	Protocol uint32 `protobuf:"varint,18,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// How many live hosts run each version.
 	HostVersions  map[string]uint32 `protobuf:"bytes,19,rep,name=host_versions,json=hostVersions,proto3" json:"host_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Racks         []*Rack           `protobuf:"bytes,20,rep,name=racks,proto3" json:"racks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +893,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +906,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStatusResponse) GetMember() string {
@@ -954,6 +1042,13 @@ func (x *GetStatusResponse) GetHostVersions() map[string]uint32 {
 	return nil
 }
 
+func (x *GetStatusResponse) GetRacks() []*Rack {
+	if x != nil {
+		return x.Racks
+	}
+	return nil
+}
+
 type FinishUpgradeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -962,7 +1057,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1069,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1082,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type FinishUpgradeResponse struct {
@@ -1001,7 +1096,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1108,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1121,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FinishUpgradeResponse) GetPreviousProtocol() uint32 {
@@ -1063,7 +1158,7 @@ type Effort struct {
 
 func (x *Effort) Reset() {
 	*x = Effort{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1170,7 @@ func (x *Effort) String() string {
 func (*Effort) ProtoMessage() {}
 
 func (x *Effort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1183,7 @@ func (x *Effort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effort.ProtoReflect.Descriptor instead.
 func (*Effort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Effort) GetReports() uint64 {
@@ -1148,7 +1243,7 @@ type GetMemberRequest struct {
 
 func (x *GetMemberRequest) Reset() {
 	*x = GetMemberRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1255,7 @@ func (x *GetMemberRequest) String() string {
 func (*GetMemberRequest) ProtoMessage() {}
 
 func (x *GetMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1268,7 @@ func (x *GetMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMemberRequest.ProtoReflect.Descriptor instead.
 func (*GetMemberRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type GetMemberResponse struct {
@@ -1188,7 +1283,7 @@ type GetMemberResponse struct {
 
 func (x *GetMemberResponse) Reset() {
 	*x = GetMemberResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1295,7 @@ func (x *GetMemberResponse) String() string {
 func (*GetMemberResponse) ProtoMessage() {}
 
 func (x *GetMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1308,7 @@ func (x *GetMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMemberResponse.ProtoReflect.Descriptor instead.
 func (*GetMemberResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetMemberResponse) GetMember() *Member {
@@ -1247,7 +1342,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1354,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1367,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1299,7 +1394,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1406,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1419,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -1355,7 +1450,7 @@ type PutTenantRequest struct {
 
 func (x *PutTenantRequest) Reset() {
 	*x = PutTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1462,7 @@ func (x *PutTenantRequest) String() string {
 func (*PutTenantRequest) ProtoMessage() {}
 
 func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1475,7 @@ func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantRequest.ProtoReflect.Descriptor instead.
 func (*PutTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutTenantRequest) GetName() string {
@@ -1420,7 +1515,7 @@ type PutTenantResponse struct {
 
 func (x *PutTenantResponse) Reset() {
 	*x = PutTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1527,7 @@ func (x *PutTenantResponse) String() string {
 func (*PutTenantResponse) ProtoMessage() {}
 
 func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1540,7 @@ func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantResponse.ProtoReflect.Descriptor instead.
 func (*PutTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutTenantResponse) GetTenant() *Tenant {
@@ -1464,7 +1559,7 @@ type RemoveTenantRequest struct {
 
 func (x *RemoveTenantRequest) Reset() {
 	*x = RemoveTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1571,7 @@ func (x *RemoveTenantRequest) String() string {
 func (*RemoveTenantRequest) ProtoMessage() {}
 
 func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1584,7 @@ func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantRequest.ProtoReflect.Descriptor instead.
 func (*RemoveTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveTenantRequest) GetName() string {
@@ -1507,7 +1602,7 @@ type RemoveTenantResponse struct {
 
 func (x *RemoveTenantResponse) Reset() {
 	*x = RemoveTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1614,7 @@ func (x *RemoveTenantResponse) String() string {
 func (*RemoveTenantResponse) ProtoMessage() {}
 
 func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1627,7 @@ func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantResponse.ProtoReflect.Descriptor instead.
 func (*RemoveTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 // Give either a tenant or admin.
@@ -1548,7 +1643,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1655,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1668,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1608,7 +1703,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1715,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1728,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1659,7 +1754,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1766,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1779,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1705,7 +1800,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1812,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1825,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RevokeTokenResponse) GetUnknown() bool {
@@ -1760,7 +1855,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1867,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1880,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Issuer) GetName() string {
@@ -1844,7 +1939,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1951,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1964,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rule) GetClaim() string {
@@ -1909,7 +2004,7 @@ type PutIssuerRequest struct {
 
 func (x *PutIssuerRequest) Reset() {
 	*x = PutIssuerRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2016,7 @@ func (x *PutIssuerRequest) String() string {
 func (*PutIssuerRequest) ProtoMessage() {}
 
 func (x *PutIssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2029,7 @@ func (x *PutIssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutIssuerRequest.ProtoReflect.Descriptor instead.
 func (*PutIssuerRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PutIssuerRequest) GetIssuer() *Issuer {
@@ -1953,7 +2048,7 @@ type PutIssuerResponse struct {
 
 func (x *PutIssuerResponse) Reset() {
 	*x = PutIssuerResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2060,7 @@ func (x *PutIssuerResponse) String() string {
 func (*PutIssuerResponse) ProtoMessage() {}
 
 func (x *PutIssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2073,7 @@ func (x *PutIssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutIssuerResponse.ProtoReflect.Descriptor instead.
 func (*PutIssuerResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PutIssuerResponse) GetIssuer() *Issuer {
@@ -1997,7 +2092,7 @@ type RemoveIssuerRequest struct {
 
 func (x *RemoveIssuerRequest) Reset() {
 	*x = RemoveIssuerRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2104,7 @@ func (x *RemoveIssuerRequest) String() string {
 func (*RemoveIssuerRequest) ProtoMessage() {}
 
 func (x *RemoveIssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2117,7 @@ func (x *RemoveIssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveIssuerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveIssuerRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveIssuerRequest) GetName() string {
@@ -2040,7 +2135,7 @@ type RemoveIssuerResponse struct {
 
 func (x *RemoveIssuerResponse) Reset() {
 	*x = RemoveIssuerResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2147,7 @@ func (x *RemoveIssuerResponse) String() string {
 func (*RemoveIssuerResponse) ProtoMessage() {}
 
 func (x *RemoveIssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2160,7 @@ func (x *RemoveIssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveIssuerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveIssuerResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type ListIssuersRequest struct {
@@ -2076,7 +2171,7 @@ type ListIssuersRequest struct {
 
 func (x *ListIssuersRequest) Reset() {
 	*x = ListIssuersRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2183,7 @@ func (x *ListIssuersRequest) String() string {
 func (*ListIssuersRequest) ProtoMessage() {}
 
 func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2196,7 @@ func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersRequest.ProtoReflect.Descriptor instead.
 func (*ListIssuersRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type ListIssuersResponse struct {
@@ -2113,7 +2208,7 @@ type ListIssuersResponse struct {
 
 func (x *ListIssuersResponse) Reset() {
 	*x = ListIssuersResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2220,7 @@ func (x *ListIssuersResponse) String() string {
 func (*ListIssuersResponse) ProtoMessage() {}
 
 func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2233,7 @@ func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersResponse.ProtoReflect.Descriptor instead.
 func (*ListIssuersResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListIssuersResponse) GetIssuers() []*Issuer {
@@ -2159,14 +2254,16 @@ type PutHostRequest struct {
 	// More hosts to update in the same way, all or none. Each must exist, and then no address may be given.
 	MoreNames []string `protobuf:"bytes,5,rep,name=more_names,json=moreNames,proto3" json:"more_names,omitempty"`
 	// enforce or observe. It holds until the cluster's mode is next set.
-	Mode          *string `protobuf:"bytes,6,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	Mode *string `protobuf:"bytes,6,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	// Empty for none.
+	Rack          *string `protobuf:"bytes,7,opt,name=rack,proto3,oneof" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutHostRequest) Reset() {
 	*x = PutHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2275,7 @@ func (x *PutHostRequest) String() string {
 func (*PutHostRequest) ProtoMessage() {}
 
 func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2288,7 @@ func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostRequest.ProtoReflect.Descriptor instead.
 func (*PutHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PutHostRequest) GetName() string {
@@ -2236,6 +2333,13 @@ func (x *PutHostRequest) GetMode() string {
 	return ""
 }
 
+func (x *PutHostRequest) GetRack() string {
+	if x != nil && x.Rack != nil {
+		return *x.Rack
+	}
+	return ""
+}
+
 type PutHostResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          *Host                  `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -2246,7 +2350,7 @@ type PutHostResponse struct {
 
 func (x *PutHostResponse) Reset() {
 	*x = PutHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2362,7 @@ func (x *PutHostResponse) String() string {
 func (*PutHostResponse) ProtoMessage() {}
 
 func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2375,7 @@ func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostResponse.ProtoReflect.Descriptor instead.
 func (*PutHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PutHostResponse) GetHost() *Host {
@@ -2288,6 +2392,103 @@ func (x *PutHostResponse) GetMoreHosts() []*Host {
 	return nil
 }
 
+type PutRackRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// 0 if it is unknown.
+	UplinkMbps    float64 `protobuf:"fixed64,2,opt,name=uplink_mbps,json=uplinkMbps,proto3" json:"uplink_mbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutRackRequest) Reset() {
+	*x = PutRackRequest{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutRackRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutRackRequest) ProtoMessage() {}
+
+func (x *PutRackRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutRackRequest.ProtoReflect.Descriptor instead.
+func (*PutRackRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *PutRackRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PutRackRequest) GetUplinkMbps() float64 {
+	if x != nil {
+		return x.UplinkMbps
+	}
+	return 0
+}
+
+type PutRackResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rack          *Rack                  `protobuf:"bytes,1,opt,name=rack,proto3" json:"rack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutRackResponse) Reset() {
+	*x = PutRackResponse{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutRackResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutRackResponse) ProtoMessage() {}
+
+func (x *PutRackResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutRackResponse.ProtoReflect.Descriptor instead.
+func (*PutRackResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *PutRackResponse) GetRack() *Rack {
+	if x != nil {
+		return x.Rack
+	}
+	return nil
+}
+
 type RemoveHostRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2299,7 +2500,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2512,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2525,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -2349,7 +2550,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2562,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2575,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 type ListTrafficRequest struct {
@@ -2389,7 +2590,7 @@ type ListTrafficRequest struct {
 
 func (x *ListTrafficRequest) Reset() {
 	*x = ListTrafficRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2602,7 @@ func (x *ListTrafficRequest) String() string {
 func (*ListTrafficRequest) ProtoMessage() {}
 
 func (x *ListTrafficRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2615,7 @@ func (x *ListTrafficRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrafficRequest.ProtoReflect.Descriptor instead.
 func (*ListTrafficRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListTrafficRequest) GetAfter() uint64 {
@@ -2446,7 +2647,7 @@ type ListTrafficResponse struct {
 
 func (x *ListTrafficResponse) Reset() {
 	*x = ListTrafficResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2659,7 @@ func (x *ListTrafficResponse) String() string {
 func (*ListTrafficResponse) ProtoMessage() {}
 
 func (x *ListTrafficResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2672,7 @@ func (x *ListTrafficResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrafficResponse.ProtoReflect.Descriptor instead.
 func (*ListTrafficResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListTrafficResponse) GetCoflows() []*ObservedCoflow {
@@ -2518,7 +2719,7 @@ type ObservedCoflow struct {
 
 func (x *ObservedCoflow) Reset() {
 	*x = ObservedCoflow{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2731,7 @@ func (x *ObservedCoflow) String() string {
 func (*ObservedCoflow) ProtoMessage() {}
 
 func (x *ObservedCoflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2744,7 @@ func (x *ObservedCoflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedCoflow.ProtoReflect.Descriptor instead.
 func (*ObservedCoflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ObservedCoflow) GetId() uint64 {
@@ -2610,7 +2811,7 @@ type ObservedPort struct {
 
 func (x *ObservedPort) Reset() {
 	*x = ObservedPort{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2823,7 @@ func (x *ObservedPort) String() string {
 func (*ObservedPort) ProtoMessage() {}
 
 func (x *ObservedPort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2836,7 @@ func (x *ObservedPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedPort.ProtoReflect.Descriptor instead.
 func (*ObservedPort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ObservedPort) GetHost() uint32 {
@@ -2716,7 +2917,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\rR\tmaxQueued\x12\x1b\n" +
 	"\ttoken_ids\x18\x06 \x03(\tR\btokenIds\x120\n" +
-	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xf3\x02\n" +
+	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\x87\x03\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2732,7 +2933,15 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x04mode\x18\v \x01(\tR\x04mode\x12#\n" +
 	"\rpeer_protocol\x18\f \x01(\rR\fpeerProtocol\x12\x1c\n" +
 	"\tprotocols\x18\r \x01(\tR\tprotocols\x12\x18\n" +
-	"\adrained\x18\x0e \x01(\bR\adrained\"6\n" +
+	"\adrained\x18\x0e \x01(\bR\adrained\x12\x12\n" +
+	"\x04rack\x18\x0f \x01(\tR\x04rack\"\x87\x01\n" +
+	"\x04Rack\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x1f\n" +
+	"\vuplink_mbps\x18\x03 \x01(\x01R\n" +
+	"uplinkMbps\x12\x17\n" +
+	"\aup_mbps\x18\x04 \x01(\x01R\x06upMbps\x12\x1b\n" +
+	"\tdown_mbps\x18\x05 \x01(\x01R\bdownMbps\"6\n" +
 	"\bHostList\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\"\xdf\x02\n" +
 	"\x06Member\x12\x12\n" +
@@ -2752,7 +2961,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\tprotocols\x18\v \x01(\tR\tprotocols\x12#\n" +
 	"\rformed_before\x18\f \x01(\bR\fformedBefore\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
-	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xd8\x06\n" +
+	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\x84\a\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2775,7 +2984,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\rhosts_expired\x18\x10 \x01(\rR\fhostsExpired\x12'\n" +
 	"\x0fhosts_observing\x18\x11 \x01(\rR\x0ehostsObserving\x12\x1a\n" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12X\n" +
-	"\rhost_versions\x18\x13 \x03(\v23.shufflefair.v1.GetStatusResponse.HostVersionsEntryR\fhostVersions\x1a?\n" +
+	"\rhost_versions\x18\x13 \x03(\v23.shufflefair.v1.GetStatusResponse.HostVersionsEntryR\fhostVersions\x12*\n" +
+	"\x05racks\x18\x14 \x03(\v2\x14.shufflefair.v1.RackR\x05racks\x1a?\n" +
 	"\x11HostVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x16\n" +
@@ -2851,7 +3061,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x14RemoveIssuerResponse\"\x14\n" +
 	"\x12ListIssuersRequest\"G\n" +
 	"\x13ListIssuersResponse\x120\n" +
-	"\aissuers\x18\x01 \x03(\v2\x16.shufflefair.v1.IssuerR\aissuers\"\xfa\x01\n" +
+	"\aissuers\x18\x01 \x03(\v2\x16.shufflefair.v1.IssuerR\aissuers\"\x9c\x02\n" +
 	"\x0ePutHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\aaddress\x18\x02 \x01(\tH\x00R\aaddress\x88\x01\x01\x12(\n" +
@@ -2859,16 +3069,24 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\bdraining\x18\x04 \x01(\bH\x02R\bdraining\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"more_names\x18\x05 \x03(\tR\tmoreNames\x12\x17\n" +
-	"\x04mode\x18\x06 \x01(\tH\x03R\x04mode\x88\x01\x01B\n" +
+	"\x04mode\x18\x06 \x01(\tH\x03R\x04mode\x88\x01\x01\x12\x17\n" +
+	"\x04rack\x18\a \x01(\tH\x04R\x04rack\x88\x01\x01B\n" +
 	"\n" +
 	"\b_addressB\x10\n" +
 	"\x0e_capacity_mbpsB\v\n" +
 	"\t_drainingB\a\n" +
-	"\x05_mode\"p\n" +
+	"\x05_modeB\a\n" +
+	"\x05_rack\"p\n" +
 	"\x0fPutHostResponse\x12(\n" +
 	"\x04host\x18\x01 \x01(\v2\x14.shufflefair.v1.HostR\x04host\x123\n" +
 	"\n" +
-	"more_hosts\x18\x02 \x03(\v2\x14.shufflefair.v1.HostR\tmoreHosts\"F\n" +
+	"more_hosts\x18\x02 \x03(\v2\x14.shufflefair.v1.HostR\tmoreHosts\"E\n" +
+	"\x0ePutRackRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vuplink_mbps\x18\x02 \x01(\x01R\n" +
+	"uplinkMbps\";\n" +
+	"\x0fPutRackResponse\x12(\n" +
+	"\x04rack\x18\x01 \x01(\v2\x14.shufflefair.v1.RackR\x04rack\"F\n" +
 	"\x11RemoveHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2896,7 +3114,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x05flows\x18\x03 \x01(\rR\x05flows\x12\x19\n" +
 	"\bfirst_at\x18\x04 \x01(\x03R\afirstAt\x12\x1d\n" +
 	"\n" +
-	"open_flows\x18\x05 \x01(\rR\topenFlows2\xcc\t\n" +
+	"open_flows\x18\x05 \x01(\rR\topenFlows2\x98\n" +
+	"\n" +
 	"\fAdminService\x12P\n" +
 	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12P\n" +
 	"\tGetMember\x12 .shufflefair.v1.GetMemberRequest\x1a!.shufflefair.v1.GetMemberResponse\x12_\n" +
@@ -2911,7 +3130,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\vListIssuers\x12\".shufflefair.v1.ListIssuersRequest\x1a#.shufflefair.v1.ListIssuersResponse\x12J\n" +
 	"\aPutHost\x12\x1e.shufflefair.v1.PutHostRequest\x1a\x1f.shufflefair.v1.PutHostResponse\x12S\n" +
 	"\n" +
-	"RemoveHost\x12!.shufflefair.v1.RemoveHostRequest\x1a\".shufflefair.v1.RemoveHostResponse\x12V\n" +
+	"RemoveHost\x12!.shufflefair.v1.RemoveHostRequest\x1a\".shufflefair.v1.RemoveHostResponse\x12J\n" +
+	"\aPutRack\x12\x1e.shufflefair.v1.PutRackRequest\x1a\x1f.shufflefair.v1.PutRackResponse\x12V\n" +
 	"\vListTraffic\x12\".shufflefair.v1.ListTrafficRequest\x1a#.shufflefair.v1.ListTrafficResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
 
 var (
@@ -2926,119 +3146,126 @@ func file_shufflefair_v1_admin_proto_rawDescGZIP() []byte {
 	return file_shufflefair_v1_admin_proto_rawDescData
 }
 
-var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*Settings)(nil),               // 0: shufflefair.v1.Settings
 	(*Limits)(nil),                 // 1: shufflefair.v1.Limits
 	(*Counts)(nil),                 // 2: shufflefair.v1.Counts
 	(*Tenant)(nil),                 // 3: shufflefair.v1.Tenant
 	(*Host)(nil),                   // 4: shufflefair.v1.Host
-	(*HostList)(nil),               // 5: shufflefair.v1.HostList
-	(*Member)(nil),                 // 6: shufflefair.v1.Member
-	(*GetStatusRequest)(nil),       // 7: shufflefair.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 8: shufflefair.v1.GetStatusResponse
-	(*FinishUpgradeRequest)(nil),   // 9: shufflefair.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),  // 10: shufflefair.v1.FinishUpgradeResponse
-	(*Effort)(nil),                 // 11: shufflefair.v1.Effort
-	(*GetMemberRequest)(nil),       // 12: shufflefair.v1.GetMemberRequest
-	(*GetMemberResponse)(nil),      // 13: shufflefair.v1.GetMemberResponse
-	(*UpdateSettingsRequest)(nil),  // 14: shufflefair.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 15: shufflefair.v1.UpdateSettingsResponse
-	(*PutTenantRequest)(nil),       // 16: shufflefair.v1.PutTenantRequest
-	(*PutTenantResponse)(nil),      // 17: shufflefair.v1.PutTenantResponse
-	(*RemoveTenantRequest)(nil),    // 18: shufflefair.v1.RemoveTenantRequest
-	(*RemoveTenantResponse)(nil),   // 19: shufflefair.v1.RemoveTenantResponse
-	(*CreateTokenRequest)(nil),     // 20: shufflefair.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 21: shufflefair.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),     // 22: shufflefair.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),    // 23: shufflefair.v1.RevokeTokenResponse
-	(*Issuer)(nil),                 // 24: shufflefair.v1.Issuer
-	(*Rule)(nil),                   // 25: shufflefair.v1.Rule
-	(*PutIssuerRequest)(nil),       // 26: shufflefair.v1.PutIssuerRequest
-	(*PutIssuerResponse)(nil),      // 27: shufflefair.v1.PutIssuerResponse
-	(*RemoveIssuerRequest)(nil),    // 28: shufflefair.v1.RemoveIssuerRequest
-	(*RemoveIssuerResponse)(nil),   // 29: shufflefair.v1.RemoveIssuerResponse
-	(*ListIssuersRequest)(nil),     // 30: shufflefair.v1.ListIssuersRequest
-	(*ListIssuersResponse)(nil),    // 31: shufflefair.v1.ListIssuersResponse
-	(*PutHostRequest)(nil),         // 32: shufflefair.v1.PutHostRequest
-	(*PutHostResponse)(nil),        // 33: shufflefair.v1.PutHostResponse
-	(*RemoveHostRequest)(nil),      // 34: shufflefair.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),     // 35: shufflefair.v1.RemoveHostResponse
-	(*ListTrafficRequest)(nil),     // 36: shufflefair.v1.ListTrafficRequest
-	(*ListTrafficResponse)(nil),    // 37: shufflefair.v1.ListTrafficResponse
-	(*ObservedCoflow)(nil),         // 38: shufflefair.v1.ObservedCoflow
-	(*ObservedPort)(nil),           // 39: shufflefair.v1.ObservedPort
-	nil,                            // 40: shufflefair.v1.GetStatusResponse.HostVersionsEntry
-	(*durationpb.Duration)(nil),    // 41: google.protobuf.Duration
+	(*Rack)(nil),                   // 5: shufflefair.v1.Rack
+	(*HostList)(nil),               // 6: shufflefair.v1.HostList
+	(*Member)(nil),                 // 7: shufflefair.v1.Member
+	(*GetStatusRequest)(nil),       // 8: shufflefair.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 9: shufflefair.v1.GetStatusResponse
+	(*FinishUpgradeRequest)(nil),   // 10: shufflefair.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),  // 11: shufflefair.v1.FinishUpgradeResponse
+	(*Effort)(nil),                 // 12: shufflefair.v1.Effort
+	(*GetMemberRequest)(nil),       // 13: shufflefair.v1.GetMemberRequest
+	(*GetMemberResponse)(nil),      // 14: shufflefair.v1.GetMemberResponse
+	(*UpdateSettingsRequest)(nil),  // 15: shufflefair.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 16: shufflefair.v1.UpdateSettingsResponse
+	(*PutTenantRequest)(nil),       // 17: shufflefair.v1.PutTenantRequest
+	(*PutTenantResponse)(nil),      // 18: shufflefair.v1.PutTenantResponse
+	(*RemoveTenantRequest)(nil),    // 19: shufflefair.v1.RemoveTenantRequest
+	(*RemoveTenantResponse)(nil),   // 20: shufflefair.v1.RemoveTenantResponse
+	(*CreateTokenRequest)(nil),     // 21: shufflefair.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 22: shufflefair.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),     // 23: shufflefair.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),    // 24: shufflefair.v1.RevokeTokenResponse
+	(*Issuer)(nil),                 // 25: shufflefair.v1.Issuer
+	(*Rule)(nil),                   // 26: shufflefair.v1.Rule
+	(*PutIssuerRequest)(nil),       // 27: shufflefair.v1.PutIssuerRequest
+	(*PutIssuerResponse)(nil),      // 28: shufflefair.v1.PutIssuerResponse
+	(*RemoveIssuerRequest)(nil),    // 29: shufflefair.v1.RemoveIssuerRequest
+	(*RemoveIssuerResponse)(nil),   // 30: shufflefair.v1.RemoveIssuerResponse
+	(*ListIssuersRequest)(nil),     // 31: shufflefair.v1.ListIssuersRequest
+	(*ListIssuersResponse)(nil),    // 32: shufflefair.v1.ListIssuersResponse
+	(*PutHostRequest)(nil),         // 33: shufflefair.v1.PutHostRequest
+	(*PutHostResponse)(nil),        // 34: shufflefair.v1.PutHostResponse
+	(*PutRackRequest)(nil),         // 35: shufflefair.v1.PutRackRequest
+	(*PutRackResponse)(nil),        // 36: shufflefair.v1.PutRackResponse
+	(*RemoveHostRequest)(nil),      // 37: shufflefair.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),     // 38: shufflefair.v1.RemoveHostResponse
+	(*ListTrafficRequest)(nil),     // 39: shufflefair.v1.ListTrafficRequest
+	(*ListTrafficResponse)(nil),    // 40: shufflefair.v1.ListTrafficResponse
+	(*ObservedCoflow)(nil),         // 41: shufflefair.v1.ObservedCoflow
+	(*ObservedPort)(nil),           // 42: shufflefair.v1.ObservedPort
+	nil,                            // 43: shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	(*durationpb.Duration)(nil),    // 44: google.protobuf.Duration
 }
 var file_shufflefair_v1_admin_proto_depIdxs = []int32{
-	41, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
-	41, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
-	41, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
-	41, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
-	41, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
-	41, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
+	44, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
+	44, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
+	44, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
+	44, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
+	44, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
+	44, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
 	2,  // 6: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
 	4,  // 7: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
-	6,  // 8: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
+	7,  // 8: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
 	0,  // 9: shufflefair.v1.GetStatusResponse.settings:type_name -> shufflefair.v1.Settings
 	1,  // 10: shufflefair.v1.GetStatusResponse.limits:type_name -> shufflefair.v1.Limits
 	2,  // 11: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
 	3,  // 12: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
 	4,  // 13: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
-	11, // 14: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
-	40, // 15: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
-	41, // 16: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
-	6,  // 17: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
-	0,  // 18: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
-	1,  // 19: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
-	0,  // 20: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
-	1,  // 21: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
-	3,  // 22: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	41, // 23: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
-	25, // 24: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
-	24, // 25: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
-	24, // 26: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
-	24, // 27: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
-	4,  // 28: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
-	4,  // 29: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
-	41, // 30: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
-	38, // 31: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
-	39, // 32: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
-	39, // 33: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
-	7,  // 34: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	12, // 35: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
-	14, // 36: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	9,  // 37: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
-	16, // 38: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	18, // 39: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	20, // 40: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	22, // 41: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	26, // 42: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
-	28, // 43: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
-	30, // 44: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
-	32, // 45: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	34, // 46: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	36, // 47: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
-	8,  // 48: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	13, // 49: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	15, // 50: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	10, // 51: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
-	17, // 52: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	19, // 53: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	21, // 54: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	23, // 55: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	27, // 56: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
-	29, // 57: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
-	31, // 58: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
-	33, // 59: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	35, // 60: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	37, // 61: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
-	48, // [48:62] is the sub-list for method output_type
-	34, // [34:48] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	12, // 14: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
+	43, // 15: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	5,  // 16: shufflefair.v1.GetStatusResponse.racks:type_name -> shufflefair.v1.Rack
+	44, // 17: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
+	7,  // 18: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
+	0,  // 19: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
+	1,  // 20: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
+	0,  // 21: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
+	1,  // 22: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
+	3,  // 23: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
+	44, // 24: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
+	26, // 25: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
+	25, // 26: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
+	25, // 27: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
+	25, // 28: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
+	4,  // 29: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
+	4,  // 30: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
+	5,  // 31: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
+	44, // 32: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
+	41, // 33: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
+	42, // 34: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
+	42, // 35: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
+	8,  // 36: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	13, // 37: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	15, // 38: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	10, // 39: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
+	17, // 40: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	19, // 41: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	21, // 42: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	23, // 43: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	27, // 44: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
+	29, // 45: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
+	31, // 46: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
+	33, // 47: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	37, // 48: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	35, // 49: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
+	39, // 50: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
+	9,  // 51: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	14, // 52: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	16, // 53: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	11, // 54: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
+	18, // 55: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	20, // 56: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	22, // 57: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	24, // 58: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	28, // 59: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
+	30, // 60: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
+	32, // 61: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
+	34, // 62: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	38, // 63: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	36, // 64: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
+	40, // 65: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
+	51, // [51:66] is the sub-list for method output_type
+	36, // [36:51] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }
@@ -3048,15 +3275,15 @@ func file_shufflefair_v1_admin_proto_init() {
 	}
 	file_shufflefair_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_shufflefair_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_admin_proto_rawDesc), len(file_shufflefair_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

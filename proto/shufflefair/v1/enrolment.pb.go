@@ -341,7 +341,9 @@ type JoinRequest struct {
 	Address      string  `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	CapacityMbps float64 `protobuf:"fixed64,3,opt,name=capacity_mbps,json=capacityMbps,proto3" json:"capacity_mbps,omitempty"`
 	// The public key to certify: an uncompressed P-256 point.
-	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// Optional.
+	Rack          string `protobuf:"bytes,5,opt,name=rack,proto3" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *JoinRequest) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
 }
 
 type JoinResponse struct {
@@ -593,12 +602,13 @@ const file_shufflefair_v1_enrolment_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x15.shufflefair.v1.TokenR\x06tokens\"?\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05roots\x18\x01 \x01(\fR\x05roots\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"r\n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"\x86\x01\n" +
 	"\vJoinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
 	"\rcapacity_mbps\x18\x03 \x01(\x01R\fcapacityMbps\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key\"a\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\x12\x12\n" +
+	"\x04rack\x18\x05 \x01(\tR\x04rack\"a\n" +
 	"\fJoinResponse\x12+\n" +
 	"\x05grant\x18\x01 \x01(\v2\x15.shufflefair.v1.GrantR\x05grant\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\tR\rconfiguration\"r\n" +

@@ -40,6 +40,8 @@ const (
 	Limit_LIMIT_ALLOWANCE Limit = 7
 	// One of its hosts has no lease, or is down.
 	Limit_LIMIT_FLOOR Limit = 8
+	// A rack's uplink is full.
+	Limit_LIMIT_UPLINK Limit = 9
 )
 
 // Enum value maps for Limit.
@@ -54,6 +56,7 @@ var (
 		6: "LIMIT_NETWORK",
 		7: "LIMIT_ALLOWANCE",
 		8: "LIMIT_FLOOR",
+		9: "LIMIT_UPLINK",
 	}
 	Limit_value = map[string]int32{
 		"LIMIT_UNSPECIFIED": 0,
@@ -65,6 +68,7 @@ var (
 		"LIMIT_NETWORK":     6,
 		"LIMIT_ALLOWANCE":   7,
 		"LIMIT_FLOOR":       8,
+		"LIMIT_UPLINK":      9,
 	}
 )
 
@@ -420,7 +424,7 @@ func (x *Placement) GetWide() bool {
 type CoflowPort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
-	// "egress" or "ingress".
+	// "egress" or "ingress", or for a rack "up" or "down".
 	Side         string  `protobuf:"bytes,2,opt,name=side,proto3" json:"side,omitempty"`
 	CapacityMbps float64 `protobuf:"fixed64,3,opt,name=capacity_mbps,json=capacityMbps,proto3" json:"capacity_mbps,omitempty"`
 	// Of all coflows together.
@@ -432,8 +436,10 @@ type CoflowPort struct {
 	BackloggedFlows uint32 `protobuf:"varint,8,opt,name=backlogged_flows,json=backloggedFlows,proto3" json:"backlogged_flows,omitempty"`
 	StalledFlows    uint32 `protobuf:"varint,9,opt,name=stalled_flows,json=stalledFlows,proto3" json:"stalled_flows,omitempty"`
 	OverAllowance   bool   `protobuf:"varint,10,opt,name=over_allowance,json=overAllowance,proto3" json:"over_allowance,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in place of host for a rack's port, of which only the capacity and the load are known.
+	Rack          string `protobuf:"bytes,11,opt,name=rack,proto3" json:"rack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoflowPort) Reset() {
@@ -534,6 +540,13 @@ func (x *CoflowPort) GetOverAllowance() bool {
 		return x.OverAllowance
 	}
 	return false
+}
+
+func (x *CoflowPort) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
 }
 
 type ActiveCoflow struct {
@@ -689,6 +702,7 @@ type GetOverviewResponse struct {
 	SmallCount    uint32  `protobuf:"varint,14,opt,name=small_count,json=smallCount,proto3" json:"small_count,omitempty"`
 	SmallP50      float64 `protobuf:"fixed64,15,opt,name=small_p50,json=smallP50,proto3" json:"small_p50,omitempty"`
 	SmallP99      float64 `protobuf:"fixed64,16,opt,name=small_p99,json=smallP99,proto3" json:"small_p99,omitempty"`
+	Racks         []*Rack `protobuf:"bytes,20,rep,name=racks,proto3" json:"racks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +847,13 @@ func (x *GetOverviewResponse) GetSmallP99() float64 {
 		return x.SmallP99
 	}
 	return 0
+}
+
+func (x *GetOverviewResponse) GetRacks() []*Rack {
+	if x != nil {
+		return x.Racks
+	}
+	return nil
 }
 
 type HostLoad struct {
@@ -1672,7 +1693,7 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x12busiest_port_bytes\x18\x04 \x01(\x01R\x10busiestPortBytes\x12\x14\n" +
 	"\x05ports\x18\x05 \x01(\rR\x05ports\x12!\n" +
 	"\fwidth_factor\x18\x06 \x01(\x01R\vwidthFactor\x12\x12\n" +
-	"\x04wide\x18\a \x01(\bR\x04wide\"\xb6\x02\n" +
+	"\x04wide\x18\a \x01(\bR\x04wide\"\xca\x02\n" +
 	"\n" +
 	"CoflowPort\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
@@ -1686,7 +1707,8 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x10backlogged_flows\x18\b \x01(\rR\x0fbackloggedFlows\x12#\n" +
 	"\rstalled_flows\x18\t \x01(\rR\fstalledFlows\x12%\n" +
 	"\x0eover_allowance\x18\n" +
-	" \x01(\bR\roverAllowance\"\xc0\x01\n" +
+	" \x01(\bR\roverAllowance\x12\x12\n" +
+	"\x04rack\x18\v \x01(\tR\x04rack\"\xc0\x01\n" +
 	"\fActiveCoflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1696,7 +1718,7 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x05ports\x18\x06 \x01(\rR\x05ports\x12\x1f\n" +
 	"\vage_seconds\x18\a \x01(\x01R\n" +
 	"ageSeconds\"\x14\n" +
-	"\x12GetOverviewRequest\"\x9d\x05\n" +
+	"\x12GetOverviewRequest\"\xc9\x05\n" +
 	"\x13GetOverviewResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -1715,7 +1737,8 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\vsmall_count\x18\x0e \x01(\rR\n" +
 	"smallCount\x12\x1b\n" +
 	"\tsmall_p50\x18\x0f \x01(\x01R\bsmallP50\x12\x1b\n" +
-	"\tsmall_p99\x18\x10 \x01(\x01R\bsmallP99\"\x92\x02\n" +
+	"\tsmall_p99\x18\x10 \x01(\x01R\bsmallP99\x12*\n" +
+	"\x05racks\x18\x14 \x03(\v2\x14.shufflefair.v1.RackR\x05racks\"\x92\x02\n" +
 	"\bHostLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x19\n" +
@@ -1776,7 +1799,7 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x0ehosts_at_floor\x18\x04 \x01(\rR\fhostsAtFloor\x12\x16\n" +
 	"\x06active\x18\x05 \x01(\rR\x06active\x12\x1b\n" +
 	"\tsmall_p50\x18\x06 \x01(\x01R\bsmallP50\x12\x1b\n" +
-	"\tsmall_p99\x18\a \x01(\x01R\bsmallP99*\xb1\x01\n" +
+	"\tsmall_p99\x18\a \x01(\x01R\bsmallP99*\xc3\x01\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1787,7 +1810,8 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x0eLIMIT_RECEIVER\x10\x05\x12\x11\n" +
 	"\rLIMIT_NETWORK\x10\x06\x12\x13\n" +
 	"\x0fLIMIT_ALLOWANCE\x10\a\x12\x0f\n" +
-	"\vLIMIT_FLOOR\x10\b2\x9e\x03\n" +
+	"\vLIMIT_FLOOR\x10\b\x12\x10\n" +
+	"\fLIMIT_UPLINK\x10\t2\x9e\x03\n" +
 	"\x0eInsightService\x12J\n" +
 	"\aExplain\x12\x1e.shufflefair.v1.ExplainRequest\x1a\x1f.shufflefair.v1.ExplainResponse\x12V\n" +
 	"\vGetOverview\x12\".shufflefair.v1.GetOverviewRequest\x1a#.shufflefair.v1.GetOverviewResponse\x12G\n" +
@@ -1836,8 +1860,9 @@ var file_shufflefair_v1_insight_proto_goTypes = []any{
 	(*Member)(nil),              // 22: shufflefair.v1.Member
 	(*Settings)(nil),            // 23: shufflefair.v1.Settings
 	(*Counts)(nil),              // 24: shufflefair.v1.Counts
-	(State)(0),                  // 25: shufflefair.v1.State
-	(*Host)(nil),                // 26: shufflefair.v1.Host
+	(*Rack)(nil),                // 25: shufflefair.v1.Rack
+	(State)(0),                  // 26: shufflefair.v1.State
+	(*Host)(nil),                // 27: shufflefair.v1.Host
 }
 var file_shufflefair_v1_insight_proto_depIdxs = []int32{
 	21, // 0: shufflefair.v1.ExplainResponse.coflow:type_name -> shufflefair.v1.Coflow
@@ -1855,28 +1880,29 @@ var file_shufflefair_v1_insight_proto_depIdxs = []int32{
 	6,  // 12: shufflefair.v1.GetOverviewResponse.largest:type_name -> shufflefair.v1.ActiveCoflow
 	11, // 13: shufflefair.v1.GetOverviewResponse.shares:type_name -> shufflefair.v1.TenantShare
 	12, // 14: shufflefair.v1.GetOverviewResponse.completions:type_name -> shufflefair.v1.Completion
-	25, // 15: shufflefair.v1.SearchRequest.state:type_name -> shufflefair.v1.State
-	21, // 16: shufflefair.v1.SearchResponse.coflows:type_name -> shufflefair.v1.Coflow
-	26, // 17: shufflefair.v1.GetHostResponse.host:type_name -> shufflefair.v1.Host
-	9,  // 18: shufflefair.v1.GetHostResponse.load:type_name -> shufflefair.v1.HostLoad
-	6,  // 19: shufflefair.v1.GetHostResponse.coflows:type_name -> shufflefair.v1.ActiveCoflow
-	17, // 20: shufflefair.v1.GetHostResponse.history:type_name -> shufflefair.v1.HostSample
-	20, // 21: shufflefair.v1.GetHistoryResponse.samples:type_name -> shufflefair.v1.Sample
-	1,  // 22: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
-	7,  // 23: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
-	13, // 24: shufflefair.v1.InsightService.Search:input_type -> shufflefair.v1.SearchRequest
-	15, // 25: shufflefair.v1.InsightService.GetHost:input_type -> shufflefair.v1.GetHostRequest
-	18, // 26: shufflefair.v1.InsightService.GetHistory:input_type -> shufflefair.v1.GetHistoryRequest
-	2,  // 27: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
-	8,  // 28: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
-	14, // 29: shufflefair.v1.InsightService.Search:output_type -> shufflefair.v1.SearchResponse
-	16, // 30: shufflefair.v1.InsightService.GetHost:output_type -> shufflefair.v1.GetHostResponse
-	19, // 31: shufflefair.v1.InsightService.GetHistory:output_type -> shufflefair.v1.GetHistoryResponse
-	27, // [27:32] is the sub-list for method output_type
-	22, // [22:27] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	25, // 15: shufflefair.v1.GetOverviewResponse.racks:type_name -> shufflefair.v1.Rack
+	26, // 16: shufflefair.v1.SearchRequest.state:type_name -> shufflefair.v1.State
+	21, // 17: shufflefair.v1.SearchResponse.coflows:type_name -> shufflefair.v1.Coflow
+	27, // 18: shufflefair.v1.GetHostResponse.host:type_name -> shufflefair.v1.Host
+	9,  // 19: shufflefair.v1.GetHostResponse.load:type_name -> shufflefair.v1.HostLoad
+	6,  // 20: shufflefair.v1.GetHostResponse.coflows:type_name -> shufflefair.v1.ActiveCoflow
+	17, // 21: shufflefair.v1.GetHostResponse.history:type_name -> shufflefair.v1.HostSample
+	20, // 22: shufflefair.v1.GetHistoryResponse.samples:type_name -> shufflefair.v1.Sample
+	1,  // 23: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
+	7,  // 24: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
+	13, // 25: shufflefair.v1.InsightService.Search:input_type -> shufflefair.v1.SearchRequest
+	15, // 26: shufflefair.v1.InsightService.GetHost:input_type -> shufflefair.v1.GetHostRequest
+	18, // 27: shufflefair.v1.InsightService.GetHistory:input_type -> shufflefair.v1.GetHistoryRequest
+	2,  // 28: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
+	8,  // 29: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
+	14, // 30: shufflefair.v1.InsightService.Search:output_type -> shufflefair.v1.SearchResponse
+	16, // 31: shufflefair.v1.InsightService.GetHost:output_type -> shufflefair.v1.GetHostResponse
+	19, // 32: shufflefair.v1.InsightService.GetHistory:output_type -> shufflefair.v1.GetHistoryResponse
+	28, // [28:33] is the sub-list for method output_type
+	23, // [23:28] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_insight_proto_init() }

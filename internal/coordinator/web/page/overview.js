@@ -4,7 +4,7 @@ import { drawPorts } from './ports.js';
 const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 
 export function drawOverview(o) {
-  const { hosts = [], members = [], queues = [], completions = [], shares = [], largest = [] } = o;
+  const { hosts = [], members = [], queues = [], completions = [], shares = [], largest = [], racks = [] } = o;
   const live = hosts.filter(host => host.live), floor = hosts.filter(host => host.atFloor), ill = members.filter(member => member.problem);
   const observing = hosts.filter(host => host.observing).length;
   const capacity = sum(live, host => host.capacityMbps), moved = sum(live, host => host.capacityMbps * (host.ingress ?? 0) / 100);
@@ -32,6 +32,8 @@ export function drawOverview(o) {
     tile('Policy', o.settings.policy, `${rounded(100 * o.settings.slice)}% of each port reserved`));
 
   drawPorts(hosts);
+  $('racks-card').hidden = !racks.length;
+  $('racks').replaceChildren(rackTable(racks));
   $('queues').replaceChildren(queueChart(queues, $('queues').clientWidth));
   $('slowdowns').replaceChildren(slowdownChart(completions, $('slowdowns').clientWidth));
   $('window').textContent = `over the last ${o.windowSeconds ?? 0} s`;
@@ -65,6 +67,14 @@ function slowdownChart(completions, width) {
     [[60, 'start'], [30, 'middle'], [0, 'end']].map(([ago, anchor]) => svg('text', { x: x(ago), y: height - 4, 'text-anchor': anchor }, ago ? `${ago} s ago` : 'now')),
     completions.map(c => svg('a', { href: `#coflow=${c.id}` }, svg('title', {}, `Coflow ${c.id}: ${bytes(c.bytes)}, ${rounded(c.slowdown)}×`),
       svg('circle', { class: c.small ? 'small' : 'large', cx: x(c.secondsAgo ?? 0), cy: y(c.slowdown), r: c.small ? 2.5 : 4 }))));
+}
+
+function rackTable(racks) {
+  const part = (rack, mbps = 0) => rack.uplinkMbps ? mbps / rack.uplinkMbps : 0;
+  const rows = racks.map(rack => ({ ...rack, load: Math.max(part(rack, rack.upMbps), part(rack, rack.downMbps)) })).sort((a, b) => b.load - a.load);
+  return table(['Rack', 'Hosts', '', 'Up', 'Down', 'Uplink'], rows.map(r => [
+    r.load >= 0.8 ? html('b', { class: 'warn' }, `${r.name} is full`) : r.name, whole(r.hosts), bar(stretch('small', r.load)),
+    speed(r.upMbps), speed(r.downMbps), r.uplinkMbps ? speed(r.uplinkMbps) : 'unknown']));
 }
 
 // Each row has its own scale, and the tenant that is nearest to its guarantee comes first.

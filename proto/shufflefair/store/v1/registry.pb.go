@@ -1707,6 +1707,7 @@ type Configure struct {
 	Generation    uint64                 `protobuf:"varint,17,opt,name=generation" json:"generation,omitempty"`
 	Revoked       *Expiries              `protobuf:"bytes,18,opt,name=revoked" json:"revoked,omitempty"`
 	Calls         []*AdminCall           `protobuf:"bytes,19,rep,name=calls" json:"calls,omitempty"`
+	Uplinks       *Uplinks               `protobuf:"bytes,30,opt,name=uplinks" json:"uplinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1874,6 +1875,110 @@ func (x *Configure) GetCalls() []*AdminCall {
 	return nil
 }
 
+func (x *Configure) GetUplinks() *Uplinks {
+	if x != nil {
+		return x.Uplinks
+	}
+	return nil
+}
+
+type Uplinks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           []*Uplink              `protobuf:"bytes,1,rep,name=all" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Uplinks) Reset() {
+	*x = Uplinks{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Uplinks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Uplinks) ProtoMessage() {}
+
+func (x *Uplinks) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Uplinks.ProtoReflect.Descriptor instead.
+func (*Uplinks) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Uplinks) GetAll() []*Uplink {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+type Uplink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rack  string                 `protobuf:"bytes,1,opt,name=rack" json:"rack,omitempty"`
+	// In bytes a second.
+	Capacity      float64 `protobuf:"fixed64,2,opt,name=capacity" json:"capacity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Uplink) Reset() {
+	*x = Uplink{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Uplink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Uplink) ProtoMessage() {}
+
+func (x *Uplink) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
+func (*Uplink) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Uplink) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *Uplink) GetCapacity() float64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
 type AdminCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id" json:"id,omitempty"`
@@ -1885,7 +1990,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2002,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2015,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -1940,7 +2045,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2057,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2070,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -2020,7 +2125,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2137,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2150,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -2125,7 +2230,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2242,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2255,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -2208,13 +2313,14 @@ type Host struct {
 	Mode          uint32  `protobuf:"varint,8,opt,name=mode" json:"mode,omitempty"`
 	Displaced     bool    `protobuf:"varint,9,opt,name=displaced" json:"displaced,omitempty"`
 	NameInDns     bool    `protobuf:"varint,10,opt,name=name_in_dns,json=nameInDns" json:"name_in_dns,omitempty"`
+	Rack          string  `protobuf:"bytes,11,opt,name=rack" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2332,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2345,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Host) GetId() uint32 {
@@ -2312,6 +2418,13 @@ func (x *Host) GetNameInDns() bool {
 	return false
 }
 
+func (x *Host) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
 type Invitations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*Invitation          `protobuf:"bytes,1,rep,name=all" json:"all,omitempty"`
@@ -2321,7 +2434,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2446,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2459,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -2368,7 +2481,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2493,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2506,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -2426,7 +2539,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2551,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2564,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -2472,7 +2585,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2597,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2610,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -2523,7 +2636,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2648,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2661,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -2572,7 +2685,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2697,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2710,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Issuer) GetName() string {
@@ -2654,7 +2767,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2779,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2792,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Rule) GetClaim() string {
@@ -2719,7 +2832,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2844,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2857,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -2764,7 +2877,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2889,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2902,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AddedMember) GetName() string {
@@ -2829,7 +2942,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2954,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2967,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -2961,7 +3074,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3086,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3099,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Departure) GetHost() uint32 {
@@ -3048,7 +3161,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3173,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3186,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -3238,7 +3351,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3363,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3376,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -3325,7 +3438,7 @@ type SoleCaller struct {
 
 func (x *SoleCaller) Reset() {
 	*x = SoleCaller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3450,7 @@ func (x *SoleCaller) String() string {
 func (*SoleCaller) ProtoMessage() {}
 
 func (x *SoleCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3463,7 @@ func (x *SoleCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
 func (*SoleCaller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SoleCaller) GetHost() uint32 {
@@ -3507,7 +3620,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06Expire\x12!\n" +
 	"\fspare_queued\x18\x01 \x01(\bR\vspareQueued\x12\x1f\n" +
 	"\vspare_ended\x18\x02 \x01(\bR\n" +
-	"spareEnded\"\xc0\x06\n" +
+	"spareEnded\"\xf9\x06\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -3530,7 +3643,13 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"generation\x18\x11 \x01(\x04R\n" +
 	"generation\x128\n" +
 	"\arevoked\x18\x12 \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\arevoked\x125\n" +
-	"\x05calls\x18\x13 \x03(\v2\x1f.shufflefair.store.v1.AdminCallR\x05callsJ\x04\b\x14\x10\x17\"1\n" +
+	"\x05calls\x18\x13 \x03(\v2\x1f.shufflefair.store.v1.AdminCallR\x05calls\x127\n" +
+	"\auplinks\x18\x1e \x01(\v2\x1d.shufflefair.store.v1.UplinksR\auplinksJ\x04\b\x14\x10\x17\"9\n" +
+	"\aUplinks\x12.\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shufflefair.store.v1.UplinkR\x03all\"8\n" +
+	"\x06Uplink\x12\x12\n" +
+	"\x04rack\x18\x01 \x01(\tR\x04rack\x12\x1a\n" +
+	"\bcapacity\x18\x02 \x01(\x01R\bcapacity\"1\n" +
 	"\tAdminCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"x\n" +
@@ -3559,7 +3678,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"max_active\x18\x04 \x01(\x03R\tmaxActive\x12\x1d\n" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\x03R\tmaxQueued\x12\x16\n" +
-	"\x06tokens\x18\x06 \x03(\fR\x06tokens\"\x88\x02\n" +
+	"\x06tokens\x18\x06 \x03(\fR\x06tokens\"\x9c\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3572,7 +3691,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x04mode\x18\b \x01(\rR\x04mode\x12\x1c\n" +
 	"\tdisplaced\x18\t \x01(\bR\tdisplaced\x12\x1e\n" +
 	"\vname_in_dns\x18\n" +
-	" \x01(\bR\tnameInDns\"A\n" +
+	" \x01(\bR\tnameInDns\x12\x12\n" +
+	"\x04rack\x18\v \x01(\tR\x04rack\"A\n" +
 	"\vInvitations\x122\n" +
 	"\x03all\x18\x01 \x03(\v2 .shufflefair.store.v1.InvitationR\x03all\"P\n" +
 	"\n" +
@@ -3682,7 +3802,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -3705,25 +3825,27 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Date)(nil),         // 18: shufflefair.store.v1.Date
 	(*Expire)(nil),       // 19: shufflefair.store.v1.Expire
 	(*Configure)(nil),    // 20: shufflefair.store.v1.Configure
-	(*AdminCall)(nil),    // 21: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 22: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 23: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 24: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 25: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 26: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 27: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 28: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 29: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 30: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 31: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 32: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 33: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 34: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 35: shufflefair.store.v1.Registry
-	(*Departure)(nil),    // 36: shufflefair.store.v1.Departure
-	(*Coflow)(nil),       // 37: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 38: shufflefair.store.v1.Unfinished
-	(*SoleCaller)(nil),   // 39: shufflefair.store.v1.SoleCaller
+	(*Uplinks)(nil),      // 21: shufflefair.store.v1.Uplinks
+	(*Uplink)(nil),       // 22: shufflefair.store.v1.Uplink
+	(*AdminCall)(nil),    // 23: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 24: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 25: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 26: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 27: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 28: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 29: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 30: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 31: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 32: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 33: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 34: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 35: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 36: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 37: shufflefair.store.v1.Registry
+	(*Departure)(nil),    // 38: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 39: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 40: shufflefair.store.v1.Unfinished
+	(*SoleCaller)(nil),   // 41: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
@@ -3749,38 +3871,40 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	15, // 20: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
 	14, // 21: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
 	17, // 22: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
-	22, // 23: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	23, // 24: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	26, // 25: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	33, // 26: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	24, // 27: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	25, // 28: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	28, // 29: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	30, // 30: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	28, // 31: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	21, // 32: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	27, // 33: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	29, // 34: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	31, // 35: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	32, // 36: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	34, // 37: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	20, // 38: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	6,  // 39: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	37, // 40: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	37, // 41: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	17, // 42: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
-	5,  // 43: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
-	36, // 44: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
-	38, // 45: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	8,  // 46: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	13, // 47: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	2,  // 48: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	39, // 49: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	24, // 23: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	25, // 24: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	28, // 25: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	35, // 26: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	26, // 27: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	27, // 28: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	30, // 29: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	32, // 30: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	30, // 31: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	23, // 32: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	21, // 33: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
+	22, // 34: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
+	29, // 35: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	31, // 36: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	33, // 37: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	34, // 38: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	36, // 39: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	20, // 40: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	6,  // 41: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	39, // 42: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	39, // 43: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	17, // 44: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
+	5,  // 45: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
+	38, // 46: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	40, // 47: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	8,  // 48: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	13, // 49: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	2,  // 50: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	41, // 51: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -3809,7 +3933,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
