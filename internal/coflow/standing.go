@@ -13,5 +13,5 @@ func StandingTicket(tenant Tenant, weight float64) Ticket {
 	return Ticket{Coflow: firstStanding + ID(tenant), Tenant: tenant, Weight: weight, Inherited: standingService}
 }
 
-// Standing reports whether the ID is that of a tenant's standing coflow.
+// Standing reports whether the ID is that of a tenant's standing coflow, or of an inferred one.
 func (id ID) Standing() bool { return id >= firstStanding }

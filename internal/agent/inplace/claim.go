@@ -24,11 +24,11 @@ const (
 var errReadsHidden = errors.New("a layer above its TCP, such as Multipath or the kernel's TLS, hides what its program has read")
 
 // A membership says to which coflow a claim belongs. If it has no ticket, an agent has made the claim for a connection that
-// nobody claimed, and it belongs to a tenant's standing coflow.
+// nobody claimed, and it belongs to the coflows that are inferred from its source.
 type membership struct {
-	Ticket string        `json:",omitempty"`
-	Tenant coflow.Tenant `json:",omitempty"`
-	Weight float64       `json:",omitempty"`
+	Ticket string `json:",omitempty"`
+	coflow.Source
+	Weight float64 `json:",omitempty"`
 }
 
 func (m membership) isUnclaimed() bool { return m.Ticket == "" }
@@ -38,7 +38,7 @@ func (m membership) read(readTicket func(string) (coflow.Ticket, error)) (coflow
 	case !m.isUnclaimed():
 		return readTicket(m.Ticket)
 	case m.Weight > 0:
-		return coflow.StandingTicket(m.Tenant, m.Weight), nil
+		return m.Source.Ticket(m.Weight), nil
 	}
 	return coflow.Ticket{}, errors.New("it has neither a ticket nor a tenant")
 }
@@ -257,7 +257,7 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	if !ticket.Coflow.Standing() && !core.HasRoomForMarks(ticket.Tenant) {
 		return nil, fmt.Errorf("%w: %s has too many of the tenant's to report; try again in a moment", ErrFull, c.service.node.Self.Name)
 	}
-	// A claim's bytes must not wait behind those of the lowest queue, so it takes those along.
+	// A claim's bytes must not wait behind those of a lower queue, so it takes those along.
 	if old := c.current(); old != nil && old.isUnclaimed() {
 		old.abort(nil)
 	} else if old != nil {

@@ -80,7 +80,9 @@ const gossipUnit = 1024
 func (t *tenure) SetTerms(terms lane.Terms) {
 	t.terms = terms
 	if cl := t.claim; t.hasLane() {
-		cl.busiest = max(cl.busiest, terms.Busiest)
+		if cl.isUnclaimed() || terms.Busiest > cl.busiest { // Only an inferred coflow's figure can fall.
+			cl.busiest = terms.Busiest
+		}
 		cl.conn.SetTerms(t.side, terms, uint64(cl.ticket.Coflow)<<32|uint64(min(cl.busiest/gossipUnit, math.MaxUint32)))
 	}
 }

@@ -1,14 +1,12 @@
 package inplace
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"net/netip"
-	"os/user"
-	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
@@ -17,9 +15,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
-// The kernel intercepts each connection that this host opens to a listed port of another host. Whenever
-// such a connection has no claim,
-// the agent makes one for it, in the standing coflow of its user's tenant. That costs no commit, and ranks last.
+// The kernel intercepts each connection that this host opens to a listed port of another host. Whenever such a connection
+// has no claim, the agent makes one for it, in the name of its coflow.Source. That costs no commit. The core ranks each of
+// the source's bursts as a coflow; see journal/decisions/inferred-coflows.md.
 
 // An interception says whether a connection must have a claim.
 type interception uint8
@@ -37,28 +35,15 @@ const overdueAfter = 100 * time.Millisecond
 // reaches its number, so no agent takes it for revoked. It has the least weight, so as to take no tenant's share.
 var noTenant = wire.TenantEntry{Tenant: math.MaxUint32, Weight: 0.001}
 
-// An unclaimedState maps Unix users to tenants, and addresses to hosts.
+// An unclaimedState maps connections to their owners, and addresses to hosts.
 type unclaimedState struct {
-	tenants map[uint32]string // The key is a Unix user.
+	owners  owners
 	hosts   map[netip.Addr]coflow.Host
 	locator *locator
 }
 
 func newUnclaimedState(p config.InPlace, log *slog.Logger) unclaimedState {
-	c := unclaimedState{tenants: map[uint32]string{}, locator: &locator{}}
-	for name, tenant := range p.Users {
-		known, err := user.Lookup(name)
-		if err == nil {
-			name = known.Uid
-		}
-		number, err := strconv.ParseUint(name, 10, 32)
-		if err != nil {
-			log.Warn("in_place.users names a user that is not in /etc/passwd; give its number", "user", name)
-			continue
-		}
-		c.tenants[uint32(number)] = tenant
-	}
-	return c
+	return unclaimedState{owners: newOwners(p, log), locator: &locator{}}
 }
 
 // takeOverIntercepted starts from the state in which the kernel has left a connection that it intercepted.
@@ -75,13 +60,11 @@ func (c *connection) claimForUser() {
 		c.interception = notIntercepted // Like all traffic that leaves the cluster, it is no agent's to schedule.
 		return
 	}
-	tenant, known := c.tenantOfUser()
-	if !known {
-		tenant = noTenant
+	m := c.inferMembership()
+	if m.Source.Tenant == noTenant.Tenant {
 		s.warn("a connection has no tenant, and so no share", c.Tuple, fmt.Errorf("this agent knows of no tenant %q", s.node.InPlace.DefaultTenant))
 	}
-	t := claimTerms{membership: membership{Tenant: tenant.Tenant, Weight: tenant.Weight}, Serial: c.nextSerial(), Peer: peer, Ours: true, User: c.User()}
-	_, err := c.begin(t, coflow.StandingTicket(tenant.Tenant, tenant.Weight))
+	_, err := c.begin(claimTerms{membership: m, Serial: c.nextSerial(), Peer: peer, Ours: true, User: c.User()}, m.Source.Ticket(m.Weight))
 	if err != nil { // Letting it run would reward the tenant for having too many.
 		c.mustReset = true
 		s.warn("reset a connection that cannot be scheduled", c.Tuple, err)
@@ -90,27 +73,30 @@ func (c *connection) claimForUser() {
 	s.stats.Unclaimed++
 }
 
-func (c *connection) tenantOfUser() (tenant wire.TenantEntry, known bool) {
-	s := c.service
-	tenant, known = s.locked.Tenant(cmp.Or(s.tenants[c.User()], s.node.InPlace.DefaultTenant))
-	if known {
-		return tenant, true
+// inferMembership gives a connection to the default tenant if its owner's is not known.
+func (c *connection) inferMembership() membership {
+	s, o := c.service, c.owner()
+	tenant, known := s.locked.Tenant(o.Tenant)
+	if !known {
+		tenant, known = s.locked.Tenant(s.node.InPlace.DefaultTenant)
 	}
-	return s.locked.Tenant(s.node.InPlace.DefaultTenant)
+	if !known {
+		tenant = noTenant
+	}
+	application := strings.ToValidUTF8(o.Application[max(len(o.Application)-coflow.MaxApplication, 0):], "")
+	ports := s.node.InPlace.UnclaimedPorts.RangeOf(c.Peer.Port()).String()
+	return membership{Source: coflow.Source{Tenant: tenant.Tenant, Application: application, Ports: ports}, Weight: tenant.Weight}
 }
 
-// followTenant ends the agent's claim if its tenant has been removed, or if it is noTenant's and the user has a tenant again.
+// followTenant ends the agent's claim if its tenant has been removed, or if the connection now belongs to another source.
 // The next update makes a new claim.
 func (c *connection) followTenant() {
 	cl := c.current()
 	if cl == nil || !cl.Ours || !cl.isUnclaimed() {
 		return
 	}
-	outdated := c.service.locked.IsRevoked(cl.ticket)
-	if cl.Tenant == noTenant.Tenant {
-		_, outdated = c.tenantOfUser()
-	}
-	if outdated {
+	now := c.inferMembership().Source
+	if now != cl.Source && now.Tenant != noTenant.Tenant || c.service.locked.IsRevoked(cl.ticket) {
 		cl.abort(nil)
 	}
 }

@@ -236,7 +236,10 @@ func TestGoingAroundGainsNothing(t *testing.T) {
 		"downloads, then resets":    reconnect(60_000, false, true),
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newTestbed(t, intercepting(3))
+			o := intercepting(3)
+			o.Settings = coflow.DefaultSettings()
+			o.Settings.Scale = 1e6 // Both tenants are soon in the lowest queue, which a trick would have to get out of.
+			b := newTestbed(t, o)
 			honest := b.claim(b.connect(2, 1), b.register())
 			b.await(coflow.MB, flood(honest.client, honest.server), flood(honest.server, honest.client))
 			ctx, stop := context.WithCancel(b.ctx)

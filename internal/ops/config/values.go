@@ -130,6 +130,16 @@ func (p Ports) Contains(port uint16) bool {
 	return slices.ContainsFunc(p, func(r PortRange) bool { return r.First <= port && port <= r.Last })
 }
 
+// RangeOf returns the first range that has a port, or else one of just that port.
+func (p Ports) RangeOf(port uint16) PortRange {
+	for _, r := range p {
+		if r.First <= port && port <= r.Last {
+			return r
+		}
+	}
+	return PortRange{port, port}
+}
+
 // Set adds ranges that are separated by commas, so that Ports serves as a flag's value.
 func (p *Ports) Set(text string) error {
 	for part := range strings.SplitSeq(text, ",") {
@@ -145,8 +155,7 @@ func (p *Ports) Set(text string) error {
 func (p Ports) String() string {
 	parts := make([]string, len(p))
 	for i, r := range p {
-		text, _ := r.MarshalText() // The call cannot fail.
-		parts[i] = string(text)
+		parts[i] = r.String()
 	}
 	return strings.Join(parts, ",")
 }
@@ -157,13 +166,15 @@ func (*Ports) Type() string { return "ports" }
 // A PortRange is written "7337" or "40000-40100", and includes both ends.
 type PortRange struct{ First, Last uint16 }
 
-// MarshalText writes the range.
-func (r PortRange) MarshalText() ([]byte, error) {
+func (r PortRange) String() string {
 	if r.First == r.Last {
-		return fmt.Append(nil, r.First), nil
+		return fmt.Sprint(r.First)
 	}
-	return fmt.Appendf(nil, "%d-%d", r.First, r.Last), nil
+	return fmt.Sprintf("%d-%d", r.First, r.Last)
 }
+
+// MarshalText writes the range.
+func (r PortRange) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 
 // UnmarshalText reads a range.
 func (r *PortRange) UnmarshalText(text []byte) error {

@@ -69,6 +69,28 @@ func (g *Gate) Place(now coflow.Time, c *Coflow, queue uint8, factor float64, ra
 	}
 }
 
+// A Count is what ranks a coflow that no leader places.
+type Count struct {
+	Attained, Busiest coflow.Bytes // through this port, and through any
+	Factor            float64
+	Arrival           coflow.Arrival
+}
+
+// Recount replaces all that the gate has counted of a coflow, which may then rise.
+func (g *Gate) Recount(now coflow.Time, c *Coflow, n Count) {
+	c.bytes, c.busiest = n.Attained, n.Busiest
+	g.Place(now, c, 0, n.Factor, 0)
+	if len(c.flows) > 0 && c.flows[0].state.Arrival != n.Arrival {
+		for _, f := range c.flows {
+			f.state.Arrival = n.Arrival
+			g.refresh(f)
+		}
+	}
+}
+
+// Factor is the score that a byte through the port counts for.
+func (c *Coflow) Factor() float64 { return c.factor }
+
 // HearBusiest takes what peers know of the service that a coflow has attained through its busiest port.
 func (g *Gate) HearBusiest(c *Coflow, n coflow.Bytes) {
 	c.busiest = n

@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
+	"github.com/shufflefair/shufflefair/internal/sched/host/burst"
 	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 )
 
@@ -28,6 +29,7 @@ type hostCoflow struct {
 	restored     map[uint32]coflow.FlowSet // by attempt: the flows that an earlier agent has received, with proved sizes
 	tally        keptTally
 	counts       counts.Coflow
+	burst        *burst.Tracker // nil unless the coflow is inferred, and has its ticket
 	progress
 
 	// These fields are for reports.
@@ -125,6 +127,10 @@ func (h *Host) coflowFor(now coflow.Time, t coflow.Ticket) *hostCoflow {
 		c.ticketed = true
 		for side, g := range h.gates {
 			c.ports[side].gated = g.NewCoflow(now, t)
+		}
+		if c.id.Inferred() {
+			c.burst = new(burst.Tracker)
+			h.placeInferred(now, c, c.attained())
 		}
 	}
 	return c
@@ -334,6 +340,9 @@ func (h *Host) reviewCoflows(now coflow.Time) {
 			p.stalling = 0
 			p.Waiting = p.waiting
 			p.waiting = false
+		}
+		if c.burst != nil {
+			h.reviewInferred(now, c)
 		}
 		if c.id.Standing() {
 			return h.forgetStanding(now, c)

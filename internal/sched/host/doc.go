@@ -51,6 +51,7 @@
 //	meter.go     keeping opens, aborts and tiny frames to a part of the port
 //	progress.go  probes, and whether readers read
 //	gossip.go    telling peers of a coflow's attained service
+//	inferred.go  ranking the traffic that nobody claims, whose bursts package burst finds
 //
 // Telling the leader:
 //

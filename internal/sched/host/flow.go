@@ -242,6 +242,9 @@ func (h *Host) setMoving(now coflow.Time, f *flow, moving bool) {
 	} else {
 		p.Backlogged--
 	}
+	if c := f.coflow; c.burst != nil && c.burst.Moving(f.side, f.Peer, moving) {
+		h.placeInferred(now, c, c.attained())
+	}
 	if p.Backlogged <= 1 || p.gated.Queue() > 0 {
 		h.markRankChanged(now, f.coflow)
 	} else {
@@ -261,6 +264,9 @@ func (h *Host) reviewFlow(now coflow.Time, f *flow) {
 	f.recentlyBacklogged = f.backlogged
 	p := &f.coflow.ports[f.side]
 	p.waiting = p.waiting || f.backlogged && now-f.backloggedAt >= longWait
+	if b := f.coflow.burst; b != nil && f.backlogged && now-f.backloggedAt >= gate.ReviewPeriod/2 {
+		b.Waiting()
+	}
 	if f.stalled {
 		p.stalling++
 	}
@@ -296,6 +302,9 @@ func (h *Host) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 	h.moved[f.side] += n
 	if f.crossesUplink() {
 		h.rack.crossed[f.side] += n
+	}
+	if b := f.coflow.burst; b != nil {
+		b.Passed(f.side, n)
 	}
 	h.markPassed(f, n)
 }

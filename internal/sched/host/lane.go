@@ -141,7 +141,9 @@ func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
 	f.want = f.offset + f.usable(lane.Ask)
 	f.credit = f.usable(lane.Credit)
 	g.Align(&f.gated, f.offset+f.usable(lane.Granting(f.side)), l.Segment)
-	h.hearBusiest(f.coflow, l.Busiest)
+	if l.Busiest > was.Busiest { // A lane keeps the last figure, which may be an earlier burst's.
+		h.hearBusiest(f.coflow, l.Busiest)
+	}
 	h.allotStanding(now, f, l.Moved-was.Moved)
 	h.favourShortMessage(now, f)
 	return was

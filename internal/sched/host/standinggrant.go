@@ -125,8 +125,8 @@ func (h *Host) keepRoom(side coflow.Side) {
 	h.gates[side].KeepRoom(account.kept+3*floor, account.kept+floor)
 }
 
-// favourShortMessage lets a short message of a standing coflow go first, as a probe. Such a coflow ranks last, and has the
-// calls of programs that never asked to be scheduled.
+// favourShortMessage lets a short message of a standing coflow go first, as a probe. Such a coflow may rank last, and has
+// the calls of programs that never asked to be scheduled.
 func (h *Host) favourShortMessage(now coflow.Time, f *flow) {
 	l := f.lane
 	if f.ready == f.offset || !f.Key.Coflow.Standing() {

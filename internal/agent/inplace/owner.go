@@ -1,0 +1,47 @@
+package inplace
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os/user"
+	"strconv"
+
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+)
+
+// An owner is whose a connection is, as far as the host that opened it can tell.
+type owner struct {
+	Tenant string
+	// Application is for people to read. It must be the same on all hosts of a job, whose traffic it makes one source.
+	Application string
+}
+
+// owners holds the operator's rules for finding an owner.
+type owners struct {
+	users         map[uint32]owner
+	defaultTenant string
+}
+
+func newOwners(p config.InPlace, log *slog.Logger) owners {
+	o := owners{users: map[uint32]owner{}, defaultTenant: p.DefaultTenant}
+	for name, tenant := range p.Users {
+		id := name
+		if known, err := user.Lookup(name); err == nil {
+			id = known.Uid
+		}
+		number, err := strconv.ParseUint(id, 10, 32)
+		if err != nil {
+			log.Warn("in_place.users names a user that is not in /etc/passwd; give its number", "user", name)
+			continue
+		}
+		o.users[uint32(number)] = owner{Tenant: tenant, Application: "user " + name}
+	}
+	return o
+}
+
+// owner goes by the first rule that fits.
+func (c *connection) owner() owner {
+	o := &c.service.owners
+	return cmp.Or(o.users[c.User()], owner{Tenant: o.defaultTenant, Application: fmt.Sprint("user ", c.User())})
+}

@@ -1,0 +1,35 @@
+package coflow
+
+import (
+	"fmt"
+	"hash/fnv"
+)
+
+// firstInferred lies among the standing IDs, above any tenant's.
+const firstInferred = firstStanding | 1<<61
+
+// A Source is all that agents can see of whose a connection is, if nobody claims it. Each burst of a source's connections
+// is an inferred coflow.
+type Source struct {
+	Tenant      Tenant `json:",omitempty"`
+	Application string `json:",omitempty"` // a workload, a control group or a Unix user, named alike on all hosts
+	Ports       string `json:",omitempty"` // the entry of unclaimed_ports that has the server's port
+}
+
+// MaxApplication is the most bytes in the name of a Source's application.
+const MaxApplication = 64
+
+// Ticket is what the source's flows are scheduled by. Every host derives the same one, so no coordinator is needed.
+func (s Source) Ticket(weight float64) Ticket {
+	return Ticket{Coflow: s.ID(), Tenant: s.Tenant, Weight: weight}
+}
+
+// ID is the one that all the source's bursts have.
+func (s Source) ID() ID {
+	hash := fnv.New64a()
+	fmt.Fprintf(hash, "%d %q %q", s.Tenant, s.Application, s.Ports)
+	return firstInferred | ID(hash.Sum64()>>3)
+}
+
+// Inferred reports whether the ID is a Source's. Such an ID is Standing too: nobody registers it, and it never completes.
+func (id ID) Inferred() bool { return id >= firstInferred }

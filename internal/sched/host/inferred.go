@@ -1,0 +1,46 @@
+package host
+
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
+)
+
+// No leader places an inferred coflow. Each host ranks it by its own count and width, and by its peers' scores. A host
+// tells only its own score: one that it had merely heard would pass back and forth, and outlive its burst.
+
+// attained is a coflow's service by side. A grant may come back after its burst has ended.
+func (c *hostCoflow) attained() [2]coflow.Bytes {
+	return [2]coflow.Bytes{max(c.ports[coflow.Egress].gated.Attained(), 0), max(c.ports[coflow.Ingress].gated.Attained(), 0)}
+}
+
+// ownScore is an inferred coflow's score by what this host has seen.
+func (c *hostCoflow) ownScore() coflow.Bytes {
+	attained := c.attained()
+	return coflow.Bytes(float64(max(attained[coflow.Egress], attained[coflow.Ingress])) * c.ports[coflow.Egress].gated.Factor())
+}
+
+// placeInferred ranks a coflow anew, with so much attained service.
+func (h *Host) placeInferred(now coflow.Time, c *hostCoflow, attained [2]coflow.Bytes) {
+	c.ticket.Arrival = c.burst.Arrival(c.id)
+	factor := h.terms.Rules.Factor(policy.Shape{Ports: c.burst.Ports()})
+	busiest := max(attained[coflow.Egress], attained[coflow.Ingress], coflow.Bytes(float64(c.burst.Heard())/factor))
+	for side, g := range h.gates {
+		g.Recount(now, &c.ports[side].gated, gate.Count{Attained: attained[side], Busiest: busiest, Factor: factor, Arrival: c.ticket.Arrival})
+	}
+}
+
+func (h *Host) reviewInferred(now coflow.Time, c *hostCoflow) {
+	told := c.ownScore()
+	h.placeInferred(now, c, c.burst.Review(now, h.terms.Capacity.Over(gate.ReviewPeriod), c.attained()))
+	if c.ownScore() >= told {
+		return
+	}
+	for side := range c.ports { // An idle lane's first signal would carry the old score.
+		for _, gated := range c.ports[side].gated.Flows() {
+			if f := gated.Owner.(end).common(); f.usesLane() && f.lane.terms.Busiest > 0 {
+				f.publishTerms(f.lane.terms.Window)
+			}
+		}
+	}
+}
