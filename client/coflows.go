@@ -57,6 +57,9 @@ type Coflow struct {
 	// ServiceIsLowerBound is set until about a second after the end, and for good if a fault may have cost Service some bytes.
 	ServiceIsLowerBound bool `json:"service_is_lower_bound,omitempty"`
 
+	// Inferred says that no job has registered it. Only ListInferred gives such coflows.
+	Inferred bool `json:"inferred,omitempty"`
+
 	// Provisional says that the registration is not yet durable; see Registration.Provisional and Durable.
 	Provisional bool `json:"provisional,omitempty"`
 	commit      *pendingCommit
@@ -312,6 +315,25 @@ func (c *Client) List(ctx context.Context, f Filter) ([]Coflow, error) {
 	}
 }
 
+// ListInferred returns the coflows that agents have inferred from connections which nobody claims, the active ones first.
+// It gives at most 1,000, and none from before the present leader. Those that have ended are Unverified.
+func (c *Client) ListInferred(ctx context.Context, f Filter) ([]Coflow, error) {
+	const most = 1000
+	request := &apiv1.ListInferredRequest{Tenant: f.Tenant, Limit: most}
+	if f.Limit > 0 {
+		request.Limit = uint32(min(f.Limit, most))
+	}
+	for _, s := range f.States {
+		request.States = append(request.States, apiv1.State(s))
+	}
+	answer, err := c.Insight().ListInferred(ctx, request)
+	found := []Coflow{}
+	for _, cf := range answer.GetCoflows() {
+		found = append(found, coflowOf(cf))
+	}
+	return found, err
+}
+
 // StandingTicket returns a ticket with which the tenant's tunnels can go on while no coflow can be registered. Their
 // bytes rank below every coflow's. It opens no streams.
 func (c *Client) StandingTicket(ctx context.Context) (string, error) {
@@ -353,6 +375,7 @@ func coflowOf(cf *apiv1.Coflow) Coflow {
 		Service:      cf.GetServiceBytes(),
 		Inherited:    cf.GetInheritedBytes(),
 		Provisional:  cf.GetProvisional(),
+		Inferred:     cf.GetInferred(),
 		RegisteredAt: when(cf.GetRegisteredAt()),
 		AdmittedAt:   when(cf.GetAdmittedAt()),
 		EndedAt:      when(cf.GetEndedAt()),

@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"client", "internal/coordinator/web", "internal/coordinator/explain"},
 	{"internal/consensus/replica", "internal/net/control", "internal/net/rpc", "internal/net/stream", "internal/auth/issuer", "internal/ops/config"},
 	{"internal/consensus", "internal/auth/trust", "internal/net/sock", "internal/net/connlimit", "internal/net/budget", "internal/agent/inplace/clamp", "internal/sys", "internal/ops/version", "proto/shufflefair/v1"},
-	{"internal/coordinator/survey", "internal/coordinator/traffic"},
+	{"internal/coordinator/inferred", "internal/coordinator/survey", "internal/coordinator/traffic"},
 	{"internal/coordinator/registry"},
 	{"internal/sched/home", "internal/sched/host", "internal/sched/plan", "internal/coordinator/reach"},
 	{"internal/sched/health", "internal/sched/verdict"},
@@ -41,6 +41,7 @@ var layers = [][]string{
 var cores = []string{
 	"internal/coflow",
 	"internal/consensus",
+	"internal/coordinator/inferred",
 	"internal/coordinator/reach",
 	"internal/coordinator/registry",
 	"internal/coordinator/survey",

@@ -5,8 +5,8 @@ import (
 	"hash/fnv"
 )
 
-// firstInferred lies among the standing IDs, above any tenant's.
-const firstInferred = firstStanding | 1<<61
+// FirstInferred lies among the standing IDs, above any tenant's.
+const FirstInferred = firstStanding | 1<<61
 
 // A Source is all that agents can see of whose a connection is, if nobody claims it. Each burst of a source's connections
 // is an inferred coflow.
@@ -28,8 +28,8 @@ func (s Source) Ticket(weight float64) Ticket {
 func (s Source) ID() ID {
 	hash := fnv.New64a()
 	fmt.Fprintf(hash, "%d %q %q", s.Tenant, s.Application, s.Ports)
-	return firstInferred | ID(hash.Sum64()>>3)
+	return FirstInferred | ID(hash.Sum64()>>3)
 }
 
 // Inferred reports whether the ID is a Source's. Such an ID is Standing too: nobody registers it, and it never completes.
-func (id ID) Inferred() bool { return id >= firstInferred }
+func (id ID) Inferred() bool { return id >= FirstInferred }

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	searchPage     = 50
-	maxHostMatches = 20
-	maxOnHost      = 50
+	searchPage         = 50
+	maxHostMatches     = 20
+	maxInferredMatches = 20
+	maxOnHost          = 50
 )
 
 func (s insightService) Search(ctx context.Context, request *apiv1.SearchRequest) (*apiv1.SearchResponse, error) {
@@ -58,6 +59,13 @@ func (s insightService) Search(ctx context.Context, request *apiv1.SearchRequest
 		shown, _ := s.show(cf, nil)
 		answer.Coflows = append(answer.Coflows, shown)
 	}
+	if request.Before == 0 {
+		var states []apiv1.State
+		if request.State != apiv1.State_STATE_UNSPECIFIED {
+			states = append(states, request.State)
+		}
+		answer.Inferred = call.listInferred(maxInferredMatches, request.Tenant, query.Named, states)
+	}
 	for _, h := range setup.Hosts {
 		if query.Named != "" && len(answer.Hosts) < maxHostMatches && strings.Contains(strings.ToLower(h.Name+" "+h.Address), query.Named) {
 			answer.Hosts = append(answer.Hosts, h.Name)
@@ -78,11 +86,8 @@ func (s insightService) GetHost(ctx context.Context, request *apiv1.GetHostReque
 		return nil, err
 	}
 	var view plan.HostView
-	var onHost []plan.HostCoflowView
-	call.term.inspectPlanner(func(p *plan.Planner, now coflow.Time) {
-		view = p.Host(now, h.ID)
-		onHost = p.CoflowsOn(h.ID)
-	})
+	call.term.inspectPlanner(func(p *plan.Planner, now coflow.Time) { view = p.Host(now, h.ID) })
+	onHost := call.term.coflowsOn(h.ID)
 	answer := &apiv1.GetHostResponse{Host: s.showHost(h, view), Load: showLoad(h.Name, call.term.monitoring.summary.Load().Hosts[h.ID])}
 	onHost = slices.DeleteFunc(onHost, func(u plan.HostCoflowView) bool { return !call.by.Owns(u.Tenant) })
 	answer.Host.Coflows = uint32(len(onHost))

@@ -63,26 +63,13 @@ func (s insightService) Explain(ctx context.Context, request *apiv1.ExplainReque
 func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainResponse, err error) {
 	t := c.term
 	e := explain.Evidence{By: c.by, Describe: c.describe, Neighbours: t.coflowsOn}
-	read := func(r *registry.Registry) {
-		e.Coflow, err = r.Get(c.by, id)
-		e.Setup = r.Setup()
-		e.Tenant = r.CountsOf(e.Coflow.Tenant)
-	}
-	t.state.read(read)
+	err = c.gather(&e, id)
 	if err == nil && e.Coflow.State == coflow.Active {
-		t.inspectPlanner(func(p *plan.Planner, _ coflow.Time) {
-			e.Before = p.HostsOf(id)
-			e.CountedWithin = p.CountedWithin()
-		})
+		e.Before = e.After
 		if !clock.Pause(ctx, max(watchFor, e.CountedWithin[coflow.Egress]+wire.Heartbeat/2)) {
 			return nil, ctx.Err()
 		}
-		t.inspectPlanner(func(p *plan.Planner, now coflow.Time) {
-			e.View, _ = p.Coflow(id)
-			e.Now = now
-			e.After = p.HostsOf(id)
-		})
-		t.state.read(read)
+		err = c.gather(&e, id)
 	}
 	if err != nil {
 		return nil, err
@@ -96,25 +83,59 @@ func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainRespon
 	return answer, nil
 }
 
+// gather renews all the evidence that changes.
+func (c call) gather(e *explain.Evidence, id coflow.ID) (err error) {
+	t := c.term
+	t.inspectPlanner(func(p *plan.Planner, now coflow.Time) {
+		e.Now, e.CountedWithin = now, p.CountedWithin()
+		e.View, _ = p.Coflow(id)
+		e.After = p.HostsOf(id)
+	})
+	t.state.read(func(r *registry.Registry) {
+		e.Coflow, err = r.Get(c.by, id)
+		e.Setup = r.Setup()
+		e.Tenant = r.CountsOf(e.Coflow.Tenant)
+	})
+	if cf, found := t.inferrer.get(c.by, id); found {
+		e.Coflow, e.View, e.NetworkTime = asRegistered(cf), asPlanned(cf), cf.NetworkTime()
+		e.After = t.viewsOf(cf, func(coflow.Host) bool { return true })
+		return nil
+	}
+	if e.Coflow.State.Ended() {
+		t.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { // The planner may have yet to hear of the end.
+			e.NetworkTime = cmp.Or(t.monitoring.networkTimeOf(id), p.NetworkTime(id))
+		})
+	}
+	return err
+}
+
 func (t *term) coflowsOn(h coflow.Host) (onHost []plan.HostCoflowView) {
 	t.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { onHost = p.CoflowsOn(h) })
+	for _, cf := range t.inferrer.active(registry.Caller{Admin: true}) {
+		onHost = append(onHost, t.viewsOf(cf, func(other coflow.Host) bool { return other == h })...)
+	}
 	return onHost
 }
 
 // describe converts active coflows for the API. It leaves out those that have ended, or that the caller may not see.
 func (c call) describe(ids []coflow.ID) (shown []*apiv1.ActiveCoflow) {
-	found := c.term.coflowsByID(c.by, ids)
-	c.term.inspectPlanner(func(p *plan.Planner, _ coflow.Time) {
-		for _, cf := range found {
-			if view, active := p.Coflow(cf.ID); active {
-				tenant, _ := c.term.Setup().Tenant(cf.Tenant)
-				shown = append(shown, &apiv1.ActiveCoflow{
-					Id: uint64(cf.ID), Name: cf.Name, Tenant: tenant.Name, Queue: uint32(view.Queue), Ports: uint32(view.Shape.Ports),
-					DeliveredBytes: float64(view.Service), AgeSeconds: max(wallTime()-cf.RegisteredAt, 0).Seconds(),
-				})
-			}
+	for _, id := range ids {
+		var cf registry.Coflow
+		var view plan.CoflowView
+		if found, ok := c.term.inferrer.get(c.by, id); ok {
+			cf, view = asRegistered(found), asPlanned(found)
+		} else if found := c.term.coflowsByID(c.by, []coflow.ID{id}); len(found) > 0 {
+			cf = found[0]
+			c.term.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { view, _ = p.Coflow(id) })
 		}
-	})
+		if view.ID == id && !cf.State.Ended() {
+			tenant, _ := c.term.Setup().Tenant(cf.Tenant)
+			shown = append(shown, &apiv1.ActiveCoflow{
+				Id: uint64(id), Name: cf.Name, Tenant: tenant.Name, Queue: uint32(view.Queue), Ports: uint32(view.Shape.Ports),
+				DeliveredBytes: float64(view.Service), AgeSeconds: max(wallTime()-cf.RegisteredAt, 0).Seconds(), Inferred: id.Inferred(),
+			})
+		}
+	}
 	return shown
 }
 
@@ -153,6 +174,7 @@ func (s insightService) GetOverview(ctx context.Context, _ *apiv1.GetOverviewReq
 		if share := summary.Shares[t.ID]; call.by.Owns(t.ID) {
 			o.Shares = append(o.Shares, &apiv1.TenantShare{
 				Tenant: t.Name, Weight: t.Weight, ReceivedBytes: float64(share.Received), GuaranteedBytes: float64(share.Entitled),
+				CoflowSeconds: share.Took.Seconds(), WaitedSeconds: share.Waited.Seconds(),
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,15 +16,53 @@ import (
 // viewsPerLock is how many hosts or coflows are copied under one hold of a lock, which then lasts some tens of microseconds.
 const viewsPerLock = 64
 
+// keptNetworkTimes is for at least how many ended coflows an explanation can say where their time went.
+const keptNetworkTimes = 1 << 17
+
 // monitoring is what a term keeps for the dashboard, the metrics and explanations.
 type monitoring struct {
-	summary   atomic.Pointer[survey.Summary]
-	history   atomic.Pointer[[]survey.Sample]
-	completed []coflow.ID // since the last summary; guarded by the planner's lock
+	summary atomic.Pointer[survey.Summary]
+	history atomic.Pointer[[]survey.Sample]
+
+	// These are guarded by the planner's lock.
+	ended        []coflow.ID                       // since the last summary
+	networkTimes [2]map[coflow.ID]plan.NetworkTime // of the coflows that have ended lately, and of those before them
 
 	counting  sync.Mutex
 	active    []plan.CoflowView
 	countedAt coflow.Time
+}
+
+// noteEnd runs under the planner's lock.
+func (m *monitoring) noteEnd(id coflow.ID, spent plan.NetworkTime) {
+	m.ended = append(m.ended, id)
+	if m.networkTimes[0] == nil || len(m.networkTimes[0]) == keptNetworkTimes {
+		m.networkTimes = [2]map[coflow.ID]plan.NetworkTime{{}, m.networkTimes[0]}
+	}
+	m.networkTimes[0][id] = spent
+}
+
+// networkTimeOf runs under the planner's lock. It returns the zero value for a coflow whose end it has not seen.
+func (m *monitoring) networkTimeOf(id coflow.ID) plan.NetworkTime {
+	return cmp.Or(m.networkTimes[0][id], m.networkTimes[1][id])
+}
+
+// takeEnded returns the coflows that have ended since its last call.
+func (t *term) takeEnded() (ended []survey.Ended) {
+	var ids []coflow.ID
+	t.inspectPlanner(func(*plan.Planner, coflow.Time) { ids, t.monitoring.ended = t.monitoring.ended, nil })
+	for some := range slices.Chunk(t.coflowsByID(registry.Caller{Admin: true}, ids), viewsPerLock) {
+		t.inspectPlanner(func(*plan.Planner, coflow.Time) {
+			for _, cf := range some {
+				ended = append(ended, survey.Ended{Coflow: cf, Waited: t.monitoring.networkTimeOf(cf.ID).Waited()})
+			}
+		})
+	}
+	for _, cf := range t.inferrer.review() {
+		t.recorder.recordInferred(cf)
+		ended = append(ended, survey.Ended{Coflow: asRegistered(cf), Waited: cf.NetworkTime().Waited()})
+	}
+	return ended
 }
 
 // inspectPlanner calls look under the planner's lock. Unlike withPlanner, it leaves waiting tasks and reports to the
@@ -54,12 +93,7 @@ func (t *term) survey() {
 				}
 			})
 		}
-		var completed []coflow.ID
-		t.inspectPlanner(func(*plan.Planner, coflow.Time) {
-			completed = t.monitoring.completed
-			t.monitoring.completed = nil
-		})
-		round.Completed = t.coflowsByID(registry.Caller{Admin: true}, completed)
+		round.Ended = t.takeEnded()
 		round.Now = clock.Now()
 		round.Wall = wallTime()
 		summary, fresh := s.Summarize(round)
@@ -90,6 +124,9 @@ func (t *term) activeCoflows() []plan.CoflowView {
 			t.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { views = p.Coflows(len(l.active), viewsPerLock) })
 			l.active = append(l.active, views...)
 			more = len(views) == viewsPerLock
+		}
+		for _, cf := range t.inferrer.active(registry.Caller{Admin: true}) {
+			l.active = append(l.active, asPlanned(cf))
 		}
 		l.countedAt = clock.Now()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/inferred"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -71,6 +72,7 @@ type term struct {
 	starting     atomic.Int64 // how many proposals of agents' starts are in flight
 	monitoring   monitoring
 	recorder     recorder
+	inferrer     inferrer
 	waiters      waiters
 	changed      []registry.Coflow             // since the last call of Applied; guarded by the registry's lock
 	reserve      registry.Reserve              // goes with each command that takes an ID
@@ -90,6 +92,7 @@ type plannerTask func(*plan.Planner, coflow.Time)
 func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	<-c.opened
 	t := &term{Coordinator: c, ctx: ctx, number: number, began: clock.Now(), endings: make(chan struct{}, maxEndings)}
+	t.inferrer.book = inferred.NewBook(wallTime())
 	t.alone = c.noteIfAlone()
 	t.wakePlanner = make(chan struct{}, 1)
 	t.checks.pacer = clock.Pacer{Gap: checkGap, Burst: checkBurst}
@@ -187,10 +190,8 @@ func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 func (t *term) End(id coflow.ID, s coflow.State) {
 	t.noteChange(id)
 	t.post(func(p *plan.Planner, _ coflow.Time) {
+		t.monitoring.noteEnd(id, p.NetworkTime(id))
 		p.End(id, s)
-		if s == coflow.Complete {
-			t.monitoring.completed = append(t.monitoring.completed, id)
-		}
 	})
 	t.counts.ended[s].Add(1)
 }
@@ -302,6 +303,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 		return
 	}
 	t.recorder.record(reports)
+	t.inferrer.record(reports)
 	t.backlogLock.Lock()
 	bundle := t.backlog.Spare()
 	t.backlogLock.Unlock()

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/inferred"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/traffic"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -46,12 +47,34 @@ func (r *recorder) record(reports []*wire.Report) {
 	}
 }
 
+func (r *recorder) recordInferred(c inferred.Coflow) {
+	if !r.recording.Load() {
+		return
+	}
+	cf := asRegistered(c)
+	record := traffic.Coflow{ID: cf.ID, Tenant: cf.Tenant, State: cf.State, RegisteredAt: cf.RegisteredAt, EndedAt: cf.EndedAt}
+	for _, part := range c.Parts {
+		for side, p := range part.Ports {
+			if p.Bytes > 0 {
+				firstAt := cf.RegisteredAt + part.BeganAt - c.BeganAt
+				record.Ports[side] = append(record.Ports[side], traffic.Port{Host: part.Host, Flows: p.Open, Bytes: p.Bytes, FirstAt: firstAt, Busy: p.Busy})
+			}
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.log.Put(record)
+}
+
 // updateTraffic tells the record which coflows have ended. It asks the registry outside the recorder's lock, since
 // follow is called under the registry's lock.
 func (t *term) updateTraffic() {
 	r := &t.recorder
 	if !r.recording.Load() {
 		return
+	}
+	for _, c := range t.inferrer.active(registry.Caller{Admin: true}) {
+		r.recordInferred(c)
 	}
 	r.mu.Lock()
 	now := wallTime()
@@ -85,6 +108,7 @@ func (s adminService) ListTraffic(ctx context.Context, request *apiv1.ListTraffi
 		answer.Coflows = append(answer.Coflows, &apiv1.ObservedCoflow{
 			Id: uint64(c.ID), Tenant: uint32(c.Tenant), RegisteredAt: int64(c.RegisteredAt), EndedAt: int64(c.EndedAt),
 			Complete: c.State == coflow.Complete, Senders: showPorts(c.Ports[coflow.Egress]), Receivers: showPorts(c.Ports[coflow.Ingress]),
+			Inferred: c.ID.Inferred(),
 		})
 	}
 	if more {
@@ -96,7 +120,7 @@ func (s adminService) ListTraffic(ctx context.Context, request *apiv1.ListTraffi
 func showPorts(ports []traffic.Port) (shown []*apiv1.ObservedPort) {
 	for _, p := range ports {
 		shown = append(shown, &apiv1.ObservedPort{
-			Host: uint32(p.Host), Bytes: int64(p.Bytes), Flows: p.Flows, OpenFlows: p.Open, FirstAt: int64(p.FirstAt),
+			Host: uint32(p.Host), Bytes: int64(p.Bytes), Flows: p.Flows, OpenFlows: p.Open, FirstAt: int64(p.FirstAt), Busy: int64(p.Busy),
 		})
 	}
 	return shown

@@ -234,6 +234,9 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	cl.Outbound = c.nextRuler()
 	s.index(cl)
 	cl.holding = s.locked.Core().Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
+	if t.isUnclaimed() {
+		s.locked.Core().NameSource(s.locked.Now(), ticket, t.Source)
+	}
 	cl.counted = s.locked.Core().OpenConnection(s.locked.Now(), ticket)
 	cl.beganAt = s.locked.Now()
 	cl.inquireAt = cl.beganAt + inquiryPeriod

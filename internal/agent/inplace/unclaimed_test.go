@@ -39,6 +39,16 @@ func intercepting(hosts int) cluster.Options {
 	}
 }
 
+// At the scale oneQueue no coflow of a test leaves the first queue, in which a registered one goes first.
+// At the scale steepQueues they leave it after 200 KB.
+const oneQueue, steepQueues = 0.01, 100
+
+func scaled(o cluster.Options, scale float64) cluster.Options {
+	o.Settings = coflow.DefaultSettings()
+	o.Settings.Scale = scale
+	return o
+}
+
 func (b *testbed) expectScheduled(p pair) {
 	b.Helper()
 	const size = 3 * coflow.MB
@@ -104,7 +114,7 @@ func (b *testbed) connectAsStranger(from, to int) pair {
 // A user that maps to no tenant belongs to the default one, and each tenant has a share of its own.
 func TestEachUsersTenantHasItsShare(t *testing.T) {
 	testenv.Long(t)
-	b := newTestbed(t, intercepting(3))
+	b := newTestbed(t, scaled(intercepting(3), oneQueue))
 	honest := b.claim(b.connect(2, 1), must(b.Client(evader, 2).Register(b.ctx, client.Registration{})))
 	b.await(coflow.MB, flood(honest.client, honest.server))
 
@@ -120,7 +130,7 @@ func TestEachUsersTenantHasItsShare(t *testing.T) {
 }
 
 func TestTenantsWithNoClaimsShareAnIdlePort(t *testing.T) {
-	b := newTestbed(t, intercepting(2))
+	b := newTestbed(t, scaled(intercepting(2), steepQueues))
 	first := b.connect(0, 1)
 	second := b.connectAsStranger(0, 1)
 	streams := []*stream{flood(first.client, first.server), flood(second.client, second.server)}
@@ -236,10 +246,7 @@ func TestGoingAroundGainsNothing(t *testing.T) {
 		"downloads, then resets":    reconnect(60_000, false, true),
 	} {
 		t.Run(name, func(t *testing.T) {
-			o := intercepting(3)
-			o.Settings = coflow.DefaultSettings()
-			o.Settings.Scale = 1e6 // Both tenants are soon in the lowest queue, which a trick would have to get out of.
-			b := newTestbed(t, o)
+			b := newTestbed(t, scaled(intercepting(3), oneQueue))
 			honest := b.claim(b.connect(2, 1), b.register())
 			b.await(coflow.MB, flood(honest.client, honest.server), flood(honest.server, honest.client))
 			ctx, stop := context.WithCancel(b.ctx)

@@ -34,6 +34,7 @@ type Evidence struct {
 	Setup         *registry.Setup
 	Tenant        registry.Counts
 	Summary       *survey.Summary
+	NetworkTime   plan.NetworkTime // of a coflow that has ended, or else zero
 
 	// The remaining fields are needed only for an active coflow.
 	Now           coflow.Time // of View and After
@@ -75,7 +76,13 @@ func (e *Evidence) Explain() *apiv1.ExplainResponse {
 	case e.Coflow.State == coflow.Queued:
 		return &apiv1.ExplainResponse{Limit: apiv1.Limit_LIMIT_ADMISSION, Verdict: e.queued()}
 	case e.Coflow.State.Ended():
-		return &apiv1.ExplainResponse{Limit: apiv1.Limit_LIMIT_NONE, Verdict: e.ended()}
+		answer := &apiv1.ExplainResponse{Limit: apiv1.Limit_LIMIT_NONE, Verdict: e.ended()}
+		if spent := e.NetworkTime; spent.Alone > 0 {
+			host, _ := e.Setup.Host(spent.Host)
+			answer.NetworkTime = &apiv1.NetworkTime{AloneSeconds: spent.Alone.Seconds(), WaitedSeconds: spent.Waited().Seconds(), Host: host.Name}
+			answer.Findings = e.timeSpent(host.Name)
+		}
+		return answer
 	}
 	q := e.analyse()
 	limit, at := q.limit()

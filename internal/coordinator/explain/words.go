@@ -29,6 +29,9 @@ func (e *Evidence) ended() string {
 	if c.LowerBound {
 		delivered = "at least " + delivered
 	}
+	if c.ID.Inferred() {
+		return fmt.Sprintf("It carried %s in %v, and then fell quiet. %s", delivered, took, whatIsInferred)
+	}
 	if c.State == coflow.Unverified {
 		return fmt.Sprintf("It ended as unverified after %v, having carried %s: %s. Nothing shows that its receivers have everything, "+
 			"so check their output. A job that knows can seal with --received.", took, delivered, c.Reason)
@@ -45,6 +48,27 @@ func (e *Evidence) ended() string {
 			c.Busiest.Rounded(), slowdown, speed(e.Summary.Capacity))
 	}
 	return text
+}
+
+const whatIsInferred = "It is inferred: it is one burst of connections that nobody claims, so nothing can show that it is complete."
+
+// timeSpent divides an ended coflow's lifetime.
+func (e *Evidence) timeSpent(slowest string) (all []*apiv1.Finding) {
+	c := e.Coflow
+	left := c.EndedAt - c.RegisteredAt
+	add := func(topic string, spent time.Duration, text string) {
+		spent = min(spent, left)
+		left -= spent
+		if spent >= time.Millisecond/10 {
+			part := 100 * spent.Seconds() / (c.EndedAt - c.RegisteredAt).Seconds()
+			all = append(all, &apiv1.Finding{Topic: topic, Text: fmt.Sprintf("%v (%.0f%%) %s.", spent.Round(time.Millisecond/10), part, text)})
+		}
+	}
+	add("admission", c.AdmittedAt-c.RegisteredAt, "went by before it was admitted")
+	add("transfer", e.NetworkTime.Alone, "is what its busiest port takes for its bytes alone")
+	add("waiting", e.NetworkTime.Waited(), "went to other traffic or to a fault, while its programs were ready. It waited longest on the way to "+slowest)
+	add("job", left, "was the job's own: it had not yet written, was not reading, or had yet to say that it was done")
+	return all
 }
 
 func (q *analysis) verdict(limit apiv1.Limit, p *port) string {
@@ -114,7 +138,9 @@ func (q *analysis) findings(answer *apiv1.ExplainResponse, p *port) (all []*apiv
 	add := func(topic, text string) { all = append(all, &apiv1.Finding{Topic: topic, Text: text}) }
 	add("progress", fmt.Sprintf("It has delivered %s, and now moves at %s.", q.View.Service.Rounded(), speed(q.rate)))
 	add("queue", q.queue())
-	if q.rules.Policy == coflow.Default {
+	if q.Coflow.ID.Inferred() {
+		add("inferred", whatIsInferred)
+	} else if q.rules.Policy == coflow.Default {
 		add("width", width(answer.Placement))
 	}
 	if p == nil || p.silent {
@@ -152,6 +178,8 @@ func (q *analysis) queue() string {
 	text := fmt.Sprintf("It is in queue %d, where 0 goes first and %d last. ", view.Queue, lowest)
 	score := coflow.Bytes(view.Score).Rounded()
 	switch {
+	case q.Coflow.ID.Inferred():
+		text += fmt.Sprintf("Each host scores it by its bytes and its number of peers, and the highest score is %s. It starts afresh after a pause.", score)
 	case view.Shape.Ports == 0:
 		return text + "It keeps that place while it has nothing to move."
 	case q.rules.Policy.IsAalo():

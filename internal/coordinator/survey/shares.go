@@ -12,13 +12,18 @@ import (
 const Span = time.Minute
 
 // A Share is what a tenant has received, beside what the slice entitled it to.
-type Share struct{ Entitled, Received coflow.Bytes }
+type Share struct {
+	Entitled, Received coflow.Bytes
+	// Its coflows that have ended Took so long in all, and Waited for the network for so much of that.
+	Took, Waited time.Duration
+}
 
 // Shares are by tenant.
 type Shares map[coflow.Tenant]Share
 
-func (s Shares) add(t coflow.Tenant, entitled, received coflow.Bytes) {
-	s[t] = Share{s[t].Entitled + entitled, s[t].Received + received}
+func (s Shares) add(t coflow.Tenant, more Share) {
+	was := s[t]
+	s[t] = Share{was.Entitled + more.Entitled, was.Received + more.Received, was.Took + more.Took, was.Waited + more.Waited}
 }
 
 // Count adds what one agent's counters have gained. An agent only ever appends to its list.
@@ -29,7 +34,7 @@ func (s Shares) Count(before, after []wire.Share) {
 			was = before[i]
 		}
 		if now != was {
-			s.add(now.Tenant, max(now.Entitled-was.Entitled, 0), max(now.Received-was.Received, 0))
+			s.add(now.Tenant, Share{Entitled: max(now.Entitled-was.Entitled, 0), Received: max(now.Received-was.Received, 0)})
 		}
 	}
 }
@@ -48,7 +53,7 @@ func (w *Window) Add(now coflow.Time, gained Shares) Shares {
 	sums := Shares{}
 	for _, s := range w.slots {
 		for t, share := range s.shares {
-			sums.add(t, share.Entitled, share.Received)
+			sums.add(t, share)
 		}
 	}
 	return sums

@@ -76,7 +76,13 @@ type Round struct {
 	Now, Wall coflow.Time // the planner's clock and the registry's
 	Scale     float64
 	Hosts     []plan.HostView
-	Completed []registry.Coflow
+	Ended     []Ended
+}
+
+// An Ended is a coflow that has ended, and for how long it waited for the network.
+type Ended struct {
+	registry.Coflow
+	Waited time.Duration
 }
 
 // Summarize returns the round's summary, and the completions that are new in it.
@@ -97,16 +103,20 @@ func (s *Survey) Summarize(r Round) (*Summary, []Completion) {
 	if len(capacities) > 0 {
 		p.Capacity = capacities[len(capacities)/2]
 	}
+	for _, c := range r.Ended {
+		took := max(c.EndedAt-c.RegisteredAt, 0)
+		gained.add(c.Tenant, Share{Took: took, Waited: min(c.Waited, took)})
+	}
 	p.Shares = s.window.Add(r.Now, gained)
 	for _, shares := range []Shares{s.last.Totals, gained} {
 		for t, share := range shares {
-			p.Totals.add(t, share.Entitled, share.Received)
+			p.Totals.add(t, share)
 		}
 	}
 
 	var fresh []Completion
-	for _, c := range r.Completed {
-		if slowdown := p.Slowdown(c, r.Scale); slowdown > 0 {
+	for _, c := range r.Ended {
+		if slowdown := p.Slowdown(c.Coflow, r.Scale); slowdown > 0 && c.State == coflow.Complete {
 			fresh = append(fresh, Completion{c.ID, c.Tenant, r.Now - (r.Wall - c.EndedAt), c.Service, float64(c.Service)*r.Scale <= float64(small), slowdown})
 		}
 	}

@@ -21,7 +21,12 @@ func heard(at coflow.Time, incarnation uint64, received coflow.Bytes) plan.HostV
 }
 
 func draw(s *Survey, now coflow.Time, host plan.HostView, completed ...registry.Coflow) *Summary {
-	p, _ := s.Summarize(Round{Now: now, Wall: now, Scale: 1e4, Hosts: []plan.HostView{host}, Completed: completed})
+	round := Round{Now: now, Wall: now, Scale: 1e4, Hosts: []plan.HostView{host}}
+	for _, c := range completed {
+		c.State = coflow.Complete
+		round.Ended = append(round.Ended, Ended{Coflow: c})
+	}
+	p, _ := s.Summarize(round)
 	return p
 }
 
@@ -45,7 +50,7 @@ func TestSharesCountOnlyWhatHappenedInTheWindow(t *testing.T) {
 		t.Helper()
 		now += time.Second
 		p := draw(s, now, host)
-		if got := p.Shares[7]; got != (Share{want / 10, want}) {
+		if got := p.Shares[7]; got != (Share{Entitled: want / 10, Received: want}) {
 			t.Fatalf("%s: %+v, want %d received", why, got, want)
 		}
 		return p

@@ -29,7 +29,8 @@ type Port struct {
 	Flows   uint32
 	Open    uint32 // the flows that were unfinished at the last report; if there are any, Bytes may be too low
 	Bytes   coflow.Bytes
-	FirstAt coflow.Time // when the leader first heard that there were bytes to move
+	FirstAt coflow.Time   // when the leader first heard that there were bytes to move
+	Busy    time.Duration // as in wire.PortCoflow
 }
 
 // A Coflow is the record of one coflow. Its times are on the registry's clock.
@@ -50,8 +51,9 @@ type Log struct {
 	From, Until coflow.Time
 
 	open   map[coflow.ID]*openRecord
-	closed []Coflow // in the order in which they were closed
-	size   int      // the ports of the closed records
+	put    map[coflow.ID]Coflow // those from Put that have not ended
+	closed []Coflow             // in the order in which they were closed
+	size   int                  // the ports of the closed records
 }
 
 // An openRecord is the record of a coflow that may still be reported.
@@ -70,7 +72,7 @@ type hostCoflow struct {
 
 // NewLog starts a record.
 func NewLog(now coflow.Time) *Log {
-	return &Log{From: now, Until: now, open: map[coflow.ID]*openRecord{}}
+	return &Log{From: now, Until: now, open: map[coflow.ID]*openRecord{}, put: map[coflow.ID]Coflow{}}
 }
 
 // Add takes in a report.
@@ -107,9 +109,20 @@ func (u *hostCoflow) add(now coflow.Time, r *wire.Report, reported *wire.HostCof
 		p.Host = r.Host
 		p.Open = port.Open
 		p.Bytes = max(p.Bytes, u.earlier[side]+port.Bytes)
+		p.Busy = max(p.Busy, port.Busy)
 		p.Flows = max(p.Flows, port.Open+port.Finished)
 	}
 	u.incarnation = r.Incarnation
+}
+
+// Put takes the whole record of a coflow that the registry does not know. One that has not ended replaces the last.
+func (l *Log) Put(c Coflow) {
+	if !c.State.Ended() {
+		l.put[c.ID] = c
+		return
+	}
+	delete(l.put, c.ID)
+	l.close(c)
 }
 
 // Unsettled lists the coflows whose state the next Review needs from the registry.
@@ -182,6 +195,11 @@ func (l *Log) Page(after coflow.ID, since coflow.Time, ports int) (page []Coflow
 	for id, f := range l.open {
 		if id > after && f.known.ID != 0 && (!f.known.State.Ended() || f.known.EndedAt >= since) {
 			records[id] = f.record
+		}
+	}
+	for id, c := range l.put {
+		if id > after {
+			records[id] = func() Coflow { return c }
 		}
 	}
 	for i := range l.closed { // A late report may have reopened a record, and the earlier record says more.

@@ -29,7 +29,7 @@ const (
 )
 
 // ErrNothing says that there is no traffic to play.
-var ErrNothing = errors.New("the leader has observed no traffic between hosts: run 'shufflefair settings --mode observe', and let some jobs run")
+var ErrNothing = errors.New("the leader has observed no traffic between hosts: run 'shufflefair settings --mode observe', and let some jobs run that claim their connections or use in_place.unclaimed_ports")
 
 // Observed is a cluster's traffic, ready to be played.
 type Observed struct {
@@ -38,6 +38,7 @@ type Observed struct {
 	Settings coflow.Settings
 	Span     time.Duration
 	Took     map[string]time.Duration // how long each whole coflow really took, by its ID in the workload
+	Busy     map[string]time.Duration // for how much of that it had a backlog, at the receiver that had one for longest
 	Notes    []string                 // where the workload is known to differ from the cluster
 }
 
@@ -68,7 +69,7 @@ func Fetch(ctx context.Context, admin apiv1.AdminServiceClient, last time.Durati
 
 // New makes a workload of a record.
 func New(status *apiv1.GetStatusResponse, record *apiv1.ListTrafficResponse) (*Observed, error) {
-	o := &Observed{Settings: coflow.DefaultSettings(), Span: time.Duration(record.Until - record.From), Took: map[string]time.Duration{}}
+	o := &Observed{Settings: coflow.DefaultSettings(), Span: time.Duration(record.Until - record.From), Took: map[string]time.Duration{}, Busy: map[string]time.Duration{}}
 	o.Settings.Slice = status.Settings.GetSlice()
 	o.Settings.Scale = status.Settings.GetScale()
 	b := builder{Observed: o, record: record, hosts: map[uint32]coflow.Host{}, tenants: map[uint32]int{}}
@@ -143,9 +144,12 @@ func (b *builder) add(c *apiv1.ObservedCoflow) bool {
 		return false
 	}
 	played := workload.Coflow{ID: fmt.Sprint(c.Id), Tenant: tenant, At: time.Duration(start - b.record.From), Class: Partial, Flows: flows}
-	if c.Complete && start == c.RegisteredAt {
+	if (c.Complete || c.Inferred && c.EndedAt != 0) && start == c.RegisteredAt {
 		played.Class = ""
 		b.Took[played.ID] = time.Duration(end - start)
+		for _, p := range c.Receivers {
+			b.Busy[played.ID] = max(b.Busy[played.ID], time.Duration(p.Busy))
+		}
 	}
 	b.Workload.Coflows = append(b.Workload.Coflows, played)
 	return true

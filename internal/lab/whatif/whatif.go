@@ -36,7 +36,9 @@ type Row struct {
 	Observed report.Summary `json:"observed_cct_ms"` // This one is measured, and includes the jobs' own time.
 	Fair     report.Summary `json:"fair_cct_ms"`
 	Enforced report.Summary `json:"enforced_cct_ms"`
-	// Speedup is the mean under fair sharing over the mean when enforced. Below 1, enforcing would have cost time.
+	// Predicted is what was observed, with the network's part of it replaced by Enforced.
+	Predicted report.Summary `json:"predicted_cct_ms"`
+	// Speedup is the observed mean over the predicted one. Below 1, enforcing would have cost time.
 	Speedup float64 `json:"speedup"`
 }
 
@@ -71,12 +73,13 @@ func (o *Observed) Play(ctx context.Context, threads int) (*Result, error) {
 }
 
 // times are completion times in milliseconds.
-type times struct{ observed, fair, enforced []float64 }
+type times struct{ observed, fair, enforced, predicted []float64 }
 
 func (t times) row() Row {
 	r := Row{Coflows: len(t.fair), Observed: report.Summarize(t.observed), Fair: report.Summarize(t.fair), Enforced: report.Summarize(t.enforced)}
-	if r.Coflows > 0 {
-		r.Speedup = report.Round(r.Fair.Mean / r.Enforced.Mean)
+	r.Predicted = report.Summarize(t.predicted)
+	if r.Predicted.Mean > 0 {
+		r.Speedup = report.Round(r.Observed.Mean / r.Predicted.Mean)
 	}
 	return r
 }
@@ -90,7 +93,11 @@ func (o *Observed) compare(coflows []workload.Coflow, fair, enforced *report.Rep
 		var t times
 		for i, outcome := range fair.Outcomes {
 			if outcome.Class != Partial && chosen(outcome) {
-				t.observed = append(t.observed, report.MS(o.Took[coflows[i].ID]))
+				took := o.Took[coflows[i].ID]
+				// Real TCP also loses time to queues and losses, which only the measured backlog shows.
+				jobsOwn := max(took-max(o.Busy[coflows[i].ID], outcome.CCT), 0)
+				t.observed = append(t.observed, report.MS(took))
+				t.predicted = append(t.predicted, report.MS(jobsOwn+enforced.Outcomes[i].CCT))
 				t.fair = append(t.fair, report.MS(outcome.CCT))
 				t.enforced = append(t.enforced, report.MS(enforced.Outcomes[i].CCT))
 			}
@@ -127,9 +134,9 @@ func (r *Result) Print(w io.Writer) {
 	}
 	fmt.Fprintln(w)
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(t, "MEAN / P99, IN MS\tCOFLOWS\tOBSERVED\tSIMULATED FAIR\tSIMULATED ENFORCED\tENFORCING WOULD BE")
+	fmt.Fprintln(t, "MEAN / P99, IN MS\tCOFLOWS\tOBSERVED\tSIMULATED FAIR\tSIMULATED ENFORCED\tPREDICTED\tENFORCING WOULD BE")
 	line := func(name string, row Row) {
-		fmt.Fprintf(t, "%s\t%d\t%s\t%s\t%s\t%s\n", name, row.Coflows, brief(row.Observed), brief(row.Fair), brief(row.Enforced), row.verdict())
+		fmt.Fprintf(t, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", name, row.Coflows, brief(row.Observed), brief(row.Fair), brief(row.Enforced), brief(row.Predicted), row.verdict())
 	}
 	for _, name := range r.ordering {
 		line("tenant "+name, r.Tenants[name])
@@ -141,8 +148,8 @@ func (r *Result) Print(w io.Writer) {
 	}
 	line("all", r.All)
 	t.Flush()
-	fmt.Fprintln(w, "\nThe simulations have only the network's time. Where a job took much longer than under simulated fair sharing, it")
-	fmt.Fprintln(w, "waited for something else, and would gain or lose less than is shown.")
+	fmt.Fprintln(w, "\nThe simulations have only the network's time. The prediction adds the time that each coflow spent on its own work,")
+	fmt.Fprintln(w, "and is compared with what was observed. A job's time outside its coflows would not change.")
 	for _, note := range r.Notes {
 		fmt.Fprintf(w, "Note: %s.\n", note)
 	}

@@ -35,6 +35,7 @@ type Report struct {
 	Ports     [2]PortTotals // by side
 	Crossings []Crossing    // all of them, in every report
 	Shares    []Share       // about once a second
+	Bursts    []Burst       // those that have ended, and with the counts those that run
 	Marks     []Mark        // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
 
 	Tallies      []CoflowTally // as Marks. A coflow is Held while its tally or some of its marks have yet to follow.
@@ -121,6 +122,8 @@ type PortCoflow struct {
 	Finished    uint32
 	ThrottledTo uint8 // if the tenant is over its allowance here, the queue to which the coflow is demoted
 	Waiting     bool  // A flow has long been backlogged without a break. A change of this field alone causes no report.
+	// Busy is for how long the coflow has had a backlogged flow here. Only an ingress port counts it.
+	Busy time.Duration
 }
 
 // Acked tells the leader of a stage that one attempt at a flow has reached. Most say that the flow is delivered.

@@ -16,7 +16,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
-	r.MoreAcks, r.Uncounted, r.RefusedMoves = nil, nil, nil // Each report may keep its own, which are nearly always empty.
+	r.MoreAcks, r.Uncounted, r.RefusedMoves, r.Bursts = nil, nil, nil, nil // Each report may keep its own, which are nearly always empty.
 	return decode(src, r, (*Report).walk)
 }
 
@@ -46,6 +46,7 @@ func (r *Report) walk(f *fields) {
 	list(f, 58, &r.Crossings, (*Crossing).walk)
 	boolean(f, 60, &r.Crowded)
 	list(f, 61, &r.Uncounted, func(id *coflow.ID, f *fields) { integer(f, 1, id) })
+	list(f, 90, &r.Bursts, (*Burst).walk)
 }
 
 func (m *RefusedMove) walk(f *fields) {
@@ -91,7 +92,9 @@ func (u *HostCoflow) pack(r *row) int {
 	r[17] = protowire.EncodeBool(u.Ports[coflow.Ingress].Waiting)
 	r[18] = uint64(u.StillFor)
 	r[19] = protowire.EncodeBool(u.Stirred)
-	return 20
+	r[20] = uint64(u.Ports[coflow.Egress].Busy)
+	r[21] = uint64(u.Ports[coflow.Ingress].Busy)
+	return 22
 }
 
 func (u *HostCoflow) unpack(r *row) bool {
@@ -101,7 +104,8 @@ func (u *HostCoflow) unpack(r *row) bool {
 	u.Ports[coflow.Ingress].Waiting = r[17] != 0
 	u.StillFor = time.Duration(r[18])
 	u.Stirred = r[19] != 0
-	return r[18] <= maxSigned && u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:]))
+	u.Ports[coflow.Egress].Busy, u.Ports[coflow.Ingress].Busy = time.Duration(r[20]), time.Duration(r[21])
+	return max(r[18], r[20], r[21]) <= maxSigned && u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:]))
 }
 
 // portColumns are one port's part of a row. They can never grow, since that would move the other port's columns. A new

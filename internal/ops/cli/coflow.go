@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -200,6 +201,8 @@ func newListCommand() *cobra.Command {
 		Use:     "list",
 		GroupID: groupJobs,
 		Short:   "List coflows, newest first",
+		Long: `List shows the registered coflows, and then those that agents have inferred from connections which nobody claims.
+An inferred one ends as unverified. Explain takes its ID, and no other command does. The limit holds for each kind.`,
 		Example: "  shufflefair list --state queued,active",
 		Args:    cobra.NoArgs,
 	}
@@ -218,9 +221,13 @@ func newListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return emit(cmd, map[string]any{"coflows": found}, func(w io.Writer) {
+		inferred, err := c.ListInferred(ctx, filter)
+		if err != nil {
+			return err
+		}
+		return emit(cmd, map[string]any{"coflows": found, "inferred": inferred}, func(w io.Writer) {
 			t := newTable(w, "id", "tenant", "name", "state", "flows", "delivered", "time")
-			for _, cf := range found {
+			for _, cf := range slices.Concat(found, inferred) {
 				t.row(cf.ID, cf.Tenant, cf.Name, cf.State, sealedFlows(cf), deliveredBytes(cf), lifetime(cf))
 			}
 			t.flush()
@@ -280,6 +287,8 @@ func deliveredBytes(cf client.Coflow) string {
 
 func sealedFlows(cf client.Coflow) string {
 	switch {
+	case cf.Inferred:
+		return "inferred"
 	case !cf.Sealed:
 		return "unsealed"
 	case cf.Tunnels && cf.Flows == 0:

@@ -30,6 +30,8 @@ type hostCoflow struct {
 	tally        keptTally
 	counts       counts.Coflow
 	burst        *burst.Tracker // nil unless the coflow is inferred, and has its ticket
+	source       coflow.Source  // of an inferred coflow
+	busy         busyClock
 	progress
 
 	// These fields are for reports.

@@ -52,6 +52,7 @@ type flow struct {
 	// and so towards its coflow's width, until a whole review has passed without a backlog.
 	// Invariant while the flow is open: backlogged implies recentlyBacklogged, which implies moving.
 	backlogged, recentlyBacklogged, moving bool
+	isTimed                                bool // its coflow's busyClock counts it
 
 	creditAt     coflow.Time   // since when its credit has lain unused
 	backloggedAt coflow.Time   // since when it has been backlogged without a break
@@ -209,6 +210,7 @@ func (h *Host) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
 		f.backloggedAt = now
 	}
 	f.backlogged = backlogged
+	f.timeBacklog(now, backlogged && !f.ended)
 	if backlogged {
 		f.recentlyBacklogged = true
 		h.setMoving(now, f, true)
@@ -304,7 +306,7 @@ func (h *Host) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 		h.rack.crossed[f.side] += n
 	}
 	if b := f.coflow.burst; b != nil {
-		b.Passed(f.side, n)
+		b.Passed(now, f.side, n)
 	}
 	h.markPassed(f, n)
 }
@@ -318,6 +320,7 @@ func (c *hostCoflow) addService(side coflow.Side, n coflow.Bytes) {
 // flowClosed takes an ended flow away from its gate and its coflow, and remembers how it ended.
 func (h *Host) flowClosed(now coflow.Time, f *flow, err error) {
 	h.setMoving(now, f, false)
+	f.timeBacklog(now, false)
 	if f.gated.Joined() {
 		h.gates[f.side].Leave(now, &f.gated)
 	}

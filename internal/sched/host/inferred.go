@@ -2,6 +2,7 @@ package host
 
 import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
@@ -31,8 +32,12 @@ func (h *Host) placeInferred(now coflow.Time, c *hostCoflow, attained [2]coflow.
 }
 
 func (h *Host) reviewInferred(now coflow.Time, c *hostCoflow) {
-	told := c.ownScore()
-	h.placeInferred(now, c, c.burst.Review(now, h.terms.Capacity.Over(gate.ReviewPeriod), c.attained()))
+	told, capacity := c.ownScore(), h.terms.Capacity.Over(gate.ReviewPeriod)
+	if ended, ok := c.burst.Record(now, capacity, c.reportedPorts(now)); ok {
+		h.keepBurst(c, ended)
+	}
+	c.burst.Ranked(max(c.ports[coflow.Egress].gated.Queue(), c.ports[coflow.Ingress].gated.Queue()), max(told, c.burst.Heard()))
+	h.placeInferred(now, c, c.burst.Review(now, capacity, c.attained()))
 	if c.ownScore() >= told {
 		return
 	}
@@ -43,4 +48,30 @@ func (h *Host) reviewInferred(now coflow.Time, c *hostCoflow) {
 			}
 		}
 	}
+}
+
+// NameSource says whose an inferred coflow's ticket is, so that the leader can show its bursts.
+func (h *Host) NameSource(now coflow.Time, t coflow.Ticket, s coflow.Source) {
+	h.coflowFor(now, t).source = s
+}
+
+func (h *Host) keepBurst(c *hostCoflow, b wire.Burst) {
+	if b.Source = c.source; len(h.bursts) < wire.MaxBursts {
+		h.bursts = append(h.bursts, b)
+	}
+}
+
+func (h *Host) takeBursts(running bool) (bursts []wire.Burst) {
+	if running {
+		for _, c := range h.coflows {
+			if c.burst == nil {
+				continue
+			}
+			if b, ok := c.burst.Running(); ok {
+				h.keepBurst(c, b)
+			}
+		}
+	}
+	bursts, h.bursts = h.bursts, nil
+	return bursts
 }

@@ -21,6 +21,7 @@ type reporter struct {
 	changed    []*hostCoflow      // those that belong in the next report, first those that have waited longest
 	sealDelays map[wire.Fence]int // see DelaySeals
 	shares     []wire.Share       // what each tenant has received and been entitled to
+	bursts     []wire.Burst       // those that have ended since the last report
 
 	seq        uint64
 	full       bool        // the next report must be a full one
@@ -150,6 +151,7 @@ func (h *Host) report(now coflow.Time) {
 	}
 	moreMarks := h.takeMarks(r, counts)
 	h.takeRows(now, r, counts)
+	r.Bursts = h.takeBursts(counts)
 	for _, c := range h.coflows {
 		if c.isBusy() {
 			r.Busy++

@@ -64,10 +64,16 @@ func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 // isHeld reports whether the coflow must not complete, even if it has no flow here.
 func (c *hostCoflow) isHeld() bool { return c.holds > 0 || c.tally.open > 0 || c.tally.queued }
 
+func (c *hostCoflow) reportedPorts(now coflow.Time) [2]wire.PortCoflow {
+	ports := [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow}
+	ports[coflow.Ingress].Busy = c.busy.read(now)
+	return ports
+}
+
 func (c *hostCoflow) tellRow(now coflow.Time, r *wire.Report, held bool) {
 	row := wire.HostCoflow{
 		Coflow: c.id, Held: held, Stirred: c.stirred,
-		Ports: [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow},
+		Ports: c.reportedPorts(now),
 	}
 	if r.Full {
 		row.StillFor = (now - c.stirredAt).Truncate(time.Second)

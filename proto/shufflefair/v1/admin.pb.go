@@ -2709,10 +2709,12 @@ type ObservedCoflow struct {
 	Tenant       uint32                 `protobuf:"varint,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	RegisteredAt int64                  `protobuf:"varint,3,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
 	// 0 if it had not ended when the record did.
-	EndedAt       int64           `protobuf:"varint,4,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
-	Complete      bool            `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
-	Senders       []*ObservedPort `protobuf:"bytes,6,rep,name=senders,proto3" json:"senders,omitempty"`
-	Receivers     []*ObservedPort `protobuf:"bytes,7,rep,name=receivers,proto3" json:"receivers,omitempty"`
+	EndedAt   int64           `protobuf:"varint,4,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	Complete  bool            `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	Senders   []*ObservedPort `protobuf:"bytes,6,rep,name=senders,proto3" json:"senders,omitempty"`
+	Receivers []*ObservedPort `protobuf:"bytes,7,rep,name=receivers,proto3" json:"receivers,omitempty"`
+	// Its times are those of its first and last bytes, and it is never complete.
+	Inferred      bool `protobuf:"varint,8,opt,name=inferred,proto3" json:"inferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2796,6 +2798,13 @@ func (x *ObservedCoflow) GetReceivers() []*ObservedPort {
 	return nil
 }
 
+func (x *ObservedCoflow) GetInferred() bool {
+	if x != nil {
+		return x.Inferred
+	}
+	return false
+}
+
 type ObservedPort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  uint32                 `protobuf:"varint,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -2804,7 +2813,9 @@ type ObservedPort struct {
 	// When the leader first heard that the coflow had bytes to move there.
 	FirstAt int64 `protobuf:"varint,4,opt,name=first_at,json=firstAt,proto3" json:"first_at,omitempty"`
 	// Flows that were unfinished at its last report. An agent says no more once it hears that the coflow has ended.
-	OpenFlows     uint32 `protobuf:"varint,5,opt,name=open_flows,json=openFlows,proto3" json:"open_flows,omitempty"`
+	OpenFlows uint32 `protobuf:"varint,5,opt,name=open_flows,json=openFlows,proto3" json:"open_flows,omitempty"`
+	// Of a receiver, in nanoseconds: for how long its programs were ready, and only the network held the coflow back.
+	Busy          int64 `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2870,6 +2881,13 @@ func (x *ObservedPort) GetFirstAt() int64 {
 func (x *ObservedPort) GetOpenFlows() uint32 {
 	if x != nil {
 		return x.OpenFlows
+	}
+	return 0
+}
+
+func (x *ObservedPort) GetBusy() int64 {
+	if x != nil {
+		return x.Busy
 	}
 	return 0
 }
@@ -3099,7 +3117,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.v1.ObservedCoflowR\acoflows\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x03R\x05until\"\x88\x02\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\"\xa4\x02\n" +
 	"\x0eObservedCoflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12#\n" +
@@ -3107,14 +3125,16 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\bended_at\x18\x04 \x01(\x03R\aendedAt\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x126\n" +
 	"\asenders\x18\x06 \x03(\v2\x1c.shufflefair.v1.ObservedPortR\asenders\x12:\n" +
-	"\treceivers\x18\a \x03(\v2\x1c.shufflefair.v1.ObservedPortR\treceivers\"\x88\x01\n" +
+	"\treceivers\x18\a \x03(\v2\x1c.shufflefair.v1.ObservedPortR\treceivers\x12\x1a\n" +
+	"\binferred\x18\b \x01(\bR\binferred\"\x9c\x01\n" +
 	"\fObservedPort\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05flows\x18\x03 \x01(\rR\x05flows\x12\x19\n" +
 	"\bfirst_at\x18\x04 \x01(\x03R\afirstAt\x12\x1d\n" +
 	"\n" +
-	"open_flows\x18\x05 \x01(\rR\topenFlows2\x98\n" +
+	"open_flows\x18\x05 \x01(\rR\topenFlows\x12\x12\n" +
+	"\x04busy\x18\x06 \x01(\x03R\x04busy2\x98\n" +
 	"\n" +
 	"\fAdminService\x12P\n" +
 	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12P\n" +

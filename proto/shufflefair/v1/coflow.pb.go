@@ -117,8 +117,10 @@ type Coflow struct {
 	// More may have been delivered than service_bytes says. It is set from admission until about a second after the end,
 	// when every host has reported. It stays set if a fault may have cost the count some bytes.
 	ServiceIsLowerBound bool `protobuf:"varint,18,opt,name=service_is_lower_bound,json=serviceIsLowerBound,proto3" json:"service_is_lower_bound,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// No job has registered it: it is one burst of connections that nobody claims. It ends as unverified, and never as complete.
+	Inferred      bool `protobuf:"varint,40,opt,name=inferred,proto3" json:"inferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Coflow) Reset() {
@@ -273,6 +275,13 @@ func (x *Coflow) GetAcceptBroken() bool {
 func (x *Coflow) GetServiceIsLowerBound() bool {
 	if x != nil {
 		return x.ServiceIsLowerBound
+	}
+	return false
+}
+
+func (x *Coflow) GetInferred() bool {
+	if x != nil {
+		return x.Inferred
 	}
 	return false
 }
@@ -1811,7 +1820,7 @@ var File_shufflefair_v1_coflow_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\n" +
-	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfe\x04\n" +
+	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9a\x05\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -1832,7 +1841,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12\x18\n" +
 	"\atunnels\x18\x10 \x01(\bR\atunnels\x12#\n" +
 	"\raccept_broken\x18\x11 \x01(\bR\facceptBroken\x123\n" +
-	"\x16service_is_lower_bound\x18\x12 \x01(\bR\x13serviceIsLowerBound\"]\n" +
+	"\x16service_is_lower_bound\x18\x12 \x01(\bR\x13serviceIsLowerBound\x12\x1a\n" +
+	"\binferred\x18( \x01(\bR\binferred\"]\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +

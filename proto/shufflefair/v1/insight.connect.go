@@ -39,6 +39,9 @@ const (
 	InsightServiceGetOverviewProcedure = "/shufflefair.v1.InsightService/GetOverview"
 	// InsightServiceSearchProcedure is the fully-qualified name of the InsightService's Search RPC.
 	InsightServiceSearchProcedure = "/shufflefair.v1.InsightService/Search"
+	// InsightServiceListInferredProcedure is the fully-qualified name of the InsightService's
+	// ListInferred RPC.
+	InsightServiceListInferredProcedure = "/shufflefair.v1.InsightService/ListInferred"
 	// InsightServiceGetHostProcedure is the fully-qualified name of the InsightService's GetHost RPC.
 	InsightServiceGetHostProcedure = "/shufflefair.v1.InsightService/GetHost"
 	// InsightServiceGetHistoryProcedure is the fully-qualified name of the InsightService's GetHistory
@@ -54,6 +57,9 @@ type InsightServiceClient interface {
 	GetOverview(context.Context, *GetOverviewRequest) (*GetOverviewResponse, error)
 	// Search finds coflows and hosts by a part of their names. It gives the newest 50 coflows that match.
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
+	// ListInferred gives the coflows that agents have inferred from unclaimed connections under this leader: first the active
+	// ones, and of each kind the newest first. Explain takes their ids, and CoflowService does not.
+	ListInferred(context.Context, *ListInferredRequest) (*ListInferredResponse, error)
 	GetHost(context.Context, *GetHostRequest) (*GetHostResponse, error)
 	// GetHistory has a sample for every 10 s of the last hour, or since this leader took over, oldest first.
 	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
@@ -88,6 +94,12 @@ func NewInsightServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(insightServiceMethods.ByName("Search")),
 			connect.WithClientOptions(opts...),
 		),
+		listInferred: connect.NewClient[ListInferredRequest, ListInferredResponse](
+			httpClient,
+			baseURL+InsightServiceListInferredProcedure,
+			connect.WithSchema(insightServiceMethods.ByName("ListInferred")),
+			connect.WithClientOptions(opts...),
+		),
 		getHost: connect.NewClient[GetHostRequest, GetHostResponse](
 			httpClient,
 			baseURL+InsightServiceGetHostProcedure,
@@ -105,11 +117,12 @@ func NewInsightServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // insightServiceClient implements InsightServiceClient.
 type insightServiceClient struct {
-	explain     *connect.Client[ExplainRequest, ExplainResponse]
-	getOverview *connect.Client[GetOverviewRequest, GetOverviewResponse]
-	search      *connect.Client[SearchRequest, SearchResponse]
-	getHost     *connect.Client[GetHostRequest, GetHostResponse]
-	getHistory  *connect.Client[GetHistoryRequest, GetHistoryResponse]
+	explain      *connect.Client[ExplainRequest, ExplainResponse]
+	getOverview  *connect.Client[GetOverviewRequest, GetOverviewResponse]
+	search       *connect.Client[SearchRequest, SearchResponse]
+	listInferred *connect.Client[ListInferredRequest, ListInferredResponse]
+	getHost      *connect.Client[GetHostRequest, GetHostResponse]
+	getHistory   *connect.Client[GetHistoryRequest, GetHistoryResponse]
 }
 
 // Explain calls shufflefair.v1.InsightService.Explain.
@@ -133,6 +146,15 @@ func (c *insightServiceClient) GetOverview(ctx context.Context, req *GetOverview
 // Search calls shufflefair.v1.InsightService.Search.
 func (c *insightServiceClient) Search(ctx context.Context, req *SearchRequest) (*SearchResponse, error) {
 	response, err := c.search.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListInferred calls shufflefair.v1.InsightService.ListInferred.
+func (c *insightServiceClient) ListInferred(ctx context.Context, req *ListInferredRequest) (*ListInferredResponse, error) {
+	response, err := c.listInferred.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -165,6 +187,9 @@ type InsightServiceHandler interface {
 	GetOverview(context.Context, *GetOverviewRequest) (*GetOverviewResponse, error)
 	// Search finds coflows and hosts by a part of their names. It gives the newest 50 coflows that match.
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
+	// ListInferred gives the coflows that agents have inferred from unclaimed connections under this leader: first the active
+	// ones, and of each kind the newest first. Explain takes their ids, and CoflowService does not.
+	ListInferred(context.Context, *ListInferredRequest) (*ListInferredResponse, error)
 	GetHost(context.Context, *GetHostRequest) (*GetHostResponse, error)
 	// GetHistory has a sample for every 10 s of the last hour, or since this leader took over, oldest first.
 	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
@@ -195,6 +220,12 @@ func NewInsightServiceHandler(svc InsightServiceHandler, opts ...connect.Handler
 		connect.WithSchema(insightServiceMethods.ByName("Search")),
 		connect.WithHandlerOptions(opts...),
 	)
+	insightServiceListInferredHandler := connect.NewUnaryHandlerSimple(
+		InsightServiceListInferredProcedure,
+		svc.ListInferred,
+		connect.WithSchema(insightServiceMethods.ByName("ListInferred")),
+		connect.WithHandlerOptions(opts...),
+	)
 	insightServiceGetHostHandler := connect.NewUnaryHandlerSimple(
 		InsightServiceGetHostProcedure,
 		svc.GetHost,
@@ -215,6 +246,8 @@ func NewInsightServiceHandler(svc InsightServiceHandler, opts ...connect.Handler
 			insightServiceGetOverviewHandler.ServeHTTP(w, r)
 		case InsightServiceSearchProcedure:
 			insightServiceSearchHandler.ServeHTTP(w, r)
+		case InsightServiceListInferredProcedure:
+			insightServiceListInferredHandler.ServeHTTP(w, r)
 		case InsightServiceGetHostProcedure:
 			insightServiceGetHostHandler.ServeHTTP(w, r)
 		case InsightServiceGetHistoryProcedure:
@@ -238,6 +271,10 @@ func (UnimplementedInsightServiceHandler) GetOverview(context.Context, *GetOverv
 
 func (UnimplementedInsightServiceHandler) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.InsightService.Search is not implemented"))
+}
+
+func (UnimplementedInsightServiceHandler) ListInferred(context.Context, *ListInferredRequest) (*ListInferredResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.InsightService.ListInferred is not implemented"))
 }
 
 func (UnimplementedInsightServiceHandler) GetHost(context.Context, *GetHostRequest) (*GetHostResponse, error) {

@@ -162,8 +162,10 @@ type ExplainResponse struct {
 	Ports []*CoflowPort `protobuf:"bytes,10,rep,name=ports,proto3" json:"ports,omitempty"`
 	// As last reported, which is a little ahead of the durable count in the coflow.
 	DeliveredBytes float64 `protobuf:"fixed64,11,opt,name=delivered_bytes,json=deliveredBytes,proto3" json:"delivered_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// This is set once it has ended, if this leader saw that.
+	NetworkTime   *NetworkTime `protobuf:"bytes,12,opt,name=network_time,json=networkTime,proto3" json:"network_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExplainResponse) Reset() {
@@ -273,6 +275,77 @@ func (x *ExplainResponse) GetDeliveredBytes() float64 {
 	return 0
 }
 
+func (x *ExplainResponse) GetNetworkTime() *NetworkTime {
+	if x != nil {
+		return x.NetworkTime
+	}
+	return nil
+}
+
+// A NetworkTime is the part of a coflow's time for which its programs were ready, and only the network held it back.
+type NetworkTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What its busiest port would take for its bytes alone.
+	AloneSeconds float64 `protobuf:"fixed64,1,opt,name=alone_seconds,json=aloneSeconds,proto3" json:"alone_seconds,omitempty"`
+	// What it took beyond that, behind other traffic or in faults.
+	WaitedSeconds float64 `protobuf:"fixed64,2,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
+	// The receiver that waited longest.
+	Host          string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkTime) Reset() {
+	*x = NetworkTime{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkTime) ProtoMessage() {}
+
+func (x *NetworkTime) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkTime.ProtoReflect.Descriptor instead.
+func (*NetworkTime) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NetworkTime) GetAloneSeconds() float64 {
+	if x != nil {
+		return x.AloneSeconds
+	}
+	return 0
+}
+
+func (x *NetworkTime) GetWaitedSeconds() float64 {
+	if x != nil {
+		return x.WaitedSeconds
+	}
+	return 0
+}
+
+func (x *NetworkTime) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 type Finding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
@@ -283,7 +356,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[2]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +368,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[2]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +381,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{2}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Finding) GetTopic() string {
@@ -343,7 +416,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +428,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +441,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{3}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Placement) GetQueue() uint32 {
@@ -444,7 +517,7 @@ type CoflowPort struct {
 
 func (x *CoflowPort) Reset() {
 	*x = CoflowPort{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +529,7 @@ func (x *CoflowPort) String() string {
 func (*CoflowPort) ProtoMessage() {}
 
 func (x *CoflowPort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +542,7 @@ func (x *CoflowPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoflowPort.ProtoReflect.Descriptor instead.
 func (*CoflowPort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{4}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CoflowPort) GetHost() string {
@@ -559,13 +632,14 @@ type ActiveCoflow struct {
 	// Those on which it has bytes to move.
 	Ports         uint32  `protobuf:"varint,6,opt,name=ports,proto3" json:"ports,omitempty"`
 	AgeSeconds    float64 `protobuf:"fixed64,7,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	Inferred      bool    `protobuf:"varint,8,opt,name=inferred,proto3" json:"inferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ActiveCoflow) Reset() {
 	*x = ActiveCoflow{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +651,7 @@ func (x *ActiveCoflow) String() string {
 func (*ActiveCoflow) ProtoMessage() {}
 
 func (x *ActiveCoflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +664,7 @@ func (x *ActiveCoflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveCoflow.ProtoReflect.Descriptor instead.
 func (*ActiveCoflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ActiveCoflow) GetId() uint64 {
@@ -642,6 +716,13 @@ func (x *ActiveCoflow) GetAgeSeconds() float64 {
 	return 0
 }
 
+func (x *ActiveCoflow) GetInferred() bool {
+	if x != nil {
+		return x.Inferred
+	}
+	return false
+}
+
 type GetOverviewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -650,7 +731,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +743,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +756,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{7}
 }
 
 type GetOverviewResponse struct {
@@ -709,7 +790,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +802,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +815,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetOverviewResponse) GetCluster() string {
@@ -875,7 +956,7 @@ type HostLoad struct {
 
 func (x *HostLoad) Reset() {
 	*x = HostLoad{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +968,7 @@ func (x *HostLoad) String() string {
 func (*HostLoad) ProtoMessage() {}
 
 func (x *HostLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +981,7 @@ func (x *HostLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostLoad.ProtoReflect.Descriptor instead.
 func (*HostLoad) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostLoad) GetName() string {
@@ -977,7 +1058,7 @@ type QueueLoad struct {
 
 func (x *QueueLoad) Reset() {
 	*x = QueueLoad{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1070,7 @@ func (x *QueueLoad) String() string {
 func (*QueueLoad) ProtoMessage() {}
 
 func (x *QueueLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1083,7 @@ func (x *QueueLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueLoad.ProtoReflect.Descriptor instead.
 func (*QueueLoad) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QueueLoad) GetCoflows() uint32 {
@@ -1026,13 +1107,16 @@ type TenantShare struct {
 	Weight          float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
 	ReceivedBytes   float64                `protobuf:"fixed64,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	GuaranteedBytes float64                `protobuf:"fixed64,4,opt,name=guaranteed_bytes,json=guaranteedBytes,proto3" json:"guaranteed_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The lifetimes of its coflows that have ended in the window, and for how much of those they waited for the network.
+	CoflowSeconds float64 `protobuf:"fixed64,5,opt,name=coflow_seconds,json=coflowSeconds,proto3" json:"coflow_seconds,omitempty"`
+	WaitedSeconds float64 `protobuf:"fixed64,6,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TenantShare) Reset() {
 	*x = TenantShare{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1128,7 @@ func (x *TenantShare) String() string {
 func (*TenantShare) ProtoMessage() {}
 
 func (x *TenantShare) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1141,7 @@ func (x *TenantShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantShare.ProtoReflect.Descriptor instead.
 func (*TenantShare) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TenantShare) GetTenant() string {
@@ -1088,6 +1172,20 @@ func (x *TenantShare) GetGuaranteedBytes() float64 {
 	return 0
 }
 
+func (x *TenantShare) GetCoflowSeconds() float64 {
+	if x != nil {
+		return x.CoflowSeconds
+	}
+	return 0
+}
+
+func (x *TenantShare) GetWaitedSeconds() float64 {
+	if x != nil {
+		return x.WaitedSeconds
+	}
+	return 0
+}
+
 type Completion struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1103,7 +1201,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1213,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1226,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Completion) GetId() uint64 {
@@ -1181,7 +1279,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1291,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1304,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SearchRequest) GetText() string {
@@ -1245,14 +1343,16 @@ type SearchResponse struct {
 	// The first 20 whose name or address has the text.
 	Hosts []string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// All that the caller may search.
-	Tenants       []string `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Tenants []string `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// On the first page, the first 20 that ListInferred would give.
+	Inferred      []*Coflow `protobuf:"bytes,5,rep,name=inferred,proto3" json:"inferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1364,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1377,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SearchResponse) GetCoflows() []*Coflow {
@@ -1308,6 +1408,120 @@ func (x *SearchResponse) GetTenants() []string {
 	return nil
 }
 
+func (x *SearchResponse) GetInferred() []*Coflow {
+	if x != nil {
+		return x.Inferred
+	}
+	return nil
+}
+
+type ListInferredRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// None for all.
+	States []State `protobuf:"varint,1,rep,packed,name=states,proto3,enum=shufflefair.v1.State" json:"states,omitempty"`
+	// For an administrator, only this tenant's.
+	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// 100 if unset, and 1000 at most.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListInferredRequest) Reset() {
+	*x = ListInferredRequest{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListInferredRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListInferredRequest) ProtoMessage() {}
+
+func (x *ListInferredRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListInferredRequest.ProtoReflect.Descriptor instead.
+func (*ListInferredRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListInferredRequest) GetStates() []State {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *ListInferredRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *ListInferredRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListInferredResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Coflows       []*Coflow              `protobuf:"bytes,1,rep,name=coflows,proto3" json:"coflows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListInferredResponse) Reset() {
+	*x = ListInferredResponse{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListInferredResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListInferredResponse) ProtoMessage() {}
+
+func (x *ListInferredResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListInferredResponse.ProtoReflect.Descriptor instead.
+func (*ListInferredResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListInferredResponse) GetCoflows() []*Coflow {
+	if x != nil {
+		return x.Coflows
+	}
+	return nil
+}
+
 type GetHostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1317,7 +1531,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1543,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1556,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -1367,7 +1581,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1593,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1606,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -1435,7 +1649,7 @@ type HostSample struct {
 
 func (x *HostSample) Reset() {
 	*x = HostSample{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1661,7 @@ func (x *HostSample) String() string {
 func (*HostSample) ProtoMessage() {}
 
 func (x *HostSample) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1674,7 @@ func (x *HostSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostSample.ProtoReflect.Descriptor instead.
 func (*HostSample) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HostSample) GetSecondsAgo() uint32 {
@@ -1492,7 +1706,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1718,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1731,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{20}
 }
 
 type GetHistoryResponse struct {
@@ -1529,7 +1743,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1755,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1768,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetHistoryResponse) GetSamples() []*Sample {
@@ -1582,7 +1796,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1808,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1821,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Sample) GetSecondsAgo() uint32 {
@@ -1665,7 +1879,7 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\n" +
 	"\x1cshufflefair/v1/insight.proto\x12\x0eshufflefair.v1\x1a\x1ashufflefair/v1/admin.proto\x1a\x1bshufflefair/v1/coflow.proto\" \n" +
 	"\x0eExplainRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xf6\x03\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xb6\x04\n" +
 	"\x0fExplainResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\x12+\n" +
 	"\x05limit\x18\x02 \x01(\x0e2\x15.shufflefair.v1.LimitR\x05limit\x12\x18\n" +
@@ -1681,7 +1895,12 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"aheadCount\x120\n" +
 	"\x05ports\x18\n" +
 	" \x03(\v2\x1a.shufflefair.v1.CoflowPortR\x05ports\x12'\n" +
-	"\x0fdelivered_bytes\x18\v \x01(\x01R\x0edeliveredBytes\"3\n" +
+	"\x0fdelivered_bytes\x18\v \x01(\x01R\x0edeliveredBytes\x12>\n" +
+	"\fnetwork_time\x18\f \x01(\v2\x1b.shufflefair.v1.NetworkTimeR\vnetworkTime\"m\n" +
+	"\vNetworkTime\x12#\n" +
+	"\ralone_seconds\x18\x01 \x01(\x01R\faloneSeconds\x12%\n" +
+	"\x0ewaited_seconds\x18\x02 \x01(\x01R\rwaitedSeconds\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"3\n" +
 	"\aFinding\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\"\xe0\x01\n" +
@@ -1708,7 +1927,7 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\rstalled_flows\x18\t \x01(\rR\fstalledFlows\x12%\n" +
 	"\x0eover_allowance\x18\n" +
 	" \x01(\bR\roverAllowance\x12\x12\n" +
-	"\x04rack\x18\v \x01(\tR\x04rack\"\xc0\x01\n" +
+	"\x04rack\x18\v \x01(\tR\x04rack\"\xdc\x01\n" +
 	"\fActiveCoflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1717,7 +1936,8 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x0fdelivered_bytes\x18\x05 \x01(\x01R\x0edeliveredBytes\x12\x14\n" +
 	"\x05ports\x18\x06 \x01(\rR\x05ports\x12\x1f\n" +
 	"\vage_seconds\x18\a \x01(\x01R\n" +
-	"ageSeconds\"\x14\n" +
+	"ageSeconds\x12\x1a\n" +
+	"\binferred\x18\b \x01(\bR\binferred\"\x14\n" +
 	"\x12GetOverviewRequest\"\xc9\x05\n" +
 	"\x13GetOverviewResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
@@ -1751,12 +1971,14 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\tobserving\x18\t \x01(\bR\tobserving\"N\n" +
 	"\tQueueLoad\x12\x18\n" +
 	"\acoflows\x18\x01 \x01(\rR\acoflows\x12'\n" +
-	"\x0fthreshold_bytes\x18\x02 \x01(\x01R\x0ethresholdBytes\"\x8f\x01\n" +
+	"\x0fthreshold_bytes\x18\x02 \x01(\x01R\x0ethresholdBytes\"\xdd\x01\n" +
 	"\vTenantShare\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12%\n" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x01R\rreceivedBytes\x12)\n" +
-	"\x10guaranteed_bytes\x18\x04 \x01(\x01R\x0fguaranteedBytes\"\x85\x01\n" +
+	"\x10guaranteed_bytes\x18\x04 \x01(\x01R\x0fguaranteedBytes\x12%\n" +
+	"\x0ecoflow_seconds\x18\x05 \x01(\x01R\rcoflowSeconds\x12%\n" +
+	"\x0ewaited_seconds\x18\x06 \x01(\x01R\rwaitedSeconds\"\x85\x01\n" +
 	"\n" +
 	"Completion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
@@ -1769,12 +1991,19 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12+\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x15.shufflefair.v1.StateR\x05state\x12\x16\n" +
-	"\x06before\x18\x04 \x01(\x04R\x06before\"\x86\x01\n" +
+	"\x06before\x18\x04 \x01(\x04R\x06before\"\xba\x01\n" +
 	"\x0eSearchResponse\x120\n" +
 	"\acoflows\x18\x01 \x03(\v2\x16.shufflefair.v1.CoflowR\acoflows\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x18\n" +
-	"\atenants\x18\x04 \x03(\tR\atenants\"$\n" +
+	"\atenants\x18\x04 \x03(\tR\atenants\x122\n" +
+	"\binferred\x18\x05 \x03(\v2\x16.shufflefair.v1.CoflowR\binferred\"r\n" +
+	"\x13ListInferredRequest\x12-\n" +
+	"\x06states\x18\x01 \x03(\x0e2\x15.shufflefair.v1.StateR\x06states\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"H\n" +
+	"\x14ListInferredResponse\x120\n" +
+	"\acoflows\x18\x01 \x03(\v2\x16.shufflefair.v1.CoflowR\acoflows\"$\n" +
 	"\x0eGetHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xd7\x01\n" +
 	"\x0fGetHostResponse\x12(\n" +
@@ -1811,11 +2040,12 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\rLIMIT_NETWORK\x10\x06\x12\x13\n" +
 	"\x0fLIMIT_ALLOWANCE\x10\a\x12\x0f\n" +
 	"\vLIMIT_FLOOR\x10\b\x12\x10\n" +
-	"\fLIMIT_UPLINK\x10\t2\x9e\x03\n" +
+	"\fLIMIT_UPLINK\x10\t2\xf9\x03\n" +
 	"\x0eInsightService\x12J\n" +
 	"\aExplain\x12\x1e.shufflefair.v1.ExplainRequest\x1a\x1f.shufflefair.v1.ExplainResponse\x12V\n" +
 	"\vGetOverview\x12\".shufflefair.v1.GetOverviewRequest\x1a#.shufflefair.v1.GetOverviewResponse\x12G\n" +
-	"\x06Search\x12\x1d.shufflefair.v1.SearchRequest\x1a\x1e.shufflefair.v1.SearchResponse\x12J\n" +
+	"\x06Search\x12\x1d.shufflefair.v1.SearchRequest\x1a\x1e.shufflefair.v1.SearchResponse\x12Y\n" +
+	"\fListInferred\x12#.shufflefair.v1.ListInferredRequest\x1a$.shufflefair.v1.ListInferredResponse\x12J\n" +
 	"\aGetHost\x12\x1e.shufflefair.v1.GetHostRequest\x1a\x1f.shufflefair.v1.GetHostResponse\x12S\n" +
 	"\n" +
 	"GetHistory\x12!.shufflefair.v1.GetHistoryRequest\x1a\".shufflefair.v1.GetHistoryResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
@@ -1833,76 +2063,85 @@ func file_shufflefair_v1_insight_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_insight_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_shufflefair_v1_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_shufflefair_v1_insight_proto_goTypes = []any{
-	(Limit)(0),                  // 0: shufflefair.v1.Limit
-	(*ExplainRequest)(nil),      // 1: shufflefair.v1.ExplainRequest
-	(*ExplainResponse)(nil),     // 2: shufflefair.v1.ExplainResponse
-	(*Finding)(nil),             // 3: shufflefair.v1.Finding
-	(*Placement)(nil),           // 4: shufflefair.v1.Placement
-	(*CoflowPort)(nil),          // 5: shufflefair.v1.CoflowPort
-	(*ActiveCoflow)(nil),        // 6: shufflefair.v1.ActiveCoflow
-	(*GetOverviewRequest)(nil),  // 7: shufflefair.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil), // 8: shufflefair.v1.GetOverviewResponse
-	(*HostLoad)(nil),            // 9: shufflefair.v1.HostLoad
-	(*QueueLoad)(nil),           // 10: shufflefair.v1.QueueLoad
-	(*TenantShare)(nil),         // 11: shufflefair.v1.TenantShare
-	(*Completion)(nil),          // 12: shufflefair.v1.Completion
-	(*SearchRequest)(nil),       // 13: shufflefair.v1.SearchRequest
-	(*SearchResponse)(nil),      // 14: shufflefair.v1.SearchResponse
-	(*GetHostRequest)(nil),      // 15: shufflefair.v1.GetHostRequest
-	(*GetHostResponse)(nil),     // 16: shufflefair.v1.GetHostResponse
-	(*HostSample)(nil),          // 17: shufflefair.v1.HostSample
-	(*GetHistoryRequest)(nil),   // 18: shufflefair.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),  // 19: shufflefair.v1.GetHistoryResponse
-	(*Sample)(nil),              // 20: shufflefair.v1.Sample
-	(*Coflow)(nil),              // 21: shufflefair.v1.Coflow
-	(*Member)(nil),              // 22: shufflefair.v1.Member
-	(*Settings)(nil),            // 23: shufflefair.v1.Settings
-	(*Counts)(nil),              // 24: shufflefair.v1.Counts
-	(*Rack)(nil),                // 25: shufflefair.v1.Rack
-	(State)(0),                  // 26: shufflefair.v1.State
-	(*Host)(nil),                // 27: shufflefair.v1.Host
+	(Limit)(0),                   // 0: shufflefair.v1.Limit
+	(*ExplainRequest)(nil),       // 1: shufflefair.v1.ExplainRequest
+	(*ExplainResponse)(nil),      // 2: shufflefair.v1.ExplainResponse
+	(*NetworkTime)(nil),          // 3: shufflefair.v1.NetworkTime
+	(*Finding)(nil),              // 4: shufflefair.v1.Finding
+	(*Placement)(nil),            // 5: shufflefair.v1.Placement
+	(*CoflowPort)(nil),           // 6: shufflefair.v1.CoflowPort
+	(*ActiveCoflow)(nil),         // 7: shufflefair.v1.ActiveCoflow
+	(*GetOverviewRequest)(nil),   // 8: shufflefair.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),  // 9: shufflefair.v1.GetOverviewResponse
+	(*HostLoad)(nil),             // 10: shufflefair.v1.HostLoad
+	(*QueueLoad)(nil),            // 11: shufflefair.v1.QueueLoad
+	(*TenantShare)(nil),          // 12: shufflefair.v1.TenantShare
+	(*Completion)(nil),           // 13: shufflefair.v1.Completion
+	(*SearchRequest)(nil),        // 14: shufflefair.v1.SearchRequest
+	(*SearchResponse)(nil),       // 15: shufflefair.v1.SearchResponse
+	(*ListInferredRequest)(nil),  // 16: shufflefair.v1.ListInferredRequest
+	(*ListInferredResponse)(nil), // 17: shufflefair.v1.ListInferredResponse
+	(*GetHostRequest)(nil),       // 18: shufflefair.v1.GetHostRequest
+	(*GetHostResponse)(nil),      // 19: shufflefair.v1.GetHostResponse
+	(*HostSample)(nil),           // 20: shufflefair.v1.HostSample
+	(*GetHistoryRequest)(nil),    // 21: shufflefair.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),   // 22: shufflefair.v1.GetHistoryResponse
+	(*Sample)(nil),               // 23: shufflefair.v1.Sample
+	(*Coflow)(nil),               // 24: shufflefair.v1.Coflow
+	(*Member)(nil),               // 25: shufflefair.v1.Member
+	(*Settings)(nil),             // 26: shufflefair.v1.Settings
+	(*Counts)(nil),               // 27: shufflefair.v1.Counts
+	(*Rack)(nil),                 // 28: shufflefair.v1.Rack
+	(State)(0),                   // 29: shufflefair.v1.State
+	(*Host)(nil),                 // 30: shufflefair.v1.Host
 }
 var file_shufflefair_v1_insight_proto_depIdxs = []int32{
-	21, // 0: shufflefair.v1.ExplainResponse.coflow:type_name -> shufflefair.v1.Coflow
+	24, // 0: shufflefair.v1.ExplainResponse.coflow:type_name -> shufflefair.v1.Coflow
 	0,  // 1: shufflefair.v1.ExplainResponse.limit:type_name -> shufflefair.v1.Limit
-	3,  // 2: shufflefair.v1.ExplainResponse.findings:type_name -> shufflefair.v1.Finding
-	4,  // 3: shufflefair.v1.ExplainResponse.placement:type_name -> shufflefair.v1.Placement
-	5,  // 4: shufflefair.v1.ExplainResponse.bottleneck:type_name -> shufflefair.v1.CoflowPort
-	6,  // 5: shufflefair.v1.ExplainResponse.ahead:type_name -> shufflefair.v1.ActiveCoflow
-	5,  // 6: shufflefair.v1.ExplainResponse.ports:type_name -> shufflefair.v1.CoflowPort
-	22, // 7: shufflefair.v1.GetOverviewResponse.members:type_name -> shufflefair.v1.Member
-	23, // 8: shufflefair.v1.GetOverviewResponse.settings:type_name -> shufflefair.v1.Settings
-	24, // 9: shufflefair.v1.GetOverviewResponse.coflows:type_name -> shufflefair.v1.Counts
-	9,  // 10: shufflefair.v1.GetOverviewResponse.hosts:type_name -> shufflefair.v1.HostLoad
-	10, // 11: shufflefair.v1.GetOverviewResponse.queues:type_name -> shufflefair.v1.QueueLoad
-	6,  // 12: shufflefair.v1.GetOverviewResponse.largest:type_name -> shufflefair.v1.ActiveCoflow
-	11, // 13: shufflefair.v1.GetOverviewResponse.shares:type_name -> shufflefair.v1.TenantShare
-	12, // 14: shufflefair.v1.GetOverviewResponse.completions:type_name -> shufflefair.v1.Completion
-	25, // 15: shufflefair.v1.GetOverviewResponse.racks:type_name -> shufflefair.v1.Rack
-	26, // 16: shufflefair.v1.SearchRequest.state:type_name -> shufflefair.v1.State
-	21, // 17: shufflefair.v1.SearchResponse.coflows:type_name -> shufflefair.v1.Coflow
-	27, // 18: shufflefair.v1.GetHostResponse.host:type_name -> shufflefair.v1.Host
-	9,  // 19: shufflefair.v1.GetHostResponse.load:type_name -> shufflefair.v1.HostLoad
-	6,  // 20: shufflefair.v1.GetHostResponse.coflows:type_name -> shufflefair.v1.ActiveCoflow
-	17, // 21: shufflefair.v1.GetHostResponse.history:type_name -> shufflefair.v1.HostSample
-	20, // 22: shufflefair.v1.GetHistoryResponse.samples:type_name -> shufflefair.v1.Sample
-	1,  // 23: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
-	7,  // 24: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
-	13, // 25: shufflefair.v1.InsightService.Search:input_type -> shufflefair.v1.SearchRequest
-	15, // 26: shufflefair.v1.InsightService.GetHost:input_type -> shufflefair.v1.GetHostRequest
-	18, // 27: shufflefair.v1.InsightService.GetHistory:input_type -> shufflefair.v1.GetHistoryRequest
-	2,  // 28: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
-	8,  // 29: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
-	14, // 30: shufflefair.v1.InsightService.Search:output_type -> shufflefair.v1.SearchResponse
-	16, // 31: shufflefair.v1.InsightService.GetHost:output_type -> shufflefair.v1.GetHostResponse
-	19, // 32: shufflefair.v1.InsightService.GetHistory:output_type -> shufflefair.v1.GetHistoryResponse
-	28, // [28:33] is the sub-list for method output_type
-	23, // [23:28] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 2: shufflefair.v1.ExplainResponse.findings:type_name -> shufflefair.v1.Finding
+	5,  // 3: shufflefair.v1.ExplainResponse.placement:type_name -> shufflefair.v1.Placement
+	6,  // 4: shufflefair.v1.ExplainResponse.bottleneck:type_name -> shufflefair.v1.CoflowPort
+	7,  // 5: shufflefair.v1.ExplainResponse.ahead:type_name -> shufflefair.v1.ActiveCoflow
+	6,  // 6: shufflefair.v1.ExplainResponse.ports:type_name -> shufflefair.v1.CoflowPort
+	3,  // 7: shufflefair.v1.ExplainResponse.network_time:type_name -> shufflefair.v1.NetworkTime
+	25, // 8: shufflefair.v1.GetOverviewResponse.members:type_name -> shufflefair.v1.Member
+	26, // 9: shufflefair.v1.GetOverviewResponse.settings:type_name -> shufflefair.v1.Settings
+	27, // 10: shufflefair.v1.GetOverviewResponse.coflows:type_name -> shufflefair.v1.Counts
+	10, // 11: shufflefair.v1.GetOverviewResponse.hosts:type_name -> shufflefair.v1.HostLoad
+	11, // 12: shufflefair.v1.GetOverviewResponse.queues:type_name -> shufflefair.v1.QueueLoad
+	7,  // 13: shufflefair.v1.GetOverviewResponse.largest:type_name -> shufflefair.v1.ActiveCoflow
+	12, // 14: shufflefair.v1.GetOverviewResponse.shares:type_name -> shufflefair.v1.TenantShare
+	13, // 15: shufflefair.v1.GetOverviewResponse.completions:type_name -> shufflefair.v1.Completion
+	28, // 16: shufflefair.v1.GetOverviewResponse.racks:type_name -> shufflefair.v1.Rack
+	29, // 17: shufflefair.v1.SearchRequest.state:type_name -> shufflefair.v1.State
+	24, // 18: shufflefair.v1.SearchResponse.coflows:type_name -> shufflefair.v1.Coflow
+	24, // 19: shufflefair.v1.SearchResponse.inferred:type_name -> shufflefair.v1.Coflow
+	29, // 20: shufflefair.v1.ListInferredRequest.states:type_name -> shufflefair.v1.State
+	24, // 21: shufflefair.v1.ListInferredResponse.coflows:type_name -> shufflefair.v1.Coflow
+	30, // 22: shufflefair.v1.GetHostResponse.host:type_name -> shufflefair.v1.Host
+	10, // 23: shufflefair.v1.GetHostResponse.load:type_name -> shufflefair.v1.HostLoad
+	7,  // 24: shufflefair.v1.GetHostResponse.coflows:type_name -> shufflefair.v1.ActiveCoflow
+	20, // 25: shufflefair.v1.GetHostResponse.history:type_name -> shufflefair.v1.HostSample
+	23, // 26: shufflefair.v1.GetHistoryResponse.samples:type_name -> shufflefair.v1.Sample
+	1,  // 27: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
+	8,  // 28: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
+	14, // 29: shufflefair.v1.InsightService.Search:input_type -> shufflefair.v1.SearchRequest
+	16, // 30: shufflefair.v1.InsightService.ListInferred:input_type -> shufflefair.v1.ListInferredRequest
+	18, // 31: shufflefair.v1.InsightService.GetHost:input_type -> shufflefair.v1.GetHostRequest
+	21, // 32: shufflefair.v1.InsightService.GetHistory:input_type -> shufflefair.v1.GetHistoryRequest
+	2,  // 33: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
+	9,  // 34: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
+	15, // 35: shufflefair.v1.InsightService.Search:output_type -> shufflefair.v1.SearchResponse
+	17, // 36: shufflefair.v1.InsightService.ListInferred:output_type -> shufflefair.v1.ListInferredResponse
+	19, // 37: shufflefair.v1.InsightService.GetHost:output_type -> shufflefair.v1.GetHostResponse
+	22, // 38: shufflefair.v1.InsightService.GetHistory:output_type -> shufflefair.v1.GetHistoryResponse
+	33, // [33:39] is the sub-list for method output_type
+	27, // [27:33] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_insight_proto_init() }
@@ -1918,7 +2157,7 @@ func file_shufflefair_v1_insight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_insight_proto_rawDesc), len(file_shufflefair_v1_insight_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

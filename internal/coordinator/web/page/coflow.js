@@ -6,16 +6,16 @@ export function drawCoflow({ coflow: c, limit, verdict, findings = [], placement
   const seal = c.tunnels ? `sealed, with ${Number(c.flows) ? `${whole(c.flows)} flows and ` : ''}its tunnels` : `flows in its seal: ${whole(c.flows)}`;
   const figures = [
     tile('State', word(c.state), `${duration(lifetime(c))} ${c.endedAt ? 'from start to end' : 'so far'}`),
-    tile('Delivered', atLeast(c) + bytes(deliveredBytes ?? c.serviceBytes), c.sealed ? seal : 'not sealed'),
+    tile('Delivered', atLeast(c) + bytes(deliveredBytes ?? c.serviceBytes), c.inferred ? 'inferred from unclaimed connections' : c.sealed ? seal : 'not sealed'),
   ];
   const cards = [];
+  if (findings.length) cards.push(card(placement ? 'Why' : 'Where its time went', html('dl', {}, findings.flatMap(f => [html('dt', {}, f.topic), html('dd', {}, f.text)]))));
   if (placement) {
     figures.push(
       tile('Limit', word(limit), `now at ${speed(mbps)}`),
       tile('Queue', whole(placement.queue), `of 0 to ${whole(placement.lowestQueue)}, by a score of ${bytes(placement.scoreBytes)}`),
       tile('Width', placement.wide ? 'wide' : 'narrow', `${whole(placement.ports)} ports, a factor of ${rounded(placement.widthFactor)}`));
     cards.push(
-      card('Why', html('dl', {}, findings.flatMap(f => [html('dt', {}, f.topic), html('dd', {}, f.text)]))),
       card(['Its ports', html('span', { class: 'legend' }, html('i', { class: 'dot small' }), 'this coflow', html('i', { class: 'dot large' }), 'others')],
         html('div', { class: 'scroll' }, table(['Port', '', 'Rate', 'Flows', 'Backlogged', 'Stalled'], ports.map(p => [
           hostLink(p.host, `${p.host} ${p.side}`), bar(stretch('large', (p.loadMbps ?? 0) / p.capacityMbps), stretch('small', (p.mbps ?? 0) / p.capacityMbps)),

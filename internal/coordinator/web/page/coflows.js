@@ -14,7 +14,8 @@ export const searchOf = address => ({
   state: address.get('state') && `STATE_${address.get('state').toUpperCase()}`,
 });
 
-export function drawCoflows({ coflows = [], hosts = [], tenants = [], next }, address) {
+export function drawCoflows({ coflows: registered = [], inferred = [], hosts = [], tenants = [], next }, address) {
+  const coflows = [...registered, ...inferred];
   const menu = filters.elements.tenant;
   if ([...menu.options].slice(1).map(option => option.value).join() !== tenants.join()) {
     menu.replaceChildren(html('option', { value: '' }, 'All tenants'), ...tenants.map(name => html('option', {}, name)));

@@ -15,7 +15,7 @@ export const html = (tag, attributes = {}, ...children) => fill(document.createE
 export const svg = (tag, attributes = {}, ...children) => fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 
 export const note = text => html('p', { class: 'faint' }, text);
-export const link = c => html('a', { href: `#coflow=${c.id}` }, c.name || `coflow ${c.id}`);
+export const link = c => html('a', { href: `#coflow=${c.id}` }, c.name || `coflow ${c.id}`, c.inferred ? ' (inferred)' : '');
 export const hostLink = (name, text = name) => html('a', { href: `#host=${encodeURIComponent(name)}` }, text);
 export const tile = (label, value, ...detail) => html('div', { class: 'tile' }, html('span', {}, label), html('b', {}, value), html('span', {}, ...detail));
 

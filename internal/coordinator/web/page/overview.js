@@ -1,4 +1,4 @@
-import { $, activeTable, bar, bytes, html, note, percent, rounded, speed, stretch, svg, table, tile, whole } from './draw.js';
+import { $, activeTable, bar, bytes, duration, html, note, percent, rounded, speed, stretch, svg, table, tile, whole } from './draw.js';
 import { drawPorts } from './ports.js';
 
 const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
@@ -8,6 +8,7 @@ export function drawOverview(o) {
   const live = hosts.filter(host => host.live), floor = hosts.filter(host => host.atFloor), ill = members.filter(member => member.problem);
   const observing = hosts.filter(host => host.observing).length;
   const capacity = sum(live, host => host.capacityMbps), moved = sum(live, host => host.capacityMbps * (host.ingress ?? 0) / 100);
+  const took = sum(shares, s => s.coflowSeconds ?? 0), waited = sum(shares, s => s.waitedSeconds ?? 0);
 
   let [mood, health] = ['good', 'Healthy'];
   if (!o.leader) [mood, health] = ['bad', 'No leader: agents go on at the floor'];
@@ -27,7 +28,7 @@ export function drawOverview(o) {
     tile('Hosts live', whole(live.length), `${whole(hosts.length - live.length)} silent, ${whole(floor.length)} at the floor`),
     tile('Throughput', speed(moved), `${Math.round(100 * moved / (capacity || 1))}% of ${speed(capacity)}`),
     tile('Active coflows', whole(o.coflows?.active), `${whole(o.coflows?.queued)} waiting for admission`),
-    tile('Small coflows’ p99 slowdown', o.smallCount ? `${rounded(o.smallP99)}×` : '–', o.smallCount ? `median ${rounded(o.smallP50)}×, of ${whole(o.smallCount)}` : 'none lately'),
+    tile('Waiting for the network', took ? `${Math.round(100 * waited / took)}%` : '–', took ? `of the ${duration(took)} that coflows lately took` : 'no coflow has ended lately'),
     observing ? tile('Only observing', `${whole(observing)} of ${whole(hosts.length)} hosts`, 'Suspended there: port capacity, floor, progress, tenant share') :
     tile('Policy', o.settings.policy, `${rounded(100 * o.settings.slice)}% of each port reserved`));
 
@@ -81,9 +82,10 @@ function rackTable(racks) {
 function shareTable(shares) {
   const rows = shares.map(({ receivedBytes: got = 0, guaranteedBytes: due = 0, ...s }) => ({ ...s, got, due, ratio: due ? got / due : Infinity }));
   rows.sort((a, b) => Math.min(a.ratio, 2) - Math.min(b.ratio, 2) || a.tenant.localeCompare(b.tenant));
-  return table(['Tenant', 'Weight', '', 'Received', 'Guaranteed', 'Ratio'], rows.map(({ tenant, weight, got, due, ratio }) => {
+  return table(['Tenant', 'Weight', '', 'Received', 'Guaranteed', 'Ratio', 'Waited'], rows.map(({ tenant, weight, got, due, ratio, coflowSeconds, waitedSeconds = 0 }) => {
     const scale = Math.max(got, due, 1), short = ratio < 1;
     return [tenant, rounded(weight), bar(stretch(short ? 'floor' : 'small', got / scale), due ? html('div', { class: 'tick', style: { left: percent(due / scale) } }) : ''),
-      bytes(got), bytes(due), due ? html('b', { class: short ? 'warn' : 'good' }, `${rounded(ratio)}×`) : '–'];
+      bytes(got), bytes(due), due ? html('b', { class: short ? 'warn' : 'good' }, `${rounded(ratio)}×`) : '–',
+      coflowSeconds ? html('span', { title: `Its coflows took ${duration(coflowSeconds)}, and waited for the network for ${duration(waitedSeconds)}` }, `${Math.round(100 * waitedSeconds / coflowSeconds)}%`) : '–'];
   }));
 }

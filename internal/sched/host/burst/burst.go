@@ -33,6 +33,8 @@ type Tracker struct {
 	earned coflow.Bytes
 	debt   [2]coflow.Bytes
 
+	record record
+
 	// These are of the time since the last review.
 	passed [2]coflow.Bytes
 	waited bool
@@ -62,7 +64,10 @@ func (t *Tracker) portsInUse() (ports int) {
 }
 
 // Passed counts bytes that have passed one of the host's ports.
-func (t *Tracker) Passed(side coflow.Side, n coflow.Bytes) { t.passed[side] += n }
+func (t *Tracker) Passed(now coflow.Time, side coflow.Side, n coflow.Bytes) {
+	t.passed[side] += n
+	t.record.note(now)
+}
 
 // Waiting says that a flow has long waited for its turn. A burst that is starved is not over.
 func (t *Tracker) Waiting() { t.waited = true }

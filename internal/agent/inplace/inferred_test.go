@@ -1,0 +1,129 @@
+package inplace_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/whatif"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// awaitInferred waits for an inferred coflow of the evader's in some state, and with at least so many bytes.
+func (b *testbed) awaitInferred(state client.State, least coflow.Bytes) (found client.Coflow) {
+	b.Helper()
+	b.eventually("an inferred coflow is "+state.String(), func() bool {
+		all, _ := b.Client(evader, 0).ListInferred(b.ctx, client.Filter{})
+		for _, cf := range all {
+			if !cf.Inferred || cf.State != client.Active && cf.State != client.Unverified {
+				b.Fatalf("it lists %+v", cf)
+			}
+			if cf.State == state && coflow.Bytes(cf.Service) >= least {
+				found = cf
+				return true
+			}
+		}
+		time.Sleep(100 * time.Millisecond)
+		return false
+	})
+	return found
+}
+
+func (b *testbed) explain(id client.ID) *apiv1.ExplainResponse {
+	return must(b.Admin.Insight().Explain(b.ctx, &apiv1.ExplainRequest{Id: uint64(id)}))
+}
+
+// expectToPass sends a burst to a port that a giant keeps full. Behind the giant it would get a twentieth of the port.
+func (b *testbed) expectToPass(p pair, giant *stream) {
+	b.Helper()
+	const size = coflow.MB
+	before := giant.received.Load()
+	b.transfer(p.client, p.server, size)
+	if meanwhile := coflow.Bytes(giant.received.Load() - before); meanwhile > 4*size {
+		b.Errorf("the giant moved %v while the burst moved %v", meanwhile.Rounded(), size.Rounded())
+	}
+}
+
+func TestAnUnclaimedBurstPassesAGiantAndIsShown(t *testing.T) {
+	b := newTestbed(t, scaled(intercepting(3), steepQueues))
+	hog := b.claim(b.connect(2, 1), b.register())
+	giant := flood(hog.client, hog.server)
+	b.await(15*coflow.MB, giant)
+	p := b.connect(0, 1)
+	b.expectToPass(p, giant)
+
+	first := b.awaitInferred(client.Unverified, coflow.MB*9/10)
+	if first.Name != "user root on 8080" || first.Tenant != evader || coflow.Bytes(first.Service) > coflow.MB {
+		t.Errorf("the burst is shown as %+v", first)
+	}
+	if answer := b.explain(first.ID); !strings.Contains(answer.Verdict, "inferred") || answer.NetworkTime.GetAloneSeconds() == 0 {
+		t.Errorf("it is explained as %v", answer)
+	}
+	if others := must(b.job.ListInferred(b.ctx, client.Filter{})); len(others) > 0 {
+		t.Errorf("another tenant sees %+v", others)
+	}
+	if _, err := b.job.Insight().Explain(b.ctx, &apiv1.ExplainRequest{Id: uint64(first.ID)}); err == nil {
+		t.Error("another tenant has had it explained")
+	}
+
+	long := flood(p.client, p.server)
+	running := b.awaitInferred(client.Active, 5*coflow.MB)
+	if answer := b.explain(running.ID); running.ID == first.ID || answer.Placement.GetQueue() < 4 || !answer.Coflow.Inferred {
+		t.Errorf("a long burst is explained as %v", answer)
+	}
+	b.eventually("the overview has it", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		overview := must(b.Admin.Insight().GetOverview(b.ctx, &apiv1.GetOverviewRequest{}))
+		return slices.ContainsFunc(overview.Largest, func(c *apiv1.ActiveCoflow) bool { return c.Inferred && c.Id == uint64(running.ID) })
+	})
+	b.finish(long)
+}
+
+// A rank needs neither a leader nor an agent's memory, and no byte is lost with them.
+func TestInferredCoflowsKeepThePromisesThroughFaults(t *testing.T) {
+	testenv.Long(t)
+	o := scaled(intercepting(3), steepQueues)
+	o.Members = 3
+	b := newTestbed(t, o)
+	var giants []*stream
+	for _, from := range []int{0, 2} {
+		p := b.connectAsStranger(from, 1)
+		giants = append(giants, flood(p.client, p.server))
+	}
+	small := b.connect(0, 1)
+	for _, f := range []struct {
+		kind   fault.Kind
+		target int
+	}{{fault.KillLeader, 0}, {fault.KillAgent, 1}, {fault.PauseAgent, 0}} {
+		mend := b.inject(f.kind, f.target)
+		b.await(100*coflow.KB, giants...)
+		b.transfer(small.client, small.server, 100*coflow.KB)
+		b.expectLoadsUnder(promised)
+		mend()
+		b.check(b.AwaitLeases(b.ctx))
+		b.await(10*coflow.MB, giants...)
+		b.expectToPass(small, giants[1])
+	}
+	b.finish(giants...)
+	b.awaitInferred(client.Unverified, coflow.MB*9/10)
+}
+
+func TestAReportSeesUnclaimedTraffic(t *testing.T) {
+	o := scaled(intercepting(2), 1)
+	o.Settings.Mode = coflow.Observe
+	b := newTestbed(t, o)
+	p := b.connect(0, 1)
+	b.transfer(p.client, p.server, 2*coflow.MB)
+	b.awaitInferred(client.Unverified, coflow.MB)
+	observed := must(whatif.Fetch(b.ctx, b.Admin.Admin(), time.Minute))
+	result := must(observed.Play(b.ctx, 1))
+	if result.Tenants[evader].Coflows == 0 || result.Tenants[cluster.DefaultTenant].Coflows > 0 {
+		t.Errorf("the report has %+v", result.Tenants)
+	}
+}
