@@ -111,6 +111,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Granting in the kernel, so that no byte waits for a process](decisions/in-band.md)
 - 2027-01-08 [Scheduling pods from inside their namespaces](decisions/pods.md)
 - 2027-01-08 [Racks: large coflows yield to delay](decisions/racks.md)
+- 2027-01-08 [Coflows that nobody names](decisions/inferred-coflows.md)
 
 ## Measurements
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-Status: current
+Status: current, but for the rank, which is superseded by [Coflows that nobody names](inferred-coflows.md)
 
 ## The problem
 

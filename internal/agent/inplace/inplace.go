@@ -20,7 +20,7 @@
 //	inject.go, recovery.go             the packets that make TCP notice a grant, or a path that has healed
 //	count.go                           where a claim's bytes lie in the connection, and how they are counted
 //	floor.go                           what an agent does while the other one is absent
-//	unclaimed.go                       connections that nobody claims
+//	unclaimed.go, owner.go             connections that nobody claims, and whose they are
 //	locate.go                          the addresses of the cluster's hosts
 //	pods.go                            other network namespaces, and the hosts of servers in them
 //	escapes.go                         connections that run unscheduled

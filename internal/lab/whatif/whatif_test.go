@@ -90,13 +90,22 @@ func TestEnforcingHelpsTheSmallCoflow(t *testing.T) {
 		{Flows: wide},
 		{Tenant: 1, At: time.Second, Flows: []workload.Flow{{Src: 8, Dst: 9, Bytes: 5 * coflow.MB}}},
 	}
-	o := must(New(observe(w)))
+	status, record := observe(w)
+	record.Coflows[1].EndedAt = int64(1960 * time.Millisecond)
+	small := record.Coflows[2]
+	small.Receivers[0].Busy = small.EndedAt - small.RegisteredAt
+	o := must(New(status, record))
 	if early := o.Workload.Coflows[0]; early.Class != Partial || early.Bytes() != coflow.MB {
 		t.Errorf("half of a coflow was within the record, and it became %+v", early)
 	}
 	r := must(o.Play(t.Context(), 1))
 	if r.Partial != 1 || r.All.Coflows != 2 || r.Tenants["small"].Speedup < 5 || r.Tenants["big"].Speedup > 1.02 {
 		t.Errorf("the result is %+v", r)
+	}
+
+	small.Receivers[0].Busy /= 2 // The rest was the job's own time, which no order can shorten.
+	if r := must(must(New(status, record)).Play(t.Context(), 1)); r.Tenants["small"].Speedup > 2 || r.Tenants["small"].Speedup < 1.5 {
+		t.Errorf("for a coflow that computed for half of its time, the result is %+v", r)
 	}
 }
 

@@ -56,7 +56,8 @@ func (h *Host) NameSource(now coflow.Time, t coflow.Ticket, s coflow.Source) {
 }
 
 func (h *Host) keepBurst(c *hostCoflow, b wire.Burst) {
-	if b.Source = c.source; len(h.bursts) < wire.MaxBursts {
+	b.Source = c.source
+	if len(h.bursts) < wire.MaxBursts {
 		h.bursts = append(h.bursts, b)
 	}
 }

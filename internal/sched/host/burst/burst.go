@@ -47,7 +47,10 @@ func (t *Tracker) Moving(side coflow.Side, peer coflow.Host, moving bool) (wider
 	}
 	if moving {
 		t.peers[side][peer]++
-	} else if t.peers[side][peer]--; t.peers[side][peer] == 0 {
+	} else {
+		t.peers[side][peer]--
+	}
+	if t.peers[side][peer] == 0 {
 		delete(t.peers[side], peer)
 	}
 	was := t.ports
@@ -101,7 +104,8 @@ func (t *Tracker) Review(now coflow.Time, capacity coflow.Bytes, attained [2]cof
 		return [2]coflow.Bytes{}
 	}
 	t.arrival = cmp.Or(t.arrival, firstArrival.Add(now))
-	if t.earned -= busiest; t.earned < 0 {
+	t.earned -= busiest
+	if t.earned < 0 {
 		for side, debt := range t.debt {
 			attained[side] = max(attained[side], debt)
 		}
