@@ -243,7 +243,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 	}
 	markLeased := sync.OnceFunc(func() { close(a.leased) })
 	return control.NewClient(control.ClientConfig{
-		Members: members, TLS: a.node.Trust.CoordinatorTLS(""), Address: a.node.Self.Address, Build: version.String(),
+		Host: a.Host(), Members: members, TLS: a.node.Trust.CoordinatorTLS(""), Address: a.node.Self.Address, Build: version.String(),
 		Directory: saved, OnDirectory: a.takeDirectory, Dial: a.options.Dial, Log: a.log,
 		OnLife: func(life coflow.Life, epoch uint64) {
 			a.lock()

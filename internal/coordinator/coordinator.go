@@ -128,7 +128,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	c.strangers = c.newMemberTransport()
 	c.issuers = issuer.New(c.log)
 	c.api = newAPIServer(c)
-	forRaft, forAPI := c.splitMemberPort(listeners[2])
+	forRaft, forAPI, forRelays := c.splitMemberPort(listeners[2])
 
 	raft := c.replicaConfig()
 	raft.Listener = forRaft
@@ -144,7 +144,9 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	close(c.opened)
 	c.running.Go(c.noteFormed)
 	c.running.Go(c.readClocks)
-	c.running.Go(c.followAuthority)
+	c.running.Go(c.refreshDirectory)
+	c.running.Go(c.relayToLeader)
+	c.running.Go(func() { c.serveRelays(forRelays) })
 	if options.OwnsProcess {
 		c.running.Go(c.keepHeapToBudget)
 	}

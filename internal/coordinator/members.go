@@ -15,11 +15,12 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// The port on which members reach each other carries both Raft and forwarded calls, told apart in the TLS handshake.
+// The port on which members reach each other carries Raft, forwarded calls and relays, told apart in the TLS handshake.
 // So Raft's own list of members is all that a follower needs to find the leader, also one that joined after it started.
 const (
-	protocolRaft = "shufflefair-raft"
-	protocolHTTP = "h2"
+	protocolRaft  = "shufflefair-raft"
+	protocolRelay = "shufflefair-relay"
+	protocolHTTP  = "h2"
 
 	handshakeTimeout = 5 * time.Second
 )
@@ -63,10 +64,13 @@ func (c *Coordinator) newMemberTransport() *http.Transport {
 }
 
 // splitMemberPort returns listeners whose connections have proved to come from coordinators.
-func (c *Coordinator) splitMemberPort(port net.Listener) (forRaft, forAPI net.Listener) {
-	listeners := map[string]*protocolListener{protocolRaft: newProtocolListener(port), protocolHTTP: newProtocolListener(port)}
+func (c *Coordinator) splitMemberPort(port net.Listener) (forRaft, forAPI, forRelays net.Listener) {
 	security := c.node.Trust.ServerTLS(trust.Coordinator)
-	security.NextProtos = []string{protocolRaft, protocolHTTP}
+	security.NextProtos = []string{protocolRaft, protocolHTTP, protocolRelay}
+	listeners := map[string]*protocolListener{}
+	for _, protocol := range security.NextProtos {
+		listeners[protocol] = newProtocolListener(port)
+	}
 	limiter := connlimit.New(c.log)
 	handshakes := connlimit.NewHandshakes(handshakesPerThread)
 	security, port = handshakes.Pace(security, nil), handshakes.Listener(port)
@@ -96,7 +100,7 @@ func (c *Coordinator) splitMemberPort(port net.Listener) (forRaft, forAPI net.Li
 		}
 		_ = port.Close() // Close returns only once the address is free.
 	})
-	return listeners[protocolRaft], listeners[protocolHTTP]
+	return listeners[protocolRaft], listeners[protocolHTTP], listeners[protocolRelay]
 }
 
 // A protocolListener accepts the connections of one protocol on a port that carries several.

@@ -164,7 +164,7 @@ func versionOf(s *registry.Setup) wire.SetupVersion {
 func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
 	d := wire.Directory{Version: versionOf(s), Settings: s.Settings, NextHost: s.NextHost(), NextTenant: s.NextTenant()}
-	d.Life = s.Life()
+	d.Life, d.Unlinked = s.Life(), uint8(c.unlinked())
 	for _, e := range s.Revoked {
 		d.RevokedTokens = append(d.RevokedTokens, trust.TokenHash(e.Token).Mark())
 	}
@@ -193,13 +193,18 @@ func (c *Coordinator) directory() wire.Directory {
 	return d
 }
 
-// followAuthority has the directory signed again whenever this member begins to sign with another authority. Nobody would
-// accept the old signature once that authority is retired.
-func (c *Coordinator) followAuthority() {
+// refreshDirectory follows what the directory depends on besides the setup. That is the number of members, and the authority
+// that this member signs with, since nobody would accept the old signature once that authority is retired.
+func (c *Coordinator) refreshDirectory() {
 	var signer string
+	var unlinked int
 	for clock.Pause(c.ctx, time.Second) {
 		if authority, err := c.node.Trust.Authority(); err == nil && authority.Name() != signer {
 			signer = authority.Name()
+			c.agentServer.DirectoryChanged()
+		}
+		if now := c.unlinked(); now != unlinked {
+			unlinked = now
 			c.agentServer.DirectoryChanged()
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/shufflefair/shufflefair/internal/coordinator/reach"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
@@ -26,6 +27,8 @@ const (
 	// connections fit a usual limit on open files.
 	workerSize = 2000
 	maxAgents  = 100_000
+	maxTenants = 10_000
+	members    = 3
 	// settle is how long the leader gets to digest the start before the window opens, and to answer the last changes after it.
 	settle = time.Second
 	// failoverTail is how long the load goes on after the leader is killed.
@@ -36,6 +39,7 @@ const (
 // Options describe the load.
 type Options struct {
 	Agents       int
+	Tenants      int           // 0 for those of peak
 	Coflows      int           // active on average, as peak's come and go; 0 for none
 	Churn        float64       // the part of peak's arrivals, which grow with the hosts, that is played
 	Wide         int           // further long-lived coflows of 1,500 flows among 78 hosts, and 1 in 100 more on 1,500 ports
@@ -54,6 +58,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("%d agents: give 4 to %d", o.Agents, maxAgents)
 	case min(o.Coflows, o.Wide, o.RegisterRate) < 0:
 		return errors.New("a count of coflows or registrations is negative: give 0 or more")
+	case o.Tenants < 0 || o.Tenants > maxTenants:
+		return fmt.Errorf("%d tenants: give 1 to %d", o.Tenants, maxTenants)
 	case !(o.Churn >= 0 && o.Churn <= 1):
 		return fmt.Errorf("a churn of %g: give 0 to 1", o.Churn)
 	case o.ReportEvery != 0 && (o.ReportEvery < time.Millisecond || o.ReportEvery > host.Heartbeat):
@@ -65,15 +71,15 @@ func (o Options) Validate() error {
 }
 
 // CheckFiles fails unless a process may open as many files as one on this machine will need. A worker needs three for
-// each of its agents, and a coordinator one for each agent of the cluster.
+// each of its agents, and a coordinator one for each agent that connects to it.
 func (o Options) CheckFiles(withCoordinators bool) error {
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
 	needed := 3 * min(o.Agents, workerSize)
 	if withCoordinators {
-		needed = max(needed, o.Agents)
+		needed = max(needed, o.Agents*(members-reach.Unlinked(o.Agents, members))/members)
 	}
-	needed += needed / 8
+	needed += needed / 7
 	if uint64(needed) > files.Cur {
 		return fmt.Errorf("%d agents need %d open files in one process, and the limit is %d: raise it with ulimit -n", o.Agents, needed, files.Cur)
 	}
@@ -139,8 +145,8 @@ func Run(ctx context.Context, o Options, progress io.Writer) (_ *Result, err err
 // unlimited lifts the limits on admission, which is not what is measured.
 const unlimited = 1 << 24
 
-func tenantsOf(seed uint64) ([]config.Tenant, error) {
-	sample, err := newTraffic(Options{Agents: 4, Duration: time.Second, Seed: seed})
+func tenantsOf(o Options) ([]config.Tenant, error) {
+	sample, err := newTraffic(Options{Agents: 4, Tenants: o.Tenants, Duration: time.Second, Seed: o.Seed})
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +158,7 @@ func tenantsOf(seed uint64) ([]config.Tenant, error) {
 }
 
 func startCoordinators(ctx context.Context, o Options) (*cluster.Cluster, error) {
-	tenants, err := tenantsOf(o.Seed)
+	tenants, err := tenantsOf(o)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func Prepare(dir string, agents int, coordinators []string) error {
 	c := config.Default("lab")
 	c.Admission.MaxActive = unlimited
 	var err error
-	c.Tenants, err = tenantsOf(1)
+	c.Tenants, err = tenantsOf(Options{Seed: 1})
 	if err != nil {
 		return err
 	}

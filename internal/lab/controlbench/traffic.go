@@ -2,6 +2,7 @@ package controlbench
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -44,6 +45,9 @@ func newTraffic(o Options) (*traffic, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.Tenants > 0 {
+		divideAmong(o.Tenants, w, rand.New(rand.NewPCG(o.Seed, 1)))
+	}
 	t := &traffic{tenants: w.Tenants, models: w.Coflows}
 	rng := rand.New(rand.NewPCG(o.Seed, 0))
 	var medium []*workload.Coflow
@@ -71,6 +75,22 @@ func newTraffic(o Options) (*traffic, error) {
 		t.longLived = append(t.longLived, longLived(mesh(750, 750, rng.IntN(len(w.Tenants))), rng.Perm(hosts), rng))
 	}
 	return t, nil
+}
+
+// divideAmong gives a workload another number of tenants. Each of its own is split into several, so some stay far busier.
+func divideAmong(tenants int, w *workload.Workload, rng *rand.Rand) {
+	own := w.Tenants
+	if tenants == len(own) {
+		return
+	}
+	w.Tenants = nil
+	for i := range tenants {
+		w.Tenants = append(w.Tenants, workload.Tenant{Name: fmt.Sprintf("t%04d", i), Weight: own[i%len(own)].Weight})
+	}
+	parts := (tenants + len(own) - 1) / len(own)
+	for i := range w.Coflows {
+		w.Coflows[i].Tenant = (w.Coflows[i].Tenant + len(own)*rng.IntN(parts)) % tenants
+	}
 }
 
 func meanActive(shuffles []shuffle, length time.Duration) (mean float64) {

@@ -16,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/reach"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
@@ -152,7 +153,7 @@ func (c *worker) prepare(ctx context.Context) (err error) {
 	if err := c.startAgents(ctx, file); err != nil {
 		return err
 	}
-	for c.leased.Load() < int64(c.Agents) || !c.warm(len(file.Coordinators)) {
+	for c.leased.Load() < int64(c.Agents) || !c.warm(len(file.Coordinators)-reach.Unlinked(len(file.Hosts), len(file.Coordinators))) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	var starts errgroup.Group
@@ -207,7 +208,7 @@ func (c *worker) startAgents(ctx context.Context, file *config.Cluster) error {
 		a := &agent{worker: c, margin: coflow.Never, report: wire.Report{Host: h.Number, Incarnation: rand.Uint64(), Capacity: capacity}}
 		a.sharedAt = clock.Now() - rand.N(time.Second)
 		a.link = control.NewClient(control.ClientConfig{
-			Members: members, TLS: node.CoordinatorTLS(""), Address: h.Address, Directory: directory,
+			Host: h.Number, Members: members, TLS: node.CoordinatorTLS(""), Address: h.Address, Directory: directory,
 			OnLeader: a.leaderChanged, OnLease: a.takeLease,
 			OnDirectory: func(d wire.Directory) {
 				select {

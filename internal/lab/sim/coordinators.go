@@ -51,12 +51,14 @@ type leader struct {
 	handingOver bool
 	unreached   bool        // It hands over because too few agents reach it.
 	proposed    []*proposal // and not answered yet
+	via         []int       // by host, the member through which its last report came
 }
 
 func (l *leader) paused() bool { return l.c.members[l.member].paused > 0 }
 
 type reportTo struct {
 	leader *leader
+	via    int // a member
 	report *wire.Report
 }
 
@@ -87,7 +89,8 @@ func (c *control) run(end coflow.Time) coflow.Time {
 func (c *control) hear(body any) {
 	switch body := body.(type) {
 	case reportTo:
-		if l := body.leader; !l.gone && !l.paused() && !l.isolated() {
+		if l := body.leader; !l.gone && !l.paused() && l.hearsThrough(body.via) {
+			l.via[body.report.Host] = body.via
 			l.planner.Hear(c.now, body.report)
 			l.proposeEndings()
 		}
@@ -122,7 +125,7 @@ func (c *control) between(low, high time.Duration) time.Duration {
 // lead begins a term: it builds a planner from the registry, and starts the leader's periodic work.
 func (c *control) lead(member int, term uint64) {
 	c.terms = term
-	l := &leader{c: c, term: term, member: member, began: c.now}
+	l := &leader{c: c, term: term, member: member, began: c.now, via: slices.Repeat([]int{member}, c.Workload.Hosts)}
 	l.planner = plan.New(c.now, plan.Config{
 		Term: l.term, ClosedUpTo: c.registry.ClosedUpTo(), StateOf: c.registry.StateOf, Expects: c.registry.Expects, LastID: c.registry.LastID,
 	})
@@ -153,17 +156,21 @@ func (l *leader) isolated() bool { return l.c.members[l.member].isolated > 0 }
 
 // announce lets every agent find the leader, if they can reach it.
 func (l *leader) announce() {
-	if l.isolated() {
+	c := l.c
+	if c.memberLinks != nil || l.isolated() {
+		c.renewLinks()
 		return
 	}
-	c := l.c
 	for h := range coflow.Host(c.Workload.Hosts) {
-		spread := 5 * time.Millisecond
-		if c.Chaos {
-			spread = 200 * time.Millisecond
-		}
-		c.tell(h, c.hop+c.between(0, spread), l)
+		c.tell(h, c.hop+c.between(0, c.announcementSpread()), l)
 	}
+}
+
+func (c *control) announcementSpread() time.Duration {
+	if c.Chaos {
+		return 200 * time.Millisecond
+	}
+	return 5 * time.Millisecond
 }
 
 // insist repeats a proposal until that is durable, since each holds only what has changed.
@@ -222,7 +229,8 @@ func (l *leader) every(period time.Duration, do func()) {
 
 // send carries a lease to its host. The planner reuses the lease, so this keeps a copy.
 func (l *leader) send(scratch *wire.Lease) {
-	if l.isolated() {
+	via := l.via[scratch.Host]
+	if !l.hearsThrough(via) {
 		return
 	}
 	lease := leaseFrom{*scratch, l.c.registry.Setup()}
@@ -231,6 +239,7 @@ func (l *leader) send(scratch *wire.Lease) {
 	lease.Sealed = slices.Clone(lease.Sealed)
 	lease.Ended = slices.Clone(lease.Ended)
 	for _, delay := range l.c.controlDelays(l.c.dice) {
+		delay += l.detour(via)
 		if l.c.lagging == 0 {
 			l.c.tell(lease.Host, delay, &lease)
 		} else {

@@ -20,6 +20,8 @@ func (c *control) isolate(index int) (undo func()) {
 		m.isolated--
 		if l := c.latest; l != nil && l.member == index { // it may be paused, and lead on afterwards
 			l.announce() // the agents dial again
+		} else {
+			c.renewLinks()
 		}
 	}
 }
@@ -30,7 +32,7 @@ func (c *control) hostsHeard(index int) (count int) {
 		return 0
 	}
 	for h := range c.hosts {
-		if !c.isDown(coflow.Host(h)) && c.hosts[h].muted == 0 {
+		if !c.isDown(coflow.Host(h)) && c.hosts[h].muted == 0 && (c.memberLinks == nil || c.memberLinks[h][index]) {
 			count++
 		}
 	}

@@ -38,6 +38,7 @@ type machine struct {
 	backlog []event // what came during a pause, or while the host was silent
 	outage
 	knownSetup
+	ways
 
 	links                   []link // by peer
 	egressFree, ingressFree coflow.Time
@@ -236,12 +237,13 @@ func (m *machine) hear(body any) {
 	case *leader:
 		if m.leader == nil || body.term >= m.leader.term {
 			m.leader = body
-			if m.core != nil {
-				m.core.LeaderChanged(m.local)
-			}
+			m.follow(body.member)
 		}
+	case leadership:
+		m.hearLeadership(body)
 	case *leaseFrom:
 		if m.core != nil && m.deaf == 0 {
+			m.answeredAt = m.local
 			m.learn(body.directory)
 			m.core.Lease(m.local, &body.Lease)
 		}
@@ -332,11 +334,12 @@ func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbou
 
 // Report implements host.Shell.
 func (m *machine) Report(r *wire.Report) {
-	if m.leader == nil || m.mute > 0 {
+	m.avoidSilence()
+	if m.leader == nil || m.via == noWay || m.mute > 0 {
 		return
 	}
 	for _, delay := range m.controlDelays(m.dice) {
-		m.tellControl(delay, reportTo{m.leader, r})
+		m.tellControl(delay+m.leader.detour(m.via), reportTo{m.leader, m.via, r})
 	}
 }
 

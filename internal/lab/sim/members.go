@@ -193,6 +193,7 @@ func (c *control) startMemberFault(index int, f fault.Fault, old raftsim.Disk) (
 			*count += by
 		}
 		c.reconcile(m)
+		c.renewLinks()
 	}
 	change(+1)
 	return func() { change(-1) }

@@ -53,6 +53,9 @@ const FirstSeedWithExtras = 800_000
 // FirstSeedWithRacks is the first seed for which Harsh also draws racks, and uplinks that fail.
 const FirstSeedWithRacks = 2_000_000
 
+// FirstSeedWithRelays is the same for the links and relays of a large cluster, which every even seed from there on has.
+const FirstSeedWithRelays = 5_000_000
+
 // Harsh draws the run that Brief does, with slow coflows added, and with faults of every kind and length.
 func Harsh(seed uint64) (Config, error) {
 	extras := seed >= FirstSeedWithExtras
@@ -73,6 +76,7 @@ func Harsh(seed uint64) (Config, error) {
 	if extras {
 		addExtras(&c, dice)
 	}
+	c.Relays = seed >= FirstSeedWithRelays && seed%2 == 0
 	return c, nil
 }
 

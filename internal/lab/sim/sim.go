@@ -57,6 +57,7 @@ type Config struct {
 	Drift      float64       // each clock is fast or slow by up to this part; 0 for the default
 	Chaos      bool          // lose, delay and repeat control messages, lengthen some paths, and rest some readers
 	SlowHosts  float64       // if not 0, one host in ten can carry only this part of its ports' capacity
+	Relays     bool          // agents are linked to members as in a large cluster, whatever its size
 	Unstated   bool          // jobs do not state their hosts
 	Undeclared bool          // the operator says nothing of the workload's racks
 	Outside    []coflow.Host // those that also receive an endless TCP stream which no agent schedules
@@ -102,6 +103,7 @@ type world struct {
 	fabric   *fabric         // a node, which others touch only before the run
 	direct   []time.Duration // the delay of a control message without chaos
 
+	memberLinks [][Members]bool // see linksOf
 	impairments []impairment
 	appModels   map[coflow.FlowKey]*appModel
 }
@@ -182,6 +184,7 @@ func newSimulation(c Config) (*simulation, error) {
 	c.Threads = min(cmp.Or(c.Threads, max(1, min(runtime.GOMAXPROCS(0), hosts/nodesPerThread, maxThreads))), hosts)
 	w := &world{Config: c, settings: cmp.Or(c.Settings, coflow.DefaultSettings()), hop: c.RoundTrip / 2}
 	w.settings.Scale = c.Workload.Scale
+	w.memberLinks = linksOf(c)
 	w.direct = []time.Duration{w.hop}
 	w.late = fault.Has(c.Faults, fault.LateRequests)
 	if c.Record != "" {

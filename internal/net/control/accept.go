@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
@@ -23,10 +25,13 @@ const (
 	memberTimeout   = 15 * time.Second
 )
 
+var errNoFiles = errors.New("this coordinator has no open files left for agents: raise its limit")
+
 func (s *Server) accept(listener net.Listener) {
 	defer listener.Close()
 	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
 	gap := handshakeGap / time.Duration(min(runtime.GOMAXPROCS(0), handshakeCores))
+	room := roomForAgents()
 	var busyUntil time.Time // The handshakes so far have used up the time until then.
 	for {
 		conn, err := listener.Accept()
@@ -35,6 +40,11 @@ func (s *Server) accept(listener net.Listener) {
 		} else if err != nil {
 			s.config.Log.Error("cannot accept agents; if files have run out, raise the limit on open files", "error", err)
 			clock.Pause(s.ctx, time.Second)
+			continue
+		}
+		if s.connections.Load() >= room {
+			s.refuse(conn.RemoteAddr(), errNoFiles)
+			_ = conn.Close()
 			continue
 		}
 		leave := s.limiter.Admit(conn).Release
@@ -47,6 +57,13 @@ func (s *Server) accept(listener net.Listener) {
 			clock.Pause(s.ctx, ahead-handshakeBurst/2)
 		}
 	}
+}
+
+// roomForAgents leaves an eighth of the process's files to the log, the other members and the clients.
+func roomForAgents() int32 {
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
+	return int32(min(files.Cur, math.MaxInt32) / 8 * 7)
 }
 
 func (s *Server) admit(conn net.Conn, releaseSlot func()) {

@@ -38,6 +38,7 @@ const (
 //
 // The callbacks are called one at a time. They may call Report, Leader and Connected.
 type ClientConfig struct {
+	Host    coflow.Host
 	Members []string    // the coordinators' addresses for agents; those in the directory are dialled too
 	TLS     *tls.Config // shows the host's certificate, and accepts only a coordinator's
 	Address string      // where peers reach this agent, for the leader to publish
@@ -72,8 +73,11 @@ type Client struct {
 
 	mu            sync.Mutex // held during the callbacks
 	dialing       map[string]context.CancelFunc
+	failed        map[string]bool // the members that were not reached at the last attempt
 	sessions      []*session
-	newest        wire.Fence // the highest claim to lead that any member has made
+	answeredAt    coflow.Time   // when the last lease came, or the agent last chose a way to the leader
+	leaseLife     time.Duration // of the last lease
+	newest        wire.Fence    // the highest claim to lead that any member has made
 	directoryCopy directoryCopy
 
 	unheard  map[string]bool // the members that may have a newer directory than the agent started with
@@ -86,10 +90,11 @@ type session struct {
 	outbox  outbox
 	wake    chan struct{}
 	address string
-	claim   wire.Fence                 // zero unless the member says that it leads
+	claim   wire.Fence                 // zero unless the member says that it leads or relays
+	relays  bool                       // The claim is not the member's own, but its leader's.
 	life    coflow.Life                // that goes with the claim
 	hello   atomic.Pointer[wire.Hello] // waiting to be written
-	offered *wire.SetupVersion         // of the member's directory, once it has said
+	offered *wire.Offer                // of the member's directory, once it has said
 	base    *directoryCopy             // what the member's pages apply to, or nil if none are expected
 	pages   []wire.Page                // of an update that has not all arrived
 	lease   wire.Lease
@@ -105,6 +110,7 @@ func NewClient(config ClientConfig) *Client {
 	if config.OnDirectory != nil {
 		c.directoryCopy.digests = paginate(config.Directory).digests
 	}
+	c.failed = map[string]bool{}
 	c.unheard = map[string]bool{}
 	c.caughtUp = make(chan struct{})
 	for _, address := range slices.Concat(config.Members, config.Directory.Members) {
@@ -122,7 +128,7 @@ func (c *Client) Run(ctx context.Context) {
 	c.ctx = ctx
 	c.dialMembers()
 	c.mu.Unlock()
-	<-ctx.Done()
+	c.avoidSilence()
 	c.running.Wait()
 }
 
@@ -134,7 +140,7 @@ func (c *Client) Report(r *wire.Report) {
 	}
 }
 
-// Leader returns the address of the member that reports go to, or "" if there is none.
+// Leader returns the address of the leader or the relay that reports go to, or "" if there is none.
 func (c *Client) Leader() string {
 	if s := c.leader.Load(); s != nil {
 		return s.address
@@ -144,28 +150,6 @@ func (c *Client) Leader() string {
 
 // Connected counts the members that have accepted this agent.
 func (c *Client) Connected() int { return int(c.connected.Load()) }
-
-// dialMembers starts and stops connections to match the directory. It always keeps the configured addresses, since the
-// directory's may be out of date or out of reach.
-func (c *Client) dialMembers() {
-	if c.ctx == nil || c.ctx.Err() != nil {
-		return
-	}
-	wanted := slices.Concat(c.config.Members, c.directoryCopy.directory.Members)
-	for address, stop := range c.dialing {
-		if !slices.Contains(wanted, address) {
-			stop()
-			delete(c.dialing, address)
-		}
-	}
-	for _, address := range wanted {
-		if c.dialing[address] == nil {
-			ctx, stop := context.WithCancel(c.ctx)
-			c.dialing[address] = stop
-			c.running.Go(func() { c.keepConnected(ctx, address) })
-		}
-	}
-}
 
 func (c *Client) keepConnected(ctx context.Context, address string) {
 	wait := firstRedial
@@ -178,6 +162,8 @@ func (c *Client) keepConnected(ctx context.Context, address string) {
 		}
 		c.mu.Lock()
 		c.heard(address)
+		c.failed[address] = !accepted
+		c.dialMembers()
 		c.mu.Unlock()
 		if accepted && time.Since(began) > lastRedial {
 			wait = firstRedial
@@ -255,6 +241,8 @@ func (c *Client) join(s *session) {
 	defer c.mu.Unlock()
 	c.sessions = append(c.sessions, s)
 	c.connected.Add(1)
+	delete(c.failed, s.address)
+	c.dialMembers()
 }
 
 func (c *Client) leave(s *session) {
@@ -274,7 +262,7 @@ func (s *session) write(ctx context.Context) {
 		select {
 		case <-s.wake:
 		case <-keepAlive.C:
-			out = wire.AppendFrame(out, frameKeepAlive, func(empty []byte) []byte { return empty })
+			out = wire.AppendFrame(out, frameKeepAlive, noBody)
 		case <-ctx.Done():
 			return
 		}
@@ -297,10 +285,11 @@ func (c *Client) receive(s *session, frameType byte, body []byte) error {
 		return c.takeLeadership(s, body)
 	case frameType == frameVersion:
 		return c.takeVersion(s, body)
-	case frameType == frameLease && c.leader.Load() == s:
+	case frameType == frameLease && c.leadsToLeader(s):
 		if err := s.lease.Decode(body); err != nil {
 			return err
 		}
+		c.answeredAt, c.leaseLife = clock.Now(), s.lease.Settings.Lease
 		c.config.OnLease(&s.lease)
 	case frameType == framePage && s.base != nil && c.config.OnDirectory != nil:
 		return c.takePage(s, body)
@@ -323,7 +312,7 @@ func (c *Client) takeLeadership(s *session, body []byte) error {
 	s.base = nil // The member has forgotten any hello.
 	if leadership.Leading {
 		s.claim = wire.Fence{Epoch: leadership.Epoch, Term: leadership.Term, Seq: 1}
-		s.life = leadership.Life
+		s.life, s.relays = leadership.Life, leadership.Relayed
 	}
 	if s.claim != (wire.Fence{}) && s.claim.Compare(c.newest) < 0 {
 		c.config.Log.Warn("ignoring a leader whose term has ended; if the coordinators have been put back from copies, run `shufflefair recover`",
@@ -337,21 +326,8 @@ func (c *Client) takeLeadership(s *session, body []byte) error {
 		}
 	}
 	c.leader.CompareAndSwap(s, nil)
+	c.leaveRelayFor(s)
 	c.followNewestLeader()
 	c.askFollowers()
 	return nil
-}
-
-// followNewestLeader follows the highest claim ever made, and no other. A deposed leader that is paused or cut off still claims its
-// old term, and so can neither keep the agent nor win it back.
-func (c *Client) followNewestLeader() {
-	i := slices.IndexFunc(c.sessions, func(s *session) bool { return s.claim == c.newest && s.claim != wire.Fence{} })
-	if i < 0 || c.leader.Load() != nil || c.ctx.Err() != nil {
-		return
-	}
-	s := c.sessions[i]
-	c.sendHello(s)
-	c.leader.Store(s)
-	c.config.Log.Info("following a leader", "address", s.address, "term", s.claim.Term)
-	c.config.OnLeader()
 }

@@ -10,13 +10,17 @@
 //	                                          <-    Lease
 //	KeepAlive  to any member, after a silence ->
 //
+// In a large cluster an agent connects to only a majority of the members (package reach). A follower then repeats the
+// leader's claim, and relays for the agents that have no connection to the leader (relay.go). To them it acts as the leader.
+//
 // An agent that has no leader also says Hello to a follower whose directory is newer than its own, and gets the pages
 // that differ once.
 //
 // Both ends authenticate with certificates. Neither end ever blocks its caller. If the other end does not keep up, the
 // newest report or lease displaces the older ones, and the scheduler notices the gap in their sequence numbers.
 //
-// The reasons are in journal/decisions/agents-link.md and journal/decisions/cuts-and-reboots.md.
+// The reasons are in journal/decisions/agents-link.md, journal/decisions/cuts-and-reboots.md and
+// journal/decisions/twenty-thousand-hosts.md.
 package control
 
 import (
@@ -38,6 +42,7 @@ const (
 	frameKeepAlive
 	_
 	frameRevoked // has the version of the directory that does not allow the agent, and is the only frame that this gets
+	frameGone    // tells the leader that a relay has lost an agent
 )
 
 const (

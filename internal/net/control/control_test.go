@@ -75,6 +75,7 @@ type testAgent struct {
 	leaders     chan string
 	leases      chan uint64 // their sequence numbers
 	directories chan wire.Directory
+	stop        func()
 }
 
 func startAgent(t *testing.T, node *trust.Node, members ...string) *testAgent {
@@ -91,8 +92,10 @@ func startAgent(t *testing.T, node *trust.Node, members ...string) *testAgent {
 		OnDirectory: func(d wire.Directory) { a.directories <- d },
 	})
 	var running sync.WaitGroup
-	running.Go(func() { a.Run(t.Context()) })
-	t.Cleanup(running.Wait)
+	ctx, cancel := context.WithCancel(t.Context())
+	running.Go(func() { a.Run(ctx) })
+	a.stop = func() { cancel(); running.Wait() }
+	t.Cleanup(a.stop)
 	return a
 }
 

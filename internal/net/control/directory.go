@@ -21,14 +21,14 @@ func pageOf(h coflow.Host) uint32 { return 1 + uint32(h)/hostsPerPage }
 
 // A pagedDirectory is the directory at one moment, cut into pages. It never changes.
 type pagedDirectory struct {
-	version    wire.SetupVersion
+	offer      wire.Offer
 	leadership *wire.Leadership  // what the member claimed when it fetched the directory
 	digests    []wire.PageDigest // sorted by number
 	parts      [][]byte          // the encoded pages, in the order of digests
 }
 
 func paginate(d wire.Directory) *pagedDirectory {
-	e := &pagedDirectory{version: d.Version}
+	e := &pagedDirectory{offer: wire.Offer{Version: d.Version}}
 	hosts := slices.SortedFunc(slices.Values(d.Hosts), func(a, b wire.HostEntry) int { return cmp.Compare(a.Host, b.Host) })
 	d.Hosts = nil
 	e.add(0, d)
@@ -41,7 +41,22 @@ func paginate(d wire.Directory) *pagedDirectory {
 		e.add(number, wire.Directory{Hosts: hosts[:n]})
 		hosts = hosts[n:]
 	}
+	e.offer.Whole = wholeDigest(e.digests)
 	return e
+}
+
+// A wholeDirectory is what one digest stands for. Listing the pages would take 7 KB from each of 20,000 hosts at a failover.
+type wholeDirectory struct {
+	digest uint64
+	pages  []wire.PageDigest
+}
+
+// wholeDigest is never 0. A sum will do, since a page's contents tell its number.
+func wholeDigest(pages []wire.PageDigest) (sum uint64) {
+	for _, page := range pages {
+		sum += page.Digest
+	}
+	return sum | 1
 }
 
 func (e *pagedDirectory) add(number uint32, part wire.Directory) {

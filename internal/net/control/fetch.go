@@ -40,12 +40,16 @@ func (c *Client) adopt(r directoryCopy) {
 func (c *Client) sendHello(s *session) {
 	s.base = new(c.directoryCopy)
 	s.pages = nil
-	s.hello.Store(&wire.Hello{Address: c.config.Address, Build: c.config.Build, Protocols: compat.Supported(), Pages: c.directoryCopy.digests})
+	hello := &wire.Hello{Address: c.config.Address, Build: c.config.Build, Protocols: compat.Supported(), Pages: c.directoryCopy.digests}
+	if s.offered != nil && s.offered.Whole == wholeDigest(hello.Pages) {
+		hello.Pages, hello.Whole = nil, s.offered.Whole
+	}
+	s.hello.Store(hello)
 	clock.Wake(s.wake)
 }
 
 func (c *Client) takeVersion(s *session, body []byte) error {
-	s.offered = new(wire.SetupVersion)
+	s.offered = new(wire.Offer)
 	err := s.offered.Decode(body)
 	if err == nil {
 		c.askFollowers()
@@ -58,7 +62,7 @@ func (c *Client) askFollowers() {
 	for _, s := range c.sessions {
 		switch {
 		case s.offered == nil:
-		case !s.offered.After(c.directoryCopy.directory.Version):
+		case !s.offered.Version.After(c.directoryCopy.directory.Version):
 			c.heard(s.address)
 		case c.leader.Load() == nil && s.claim == wire.Fence{} && s.base == nil:
 			c.sendHello(s)
@@ -98,7 +102,9 @@ func (c *Client) takePage(s *session, body []byte) error {
 	if s.claim == (wire.Fence{}) {
 		s.base = nil // A follower answers only once.
 	}
-	if c.leader.Load() == s || c.prefers(next.directory) {
+	// A relay may be behind its leader, so its older directory counts only if the agent's is of another life.
+	sameLife := !s.life.Differs(c.directoryCopy.directory.Life) || s.life.Differs(next.directory.Life)
+	if c.leader.Load() == s && !(s.relays && sameLife) || c.prefers(next.directory) {
 		c.adopt(next)
 	}
 	c.askFollowers()

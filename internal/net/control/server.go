@@ -27,6 +27,8 @@ const (
 	directoryGap = 50 * time.Millisecond
 	// connectionsPerHost is more than one because an agent may know a member by two names, and dials both.
 	connectionsPerHost = 3
+	// keptDirectories outlast the round trip from an offer to the hello that names it.
+	keptDirectories = 64
 )
 
 var errRevoked = errors.New("its certificate has been revoked, by a removal or a restore: have it join again")
@@ -42,7 +44,7 @@ type ServerConfig struct {
 	// slow call pushes back on agents. No report is taken in unless the server leads, but a last call may come just
 	// after Follow.
 	OnReports func([]*wire.Report)
-	// OnHello is called, in a goroutine of its own, when an agent starts to follow this leader. Optional.
+	// OnHello is called when an agent starts to follow this leader. It must not block for long. Optional.
 	OnHello func(coflow.Host, wire.Hello)
 	// Directory returns the current directory. It is called from another goroutine after Lead, Follow and DirectoryChanged.
 	Directory func() wire.Directory
@@ -70,16 +72,22 @@ type Server struct {
 	shards         []*shard
 	connections    atomic.Int32 // that the shards serve
 	outdated       chan struct{}
-	leadership     atomic.Pointer[wire.Leadership]
-	pagedDirectory atomic.Pointer[pagedDirectory] // valid only while its leadership is the present one
+	own            atomic.Pointer[wire.Leadership] // this member's
+	leadership     atomic.Pointer[wire.Leadership] // what agents are told: own, or else what the uplink has said
+	pagedDirectory atomic.Pointer[pagedDirectory]  // valid only while its leadership is the present one
+
+	uplink atomic.Pointer[relay] // to the leader, or nil
+	routes routes
 
 	announcing sync.Mutex
+	upstream   wire.Leadership // the leader's claim, while this member relays to it
 
 	mu       sync.RWMutex
 	agents   map[coflow.Host][]*agentConn   // A host's leases go to its last connection.
 	listed   map[coflow.Host]wire.HostEntry // as the directory has them
 	nextHost coflow.Host                    // likewise
 	listedAt wire.SetupVersion              // likewise
+	recent   []wholeDirectory               // the last keptDirectories, the newest last
 
 	reports, reportBytes, leases, leasesDropped, busy atomic.Uint64
 }
@@ -96,9 +104,8 @@ func NewServer(config ServerConfig) *Server {
 		agents:   map[coflow.Host][]*agentConn{},
 	}
 	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxShards) {
-		s.shards = append(s.shards, &shard{server: s, wake: make(chan struct{}, 1)})
+		s.shards = append(s.shards, &shard{server: s, wake: make(chan struct{}, 1), reports: batch{server: s}})
 	}
-	s.leadership.Store(new(wire.Leadership))
 	s.Follow()
 	return s
 }
@@ -122,10 +129,32 @@ func (s *Server) Lead(life coflow.Life, epoch, term uint64) {
 // Follow tells every agent that this member does not lead.
 func (s *Server) Follow() { s.announce(wire.Leadership{}) }
 
-func (s *Server) announce(leadership wire.Leadership) {
+func (s *Server) announce(own wire.Leadership) {
 	s.announcing.Lock()
 	defer s.announcing.Unlock()
-	leadership.Protocols = compat.Supported()
+	own.Protocols = compat.Supported()
+	s.own.Store(&own)
+	s.routes.wakeAll()
+	s.tellAgents()
+}
+
+// repeat passes on what the other end of the uplink has said of its leadership.
+func (s *Server) repeat(upstream wire.Leadership) {
+	s.announcing.Lock()
+	defer s.announcing.Unlock()
+	changed := upstream.Leading || s.upstream.Leading
+	upstream.Relayed = true
+	s.upstream = upstream
+	if changed && !s.own.Load().Leading {
+		s.tellAgents()
+	}
+}
+
+func (s *Server) tellAgents() {
+	leadership := *s.own.Load()
+	if !leadership.Leading && s.upstream.Leading {
+		leadership = s.upstream
+	}
 	s.leadership.Store(&leadership)
 	s.wakeWriters()
 	s.DirectoryChanged()
@@ -150,29 +179,45 @@ func (s *Server) DirectoryChanged() {
 // Send sends a lease to its host, or drops it if the host is not connected. The planner waits for Send, so Send only copies l.
 func (s *Server) Send(l *wire.Lease) { s.shardOf(l.Host).queueLease(l) }
 
-// moveToOutboxes encodes leases into their agents' outboxes. It appends to due the agents that were on none of the
-// writer's lists.
+// moveToOutboxes encodes leases into their agents' outboxes, or their relays'. It appends to due the agents that were on none
+// of the writer's lists.
 func (s *Server) moveToOutboxes(leases []wire.Lease, due []*agentConn) []*agentConn {
 	s.leases.Add(uint64(len(leases)))
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	dropped := 0
 	now := clock.Now()
+	relayed := false
 	for i := range leases {
-		agents := s.agents[leases[i].Host]
-		if len(agents) == 0 {
-			dropped++
-			continue
-		}
-		a := agents[len(agents)-1]
-		a.leasedAt.Store(int64(now))
-		dropped += a.outbox.offer(frameLease, leases[i].Append)
-		if !a.due.Swap(true) {
+		l := &leases[i]
+		if via := s.routes.of(l.Host).via; via != nil {
+			relayed = true
+			if !via.offer(frameLease, l.Host, l.Append) {
+				s.leasesDropped.Add(1)
+			}
+		} else if a := s.offerLease(l.Host, l.Append, now); a != nil && !a.due.Swap(true) {
 			due = append(due, a)
 		}
 	}
-	s.leasesDropped.Add(uint64(dropped))
+	if relayed {
+		s.routes.wakeAll()
+	}
 	return due
+}
+
+// offerLease puts a lease into the outbox of its host's preferred connection, and returns that, or nil if there is none.
+// The caller holds mu.
+func (s *Server) offerLease(host coflow.Host, appendLease func([]byte) []byte, now coflow.Time) *agentConn {
+	agents := s.agents[host]
+	if len(agents) == 0 {
+		s.leasesDropped.Add(1)
+		return nil
+	}
+	a := agents[len(agents)-1]
+	a.leasedAt.Store(int64(now))
+	if displaced := a.outbox.offer(frameLease, appendLease); displaced > 0 {
+		s.leasesDropped.Add(uint64(displaced))
+	}
+	return a
 }
 
 // Connected reports whether the host has a connection to this member.
@@ -182,8 +227,11 @@ func (s *Server) Connected(host coflow.Host) bool {
 	return len(s.agents[host]) > 0
 }
 
-// Runs reports whether one incarnation of a host's agent has reported on a connection that is still open.
+// Runs reports whether one incarnation of a host's agent has reported on a connection that is still open, here or at a relay.
 func (s *Server) Runs(host coflow.Host, incarnation uint64) bool {
+	if route := s.routes.of(host); route.via != nil && route.incarnation == incarnation {
+		return true
+	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.ContainsFunc(s.agents[host], func(a *agentConn) bool {
@@ -217,13 +265,6 @@ func (s *Server) Stats() Stats {
 	}
 }
 
-func (s *Server) deliver(batch []*wire.Report) {
-	s.reports.Add(uint64(len(batch)))
-	began := time.Now()
-	s.config.OnReports(batch)
-	s.busy.Add(uint64(time.Since(began)))
-}
-
 func (s *Server) publish() {
 	for {
 		select {
@@ -236,11 +277,20 @@ func (s *Server) publish() {
 		s.revoke(directory)
 		s.limiter.Expect(len(directory.Hosts)) // After a restart they all dial at once.
 		e := paginate(directory)
+		s.remember(e)
 		e.leadership = leadership
 		s.pagedDirectory.Store(e)
 		s.wakeWriters()
 		clock.Pause(s.ctx, directoryGap)
 	}
+}
+
+// remember lets a hello name a directory by one digest.
+func (s *Server) remember(e *pagedDirectory) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	others := slices.DeleteFunc(s.recent, func(d wholeDirectory) bool { return d.digest == e.offer.Whole })
+	s.recent = append(others[max(len(others)-keptDirectories+1, 0):], wholeDirectory{e.offer.Whole, e.digests})
 }
 
 // revoke hangs up on the agents that a new directory does not allow.
@@ -326,7 +376,14 @@ func (s *Server) takeHello(a *agentConn, body []byte) error {
 	}
 	s.mu.RLock()
 	alone := len(s.agents[a.host]) == 1
+	named := slices.IndexFunc(s.recent, func(d wholeDirectory) bool { return d.digest == hello.Whole })
+	if named >= 0 {
+		hello.Pages = s.recent[named].pages
+	}
 	s.mu.RUnlock()
+	if named < 0 && hello.Whole != 0 {
+		return errors.New("its hello names a directory that is long out of date") // The next connection gets a new offer.
+	}
 	if !alone { // At a failover all agents say hello at once, and should not each stop the writers.
 		if err := s.prefer(a, true); err != nil {
 			return err
@@ -338,9 +395,14 @@ func (s *Server) takeHello(a *agentConn, body []byte) error {
 	return nil
 }
 
-// passHello calls OnHello if this member leads, unless a call for the same connection is still running.
+// passHello gives a hello to the leader. If that is this member it calls OnHello, unless a call for the same connection is
+// still running.
 func (s *Server) passHello(a *agentConn, hello *wire.Hello) {
-	if s.config.OnHello != nil && s.leadership.Load().Leading && a.inOnHello.TryLock() {
+	if uplink := s.uplink.Load(); uplink != nil && s.leadership.Load().Relayed {
+		short := wire.Hello{Address: hello.Address, Build: hello.Build, Protocols: hello.Protocols}
+		uplink.offer(frameHello, a.host, short.Append)
+		uplink.flush()
+	} else if s.config.OnHello != nil && s.own.Load().Leading && a.inOnHello.TryLock() {
 		s.running.Go(func() {
 			defer a.inOnHello.Unlock()
 			s.config.OnHello(a.host, *hello)
@@ -364,8 +426,8 @@ func (s *Server) appendState(dst []byte, a *agentConn) []byte {
 	if e == nil || e.leadership != a.sentLeadership {
 		return dst
 	}
-	if a.offered == nil || a.offered.version != e.version {
-		dst = wire.AppendFrame(dst, frameVersion, e.version.Append)
+	if a.offered == nil || a.offered.offer != e.offer {
+		dst = wire.AppendFrame(dst, frameVersion, e.offer.Append)
 	}
 	a.offered = e
 	if e != a.pagedDirectory && len(a.held) > 0 {

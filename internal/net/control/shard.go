@@ -3,7 +3,6 @@ package control
 import (
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -19,8 +18,6 @@ import (
 const (
 	hostsPerShard   = 2048
 	maxShards       = 8
-	maxBatch        = 256
-	maxBatchBytes   = 32 << 10 // about 1,500 rows, few enough that a copy's memory can be reused
 	maxQueuedLeases = 16 << 10
 	readBudget      = 64 << 10 // for one agent in one round
 
@@ -77,9 +74,8 @@ type shard struct {
 	leases []wire.Lease // not yet in outboxes; the elements beyond its length keep their slices for reuse
 
 	// Only the shard's reader uses the remaining fields.
-	spare [maxBatch]wire.Report
-	batch []*wire.Report // points to the first elements of spare
-	bytes int
+	reports batch
+	relayed bool // A report of this round waits in the uplink.
 }
 
 func (s *Server) shardOf(host coflow.Host) *shard {
@@ -129,6 +125,10 @@ func (sh *shard) watch(a *agentConn) (err error) {
 func (sh *shard) drop(a *agentConn) {
 	sh.server.forget(a)
 	sh.server.connections.Add(-1)
+	if uplink := sh.server.uplink.Load(); uplink != nil && !sh.server.Connected(a.host) {
+		uplink.offer(frameGone, a.host, noBody)
+		uplink.flush()
+	}
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	delete(sh.agents, a.socket.fd)
@@ -165,7 +165,11 @@ func (sh *shard) read() {
 				a.acknowledge(now)
 			}
 		}
-		sh.deliver()
+		sh.reports.deliver()
+		if uplink := sh.server.uplink.Load(); uplink != nil && sh.relayed {
+			uplink.flush()
+		}
+		sh.relayed = false
 	}
 }
 
@@ -200,7 +204,7 @@ func (sh *shard) readFrom(a *agentConn) error {
 		case err != nil:
 		case frameType == frameHello:
 			err = sh.server.takeHello(a, body)
-		case frameType == frameReport && sh.server.leadership.Load().Leading:
+		case frameType == frameReport:
 			err = sh.takeReport(a, body)
 		}
 		if err != nil {
@@ -209,33 +213,19 @@ func (sh *shard) readFrom(a *agentConn) error {
 	}
 }
 
+// takeReport reads a report if this member leads, passes it on if it relays, and otherwise drops it.
 func (sh *shard) takeReport(a *agentConn, body []byte) error {
-	r := &sh.spare[len(sh.batch)]
-	if err := r.Decode(body); err != nil {
-		return err
+	if !sh.server.own.Load().Leading {
+		if uplink := sh.server.uplink.Load(); uplink != nil && uplink.offer(frameReport, a.host, copyOf(body)) {
+			sh.relayed = true
+		}
+		return nil
 	}
-	if r.Host != a.host {
-		return fmt.Errorf("%w: host %s has the number %d, and sent a report for number %d", wire.ErrMalformed, a.name, a.host, r.Host)
+	incarnation, err := sh.reports.add(a.host, body)
+	if last := a.incarnation.Load(); err == nil && (last == nil || *last != incarnation) {
+		a.incarnation.Store(new(incarnation))
 	}
-	if last := a.incarnation.Load(); last == nil || *last != r.Incarnation {
-		a.incarnation.Store(new(r.Incarnation))
-	}
-	sh.batch = append(sh.batch, r)
-	sh.bytes = sh.bytes + len(body)
-	if len(sh.batch) == maxBatch || sh.bytes > maxBatchBytes {
-		sh.deliver()
-	}
-	return nil
-}
-
-// deliver passes on the reports that have been read. It never waits for a batch to fill.
-func (sh *shard) deliver() {
-	if len(sh.batch) > 0 {
-		sh.server.reportBytes.Add(uint64(sh.bytes))
-		sh.server.deliver(sh.batch)
-		sh.batch = sh.batch[:0]
-		sh.bytes = 0
-	}
+	return err
 }
 
 // wakeWriter has the writer look for something to write to the agent.

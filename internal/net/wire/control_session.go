@@ -18,6 +18,7 @@ type Leadership struct {
 	Leading     bool
 	Epoch, Term uint64      // if leading
 	Life        coflow.Life // if leading
+	Relayed     bool        // The statement is the leader's, and is repeated by a follower that relays to it.
 }
 
 // Append appends the statement's encoding.
@@ -32,6 +33,7 @@ func (s *Leadership) walk(f *fields) {
 	integer(f, 4, &s.Term)
 	nested(f, 5, &s.Protocols, walkRange)
 	integer(f, 6, &s.Life)
+	boolean(f, 7, &s.Relayed)
 }
 
 // A Hello is an agent's first message to the coordinator that it believes to be the leader.
@@ -41,6 +43,8 @@ type Hello struct {
 	Protocols compat.Range // that the agent speaks
 	// Pages lists the pages of the directory that the agent holds. An agent that wants no directory lists none.
 	Pages []PageDigest
+	// Whole, unless it is 0, takes the place of Pages. The agent holds the directory that the member has offered with this digest.
+	Whole uint64
 }
 
 // A PageDigest is a hash of the contents of one page of the directory.
@@ -60,6 +64,7 @@ func (h *Hello) walk(f *fields) {
 	text(f, 2, &h.Build)
 	rows(f, 3, &h.Pages, (*PageDigest).pack, (*PageDigest).unpack)
 	nested(f, 5, &h.Protocols, walkRange)
+	integer(f, 6, &h.Whole)
 }
 
 func (p *PageDigest) pack(r *row) int {
@@ -97,9 +102,27 @@ func (v *SetupVersion) walk(f *fields) {
 	integer(f, 2, &v.Revision)
 }
 
+// An Offer tells an agent which directory a member has.
+type Offer struct {
+	Version SetupVersion
+	Whole   uint64 // a digest of all its pages
+}
+
+// Append appends the offer's encoding.
+func (o *Offer) Append(dst []byte) []byte { return encode(dst, o, (*Offer).walk) }
+
+// Decode overwrites the offer.
+func (o *Offer) Decode(src []byte) error { return decode(src, o, (*Offer).walk) }
+
+func (o *Offer) walk(f *fields) {
+	o.Version.walk(f)
+	integer(f, 3, &o.Whole)
+}
+
 // A Directory is what every agent needs to know of the cluster. Once shared, it is never written to.
 type Directory struct {
 	Members       []string    // where agents reach the coordinators
+	Unlinked      uint8       // how many of those each agent leaves out; see package reach
 	RevokedTokens []uint64    // by their marks, as in coflow.Ticket, or by their short marks; see trust.ShortMark
 	Hosts         []HostEntry // sorted by number
 	Version       SetupVersion
@@ -152,6 +175,7 @@ func (d *Directory) walk(f *fields) {
 	list(f, 9, &d.RevokedTokens, func(mark *uint64, f *fields) { integer(f, 1, mark) })
 	integer(f, 10, &d.NextHost)
 	integer(f, 11, &d.NextTenant)
+	integer(f, 15, &d.Unlinked)
 }
 
 // A TenantEntry lets an agent schedule a tenant's connections that come with no ticket.

@@ -20,7 +20,7 @@ type controlMessage interface {
 // fullControlMessages returns one message of each type, with every field set.
 func fullControlMessages() []controlMessage {
 	lease := new(Lease)
-	all := []controlMessage{new(Report), lease, new(Leadership), new(Hello), new(Directory), new(Page)}
+	all := []controlMessage{new(Report), lease, new(Leadership), new(Hello), new(Offer), new(Directory), new(Page)}
 	for _, m := range all {
 		setEveryField(reflect.ValueOf(m).Elem(), new(int))
 	}

@@ -22,12 +22,13 @@ func newBenchControlCommand() *cobra.Command {
 		Long: `Starts three coordinators as processes, and loads them with agents and jobs that speak the real protocols and
 move no data. Coflows come and go as in the peak workload, and long-lived ones make up the number that --coflows asks for.
 
-It exits 1 if a lease expired or a coflow did not finish. Each coordinator needs an open file for every agent.
+It exits 1 if a lease expired or a coflow did not finish. Each coordinator needs an open file for every agent, or
+beyond 3,000 agents for two in three.
 For a load that takes several machines, see the commands prepare, play and merge.`,
 		Example: `  shufflefair bench control --agents 2000 --coflows 3000
   shufflefair bench control --agents 2000 --coflows 3000 --report-every 10ms
   shufflefair bench control --agents 2000 --coflows 0 --wide 3000
-  shufflefair bench control --agents 10000 --coflows 15000 --failover
+  shufflefair bench control --agents 20000 --coflows 30000 --tenants 400 --failover
   shufflefair bench control --agents 2000 --coflows 0 --register-rate 10000 --duration 5s`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -42,6 +43,7 @@ For a load that takes several machines, see the commands prepare, play and merge
 		},
 	}
 	cmd.Flags().IntVar(&o.Agents, "agents", 2000, "synthetic agents")
+	cmd.Flags().IntVar(&o.Tenants, "tenants", 40, "tenants, among whom the coflows are divided")
 	cmd.Flags().StringVar(&o.Dir, "dir", "", "keep the coordinators' logs and disks in this new directory")
 	controlLoadFlags(cmd, &o)
 	jsonFlag(cmd)

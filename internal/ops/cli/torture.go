@@ -44,7 +44,8 @@ over a minute of crashes, pauses and partitions, with two leaders at once. One f
 minutes or for good. Meanwhile hosts reboot, agents lose their disks, capacities change, tasks are retried, jobs use tunnels and
 requests arrive late. Seeds from 800000 on also draw unequal ports, flows that come in bursts, live changes of the policy, the
 weights and the slice, an agent that freezes for good, and agents that come back with old disks. Seeds from 2000000 on
-also draw racks, with uplinks that fail. A seed fails if a promise breaks or a job is left unfinished, and then the command that replays it is printed.`,
+also draw racks, with uplinks that fail. Even seeds from 5000000 on link agents to members as in a large cluster, whose followers relay.
+A seed fails if a promise breaks or a job is left unfinished, and then the command that replays it is printed.`,
 		Example: "  shufflefair torture --seed 800000 --count 100\n  shufflefair torture --seed 17 --record run17",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
