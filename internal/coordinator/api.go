@@ -139,10 +139,6 @@ func newAPIServer(c *Coordinator) *apiServer {
 func (a *apiServer) serve(clients, members net.Listener) {
 	forClients := a.newServer()
 	forMembers := a.newServer()
-	// These limits bound what a client's connection holds before any handler sees it. Members get no such limits,
-	// because their few connections carry many clients' calls.
-	forClients.HTTP2.MaxReadFrameSize = 16 << 10
-	forClients.HTTP2.MaxReceiveBufferPerConnection = 128 << 10
 	forClients.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		ctx, cancel := context.WithCancel(ctx)
 		slot := a.limiter.Admit(evictable{conn.(*tls.Conn).NetConn(), cancel})
@@ -163,7 +159,9 @@ func (a *apiServer) serve(clients, members net.Listener) {
 	handshakes := connlimit.NewHandshakes(handshakesPerThread)
 	security := a.node.Trust.APITLS()
 	security.NextProtos = append(security.NextProtos, rpc.Protocol)
-	forClients.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){rpc.Protocol: a.serveRPC}
+	inTheClear := newProtocolListener(clients)
+	forHTTP2, serveHTTP2 := a.newHTTP2Server(inTheClear)
+	forClients.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){rpc.Protocol: a.serveRPC, protocolHTTP: serveHTTP2}
 	run := func(s *http.Server, l net.Listener) {
 		if err := s.Serve(l); !errors.Is(err, http.ErrServerClosed) {
 			a.stop(fmt.Errorf("serving the API: %w", err))
@@ -171,7 +169,9 @@ func (a *apiServer) serve(clients, members net.Listener) {
 	}
 	a.running.Go(func() { run(forClients, tls.NewListener(handshakes.Listener(clients), handshakes.Pace(security, nil))) })
 	a.running.Go(func() { run(forMembers, members) })
+	a.running.Go(func() { run(forHTTP2, inTheClear) })
 	<-a.ctx.Done()
+	_ = forHTTP2.Close()
 	_ = forClients.Close()
 	_ = forMembers.Close()
 }
@@ -188,7 +188,7 @@ func (c evictable) Close() error {
 }
 
 func (a *apiServer) serveRPC(s *http.Server, conn *tls.Conn, h http.Handler) {
-	ctx := h.(interface{ BaseContext() context.Context }).BaseContext() // This is ConnContext's, as for HTTP/2.
+	ctx := connContext(h)
 	slot := ctx.Value(slotKey{}).(*connlimit.Slot)
 	limits := rpc.Limits{
 		MaxFrame: apiv1.MaxRequest + maxHeaders, Claim: func() budget.Claim { return a.frames.Claim(slot.Caller()) }, HandlerAdmits: true,

@@ -43,11 +43,9 @@ func TestATenantsValidCallsDeposeNoLeader(t *testing.T) {
 	})
 }
 
-// Bob does the same over HTTP/2. A leader withstands 50 such connections at times, but never 500.
+// X100. Bob does the same over HTTP/2.
 func TestATenantsValidCallsOverHTTP2DeposeNoLeader(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X100", Symptom: "has lost its term"}) {
-		return
-	}
+	testenv.Long(t)
 	t.Setenv("GOMAXPROCS", "1") // for the nodes
 	s := newSite(t, 3, 1, 100*coflow.Mbps)
 	leader, err := s.Leader(t.Context())

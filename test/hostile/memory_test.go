@@ -379,12 +379,10 @@ func TestCallsThatComeFasterThanTheyAreRefusedAreBounded(t *testing.T) {
 	}
 }
 
-// A stranger asks for the dashboard 8,000 times on each of a thousand connections at once, and reads the answers.
-// About two such waves in three take too much memory, so he sends up to twelve.
+// X89. A stranger asks for the dashboard 8,000 times on each of a thousand connections at once, and reads the answers.
+// One wave may be lucky, so he sends twelve.
 func TestRequestsOnManyHTTP2ConnectionsAtOnceAreBounded(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X89", Symptom: "and may have 600"}) {
-		return
-	}
+	testenv.Long(t)
 	t.Setenv("GOMAXPROCS", "2") // for the nodes
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	const settings, headers, endStreamAndHeaders = 4, 1, 5

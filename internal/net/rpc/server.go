@@ -119,7 +119,7 @@ func (s *server) readFrame(frames *wire.FrameReader) error {
 		s.turns = s.limits.Turns()
 	}
 	if s.turns != nil {
-		defer s.turns.end(s.turns.take())
+		defer s.turns.Take()()
 	}
 	return s.take(frameType, body)
 }

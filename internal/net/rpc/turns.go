@@ -22,17 +22,16 @@ func NewTurns() Turns {
 	return t
 }
 
-// take waits for a turn, and returns the time from which its slice counts.
-func (t Turns) take() (since time.Time) {
-	used := <-t
-	return time.Now().Add(-used)
-}
-
-func (t Turns) end(since time.Time) {
-	used := time.Since(since)
-	if used >= timeSlice {
-		runtime.Gosched() // The turn is still taken, so the caller's other readers wait too.
-		used = 0
+// Take waits for a turn, and returns what ends it.
+func (t Turns) Take() (end func()) {
+	before := <-t
+	since := time.Now()
+	return func() {
+		used := before + time.Since(since)
+		if used >= timeSlice {
+			runtime.Gosched() // The turn is still taken, so the caller's other readers wait too.
+			used = 0
+		}
+		t <- used
 	}
-	t <- used
 }
