@@ -11,6 +11,8 @@ import (
 // come from two pools, by the rule of package budget. Only a leader asks for room, before it proposes a command, so a
 // command that is in the log always takes effect.
 //
+// No tenant may have over a third of a pool. That is what the rule leaves it after another's flood, which so refuses it nothing.
+//
 // A queued coflow gives nothing back until active ones have ended, so it must never take the room that they need. It may
 // use only half of a pool, and does not count against the reserve of its tenant's active coflows.
 const (
@@ -20,7 +22,7 @@ const (
 
 // These sizes are in ranges, of 16 bytes each.
 const (
-	listPool      = 3 << 20
+	listPool      = 9 << 19
 	listReserve   = 4 * MaxSealRanges
 	freeRanges    = 16 // of each list, so that a narrow job which numbers its flows densely is never refused
 	hostsPerRange = 4
@@ -60,10 +62,11 @@ func (r *Registry) roomInPool(pool int, t coflow.Tenant, state coflow.State, cha
 		return nil
 	}
 	held := a.lists[pool].active + a.lists[pool].queued
-	room := max((listPool-r.lists[pool]-held)/2, listReserve-a.lists[pool].active)
+	size, reserve := listPool, listReserve-a.lists[pool].active
 	if state == coflow.Queued {
-		room = max((listPool/2-r.lists[pool]-held)/2, listReserve-held)
+		size, reserve = listPool/2, listReserve-held
 	}
+	room := max(min((size-r.lists[pool]-held)/2, size/3-held), reserve)
 	if charge <= max(room, 0) {
 		return nil
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func longestSeal() (s coflow.Seal) {
@@ -117,10 +116,8 @@ func TestTheEntrancesOfOneTenantsEndedCoflowsAreBounded(t *testing.T) {
 	}
 }
 
+// C70
 func TestAFloodOfWideRegistrationsGetsNoLargeTenantRefused(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C70", Symptom: "after another's flood"}) {
-		return
-	}
 	all := firstHosts(2000)
 	fill := func(r *Registry, tenant coflow.Tenant) (taken int) {
 		for ; ; taken++ {
