@@ -93,6 +93,7 @@ func (t *term) survey() {
 				}
 			})
 		}
+		t.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { round.Shares = p.TakeShares() })
 		round.Ended = t.takeEnded()
 		round.Now = clock.Now()
 		round.Wall = wallTime()

@@ -63,9 +63,7 @@ type Survey struct {
 
 type reading struct {
 	plan.HostView
-	host        Host
-	shares      []wire.Share
-	hasBaseline bool // The shares can be subtracted from the next reading's.
+	host Host
 }
 
 // New starts a survey.
@@ -76,6 +74,7 @@ type Round struct {
 	Now, Wall coflow.Time // the planner's clock and the registry's
 	Scale     float64
 	Hosts     []plan.HostView
+	Shares    []wire.Share // gained since the last round
 	Ended     []Ended
 }
 
@@ -90,9 +89,10 @@ func (s *Survey) Summarize(r Round) (*Summary, []Completion) {
 	p := &Summary{At: r.Now, Window: min(r.Now-s.began, Span), Hosts: make(map[coflow.Host]Host, len(r.Hosts)), Totals: Shares{}}
 	readings := make(map[coflow.Host]reading, len(r.Hosts))
 	gained := Shares{}
+	gained.Count(nil, r.Shares)
 	var capacities []coflow.Rate
 	for _, view := range r.Hosts {
-		next := s.readings[view.Host].next(view, gained)
+		next := s.readings[view.Host].next(view)
 		readings[view.Host] = next
 		p.Hosts[view.Host] = next.host
 		if view.Live() {
@@ -128,11 +128,9 @@ func (s *Survey) Summarize(r Round) (*Summary, []Completion) {
 	return p, fresh
 }
 
-func (was reading) next(view plan.HostView, gained Shares) reading {
+func (was reading) next(view plan.HostView) reading {
 	now := reading{HostView: view, host: Host{Live: view.Live(), Floor: view.Live() && view.Floor, Capacity: view.Capacity}}
 	if same := was.Contact && was.Incarnation == view.Incarnation; same {
-		now.shares = was.shares
-		now.hasBaseline = was.hasBaseline
 		// Counters are as old as the report that brought them, so a rate is taken between two reports.
 		if elapsed := (view.HeardAt - was.HeardAt).Seconds(); elapsed > 0 && now.host.Live {
 			for side, totals := range view.Totals {
@@ -141,14 +139,6 @@ func (was reading) next(view plan.HostView, gained Shares) reading {
 				now.host.Crossed[side] = coflow.Rate(float64(totals.Crossed-was.Totals[side].Crossed) / elapsed)
 			}
 		}
-	}
-	// Not every report has the shares, and the first that does may hold days of them.
-	if len(view.Shares) > 0 || view.Totals[coflow.Ingress].Moved == 0 {
-		if now.hasBaseline {
-			gained.Count(now.shares, view.Shares)
-		}
-		now.shares = view.Shares
-		now.hasBaseline = true
 	}
 	return now
 }

@@ -10,13 +10,10 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
-// heard is a host that has received so much in all, for tenant 7, and has been entitled to a tenth of it.
+// heard is a host that has received so much in all.
 func heard(at coflow.Time, incarnation uint64, received coflow.Bytes) plan.HostView {
 	view := plan.HostView{Contact: true, HeardAt: at, Incarnation: incarnation, Capacity: 1000}
 	view.Totals[coflow.Ingress] = wire.PortTotals{Granted: 2 * received, Moved: received}
-	if received > 0 {
-		view.Shares = []wire.Share{{Tenant: 7, Entitled: received / 10, Received: received}}
-	}
 	return view
 }
 
@@ -46,27 +43,26 @@ func TestARateIsTakenBetweenTwoReports(t *testing.T) {
 func TestSharesCountOnlyWhatHappenedInTheWindow(t *testing.T) {
 	s := New(0)
 	now := coflow.Time(0)
-	step := func(why string, host plan.HostView, want coflow.Bytes) *Summary {
+	step := func(why string, gain, want coflow.Bytes) *Summary {
 		t.Helper()
 		now += time.Second
-		p := draw(s, now, host)
+		half := wire.Share{Tenant: 7, Entitled: gain / 20, Received: gain / 2}
+		p, _ := s.Summarize(Round{Now: now, Shares: []wire.Share{half, half}})
 		if got := p.Shares[7]; got != (Share{Entitled: want / 10, Received: want}) {
 			t.Fatalf("%s: %+v, want %d received", why, got, want)
 		}
 		return p
 	}
-	bare := heard(0, 1, 1e9)
-	bare.Shares = nil
-	step("a new leader's first report has no shares", bare, 0)
-	step("the next has all that the agent ever counted", heard(0, 1, 1e9), 0)
-	step("it gains", heard(0, 1, 1e9+100), 100)
-	step("it restarts", heard(0, 2, 0), 100)
-	for range 58 {
-		step("it gains again", heard(0, 2, 50), 150)
+	step("a new leader has heard nothing", 0, 0)
+	step("a tenant gains", 100, 100)
+	step("it rests", 0, 100)
+	step("it gains again", 60, 160)
+	for range 57 {
+		step("both gains count", 0, 160)
 	}
-	step("the first gain is a minute old", heard(0, 2, 50), 50)
-	step("the second is not", heard(0, 2, 50), 50)
-	if p := step("now it is", heard(0, 2, 50), 0); p.Totals[7].Received != 150 || p.Window != Span {
+	step("the first gain is a minute old", 0, 60)
+	step("the second is not", 0, 60)
+	if p := step("now it is", 0, 0); p.Totals[7].Received != 160 || p.Window != Span {
 		t.Errorf("the totals are %+v, and the window %v", p.Totals, p.Window)
 	}
 }
@@ -97,6 +93,10 @@ func BenchmarkARound(b *testing.B) {
 	for h := range coflow.Host(2000) {
 		cluster.Hosts[h] = 1000
 	}
+	cluster.Weights = map[coflow.Tenant]float64{}
+	for t := range coflow.Tenant(40) {
+		cluster.Weights[t] = 1
+	}
 	p.Configure(0, cluster)
 	var copying, drawing time.Duration
 	report := wire.Report{Shares: make([]wire.Share, 40)}
@@ -113,6 +113,7 @@ func BenchmarkARound(b *testing.B) {
 		for h := range round.Hosts {
 			round.Hosts[h] = p.Host(round.Now, coflow.Host(h))
 		}
+		round.Shares = p.TakeShares()
 		copied := time.Now()
 		s.Summarize(round)
 		copying = copying + copied.Sub(began)

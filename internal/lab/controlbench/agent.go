@@ -31,6 +31,7 @@ type event struct {
 
 // A hostCoflow is a coflow on a synthetic host.
 type hostCoflow struct {
+	tenant  coflow.Tenant
 	ports   [2]port
 	script  []event // what is still to come, in order
 	acks    []wire.Acked
@@ -156,6 +157,7 @@ type agent struct {
 	changes    []change
 	fullAt     coflow.Time
 	sharedAt   coflow.Time
+	receivers  []coflow.Tenant // those that have received something since then
 	pace       host.Pace
 	markBudget uint32
 	leaseEnds  coflow.Time   // of the last lease that was live when it came, or 0
@@ -249,6 +251,9 @@ func (a *agent) send() {
 			a.catchUp(now, c)
 		}
 		grown := c.open[coflow.Ingress] || c.open[coflow.Egress] && a.pace.CountsSent(c.id) // Every open coflow makes some progress.
+		if u := c.hostCoflow; u.ports[coflow.Ingress].total > 0 && (changed || counts && c.open[coflow.Ingress]) {
+			a.receivers = append(a.receivers, u.tenant)
+		}
 		if u := c.hostCoflow; changed || r.Full && c.started || counts && grown {
 			r.Coflows = append(r.Coflows, wire.HostCoflow{Coflow: c.id, Ports: [2]wire.PortCoflow{u.ports[0].at(now), u.ports[1].at(now)}})
 		}
@@ -274,9 +279,11 @@ func (a *agent) send() {
 	}
 	moved := capacity.Over(now - a.worker.born)
 	if now-a.sharedAt >= time.Second {
-		for t := range a.worker.traffic.tenants {
-			r.Shares = append(r.Shares, wire.Share{Tenant: coflow.Tenant(t), Entitled: moved / 400, Received: moved / 40})
+		slices.Sort(a.receivers)
+		for _, t := range slices.Compact(a.receivers) {
+			r.Shares = append(r.Shares, wire.Share{Tenant: t, Entitled: 10 * coflow.MB, Received: 100 * coflow.MB})
 		}
+		a.receivers = a.receivers[:0]
 		a.sharedAt = now
 	}
 	r.Seq = r.Seq + 1

@@ -147,7 +147,7 @@ func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *p
 		for side, h := range [2]coflow.Host{f.Src, f.Dst} {
 			u := onHosts[h]
 			if u == nil {
-				u = &hostCoflow{demoted: coflow.Never}
+				u = &hostCoflow{tenant: coflow.Tenant(s.Tenant), demoted: coflow.Never}
 				onHosts[h] = u
 			}
 			p := &u.ports[side]

@@ -34,7 +34,7 @@ type Report struct {
 	Acks      []Acked       // Any that do not fit follow in the next reports, even after a full one.
 	Ports     [2]PortTotals // by side
 	Crossings []Crossing    // all of them, in every report
-	Shares    []Share       // about once a second
+	Shares    []Share       // about once a second, what they have gained since they were last told
 	Bursts    []Burst       // those that have ended, and with the counts those that run
 	Marks     []Mark        // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
 

@@ -21,6 +21,7 @@ type reporter struct {
 	changed    []*hostCoflow      // those that belong in the next report, first those that have waited longest
 	sealDelays map[wire.Fence]int // see DelaySeals
 	shares     []wire.Share       // what each tenant has received and been entitled to
+	toldShares []wire.Share       // the same, as of the last report that had shares
 	bursts     []wire.Burst       // those that have ended since the last report
 
 	seq        uint64
@@ -118,6 +119,22 @@ func (h *Host) addToShare(in *Inbound, entitled coflow.Bytes) {
 	in.reviewed = in.offset
 }
 
+// takeShares returns what the shares have gained since the last call. They are only for people to see, so a report that is
+// lost may take its gains with it.
+func (h *Host) takeShares() (gains []wire.Share) {
+	for i, now := range h.shares {
+		was := wire.Share{Tenant: now.Tenant}
+		if i < len(h.toldShares) {
+			was = h.toldShares[i]
+		}
+		if now != was {
+			gains = append(gains, wire.Share{Tenant: now.Tenant, Entitled: now.Entitled - was.Entitled, Received: now.Received - was.Received})
+		}
+	}
+	h.toldShares = append(h.toldShares[:0], h.shares...)
+	return gains
+}
+
 // repeatAll makes every mark and acknowledgement due, for a full report.
 func (h *Host) repeatAll(now coflow.Time) {
 	h.fullAt = now
@@ -161,7 +178,7 @@ func (h *Host) report(now coflow.Time) {
 		r.Ports[side] = wire.PortTotals{Granted: g.Granted, Moved: h.moved[side], Crossed: h.rack.crossed[side], Outside: h.outside.rates[side]}
 	}
 	if now-h.sharedAt >= sharePeriod {
-		r.Shares = slices.Clone(h.shares)
+		r.Shares = h.takeShares()
 		h.sharedAt = now
 	}
 	h.full = false

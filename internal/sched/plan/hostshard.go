@@ -70,7 +70,6 @@ type host struct {
 	mode       coflow.Mode // the host's own, or 0
 	load       [2]float64  // scratch for planning rates, by side
 	totals     [2]wire.PortTotals
-	shares     []wire.Share
 	rack       *rack // or nil
 	crossings  []wire.Crossing
 }
@@ -98,11 +97,12 @@ type update struct {
 // and to those hosts.
 type hostShard struct {
 	planner      *Planner
-	reports      []*wire.Report        // to be dispatched in its next turn
-	batches      [shards]batch         // by coflow shard
-	lostHosts    bool                  // A session has ended since the last sweep.
-	withMoreAcks map[coflow.Tenant]int // how many of its hosts have each tenant in moreAcks
-	starts       []Start               // See Planner.Starts.
+	reports      []*wire.Report               // to be dispatched in its next turn
+	batches      [shards]batch                // by coflow shard
+	lostHosts    bool                         // A session has ended since the last sweep.
+	withMoreAcks map[coflow.Tenant]int        // how many of its hosts have each tenant in moreAcks
+	shares       map[coflow.Tenant]wire.Share // what its hosts have gained since TakeShares
+	starts       []Start                      // See Planner.Starts.
 
 	withMoreSeals  *host       // the last host whose lease could not take all of its seals
 	nextExtraLease coflow.Time // when such a host may next be given a lease for them

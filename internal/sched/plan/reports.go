@@ -121,9 +121,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	h.configured = r.Capacity
 	h.totals = r.Ports
 	h.crossings = append(h.crossings[:0], r.Crossings...)
-	if len(r.Shares) > 0 {
-		h.shares = append(h.shares[:0], r.Shares...)
-	}
+	s.addShares(r.Shares)
 	marker := s.planner.fence(h.markerLease)
 	ordersRead := r.Unread == wire.Fence{} || r.Unread.Compare(marker) > 0
 	if h.synced && h.markerLease != 0 && r.Lease.Compare(marker) >= 0 && ordersRead {
@@ -356,7 +354,6 @@ func (s *hostShard) endSession(h *host) {
 	h.terms = nil
 	h.sealed = nil
 	h.ended = nil
-	h.shares = nil
 }
 
 // sweepLostHosts drops from each coflow the hosts whose sessions have ended.

@@ -53,7 +53,6 @@ type HostView struct {
 	Busy        int  // how many coflows have a flow open on it, standing ones too
 	Draining    bool // Its agent has heard that it is drained.
 	Totals      [2]wire.PortTotals
-	Shares      []wire.Share
 }
 
 // MaxSilence is how long a host may be silent and still count as live. It spans several heartbeats.
@@ -126,7 +125,7 @@ func (p *Planner) Host(now coflow.Time, id coflow.Host) HostView {
 	}
 	return HostView{
 		Host: h.id, Contact: h.inContact, HeardAt: h.heardAt, Silent: now - h.heardAt, Incarnation: h.incarnation, Floor: h.floor,
-		Capacity: h.portRate(), Coflows: int(h.coflows), Totals: h.totals, Shares: slices.Clone(h.shares),
+		Capacity: h.portRate(), Coflows: int(h.coflows), Totals: h.totals,
 		Busy: int(h.busy), Draining: h.draining,
 	}
 }
