@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
+	"github.com/shufflefair/shufflefair/internal/consensus/wal"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -192,13 +193,21 @@ func (r *Replica) capture() func(io.Writer) error {
 	return r.applier.state.Snapshot()
 }
 
+// A stateBuffer collects a snapshot's state.
+type stateBuffer []byte
+
+func (b *stateBuffer) Write(p []byte) (int, error) {
+	*b = wal.AppendInPieces(*b, p)
+	return len(p), nil
+}
+
 func (r *Replica) saveSnapshot(snapshot *consensus.Snapshot, encode func(io.Writer) error) {
-	var state bytes.Buffer
+	var state stateBuffer
 	if err := encode(&state); err != nil {
 		r.cfg.Logger.Warn("cannot take a snapshot", "error", err)
 		return
 	}
-	snapshot.State = state.Bytes()
+	snapshot.State = state
 	var warned sync.Once
 	warn := func(err error) {
 		warned.Do(func() { r.cfg.Logger.Warn("cannot save a snapshot, and will go on trying", "error", err) })

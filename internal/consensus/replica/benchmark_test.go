@@ -1,15 +1,21 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/consensus"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 type discard struct{}
@@ -89,4 +95,33 @@ func BenchmarkConfirm(b *testing.B) {
 			measure(b, clients, func() error { return leader.Confirm(b.Context()) })
 		})
 	}
+}
+
+// BenchmarkSendingALargeCopy reports the longest that a heartbeat would wait, in a process that collects garbage meanwhile.
+func BenchmarkSendingALargeCopy(b *testing.B) {
+	m := &consensus.Message{Copy: &consensus.Copy{Snapshot: &consensus.Snapshot{State: bytes.Repeat([]byte{1}, 400<<20)}}}
+	ctx, stop := context.WithCancel(b.Context())
+	var running sync.WaitGroup
+	var longest time.Duration
+	running.Go(func() {
+		for last := time.Now(); clock.Pause(ctx, time.Millisecond); last = time.Now() {
+			longest = max(longest, time.Since(last))
+		}
+	})
+	running.Go(func() {
+		for clock.Pause(ctx, 10*time.Millisecond) {
+			debug.FreeOSMemory()
+		}
+	})
+	for b.Loop() {
+		near, far := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		e := newEncoder(near)
+		if err := errors.Join(e.encode(m), e.Flush(), near.Close()); err != nil {
+			b.Fatal(err)
+		}
+	}
+	stop()
+	running.Wait()
+	b.ReportMetric(float64(longest.Milliseconds()), "longest-pause-ms")
 }

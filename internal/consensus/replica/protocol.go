@@ -49,14 +49,40 @@ type reply struct {
 }
 
 // An envelope is followed by the library's part of its message, in the library's own encoding. That stays the same
-// across its releases, and spares the entries gob's copies.
+// across its releases, and spares the entries gob's copies. Then come the payloads of a snapshot or a copy. Gob would build
+// those in one buffer, by copies so long that the whole process stands still: see wal.AppendInPieces.
 type envelope struct {
 	Message   consensus.Message
 	RaftBytes int
+	Payloads  []int // their lengths, in the order of payloadsOf
 }
 
-// maxRaftBytes is far more than a batch of entries, and keeps a damaged envelope from claiming all memory.
-const maxRaftBytes = 1 << 30
+// payloadsOf returns the places of the states and entries in a message. It first gives the message its own copy of all that
+// points to them, so they may be overwritten.
+func payloadsOf(m *consensus.Message) (payloads []*[]byte) {
+	own := func(s **consensus.Snapshot) {
+		if *s != nil {
+			*s = new(**s)
+			payloads = append(payloads, &(*s).State)
+		}
+	}
+	own(&m.Snapshot)
+	if m.Copy != nil {
+		m.Copy = new(*m.Copy)
+		own(&m.Copy.Snapshot)
+		m.Copy.Entries = slices.Clone(m.Copy.Entries)
+		for i := range m.Copy.Entries {
+			payloads = append(payloads, &m.Copy.Entries[i].Data)
+		}
+	}
+	return payloads
+}
+
+// These are far more than a batch of entries and a snapshot, and keep a damaged envelope from claiming all memory.
+const (
+	maxRaftBytes = 1 << 30
+	maxPayload   = 8 << 30
+)
 
 // An encoder writes messages to a buffer.
 type encoder struct {
@@ -78,12 +104,18 @@ func (e *encoder) encode(m *consensus.Message) (err error) {
 			return err
 		}
 	}
-	head := envelope{*m, len(e.scratch)}
+	head := envelope{Message: *m, RaftBytes: len(e.scratch)}
 	head.Message.Raft = nil
-	if err := e.gob.Encode(&head); err != nil {
-		return err
+	parts := [][]byte{e.scratch}
+	for _, payload := range payloadsOf(&head.Message) {
+		parts = append(parts, *payload)
+		head.Payloads = append(head.Payloads, len(*payload))
+		*payload = nil
 	}
-	_, err = e.Write(e.scratch)
+	err = e.gob.Encode(&head)
+	for ; err == nil && len(parts) > 0; parts = parts[1:] {
+		_, err = e.Write(parts[0])
+	}
 	return err
 }
 
@@ -101,18 +133,44 @@ func newDecoder(r io.Reader) *decoder {
 
 func (d *decoder) decode() (consensus.Message, error) {
 	var head envelope
-	if err := d.gob.Decode(&head); err != nil || head.RaftBytes == 0 {
-		return head.Message, err
+	err := d.gob.Decode(&head)
+	if err == nil && head.RaftBytes != 0 {
+		head.Message.Raft, err = d.readRaft(head.RaftBytes)
 	}
-	if head.RaftBytes < 0 || head.RaftBytes > maxRaftBytes {
-		return head.Message, fmt.Errorf("a message of %d bytes", head.RaftBytes)
+	if err == nil {
+		err = d.readPayloads(payloadsOf(&head.Message), head.Payloads)
 	}
-	d.scratch = slices.Grow(d.scratch[:0], head.RaftBytes)[:head.RaftBytes]
+	return head.Message, err
+}
+
+func (d *decoder) readRaft(size int) (*raftpb.Message, error) {
+	if size < 0 || size > maxRaftBytes {
+		return nil, fmt.Errorf("a message of %d bytes", size)
+	}
+	d.scratch = slices.Grow(d.scratch[:0], size)[:size]
 	if _, err := io.ReadFull(d.buffer, d.scratch); err != nil {
-		return head.Message, err
+		return nil, err
 	}
-	head.Message.Raft = new(raftpb.Message)
-	return head.Message, proto.Unmarshal(d.scratch, head.Message.Raft)
+	m := new(raftpb.Message)
+	return m, proto.Unmarshal(d.scratch, m)
+}
+
+func (d *decoder) readPayloads(payloads []*[]byte, sizes []int) error {
+	if len(sizes) != len(payloads) {
+		return fmt.Errorf("a message with %d payloads has the lengths of %d", len(payloads), len(sizes))
+	}
+	for i, size := range sizes {
+		if size < 0 || int64(size) > maxPayload {
+			return fmt.Errorf("a payload of %d bytes", size)
+		}
+		if size > 0 {
+			*payloads[i] = make([]byte, size)
+		}
+		if _, err := io.ReadFull(d.buffer, *payloads[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Config) hello(to Member) hello { return hello{compat.Supported(), c.Cluster, c.Name, to.Name} }

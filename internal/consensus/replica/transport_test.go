@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"net"
+	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -58,6 +59,36 @@ func TestALinkWaitsLongerForTheReaderOfALargeMessage(t *testing.T) {
 		}
 		conn.deadline.Stop()
 	}
+}
+
+// T272
+func TestALargeCopyIsSentWithoutBeingCopied(t *testing.T) {
+	state, data := bytes.Repeat([]byte("s"), 1<<20), bytes.Repeat([]byte("e"), 1<<20)
+	sent := consensus.Message{Copy: &consensus.Copy{
+		Snapshot: &consensus.Snapshot{State: state}, Entries: []consensus.Entry{{Data: data}, {Position: consensus.Position{Index: 2}}}, Term: 3,
+	}}
+	stream := &addressRecorder{ends: map[*byte]bool{}}
+	e := newEncoder(stream)
+	if err := errors.Join(e.encode(&sent), e.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	if !stream.ends[&state[len(state)-1]] || !stream.ends[&data[len(data)-1]] {
+		t.Error("a payload went through a buffer")
+	}
+	if got, err := newDecoder(stream).decode(); err != nil || !reflect.DeepEqual(got, sent) || len(sent.Copy.Snapshot.State) != len(state) {
+		t.Errorf("the copy has changed on its way: %v", err)
+	}
+}
+
+// An addressRecorder notes the address of the last byte of each write.
+type addressRecorder struct {
+	bytes.Buffer
+	ends map[*byte]bool
+}
+
+func (r *addressRecorder) Write(p []byte) (int, error) {
+	r.ends[&p[len(p)-1]] = true
+	return r.Buffer.Write(p)
 }
 
 type discardingConn struct{ net.Conn }

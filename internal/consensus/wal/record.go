@@ -1,10 +1,12 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
@@ -59,10 +61,18 @@ func decodeFrame(body []byte) (*consensus.Write, error) {
 }
 
 func encodeSnapshot(s *consensus.Snapshot) ([]byte, error) {
-	text, err := proto.Marshal(&storev1.Snapshot{
-		Term: s.Term, Index: s.Index, Origin: uint64(s.Origin), State: s.State,
+	const stateField = 6
+	head, headErr := proto.Marshal(&storev1.Snapshot{
+		Term: s.Term, Index: s.Index,
 		RosterIndex: s.Roster.Index, Voters: encodeMembers(s.Roster.Voters), Learners: encodeMembers(s.Roster.Learners),
 	})
+	tail, tailErr := proto.Marshal(&storev1.Snapshot{Origin: uint64(s.Origin)})
+	err := errors.Join(headErr, tailErr)
+	if len(s.State) > 0 {
+		head = protowire.AppendVarint(protowire.AppendTag(head, stateField, protowire.BytesType), uint64(len(s.State)))
+	}
+	text := append(make([]byte, 0, len(head)+len(s.State)+len(tail)+checksumBytes), head...)
+	text = append(AppendInPieces(text, s.State), tail...)
 	return order.AppendUint32(text, crc32.Checksum(text, castagnoli)), err
 }
 
