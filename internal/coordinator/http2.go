@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
@@ -33,12 +34,25 @@ func (a *apiServer) newHTTP2Server(listener *protocolListener) (*http.Server, fu
 	s.HTTP2.MaxReadFrameSize = maxHTTP2Frame
 	s.HTTP2.MaxReceiveBufferPerConnection = 128 << 10
 	s.ConnContext = func(_ context.Context, conn net.Conn) context.Context { return conn.(*turnTaker).ctx }
+	// The server's own timer for idle connections is started again when a connection closes with requests open, and would then
+	// hold all of that connection's memory.
+	idleFor := s.IdleTimeout
+	s.IdleTimeout = -1
+	s.ConnState = func(conn net.Conn, state http.ConnState) {
+		if idle := conn.(*turnTaker).idle; state == http.StateIdle {
+			idle.Reset(idleFor)
+		} else {
+			idle.Stop()
+		}
+	}
 	strangers := rpc.NewTurns()
 	return s, func(_ *http.Server, conn *tls.Conn, h http.Handler) {
 		ctx := connContext(h)
 		slot := ctx.Value(slotKey{}).(*connlimit.Slot)
 		c := &turnTaker{Conn: conn, ctx: ctx, frames: bufio.NewReaderSize(conn, http2FrameHeader+maxHTTP2Frame), left: len(http2Preface)}
 		c.closed = make(chan struct{})
+		c.idle = time.AfterFunc(idleFor, func() { _ = c.Close() })
+		defer c.idle.Stop()
 		c.turns = func() rpc.Turns {
 			if turns := a.turnsOf(slot.Caller()); turns != nil {
 				return turns
@@ -63,7 +77,8 @@ type turnTaker struct {
 	ctx    context.Context
 	turns  func() rpc.Turns
 	frames *bufio.Reader
-	left   int // bytes of the present frame
+	idle   *time.Timer // closes the connection
+	left   int         // bytes of the present frame
 
 	mu      sync.Mutex
 	endTurn func() // or nil

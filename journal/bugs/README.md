@@ -408,7 +408,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [A stranger's hellos kept members apart (X90)](security/a-strangers-hellos-kept-members-apart.md)
 - 2027-01-05 [Closed connections left a debt of calls (X91)](security/closed-connections-left-a-debt-of-calls.md)
 - 2027-01-05 [A tenant's calls deposed a leader (X93)](security/a-tenants-calls-deposed-a-leader.md)
-- 2027-01-05 [A tenant's calls over HTTP/2 depose a leader (X100, open)](security/calls-over-http2-depose-a-leader.md)
+- 2027-01-05 [A tenant's calls over HTTP/2 depose a leader (X100, X89)](security/calls-over-http2-depose-a-leader.md)
 - 2027-01-06 [A disk of another life was taken for an old one (D40)](security/a-disk-of-another-life-was-taken-for-an-old-one.md)
 - 2027-01-06 [A member that had moved still voted from its old address (S40, C100)](security/a-moved-member-voted-twice.md)
 - 2027-01-06 [A second restore repeated numbers (D37)](security/a-second-restore-repeated-numbers.md)

@@ -1,4 +1,4 @@
-# A tenant's calls over HTTP/2 depose a leader (X100, open)
+# A tenant's calls over HTTP/2 depose a leader (X100, X89)
 
 2027-01-05
 
@@ -10,6 +10,11 @@
 
 **What was tried.** Each handler first waited for one of its caller's turns. The leader then withstood 50 connections in three runs, but not 500. It would also slow the calls that followers forward, so it was left out.
 
-**What a fix needs.** Turns at reading the connections, in a layer under Go's HTTP/2 server. X89 needs the same.
+**Fix.** Each frame of a client's HTTP/2 connection takes one of its caller's turns, as a call in the Go client's framing does. So requests start no faster than a millisecond of reading for each round of Go's scheduler.
+A layer under TLS would not do, since one record holds over a thousand requests. Go's server accepts nothing between TLS and HTTP/2, so a second server gets the connections in the clear.
+Connections that have shown no token share one set of turns, for X89: a thousand of a stranger's made a member hold 1 GB.
+The turns alone did not mend that. The member still grew by 60 MB with each wave of a thousand connections, because Go's server restarts its idle timer as it closes a connection's streams, and the timer holds the connection for two minutes. We now keep that timer ourselves.
 
-**Test.** `TestATenantsValidCallsOverHTTP2DeposeNoLeader` in `test/hostile`, which is expected to fail.
+**Cost.** A buffer of 16 KB for each such connection, and an idle one is closed without a GOAWAY.
+
+**Tests.** `TestATenantsValidCallsOverHTTP2DeposeNoLeader` and `TestRequestsOnManyHTTP2ConnectionsAtOnceAreBounded` in `test/hostile`.
