@@ -125,7 +125,8 @@ func (c *turnTaker) holdTurn(end func()) {
 	c.endTurn = end
 	select {
 	case <-c.closed:
-		if c.endTurn = nil; end != nil {
+		c.endTurn = nil
+		if end != nil {
 			end()
 		}
 	default:

@@ -93,7 +93,8 @@ func (c *Client) avoidSilence() {
 	for wait := time.Duration(0); clock.Pause(c.ctx, wait); {
 		c.mu.Lock()
 		patience := reach.Patience(cmp.Or(c.leaseLife, coflow.DefaultSettings().Lease))
-		if wait = c.answeredAt + patience - clock.Now(); wait <= 0 {
+		wait = c.answeredAt + patience - clock.Now()
+		if wait <= 0 {
 			c.tryNextWay()
 			wait = patience
 		}
