@@ -55,6 +55,7 @@ type workerResult struct {
 	RegisterBySecond              []report.Histogram
 
 	// The remaining fields cover the whole run.
+	Started             time.Duration // from when the agents dialled until all had their connections and a lease
 	Unfinished, Expired int64
 	LeastMargin         time.Duration // that a lease had left when the next came
 	LastNewTerm         time.Duration // from the opening of the window until the last agent got its first lease from a new leader
@@ -65,14 +66,15 @@ type workerResult struct {
 // makes no coflow narrower, and spares the workers from telling each other of every coflow.
 type worker struct {
 	workerOrders
-	born    coflow.Time
-	origin  atomic.Int64 // of the measured window
-	traffic *traffic
-	rules   *policy.Rules
-	agents  []*agent
-	leased  atomic.Int64
-	clients [][]*client.Client // by connection, then by tenant
-	names   atomic.Int64
+	born      coflow.Time
+	dialledAt coflow.Time
+	origin    atomic.Int64 // of the measured window
+	traffic   *traffic
+	rules     *policy.Rules
+	agents    []*agent
+	leased    atomic.Int64
+	clients   [][]*client.Client // by connection, then by tenant
+	names     atomic.Int64
 
 	mu      sync.Mutex // for the fields of result that are not histograms, and samples until the start
 	result  workerResult
@@ -156,6 +158,7 @@ func (c *worker) prepare(ctx context.Context) (err error) {
 	for c.leased.Load() < int64(c.Agents) || !c.warm(len(file.Coordinators)-reach.Unlinked(len(file.Hosts), len(file.Coordinators))) {
 		time.Sleep(10 * time.Millisecond)
 	}
+	c.result.Started = clock.Now() - c.dialledAt
 	var starts errgroup.Group
 	starts.SetLimit(8)
 	for _, s := range c.traffic.longLived {
@@ -180,7 +183,8 @@ func (c *worker) warm(members int) bool {
 	return true
 }
 
-// startAgents lets the first agent fetch the directory, and gives the others its copy as if they had saved one.
+// startAgents lets the first agent fetch the directory, and gives the others its copy as if they had saved one. Those
+// then all dial at once.
 func (c *worker) startAgents(ctx context.Context, file *config.Cluster) error {
 	var members []string
 	for _, m := range file.Coordinators {
@@ -218,10 +222,14 @@ func (c *worker) startAgents(ctx context.Context, file *config.Cluster) error {
 			},
 		})
 		c.agents = append(c.agents, a)
-		go a.link.Run(ctx)
 		if i == 0 {
+			go a.link.Run(ctx)
 			directory = <-fetched
 		}
+	}
+	c.dialledAt = clock.Now()
+	for _, a := range c.agents[1:] {
+		go a.link.Run(ctx)
 	}
 	for from := 0; from < c.Agents; from += agentsPerDriver {
 		go drive(c.agents[from:min(from+agentsPerDriver, c.Agents)])
