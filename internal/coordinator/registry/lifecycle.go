@@ -259,12 +259,13 @@ func (c *record) busiestPort() coflow.Bytes {
 type Checkpoint []plan.Progress
 
 func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
-	for _, p := range saved {
+	for i := range saved {
+		p := &saved[i]
 		switch c := r.coflows[p.Coflow]; {
 		case c == nil:
 		case c.State == coflow.Active:
 			width := c.knownWidth()
-			c.live.progress.Merge(p)
+			c.live.progress.Merge(*p)
 			r.tenants[c.Tenant].width += c.knownWidth() - width
 			c.Service = c.live.progress.Service()
 		case c.LowerBound && (p.Exact || p.Service() > c.Service):
@@ -275,7 +276,7 @@ func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 }
 
 // raiseFinalCount puts a changed copy of an ended coflow's record in its place.
-func (r *Registry) raiseFinalCount(c record, p plan.Progress) {
+func (r *Registry) raiseFinalCount(c record, p *plan.Progress) {
 	c.Service = max(c.Service, p.Service())
 	c.LowerBound = !p.Exact
 	a := r.tenants[c.Tenant]
@@ -287,7 +288,7 @@ func (r *Registry) raiseFinalCount(c record, p plan.Progress) {
 func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
 	return plan.Progress{
 		Coflow: id, Marks: slices.Clone(l.progress.Marks), Folded: l.progress.Folded, FoldedBytes: l.progress.FoldedBytes,
-		Sinks: l.progress.Sinks, WithSums: l.progress.WithSums, Width: l.progress.Width,
+		Sinks: slices.Clone(l.progress.Sinks), WithSums: l.progress.WithSums, Width: l.progress.Width,
 		Busiest: l.progress.Busiest, Counts: l.progress.Counts, Acked: slices.Clone(l.progress.Acked),
 		Retries: l.progress.Retries, Tallies: l.progress.Tallies, Idle: l.progress.Idle,
 	}

@@ -42,10 +42,12 @@ func (r *Registry) Snapshot() *Snapshot {
 		s.fences = append(s.fences, Fence{t.ID, r.tenants[t.ID].generation})
 	}
 	// The log waits for this copy, so it is made in a few large allocations.
-	marks := 0
+	var marks, sinks int
 	for _, c := range r.live {
 		marks += len(c.live.progress.Marks)
+		sinks += len(c.live.progress.Sinks)
 	}
+	allSinks := make([]plan.SinkBytes, 0, sinks)
 	records := make([]record, 0, len(r.live))
 	states := make([]liveState, 0, len(r.live))
 	allMarks := make([]plan.Mark, 0, marks)
@@ -58,7 +60,10 @@ func (r *Registry) Snapshot() *Snapshot {
 		first := len(allMarks)
 		allMarks = append(allMarks, live.progress.Marks...)
 		live.progress.Coflow = c.ID
-		live.progress.Marks = allMarks[first:] // Of the progress, only the marks are ever changed in place.
+		live.progress.Marks = allMarks[first:] // Of the progress, only the marks and the sinks are ever changed in place.
+		first = len(allSinks)
+		allSinks = append(allSinks, live.progress.Sinks...)
+		live.progress.Sinks = allSinks[first:]
 		s.live = append(s.live, copied)
 	}
 	return s

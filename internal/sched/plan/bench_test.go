@@ -30,11 +30,14 @@ func BenchmarkHeartbeat(b *testing.B) {
 				seq[h]++
 				r.Host = coflow.Host(h)
 				r.Seq = seq[h]
-				r.Coflows = r.Coflows[:0]
+				r.Coflows, r.Marks = r.Coflows[:0], r.Marks[:0]
 				for _, id := range ids {
 					u := wire.HostCoflow{Coflow: id}
 					u.Ports[(int(id)+h)%2] = wire.PortCoflow{Bytes: coflow.GB + coflow.Bytes(seq[h]), Largest: coflow.MB, Open: 4, Backlogged: 4}
 					r.Coflows = append(r.Coflows, u)
+					if received := u.Ports[coflow.Ingress].Bytes; received > 0 {
+						r.Marks = append(r.Marks, wire.Mark{Coflow: id, Bytes: received, Sink: wire.HostSink(r.Host), Sum: true})
+					}
 				}
 				p.Hear(now, &r)
 			}

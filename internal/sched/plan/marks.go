@@ -36,29 +36,32 @@ type SinkBytes struct {
 
 func (s SinkBytes) compare(other SinkBytes) int { return cmp.Compare(s.Sink, other.Sink) }
 
-// mergeSinks makes a new list, since snapshots share the old one. It adds up the folded bytes only if they are news.
-func mergeSinks(old, more []SinkBytes, newlyFolded bool) []SinkBytes {
-	if len(more) == 0 {
-		return old
-	}
+// mergeSinks changes a sorted list in place. It adds up the folded bytes only if they are news.
+func mergeSinks(sinks, more []SinkBytes, newlyFolded bool) []SinkBytes {
 	if !slices.IsSortedFunc(more, SinkBytes.compare) {
 		more = slices.SortedFunc(slices.Values(more), SinkBytes.compare)
 	}
-	all := make([]SinkBytes, 0, max(len(old), len(more)))
+	var added []SinkBytes
+	i := 0
 	for _, s := range more {
-		for ; len(old) > 0 && old[0].Sink <= s.Sink; old = old[1:] {
-			all = append(all, old[0])
+		for i < len(sinks) && sinks[i].Sink < s.Sink {
+			i++
 		}
-		if len(all) == 0 || all[len(all)-1].Sink != s.Sink {
-			all = append(all, SinkBytes{Sink: s.Sink})
+		var merged *SinkBytes
+		if i < len(sinks) && sinks[i].Sink == s.Sink {
+			merged = &sinks[i]
+		} else {
+			if len(added) == 0 || added[len(added)-1].Sink != s.Sink {
+				added = append(added, SinkBytes{Sink: s.Sink})
+			}
+			merged = &added[len(added)-1]
 		}
-		merged := &all[len(all)-1]
 		merged.Sum = max(merged.Sum, s.Sum)
 		if newlyFolded {
 			merged.Folded = addBytes(merged.Folded, s.Folded)
 		}
 	}
-	return append(all, old...)
+	return insertSorted(sinks, added, SinkBytes.compare)
 }
 
 // raise takes the higher of two marks of one attempt. They differ in their sinks only if a job has misused the flow's ID.
@@ -81,7 +84,7 @@ func addBytes(a, b coflow.Bytes) coflow.Bytes {
 	return min(a+min(b, most), most)
 }
 
-// mergeMarks is the part of Merge that concerns marks. It changes p.Marks in place.
+// mergeMarks is the part of Merge that concerns marks. It changes p.Marks and p.Sinks in place.
 func (p *Progress) mergeMarks(more Progress) {
 	newlyFolded := false
 	if len(more.Folded) > 0 {
@@ -114,23 +117,23 @@ func (p *Progress) mergeMarks(more Progress) {
 			added = append(added, m)
 		}
 	}
-	p.Marks = insertMarks(p.Marks, added)
+	p.Marks = insertSorted(p.Marks, added, Mark.compare)
 }
 
-// insertMarks merges two sorted lists into the first, from their ends.
-func insertMarks(marks, added []Mark) []Mark {
-	old := len(marks)
-	marks = append(marks, added...)
+// insertSorted merges two sorted lists into the first, from their ends.
+func insertSorted[T any](list, added []T, compare func(T, T) int) []T {
+	old := len(list)
+	list = append(list, added...)
 	for left := len(added); left > 0; {
-		if to := old + left - 1; old > 0 && marks[old-1].compare(added[left-1]) > 0 {
+		if to := old + left - 1; old > 0 && compare(list[old-1], added[left-1]) > 0 {
 			old--
-			marks[to] = marks[old]
+			list[to] = list[old]
 		} else {
 			left--
-			marks[to] = added[left]
+			list[to] = added[left]
 		}
 	}
-	return marks
+	return list
 }
 
 // marks are those of one coflow.
@@ -142,7 +145,7 @@ type marks struct {
 	folding int  // how many of the open ones are of delivered flows, which the next checkpoint folds
 	lacking bool // Some bytes may be in no mark that will ever be heard.
 
-	sinks        map[wire.Sink]*sink
+	sinks        sinkTable
 	unsavedSinks []*sink
 	unmarked     coflow.Bytes // by how much the sinks' sums are ahead of their marks
 
@@ -159,17 +162,7 @@ type sink struct {
 
 func (s *sink) unmarked() coflow.Bytes { return max(s.Sum-s.marked, 0) }
 
-func (m *marks) sinkOf(id wire.Sink) *sink {
-	s := m.sinks[id]
-	if s == nil {
-		if m.sinks == nil {
-			m.sinks = map[wire.Sink]*sink{}
-		}
-		s = &sink{SinkBytes: SinkBytes{Sink: id}}
-		m.sinks[id] = s
-	}
-	return s
-}
+func (m *marks) sinkOf(id wire.Sink) *sink { return m.sinks.findOrAdd(id) }
 
 // update adds to a sink's marked bytes, and raises its sum.
 func (m *marks) update(s *sink, marked, sum coflow.Bytes) {
@@ -222,7 +215,7 @@ type openMark struct {
 
 // memory estimates what the marks take, in bytes. It leaves out those that are about to be folded.
 func (m *marks) memory() int {
-	return (len(m.open)-m.folding)*markSize + len(m.folded)*rangeSize + max(len(m.sinks)-1, 0)*sinkSize
+	return (len(m.open)-m.folding)*markSize + len(m.folded)*rangeSize + max(m.sinks.count-1, 0)*sinkSize
 }
 
 // raise reports whether a mark, a sum or a subtotal was news.

@@ -13,6 +13,8 @@ import (
 const (
 	// tenantMemory bounds the bytes of one tenant's active coflows. All tenants together may have twice as much.
 	tenantMemory = 512 << 20
+	// memoryHosts is the size of cluster from which that bound for all grows with the hosts.
+	memoryHosts = 10_000
 	// smallCoflow is the size up to which a coflow does not count. The limit on active coflows bounds those.
 	smallCoflow = 4 << 10
 )
@@ -50,7 +52,8 @@ func (p *Planner) limitMemory() {
 		}
 	}
 	limit := p.config.tenantMemory
-	if most <= limit && total <= 2*limit {
+	limitForAll := 2 * limit * max(len(p.sortedHosts), memoryHosts) / memoryHosts
+	if most <= limit && total <= limitForAll {
 		return
 	}
 	largestFirst := map[coflow.Tenant][]*activeCoflow{}
@@ -62,7 +65,7 @@ func (p *Planner) limitMemory() {
 	tenants := slices.Sorted(maps.Keys(held))
 	for {
 		greediest := slices.MaxFunc(tenants, func(a, b coflow.Tenant) int { return cmp.Compare(held[a], held[b]) })
-		if held[greediest] <= limit && total <= 2*limit {
+		if held[greediest] <= limit && total <= limitForAll {
 			return
 		}
 		c := largestFirst[greediest][0]

@@ -174,22 +174,61 @@ func (s *coflowShard) applyInactiveRow(now coflow.Time, r *row) {
 }
 
 func (s *coflowShard) applyMarks(shard int) {
+	var coflows [prefetchRows]*activeCoflow
 	for _, hosts := range s.planner.hostShards {
 		b := &hosts.batches[shard]
-		for _, mark := range b.marks {
-			if mark.Sum && mark.Subtotal != 0 {
-				s.checkSubtotal(mark)
-			}
-			if c := s.coflows[mark.Coflow]; c != nil {
-				c.applyMark(mark)
-			} else if count := s.finalCounts.byID[mark.Coflow]; count != nil {
-				count.marks.raise(mark)
-			} else {
-				s.keepEarlyMark(mark)
+		for marks := range slices.Chunk(b.marks, prefetchRows) {
+			s.prefetchMarks(marks, coflows[:len(marks)])
+			for i, mark := range marks {
+				s.applyMark(coflows[i], mark)
 			}
 		}
 		b.marks = b.marks[:0]
 	}
+}
+
+// applyMark takes the mark's coflow if that is active, or else nil.
+func (s *coflowShard) applyMark(c *activeCoflow, mark wire.Mark) {
+	if mark.Sum && mark.Subtotal != 0 {
+		s.checkSubtotal(mark)
+	}
+	if c != nil {
+		c.applyMark(mark)
+	} else if count := s.finalCounts.byID[mark.Coflow]; count != nil {
+		count.marks.raise(mark)
+	} else {
+		s.keepEarlyMark(mark)
+	}
+}
+
+// prefetchMarks is like prefetch, for marks and their sinks.
+func (s *coflowShard) prefetchMarks(marks []wire.Mark, coflows []*activeCoflow) {
+	sum := 0
+	for i := range marks {
+		coflows[i] = s.coflows[marks[i].Coflow]
+	}
+	for _, c := range coflows {
+		if c != nil {
+			sum += int(c.marks.total) + c.marks.sinks.count + int(c.marks.tallied) + int(c.formerService)
+		}
+	}
+	for i, c := range coflows {
+		if c != nil && c.marks.sinks.count > 0 {
+			sum += int(c.marks.sinks.slots[c.marks.sinks.home(marks[i].Sink)].id)
+		}
+	}
+	var sinks [prefetchRows]*sink
+	for i, c := range coflows {
+		if c != nil {
+			sinks[i] = c.marks.sinks.find(marks[i].Sink)
+		}
+	}
+	for _, found := range sinks {
+		if found != nil {
+			sum += int(found.Sink) + int(found.marked)
+		}
+	}
+	s.prefetched = sum
 }
 
 func (s *coflowShard) applyTallies(shard int) {
