@@ -45,7 +45,7 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 	case End:
 		out.Kind = &storev1.Command_End{End: &storev1.End{Endings: each(c, encodeEnding)}}
 	case Checkpoint:
-		out.Kind = &storev1.Command_Checkpoint{Checkpoint: &storev1.Checkpoint{Coflows: each(c, encodeProgress)}}
+		out.Kind = &storev1.Command_Checkpoint{Checkpoint: encodeCheckpoint(c)}
 	case Starts:
 		out.Kind = &storev1.Command_Starts{Starts: &storev1.Starts{All: each(c, encodeStart)}}
 	case Expire:
@@ -120,7 +120,7 @@ func (d *decoder) command(in *storev1.Command) Command {
 	case *storev1.Command_End:
 		return End(each(kind.End.Endings, d.ending))
 	case *storev1.Command_Checkpoint:
-		return Checkpoint(each(kind.Checkpoint.Coflows, d.progress))
+		return d.checkpoint(kind.Checkpoint)
 	case *storev1.Command_Date:
 		return Starts(nil)
 	case *storev1.Command_Starts:

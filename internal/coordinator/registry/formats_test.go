@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/compat/compattest"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
 // A logEntry is what Encode takes and Decode returns.
@@ -15,9 +16,31 @@ type logEntry struct {
 	Command Command
 }
 
-func pinCommand[C Command](t *testing.T, name string) {
+func pinCommand[C Command](t *testing.T, name string) { pinExample(t, name, compattest.Filled[C]()) }
+
+// usualCheckpoint has only what is packed.
+func usualCheckpoint() Checkpoint {
+	p := compattest.Filled[plan.Progress]()
+	p.Counts, p.Retries, p.Tallies = nil, nil, nil
+	alike := p
+	alike.Folded = p.Acked
+	return Checkpoint{p, alike, {Coflow: 7}}
+}
+
+func TestAPackedCheckpointThatIsCutShortIsRefused(t *testing.T) {
+	packed := encodeCheckpoint(usualCheckpoint()[:1]).Packed
+	for size := 1; size <= len(packed); size++ {
+		var d decoder
+		d.checkpoint(&storev1.Checkpoint{Packed: packed[:size]})
+		if (d.err == nil) != (size == len(packed)) {
+			t.Errorf("%d of %d bytes: %v", size, len(packed), d.err)
+		}
+	}
+}
+
+func pinExample[C Command](t *testing.T, name string, example C) {
 	encode := func(e logEntry) []byte { return Encode(compat.Newest, e.Now, e.Command) }
-	compattest.Pin(t, name, logEntry{1000, compattest.Filled[C]()}, encode, func(encoded []byte) (e logEntry, err error) {
+	compattest.Pin(t, name, logEntry{1000, example}, encode, func(encoded []byte) (e logEntry, err error) {
 		e.Now, e.Command, err = Decode(encoded)
 		if _, same := e.Command.(C); err == nil && !same {
 			t.Errorf("an entry of the kind %s is now read as a %T", name, e.Command)
@@ -36,6 +59,7 @@ func TestFormatsArePinned(t *testing.T) {
 	pinCommand[Cancel](t, "cancel")
 	pinCommand[End](t, "end")
 	pinCommand[Checkpoint](t, "checkpoint")
+	pinExample(t, "packed-checkpoint", usualCheckpoint())
 	pinCommand[Starts](t, "starts") // The first samples are protocol 11's Date entries, which are read as empty.
 	pinCommand[Expire](t, "expire")
 	pinCommand[Configure](t, "configure")

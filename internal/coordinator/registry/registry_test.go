@@ -13,6 +13,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
@@ -356,7 +357,7 @@ func BenchmarkCheckpoint(b *testing.B) {
 	for i := range saved {
 		saved[i] = plan.Progress{Coflow: coflow.ID(i), Acked: coflow.FirstFlows(i)}
 		for h := range coflow.Host(30) {
-			saved[i].Counts = append(saved[i].Counts, plan.Count{Host: 60 * h, Incarnation: 1 << 60, Bytes: 1 << 30})
+			saved[i].Sinks = append(saved[i].Sinks, plan.SinkBytes{Sink: wire.HostSink(60 * h), Sum: 1 << 30})
 		}
 	}
 	for b.Loop() {

@@ -1129,8 +1129,10 @@ func (x *Ending) GetUnaccepted() bool {
 }
 
 type Checkpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Coflows       []*Progress            `protobuf:"bytes,1,rep,name=coflows" json:"coflows,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Coflows []*Progress            `protobuf:"bytes,1,rep,name=coflows" json:"coflows,omitempty"`
+	// Further coflows, which have no counts, retries or tallies, as varints. The registry's encoding_packed.go has the layout.
+	Packed        []byte `protobuf:"bytes,2,opt,name=packed" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1170,13 @@ func (*Checkpoint) Descriptor() ([]byte, []int) {
 func (x *Checkpoint) GetCoflows() []*Progress {
 	if x != nil {
 		return x.Coflows
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
 	}
 	return nil
 }
@@ -3576,10 +3585,11 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\abusiest\x18\x05 \x01(\x03R\abusiest\x12\x1e\n" +
 	"\n" +
 	"unaccepted\x18\x06 \x01(\bR\n" +
-	"unaccepted\"F\n" +
+	"unaccepted\"^\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
-	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\"\xed\x03\n" +
+	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\x12\x16\n" +
+	"\x06packed\x18\x02 \x01(\fR\x06packed\"\xed\x03\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
