@@ -27,6 +27,7 @@ func (c *Coordinator) keepHeapToBudget() {
 	}
 	percent := usualGCPercent
 	var limit int64
+	var inHugePages int
 	for clock.Pause(c.ctx, housekeepingPeriod) {
 		hosts := len(c.Setup().Hosts)
 		wanted := usualGCPercent
@@ -36,6 +37,10 @@ func (c *Coordinator) keepHeapToBudget() {
 		if wanted != percent {
 			percent = wanted
 			debug.SetGCPercent(percent)
+		}
+		if budget := baseHeap + heapPerHost*hosts; hosts >= largeCluster && budget > 2*inHugePages {
+			inHugePages = budget
+			preferHugePages(budget)
 		}
 		live, besides := measureMemory()
 		needed := max(baseHeap+heapPerHost*int64(hosts), live*3/2) + besides
