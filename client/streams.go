@@ -72,8 +72,12 @@ func (c *Client) Send(ctx context.Context, ticket string, flow Flow, to string) 
 	return &Writer{w}, nil
 }
 
-// Write blocks while a few milliseconds' worth of the flow is waiting for its turn. It does not keep p.
+// Write blocks while a few milliseconds' worth of the flow is waiting for its turn. It does not keep p. All of p counts
+// towards the coflow's place in the order at once, so large writes let small coflows pass sooner.
 func (w *Writer) Write(p []byte) (int, error) { return w.w.Write(p) }
+
+// ReadFrom writes all that r has, and is what io.Copy calls. The rest of a file counts as one Write.
+func (w *Writer) ReadFrom(r io.Reader) (int64, error) { return w.w.ReadFrom(r) }
 
 // Flush waits until all that has been written has left this host. Bytes leave without it, as soon as it is their turn.
 func (w *Writer) Flush() error { return w.w.Flush() }

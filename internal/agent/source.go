@@ -97,8 +97,10 @@ func (s *source) handle(m *wire.Local, payload *bufchain.Chain) error {
 	case m.Op == wire.OpData && (s.size < 0 || m.Offset+coflow.Bytes(payload.Len()) <= s.size):
 		s.take(m.Offset, payload)
 		s.filled = s.filled || m.Bytes > 0
+		s.out.Offer(m.Limit)
 	case m.Op == wire.OpEnd && s.size < 0 && m.Offset >= s.end():
 		s.size = m.Offset
+		s.out.Offer(s.size)
 		s.setLimit(s.limit)
 	case m.Op == wire.OpMissing:
 		a := s.session.agent

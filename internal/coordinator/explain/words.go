@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -185,13 +186,21 @@ func (q *analysis) queue() string {
 	case q.rules.Policy.IsAalo():
 		text += fmt.Sprintf("Its score is all that it has delivered, %s.", score)
 	default:
-		text += fmt.Sprintf("Its score is %s: the %s through its busiest port, times %.2g for its width.", score, view.Shape.Busiest.Rounded(), q.rules.Factor(view.Shape))
+		text += fmt.Sprintf("Its score is %s: %s, times %.2g for its width.", score, scoredBytes(view.Shape), q.rules.Factor(view.Shape))
 		if q.Coflow.Inherited > 0 {
 			text += fmt.Sprintf(" Of those bytes, an earlier attempt moved %s.", q.Coflow.Inherited.Rounded())
 		}
 	}
 	if view.Queue < lowest {
 		text += fmt.Sprintf(" It falls to the next queue at %s.", coflow.Bytes(q.rules.Threshold(view.Queue)).Rounded())
+	}
+	return text
+}
+
+func scoredBytes(s policy.Shape) string {
+	text := fmt.Sprintf("the %s through its busiest port", s.Busiest.Rounded())
+	if s.Demand > s.Busiest {
+		text += fmt.Sprintf(" and %s more that senders have ready", (s.Demand - s.Busiest).Rounded())
 	}
 	return text
 }

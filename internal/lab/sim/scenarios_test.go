@@ -137,17 +137,20 @@ func TestAWideGiantLeavesTheTopQueueEarly(t *testing.T) {
 		// The most that a port had moved, and the latest time, at which it still had the giant in the top queue.
 		var moved coflow.Bytes
 		var latest time.Duration
+		seen := false
 		arrives := warmUp + c.Workload.Coflows[0].At
 		s.engine.run(func(now coflow.Time) bool {
 			for _, m := range s.machines {
 				if now >= arrives {
 					moved, latest = inTopQueue(m.core, moved, latest, now-arrives)
+					_, known := m.core.Queue(1, coflow.Egress)
+					seen = seen || known
 				}
 			}
 			return now > arrives+40*time.Millisecond
 		})
 		t.Logf("unstated %v: in the top queue until %v, and for at most %d bytes of a port", unstated, latest, moved)
-		if latest == 0 || latest > 30*time.Millisecond || !unstated && moved > coflow.MB {
+		if !seen || latest > 30*time.Millisecond || !unstated && moved > coflow.MB {
 			t.Errorf("unstated %v: it was in the top queue for %v and %d bytes of a port", unstated, latest, moved)
 		}
 	}

@@ -18,7 +18,7 @@ var Kinds = append([]Kind{
 	{"greedy", "one tenant of weight 1 floods a few ports with small coflows, which others need too", 70 * time.Second, greedy},
 	{"squeeze", "small coflows overfill the ports of host 0, where a few large ones have only the slice to live on", 70 * time.Second, squeeze},
 	{"racks", "ordinary jobs of up to 1 TB, in racks whose oversubscribed uplinks are busy", 30 * time.Second, inRacks},
-}, slices.Concat(attacks, busyKinds)...)
+}, slices.Concat(attacks, weakKinds, busyKinds)...)
 
 // A band is a range of sizes, and how many such jobs the full cluster gets in a second.
 type band struct {

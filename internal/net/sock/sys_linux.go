@@ -97,3 +97,9 @@ func (c *Conn) cork(on bool) {
 		return true
 	})
 }
+
+// Unread is how much a read of a socket could return now, or 0 if that is not known.
+func Unread(fd uintptr) int {
+	n, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+	return n
+}

@@ -72,3 +72,6 @@ func (*Conn) cork(bool) {}
 func ListenStandIn(string) (*net.UnixListener, error) { return nil, errors.ErrUnsupported }
 
 func dialStandIn(string) *net.UnixConn { return nil }
+
+// Unread is known only on Linux.
+func Unread(uintptr) int { return 0 }

@@ -13,6 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 )
 
 // A writer whose session has a budget may always hold minHeld. It then waits for an acknowledgement, which must come if
@@ -56,7 +57,7 @@ func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readEr
 	raw, readErr := from.SyscallConn()
 	var batch bufchain.Chain
 	defer batch.Reset()
-	var wanted int
+	var wanted, left int
 	read := func(fd uintptr) (done bool) {
 		w.mu.Lock()
 		room := w.room()
@@ -66,6 +67,10 @@ func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readEr
 		}
 		wanted = int(min(uint64(room), most-total, bufchain.MaxPiece))
 		readErr = batch.Fill(wanted, func(p []byte) (int, error) { return readOnce(fd, p) })
+		left = 0
+		if batch.Len() == wanted {
+			left = sock.Unread(fd)
+		}
 		return readErr != syscall.EAGAIN
 	}
 	for readErr == nil && writeErr == nil && total < most {
@@ -74,7 +79,7 @@ func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readEr
 		}
 		if batch.Len() > 0 {
 			total += uint64(batch.Len())
-			writeErr = w.keepAll(&batch, batch.Len() == wanted)
+			writeErr = w.keepAll(&batch, batch.Len() == wanted, coflow.Bytes(min(uint64(left), most-total)))
 		} else if readErr == nil || readErr == syscall.EAGAIN {
 			readErr = nil
 			writeErr = w.awaitRoom()
@@ -123,7 +128,8 @@ func readOnce(fd uintptr, p []byte) (int, error) {
 }
 
 // keepAll takes bytes for which there was room when they were read. To wait for room again would hold their buffer.
-func (w *Writer) keepAll(batch *bufchain.Chain, more bool) error {
+// So many more are left in the socket.
+func (w *Writer) keepAll(batch *bufchain.Chain, more bool, left coflow.Bytes) error {
 	w.mu.Lock()
 	defer w.unlock()
 	if err := w.failure(); err != nil {
@@ -131,6 +137,7 @@ func (w *Writer) keepAll(batch *bufchain.Chain, more bool) error {
 	}
 	w.written += coflow.Bytes(batch.Len())
 	w.ready = w.written
+	w.ahead = w.written + left
 	w.more = more
 	batch.MoveTo(&w.bytes)
 	w.charge()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"sync"
 
@@ -40,6 +41,7 @@ type Writer struct {
 	passed  coflow.Bytes // given to the agent
 	written coflow.Bytes // taken from the application
 	ready   coflow.Bytes // written, and what a blocked Write still holds
+	ahead   coflow.Bytes // the file or socket that is being copied has the bytes below it
 	limit   coflow.Bytes // the agent wants the bytes below it
 	start   coflow.Bytes // the head start: bytes below it are taken from the application even if not yet wanted
 	left    coflow.Bytes // the bytes below it have left the host, as far as the agent has said
@@ -176,7 +178,7 @@ func (w *Writer) pass() {
 			w.delay()
 			return
 		}
-		m := wire.Local{Op: wire.OpData, Offset: w.passed}
+		m := wire.Local{Op: wire.OpData, Offset: w.passed, Limit: max(w.ready, w.ahead)}
 		if w.more {
 			m.Bytes = 1
 		}
@@ -230,6 +232,39 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 			return n, nil
 		}
 	}
+}
+
+// ReadFrom writes all that r has. If that is a file, the agent is told that the rest of it waits.
+func (w *Writer) ReadFrom(r io.Reader) (int64, error) {
+	w.lookAhead(restOfFile(r))
+	defer w.lookAhead(0)
+	return io.CopyBuffer(struct{ io.Writer }{w}, struct{ io.Reader }{r}, make([]byte, bufchain.MaxPiece))
+}
+
+func (w *Writer) lookAhead(n coflow.Bytes) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ahead = w.written + min(n, wire.MaxStart)
+}
+
+// restOfFile is how many bytes a regular file has left to read, and 0 for any other reader.
+func restOfFile(r io.Reader) coflow.Bytes {
+	file, isFile := r.(interface {
+		fs.File
+		io.Seeker
+	})
+	if !isFile {
+		return 0
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return 0
+	}
+	at, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return 0
+	}
+	return coflow.Bytes(info.Size() - at)
 }
 
 // failure is why the writer takes no more bytes, or nil.

@@ -14,7 +14,7 @@ type Burst struct {
 	Over             bool
 	Queue            uint8
 	Score            coflow.Bytes
-	// Ports are by side. Open is the most peers that it has had at once. Largest, Finished and Stalled are not counted.
+	// Ports are by side. Open is the most peers that it has had at once. Largest, Buffered, Finished and Stalled are not counted.
 	Ports [2]PortCoflow
 }
 
@@ -45,4 +45,5 @@ func (u *PortCoflow) walk(f *fields) {
 	integer(f, 7, &u.ThrottledTo)
 	boolean(f, 8, &u.Waiting)
 	integer(f, 9, &u.Busy)
+	integer(f, 10, &u.Buffered)
 }

@@ -116,6 +116,7 @@ type HostCoflow struct {
 type PortCoflow struct {
 	Bytes       coflow.Bytes // what has passed the port under this agent; marks make up the attained service
 	Largest     coflow.Bytes // the most that one flow has carried
+	Buffered    coflow.Bytes // what waits at the senders of its open flows. A change of this field alone causes no report.
 	Open        uint32       // unfinished flows
 	Backlogged  uint32       // the open flows that have bytes ready and a reader
 	Stalled     uint32       // the open flows whose reader is absent or not reading

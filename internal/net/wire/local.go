@@ -44,7 +44,8 @@ const (
 	// flow's size. Stream is 0 if the earlier agent had answered.
 	OpReconfirm
 	// OpData carries payload, which starts at Offset. To a reader it also has a Receipt, and Bytes says how much to read
-	// between one OpTaken and the next. From a tunnel, Bytes is 1 if more is probably waiting.
+	// between one OpTaken and the next. From a tunnel, Bytes is 1 if more is probably waiting. From any
+	// writer, Limit is the offset up to which its application has bytes waiting, or 0.
 	OpData
 	// OpEnd says that the flow ends at Offset.
 	OpEnd

@@ -128,7 +128,7 @@ type Message struct {
 	Want     coflow.Bytes // from the sender: the offset up to which it asks for credit
 	Reserved coflow.Bytes // the offset up to which the author's port has reserved the flow's bytes for the slice
 	Share    coflow.Rate  // an upper bound of the flow's share of that port's slice
-	Busiest  coflow.Bytes // the most of the coflow's bytes that the author knows to have passed through any one port
+	Busiest  coflow.Bytes // the most of the coflow's bytes that the author knows any one port to have carried or to have waiting
 
 	// Clock is the author's time of sending. Echo is the last Clock that the author has received, plus the time since it
 	// arrived. So the other host measures the RTT as its present time minus Echo, as with TCP's timestamps.

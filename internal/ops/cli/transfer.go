@@ -67,17 +67,51 @@ func (t *transfer) ticket(ctx context.Context, c *client.Client) (ticket string,
 	return ticket, claims.Coflow, badInput(err)
 }
 
-// copy shows its progress on a terminal. size is -1 if unknown.
-func (t *transfer) copy(verb string, dst io.Writer, src io.Reader, size int64) (int64, error) {
-	if out, ok := t.cmd.ErrOrStderr().(*os.File); ok && !t.quiet && term.IsTerminal(int(out.Fd())) {
-		bar := progressbar.NewOptions64(size, progressbar.OptionSetWriter(out), progressbar.OptionSetDescription(verb),
-			progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(),
-			progressbar.OptionThrottle(100*time.Millisecond))
-		defer bar.Close()
-		dst = io.MultiWriter(dst, bar)
+// progress returns a bar that shows on a terminal what is written to it. size is -1 if unknown.
+func (t *transfer) progress(verb string, size int64) (bar io.Writer, finish func()) {
+	out, ok := t.cmd.ErrOrStderr().(*os.File)
+	if !ok || t.quiet || !term.IsTerminal(int(out.Fd())) {
+		return io.Discard, func() {}
 	}
-	return io.CopyBuffer(dst, src, make([]byte, 256<<10))
+	shown := progressbar.NewOptions64(size, progressbar.OptionSetWriter(out), progressbar.OptionSetDescription(verb),
+		progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(),
+		progressbar.OptionThrottle(100*time.Millisecond))
+	return shown, func() { _ = shown.Close() }
 }
+
+// receive copies a flow to its output.
+func (t *transfer) receive(dst io.Writer, src io.Reader) (int64, error) {
+	bar, finish := t.progress("receiving", -1)
+	defer finish()
+	return io.CopyBuffer(io.MultiWriter(dst, bar), src, make([]byte, 256<<10))
+}
+
+// send copies an input to a flow, and calls started once its first byte has left the host, which takes a reader.
+func (t *transfer) send(w *client.Writer, in io.Reader, size int64, started func()) error {
+	bar, finish := t.progress("sending", size)
+	defer finish()
+	shown := io.TeeReader(in, bar)
+	if file, isFile := in.(*os.File); isFile {
+		shown = shownFile{file, shown}
+	}
+	if _, err := io.CopyN(w, shown, 1); err == io.EOF {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_ = w.Flush() // Wait returns the outcome.
+	started()
+	_, err := w.ReadFrom(shown)
+	return err
+}
+
+// A shownFile is read through a progress bar, and still lets a client.Writer see how much of it is left.
+type shownFile struct {
+	*os.File
+	through io.Reader
+}
+
+func (f shownFile) Read(p []byte) (int, error) { return f.through.Read(p) }
 
 // hintAfter is how long a flow may wait for its other end before the command says why it is silent.
 const hintAfter = 2 * time.Second
@@ -182,14 +216,9 @@ receiver has acknowledged the last byte. A broken link or a restarted agent only
 		}
 		started := t.hint("Nothing has gone to %s yet. Waiting for input, or for 'shufflefair recv' there to take flow %d of coflow %d.", *to, t.flow.ID, id)
 		defer started()
-		// No byte leaves the host before the flow has a reader.
-		watched := &firstWrite{w, func() {
-			_ = w.Flush() // Wait returns the outcome.
-			started()
-		}}
 		// A read of a pipe cannot be interrupted, so the flow's end is awaited beside it.
 		go func() {
-			if _, err := t.copy("sending", watched, struct{ io.Reader }{in}, size); err != nil {
+			if err := t.send(w, in, size, started); err != nil {
 				w.Abort(err.Error())
 			} else if size < 0 && interrupted() { // A signal to a whole pipeline also ends the input.
 				w.Abort("send was interrupted")
@@ -239,7 +268,7 @@ written in place, and may have had part of a flow that then fails, so check the 
 			return markBadInput(err)
 		}
 		started := t.hint("Nothing has arrived yet. Waiting for 'shufflefair send' to send flow %d of coflow %d to this host.", t.flow.ID, id)
-		n, err := t.copy("receiving", &firstWrite{out.Writer, started}, out.pace(r), -1)
+		n, err := t.receive(&firstWrite{out.Writer, started}, out.pace(r))
 		started()
 		if err == nil {
 			err = out.commit()

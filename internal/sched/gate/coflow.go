@@ -15,7 +15,7 @@ type Coflow struct {
 	queue    uint8
 	factor   float64      // the score that a byte through this port counts for
 	bytes    coflow.Bytes // attained through this port, with any that were inherited
-	busiest  coflow.Bytes // attained through any port, as peers have told it
+	busiest  coflow.Bytes // attained through any port or buffered for it, as the host has heard
 	demoteAt coflow.Bytes // the count at which this port alone moves it to a lower queue
 
 	rate    coflow.Rate  // as the leader has planned it
@@ -91,7 +91,7 @@ func (g *Gate) Recount(now coflow.Time, c *Coflow, n Count) {
 // Factor is the score that a byte through the port counts for.
 func (c *Coflow) Factor() float64 { return c.factor }
 
-// HearBusiest takes what peers know of the service that a coflow has attained through its busiest port.
+// HearBusiest takes what is known of the bytes that a coflow's busiest port has carried or has waiting.
 func (g *Gate) HearBusiest(c *Coflow, n coflow.Bytes) {
 	c.busiest = n
 	if n < c.demoteAt {

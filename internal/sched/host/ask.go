@@ -61,6 +61,7 @@ func (out *Outbound) awaiting() bool {
 func (h *Host) refreshOutbound(now coflow.Time, out *Outbound) {
 	g := h.gates[coflow.Egress]
 	f := &out.gated
+	h.setBuffered(now, &out.flow, out.unsent())
 	h.setBacklogged(now, &out.flow, out.ready > out.offset && !out.stalled && out.lostAt == coflow.Never)
 	pending := out.credit
 	if out.awaiting() {

@@ -12,7 +12,7 @@ import (
 
 // giantFlow opens an endless flow of a coflow that is in the lowest queue from the start.
 func (s *testNet) giantFlow(key coflow.FlowKey, from, to coflow.Host) *Outbound {
-	s.attained = coflow.TB
+	s.attained = 100 * coflow.TB
 	defer func() { s.attained = 0 }()
 	return s.flow(key, from, to, coflow.TB, coflow.TB)
 }

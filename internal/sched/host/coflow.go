@@ -24,7 +24,7 @@ type hostCoflow struct {
 	ports        [2]portCoflow // by side
 	holds        int           // calls of Hold that have not been released
 	receipts     int           // that have been sent to its home
-	busiestHeard coflow.Bytes  // from peers; see gossip.go
+	busiestKnown coflow.Bytes  // see gossip.go
 	acks         acklog.Coflow
 	restored     map[uint32]coflow.FlowSet // by attempt: the flows that an earlier agent has received, with proved sizes
 	tally        keptTally

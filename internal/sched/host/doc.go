@@ -50,7 +50,7 @@
 //	rack.go      the slice of a rack's uplink
 //	meter.go     keeping opens, aborts and tiny frames to a part of the port
 //	progress.go  probes, and whether readers read
-//	gossip.go    telling peers of a coflow's attained service
+//	gossip.go    a coflow's buffered bytes, and telling peers of its busiest port
 //	inferred.go  ranking the traffic that nobody claims, whose bursts package burst finds
 //
 // Telling the leader:

@@ -41,6 +41,8 @@ type flow struct {
 	more   bool         // the application has bytes beyond ready, which the sender had no room for
 	fin    bool         // ready is the flow's end
 
+	buffered coflow.Bytes // its part of its port's Buffered; see gossip.go
+
 	heard   bool // this agent has had a message from the other end
 	missing bool // a Timekeeper has been told that the other end is missing
 
@@ -321,6 +323,7 @@ func (c *hostCoflow) addService(side coflow.Side, n coflow.Bytes) {
 func (h *Host) flowClosed(now coflow.Time, f *flow, err error) {
 	h.setMoving(now, f, false)
 	f.timeBacklog(now, false)
+	h.setBuffered(now, f, 0)
 	if f.gated.Joined() {
 		h.gates[f.side].Leave(now, &f.gated)
 	}

@@ -2,19 +2,23 @@ package host
 
 import "github.com/shufflefair/shufflefair/internal/coflow"
 
-// A coflow's queue follows its busiest port. Every message carries the most that its author knows any port to have
-// carried, so both ends of a flow agree on the queue within a round trip, and the leader need not hurry to tell them.
+// A coflow's queue follows its busiest port, by the bytes that have passed it and those that are buffered for it. Every
+// message carries the most that its author knows of any port, so both ends of a flow agree on the queue within a round
+// trip, and the leader need not hurry to tell them.
 // For an inferred coflow the figure is its author's score; see inferred.go.
 
-// busiest is the most of a coflow's bytes that this host knows to have passed through one port.
+// maxBuffered bounds what one flow counts for, so that no client's word can overflow a port's sum.
+const maxBuffered = 100 * coflow.GB
+
+// busiest is the most of a coflow's bytes that this host knows one port to have carried or to have had waiting.
 func (c *hostCoflow) busiest() coflow.Bytes {
 	if c.burst != nil {
 		return c.ownScore()
 	}
-	return max(c.busiestHeard, c.ports[coflow.Egress].Bytes, c.ports[coflow.Ingress].Bytes)
+	return max(c.busiestKnown, c.ports[coflow.Egress].Bytes, c.ports[coflow.Ingress].Bytes)
 }
 
-// hearBusiest takes a peer's figure for a coflow's busiest port.
+// hearBusiest takes a figure for a coflow's busiest port.
 func (h *Host) hearBusiest(c *hostCoflow, n coflow.Bytes) {
 	if c.burst != nil {
 		if c.burst.Hear(n) {
@@ -25,11 +29,32 @@ func (h *Host) hearBusiest(c *hostCoflow, n coflow.Bytes) {
 		}
 		return
 	}
-	if !c.ticketed || n <= c.busiestHeard {
+	if !c.ticketed || n <= c.busiestKnown {
 		return
 	}
-	c.busiestHeard = n
+	c.busiestKnown = n
 	for side, g := range h.gates {
 		g.HearBusiest(&c.ports[side].gated, c.ticket.Inherited+n)
+	}
+}
+
+// setBuffered says how many of a flow's bytes wait at its sender. So a large coflow leaves the top queues before it has
+// used them. An inferred coflow goes by its sent bytes alone.
+func (h *Host) setBuffered(now coflow.Time, f *flow, n coflow.Bytes) {
+	n = min(max(n, 0), maxBuffered)
+	if !h.terms.Rules.TakesHints() || f.ended || f.coflow.burst != nil {
+		n = 0
+	}
+	p := &f.coflow.ports[f.side]
+	growth := n - f.buffered
+	f.buffered = n
+	p.Buffered += growth
+	if growth <= 0 {
+		return
+	}
+	queue := p.gated.Queue()
+	h.hearBusiest(f.coflow, p.Bytes+p.Buffered)
+	if p.gated.Queue() != queue {
+		h.markRankChanged(now, f.coflow)
 	}
 }

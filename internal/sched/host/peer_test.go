@@ -199,7 +199,7 @@ func TestASlowHostStillServesSmallCoflowsAndTheSlice(t *testing.T) {
 	s.run(time.Second)
 	s.tenant = 1
 	before := giant.offset
-	small := s.flow(coflow.FlowKey{Coflow: 9}, 1, 0, coflow.GB, coflow.GB)
+	small := s.flow(coflow.FlowKey{Coflow: 9}, 1, 0, 10*coflow.MB, coflow.GB)
 	s.run(200 * ms)
 	if small.offset < port.Over(10*ms) {
 		t.Errorf("a small coflow moved %d bytes in 200 ms", small.offset)

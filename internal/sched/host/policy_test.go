@@ -19,7 +19,7 @@ func (s *testNet) changePolicy(to coflow.Policy) {
 // Aalo has fewer queues than the default policy, and a gate knows nothing of a coflow between its flows.
 func TestACoflowThatIsBetweenFlowsSurvivesAChangeOfPolicy(t *testing.T) {
 	s := newTestNet(t, 2)
-	s.attained = coflow.TB
+	s.attained = 100 * coflow.TB
 	s.hosts[0].AbortSend(s.now, s.flow(first, 0, 1, coflow.MB, coflow.MB), "a test")
 	s.run(ms)
 	s.changePolicy(coflow.Aalo)

@@ -31,7 +31,7 @@ func (s *testNet) between(side coflow.Side, key coflow.FlowKey, peer coflow.Host
 // that queue too, and so get only what the slice and probes give them.
 func (s *testNet) fill(side coflow.Side) {
 	peers := []coflow.Host{s.addHost(), s.addHost()}
-	s.attained = coflow.TB
+	s.attained = 100 * coflow.TB
 	for id := range coflow.FlowID(fillers) {
 		s.between(side, coflow.FlowKey{Coflow: 1, Flow: id}, peers[id%2])
 	}
@@ -382,10 +382,10 @@ func TestProbesTakeTurns(t *testing.T) {
 func TestAProbeLeavesAFlowsAskStanding(t *testing.T) {
 	s := newTestNet(t, 2)
 	sender := s.hosts[0]
-	waiting := s.flow(coflow.FlowKey{Coflow: 2}, 0, 1, coflow.GB, coflow.GB)
+	waiting := s.flow(coflow.FlowKey{Coflow: 2}, 0, 1, 10*coflow.MB, coflow.GB)
 	sender.Step(s.now)
 	asked := waiting.want
-	s.flow(coflow.FlowKey{Coflow: 1}, 0, 1, coflow.GB, coflow.GB) // which now comes first
+	s.flow(coflow.FlowKey{Coflow: 1}, 0, 1, 10*coflow.MB, coflow.GB) // which now comes first
 	sender.takeCredit(s.now, waiting, &wire.Message{Bytes: 1, Flags: wire.Probe})
 	sender.sendFrame(s.now, waiting, 1)
 	if asked == 0 || waiting.want != asked {

@@ -227,6 +227,7 @@ func (h *Host) refreshInbound(now coflow.Time, in *Inbound) {
 	}
 	granted := in.offset + in.credit
 	available := min(in.ready, in.limit)
+	h.setBuffered(now, &in.flow, in.ready-in.offset)
 	h.setBacklogged(now, &in.flow, in.linked() && available > in.offset)
 	wanted := granted < in.want || in.gated.Probed()
 	h.gates[coflow.Ingress].SetWaiting(&in.gated, gate.NeedGrant, in.linked() && granted < available && wanted)

@@ -44,6 +44,7 @@ type Outbound struct {
 
 	acked    coflow.Bytes // the reader holds the bytes below this offset
 	furthest coflow.Bytes // the highest that offset has been, so that bytes which are sent again are not counted again
+	offered  coflow.Bytes // see Offer
 	maxWant  coflow.Bytes // the highest want that the receiver has been told
 
 	// These fields are for sendOpen.
@@ -141,6 +142,18 @@ func (h *Host) supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin boo
 
 // HasMore says whether the application has bytes beyond those that are supplied next, as far as the shell knows.
 func (out *Outbound) HasMore(more bool) { out.more = more }
+
+// Offer says that the application has bytes waiting up to an offset, which may lie beyond those that are supplied next.
+// That can only demote the flow's coflow.
+func (out *Outbound) Offer(upTo coflow.Bytes) { out.offered = upTo }
+
+// unsent is how many of the flow's bytes are known to wait on this host.
+func (out *Outbound) unsent() coflow.Bytes {
+	if out.usesLane() {
+		return max(out.ready-out.offset, out.lane.Written-out.lane.Own)
+	}
+	return max(out.ready, out.offered) - out.offset
+}
 
 // AbortSend gives a flow up.
 func (h *Host) AbortSend(now coflow.Time, out *Outbound, reason string) {

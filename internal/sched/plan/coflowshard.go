@@ -46,9 +46,10 @@ type coflowShard struct {
 type activeCoflow struct {
 	hosts    hostTable
 	busiest  coflow.Bytes // the most through one port
+	demand   coflow.Bytes // see policy.Shape
 	largest  coflow.Bytes // the most in one flow
 	received coflow.Bytes // the sum over the ingress ports of the hosts in contact
-	// The coflow is scored again when busiest or moved reaches its limit here.
+	// The coflow is scored again when busiest, demand or moved reaches its limit here.
 	rescoreAtBusiest, rescoreAtService coflow.Bytes
 
 	ports         int    // how many have backlogged flows
@@ -154,6 +155,7 @@ func (c *activeCoflow) shape(now coflow.Time) policy.Shape {
 		Total:    c.moved(),
 		Busiest:  c.busiest + c.ticket.Inherited,
 		Largest:  c.largest,
+		Demand:   c.demand + c.ticket.Inherited,
 	}
 	mayLackReports := now-c.admittedAt < statedFor+c.shard.planner.firstReportsWithin() && s.Finished == 0
 	if mayLackReports {
@@ -173,7 +175,7 @@ func (c *activeCoflow) score(now coflow.Time) bool {
 	queue := rules.Queue(score)
 	factor := float32(rules.Factor(shape))
 	growth := min(1+countDrift, rules.Threshold(queue)/score)
-	c.rescoreAtBusiest = coflow.Bytes(float64(shape.Busiest)*growth) - c.ticket.Inherited
+	c.rescoreAtBusiest = coflow.Bytes(float64(max(shape.Busiest, shape.Demand))*growth) - c.ticket.Inherited
 	c.rescoreAtService = coflow.Bytes(float64(c.moved()) * growth)
 	drifted := factor > c.factor*(1+factorDrift) || factor < c.factor/(1+factorDrift)
 	if queue == c.queue && !drifted {

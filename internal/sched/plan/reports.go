@@ -318,7 +318,7 @@ func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
 	oldRates := hc.rates
 	c.setPorts(hc, &r.reported.Ports, r.reported.Held)
 	hc.heardAt = now
-	if c.busiest >= c.rescoreAtBusiest || c.moved() >= c.rescoreAtService {
+	if max(c.busiest, c.demand) >= c.rescoreAtBusiest || c.moved() >= c.rescoreAtService {
 		c.scoreSoon()
 	}
 
@@ -357,6 +357,7 @@ func (c *activeCoflow) setPorts(hc *hostCoflow, ports *[2]wire.PortCoflow, held 
 		c.moving[side] += int(after.Backlogged) - int(before.Backlogged)
 		c.finished[side] += max(int(after.Finished)-int(before.Finished), 0)
 		c.busiest = max(c.busiest, after.Bytes)
+		c.demand = max(c.demand, after.Bytes+after.Buffered)
 		c.largest = max(c.largest, after.Largest)
 		if after.Backlogged == 0 {
 			hc.rates[side] = 0

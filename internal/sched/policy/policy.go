@@ -1,8 +1,8 @@
 // Package policy decides who goes first. The planner and every gate use the same Rules, so that both ends of a flow agree.
 //
 // The default policy is least attained service, as in Aalo's D-CLAS. A coflow's Score grows with the bytes that it has
-// moved, the score picks its Queue, and Rank turns the queue and the flow's state into a place in one total order. No
-// policy ever sees a size. The other policies are baselines to compare with.
+// moved and those that already wait at its senders, the score picks its Queue, and Rank turns the queue and the flow's
+// state into a place in one total order. No job declares a size. The other policies are baselines to compare with.
 //
 // # Adding a policy
 //
@@ -10,7 +10,7 @@
 // function goes in rank.go. The daemons, the simulator and the commands then accept it. Only a policy that needs its own
 // kind of planned rates also touches package plan (rates.go), as NC-DRF does.
 //
-// The reasons are in journal/decisions/attacking-the-policy.md.
+// The reasons are in journal/decisions/attacking-the-policy.md and journal/decisions/bytes-that-wait.md.
 package policy
 
 import (
@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// MaxQueues is the number of queues. Their thresholds double from firstThreshold.
-	MaxQueues      = 15
+	// MaxQueues is the number of queues. Their thresholds double from firstThreshold, up to 10 TB. The last queue
+	// serves the oldest coflow first, so a giant that is seen to be one from the start must not land there.
+	MaxQueues      = 21
 	firstThreshold = 20 * coflow.MB
 	// TopQueues is the number of queues for small coflows, up to a score of 320 MB. They are served at once, and before the
 	// slice.
@@ -32,7 +33,7 @@ const (
 	// rest of the coflow waits for.
 	preamble = 64 * coflow.KB
 	// minUnfinished bounds what finished flows can do for a coflow, or a long chain of flows would never fall.
-	minUnfinished = 1.0 / 16
+	minUnfinished = 1.0 / 4
 
 	// These are Aalo's queues, as published.
 	aaloQueues  = 10
@@ -50,6 +51,7 @@ type definition struct {
 
 	scoresTotal    bool // the score is all of a coflow's bytes, and not those through its busiest port
 	weighsWidth    bool // Factor applies
+	takesHints     bool // see TakesHints
 	weightedLevels bool // the levels share a port by weight, and are not served in strict priority
 	urgentLevels   bool // the levels Overdue and Top hold small coflows; see Urgent
 	central        bool // see IsCentral
@@ -60,7 +62,7 @@ type definition struct {
 var definitions = map[coflow.Policy]definition{
 	coflow.Default: {
 		rank: rankDefault, queues: MaxQueues, first: firstThreshold, spacing: 2,
-		weighsWidth: true, urgentLevels: true, promises: true, plansLowQueues: true,
+		weighsWidth: true, takesHints: true, urgentLevels: true, promises: true, plansLowQueues: true,
 	},
 	coflow.Aalo: {
 		rank: rankAalo, queues: aaloQueues, first: aaloFirst, spacing: aaloSpacing,
@@ -92,6 +94,9 @@ func New(s coflow.Settings) *Rules {
 
 // Promises reports whether the policy keeps a slice, probes and allowances. The baselines do not.
 func (r *Rules) Promises() bool { return r.promises }
+
+// TakesHints reports whether a coflow is demoted for bytes that it has yet to send. The baselines go by sent bytes alone.
+func (r *Rules) TakesHints() bool { return r.takesHints }
 
 // IsCentral reports whether gates depend on the leader to rank even a small coflow.
 func (r *Rules) IsCentral() bool { return r.central }
@@ -134,6 +139,8 @@ type Shape struct {
 	Total    coflow.Bytes // attained by all flows
 	Busiest  coflow.Bytes // by the busiest port
 	Largest  coflow.Bytes // by the largest flow
+	// Demand is the most that one port has had to carry: what it had attained, and what was buffered for it then.
+	Demand coflow.Bytes
 }
 
 // Factor returns the score that a byte through one port counts for. It flags wide coflows early: a coflow that holds
@@ -148,13 +155,13 @@ func (r *Rules) Factor(s Shape) float64 {
 		finished := min(float64(s.Finished), float64(s.Total)/float64(s.Largest))
 		unfinished = max(minUnfinished, float64(s.Moving)/(float64(s.Moving)+finished))
 	}
-	return math.Sqrt(float64(max(s.Ports, 2)) / 2 * unfinished)
+	return math.Sqrt(float64(max(s.Ports, 2))/2) * unfinished
 }
 
-// Score is the attained service that picks a coflow's queue.
+// Score picks a coflow's queue. Buffered bytes count as attained, since they will be.
 func (r *Rules) Score(s Shape) float64 {
 	if r.scoresTotal {
 		return float64(s.Total)
 	}
-	return float64(s.Busiest) * r.Factor(s)
+	return float64(max(s.Busiest, s.Demand)) * r.Factor(s)
 }

@@ -69,7 +69,7 @@ func (r *Rules) Rank(s *FlowState) Rank { return r.rank(s) }
 // Rank.Coflow holds, from its highest bits down, a coflow's place among the queues, its own queue and its arrival.
 const (
 	placeShift = 58
-	queueShift = 54
+	queueShift = 53
 )
 
 // rankDefault has one case for each step of the order, from the first served to the last.

@@ -17,8 +17,8 @@ const (
 
 	// Bursts arrive after every registered coflow, so that leaving the registration out gains nothing. The youngest have had
 	// no review yet, and go by their IDs.
-	firstArrival coflow.Arrival = 1 << 53
-	youngest                    = firstArrival | 1<<52
+	firstArrival coflow.Arrival = 1 << 52
+	youngest                    = firstArrival | 1<<51
 )
 
 // A Tracker follows one source's bursts. The zero value is between two of them.
