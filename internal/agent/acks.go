@@ -24,6 +24,8 @@ const (
 	acksPatience = time.Second
 	// marksPatience is the same for payload, which must not wait for long enough to break a promise of rates.
 	marksPatience = 50 * time.Millisecond
+	// marksPeriod is how often marks are appended that no message waits for, such as those of connections in place.
+	marksPeriod = 100 * time.Millisecond
 	// slowAppends is the mean time of an append beyond which payload does not wait, since that would limit its rate.
 	slowAppends = 2 * time.Millisecond
 	// unansweredAfter is more than two heartbeats, and than most failovers.
@@ -41,6 +43,7 @@ type acksWriter struct {
 	payload, successes waitingList
 	writing            bool          // An append is in progress.
 	appendTime         time.Duration // a moving mean
+	wokenAt            coflow.Time
 
 	// mu is held for an append, and guards the copy. Never take it under the agent's lock.
 	mu sync.Mutex
@@ -168,12 +171,19 @@ func (a *Agent) onceAcksAreSaved(tell func()) {
 	f.successes.add(tell, f.writing || !f.payload.isEmpty() || a.core.HasNewAcks())
 }
 
-// wakeAcksFile follows each step, so that one append takes a whole batch of frames.
-func (a *Agent) wakeAcksFile() {
+// wakeAcksFile follows each step, so that one append takes a whole batch of frames. It returns when to call it again.
+func (a *Agent) wakeAcksFile() coflow.Time {
 	f := &a.acks
-	if len(f.payload.held)+len(f.successes.held) > 0 || a.core.HasNewAcks() || a.core.HasUnsavedMarks() {
+	isAwaited := len(f.payload.held)+len(f.successes.held) > 0 || a.core.HasNewAcks()
+	switch {
+	case !isAwaited && !a.core.HasUnsavedMarks():
+	case !isAwaited && a.now < f.wokenAt+marksPeriod:
+		return f.wokenAt + marksPeriod
+	default:
+		f.wokenAt = a.now
 		clock.Wake(f.wake)
 	}
+	return coflow.Never
 }
 
 // persistAcks appends to the file until the agent stops. It never holds the agent's lock while it waits for the disk.

@@ -42,7 +42,7 @@ func (a *Agent) stepAndUnlock() {
 		a.runDeferred()
 		next = a.core.Step(a.now)
 	}
-	a.wakeAcksFile()
+	next = min(next, a.wakeAcksFile())
 	ended := clock.Now()
 	a.core.Stepped(ended)
 	next = min(next, a.uncork())

@@ -21,6 +21,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/machine"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
@@ -109,7 +110,7 @@ func (s *Server) listen() error {
 		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 	}
 	connlimit.GuardWith(&s.http, s.admitByUser) // any user of this host can connect, and must not use up the agent's files
-	s.running.Go(func() { s.http.Serve(listener) })
+	s.running.Go(func() { s.http.Serve(sock.DirectListener{TCPListener: listener}) })
 	s.saveAddress()
 	return nil
 }

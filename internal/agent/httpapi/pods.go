@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -25,23 +26,23 @@ type podAddr struct {
 }
 
 type podConn struct {
-	*net.TCPConn
+	*sock.DirectConn
 	local podAddr
 }
 
 func (c podConn) LocalAddr() net.Addr { return c.local }
 
 type podListener struct {
-	*net.TCPListener
+	sock.DirectListener
 	pod *inplace.Pod
 }
 
 func (l podListener) Accept() (net.Conn, error) {
-	conn, err := l.AcceptTCP()
+	conn, err := l.DirectListener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return podConn{conn, podAddr{conn.LocalAddr().(*net.TCPAddr), l.pod}}, nil
+	return podConn{conn.(*sock.DirectConn), podAddr{conn.LocalAddr().(*net.TCPAddr), l.pod}}, nil
 }
 
 func (s *Server) servePod(ctx context.Context, pod *inplace.Pod) {
@@ -55,7 +56,7 @@ func (s *Server) servePod(ctx context.Context, pod *inplace.Pod) {
 		})
 		if err == nil {
 			defer context.AfterFunc(ctx, func() { listener.Close() })()
-			s.http.Serve(podListener{listener, pod})
+			s.http.Serve(podListener{sock.DirectListener{TCPListener: listener}, pod})
 			return
 		}
 		if try == patience {
@@ -87,5 +88,5 @@ func tcpOf(conn net.Conn) *net.TCPConn {
 	if inPod, is := conn.(podConn); is {
 		return inPod.TCPConn
 	}
-	return conn.(*net.TCPConn)
+	return conn.(*sock.DirectConn).TCPConn
 }

@@ -313,8 +313,8 @@ func (d *diagSocket) ask(request diagRequest) (answer socketState, err error) {
 		}
 	}
 	length := 0
-	if _, err = unix.Write(d.fd, bytesOf(&request)); err == nil {
-		length, err = unix.Read(d.fd, d.buffer[:])
+	if _, err = d.transfer(unix.SYS_SENDTO, bytesOf(&request)); err == nil {
+		length, err = d.transfer(unix.SYS_RECVFROM, d.buffer[:])
 	}
 	if err != nil { // An answer that is left in the socket would pass for the next one.
 		unix.Close(d.fd)
@@ -324,6 +324,15 @@ func (d *diagSocket) ask(request diagRequest) (answer socketState, err error) {
 	fixed := copy(bytesOf(&answer.diagAnswer), d.buffer[:length])
 	answer.info = infoAmong(d.buffer[fixed:length])
 	return answer, nil
+}
+
+// transfer bypasses the runtime, as package sock does. The kernel answers while it takes the request, so nothing blocks.
+func (d *diagSocket) transfer(call uintptr, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(d.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_DONTWAIT, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 // bytesOf is the memory of a structure that is laid out as the kernel's is.

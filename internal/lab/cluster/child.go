@@ -48,6 +48,8 @@ type childConfig struct {
 	WarmLinks  int
 	Record     string
 	Conditions conditions
+
+	RealTimeThreads int // An agent has so many once it runs in real time. With 0 it keeps those that it has.
 }
 
 // conditions are the faults that cannot be injected from outside, so that the child has to inject them itself.
@@ -116,17 +118,17 @@ func (c *child) run(input *json.Decoder) (err error) {
 		c.closers = append(c.closers, startStallProbe(o.Record, c.hosts))
 	}
 	if o.Prioritize {
-		prioritize(o.Member)
+		prioritize(o)
 	}
 	c.followConditions(input)
 	return nil
 }
 
 // prioritize gives this process what the files in deploy/ would.
-func prioritize(member bool) {
+func prioritize(o childConfig) {
 	raise := priority.Favour
-	if !member {
-		raise = func() error { return priority.RealTime(context.Background()) }
+	if !o.Member {
+		raise = func() error { return priority.RealTime(context.Background(), o.RealTimeThreads) }
 	}
 	if err := raise(); err != nil {
 		slog.Warn("the node has no priority", "error", err)

@@ -58,8 +58,9 @@ func (c *Cluster) newProcess(member bool, dirs ...string) *process {
 	if !member && os.Getenv("GOMAXPROCS") == "" {
 		// A second thread costs a process of many agents a sixth more processor time, but spares it stalls when several
 		// of its ports are busy at once.
-		threads := agent.Threads(coflow.Rate(c.Config.Hosts[0].Capacity)*coflow.Rate(len(dirs)) + agent.ThreadRate*coflow.Rate(len(dirs)/16))
-		p.env = append(p.env, "GOMAXPROCS="+strconv.Itoa(min(threads, runtime.GOMAXPROCS(0))))
+		carried := coflow.Rate(c.Config.Hosts[0].Capacity)*coflow.Rate(len(dirs)) + agent.ThreadRate*coflow.Rate(len(dirs)/16)
+		p.env = append(p.env, "GOMAXPROCS="+strconv.Itoa(min(agent.Threads(carried, false), runtime.GOMAXPROCS(0))))
+		p.config.RealTimeThreads = min(agent.Threads(carried, true), runtime.GOMAXPROCS(0))
 	}
 	p.pin = c.cores.forAgents(len(c.agents))
 	if member {

@@ -18,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/reach"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
@@ -191,7 +192,7 @@ func (c *Client) serveConnection(ctx context.Context, address string) (accepted 
 		return false, err
 	}
 	detectBrokenPath(raw, agentKeepAlive, agentTimeout)
-	s := &session{conn: tls.Client(raw, c.config.TLS), wake: make(chan struct{}, 1), address: address}
+	s := &session{conn: tls.Client(sock.Direct(raw), c.config.TLS), wake: make(chan struct{}, 1), address: address}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() }) // Closing the TLS connection instead could block.

@@ -4,7 +4,7 @@
 // conn.go is the writing half of a Conn and reader.go the reading half. dial.go opens the TCP connections between agents,
 // and local_linux.go the Unix connection between a client and its agent. On a fast port those two also share memory
 // (shared_linux.go), and the socket then carries only references to payload (parts.go). Within one process, a pipe
-// stands in for the socket (pipe.go).
+// stands in for the socket (pipe.go). direct.go makes the same system calls for a plain net.Conn.
 package sock
 
 import (

@@ -28,6 +28,10 @@ func (*rawIO) read(fd uintptr, p []byte) (int, error) {
 	return result(syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_DONTWAIT, 0, 0))
 }
 
+func (*rawIO) send(fd uintptr, p []byte) (int, error) {
+	return result(syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0))
+}
+
 func (k *rawIO) write(fd uintptr, r *bufchain.Chain) (int, error) {
 	k.vectors = k.vectors[:0]
 	for p := range r.Pieces() {

@@ -18,6 +18,8 @@ type rawIO struct{}
 
 func (rawIO) read(fd uintptr, p []byte) (int, error) { return syscall.Read(int(fd), p) }
 
+func (rawIO) send(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
+
 func (rawIO) write(fd uintptr, r *bufchain.Chain) (int, error) {
 	for p := range r.Pieces() {
 		return syscall.Write(int(fd), p)

@@ -53,9 +53,7 @@ Without a coordinator it goes on at the floor.`,
 		if err := agent.CheckAlone(node); err != nil {
 			return err
 		}
-		if os.Getenv("GOMAXPROCS") == "" {
-			runtime.GOMAXPROCS(min(agent.Threads(coflow.Rate(node.Self.Capacity)), runtime.GOMAXPROCS(0)))
-		}
+		runtime.GOMAXPROCS(threadsFor(node.Self, false))
 		if recordDir != "" {
 			gate, openErr := record.OpenGate(recordDir, node.Self.Number)
 			if openErr != nil {
@@ -86,7 +84,7 @@ Without a coordinator it goes on at the floor.`,
 			defer profiles.Close()
 		}
 		if *realTime {
-			if err := priority.RealTime(cmd.Context()); err != nil {
+			if err := priority.RealTime(cmd.Context(), threadsFor(node.Self, true)); err != nil {
 				options.Logger.Warn("the agent must wait its turn for a core, which slows flows on a busy host", "error", err)
 			}
 		}
@@ -96,4 +94,12 @@ Without a coordinator it goes on at the floor.`,
 		return errors.Join(tunnels.Close(), a.Close())
 	}
 	return cmd
+}
+
+// threadsFor returns 0 if the operator has set GOMAXPROCS.
+func threadsFor(h config.Host, realTime bool) int {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return 0
+	}
+	return min(agent.Threads(coflow.Rate(h.Capacity), realTime), runtime.GOMAXPROCS(0))
 }

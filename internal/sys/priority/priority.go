@@ -52,8 +52,8 @@ func update(change func(*Status)) Status {
 }
 
 // RealTime runs this process in real time, within a budget, until ctx ends. Where that is refused it tries Favour, and returns
-// the refusal. GOMAXPROCS must have its final value.
-func RealTime(ctx context.Context) error {
+// the refusal. Otherwise it sets GOMAXPROCS to threads, unless that is 0.
+func RealTime(ctx context.Context, threads int) error {
 	if err := setClass(realTime); err != nil {
 		_ = Favour() // This is only better than nothing.
 		err = fmt.Errorf("the kernel refuses a real-time class: %w", err)
@@ -61,6 +61,7 @@ func RealTime(ctx context.Context) error {
 		return err
 	}
 	update(func(s *Status) { s.RealTime = true })
+	runtime.GOMAXPROCS(threads)
 	go govern(ctx, budgetFor(runtime.NumCPU(), runtime.GOMAXPROCS(0)))
 	return nil
 }

@@ -68,9 +68,8 @@ func (k *Kernel) FindAll() (conns []*Conn) {
 // Adopt starts to watch a connected socket, unless the kernel has intercepted it. An earlier Conn with the same addresses
 // must be Gone. If the connection cannot be held, the error is or wraps an Obstacle, and nothing has touched it.
 func (k *Kernel) Adopt(t Tuple) (*Conn, error) {
-	var number uint32
 	numbers := k.loaded.Maps["slot_numbers"]
-	if numbers.Lookup(t.key(), &number) == nil {
+	if number, found := lookUp[bpfTuple, uint32](numbers, t.key()); found {
 		if intercepted := k.Find(number); intercepted != nil {
 			return intercepted, nil
 		}
@@ -90,7 +89,7 @@ func (k *Kernel) Adopt(t Tuple) (*Conn, error) {
 		err = c.Obstacle()
 	}
 	if err == nil {
-		err = numbers.Put(t.key(), number)
+		err = put(numbers, t.key(), &number)
 	}
 	if err == nil { // Packets may have passed, or the connection may have ended, before the kernel knew the slot.
 		_, err = c.inspect()
@@ -122,10 +121,9 @@ func (k *Kernel) takeSlot() (number uint32, err error) {
 
 // Free stops watching the connection.
 func (c *Conn) Free() {
-	var number uint32
 	numbers := c.kernel.loaded.Maps["slot_numbers"]
-	if numbers.Lookup(c.key(), &number) == nil && number == c.Number {
-		_ = numbers.Delete(c.key()) // It was there just now.
+	if number, found := lookUp[bpfTuple, uint32](numbers, c.key()); found && number == c.Number {
+		remove(numbers, c.key())
 	}
 	c.kernel.known[c.Number] = false
 	atomic.AddUint32(&c.slot.Generation, 1)

@@ -29,11 +29,11 @@ func (k *Kernel) SetNote(key uint32, text []byte) error {
 	if copy(n, text) < len(text) {
 		return fmt.Errorf("a note of %d bytes is too long", len(text))
 	}
-	return k.loaded.Maps["notes"].Put(key, n)
+	return put(k.loaded.Maps["notes"], key, &n[0])
 }
 
 // DeleteNote removes a note, if there is one.
-func (k *Kernel) DeleteNote(key uint32) { _ = k.loaded.Maps["notes"].Delete(key) }
+func (k *Kernel) DeleteNote(key uint32) { remove(k.loaded.Maps["notes"], key) }
 
 // Notes returns all notes by their keys.
 func (k *Kernel) Notes() map[uint32][]byte {

@@ -54,6 +54,40 @@ func run(program *ebpf.Program, packet []byte, mark uint32, from int) error {
 	return nil
 }
 
+// mapCall is the kernel's argument to the commands on one element of a map.
+type mapCall struct {
+	Map, _            uint32
+	Key, Value, Flags uint64
+}
+
+// callMap bypasses Go's scheduler, as run does. The value, if any, must be as long as the map's.
+func callMap[K, V any](command uintptr, m *ebpf.Map, key *K, value *V) error {
+	var pinner runtime.Pinner
+	defer pinner.Unpin()
+	pinner.Pin(key)
+	pinner.Pin(value)
+	request := mapCall{Map: uint32(m.FD()), Key: uint64(uintptr(unsafe.Pointer(key))), Value: uint64(uintptr(unsafe.Pointer(value)))}
+	_, _, errno := unix.RawSyscall(unix.SYS_BPF, command, uintptr(unsafe.Pointer(&request)), unsafe.Sizeof(request))
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func lookUp[K, V any](m *ebpf.Map, key K) (value V, found bool) {
+	err := callMap(unix.BPF_MAP_LOOKUP_ELEM, m, &key, &value)
+	return value, err == nil
+}
+
+func put[K, V any](m *ebpf.Map, key K, value *V) error {
+	return callMap(unix.BPF_MAP_UPDATE_ELEM, m, &key, value)
+}
+
+// remove does nothing if the key is absent.
+func remove[K any](m *ebpf.Map, key K) {
+	_ = callMap(unix.BPF_MAP_DELETE_ELEM, m, &key, (*byte)(nil))
+}
+
 // destroyRequest is a SOCK_DESTROY message of sock_diag(7).
 type destroyRequest struct {
 	Header              unix.NlMsghdr

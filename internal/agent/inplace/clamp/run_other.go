@@ -14,6 +14,12 @@ import (
 
 func run(*ebpf.Program, []byte, uint32, int) error { return errors.ErrUnsupported }
 
+func lookUp[K, V any](*ebpf.Map, K) (value V, found bool) { return value, false }
+
+func put[K, V any](*ebpf.Map, K, *V) error { return errors.ErrUnsupported }
+
+func remove[K any](*ebpf.Map, K) {}
+
 func destroy(Tuple, int) error { return errors.ErrUnsupported }
 
 func isPrivileged() bool { return false }
