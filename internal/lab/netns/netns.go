@@ -109,6 +109,8 @@ func New(c Config) (*Network, error) {
 }
 
 func (n *Network) build() error {
+	// A switch has no firewall. This setting is the namespace's own, and absent unless the kernel could filter bridges.
+	_ = os.WriteFile("/proc/sys/net/bridge/bridge-nf-call-iptables", []byte("0"), 0)
 	bridge := fmt.Sprintf("link add name %[1]s mtu %[2]d type bridge\naddr add %[3]s/16 dev %[1]s\nlink set %[1]s up",
 		n.bridge(), n.config.MTU, n.Hub())
 	if err := run(bridge, "ip", "-batch", "-"); err != nil {
