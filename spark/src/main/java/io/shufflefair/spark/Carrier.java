@@ -29,5 +29,7 @@ abstract class Carrier {
   abstract void tick();
 
   /** Reports whether its bytes belong to no coflow that the coordinators count. */
-  abstract boolean unregistered();
+  boolean unregistered() {
+    return false;
+  }
 }

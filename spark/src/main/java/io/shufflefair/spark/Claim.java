@@ -94,7 +94,7 @@ final class Claim extends Carrier {
 
   @Override
   synchronized boolean unregistered() {
-    return held != null && (held.standing || isBehind());
+    return held != null && isBehind();
   }
 
   private boolean isBehind() {

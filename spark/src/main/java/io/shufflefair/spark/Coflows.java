@@ -3,7 +3,6 @@ package io.shufflefair.spark;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shufflefair.spark.Tenants.Tenant;
 import io.shufflefair.spark.Failure.Reason;
-import io.shufflefair.spark.Failure.Remedy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,8 +26,8 @@ import java.util.function.Function;
  * on those cores may be waiting for that place. A stage that fetches again gets a successor, which
  * inherits the service attained so far.
  *
- * <p>The driver's agent admits new stages by itself, also with no coordinator. Only while neither
- * it nor a leader can do so, stages go on with their tenant's standing ticket.
+ * <p>The driver's agent admits new stages by itself, also with no coordinator. While neither it
+ * nor a leader can do so, they wait.
  */
 final class Coflows {
   /** How long a coflow may carry nothing before it is taken for a dead driver's. */
@@ -42,9 +41,6 @@ final class Coflows {
 
   private static final long RETRY_MS = 250;
 
-  /** A registration that takes this long is the first sign of an outage. */
-  private static final long OVERDUE_MS = 1_000;
-
   private static final long WATCH_MS = 3_000;
 
   private final Tenants tenants;
@@ -57,7 +53,6 @@ final class Coflows {
   private final Map<String, Integer> successors = new LruMap<>(); // by stage attempt
   private final Map<Integer, String> latestOfStage = new LruMap<>();
   private boolean sealing;
-  private boolean outage;
 
   /** What Spark has said of a stage attempt. */
   private enum Outcome {
@@ -81,7 +76,6 @@ final class Coflows {
     boolean asked; // a registration has been sent
     boolean provisional; // the agent has admitted it by itself
     boolean watched; // a question about its state is under way
-    boolean mayExist; // it was asked for while the coordinators seemed to be there
     long askedAt = Long.MIN_VALUE / 2;
     long usedAt;
   }
@@ -110,10 +104,7 @@ final class Coflows {
     }
   }
 
-  /**
-   * Returns a stage attempt's ticket for a host, other than the refused one. A null host is one
-   * whose agent is down. It gets the standing ticket, since a seal waits for every host it names.
-   */
+  /** Returns a stage attempt's ticket for a host, other than the refused one. */
   synchronized Ticket ticket(int stage, int number, Origin origin, String refused, String host)
       throws Failure {
     Coflow coflow = coflowOf(stage, number, origin);
@@ -122,19 +113,13 @@ final class Coflows {
     }
     registerIfDue(coflow);
     awaitAnswer(coflow);
-    String standing = coflow.tenant.standingTicket;
     if (open.get(coflow.attempt) != coflow) {
       throw new Failure(Reason.COFLOW_CLOSED, coflow.name + " takes no more tunnels");
-    } else if (coflow.ticket != null && host != null) {
-      coflow.hosts.add(host);
-      return new Ticket(coflow.ticket, standing);
+    } else if (coflow.ticket == null) {
+      throw coflow.failure;
     }
-    outage |= coflow.registering && Clock.ms() - coflow.askedAt > OVERDUE_MS;
-    boolean noCoflowUsable = outage || coflow.ticket != null;
-    if (noCoflowUsable && standing != null && coflow.failure.reason.remedy != Remedy.NONE) {
-      return new Ticket(standing, standing);
-    }
-    throw coflow.failure;
+    coflow.hosts.add(host);
+    return new Ticket(coflow.ticket, coflow.tenant.standingTicket);
   }
 
   private Coflow coflowOf(int stage, int number, Origin origin) throws Failure {
@@ -151,7 +136,6 @@ final class Coflows {
   private void registerIfDue(Coflow coflow) {
     if (coflow.ticket == null && !coflow.registering && Clock.ms() - coflow.askedAt >= RETRY_MS) {
       coflow.registering = true;
-      coflow.mayExist |= !outage;
       coflow.askedAt = Clock.ms();
       boolean isNew = !coflow.asked;
       coflow.asked = true;
@@ -234,19 +218,10 @@ final class Coflows {
     return coflow;
   }
 
-  /** Stages that come and go within an outage leave nothing behind, however long it lasts. */
   private void close(Coflow coflow) {
-    if (open.remove(coflow.attempt, coflow) && coflow.mayExist) {
+    if (open.remove(coflow.attempt, coflow)) {
       unsealed.add(coflow);
     }
-  }
-
-  /** Notes that the coordinators know of a coflow, perhaps only after it has been closed. */
-  private void exists(Coflow coflow) {
-    if (!coflow.mayExist && open.get(coflow.attempt) != coflow) {
-      unsealed.add(coflow);
-    }
-    coflow.mayExist = true;
   }
 
   private void register(Coflow coflow, boolean isNew) {
@@ -263,8 +238,6 @@ final class Coflows {
     coflow.provisional = answer.path("provisional").asBoolean();
     coflow.registering = false;
     coflow.askedAt -= RETRY_MS;
-    outage = false;
-    exists(coflow);
     latestOfStage.put(coflow.stage, coflow.name);
     notifyAll();
   }
@@ -272,17 +245,10 @@ final class Coflows {
   private synchronized void refused(Coflow coflow, Failure failure) {
     coflow.failure = failure;
     coflow.registering = false;
-    outage = isOutage(failure);
     if (failure.reason == Reason.COFLOW_CLOSED) {
       open.remove(coflow.attempt, coflow);
-    } else if (failure.reason == Reason.NOT_ADMITTED) {
-      exists(coflow);
     }
     notifyAll();
-  }
-
-  private static boolean isOutage(Failure failure) {
-    return failure.reason == Reason.NO_COORDINATOR || failure.reason == Reason.AGENT_DOWN;
   }
 
   /** A stage whose tasks have fetched all that they need would not notice a cancellation itself. */
@@ -357,7 +323,7 @@ final class Coflows {
       } catch (Failure failure) {
         if (failure.reason == Reason.NOT_ADMITTED) {
           continue;
-        } else if (isOutage(failure)) {
+        } else if (failure.reason == Reason.NO_COORDINATOR || failure.reason == Reason.AGENT_DOWN) {
           return;
         }
       }

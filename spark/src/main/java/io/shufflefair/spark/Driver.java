@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Driver implements DriverPlugin {
   /**
-   * Stage, attempt, origin, a refused ticket or null, host or null. The answer is this verb with
+   * Stage, attempt, origin, a refused ticket or null, host. The answer is this verb with
    * the ticket and the standing ticket, or else an error's code with its message.
    */
   static final String TICKET = "ticket";
@@ -193,9 +193,6 @@ final class Driver implements DriverPlugin {
       Ticket ticket =
           coflows.ticket(
               (int) words[1], (int) words[2], origin, (String) words[4], (String) words[5]);
-      if (ticket.standing) {
-        warnOnce("shufflefair: an agent or the coordinators are down, so stages run at the floor");
-      }
       return new String[] {TICKET, ticket.text, ticket.standingText};
     } catch (Failure failure) {
       return new String[] {failure.reason.code(), failure.getMessage()};

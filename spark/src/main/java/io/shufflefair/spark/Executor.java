@@ -86,23 +86,20 @@ final class Executor implements ExecutorPlugin {
     return pool;
   }
 
-  /**
-   * Returns the cluster's name for this host. If its agent is down, claimed connections can go on
-   * without it, and the name is then null.
-   */
-  private String hostIfUp() throws Failure {
+  /** Fails while this host's agent is down, unless claimed connections can go on without it. */
+  private String hostIfUsable() throws Failure {
     Pool last = pool;
     try {
       if (last == null || !last.isUp()) {
         note(agent.hello());
       }
-      return host;
     } catch (Failure failure) {
-      if (inPlace) {
-        return null;
+      if (!inPlace) {
+        throw failure;
       }
-      throw failure;
+      warnOnce("fetches go on at the floor, because " + failure.getMessage());
     }
+    return host;
   }
 
   @Override
@@ -125,7 +122,7 @@ final class Executor implements ExecutorPlugin {
   /** Asks the driver for a stage attempt's ticket. The driver names this host in the seal. */
   Ticket ticket(String verb, Stage stage, String refused) throws Failure {
     Object[] question = {
-      verb, stage.id, stage.attempt, stage.origin.words(), refused, hostIfUp()
+      verb, stage.id, stage.attempt, stage.origin.words(), refused, hostIfUsable()
     };
     String[] answer;
     try {

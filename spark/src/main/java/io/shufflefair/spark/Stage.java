@@ -11,9 +11,6 @@ final class Stage {
   /** Bridges the gap from one task to the next. */
   private static final long LINGER_MS = 1_000;
 
-  /** How often a stage that runs on the standing ticket asks for a coflow of its own. */
-  private static final long RECHECK_MS = 1_000;
-
   final int id;
   final int attempt;
   final Origin origin;
@@ -21,7 +18,6 @@ final class Stage {
   private final Set<TaskContext> tasks = ConcurrentHashMap.newKeySet();
   private volatile long busyAt = Clock.ms();
   private CompletableFuture<Ticket> ticket;
-  private long askedAt = Clock.ms();
   private String refused;
 
   Stage(Executor executor, TaskContext task) {
@@ -65,7 +61,7 @@ final class Stage {
 
   private synchronized void offer(Ticket early) {
     if (ticket == null && refused == null) {
-      replace(early);
+      ticket = CompletableFuture.completedFuture(early);
     }
   }
 
@@ -73,11 +69,6 @@ final class Stage {
   synchronized CompletableFuture<Ticket> ticket() {
     if (ticket == null || ticket.isCompletedExceptionally()) {
       ticket = ask();
-    } else {
-      Ticket held = held();
-      if (held != null && held.standing && Clock.ms() - askedAt > RECHECK_MS) {
-        ask().thenAccept(this::replace);
-      }
     }
     return ticket;
   }
@@ -91,7 +82,6 @@ final class Stage {
   private CompletableFuture<Ticket> ask() {
     CompletableFuture<Ticket> answer = new CompletableFuture<>();
     String stale = refused;
-    askedAt = Clock.ms();
     executor.clock.execute(
         () -> {
           try {
@@ -101,10 +91,6 @@ final class Stage {
           }
         });
     return answer;
-  }
-
-  private synchronized void replace(Ticket newer) {
-    ticket = CompletableFuture.completedFuture(newer);
   }
 
   /** Notes that a ticket's coflow takes no more tunnels, so the next fetch asks for another. */

@@ -24,7 +24,7 @@ final class Tenants {
   private final Clock clock;
   private final Map<String, Tenant> others = new ConcurrentHashMap<>();
 
-  /** One tenant's way to the coordinators, and its ticket for when there is none. */
+  /** One tenant's way to the coordinators, and the ticket that parks its claims. */
   static final class Tenant {
     final Agent agent;
     volatile String standingTicket; // null until the agent has given one
@@ -64,7 +64,7 @@ final class Tenants {
     }
   }
 
-  /** A tenant's first stage may come in an outage, when it is too late for a standing ticket. */
+  /** A tenant's first stage may come in an outage, when it is too late to get a quota. */
   private void meetAll() {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path file : files) {

@@ -4,16 +4,12 @@ package io.shufflefair.spark;
 final class Ticket {
   final String text;
 
-  /** The tenant's standing ticket, or null if the driver has none yet. */
+  /** The tenant's standing ticket, which parks a claim, or null if the driver has none yet. */
   final String standingText;
-
-  /** This is the standing ticket itself, as no coflow could be had for the stage. */
-  final boolean standing;
 
   Ticket(String text, String standingText) {
     this.text = text;
     this.standingText = standingText;
-    standing = text.equals(standingText);
   }
 
   Ticket standingTicket() {

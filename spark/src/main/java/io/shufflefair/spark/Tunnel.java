@@ -16,7 +16,6 @@ final class Tunnel extends Carrier implements Pool.Listener {
   private final Pool pool;
   private final long id;
   private final long timeoutMs;
-  private volatile boolean standing;
   private volatile boolean closing;
   private volatile long askedAt = Clock.ms();
 
@@ -78,13 +77,7 @@ final class Tunnel extends Carrier implements Pool.Listener {
     }
   }
 
-  @Override
-  boolean unregistered() {
-    return standing;
-  }
-
   private ObjectNode order(String op, Ticket ticket) {
-    standing = ticket.standing;
     return Pool.order(op, id).put("ticket", ticket.text).put("patience_ms", timeoutMs);
   }
 }

@@ -251,22 +251,18 @@ class CoflowsTest {
   }
 
   @Test
-  void stagesGoOnThroughAnOutageAndGetTheirOwnCoflowsAfterIt() throws Exception {
-    for (int stage = 0; stage < 3; stage++) {
+  void stagesThatNobodyCanAdmitWaitAndAreAllSealedLater() throws Exception {
+    for (int stage = 0; stage < 2; stage++) {
       registry.refusals.put("spark/my-app/7/stage-" + stage + ".0", Reason.NO_COORDINATOR);
-      assertEquals("standing", ticket(stage, 0, null));
+      int waiting = stage;
+      assertThrows(Failure.class, () -> coflows.ticket(waiting, 0, ANYONE, null, "h0"));
     }
     coflows.succeeded(0, 0);
-    coflows.succeeded(1, 0);
-    Thread.sleep(500);
     registry.refusals.clear();
-    while (ticket(2, 0, null).equals("standing")) {
-      Thread.sleep(10);
-    }
-    coflows.succeeded(2, 0);
-    // Only the first may have been registered with no answer.
+    assertEquals("stage-1.0 after ", ticket(1, 0, null));
+    coflows.succeeded(1, 0);
     assertEquals("spark/my-app/7/stage-0.0", registry.sealed.take());
-    assertEquals("spark/my-app/7/stage-2.0", registry.sealed.take());
+    assertEquals("spark/my-app/7/stage-1.0", registry.sealed.take());
   }
 
   @Test
