@@ -59,11 +59,12 @@ func (c *Client) callHome(ctx context.Context, procedure string, request, respon
 // admit asks the home for a provisional ticket where the request allows that, and otherwise the leader.
 func (c *Client) admit(ctx context.Context, request *apiv1.RegisterRequest) (Coflow, error) {
 	if isNew := c.router.generations.noteName(c.token(), request); isNew && request.Provisional && len(c.router.members) > 0 {
+		asked := time.Now()
 		brief, cancel := context.WithTimeout(ctx, admissionPatience)
 		defer cancel()
 		if answer := new(apiv1.RegisterResponse); c.callHome(brief, apiv1.CoflowServiceRegisterProcedure, request, answer) {
 			cf := coflowOf(answer.Coflow)
-			cf.commit = c.redeem(request, cf)
+			cf.commit = c.redeem(request, cf, asked)
 			return cf, nil
 		}
 	}
@@ -104,7 +105,7 @@ func (r *pendingCommit) await(ctx context.Context) (Coflow, error) {
 
 // redeem has a provisional ticket registered, unless the client is closed first. Flows may be using the ticket, so the end
 // of the caller's context must not stop it.
-func (c *Client) redeem(first *apiv1.RegisterRequest, provisional Coflow) *pendingCommit {
+func (c *Client) redeem(first *apiv1.RegisterRequest, provisional Coflow, asked time.Time) *pendingCommit {
 	request := proto.CloneOf(first)
 	request.ProvisionalTicket = provisional.Ticket
 	r := &pendingCommit{by: c, over: make(chan struct{})}
@@ -118,7 +119,7 @@ func (c *Client) redeem(first *apiv1.RegisterRequest, provisional Coflow) *pendi
 		defer cancel()
 		answer := new(apiv1.RegisterResponse)
 		if !c.callHome(brief, apiv1.CoflowServiceRegisterProcedure, request, answer) {
-			r.err = c.Call(context.Background(), apiv1.CoflowServiceRegisterProcedure, request, answer)
+			r.err = c.Redeem(context.Background(), request, answer, asked)
 		}
 		r.durable = coflowOf(answer.Coflow)
 		if r.err == nil && r.durable.ID != provisional.ID {
@@ -127,6 +128,28 @@ func (c *Client) redeem(first *apiv1.RegisterRequest, provisional Coflow) *pendi
 		}
 	}()
 	return r
+}
+
+// Redeem is Call for a registration with a provisional ticket, which did not exist yet at the time asked. The client and the
+// agent do this by themselves. If the ticket's home has missed the starts of agents, Redeem tells the leader which of them
+// came before the ticket, and so cast no doubt on its connections.
+func (c *Client) Redeem(ctx context.Context, request *apiv1.RegisterRequest, answer *apiv1.RegisterResponse, asked time.Time) error {
+	request = proto.CloneOf(request)
+	request.AskOfStarts = true
+	err := c.Call(ctx, apiv1.CoflowServiceRegisterProcedure, request, answer)
+	missed, is := detailOf[*apiv1.MissedStarts](err)
+	if !is {
+		return err
+	}
+	// The age must err on the long side. A monotonic clock stops while its machine sleeps, and may run a little slow.
+	age := max(time.Since(asked), time.Since(asked.Round(0)))
+	for _, s := range missed.Starts {
+		if s.Uptime.AsDuration() > age+age/100 {
+			request.Turnover = s.Turnover
+		}
+	}
+	request.AskOfStarts = false
+	return c.Call(ctx, apiv1.CoflowServiceRegisterProcedure, request, answer)
 }
 
 // awaitCommit keeps a call about a name from overtaking its provisional registration.
@@ -166,7 +189,7 @@ func (c *Client) callAbout(ctx context.Context, id ID, procedure string, request
 // any commit and with no coordinator. Otherwise it comes when the coflow is complete.
 //
 // A nil error acknowledges neither the registration nor the seal. The agent sees to both, and the coflow completes as usual
-// unless that agent dies first. A job that needs to know calls SealAndWait afterwards.
+// unless that agent's host is lost first. A job that needs to know calls SealAndWait afterwards.
 func (c *Client) SealAndWaitDelivered(ctx context.Context, id ID, s Seal) error {
 	atLeader, delivered := context.WithCancelCause(ctx)
 	defer delivered(nil)

@@ -19,6 +19,22 @@ func (a *Agent) ServeHome(serve func(*net.UnixConn)) error {
 	return err
 }
 
+// HomeMemory returns a private directory that outlives this agent and its disk, but not the machine's boot.
+func (a *Agent) HomeMemory() (string, error) {
+	path, err := memoryPath(a.node)
+	if err != nil {
+		return "", err
+	}
+	return path + homeSuffix, makePrivate(path + homeSuffix)
+}
+
+// HasLease reports whether the agent hears a leader.
+func (a *Agent) HasLease() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.core.Leased()
+}
+
 // OnReceipt has hear called, without the agent's lock, for each receipt that a receiver sends to this host.
 func (a *Agent) OnReceipt(hear func(coflow.FlowKey, wire.Stage)) { a.onReceipt.Store(&hear) }
 

@@ -23,6 +23,8 @@ const (
 	runtimeDir = "/run/shufflefair"
 	// acksSuffix ends the name of the copy of acknowledgements.
 	acksSuffix = ".acks"
+	// homeSuffix ends that of package homes's directory.
+	homeSuffix = ".home"
 	// ownerSuffix ends that of a link beside it, which leads to its host's credentials.
 	ownerSuffix = ".owner"
 )
@@ -92,7 +94,7 @@ func removeMemory(chosen func(credentials string) bool) (err error) {
 		if credentials, gone := os.Readlink(link); gone != nil || !chosen(credentials) {
 			continue
 		}
-		for _, suffix := range []string{acksSuffix, acksSuffix + acks.DraftSuffix, ownerSuffix} {
+		for _, suffix := range []string{acksSuffix, acksSuffix + acks.DraftSuffix, homeSuffix, ownerSuffix} {
 			err = errors.Join(err, os.RemoveAll(strings.TrimSuffix(link, ownerSuffix)+suffix))
 		}
 	}

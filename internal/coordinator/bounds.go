@@ -114,16 +114,16 @@ type passCheck struct {
 	id   trust.Identity // zero unless the pass is genuine
 }
 
-// isAgentsOwn reports whether a request is one of the two that an agent makes for itself, and comes straight from a host
+// isAgentsOwn reports whether a request is one of those that an agent makes for itself, and comes straight from a host
 // of the cluster.
 func (a *apiServer) isAgentsOwn(r *http.Request) bool {
 	check, direct := r.Context().Value(passKey{}).(*passCheck)
-	if !direct || r.URL.Path != apiv1.CoflowServiceWatchLeaderProcedure && r.URL.Path != apiv1.EnrolmentServiceRenewProcedure {
+	own := [...]string{apiv1.CoflowServiceWatchLeaderProcedure, apiv1.CoflowServiceHandOverProcedure, apiv1.EnrolmentServiceRenewProcedure}
+	if !direct || !slices.Contains(own[:], r.URL.Path) {
 		return false
 	}
 	check.once.Do(func() { check.id = a.node.Trust.CheckPass(tokenOf(r)) })
-	h, listed := a.Setup().Host(check.id.Host)
-	return check.id.Role == trust.Agent && listed && h.Name == check.id.Name
+	return a.isMember(check.id)
 }
 
 // bound comes before every handler. It limits what each caller, and all of them together, can make a member hold. A request

@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -71,7 +73,7 @@ func arrivalNow() coflow.Arrival { return coflow.Arrival(1).Add(wallTime()) }
 func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1.LeaseQuotaRequest) (*apiv1.Quota, error) {
 	t := c.term
 	agent := t.node.Trust.CheckPass(request.Pass)
-	if host, member := t.Setup().Host(agent.Host); agent.Role != trust.Agent || !member || host.Name != agent.Name {
+	if !t.isMember(agent) {
 		return nil, errNotAnAgent
 	}
 	command := registry.Delegate{Quota: registry.Quota{Tenant: tenant, Home: agent.Host, Slots: int(request.Slots), Token: c.token}, Reserve: t.reserve}
@@ -105,6 +107,36 @@ func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1
 		FirstId: uint64(quota.First), Slots: uint32(quota.Slots), Lifetime: durationpb.New(c.quotaLifetime()), EndorsedKey: endorsed,
 		Tenant: uint32(tenant), TenantName: named.Name, Weight: template.Weight, Life: uint64(template.Life),
 	}, err
+}
+
+// isMember reports whether a pass was that of the agent of one of the cluster's hosts.
+func (c *Coordinator) isMember(id trust.Identity) bool {
+	host, listed := c.Setup().Host(id.Host)
+	return id.Role == trust.Agent && listed && host.Name == id.Name
+}
+
+var errNotItsHome = connect.NewError(connect.CodePermissionDenied, errors.New("only a ticket's home may hand it over, unless its token has been revoked"))
+
+// HandOver acts for the ticket's tenant. That gives an agent nothing new, since it has seen that tenant's token.
+func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequest) (*apiv1.HandOverResponse, error) {
+	c, registration := callOf(ctx), request.Registration
+	agent := s.node.Trust.CheckPass(c.pass)
+	if !s.isMember(agent) {
+		return nil, errNotItsHome
+	}
+	ticket, err := s.node.Trust.CheckTicket(registration.GetProvisionalTicket(), time.Time{})
+	isItsToken := func(e registry.Expiry) bool { return bytes.Equal(e.Token[:], request.TokenHash) }
+	if err != nil || ticket.Origin.Quota == 0 || ticket.Origin.Home != agent.Host || slices.ContainsFunc(s.Setup().Revoked, isItsToken) {
+		return nil, errNotItsHome
+	}
+	c.by, registration.Tenant = registry.Caller{Tenant: ticket.Tenant}, ""
+	ctx = context.WithValue(ctx, callKey{}, c)
+	found, err := await(ctx, call.register, registration)
+	if seal := request.Seal; err == nil && seal != nil && found.ID == ticket.Coflow {
+		seal.Id, seal.Wait = uint64(found.ID), nil
+		_, err = await(ctx, call.seal, seal)
+	}
+	return new(apiv1.HandOverResponse), err
 }
 
 // awaitIDs takes the IDs for one quota, unless that means a long wait.

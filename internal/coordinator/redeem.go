@@ -6,6 +6,9 @@ import (
 	"errors"
 	"time"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
@@ -37,7 +40,7 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 	entrances, unknown := hostsNamed(setup, request.Entrances)
 	reg := registry.Register{
 		ID: claims.Coflow, Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Entrances: entrances,
-		Caller: request.Caller, Turnover: plan.Turnover(claims.Turnover), Arrival: claims.Arrival,
+		Caller: request.Caller, Turnover: plan.Turnover(max(claims.Turnover, request.Turnover)), Arrival: claims.Arrival,
 	}
 	if err := cmp.Or(err, unknown, reg.Validate()); err != nil {
 		done(registry.Coflow{}, err)
@@ -49,12 +52,16 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 		}
 		return registry.Coflow{}, registry.Redeem(reg), nil
 	}
-	if now := arrivalNow(); now < claims.Arrival.Add(lateAfter) && claims.Arrival < now.Add(lateAfter) {
+	mayHaveMissed := request.AskOfStarts && c.term.news(tenant, reg.ID).Turnover > claims.Turnover
+	if now := arrivalNow(); now < claims.Arrival.Add(lateAfter) && claims.Arrival < now.Add(lateAfter) && !mayHaveMissed {
 		c.readOrWrite(done, look)
 		return
 	}
 	go func() {
 		reg.Service, err = c.term.earlyService(reg.ID)
+		if err == nil && mayHaveMissed {
+			err = c.term.checkStarts(reg.Turnover)
+		}
 		if err != nil {
 			done(registry.Coflow{}, err)
 		} else {
@@ -69,6 +76,21 @@ func (t *term) earlyService(id coflow.ID) (service coflow.Bytes, err error) {
 		t.withPlanner(func(p *plan.Planner, _ coflow.Time) { service = p.EarlyService(id) })
 	}
 	return service, err
+}
+
+// checkStarts returns an error that lists the starts which a ticket's home has missed. Only the ticket's holder can tell
+// which of them came before it, since a request may be delayed for any time.
+func (t *term) checkStarts(known plan.Turnover) error {
+	missed := new(apiv1.MissedStarts)
+	t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+		for _, s := range p.MissedStarts(now, known) {
+			missed.Starts = append(missed.Starts, &apiv1.MissedStart{Turnover: uint32(s.Number), Uptime: durationpb.New(s.Uptime)})
+		}
+	})
+	if len(missed.Starts) == 0 {
+		return nil
+	}
+	return detailed(connect.CodeAborted, errors.New("the ticket's home has missed the starts of some agents"), missed)
 }
 
 // submitRedemption lets the coflow's seal follow at once, so that the two share a commit.

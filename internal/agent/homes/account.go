@@ -22,9 +22,25 @@ const maxAccounts, maxUnproven = 1024, 128
 // An account is what the home has for one credential. The token stays in memory, and is written nowhere.
 type account struct {
 	Credential
+	owner    owner
 	core     home.Account
+	stored   home.UsedIDs  // as the store has it
+	resumed  bool          // Its quota is the last agent's.
 	template coflow.Ticket // of its latest quota, with the token's mark
 	name     string        // its tenant's
+}
+
+// An owner stands for a Credential where the token may not go.
+type owner struct {
+	Token  trust.TokenHash
+	Tenant string
+}
+
+func (by Credential) owner() owner { return owner{trust.HashToken(by.Token), by.Tenant} }
+
+func (a *account) useTemplate(t coflow.Ticket, tenantName string) {
+	a.template, a.name = t, tenantName
+	a.template.Token = a.owner.Token.Mark()
 }
 
 func (a *account) isOpenedBy(token string) bool {
@@ -48,7 +64,9 @@ func (s *Service) accountOf(by Credential) *account {
 	a := s.accounts[by]
 	if a == nil && len(s.accounts) < maxAccounts && s.unproven < maxUnproven {
 		a = &account{Credential: Credential{strings.Clone(by.Token), strings.Clone(by.Tenant)}}
+		a.owner = a.Credential.owner()
 		a.core.Use(clock.Now())
+		s.resume(a)
 		s.accounts[a.Credential] = a
 		s.unproven++
 		s.spawn(func() { s.keep(a) })
@@ -61,6 +79,7 @@ func (s *Service) keep(a *account) {
 	select { // A quota must come behind this agent's start in the log, or its connections would be unverified.
 	case <-s.agent.Leased():
 	case <-s.ctx.Done():
+		return
 	}
 	issuer := s.trust.Issuer()
 	pacer := clock.Pacer{Gap: 100 * time.Millisecond, Burst: 16} // It spares the leader while agents start one after the other.
@@ -80,6 +99,7 @@ func (s *Service) keep(a *account) {
 		if renewed != issuer { // The authority behind the quota's key is about to be retired.
 			issuer = renewed
 			a.core.Retire()
+			s.storeQuota(a)
 		}
 	}
 	delete(s.accounts, a.Credential)
@@ -87,6 +107,8 @@ func (s *Service) keep(a *account) {
 
 func (s *Service) ask(a *account) error {
 	s.mu.Lock()
+	s.abandonIfLeased(a)
+	s.storeQuota(a)
 	question := a.core.Question(clock.Now())
 	s.mu.Unlock()
 	request := &apiv1.LeaseQuotaRequest{
@@ -104,23 +126,27 @@ func (s *Service) ask(a *account) error {
 	if err := s.call(a, apiv1.CoflowServiceLeaseQuotaProcedure, request, answer); err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		a.core.Retire()
+		if s.ctx.Err() == nil {
+			a.core.Retire()
+			s.storeQuota(a)
+		}
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var given *home.Quota
 	if q := answer.Quota; q != nil {
-		a.template = coflow.Ticket{
+		template := coflow.Ticket{
 			Tenant: coflow.Tenant(q.Tenant), Weight: q.Weight, Life: coflow.Life(q.Life),
 			Origin: coflow.Origin{Quota: coflow.ID(q.FirstId), Home: s.agent.Host()},
 		}
 		given = &home.Quota{
-			Template: a.template, Slots: int(q.Slots), Lifetime: q.Lifetime.AsDuration(), Key: trust.QuotaKey{Private: private, Endorsed: q.EndorsedKey},
+			Template: template, Slots: int(q.Slots), Lifetime: q.Lifetime.AsDuration(), Key: trust.QuotaKey{Private: private, Endorsed: q.EndorsedKey},
 		}
-		a.template.Token, a.name = trust.HashToken(a.Token).Mark(), q.TenantName
+		a.useTemplate(template, q.TenantName)
 	}
 	a.core.Answer(clock.Now(), question, given, newsOf(answer.News))
+	s.storeQuota(a)
 	return nil
 }
 

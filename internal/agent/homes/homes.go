@@ -41,13 +41,15 @@ type Service struct {
 	log          *slog.Logger
 	running      sync.WaitGroup
 
-	mu       sync.Mutex
-	core     *home.Home
-	accounts map[Credential]*account
-	unproven int                    // accounts that no leader has answered yet
-	names    [2]map[uint64]struct{} // hashes of the names that jobs here have used, the newer generation first
-	unsaved  map[uint64]*Coflow     // by such a hash, those whose registrations have yet to be answered
-	seed     maphash.Seed
+	mu        sync.Mutex
+	core      *home.Home
+	accounts  map[Credential]*account
+	unproven  int                    // accounts that no leader has answered yet
+	names     [2]map[uint64]struct{} // hashes of the names that jobs here have used, the newer generation first
+	unsaved   map[uint64]*Coflow     // by such a hash, those whose registrations have yet to be answered
+	seed      maphash.Seed
+	store     store
+	inherited map[string]*storedQuota // the last agent's, until their accounts are opened
 }
 
 // A Credential says on whose behalf a call is made.
@@ -66,8 +68,9 @@ type Coflow struct {
 	core      *home.Coflow
 	account   *account
 	tenant    string
-	request   *apiv1.RegisterRequest // nil once it is being redeemed
-	abandon   *time.Timer
+	owed      *apiv1.HandOverRequest // Its Seal is there only until the leader has answered that.
+	asked     time.Time              // before its ticket was signed
+	abandon   *time.Timer            // nil once it is being redeemed
 	settled   signal
 	durable   *apiv1.Coflow // the leader's answer, once settled; nil if it has turned the registration down
 	sealed    bool
@@ -83,7 +86,14 @@ func Start(ctx context.Context, a *agent.Agent, node *trust.Node, coordinators f
 	s := &Service{
 		ctx: ctx, agent: a, trust: node, coordinators: coordinators, log: log,
 		core: home.New(), accounts: map[Credential]*account{}, unsaved: map[uint64]*Coflow{}, seed: maphash.MakeSeed(),
+		store: store{log: log}, inherited: map[string]*storedQuota{},
 	}
+	if dir, err := a.HomeMemory(); err != nil {
+		s.store.complain(err)
+	} else {
+		s.store.dir = dir
+	}
+	s.inherit()
 	a.OnReceipt(s.hearReceipt)
 	s.listen()
 	s.running.Go(func() {
@@ -112,24 +122,29 @@ func (s *Service) spawn(work func()) {
 func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isNew := s.noteName(s.hash(by, r.Name))
+	isNew := s.noteName(s.hash(by.owner(), r.Name))
 	invalid := registry.Register{Name: r.Name, Idle: r.IdleTimeout.AsDuration()}.Validate()
-	// What a coflow inherits is part of its ticket, and only the leader knows it.
-	if !isNew || !r.Provisional || r.Continues != "" || invalid != nil {
+	// What a coflow inherits is part of its ticket, and only the leader knows it. In an outage it goes without.
+	if !isNew || !r.Provisional || invalid != nil || r.Continues != "" && s.agent.HasLease() {
 		return nil
 	}
 	a := s.accountOf(by)
 	if a == nil || !s.agent.Admits(a.template, r.Hosts, r.Entrances) {
 		return nil
 	}
+	s.abandonIfLeased(a)
+	asked := time.Now()
 	width := len(slices.Compact(slices.Sorted(slices.Values(r.Hosts))))
 	admitted := s.core.Admit(clock.Now(), &a.core, home.Registration{Width: width, IsEntrance: len(r.Entrances) > 0})
 	if admitted == nil {
 		return nil
 	}
+	s.storeQuota(a)
 	claims, key := admitted.Ticket()
 	ticket, err := s.trust.SignProvisional(key.(trust.QuotaKey), claims)
-	c := &Coflow{ID: claims.Coflow, Name: r.Name, Ticket: ticket, Caller: r.Caller, core: admitted, account: a, tenant: a.name, request: r}
+	c := &Coflow{ID: claims.Coflow, Name: r.Name, Ticket: ticket, Caller: r.Caller, core: admitted, account: a, tenant: a.name, asked: asked}
+	r.ProvisionalTicket, r.Generation = ticket, 0
+	c.owed = &apiv1.HandOverRequest{Registration: r, TokenHash: a.owner.Token[:]}
 	admitted.Owner = c
 	if err != nil {
 		s.settle(c, nil)
@@ -143,8 +158,8 @@ func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 	return c
 }
 
-func (s *Service) hash(by Credential, name string) uint64 {
-	return maphash.Comparable(s.seed, [...]string{by.Token, by.Tenant, name})
+func (s *Service) hash(by owner, name string) uint64 {
+	return maphash.Comparable(s.seed, [...]string{string(by.Token[:]), by.Tenant, name})
 }
 
 // noteName reports whether the name is new.
@@ -163,35 +178,56 @@ func (s *Service) noteName(name uint64) bool {
 func (s *Service) Redeem(c *Coflow) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.request == nil || !c.abandon.Stop() {
+	if c.abandon == nil || !c.abandon.Stop() {
 		return
 	}
-	request := c.request
-	request.ProvisionalTicket, request.Generation = c.Ticket, 0
-	c.request = nil
-	s.unsaved[s.hash(c.account.Credential, c.Name)] = c
+	c.abandon = nil
+	s.unsaved[s.hash(c.account.owner, c.Name)] = c
+	s.storeOwed(c)
 	s.spawn(func() {
 		answer := new(apiv1.RegisterResponse)
-		if err := s.call(c.account, apiv1.CoflowServiceRegisterProcedure, request, answer); err != nil && s.ctx.Err() == nil {
+		err := s.persist(func(agent *client.Client) error {
+			return agent.As(c.account.Token).Redeem(s.ctx, c.owed.Registration, answer, c.asked)
+		})
+		if !s.handOverIfExpired(c, nil, err) && err != nil && s.ctx.Err() == nil {
 			s.log.Warn("the leader has turned down a provisional ticket", "coflow", c.ID, "error", err)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.settle(c, answer)
+		if s.ctx.Err() == nil { // Otherwise the call has ended with the agent, and not with an answer.
+			s.storeOwed(c)
+		}
 	})
 }
 
 func (s *Service) settle(c *Coflow, answer *apiv1.RegisterResponse) {
-	c.request, c.durable = nil, answer.GetCoflow()
-	c.core.Settle(clock.Now(), newsOf(answer.GetNews()))
-	delete(s.unsaved, s.hash(c.account.Credential, c.Name))
+	c.abandon, c.durable = nil, answer.GetCoflow()
+	if s.ctx.Err() == nil {
+		c.core.Settle(clock.Now(), newsOf(answer.GetNews()))
+		s.storeQuota(c.account)
+	}
+	delete(s.unsaved, s.hash(c.account.owner, c.Name))
 	c.settled.raise()
 }
 
-// call repeats a call until a leader has answered it, or the service stops.
+// handOverIfExpired follows a call that was made for a job, whose token may have expired while no leader answered.
+func (s *Service) handOverIfExpired(c *Coflow, seal *apiv1.SealRequest, err error) (expired bool) {
+	if expired = errors.Is(err, client.ErrDenied) && clock.Now() >= c.core.Expiry(); expired {
+		s.handOver(c.ID, &apiv1.HandOverRequest{Registration: c.owed.Registration, Seal: seal, TokenHash: c.owed.TokenHash})
+	}
+	return expired
+}
+
+// call makes a call with an account's token.
 func (s *Service) call(a *account, procedure string, request, response proto.Message) error {
+	return s.persist(func(agent *client.Client) error { return agent.As(a.Token).Call(s.ctx, procedure, request, response) })
+}
+
+// persist repeats a call until a leader has answered it, or the service stops. The client shows the agent's pass.
+func (s *Service) persist(call func(*client.Client) error) error {
 	for {
-		err := s.coordinators().As(a.Token).Call(s.ctx, procedure, request, response)
+		err := call(s.coordinators())
 		if !errors.Is(err, client.ErrClosed) || s.ctx.Err() != nil { // A client is closed when the list of coordinators changes.
 			return err
 		}
@@ -205,7 +241,7 @@ func (s *Service) Unsaved(by Credential, name string, id coflow.ID) *Coflow {
 	if c := s.find(by.Token, id); c != nil {
 		name = c.Name
 	}
-	return s.unsaved[s.hash(by, name)]
+	return s.unsaved[s.hash(by.owner(), name)]
 }
 
 func (s *Service) find(token string, id coflow.ID) *Coflow {
@@ -250,6 +286,9 @@ func (s *Service) Seal(token string, r *apiv1.SealRequest) *Coflow {
 	}
 	c.sealed = true
 	c.core.Seal(seal)
+	c.owed.Seal = r
+	s.storeOwed(c)
+	inTime := clock.Now() < c.core.Expiry()
 	if c.core.Delivered() {
 		c.delivered.raise()
 	}
@@ -259,8 +298,15 @@ func (s *Service) Seal(token string, r *apiv1.SealRequest) *Coflow {
 		if errors.Is(err, client.ErrNotFound) && s.AwaitSaved(s.ctx, c.account.Credential, c.Name, c.ID) == nil {
 			err = s.call(c.account, apiv1.CoflowServiceSealProcedure, r, answer) // It had overtaken the registration.
 		}
+		if inTime {
+			s.handOverIfExpired(c, r, err)
+		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if s.ctx.Err() == nil {
+			c.owed.Seal = nil
+			s.storeOwed(c)
+		}
 		c.complete = answer.GetCoflow().GetState() == apiv1.State_STATE_COMPLETE
 		if err != nil || coflow.State(answer.GetCoflow().GetState()).Ended() {
 			c.delivered.raise()
@@ -273,9 +319,13 @@ func (s *Service) hearReceipt(flow coflow.FlowKey, stage wire.Stage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.core.Find(flow.Coflow); c != nil {
+		held := c.HoldsSlot()
 		c.Receipt(flow, stage)
 		if c.Delivered() {
 			c.Owner.(*Coflow).delivered.raise()
+		}
+		if held != c.HoldsSlot() {
+			s.storeOwed(c.Owner.(*Coflow))
 		}
 	}
 }

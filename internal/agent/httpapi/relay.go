@@ -131,7 +131,7 @@ type sealing struct {
 	Received     bool   `json:"received"`
 	Caller       uint64 `json:"caller"`
 	// Provisional lets the coflow's home answer at once, and take the seal to the leader by itself. It is off because such a
-	// seal is lost with the agent. Turn it on in a job that must end during an outage. See journal/decisions/homes.md.
+	// seal is lost with the agent's host. Turn it on in a job that must end during an outage. See journal/decisions/homes.md.
 	Provisional bool `json:"provisional"`
 }
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-// A pass is what an agent shows to the coordinators' API in place of a token. It allows no call that a stranger may not
-// make, but it keeps the agent out of the bounds that strangers share. It is the prefix, a certificate, a comma, and a
+// A pass is what an agent shows to the coordinators' API in place of a token. It keeps the agent out of the bounds that
+// strangers share, and lets it hand over the tickets that it has signed. It is the prefix, a certificate, a comma, and a
 // signature by that certificate's key, both in base64.
 const (
 	passPrefix = "sfh1"

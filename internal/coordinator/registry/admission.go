@@ -323,7 +323,7 @@ func (r *Registry) announce(c *record, inherited bool) {
 		Progress:  c.live.copyProgress(c.ID),
 		Inherited: inherited,
 		Turnover:  c.live.turnover,
-		Revived:   c.ID < r.intactFrom,
+		Revived:   c.live.revived,
 	})
 	if c.Sealed {
 		r.observer.Seal(c.ID, c.live.seal)

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -16,7 +17,7 @@ const maxDepartures = 16_384
 type departure struct {
 	host   coflow.Host
 	name   string
-	before coflow.ID // Coflows from this one on were registered after the removal.
+	before coflow.Arrival // Coflows from this one on were registered after the removal.
 	number plan.Turnover
 }
 
@@ -32,17 +33,17 @@ func (r *Registry) noteDepartures(c Configure) {
 				r.turnover++
 			}
 			delete(r.starts, id)
-			all = append(all, departure{id, h.Name, r.lastID + 1, r.turnover})
+			all = append(all, departure{id, h.Name, r.LastArrival() + 1, r.turnover})
 		}
 	}
-	oldest := r.lastID + 1
-	for id := range r.live {
-		oldest = min(oldest, id)
+	oldest := plan.Turnover(math.MaxUint64) // of the tickets that may be in use. A queued coflow's is 0, as if it were unknown.
+	for _, c := range r.live {
+		oldest = min(oldest, c.live.turnover)
 	}
 	for _, q := range r.quotas {
-		oldest = min(oldest, q.First)
+		oldest = min(oldest, q.turnover)
 	}
-	all = slices.DeleteFunc(all, func(d departure) bool { return d.before <= oldest })
+	all = slices.DeleteFunc(all, func(d departure) bool { return d.number <= oldest && oldest > 0 })
 	r.departures = all[max(len(all)-maxDepartures, 0):]
 }
 
@@ -59,9 +60,9 @@ func (r *Registry) Departed() map[string]coflow.Host {
 func (r *Registry) WithFormerNumbers(s Seal) Seal {
 	hosts := slices.Clone(s.Seal.Hosts)
 	slices.Sort(hosts)
-	former := slices.Clone(hosts)
+	former, c := slices.Clone(hosts), r.coflows[s.Coflow]
 	for _, d := range slices.Backward(r.departures) {
-		if h, named := r.setup.HostNamed(d.name); named && s.Coflow < d.before {
+		if h, named := r.setup.HostNamed(d.name); named && c != nil && c.order() < d.before {
 			if i, sealed := slices.BinarySearch(hosts, h.ID); sealed {
 				former[i] = d.host
 			}
@@ -87,5 +88,5 @@ func encodeDeparture(d departure) *storev1.Departure {
 }
 
 func decodeDeparture(d *storev1.Departure) departure {
-	return departure{coflow.Host(d.Host), d.Name, coflow.ID(d.Before), plan.Turnover(d.Number)}
+	return departure{coflow.Host(d.Host), d.Name, coflow.Arrival(d.Before), plan.Turnover(d.Number)}
 }

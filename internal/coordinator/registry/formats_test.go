@@ -66,11 +66,11 @@ func TestFormatsArePinned(t *testing.T) {
 
 	live := &record{Coflow: compattest.Filled[Coflow](), digest: 1001, live: &liveState{
 		hosts: []coflow.Host{1002}, idle: 1003, seal: compattest.Filled[coflow.Seal](), progress: compattest.Filled[plan.Progress](),
-		asked: []Reading{{1011, 1012}}, turnover: 1013, soleCallers: []soleCaller{{1014, 1015}},
+		asked: []Reading{{1011, 1012}}, turnover: 1013, revived: true, soleCallers: []soleCaller{{1014, 1015}},
 	}}
 	snapshot := &Snapshot{
 		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, clock: 1006, closedUpTo: 1007,
-		quotas: []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022)}},
+		quotas: []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true}},
 		live:   []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
 		starts: compattest.Filled[[]plan.Start](), turnover: 1016, intactFrom: 1010,
 	}

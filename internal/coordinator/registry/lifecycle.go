@@ -72,6 +72,7 @@ type liveState struct {
 	progress plan.Progress
 	asked    []Reading     // See Register.
 	turnover plan.Turnover // See plan.Admission.
+	revived  bool          // likewise
 
 	soleCallers []soleCaller // by host
 }

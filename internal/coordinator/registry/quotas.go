@@ -33,6 +33,7 @@ type Quota struct {
 
 	turnover plan.Turnover  // when it was committed
 	redeemed coflow.FlowSet // IDs, counted from First
+	revived  bool           // It has come from a backup.
 }
 
 // Delegate ends some of a home's quotas, and gives it a new one of up to Slots if there is room.
@@ -170,7 +171,7 @@ func (seen QuotaAges) Overdue(r *Registry, now coflow.Time) (fences []Delegate) 
 func encodeQuota(q Quota) *storev1.Quota {
 	return &storev1.Quota{
 		First: uint64(q.First), Tenant: uint32(q.Tenant), Home: uint32(q.Home), Slots: uint32(q.Slots), Token: q.Token[:], Key: q.Key[:],
-		Turnover: uint64(q.turnover), Redeemed: encodeFlows(q.redeemed),
+		Turnover: uint64(q.turnover), Redeemed: encodeFlows(q.redeemed), Revived: q.revived,
 	}
 }
 
@@ -178,5 +179,6 @@ func (d *decoder) quota(q *storev1.Quota) Quota {
 	return Quota{
 		First: coflow.ID(q.GetFirst()), Tenant: coflow.Tenant(q.GetTenant()), Home: coflow.Host(q.GetHome()), Slots: int(q.GetSlots()),
 		Token: d.token(q.GetToken()), Key: d.token(q.GetKey()), turnover: plan.Turnover(q.GetTurnover()), redeemed: d.flows(q.GetRedeemed()),
+		revived: q.GetRevived(),
 	}
 }

@@ -64,6 +64,10 @@ func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	c := r.coflows[x.ID]
 	if c != nil {
 		c = r.rename(a, c, reg)
+		if c.live != nil && x.Turnover > c.live.turnover {
+			c.live.turnover = min(x.Turnover, r.turnover)
+			r.announce(c, false)
+		}
 	} else {
 		q := r.quotaWith(x.ID)
 		q.redeemed.Add(coflow.FlowID(x.ID - q.First))
@@ -72,6 +76,7 @@ func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
 			reg.Entrances, reg.Caller = []coflow.Host{q.Home}, adoptedCaller
 		}
 		c = r.add(now, a, reg)
+		c.live.revived = q.revived
 		r.admit(now, a, c, min(max(x.Turnover, q.turnover), r.turnover))
 		r.countLists(c, +1)
 	}

@@ -63,8 +63,7 @@ type Registry struct {
 	live          map[coflow.ID]*record          // the coflows that have not ended, which are far fewer
 	tenants       map[coflow.Tenant]*tenantState // one for each tenant of setup
 	counts        Counts
-	lists         [2]int    // by pool, what all tenants hold; see lists.go
-	intactFrom    coflow.ID // The log may have lost the ends of coflows with lower IDs.
+	lists         [2]int // by pool, what all tenants hold; see lists.go
 	starts        map[coflow.Host]plan.Start
 	turnover      plan.Turnover
 	departures    []departure // the oldest first

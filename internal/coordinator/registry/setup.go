@@ -230,7 +230,7 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	}
 	r.lastID = max(r.lastID, coflow.ID(next.Era)<<eraBits)
 	if c.Era != 0 {
-		r.intactFrom = r.nextTermsFirstID()
+		r.revive()
 		r.closedUpTo = max(r.clock, coflow.Arrival(0).Add(now)) // The tickets of lost coflows may be in use.
 	}
 	r.noteDepartures(c)

@@ -22,15 +22,15 @@ type Snapshot struct {
 	fences            []Fence // one for each tenant
 	starts            []plan.Start
 	turnover          plan.Turnover
-	intactFrom        coflow.ID
 	departures        []departure
+	intactFrom        coflow.ID // Only a snapshot of protocol 11 has it. Coflows with lower IDs are revived.
 }
 
 // Snapshot copies the unfinished coflows, and shares the rest, which never change.
 func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
 		setup: r.setup, lastID: r.lastID, reservingTerm: r.reservingTerm,
-		ended: make([]*record, 0, r.counts.Ended), starts: r.sortedStarts(), turnover: r.turnover, intactFrom: r.intactFrom,
+		ended: make([]*record, 0, r.counts.Ended), starts: r.sortedStarts(), turnover: r.turnover,
 		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo,
 	}
 	for _, q := range r.quotas {
@@ -107,7 +107,11 @@ func Restore(data []byte) (*Registry, error) {
 	r := New()
 	r.setSetup(s.setup)
 	r.lastID = s.lastID
-	r.intactFrom = s.intactFrom
+	for _, c := range s.live {
+		if c.live != nil && c.ID < s.intactFrom {
+			c.live.revived = true
+		}
+	}
 	r.departures = s.departures
 	r.quotas, r.clock, r.closedUpTo = s.quotas, s.clock, s.closedUpTo
 	for _, q := range s.quotas {
@@ -207,7 +211,7 @@ func encodeRecord(r *record) *storev1.Coflow {
 	if l := r.live; l != nil {
 		out.Unfinished = &storev1.Unfinished{
 			Hosts: convert[uint32](l.hosts), Idle: int64(l.idle), Seal: encodeSeal(l.seal), Progress: encodeProgress(l.progress),
-			Asked: each(l.asked, encodeReading), Turnover: uint64(l.turnover), SoleCallers: each(l.soleCallers, encodeSoleCaller),
+			Asked: each(l.asked, encodeReading), Turnover: uint64(l.turnover), SoleCallers: each(l.soleCallers, encodeSoleCaller), Revived: l.revived,
 		}
 	}
 	return out
@@ -224,7 +228,7 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 	}}
 	if u := in.Unfinished; u != nil {
 		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}
-		r.live.asked = each(u.Asked, decodeReading)
+		r.live.asked, r.live.revived = each(u.Asked, decodeReading), u.Revived
 		r.live.turnover, r.live.soleCallers = plan.Turnover(u.Turnover), each(u.SoleCallers, decodeSoleCaller)
 	}
 	return r

@@ -37,3 +37,13 @@ func encodeStart(s plan.Start) *storev1.Start {
 func decodeStart(s *storev1.Start) plan.Start {
 	return plan.Start{Host: coflow.Host(s.Host), Incarnation: s.Incarnation, Number: plan.Turnover(s.Number)}
 }
+
+// revive follows a restore. The lost history may have had the end of any unfinished coflow, or of any that a quota allows.
+func (r *Registry) revive() {
+	for _, c := range r.live {
+		c.live.revived = true
+	}
+	for i := range r.quotas {
+		r.quotas[i].revived = true
+	}
+}

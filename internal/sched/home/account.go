@@ -195,3 +195,41 @@ func (a *Account) Answer(now coflow.Time, asked Question, given *Quota, news New
 		q.hear(now, news)
 	}
 }
+
+// idsPerSave is how many tickets one SavedQuota covers. A restart skips the rest of them.
+const idsPerSave = 64
+
+// A SavedQuota lets a home's next agent go on admitting while no leader answers. The latest one must be stored before a
+// ticket or a Question leaves, in a place that no old copy can come back to, and that ends with the clock's boot.
+type SavedQuota struct {
+	Quota
+	Used             UsedIDs
+	News             News
+	AskedAt, HeardAt coflow.Time
+}
+
+// UsedIDs bounds the IDs that have been taken from each half of a quota. A SavedQuota is current while this stays the same.
+type UsedIDs struct {
+	First               coflow.ID // 0 if there is no quota to save
+	Plain, WithEntrance int
+}
+
+// Save returns the quota in use, if there is one.
+func (a *Account) Save(now coflow.Time) SavedQuota {
+	q := a.current(now)
+	if q == nil {
+		return SavedQuota{}
+	}
+	roundUp := func(n int) int { return (n + idsPerSave - 1) / idsPerSave * idsPerSave }
+	return SavedQuota{q.Quota, UsedIDs{q.id(), roundUp(q.plain), roundUp(q.withEntrance)}, q.news, q.askedAt, q.heardAt}
+}
+
+// Resume gives a new account its predecessor's quota, of which so many slots are taken. Call Abandon before the first Question.
+func (a *Account) Resume(s SavedQuota, running int) {
+	a.quotas = []*quota{{
+		Quota: s.Quota, askedAt: s.AskedAt, news: s.News, heardAt: s.HeardAt, plain: s.Used.Plain, withEntrance: s.Used.WithEntrance, running: running,
+	}}
+}
+
+// Abandon leaves a resumed quota for the leader to fence, since jobs may yet redeem tickets of which this agent knows nothing.
+func (a *Account) Abandon() { a.quotas = nil }

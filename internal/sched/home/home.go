@@ -14,8 +14,8 @@
 //
 // A coflow is delivered when verdict.Decide would complete it on what the home knows.
 // That is a fact about the past, and no state of the coflow: the leader alone ends coflows, from hosts' reports. So a
-// receipt may be lost, and a home may die with all that it knows. A quota is never saved, which is why an old disk cannot
-// bring one back. The leader adopts the tickets that hosts report and nobody redeems, and fences a quota once its
+// receipt may be lost, and a home may die with all that it knows. A quota is never on a disk, so an old one cannot
+// bring it back. The leader adopts the tickets that hosts report and nobody redeems, and fences a quota once its
 // lifetime is over.
 //
 // journal/decisions/homes.md has the reasons, and model_test.go checks the protocol.
@@ -128,6 +128,9 @@ const (
 // Ticket returns what the coflow's provisional ticket says, and the Key of the quota that must sign it.
 func (c *Coflow) Ticket() (_ coflow.Ticket, key any) { return c.ticket, c.quota.Key }
 
+// Expiry is when the coflow's quota ends, which its token does no sooner.
+func (c *Coflow) Expiry() coflow.Time { return c.quota.askedAt + c.quota.Lifetime }
+
 // Settle takes the leader's answer to the redemption of the ticket. If there will be none, pass news of a recall.
 func (c *Coflow) Settle(now coflow.Time, news News) {
 	if c.settled {
@@ -138,6 +141,9 @@ func (c *Coflow) Settle(now coflow.Time, news News) {
 	c.quota.unsettled--
 	c.freeSlot()
 }
+
+// HoldsSlot reports whether the coflow counts against its quota.
+func (c *Coflow) HoldsSlot() bool { return c.hasSlot }
 
 func (c *Coflow) freeSlot() {
 	if c.hasSlot {

@@ -150,7 +150,8 @@ func (p *Planner) weightOf(t coflow.Ticket) float64 { return cmp.Or(p.weights[t.
 func (p *Planner) Admit(now coflow.Time, a Admission) {
 	id := a.Ticket.Coflow
 	shard := p.coflowShardOf(id)
-	if shard.coflows[id] != nil {
+	if c := shard.coflows[id]; c != nil { // An adopted ticket has been redeemed.
+		c.turnover = max(c.turnover, a.Turnover)
 		return
 	}
 	c := &activeCoflow{

@@ -1,7 +1,10 @@
 package plan
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
@@ -9,6 +12,8 @@ import (
 // An agent knows only of the connections that it has carried itself. So its answer covers a coflow only if it was running
 // before the coflow had a ticket. The log's order shows that without a clock: it numbers each start of an agent and each
 // removal of a host, and gives each coflow the number that it had reached by then.
+//
+// A home that hears no leader signs tickets with an old number. Whoever has timed such a ticket can raise that; see MissedStarts.
 
 // A Turnover counts the starts and removals that the log has recorded.
 type Turnover uint64
@@ -79,4 +84,39 @@ func (p *Planner) lastTurnover() (last Turnover) {
 		last = max(last, gone.Number)
 	}
 	return last
+}
+
+// A MissedStart is the true turnover of a ticket that is younger than Uptime.
+type MissedStart struct {
+	Number Turnover
+	Uptime time.Duration // of its agent and those of the earlier missed starts. It errs on the short side.
+}
+
+// maxMissedStarts bounds one answer.
+const maxMissedStarts = 256
+
+// MissedStarts lists the starts of the present agents that the log has recorded after t. The list ends before a removal,
+// and before an agent that this leader has not heard.
+func (p *Planner) MissedStarts(now coflow.Time, t Turnover) (missed []MissedStart) {
+	for _, h := range p.sortedHosts {
+		if s := (MissedStart{Number: h.recorded.Number}); s.Number > t {
+			if h.isRecorded() && h.startedAt != 0 {
+				s.Uptime = now - h.startedAt
+			}
+			missed = append(missed, s)
+		}
+	}
+	for _, gone := range p.removals {
+		if gone.Number > t {
+			missed = append(missed, MissedStart{Number: gone.Number})
+		}
+	}
+	slices.SortFunc(missed, func(a, b MissedStart) int { return cmp.Compare(a.Number, b.Number) })
+	for i := range missed {
+		if missed[i].Uptime == 0 || i == maxMissedStarts {
+			return missed[:i]
+		}
+		missed[i].Uptime = min(missed[i].Uptime, missed[max(i-1, 0)].Uptime)
+	}
+	return missed
 }

@@ -50,6 +50,8 @@ const (
 	// CoflowServiceLeaseQuotaProcedure is the fully-qualified name of the CoflowService's LeaseQuota
 	// RPC.
 	CoflowServiceLeaseQuotaProcedure = "/shufflefair.v1.CoflowService/LeaseQuota"
+	// CoflowServiceHandOverProcedure is the fully-qualified name of the CoflowService's HandOver RPC.
+	CoflowServiceHandOverProcedure = "/shufflefair.v1.CoflowService/HandOver"
 	// CoflowServiceWatchLeaderProcedure is the fully-qualified name of the CoflowService's WatchLeader
 	// RPC.
 	CoflowServiceWatchLeaderProcedure = "/shufflefair.v1.CoflowService/WatchLeader"
@@ -75,6 +77,8 @@ type CoflowServiceClient interface {
 	GetStandingTicket(context.Context, *GetStandingTicketRequest) (*GetStandingTicketResponse, error)
 	// LeaseQuota is for agents. It lets one admit the caller's coflows by itself, and sign their provisional tickets.
 	LeaseQuota(context.Context, *LeaseQuotaRequest) (*LeaseQuotaResponse, error)
+	// HandOver is for agents, which show their passes. It commits what a home has taken from a job whose token it has lost.
+	HandOver(context.Context, *HandOverRequest) (*HandOverResponse, error)
 	// WatchLeader tells what the member that is asked knows of the leader. It is never forwarded.
 	WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error)
 }
@@ -138,6 +142,12 @@ func NewCoflowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(coflowServiceMethods.ByName("LeaseQuota")),
 			connect.WithClientOptions(opts...),
 		),
+		handOver: connect.NewClient[HandOverRequest, HandOverResponse](
+			httpClient,
+			baseURL+CoflowServiceHandOverProcedure,
+			connect.WithSchema(coflowServiceMethods.ByName("HandOver")),
+			connect.WithClientOptions(opts...),
+		),
 		watchLeader: connect.NewClient[WatchLeaderRequest, WatchLeaderResponse](
 			httpClient,
 			baseURL+CoflowServiceWatchLeaderProcedure,
@@ -157,6 +167,7 @@ type coflowServiceClient struct {
 	wait              *connect.Client[WaitRequest, WaitResponse]
 	getStandingTicket *connect.Client[GetStandingTicketRequest, GetStandingTicketResponse]
 	leaseQuota        *connect.Client[LeaseQuotaRequest, LeaseQuotaResponse]
+	handOver          *connect.Client[HandOverRequest, HandOverResponse]
 	watchLeader       *connect.Client[WatchLeaderRequest, WatchLeaderResponse]
 }
 
@@ -232,6 +243,15 @@ func (c *coflowServiceClient) LeaseQuota(ctx context.Context, req *LeaseQuotaReq
 	return nil, err
 }
 
+// HandOver calls shufflefair.v1.CoflowService.HandOver.
+func (c *coflowServiceClient) HandOver(ctx context.Context, req *HandOverRequest) (*HandOverResponse, error) {
+	response, err := c.handOver.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WatchLeader calls shufflefair.v1.CoflowService.WatchLeader.
 func (c *coflowServiceClient) WatchLeader(ctx context.Context, req *WatchLeaderRequest) (*WatchLeaderResponse, error) {
 	response, err := c.watchLeader.CallUnary(ctx, connect.NewRequest(req))
@@ -261,6 +281,8 @@ type CoflowServiceHandler interface {
 	GetStandingTicket(context.Context, *GetStandingTicketRequest) (*GetStandingTicketResponse, error)
 	// LeaseQuota is for agents. It lets one admit the caller's coflows by itself, and sign their provisional tickets.
 	LeaseQuota(context.Context, *LeaseQuotaRequest) (*LeaseQuotaResponse, error)
+	// HandOver is for agents, which show their passes. It commits what a home has taken from a job whose token it has lost.
+	HandOver(context.Context, *HandOverRequest) (*HandOverResponse, error)
 	// WatchLeader tells what the member that is asked knows of the leader. It is never forwarded.
 	WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error)
 }
@@ -320,6 +342,12 @@ func NewCoflowServiceHandler(svc CoflowServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(coflowServiceMethods.ByName("LeaseQuota")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coflowServiceHandOverHandler := connect.NewUnaryHandlerSimple(
+		CoflowServiceHandOverProcedure,
+		svc.HandOver,
+		connect.WithSchema(coflowServiceMethods.ByName("HandOver")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coflowServiceWatchLeaderHandler := connect.NewUnaryHandlerSimple(
 		CoflowServiceWatchLeaderProcedure,
 		svc.WatchLeader,
@@ -344,6 +372,8 @@ func NewCoflowServiceHandler(svc CoflowServiceHandler, opts ...connect.HandlerOp
 			coflowServiceGetStandingTicketHandler.ServeHTTP(w, r)
 		case CoflowServiceLeaseQuotaProcedure:
 			coflowServiceLeaseQuotaHandler.ServeHTTP(w, r)
+		case CoflowServiceHandOverProcedure:
+			coflowServiceHandOverHandler.ServeHTTP(w, r)
 		case CoflowServiceWatchLeaderProcedure:
 			coflowServiceWatchLeaderHandler.ServeHTTP(w, r)
 		default:
@@ -385,6 +415,10 @@ func (UnimplementedCoflowServiceHandler) GetStandingTicket(context.Context, *Get
 
 func (UnimplementedCoflowServiceHandler) LeaseQuota(context.Context, *LeaseQuotaRequest) (*LeaseQuotaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.CoflowService.LeaseQuota is not implemented"))
+}
+
+func (UnimplementedCoflowServiceHandler) HandOver(context.Context, *HandOverRequest) (*HandOverResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.CoflowService.HandOver is not implemented"))
 }
 
 func (UnimplementedCoflowServiceHandler) WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error) {

@@ -366,7 +366,11 @@ type RegisterRequest struct {
 	// conflict.
 	Entrances []string `protobuf:"bytes,9,rep,name=entrances,proto3" json:"entrances,omitempty"`
 	// A random number that tells this caller from others who share the name. Its seal repeats it. 0 does without.
-	Caller        uint64 `protobuf:"varint,10,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller uint64 `protobuf:"varint,10,opt,name=caller,proto3" json:"caller,omitempty"`
+	// These go with provisional_ticket, whose home may have missed the starts of agents. With ask_of_starts the answer may be the
+	// error ABORTED, with MissedStarts in its details. Repeat the call without it, and with the turnover that those show.
+	AskOfStarts   bool   `protobuf:"varint,11,opt,name=ask_of_starts,json=askOfStarts,proto3" json:"ask_of_starts,omitempty"`
+	Turnover      uint32 `protobuf:"varint,12,opt,name=turnover,proto3" json:"turnover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +475,218 @@ func (x *RegisterRequest) GetCaller() uint64 {
 	return 0
 }
 
+func (x *RegisterRequest) GetAskOfStarts() bool {
+	if x != nil {
+		return x.AskOfStarts
+	}
+	return false
+}
+
+func (x *RegisterRequest) GetTurnover() uint32 {
+	if x != nil {
+		return x.Turnover
+	}
+	return 0
+}
+
+// MissedStarts are those that the log has recorded beyond a provisional ticket's turnover, in its order.
+type MissedStarts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Starts        []*MissedStart         `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissedStarts) Reset() {
+	*x = MissedStarts{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissedStarts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissedStarts) ProtoMessage() {}
+
+func (x *MissedStarts) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissedStarts.ProtoReflect.Descriptor instead.
+func (*MissedStarts) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MissedStarts) GetStarts() []*MissedStart {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+// A MissedStart gives the true turnover of a ticket that is younger than its uptime.
+type MissedStart struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Turnover uint32                 `protobuf:"varint,1,opt,name=turnover,proto3" json:"turnover,omitempty"`
+	// The agent of this start, and those of all the earlier ones, have run for at least this long.
+	Uptime        *durationpb.Duration `protobuf:"bytes,2,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissedStart) Reset() {
+	*x = MissedStart{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissedStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissedStart) ProtoMessage() {}
+
+func (x *MissedStart) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissedStart.ProtoReflect.Descriptor instead.
+func (*MissedStart) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MissedStart) GetTurnover() uint32 {
+	if x != nil {
+		return x.Turnover
+	}
+	return 0
+}
+
+func (x *MissedStart) GetUptime() *durationpb.Duration {
+	if x != nil {
+		return x.Uptime
+	}
+	return nil
+}
+
+type HandOverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It redeems a provisional ticket that the calling agent has signed.
+	Registration *RegisterRequest `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	// Of the same coflow, if its job has sealed it.
+	Seal *SealRequest `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The hash of the job's token, which must not have been revoked.
+	TokenHash     []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOverRequest) Reset() {
+	*x = HandOverRequest{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOverRequest) ProtoMessage() {}
+
+func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
+func (*HandOverRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HandOverRequest) GetRegistration() *RegisterRequest {
+	if x != nil {
+		return x.Registration
+	}
+	return nil
+}
+
+func (x *HandOverRequest) GetSeal() *SealRequest {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *HandOverRequest) GetTokenHash() []byte {
+	if x != nil {
+		return x.TokenHash
+	}
+	return nil
+}
+
+type HandOverResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOverResponse) Reset() {
+	*x = HandOverResponse{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOverResponse) ProtoMessage() {}
+
+func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOverResponse.ProtoReflect.Descriptor instead.
+func (*HandOverResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{6}
+}
+
 // A Stale says that a registration was not in its tenant's generation.
 type Stale struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -481,7 +697,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +709,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +722,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{3}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stale) GetGeneration() uint64 {
@@ -527,7 +743,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +755,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +768,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{4}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegisterResponse) GetCoflow() *Coflow {
@@ -580,7 +796,7 @@ type FlowRange struct {
 
 func (x *FlowRange) Reset() {
 	*x = FlowRange{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +808,7 @@ func (x *FlowRange) String() string {
 func (*FlowRange) ProtoMessage() {}
 
 func (x *FlowRange) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +821,7 @@ func (x *FlowRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowRange.ProtoReflect.Descriptor instead.
 func (*FlowRange) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FlowRange) GetFirst() uint64 {
@@ -651,7 +867,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +879,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +892,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SealRequest) GetId() uint64 {
@@ -751,7 +967,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +979,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +992,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SealResponse) GetCoflow() *Coflow {
@@ -796,7 +1012,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +1024,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +1037,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -847,7 +1063,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1075,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1088,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CancelResponse) GetCoflow() *Coflow {
@@ -895,7 +1111,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1123,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1136,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -953,7 +1169,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1181,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1194,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetResponse) GetCoflow() *Coflow {
@@ -1004,7 +1220,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1232,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1245,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRequest) GetStates() []State {
@@ -1071,7 +1287,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1299,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1312,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListResponse) GetCoflows() []*Coflow {
@@ -1126,7 +1342,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1354,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1367,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WaitRequest) GetId() uint64 {
@@ -1184,7 +1400,7 @@ type WaitResponse struct {
 
 func (x *WaitResponse) Reset() {
 	*x = WaitResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1412,7 @@ func (x *WaitResponse) String() string {
 func (*WaitResponse) ProtoMessage() {}
 
 func (x *WaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1425,7 @@ func (x *WaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitResponse.ProtoReflect.Descriptor instead.
 func (*WaitResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WaitResponse) GetCoflow() *Coflow {
@@ -1229,7 +1445,7 @@ type GetStandingTicketRequest struct {
 
 func (x *GetStandingTicketRequest) Reset() {
 	*x = GetStandingTicketRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1457,7 @@ func (x *GetStandingTicketRequest) String() string {
 func (*GetStandingTicketRequest) ProtoMessage() {}
 
 func (x *GetStandingTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1470,7 @@ func (x *GetStandingTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetStandingTicketRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStandingTicketRequest) GetTenant() string {
@@ -1273,7 +1489,7 @@ type GetStandingTicketResponse struct {
 
 func (x *GetStandingTicketResponse) Reset() {
 	*x = GetStandingTicketResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1501,7 @@ func (x *GetStandingTicketResponse) String() string {
 func (*GetStandingTicketResponse) ProtoMessage() {}
 
 func (x *GetStandingTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1514,7 @@ func (x *GetStandingTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingTicketResponse.ProtoReflect.Descriptor instead.
 func (*GetStandingTicketResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStandingTicketResponse) GetTicket() string {
@@ -1331,7 +1547,7 @@ type LeaseQuotaRequest struct {
 
 func (x *LeaseQuotaRequest) Reset() {
 	*x = LeaseQuotaRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1559,7 @@ func (x *LeaseQuotaRequest) String() string {
 func (*LeaseQuotaRequest) ProtoMessage() {}
 
 func (x *LeaseQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1572,7 @@ func (x *LeaseQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseQuotaRequest.ProtoReflect.Descriptor instead.
 func (*LeaseQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaseQuotaRequest) GetPass() string {
@@ -1427,7 +1643,7 @@ type LeaseQuotaResponse struct {
 
 func (x *LeaseQuotaResponse) Reset() {
 	*x = LeaseQuotaResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1655,7 @@ func (x *LeaseQuotaResponse) String() string {
 func (*LeaseQuotaResponse) ProtoMessage() {}
 
 func (x *LeaseQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1668,7 @@ func (x *LeaseQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseQuotaResponse.ProtoReflect.Descriptor instead.
 func (*LeaseQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaseQuotaResponse) GetQuota() *Quota {
@@ -1489,7 +1705,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1717,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1730,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Quota) GetFirstId() uint64 {
@@ -1589,7 +1805,7 @@ type QuotaNews struct {
 
 func (x *QuotaNews) Reset() {
 	*x = QuotaNews{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1817,7 @@ func (x *QuotaNews) String() string {
 func (*QuotaNews) ProtoMessage() {}
 
 func (x *QuotaNews) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1830,7 @@ func (x *QuotaNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaNews.ProtoReflect.Descriptor instead.
 func (*QuotaNews) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *QuotaNews) GetRecalled() bool {
@@ -1661,7 +1877,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1889,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1902,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Leadership) GetLeader() string {
@@ -1728,7 +1944,7 @@ type WatchLeaderRequest struct {
 
 func (x *WatchLeaderRequest) Reset() {
 	*x = WatchLeaderRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1956,7 @@ func (x *WatchLeaderRequest) String() string {
 func (*WatchLeaderRequest) ProtoMessage() {}
 
 func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1969,7 @@ func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchLeaderRequest) GetKnown() *Leadership {
@@ -1774,7 +1990,7 @@ type WatchLeaderResponse struct {
 
 func (x *WatchLeaderResponse) Reset() {
 	*x = WatchLeaderResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +2002,7 @@ func (x *WatchLeaderResponse) String() string {
 func (*WatchLeaderResponse) ProtoMessage() {}
 
 func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +2015,7 @@ func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchLeaderResponse) GetLeadership() *Leadership {
@@ -1846,7 +2062,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\xd6\x02\n" +
+	"retryAfter\"\x96\x03\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
@@ -1860,7 +2076,20 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x12provisional_ticket\x18\b \x01(\tR\x11provisionalTicket\x12\x1c\n" +
 	"\tentrances\x18\t \x03(\tR\tentrances\x12\x16\n" +
 	"\x06caller\x18\n" +
-	" \x01(\x04R\x06caller\"'\n" +
+	" \x01(\x04R\x06caller\x12\"\n" +
+	"\rask_of_starts\x18\v \x01(\bR\vaskOfStarts\x12\x1a\n" +
+	"\bturnover\x18\f \x01(\rR\bturnover\"C\n" +
+	"\fMissedStarts\x123\n" +
+	"\x06starts\x18\x01 \x03(\v2\x1b.shufflefair.v1.MissedStartR\x06starts\"\\\n" +
+	"\vMissedStart\x12\x1a\n" +
+	"\bturnover\x18\x01 \x01(\rR\bturnover\x121\n" +
+	"\x06uptime\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"\xa6\x01\n" +
+	"\x0fHandOverRequest\x12C\n" +
+	"\fregistration\x18\x01 \x01(\v2\x1f.shufflefair.v1.RegisterRequestR\fregistration\x12/\n" +
+	"\x04seal\x18\x02 \x01(\v2\x1b.shufflefair.v1.SealRequestR\x04seal\x12\x1d\n" +
+	"\n" +
+	"token_hash\x18\x03 \x01(\fR\ttokenHash\"\x12\n" +
+	"\x10HandOverResponse\"'\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1962,7 +2191,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x0eSTATE_COMPLETE\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\x04\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x05\x12\x14\n" +
-	"\x10STATE_UNVERIFIED\x10\x062\xc7\x05\n" +
+	"\x10STATE_UNVERIFIED\x10\x062\x96\x06\n" +
 	"\rCoflowService\x12M\n" +
 	"\bRegister\x12\x1f.shufflefair.v1.RegisterRequest\x1a .shufflefair.v1.RegisterResponse\x12A\n" +
 	"\x04Seal\x12\x1b.shufflefair.v1.SealRequest\x1a\x1c.shufflefair.v1.SealResponse\x12G\n" +
@@ -1972,7 +2201,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x04Wait\x12\x1b.shufflefair.v1.WaitRequest\x1a\x1c.shufflefair.v1.WaitResponse\x12h\n" +
 	"\x11GetStandingTicket\x12(.shufflefair.v1.GetStandingTicketRequest\x1a).shufflefair.v1.GetStandingTicketResponse\x12S\n" +
 	"\n" +
-	"LeaseQuota\x12!.shufflefair.v1.LeaseQuotaRequest\x1a\".shufflefair.v1.LeaseQuotaResponse\x12V\n" +
+	"LeaseQuota\x12!.shufflefair.v1.LeaseQuotaRequest\x1a\".shufflefair.v1.LeaseQuotaResponse\x12M\n" +
+	"\bHandOver\x12\x1f.shufflefair.v1.HandOverRequest\x1a .shufflefair.v1.HandOverResponse\x12V\n" +
 	"\vWatchLeader\x12\".shufflefair.v1.WatchLeaderRequest\x1a#.shufflefair.v1.WatchLeaderResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
 
 var (
@@ -1988,84 +2218,94 @@ func file_shufflefair_v1_coflow_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_coflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(State)(0),                        // 0: shufflefair.v1.State
 	(*Coflow)(nil),                    // 1: shufflefair.v1.Coflow
 	(*Refusal)(nil),                   // 2: shufflefair.v1.Refusal
 	(*RegisterRequest)(nil),           // 3: shufflefair.v1.RegisterRequest
-	(*Stale)(nil),                     // 4: shufflefair.v1.Stale
-	(*RegisterResponse)(nil),          // 5: shufflefair.v1.RegisterResponse
-	(*FlowRange)(nil),                 // 6: shufflefair.v1.FlowRange
-	(*SealRequest)(nil),               // 7: shufflefair.v1.SealRequest
-	(*SealResponse)(nil),              // 8: shufflefair.v1.SealResponse
-	(*CancelRequest)(nil),             // 9: shufflefair.v1.CancelRequest
-	(*CancelResponse)(nil),            // 10: shufflefair.v1.CancelResponse
-	(*GetRequest)(nil),                // 11: shufflefair.v1.GetRequest
-	(*GetResponse)(nil),               // 12: shufflefair.v1.GetResponse
-	(*ListRequest)(nil),               // 13: shufflefair.v1.ListRequest
-	(*ListResponse)(nil),              // 14: shufflefair.v1.ListResponse
-	(*WaitRequest)(nil),               // 15: shufflefair.v1.WaitRequest
-	(*WaitResponse)(nil),              // 16: shufflefair.v1.WaitResponse
-	(*GetStandingTicketRequest)(nil),  // 17: shufflefair.v1.GetStandingTicketRequest
-	(*GetStandingTicketResponse)(nil), // 18: shufflefair.v1.GetStandingTicketResponse
-	(*LeaseQuotaRequest)(nil),         // 19: shufflefair.v1.LeaseQuotaRequest
-	(*LeaseQuotaResponse)(nil),        // 20: shufflefair.v1.LeaseQuotaResponse
-	(*Quota)(nil),                     // 21: shufflefair.v1.Quota
-	(*QuotaNews)(nil),                 // 22: shufflefair.v1.QuotaNews
-	(*Leadership)(nil),                // 23: shufflefair.v1.Leadership
-	(*WatchLeaderRequest)(nil),        // 24: shufflefair.v1.WatchLeaderRequest
-	(*WatchLeaderResponse)(nil),       // 25: shufflefair.v1.WatchLeaderResponse
-	(*timestamppb.Timestamp)(nil),     // 26: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 27: google.protobuf.Duration
+	(*MissedStarts)(nil),              // 4: shufflefair.v1.MissedStarts
+	(*MissedStart)(nil),               // 5: shufflefair.v1.MissedStart
+	(*HandOverRequest)(nil),           // 6: shufflefair.v1.HandOverRequest
+	(*HandOverResponse)(nil),          // 7: shufflefair.v1.HandOverResponse
+	(*Stale)(nil),                     // 8: shufflefair.v1.Stale
+	(*RegisterResponse)(nil),          // 9: shufflefair.v1.RegisterResponse
+	(*FlowRange)(nil),                 // 10: shufflefair.v1.FlowRange
+	(*SealRequest)(nil),               // 11: shufflefair.v1.SealRequest
+	(*SealResponse)(nil),              // 12: shufflefair.v1.SealResponse
+	(*CancelRequest)(nil),             // 13: shufflefair.v1.CancelRequest
+	(*CancelResponse)(nil),            // 14: shufflefair.v1.CancelResponse
+	(*GetRequest)(nil),                // 15: shufflefair.v1.GetRequest
+	(*GetResponse)(nil),               // 16: shufflefair.v1.GetResponse
+	(*ListRequest)(nil),               // 17: shufflefair.v1.ListRequest
+	(*ListResponse)(nil),              // 18: shufflefair.v1.ListResponse
+	(*WaitRequest)(nil),               // 19: shufflefair.v1.WaitRequest
+	(*WaitResponse)(nil),              // 20: shufflefair.v1.WaitResponse
+	(*GetStandingTicketRequest)(nil),  // 21: shufflefair.v1.GetStandingTicketRequest
+	(*GetStandingTicketResponse)(nil), // 22: shufflefair.v1.GetStandingTicketResponse
+	(*LeaseQuotaRequest)(nil),         // 23: shufflefair.v1.LeaseQuotaRequest
+	(*LeaseQuotaResponse)(nil),        // 24: shufflefair.v1.LeaseQuotaResponse
+	(*Quota)(nil),                     // 25: shufflefair.v1.Quota
+	(*QuotaNews)(nil),                 // 26: shufflefair.v1.QuotaNews
+	(*Leadership)(nil),                // 27: shufflefair.v1.Leadership
+	(*WatchLeaderRequest)(nil),        // 28: shufflefair.v1.WatchLeaderRequest
+	(*WatchLeaderResponse)(nil),       // 29: shufflefair.v1.WatchLeaderResponse
+	(*timestamppb.Timestamp)(nil),     // 30: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 31: google.protobuf.Duration
 }
 var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	0,  // 0: shufflefair.v1.Coflow.state:type_name -> shufflefair.v1.State
-	26, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
-	26, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
-	26, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
-	27, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
-	27, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
-	1,  // 6: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
-	22, // 7: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
-	6,  // 8: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
-	27, // 9: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
-	1,  // 10: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 11: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 12: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
-	0,  // 13: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
-	1,  // 14: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
-	27, // 15: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
-	1,  // 16: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
-	27, // 17: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
-	21, // 18: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
-	22, // 19: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
-	27, // 20: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
-	23, // 21: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	23, // 22: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
-	3,  // 23: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	7,  // 24: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	9,  // 25: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	11, // 26: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	13, // 27: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	15, // 28: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	17, // 29: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
-	19, // 30: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
-	24, // 31: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	5,  // 32: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	8,  // 33: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	10, // 34: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	12, // 35: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	14, // 36: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	16, // 37: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	18, // 38: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
-	20, // 39: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
-	25, // 40: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	32, // [32:41] is the sub-list for method output_type
-	23, // [23:32] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	30, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
+	30, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
+	30, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
+	31, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
+	31, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
+	5,  // 6: shufflefair.v1.MissedStarts.starts:type_name -> shufflefair.v1.MissedStart
+	31, // 7: shufflefair.v1.MissedStart.uptime:type_name -> google.protobuf.Duration
+	3,  // 8: shufflefair.v1.HandOverRequest.registration:type_name -> shufflefair.v1.RegisterRequest
+	11, // 9: shufflefair.v1.HandOverRequest.seal:type_name -> shufflefair.v1.SealRequest
+	1,  // 10: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
+	26, // 11: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
+	10, // 12: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
+	31, // 13: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
+	1,  // 14: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 15: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 16: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
+	0,  // 17: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
+	1,  // 18: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
+	31, // 19: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	1,  // 20: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
+	31, // 21: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
+	25, // 22: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
+	26, // 23: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
+	31, // 24: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
+	27, // 25: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	27, // 26: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	3,  // 27: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
+	11, // 28: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	13, // 29: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	15, // 30: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	17, // 31: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	19, // 32: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	21, // 33: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	23, // 34: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
+	6,  // 35: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
+	28, // 36: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	9,  // 37: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	12, // 38: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	14, // 39: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	16, // 40: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	18, // 41: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	20, // 42: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	22, // 43: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	24, // 44: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
+	7,  // 45: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
+	29, // 46: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	37, // [37:47] is the sub-list for method output_type
+	27, // [27:37] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_coflow_proto_init() }
@@ -2079,7 +2319,7 @@ func file_shufflefair_v1_coflow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_coflow_proto_rawDesc), len(file_shufflefair_v1_coflow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

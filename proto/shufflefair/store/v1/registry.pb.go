@@ -619,6 +619,7 @@ type Quota struct {
 	Turnover uint64                 `protobuf:"varint,7,opt,name=turnover" json:"turnover,omitempty"`
 	// As Seal.flows.
 	Redeemed      []uint64 `protobuf:"varint,8,rep,packed,name=redeemed" json:"redeemed,omitempty"`
+	Revived       bool     `protobuf:"varint,9,opt,name=revived" json:"revived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +708,13 @@ func (x *Quota) GetRedeemed() []uint64 {
 		return x.Redeemed
 	}
 	return nil
+}
+
+func (x *Quota) GetRevived() bool {
+	if x != nil {
+		return x.Revived
+	}
+	return false
 }
 
 type Fence struct {
@@ -2932,17 +2940,18 @@ func (x *AddedMember) GetAgents() string {
 type Registry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole setup, as the command that would make it. What it removes are the former tenants and hosts.
-	Setup         *Configure   `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
-	LastId        uint64       `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
-	Fences        []*Fence     `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
-	Live          []*Coflow    `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
-	Ended         []*Coflow    `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
-	ReservingTerm uint64       `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
-	Starts        []*Start     `protobuf:"bytes,8,rep,name=starts" json:"starts,omitempty"`
-	Turnover      uint64       `protobuf:"varint,9,opt,name=turnover" json:"turnover,omitempty"`
-	Quotas        []*Quota     `protobuf:"bytes,10,rep,name=quotas" json:"quotas,omitempty"`
-	Clock         uint64       `protobuf:"varint,11,opt,name=clock" json:"clock,omitempty"`
-	ClosedUpTo    uint64       `protobuf:"varint,12,opt,name=closed_up_to,json=closedUpTo" json:"closed_up_to,omitempty"`
+	Setup         *Configure `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
+	LastId        uint64     `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
+	Fences        []*Fence   `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
+	Live          []*Coflow  `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
+	Ended         []*Coflow  `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
+	ReservingTerm uint64     `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
+	Starts        []*Start   `protobuf:"bytes,8,rep,name=starts" json:"starts,omitempty"`
+	Turnover      uint64     `protobuf:"varint,9,opt,name=turnover" json:"turnover,omitempty"`
+	Quotas        []*Quota   `protobuf:"bytes,10,rep,name=quotas" json:"quotas,omitempty"`
+	Clock         uint64     `protobuf:"varint,11,opt,name=clock" json:"clock,omitempty"`
+	ClosedUpTo    uint64     `protobuf:"varint,12,opt,name=closed_up_to,json=closedUpTo" json:"closed_up_to,omitempty"`
+	// Only in a snapshot of protocol 11: the unfinished coflows with lower IDs are revived.
 	IntactFrom    uint64       `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
 	Departures    []*Departure `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3070,7 +3079,7 @@ func (x *Registry) GetDepartures() []*Departure {
 	return nil
 }
 
-// A Departure is a host that was removed while coflows were unfinished. Those have IDs below before.
+// A Departure is a host that was removed while coflows were unfinished. Those arrived before `before`.
 type Departure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
@@ -3354,6 +3363,7 @@ type Unfinished struct {
 	Asked         []*Reading             `protobuf:"bytes,5,rep,name=asked" json:"asked,omitempty"`
 	Turnover      uint64                 `protobuf:"varint,6,opt,name=turnover" json:"turnover,omitempty"`
 	SoleCallers   []*SoleCaller          `protobuf:"bytes,7,rep,name=sole_callers,json=soleCallers" json:"sole_callers,omitempty"`
+	Revived       bool                   `protobuf:"varint,8,opt,name=revived" json:"revived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3435,6 +3445,13 @@ func (x *Unfinished) GetSoleCallers() []*SoleCaller {
 		return x.SoleCallers
 	}
 	return nil
+}
+
+func (x *Unfinished) GetRevived() bool {
+	if x != nil {
+		return x.Revived
+	}
+	return false
 }
 
 type SoleCaller struct {
@@ -3541,7 +3558,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\bDelegate\x121\n" +
 	"\x05quota\x18\x01 \x01(\v2\x1b.shufflefair.store.v1.QuotaR\x05quota\x12\x18\n" +
 	"\arelease\x18\x02 \x03(\x04R\arelease\x127\n" +
-	"\areserve\x18\x03 \x01(\v2\x1d.shufflefair.store.v1.ReserveR\areserve\"\xbf\x01\n" +
+	"\areserve\x18\x03 \x01(\v2\x1d.shufflefair.store.v1.ReserveR\areserve\"\xd9\x01\n" +
 	"\x05Quota\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -3550,7 +3567,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05token\x18\x05 \x01(\fR\x05token\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\fR\x03key\x12\x1a\n" +
 	"\bturnover\x18\a \x01(\x04R\bturnover\x12\x1a\n" +
-	"\bredeemed\x18\b \x03(\x04R\bredeemed\"?\n" +
+	"\bredeemed\x18\b \x03(\x04R\bredeemed\x12\x18\n" +
+	"\arevived\x18\t \x01(\bR\arevived\"?\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x1e\n" +
 	"\n" +
@@ -3785,7 +3803,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\raccept_broken\x18\x19 \x01(\bR\facceptBroken\x12\x18\n" +
 	"\aarrival\x18\x1a \x01(\x04R\aarrival\x12\x1f\n" +
 	"\vlower_bound\x18\x1e \x01(\bR\n" +
-	"lowerBound\"\xb8\x02\n" +
+	"lowerBound\"\xd2\x02\n" +
 	"\n" +
 	"Unfinished\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x12\n" +
@@ -3794,7 +3812,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x01(\v2\x1e.shufflefair.store.v1.ProgressR\bprogress\x123\n" +
 	"\x05asked\x18\x05 \x03(\v2\x1d.shufflefair.store.v1.ReadingR\x05asked\x12\x1a\n" +
 	"\bturnover\x18\x06 \x01(\x04R\bturnover\x12C\n" +
-	"\fsole_callers\x18\a \x03(\v2 .shufflefair.store.v1.SoleCallerR\vsoleCallers\"8\n" +
+	"\fsole_callers\x18\a \x03(\v2 .shufflefair.store.v1.SoleCallerR\vsoleCallers\x12\x18\n" +
+	"\arevived\x18\b \x01(\bR\arevived\"8\n" +
 	"\n" +
 	"SoleCaller\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x16\n" +
