@@ -1,16 +1,20 @@
 package tunnel_test
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -78,6 +82,43 @@ func TestPythonBlocksStartAndFinishWithNoCoordinator(t *testing.T) {
 	for _, id := range ids {
 		if ended, err := b.job.Wait(b.ctx, client.ID(must(strconv.ParseUint(id, 10, 64)))); ended.State != client.Complete || ended.Service != 1000 {
 			t.Errorf("coflow %s ended as %+v: %v", id, ended, err)
+		}
+	}
+}
+
+func TestAPythonBlockKeepsItsRankThroughAFailoverAndAnOutage(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Capacity: capacity, Metrics: true, Edit: func(c *config.Cluster) {
+		c.TunnelPorts = config.Ports{{First: allowedPort, Last: allowedPort}}
+	}})
+	b := &testbed{T: t, Cluster: c, ctx: t.Context(), job: c.Client(cluster.DefaultTenant, 0)}
+	b.serveSink()
+	for !must(b.job.Register(b.ctx, client.Registration{Provisional: true})).Provisional { // until its home has a quota
+	}
+	rival := must(b.StartRival(b.ctx, cluster.DefaultTenant, 0, 1))
+	const size = 8_000_000
+	for _, kind := range []fault.Kind{fault.KillLeader, fault.KillCoordinators} {
+		var out []byte
+		undo := must(b.Inject(b.ctx, kind, 0))
+		if kind == fault.KillCoordinators {
+			time.Sleep(coflow.DefaultSettings().Lease) // Hosts are then at the floor.
+		}
+		share, err := rival.ShareOf(func() (err error) {
+			out, err = b.runBlocks(fmt.Sprintf(`
+import shufflefair
+with shufflefair.Client().coflow(until="delivered") as c, c.connect("h1", 8080) as s:
+    s.sendall(bytes(%d))
+print(c.id, end="")`, size))
+			return err
+		})
+		t.Logf("%s: the block had %.2f of the port's traffic", kind, share)
+		if err != nil || share < cluster.AheadOfRival {
+			t.Fatalf("it was not ahead of its rival (%v): %s", err, out)
+		}
+		b.check(undo())
+		if ended, err := b.job.Wait(b.ctx, client.ID(must(strconv.ParseUint(string(out), 10, 64)))); ended.State != client.Complete || ended.Service != size {
+			t.Errorf("%s: it ended as %+v: %v", kind, ended, err)
 		}
 	}
 }

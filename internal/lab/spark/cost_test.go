@@ -6,8 +6,10 @@ import (
 	"os"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 )
@@ -78,6 +80,35 @@ func TestASharedServer(t *testing.T) {
 	})
 }
 
+func TestNewStagesKeepTheirRankThroughAFailoverAndAnOutage(t *testing.T) {
+	r := start(t, newest, cluster.Options{Hosts: 3, Capacity: 24 * coflow.Mbps, Metrics: true}, nil)
+	app := r.submit("ranked", r.Plugin(tenant))
+	job := Job{"query", 10_000, 2}
+	want := r.run(app, job)
+	rival := must(r.StartRival(r.ctx, tenant, 1, 0))(r)
+	for _, kind := range []fault.Kind{fault.KillLeader, fault.KillCoordinators} {
+		r.step(string(kind), func(r rig) {
+			var got Result
+			undo := must(r.Inject(r.ctx, kind, 0))(r)
+			if kind == fault.KillCoordinators {
+				time.Sleep(coflow.DefaultSettings().Lease) // Hosts are then at the floor.
+			}
+			share := must(rival.ShareOf(func() (err error) { got, err = app.Run(r.ctx, job); return err }))(r)
+			must(0, undo())(r)
+			r.Logf("the shuffle had %.2f of the port's traffic", share)
+			if got.Value != want || share < cluster.AheadOfRival {
+				r.Errorf("the query gave %s, want %s, ahead of its rival", got.Value, want)
+			}
+			fetched := must(app.Stats(r.ctx))(r).RemoteBytes
+			r.await("the home to register its coflows", func() bool { return must(r.Tunnelled(r.ctx))(r) >= fetched })
+			r.checkTunnelled(app)
+			if cf := r.lastCoflow(); cf.State != client.Complete {
+				r.Errorf("its last coflow is %+v", cf)
+			}
+		})
+	}
+}
+
 func TestOutagesStopNoNewStage(t *testing.T) {
 	r := start(t, newest, cluster.Options{Hosts: 3}, nil)
 	app := r.submit("early", r.Plugin(tenant))
@@ -105,11 +136,12 @@ func TestOutagesStopNoNewStage(t *testing.T) {
 				r.Errorf("stages had no coflows of their own: %v", stats.Counters)
 			}
 		}
-		must(0, must(r.Inject(r.ctx, fault.KillAgent, r.Workers))(r)())(r) // The drivers' new agent has no quota.
+		must(0, must(r.Inject(r.ctx, fault.KillAgent, r.Workers))(r)())(r) // The drivers' new agent has only its predecessor's quota.
 		for _, app := range []*App{app, late} {
 			query(r, app, 2)
-			if stats := r.awaitCounter(app, "unregisteredBytes", 1_000_000); stats.Sum("fallbacks.") != 0 {
-				r.Errorf("fetches went direct: %v", stats.Counters)
+			stats := r.awaitCounter(app, "tunnelledBytes", must(app.Stats(r.ctx))(r).RemoteBytes)
+			if stats.Sum("fallbacks.")+stats.Sum("unregisteredBytes") != 0 {
+				r.Errorf("fetches went direct, or had no coflows of their own: %v", stats.Counters)
 			}
 		}
 	})
