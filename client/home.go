@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -141,13 +142,12 @@ func (c *Client) Redeem(ctx context.Context, request *apiv1.RegisterRequest, ans
 	if !is {
 		return err
 	}
-	// The age must err on the long side. A monotonic clock stops while its machine sleeps, and may run a little slow.
-	age := max(time.Since(asked), time.Since(asked.Round(0)))
+	var starts []coflow.MissedStart
 	for _, s := range missed.Starts {
-		if s.Uptime.AsDuration() > age+age/100 {
-			request.Turnover = s.Turnover
-		}
+		starts = append(starts, coflow.MissedStart{Turnover: s.Turnover, Uptime: s.Uptime.AsDuration()})
 	}
+	age := max(time.Since(asked), time.Since(asked.Round(0))) // A monotonic clock stops while its machine sleeps.
+	request.Turnover = coflow.TurnoverBefore(age, starts)
 	request.AskOfStarts = false
 	return c.Call(ctx, apiv1.CoflowServiceRegisterProcedure, request, answer)
 }

@@ -35,3 +35,20 @@ func (a Arrival) Or(id ID) Arrival { return cmp.Or(a, Arrival(id)) }
 
 // Order is the place by age of the ticket's coflow.
 func (t *Ticket) Order() Arrival { return t.Arrival.Or(t.Coflow) }
+
+// A MissedStart is that of an agent of which a home had not heard when it signed a ticket. It may have come before or after.
+type MissedStart struct {
+	Turnover uint32
+	Uptime   time.Duration // of its agent and those of the earlier missed starts. It errs on the short side.
+}
+
+// TurnoverBefore returns that of the last missed start which came before a ticket, or 0. The ticket's age must err on the long
+// side, and be taken after the uptimes were. No two clocks are compared, and their rates may differ by 1%.
+func TurnoverBefore(age time.Duration, missed []MissedStart) (turnover uint32) {
+	for _, s := range missed {
+		if s.Uptime > age+age/100 {
+			turnover = s.Turnover
+		}
+	}
+	return turnover
+}

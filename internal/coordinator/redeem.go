@@ -84,7 +84,7 @@ func (t *term) checkStarts(known plan.Turnover) error {
 	missed := new(apiv1.MissedStarts)
 	t.withPlanner(func(p *plan.Planner, now coflow.Time) {
 		for _, s := range p.MissedStarts(now, known) {
-			missed.Starts = append(missed.Starts, &apiv1.MissedStart{Turnover: uint32(s.Number), Uptime: durationpb.New(s.Uptime)})
+			missed.Starts = append(missed.Starts, &apiv1.MissedStart{Turnover: s.Turnover, Uptime: durationpb.New(s.Uptime)})
 		}
 	})
 	if len(missed.Starts) == 0 {

@@ -213,7 +213,8 @@ func (s *Service) settle(c *Coflow, answer *apiv1.RegisterResponse) {
 
 // handOverIfExpired follows a call that was made for a job, whose token may have expired while no leader answered.
 func (s *Service) handOverIfExpired(c *Coflow, seal *apiv1.SealRequest, err error) (expired bool) {
-	if expired = errors.Is(err, client.ErrDenied) && clock.Now() >= c.core.Expiry(); expired {
+	expired = errors.Is(err, client.ErrDenied) && clock.Now() >= c.core.Expiry()
+	if expired {
 		s.handOver(c.ID, &apiv1.HandOverRequest{Registration: c.owed.Registration, Seal: seal, TokenHash: c.owed.TokenHash})
 	}
 	return expired

@@ -91,7 +91,8 @@ func (r *Rival) ShareOf(job func() error) (float64, error) {
 	slices.SortFunc(intervals, func(a, b interval) int { return cmp.Compare(a.share, b.share) })
 	var below float64
 	for _, i := range intervals {
-		if below += i.bytes; below >= total/2 {
+		below += i.bytes
+		if below >= total/2 {
 			return i.share, nil
 		}
 	}

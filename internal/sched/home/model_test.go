@@ -25,6 +25,7 @@ const (
 	fencesEarly             // The leader does not wait for the quota's lifetime to end.
 	releasesEarly           // The home gives a quota back while tickets of it are unredeemed.
 	forgetsUsedIDs          // The registry does not remember the IDs of the coflows that it has forgotten.
+	forgetsSlots            // A home that resumes its quota does not count its predecessor's tickets.
 )
 
 type modelTicket struct {
@@ -35,8 +36,9 @@ type modelTicket struct {
 
 type modelState struct {
 	tickets       [modelIDs]modelTicket
-	next          int // the home's
-	admits, alive bool
+	next          int  // the home's
+	admits, alive bool // A dead home admits if its host's memory has the quota.
+	resumed       bool
 	open          bool // the quota, in the log
 	ordinary      int  // active coflows that the leader has admitted
 	broken        string
@@ -75,7 +77,7 @@ func (s modelState) successors(cut shortcut) (all []modelState) {
 		}
 	}
 	slotIsFree := s.count(func(t modelTicket) bool { return t.signed && !t.answered && !t.delivered }) == 0
-	step(s.admits && slotIsFree && s.next < modelIDs, func(n *modelState) {
+	step(s.alive && s.admits && slotIsFree && s.next < modelIDs, func(n *modelState) {
 		if n.tickets[n.next].signed {
 			n.broken = "one ID for two coflows"
 		} else if !n.open {
@@ -84,12 +86,18 @@ func (s modelState) successors(cut shortcut) (all []modelState) {
 		n.tickets[n.next].signed = true
 		n.next++
 	})
-	step(s.admits, func(n *modelState) { n.admits = false }) // Its lifetime ends.
-	step(s.alive, func(n *modelState) { n.alive, n.admits = false, false })
+	step(s.admits, func(n *modelState) { n.admits = false }) // Its lifetime ends, or its host reboots.
+	step(s.alive, func(n *modelState) { n.alive = false })
+	step(!s.alive, func(n *modelState) {
+		n.alive, n.resumed = true, true
+		for i, t := range n.tickets {
+			n.tickets[i].answered = t.answered || t.signed && cut == forgetsSlots
+		}
+	})
 	step(!s.alive && s.open && cut == keepsOnDisk, func(n *modelState) { n.alive, n.admits, n.next = true, true, 0 })
 	step(!s.admits || cut == fencesEarly, func(n *modelState) { n.open = false })
 	settled := s.count(func(t modelTicket) bool { return t.signed && !t.answered }) == 0
-	step(s.alive && s.open && !s.admits && (settled || cut == releasesEarly), func(n *modelState) {
+	step(s.alive && !s.resumed && s.open && !s.admits && (settled || cut == releasesEarly), func(n *modelState) {
 		n.open = false
 		if n.count(func(t modelTicket) bool { return t.signed && !t.redeemed }) > 0 {
 			n.broken = "a ticket is void with no fault"
@@ -106,7 +114,7 @@ func (s modelState) successors(cut shortcut) (all []modelState) {
 			n.tickets[i].redeemed, n.tickets[i].active, n.tickets[i].kept = true, true, true
 			n.tickets[i].recalls = n.held() > modelLimit
 		})
-		step(t.redeemed && s.alive, func(n *modelState) {
+		step(t.redeemed && s.alive && !s.resumed, func(n *modelState) {
 			n.tickets[i].answered = true
 			n.admits = n.admits && (!t.recalls || cut == ignoresRecall)
 		})
@@ -124,6 +132,7 @@ func TestTheProtocolHoldsAndNeedsEachOfItsRules(t *testing.T) {
 		fencesEarly:    {"a ticket from a fenced quota"},
 		releasesEarly:  {"a ticket is void with no fault"},
 		forgetsUsedIDs: {"an ended coflow returns", "over the limit"},
+		forgetsSlots:   {"over the limit"},
 	} {
 		start := modelState{admits: true, alive: true, open: true}
 		seen, breaches := map[modelState]bool{start: true}, map[string]bool{}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
@@ -86,20 +85,15 @@ func (p *Planner) lastTurnover() (last Turnover) {
 	return last
 }
 
-// A MissedStart is the true turnover of a ticket that is younger than Uptime.
-type MissedStart struct {
-	Number Turnover
-	Uptime time.Duration // of its agent and those of the earlier missed starts. It errs on the short side.
-}
-
 // maxMissedStarts bounds one answer.
 const maxMissedStarts = 256
 
 // MissedStarts lists the starts of the present agents that the log has recorded after t. The list ends before a removal,
 // and before an agent that this leader has not heard.
-func (p *Planner) MissedStarts(now coflow.Time, t Turnover) (missed []MissedStart) {
+func (p *Planner) MissedStarts(now coflow.Time, t Turnover) (missed []coflow.MissedStart) {
 	for _, h := range p.sortedHosts {
-		if s := (MissedStart{Number: h.recorded.Number}); s.Number > t {
+		if h.recorded.Number > t {
+			s := coflow.MissedStart{Turnover: uint32(h.recorded.Number)}
 			if h.isRecorded() && h.startedAt != 0 {
 				s.Uptime = now - h.startedAt
 			}
@@ -108,10 +102,10 @@ func (p *Planner) MissedStarts(now coflow.Time, t Turnover) (missed []MissedStar
 	}
 	for _, gone := range p.removals {
 		if gone.Number > t {
-			missed = append(missed, MissedStart{Number: gone.Number})
+			missed = append(missed, coflow.MissedStart{Turnover: uint32(gone.Number)})
 		}
 	}
-	slices.SortFunc(missed, func(a, b MissedStart) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortFunc(missed, func(a, b coflow.MissedStart) int { return cmp.Compare(a.Turnover, b.Turnover) })
 	for i := range missed {
 		if missed[i].Uptime == 0 || i == maxMissedStarts {
 			return missed[:i]
