@@ -264,7 +264,8 @@ func (s *Service) renewHeartbeat() {
 	s.floor = floor / coflow.Rate(max(len(s.byNumber), 1))
 	now := s.locked.Now()
 	expired := s.kernel.Heartbeat(now+heartbeat, floor, len(s.byNumber))
-	if expired < clock.Now() {
+	if expired < clock.Now() && len(s.byNumber) > 0 {
+		s.locked.Core().KeepRoomForFloor(now, floor)
 		for _, c := range s.byNumber {
 			c.resume()
 		}

@@ -69,7 +69,7 @@ func (s *Service) sweep() {
 	for _, c := range s.wheel.advance() {
 		c.visit()
 	}
-	s.locked.Core().KeepRoomForFloor(s.floor * coflow.Rate(s.stats.AtFloor))
+	s.locked.Core().KeepRoomForFloor(s.locked.Now(), s.floor*coflow.Rate(s.stats.AtFloor))
 }
 
 func (c *connection) visit() {

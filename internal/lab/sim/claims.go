@@ -44,7 +44,7 @@ type claim struct {
 
 func (m *machine) ticketOf(s *socket) coflow.Ticket { return m.tickets.of(s.key.Coflow) }
 
-// sweep runs the agent's timers and TCP's, for as long as there are sockets.
+// sweep runs the agent's timers and TCP's.
 func (m *machine) sweep() {
 	k := &m.kernel
 	k.sockets = slices.DeleteFunc(k.sockets, func(s *socket) bool { return s.ended })
@@ -67,23 +67,22 @@ func (m *machine) sweep() {
 	}
 	if m.running() {
 		m.renewHeartbeat()
-		m.core.KeepRoomForFloor(k.floor * coflow.Rate(atFloor))
+		m.core.KeepRoomForFloor(m.local, k.floor*coflow.Rate(atFloor))
 	}
-	k.ticking = len(k.sockets) > 0 || !m.running()
-	if k.ticking {
-		m.after(sweepPeriod, m.sweep)
-	}
+	m.after(sweepPeriod, m.sweep)
 }
 
 func (m *machine) renewHeartbeat() {
 	k := &m.kernel
-	if k.expires < m.local {
+	settings, capacity := m.core.Terms()
+	floor := capacity * coflow.Rate(floorOfSlice*min(settings.Slice, widestSlice))
+	if k.expires < m.local && len(k.sockets) > 0 {
+		m.core.KeepRoomForFloor(m.local, floor)
 		for _, s := range k.sockets {
 			m.prompt(s, 0)
 		}
 	}
-	settings, capacity := m.core.Terms()
-	k.floor = capacity * coflow.Rate(floorOfSlice*min(settings.Slice, widestSlice)) / coflow.Rate(max(len(k.sockets), 1))
+	k.floor = floor / coflow.Rate(max(len(k.sockets), 1))
 	k.expires = m.local + heartbeat
 }
 
@@ -283,6 +282,7 @@ func (m *machine) endClaim(s *socket) {
 func (m *machine) restoreClaims() {
 	m.kernel.Lend(0, 0, &[lane.Stages]lane.Budget{})
 	m.core.UseKernel(&m.kernel)
+	m.renewHeartbeat()
 	for _, s := range m.kernel.sockets {
 		s.claim, s.terms = claim{mark: s.mark, ended: s.ended}, lane.Terms{}
 		if s.paired && !s.ended {

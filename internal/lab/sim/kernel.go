@@ -28,7 +28,6 @@ type kernel struct {
 	lendsUntil coflow.Time
 	expires    coflow.Time // The agent counts as absent from then on.
 	floor      coflow.Rate // of one connection
-	ticking    bool
 }
 
 // A budget is what has been lent for one stage, and what has become of it since.
@@ -179,6 +178,9 @@ func (m *machine) serve(s *socket, stage lane.Stage) {
 
 // pump does all that a lane can do when one of its packets passes.
 func (m *machine) pump(s *socket, flags signalFlags) {
+	if !s.paired { // It has no bytes yet, and without an agent it would have no slot.
+		return
+	}
 	if s.side == coflow.Ingress {
 		m.serve(s, lane.Credit)
 	} else {

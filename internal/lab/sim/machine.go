@@ -391,6 +391,7 @@ func (m *machine) handleBacklog() {
 func (m *machine) resume() {
 	if m.running() {
 		m.collect()
+		m.renewHeartbeat()
 	}
 	m.handleBacklog()
 	m.step()

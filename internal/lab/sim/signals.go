@@ -61,9 +61,6 @@ func (s *socket) hasNews() bool {
 
 // tell sends a signal if one is due, and wakes the agent if that must see to it instead.
 func (m *machine) tell(s *socket, flags signalFlags) {
-	if !s.paired {
-		return
-	}
 	isQuiet := m.local >= s.toldAt+pingPeriod
 	if s.pingedAt != 0 && m.local > s.pingedAt+pingPeriod {
 		s.inBand = false

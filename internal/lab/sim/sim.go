@@ -244,6 +244,9 @@ func (s *simulation) newMachine(id coflow.Host) *machine {
 	}
 	m.wake = coflow.Never
 	m.bootKernel()
+	if s.Transports != Streams {
+		m.agenda.add(warmUp/2+m.clock.Offset%sweepPeriod, m.sweep)
+	}
 	if id%10 == 0 {
 		m.processor.rate = 2 * s.Workload.Link * coflow.Rate(s.SlowHosts)
 	}

@@ -109,15 +109,8 @@ func (m *machine) dial(writer *source) {
 	s.other = &socket{key: s.key, side: coflow.Ingress, peer: m.id, other: s, size: s.size, signalLoss: s.signalLoss}
 	s.edge = m.receiveWindow()
 	m.emit(s, tcpPacket{kind: synPacket})
-	m.addSocket(s)
-	m.markChanged(s)
-}
-
-func (m *machine) addSocket(s *socket) {
 	m.kernel.sockets = append(m.kernel.sockets, s)
-	if !m.kernel.ticking {
-		m.sweep()
-	}
+	m.markChanged(s)
 }
 
 func (m *machine) receiveWindow() coflow.Bytes { return max(m.buffer(), leastWindow) }
@@ -198,7 +191,7 @@ func (m *machine) accept(s *socket) {
 		m.loseSocket(s)
 		return
 	}
-	m.addSocket(s)
+	m.kernel.sockets = append(m.kernel.sockets, s)
 	m.kernel.accepted[s.key] = s
 }
 
@@ -278,7 +271,7 @@ func (m *machine) bootKernel() {
 	for _, s := range m.kernel.sockets {
 		m.loseSocket(s)
 	}
-	m.kernel = kernel{accepted: map[coflow.FlowKey]*socket{}, ticking: m.kernel.ticking}
+	m.kernel = kernel{accepted: map[coflow.FlowKey]*socket{}}
 }
 
 func (m *machine) programsInPlace() (n int) {

@@ -175,7 +175,7 @@ func (h *Host) Step(now coflow.Time) (next coflow.Time) {
 		h.gates[coflow.Egress].TimerLate(now - h.nextStep)
 		h.gates[coflow.Ingress].TimerLate(now - h.nextStep)
 	}
-	h.collectTokens()
+	h.collectTokens(now)
 	if now >= h.leaseEnds {
 		h.expireLease(now)
 	}

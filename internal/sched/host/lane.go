@@ -40,6 +40,7 @@ type laneBook struct {
 	lentUntil     coflow.Time
 	repeatsPaidAt coflow.Time // a token bucket
 	ports         [2]standingAccount
+	floor         recentFloor
 	// The egress port has granted so much that TCP is about to send, and so much that it has failed to.
 	unsent, stuck coflow.Bytes
 	// A review announces the bytes of all lanes at once, so each port keeps room for those messages.
@@ -242,8 +243,9 @@ func (h *Host) opensAt(now coflow.Time, f *flow, n coflow.Bytes) coflow.Time {
 }
 
 // collectTokens begins a step.
-func (h *Host) collectTokens() {
+func (h *Host) collectTokens(now coflow.Time) {
 	if h.lanes.kernel != nil {
+		h.KeepRoomForFloor(now, 0)
 		for side, g := range h.gates {
 			g.Taken(h.lanes.kernel.Taken(coflow.Side(side)))
 		}

@@ -298,3 +298,15 @@ func TestALaneMayEndBeforeItsFlowHasAReader(t *testing.T) {
 		t.Errorf("it waits: %v, is finished: %v, and has %d bytes", waiting != nil, in.finished, in.Announced())
 	}
 }
+
+func TestAPortKeepsRoomForAFloorThatHasJustEnded(t *testing.T) {
+	s := newLaneNet(t, 2)
+	s.connect(large(1), 0, 1, coflow.GB)
+	s.hosts[1].KeepRoomForFloor(s.now, port/10)
+	s.hosts[1].KeepRoomForFloor(s.now, 0)
+	if arrived := s.carry(100*ms, 1); arrived > port.Over(75*ms) {
+		t.Errorf("%v have arrived, although the floor may have paid for 30 ms", arrived)
+	}
+	s.carry(110*ms, 1)
+	s.expectFullPort(1, 0.95)
+}

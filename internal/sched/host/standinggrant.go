@@ -40,7 +40,6 @@ type standingAccount struct {
 	allowed     [tiers]coflow.Bytes
 	scarceUntil [tiers]coflow.Time
 	kept        coflow.Bytes // the sum over the lanes
-	floor       coflow.Rate  // The kernel lets so much pass for connections whose other agents are absent.
 	shortPaidAt map[coflow.Tenant]coflow.Time
 }
 
@@ -110,10 +109,29 @@ func (h *Host) reviewStanding(now coflow.Time, f *flow) (recall bool) {
 	return recall
 }
 
-// KeepRoomForFloor says how much the kernel lets pass each port with no grant, while other hosts' agents are absent.
-func (h *Host) KeepRoomForFloor(floor coflow.Rate) {
+// promisedWindow is that of the promises port_capacity and floor.
+const promisedWindow = 100 * time.Millisecond
+
+// A recentFloor has the highest floors of the last two periods of promisedWindow.
+type recentFloor struct {
+	before, latest coflow.Rate
+	periodEnds     coflow.Time
+}
+
+func (r recentFloor) highest() coflow.Rate { return max(r.before, r.latest) }
+
+// KeepRoomForFloor says how much the kernel lets pass each port with no grant, while an agent is absent. Call it often,
+// and also when this agent has just been absent itself. The room stays until those bytes have left the port's window.
+func (h *Host) KeepRoomForFloor(now coflow.Time, floor coflow.Rate) {
+	recent, was := &h.lanes.floor, h.lanes.floor.highest()
+	if now >= recent.periodEnds {
+		*recent = recentFloor{before: recent.latest, periodEnds: now + promisedWindow}
+	}
+	recent.latest = max(recent.latest, floor)
+	if recent.highest() == was {
+		return
+	}
 	for side := range h.lanes.ports {
-		h.lanes.ports[side].floor = floor
 		h.keepRoom(coflow.Side(side))
 	}
 }
@@ -121,7 +139,7 @@ func (h *Host) KeepRoomForFloor(floor coflow.Rate) {
 // keepRoom allows for the kernel paying 200 ms of the floor at once.
 func (h *Host) keepRoom(side coflow.Side) {
 	account := &h.lanes.ports[side]
-	floor := account.floor.Over(100 * time.Millisecond)
+	floor := h.lanes.floor.highest().Over(promisedWindow)
 	h.gates[side].KeepRoom(account.kept+3*floor, account.kept+floor)
 }
 
