@@ -12,11 +12,6 @@ import (
 // flows for that connection then. So it leaves the connection to its own kernel's floor, for which its gates keep room.
 
 const (
-	// The kernel may pay 200 ms of the floor at once, so any 100 ms can hold three times its rate. These two constants keep that
-	// within twice the slice for a flow, and within half of a port.
-	floorOfSlice = 2.0 / 3
-	widestSlice  = 0.25
-
 	// unheldFloor is the floor of a host that observes. 200 ms of it must stay well within TCP's sequence numbers.
 	unheldFloor = 25_000 * coflow.Mbps
 

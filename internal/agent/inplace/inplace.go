@@ -256,8 +256,8 @@ func (s *Service) listen() {
 
 // renewHeartbeat keeps the kernel from taking over, and catches up with what it has done if it did.
 func (s *Service) renewHeartbeat() {
-	settings, capacity := s.locked.Core().Terms()
-	floor := capacity * coflow.Rate(floorOfSlice*min(settings.Slice, widestSlice))
+	settings, _ := s.locked.Core().Terms()
+	floor := s.locked.Core().KernelFloor()
 	if settings.Mode == coflow.Observe { // Then the floor may not hold a connection back.
 		floor = unheldFloor
 	}
@@ -265,7 +265,7 @@ func (s *Service) renewHeartbeat() {
 	now := s.locked.Now()
 	expired := s.kernel.Heartbeat(now+heartbeat, floor, len(s.byNumber))
 	if expired < clock.Now() && len(s.byNumber) > 0 {
-		s.locked.Core().KeepRoomForFloor(now, floor)
+		s.locked.Core().WasAbsent(now)
 		for _, c := range s.byNumber {
 			c.resume()
 		}

@@ -19,8 +19,6 @@ const (
 	heartbeat     = 100 * time.Millisecond
 	reopenPeriod  = 100 * time.Millisecond
 	pausedAfter   = 2500 * time.Millisecond
-	floorOfSlice  = 2.0 / 3
-	widestSlice   = 0.25
 )
 
 // firstLaneFlow is the lowest ID under which a core knows a flow in place.
@@ -60,6 +58,7 @@ func (m *machine) sweep() {
 			s.visitAt = m.now + settledRest
 			m.pump(s, 0)
 			m.transmit(s)
+			m.probeWindow(s)
 		}
 		if s.floorFrom != 0 {
 			atFloor++
@@ -74,15 +73,13 @@ func (m *machine) sweep() {
 
 func (m *machine) renewHeartbeat() {
 	k := &m.kernel
-	settings, capacity := m.core.Terms()
-	floor := capacity * coflow.Rate(floorOfSlice*min(settings.Slice, widestSlice))
 	if k.expires < m.local && len(k.sockets) > 0 {
-		m.core.KeepRoomForFloor(m.local, floor)
+		m.core.WasAbsent(m.local)
 		for _, s := range k.sockets {
 			m.prompt(s, 0)
 		}
 	}
-	k.floor = floor / coflow.Rate(max(len(k.sockets), 1))
+	k.floor = m.core.KernelFloor() / coflow.Rate(max(len(k.sockets), 1))
 	k.expires = m.local + heartbeat
 }
 
@@ -103,11 +100,14 @@ func (m *machine) visit(s *socket) {
 		m.prompt(s, 0)
 		if s.inBand && max(s.ready, s.written) > s.moved {
 			m.prompt(s, ping)
+		} else if !s.inBand && s.side == coflow.Ingress {
+			m.readSocket(s) // This advertises its window.
 		}
 	case s.floorFrom != 0:
 		s.floorFrom = 0
 		m.prompt(s, 0)
 	}
+	m.probeWindow(s)
 	m.reconcile(s)
 }
 

@@ -6,6 +6,8 @@
 //
 //   - Each host is a machine, which is the shell of a host.Host. It models the links (machine.go, paths.go, outside.go),
 //     the applications (apps.go, appmodel.go, tasks.go), and the agent's deaths and restarts (outage.go, disk.go, catchup.go).
+//   - Flows in place also need TCP (tcp.go), the kernel's programs (kernel.go, signals.go), and the agent's claims
+//     (claims.go, tenure.go). journal/measurements/in-place-in-the-simulator.md says what that model leaves out.
 //   - One more node, the control, holds the coordinators (coordinators.go, members.go, handover.go) and the jobs that
 //     call them (jobs.go, driver.go, delayed_requests.go).
 //   - The fabric holds the ports of racks (fabric.go).

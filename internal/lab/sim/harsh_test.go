@@ -99,14 +99,23 @@ func TestATicketThatIsRedeemedLateHasItsCountAtOnce(t *testing.T) {
 	playHarsh(t, 443)
 }
 
-func playHarsh(t *testing.T, seeds ...uint64) {
+// journal/measurements/in-place-in-the-simulator.md says what these seeds once broke.
+func TestHarshRunsInPlace(t *testing.T) {
+	testenv.Long(t)
+	playHarshWith(t, InPlace, 900003, 900009, 900010, 900014, 900020)
+}
+
+func playHarsh(t *testing.T, seeds ...uint64) { playHarshWith(t, Streams, seeds...) }
+
+func playHarshWith(t *testing.T, transports Transports, seeds ...uint64) {
 	for _, seed := range seeds {
-		t.Run(fmt.Sprint("shufflefair torture --scale 250 --seed ", seed), func(t *testing.T) {
+		t.Run(fmt.Sprint("shufflefair torture --scale 250 --transports ", transports, " --seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			c, err := Harsh(seed)
 			if err != nil {
 				t.Fatal(err)
 			}
+			c.Transports = transports
 			c.Workload.ScaleDown(250)
 			play(t, c)
 		})

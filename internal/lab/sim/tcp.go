@@ -84,12 +84,12 @@ const (
 )
 
 type tcpPacket struct {
-	to           *socket
-	kind         packetKind
-	flags        signalFlags
-	bytes        coflow.Bytes
-	acked, taken coflow.Bytes
-	signal       signal
+	to                 *socket
+	kind               packetKind
+	flags              signalFlags
+	bytes              coflow.Bytes
+	acked, taken, edge coflow.Bytes
+	signal             signal
 }
 
 // emit sends a packet. One without payload waits only for those of its own connection, as a stream's message does.
@@ -161,7 +161,7 @@ func (m *machine) takePacket(p *tcpPacket) {
 		m.endSocket(s)
 		return
 	case dataPacket:
-		m.traceLane(s, trace.Granted, s.moved+p.bytes-max(s.limits[lane.Credit], s.moved)) // A sender that hears no signals pays itself the floor.
+		m.traceLane(s, trace.Granted, s.moved+p.bytes-max(s.limits[lane.Credit], s.moved)) // Its sender has not heard of the narrower window yet.
 		m.traceLane(s, trace.Received, p.bytes)
 		s.moved += p.bytes
 		m.delivered += p.bytes
@@ -169,7 +169,7 @@ func (m *machine) takePacket(p *tcpPacket) {
 		m.readSocket(s)
 		return
 	case ackPacket:
-		s.acked, s.edge = p.acked, p.taken+m.receiveWindow()
+		s.acked, s.edge = p.acked, p.edge
 		if p.taken == s.size {
 			m.endProgram(s, succeeded)
 		}
@@ -224,7 +224,18 @@ func (m *machine) readSocket(s *socket) {
 		m.endProgram(s, succeeded)
 	}
 	m.pump(s, 0)
-	m.emit(s, tcpPacket{kind: ackPacket, acked: s.moved, taken: s.taken})
+	edge := s.taken + m.receiveWindow()
+	if m.isAtFloor(s) && !s.inBand { // No credit reaches the sender.
+		edge = min(edge, s.limits[lane.Credit])
+	}
+	m.emit(s, tcpPacket{kind: ackPacket, acked: s.moved, taken: s.taken, edge: edge})
+}
+
+// probeWindow has the receiver repeat its window, if that is shut.
+func (m *machine) probeWindow(s *socket) {
+	if !s.gone && s.edge < min(s.written, s.moved+segment) {
+		m.emit(s, tcpPacket{kind: dataPacket})
+	}
 }
 
 func (m *machine) endProgram(s *socket, how programState) {

@@ -13,6 +13,9 @@ const (
 	floorFlowShare = 2   // times the slice
 )
 
+// floorLimit is the most of the capacity that a window may hold at the floor. The promise allows 52%.
+const floorLimit = 0.519
+
 // Rate is how fast the port is served: at its capacity, or at half of that at the floor.
 func (g *Gate) Rate() coflow.Rate { return g.bucket.rate }
 

@@ -27,6 +27,7 @@ type Gate struct {
 	bucket    bucket
 	kept      coflow.Bytes // the part of every 100 ms that is left for bytes that pass with no grant
 	certain   coflow.Bytes // so much of that is kept even in front of the slice
+	floorRoom coflow.Bytes // so much of it is for a kernel's floor
 	windows   windows
 
 	waiting [needs]pifo
@@ -173,8 +174,8 @@ func (g *Gate) OpensAt(now coflow.Time, f *Flow, n, held coflow.Bytes) coflow.Ti
 	}
 	kept := g.kept
 	if g.terms.Floor && kept > 0 { // The bucket alone keeps the floor for granted bytes. The slice must still fit.
-		limit /= 2
-		kept = min(kept, g.SpareRoom())
+		limit = min(limit/2, g.terms.Capacity*floorLimit)
+		kept = min(kept, g.SpareRoom()+g.floorRoom)
 	} else if kept > 0 {
 		kept = min(kept, g.mostKept(f, held))
 	}
@@ -240,6 +241,9 @@ func (g *Gate) Overhead(now coflow.Time, n coflow.Bytes) { g.windows.overhead.ad
 // KeepRoom has the gate leave n bytes of the capacity limit unused in every 100 ms, until the next call.
 // Of those, certain have passed or are about to. The rest may never come, and so must leave room for the slice.
 func (g *Gate) KeepRoom(n, certain coflow.Bytes) { g.kept, g.certain = n, certain }
+
+// KeepFloorRoom says how much of that room is for a kernel's floor, which a gate without a lease keeps in full.
+func (g *Gate) KeepFloorRoom(n coflow.Bytes) { g.floorRoom = n }
 
 // nextTurn returns a number that is higher than any before.
 func (g *Gate) nextTurn() uint64 {

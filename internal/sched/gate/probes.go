@@ -30,6 +30,12 @@ type probeTurns struct {
 // AwaitsLargeProbe reports whether the flow waits for the grant of a probe that is larger than ProbeSize.
 func (f *Flow) AwaitsLargeProbe() bool { return f.state.Probed && f.state.LargeProbeAt != 0 }
 
+// CancelProbe takes back a probe that has not had its grant.
+func (g *Gate) CancelProbe(f *Flow) {
+	f.state.Probed = false
+	g.refresh(f)
+}
+
 // ranksAsLargeProbe reports whether a flow waits only in its tenant's queue. One with overdue bytes waits in the slice too.
 func (g *Gate) ranksAsLargeProbe(f *Flow) bool {
 	return f.state.IsLargeProbe() && g.terms.Rules.Promises()
@@ -85,8 +91,9 @@ func (g *Gate) countForProbes(f *Flow, n coflow.Bytes) {
 			f.coflow.tenant.probeTurn = g.nextTurn()
 		}
 		p.byTenant = !p.byTenant
-	case f.state.Overdue && !g.tight():
-		p.earned = min(p.earned+probesPart*float64(n), probesPart*float64(g.sliceRate().Over(window)))
+	case f.state.Overdue:
+		part := min(probesPart, float64(g.bucket.rate/g.sliceRate())-1) // At the floor a wide slice leaves less.
+		p.earned = min(p.earned+part*float64(n), probesPart*float64(g.sliceRate().Over(window)))
 	}
 }
 

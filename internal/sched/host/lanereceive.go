@@ -15,7 +15,9 @@ func (h *Host) ReceiveOn(now coflow.Time, in *Inbound, l lane.Lane) {
 	if in.fin {
 		h.finishInboundLane(now, in, in.ready)
 	}
-	h.LookIn(now, in)
+	if in.opened() {
+		h.LookIn(now, in)
+	}
 }
 
 // Announced is how many bytes the sender has said were the flow's own. Once the flow is finished, that is its size.

@@ -118,9 +118,15 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 		waiting++
 		// The coflow may have been stalled for long before this flow was backlogged: before a fault, or at another receiver.
 		urgent = urgent || in.reopened || in.backloggedAt >= max(c.readAt, in.movedAt)
+		idle := now-max(in.movedAt, in.backloggedAt) >= patience
+		if in.probing && c.probedAt == 0 && !idle && in.gated.AwaitsLargeProbe() { // Its coflow has moved, and others need the turn.
+			in.probing = false
+			h.gates[coflow.Ingress].CancelProbe(&in.gated)
+			h.refreshInbound(now, in)
+		}
 		switch {
 		case in.probing || in.readTo < in.offset: // Its bytes are on their way to its reader.
-		case probeAll || now-max(in.movedAt, in.backloggedAt) >= patience:
+		case probeAll || idle:
 			h.queueProbe(now, in)
 		case first == nil || in.probesBefore(first):
 			first = in

@@ -109,6 +109,30 @@ func (h *Host) reviewStanding(now coflow.Time, f *flow) (recall bool) {
 	return recall
 }
 
+const (
+	// The kernel may pay 200 ms of the floor at once, so any 100 ms can hold three times its rate. These two constants keep that
+	// within twice the slice for a flow, and within half of a port.
+	floorOfSlice = 2.0 / 3
+	widestSlice  = 0.25
+)
+
+// KernelFloor is the rate that a kernel's connections share while an agent is absent. Without a lease it is no more than the
+// slice leaves room for.
+func (h *Host) KernelFloor() coflow.Rate {
+	floor := h.highestKernelFloor()
+	if h.gateTerms.Floor {
+		floor = min(floor, coflow.Rate(float64(h.gates[coflow.Egress].SpareRoom())/promisedWindow.Seconds()/3))
+	}
+	return floor
+}
+
+func (h *Host) highestKernelFloor() coflow.Rate {
+	return h.terms.Capacity * coflow.Rate(floorOfSlice*min(h.terms.Rules.Slice, widestSlice))
+}
+
+// WasAbsent says that the kernel has paid all its connections the floor until now.
+func (h *Host) WasAbsent(now coflow.Time) { h.KeepRoomForFloor(now, h.highestKernelFloor()) }
+
 // promisedWindow is that of the promises port_capacity and floor.
 const promisedWindow = 100 * time.Millisecond
 
@@ -120,8 +144,8 @@ type recentFloor struct {
 
 func (r recentFloor) highest() coflow.Rate { return max(r.before, r.latest) }
 
-// KeepRoomForFloor says how much the kernel lets pass each port with no grant, while an agent is absent. Call it often,
-// and also when this agent has just been absent itself. The room stays until those bytes have left the port's window.
+// KeepRoomForFloor says how much the kernel lets pass each port with no grant, while other hosts' agents are absent.
+// The room lapses once the bytes of the last call have left the port's window.
 func (h *Host) KeepRoomForFloor(now coflow.Time, floor coflow.Rate) {
 	recent, was := &h.lanes.floor, h.lanes.floor.highest()
 	if now >= recent.periodEnds {
@@ -141,6 +165,7 @@ func (h *Host) keepRoom(side coflow.Side) {
 	account := &h.lanes.ports[side]
 	floor := h.lanes.floor.highest().Over(promisedWindow)
 	h.gates[side].KeepRoom(account.kept+3*floor, account.kept+floor)
+	h.gates[side].KeepFloorRoom(3 * floor)
 }
 
 // favourShortMessage lets a short message of a standing coflow go first, as a probe. Such a coflow may rank last, and has
