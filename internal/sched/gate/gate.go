@@ -179,7 +179,7 @@ func (g *Gate) OpensAt(now coflow.Time, f *Flow, n, held coflow.Bytes) coflow.Ti
 	} else if kept > 0 {
 		kept = min(kept, g.mostKept(f, held))
 	}
-	return g.windows.opensAt(now, n, held+kept, limit)
+	return g.windows.opensAt(now, n+g.floorRoom, held+kept-g.floorRoom, limit)
 }
 
 // SpareRoom is half of what the slice leaves of the port in 100 ms. So much may be kept for bytes that may never come.
@@ -242,7 +242,8 @@ func (g *Gate) Overhead(now coflow.Time, n coflow.Bytes) { g.windows.overhead.ad
 // Of those, certain have passed or are about to. The rest may never come, and so must leave room for the slice.
 func (g *Gate) KeepRoom(n, certain coflow.Bytes) { g.kept, g.certain = n, certain }
 
-// KeepFloorRoom says how much of that room is for a kernel's floor, which a gate without a lease keeps in full.
+// KeepFloorRoom says how much of that room is for a kernel's floor, which counts as granted too. A gate without a lease
+// keeps that in full.
 func (g *Gate) KeepFloorRoom(n coflow.Bytes) { g.floorRoom = n }
 
 // nextTurn returns a number that is higher than any before.
