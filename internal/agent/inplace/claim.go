@@ -331,7 +331,7 @@ func (cl *claim) close() {
 	}
 	cl.conn.Refresh()
 	if cl.sender != nil {
-		cl.sender.drain(cl.conn.State())
+		cl.sender.drain()
 	}
 	if !cl.isJudged() { // No later agent has to wait for these bytes.
 		cl.unsave()

@@ -51,9 +51,25 @@ func (s *sender) mark(st clamp.State, final bool) {
 	}
 }
 
+// nameOwner has the kernel say in its signals whose bytes it sends.
+func (c *connection) nameOwner() {
+	switch t := c.tenures[coflow.Egress]; {
+	case t == nil || t.claim.Mark == 0:
+		c.SetOwner(0)
+	case t.claim.sender.stage == open:
+		c.SetOwner(clamp.OwnerOf(t.claim.Serial))
+	default:
+		c.SetOwnerUntil(clamp.OwnerOf(t.claim.Serial), t.claim.Outbound.Start+clamp.Seq(t.claim.Size))
+	}
+}
+
 // mark tells the core how many bytes have arrived, as far as the sender has said that they are this claim's.
 func (r *receiver) mark(st clamp.State) {
-	arrived := min(r.ruler.offset(st.Received, st.ReceivedTotal), r.from+r.in.Foretold())
+	own := r.from + r.in.Foretold()
+	if end, known := r.claim.conn.OwnedUpTo(clamp.OwnerOf(r.claim.Serial)); known {
+		own = max(own, r.ruler.offset(end, st.ReceivedTotal))
+	}
+	arrived := min(r.ruler.offset(st.Received, st.ReceivedTotal), own)
 	if cl := r.claim; r.markNumber != 0 && arrived > cl.arrived {
 		cl.conn.service.locked.Core().MarkArrived(r.in, r.markNumber, arrived, max(arrived-max(cl.arrived, cl.countedFrom), 0))
 		cl.arrived = arrived

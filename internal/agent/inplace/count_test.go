@@ -74,6 +74,20 @@ func TestAReceiverCountsWhatItsSenderHadWritten(t *testing.T) {
 	}
 }
 
+// The sender's agent has said nothing of these bytes. The last few pass by a standing grant, and need no ask.
+func TestAReceiverCountsWhatIsWrittenAfterItsSendersLastMessage(t *testing.T) {
+	movesLittle(t)
+	const bulk, last = 200 * coflow.KB, 100
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	b.transfer(p.client, p.server, bulk)
+	b.inject(fault.KillAgent, 0)
+	b.transfer(p.client, p.server, bulk)
+	b.transfer(p.client, p.server, last)
+	b.eventually("the coflow counts just those bytes", func() bool { return must(b.job.Get(b.ctx, cf.ID)).Service == int64(2*bulk+last) })
+}
+
 // One coflow at a time has the port, and the others move little but their probes.
 func TestAStarvedConnectionsCountKeepsUp(t *testing.T) {
 	testenv.Long(t)

@@ -131,6 +131,7 @@ func (c *connection) assignLanes(st clamp.State) {
 			c.assignLane(coflow.Side(side), t, st)
 		}
 	}
+	c.nameOwner()
 	c.lookAtLanes(st)
 }
 

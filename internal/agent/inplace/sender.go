@@ -48,8 +48,10 @@ type outflow struct {
 	gone   bool         // See header.
 }
 
-func (s *sender) drain(st clamp.State) {
+func (s *sender) drain() {
 	if s.stage == open {
+		s.claim.conn.SetOwner(0) // No signal may name a byte that is written after this look.
+		st := s.claim.conn.State()
 		s.stage = draining
 		s.claim.Size = max(s.claim.sentOffset(st.Written, st), 0)
 	}
@@ -60,7 +62,7 @@ func (s *sender) drain(st clamp.State) {
 func (s *sender) follow(st clamp.State) {
 	cl := s.claim
 	if st.Has(clamp.FinSent) {
-		s.drain(st)
+		s.drain()
 	}
 	s.mark(st, false)
 	if s.stage == draining && st.Has(clamp.Gone) && cl.isJudged() {

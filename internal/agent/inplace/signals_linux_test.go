@@ -26,7 +26,7 @@ func init() {
 
 // A signal is a TCP header of this many bytes, with one option.
 const (
-	signalHeader = 56
+	signalHeader = 60
 	signalOption = 253
 )
 

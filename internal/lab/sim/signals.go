@@ -55,6 +55,9 @@ func (s *socket) hasNews() bool {
 	if now := s.compose(); now.limit != s.told.limit || now.epoch != s.told.epoch {
 		return true
 	}
+	if s.side == coflow.Egress && s.acked > s.told.ready {
+		return true
+	}
 	credit := max(s.limits[lane.Credit], s.moved)
 	return s.side == coflow.Egress && s.told.ready-credit < segment && s.ready > credit && isWorthASignal(s.ready-s.told.ready, credit-s.moved)
 }

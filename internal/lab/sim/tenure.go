@@ -128,7 +128,7 @@ func (t *tenure) countAnnounced() {
 
 func (t *tenure) markArrived() {
 	s := t.socket
-	if arrived := min(s.moved, t.from+t.announced); arrived > s.marked {
+	if arrived := min(s.moved, max(t.from+t.announced, s.ready)); arrived > s.marked {
 		t.machine.core.MarkArrived(t.in, s.mark, arrived, max(arrived-max(s.marked, s.countedFrom), 0))
 		s.marked = arrived
 	}

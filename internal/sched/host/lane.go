@@ -27,7 +27,7 @@ const (
 	// mostOwed is the most of every 100 ms that a port keeps for announcements.
 	mostOwed = 5 * time.Millisecond
 	// signalSize is that of a signal's TCP option.
-	signalSize = 36
+	signalSize = 40
 	// lateStep is how late a step must be for the kernel to serve lanes out of their turn within a coflow.
 	lateStep = 200 * time.Microsecond
 )

@@ -104,6 +104,26 @@ func (c *Conn) SetTerms(side coflow.Side, t lane.Terms, gossip uint64) {
 
 func rankOf(r lane.Rank) bpfRank { return bpfRank{Level: uint64(r.Level), Order: r.Order} }
 
+// An Owner names a claim in signals, so that a receiver can count its bytes even if their sender crashes. 0 is nobody.
+type Owner uint32
+
+// OwnerOf names the claim with some serial.
+func OwnerOf(serial uint64) Owner { return Owner(serial << 1) }
+
+// SetOwner says whose the bytes are that the program has written and will write.
+func (c *Conn) SetOwner(o Owner) { atomic.StoreUint64(&c.slot.Lanes.Owner, uint64(o)<<32) }
+
+// SetOwnerUntil is SetOwner for a claim whose end is known.
+func (c *Conn) SetOwnerUntil(o Owner, end Seq) {
+	atomic.StoreUint64(&c.slot.Lanes.Owner, uint64(o|Owner(bpfOwnerFlagOWNER_ENDS))<<32|uint64(end))
+}
+
+// OwnedUpTo returns how far the other host has said that a claim's bytes reach, if that is the last claim that it has named.
+func (c *Conn) OwnedUpTo(o Owner) (end Seq, known bool) {
+	word := atomic.LoadUint64(&c.slot.Lanes.TheirOwner)
+	return Seq(word), o != 0 && Owner(word>>32) == o
+}
+
 // Key is what the other host's signals must have. Programs must not learn it.
 func (c *Conn) Key() uint32 { return c.slot.Lanes.Key }
 

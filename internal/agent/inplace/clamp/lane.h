@@ -94,6 +94,8 @@ static __always_inline bool has_news(struct slot *slot)
 	struct lanes *l = &slot->lanes;
 	if (l->limit[ASK] != l->told_want || l->limit[CREDIT] != l->told_credit || both_epochs(l) != l->told_epochs)
 		return true;
+	if (after(earlier(slot->ack_and_edge, l->ready), l->told_ready) && owner_of(l, l->ready)) // A standing grant took those bytes.
+		return true;
 	__u32 credit = later(l->credit, slot->sent);
 	bool seems_served = since(l->told_ready, credit) < l->segment;
 	return slot->mode != WATCHED && seems_served && after(l->ready, credit) &&

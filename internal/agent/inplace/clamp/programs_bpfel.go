@@ -107,6 +107,8 @@ type bpfLanes struct {
 	PingedAt     uint64
 	Gossip       uint64
 	TheirGossip  uint64
+	Owner        uint64
+	TheirOwner   uint64
 	FloorFrom    uint64
 	FloorPaidAt  [3]uint64
 }
@@ -148,6 +150,12 @@ const (
 	bpfObstacleTRANSLATED         bpfObstacle = 7
 	bpfObstacleNO_SLOT            bpfObstacle = 8
 	bpfObstacleUNKNOWN_HOST       bpfObstacle = 9
+)
+
+type bpfOwnerFlag uint32
+
+const (
+	bpfOwnerFlagOWNER_ENDS bpfOwnerFlag = 1
 )
 
 type bpfProgress uint32
@@ -201,6 +209,7 @@ type bpfSignal struct {
 	Segment     uint16
 	Flags       uint16
 	Gossip      [2]uint32
+	Owner       uint32
 }
 
 type bpfSlot struct {
@@ -244,6 +253,7 @@ type bpfSlot struct {
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
+	_             [48]byte
 }
 
 type bpfSocketInfo struct {

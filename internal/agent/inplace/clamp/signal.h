@@ -17,17 +17,25 @@ enum signal_flag { PING = 1, PONG = 2, ACK_NOW = 4 };
 
 static __always_inline __u16 epoch_of(__u64 word) { return word >> 32; }
 
+// owner_of must be called after ready has been read. The agent clears the owner before it looks where a claim ends.
+static __always_inline __u32 owner_of(struct lanes *l, __u32 ready)
+{
+	__u64 owner = FRESH(l->owner);
+	return owner >> 32 & OWNER_ENDS && after(ready, owner) ? 0 : owner >> 32 & ~OWNER_ENDS;
+}
+
 static __always_inline void compose(struct lanes *l, struct signal *s, __u32 flags)
 {
 	// Whoever begins an epoch lowers the limit first, so the two are read in the other order.
 	__u16 want_epoch = epoch_of(FRESH(l->credit)), credit_epoch = epoch_of(FRESH(l->their_want));
 	__u64 gossip = FRESH(l->gossip);
+	__u32 ready = __sync_fetch_and_add(&l->ready, 0);
 	*s = (struct signal){
 		.kind = OPTION_EXPERIMENT, .length = sizeof *s, .experiment = bpf_htons(EXPERIMENT), .key = bpf_htonl(l->their_key),
-		.ready = bpf_htonl(l->ready), .want = bpf_htonl(FRESH(l->limit[ASK])), .credit = bpf_htonl(FRESH(l->limit[CREDIT])),
+		.ready = bpf_htonl(ready), .want = bpf_htonl(FRESH(l->limit[ASK])), .credit = bpf_htonl(FRESH(l->limit[CREDIT])),
 		.want_epoch = bpf_htons(want_epoch), .credit_epoch = bpf_htons(credit_epoch),
 		.segment = bpf_htons((l->segment + SEGMENT_UNIT - 1) / SEGMENT_UNIT), .flags = bpf_htons(flags),
-		.gossip = {bpf_htonl(gossip >> 32), bpf_htonl(gossip)},
+		.gossip = {bpf_htonl(gossip >> 32), bpf_htonl(gossip)}, .owner = bpf_htonl(owner_of(l, ready)),
 	};
 }
 
@@ -96,6 +104,9 @@ __noinline int hear(struct __sk_buff *skb, __u32 offset, __u32 number)
 	l->their_segment = SEGMENT_UNIT * bpf_ntohs(s.segment);
 	l->their_gossip = (__u64)bpf_ntohl(s.gossip[0]) << 32 | bpf_ntohl(s.gossip[1]);
 	advance(&l->their_ready, ready);
+	__u64 owner = bpf_ntohl(s.owner), known = FRESH(l->their_owner);
+	if (owner && (owner != known >> 32 || after(ready, known)))
+		FRESH(l->their_owner) = owner << 32 | ready;
 	bool news = hear_want(l, bpf_ntohs(s.want_epoch), want);
 	news |= advance_in_epoch(&l->credit, bpf_ntohs(s.credit_epoch), credit);
 	return (bpf_ntohs(s.flags) & (PING | PONG | ACK_NOW)) | (news ? NEWS : 0);

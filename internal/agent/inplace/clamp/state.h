@@ -28,6 +28,7 @@ enum mode { WATCHED, SENDING, BOTH_WAYS };
 enum event { FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16, READS_HIDDEN = 32 };
 // A window is reopened if the socket has advertised zero and then more, and has received nothing since.
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
+enum owner_flag { OWNER_ENDS = 1 };
 enum held {
 	HELD_BYTES = 1, // A segment was held back, so TCP's window is wider than the limit.
 	HELD_ACK = 2,   // That segment had a new ACK, and no other has left since.
@@ -50,6 +51,7 @@ struct signal {
 	__be16 segment; // This is in units of SEGMENT_UNIT.
 	__be16 flags;
 	__be32 gossip[2];
+	__be32 owner; // The bytes up to ready are this claim's, or an earlier one's. It is 0 if the author cannot say.
 };
 
 struct rank {
@@ -80,6 +82,9 @@ struct lanes {
 	__u64 told_at;
 	__u64 pinged_at; // The peer has owed an answer since then, unless this is 0.
 	__u64 gossip, their_gossip;
+	// The high half of these names a claim by an even number. If OWNER_ENDS is set, the low half is that claim's end.
+	// Of the peer's claim, it is how far its bytes are known to reach.
+	__u64 owner, their_owner;
 
 	__u64 floor_from; // The agent has left the connection to the floor at this time, unless it is 0.
 	__u64 floor_paid_at[STAGES];
