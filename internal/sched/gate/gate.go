@@ -30,6 +30,8 @@ type Gate struct {
 	floorRoom coflow.Bytes // so much of it is for a kernel's floor
 	windows   windows
 
+	hasHadLanes bool
+
 	waiting [needs]pifo
 	probes  probeTurns
 	turns   uint64    // counts events, to tell which flow has waited longest
@@ -173,7 +175,7 @@ func (g *Gate) OpensAt(now coflow.Time, f *Flow, n, held coflow.Bytes) coflow.Ti
 		limit = g.terms.Capacity * urgentLimit
 	}
 	kept := g.kept
-	if g.terms.Floor && kept > 0 { // The bucket alone keeps the floor for granted bytes. The slice must still fit.
+	if g.terms.Floor && (kept > 0 || g.hasHadLanes) { // The bucket alone keeps the floor for grants of a frame. The slice must still fit.
 		limit = min(limit/2, g.terms.Capacity*floorLimit)
 		kept = min(kept, g.SpareRoom()+g.floorRoom)
 	} else if kept > 0 {

@@ -18,7 +18,7 @@ type Follower interface {
 // Follow makes a flow a lane's.
 func (g *Gate) Follow(f *Flow, follower Follower) {
 	f.follower = follower
-	g.windows.maxOverhead = maxLaneOverhead
+	g.hasHadLanes, g.windows.maxOverhead = true, maxLaneOverhead
 	g.refresh(f)
 }
 

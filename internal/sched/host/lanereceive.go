@@ -95,8 +95,12 @@ func (h *Host) relayCredit(now coflow.Time, in *Inbound, kind wire.Kind, flags w
 // repeatCredit follows the expiry of a lane's credit. The signal that gave it, or one that returned it, may have been lost.
 func (h *Host) repeatCredit(now coflow.Time, in *Inbound) {
 	if in.usesLane() && in.expired > 0 && in.linked() {
+		flags := wire.Ping
+		if in.probing { // A probe adds nothing to credit for all bytes.
+			flags |= wire.Probe
+		}
 		in.peer.Await(now)
-		h.relayCredit(now, in, wire.Ack, wire.Ping)
+		h.relayCredit(now, in, wire.Ack, flags)
 	}
 }
 
@@ -112,10 +116,11 @@ func (h *Host) takeLaneState(now coflow.Time, in *Inbound, m *wire.Message) {
 	if m.Kind == wire.Ask && m.Text != "" {
 		l.Hear(m.Text)
 	}
-	if m.Text != "" && in.credit > 0 { // Its sender may have lost that credit, or returned it and asked again.
-		l.relayed = [2]coflow.Bytes{}
-	}
+	relayed := l.relayed
 	h.LookIn(now, in)
+	if m.Text != "" && in.credit > 0 && in.linked() && l.relayed == relayed { // Its sender may have lost that credit, or returned it and asked again.
+		h.relayCredit(now, in, wire.Ack, 0)
+	}
 	if m.Flags&wire.Fin != 0 {
 		h.finishInboundLane(now, in, m.Ready)
 	}
@@ -143,7 +148,8 @@ func (h *Host) reviewInboundLane(now coflow.Time, in *Inbound) {
 	if now-in.movedAt > gate.ReviewPeriod { // The announcement has overtaken the bytes.
 		h.owe(&in.flow, 0)
 	}
-	if in.expired > 0 && now-max(in.creditAt, in.inquiredAt) >= inquiryPeriod && in.linked() && h.spendSpare(now, wire.PeerHeader) {
+	isDue := now-max(in.creditAt, in.inquiredAt) >= inquiryPeriod || in.probing && in.peer.Silence(now) < probeAfter
+	if in.expired > 0 && isDue && in.linked() && h.spendSpare(now, wire.PeerHeader) {
 		in.inquiredAt = now
 		h.repeatCredit(now, in)
 	}

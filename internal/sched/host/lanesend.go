@@ -119,6 +119,7 @@ func (h *Host) returnBeyond(now coflow.Time, out *Outbound, kept coflow.Bytes) {
 	if n := l.Return(kept); n > 0 {
 		h.gates[coflow.Egress].Refund(&out.gated, n)
 	}
+	l.relayed = [2]coflow.Bytes{} // The same ask is news in another epoch.
 	if !l.InBand {
 		h.scheduleRelay(out)
 	}
