@@ -11,10 +11,12 @@ import (
 // This file follows lane.h, budget.h and floor.h in package clamp, and its functions have the same names. Change both together.
 
 const (
-	floorStep  = 10 * time.Millisecond
-	floorDepth = 200 * time.Millisecond
-	mostReach  = 32 << 20
-	wakeUp     = 20 * time.Microsecond // from the kernel's call until its agent runs
+	floorStep   = 10 * time.Millisecond
+	floorDepth  = 200 * time.Millisecond
+	mostReach   = 32 << 20
+	unheardWait = 4 * time.Second
+	aloneLinger = 500 * time.Millisecond
+	wakeUp      = 20 * time.Microsecond // from the kernel's call until its agent runs
 )
 
 // A kernel is the part of a machine that goes on while its agent is dead or paused. It implements lane.Kernel.
@@ -117,16 +119,27 @@ func (m *machine) floorBegins(s *socket) coflow.Time {
 
 func (m *machine) isAtFloor(s *socket) bool { return m.local > m.floorBegins(s) }
 
+func (m *machine) isAlone(s *socket) bool {
+	return !s.inBand && (m.isAtFloor(s) || m.local < s.aloneUntil)
+}
+
+func (m *machine) needsNoCredit(s *socket) bool {
+	return s.pingedAt != 0 && m.local > max(s.pingedAt, m.floorBegins(s))+unheardWait
+}
+
 func (m *machine) payFloor(s *socket, stage lane.Stage) {
 	deepest := m.kernel.floor.Over(floorDepth)
 	if stage == lane.Credit && s.moved-s.limits[stage] > segment {
 		s.inBand = false
 	}
 	to := s.ready + min(deepest, mostReach)
-	if s.inBand && stage != lane.Ask {
+	switch {
+	case stage == lane.Credit && !s.inBand:
+		to, s.aloneUntil = lane.Unlimited, m.local+aloneLinger
+	case stage == lane.Send && m.needsNoCredit(s):
+		to = min(to, max(s.edge, s.moved+segment))
+	case stage != lane.Ask:
 		to = min(to, s.limits[stage-1])
-	} else if stage == lane.Credit {
-		to = lane.Unlimited
 	}
 	from, paidAt := max(s.limits[stage], s.moved), max(s.floorPaidAt[stage], m.floorBegins(s))
 	if to <= from || m.local < paidAt+floorStep {

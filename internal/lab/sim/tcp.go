@@ -69,8 +69,8 @@ type slot struct {
 	paired, inBand   bool
 	changed          bool
 
-	floorFrom   coflow.Time
-	floorPaidAt [lane.Stages]coflow.Time
+	floorFrom, aloneUntil coflow.Time
+	floorPaidAt           [lane.Stages]coflow.Time
 }
 
 type packetKind uint8
@@ -225,7 +225,7 @@ func (m *machine) readSocket(s *socket) {
 	}
 	m.pump(s, 0)
 	edge := s.taken + m.receiveWindow()
-	if m.isAtFloor(s) && !s.inBand { // No credit reaches the sender.
+	if m.isAlone(s) {
 		edge = min(edge, s.limits[lane.Credit])
 	}
 	m.emit(s, tcpPacket{kind: ackPacket, acked: s.moved, taken: s.taken, edge: edge})

@@ -182,6 +182,7 @@ func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
 	}
 	h.live += in.live - was.live
 	h.late += in.late - was.late
+	p.late += in.late - was.late
 	h.inWindow += in.inWindow - was.inWindow
 	if in.lane == nil { // A lane has a connection of its own, so its trouble says little of the others.
 		p.expired += in.expired - was.expired

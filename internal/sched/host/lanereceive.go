@@ -65,6 +65,9 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 	g, f := h.gates[coflow.Ingress], &in.gated
 	most, probe := in.lane.Limits[lane.Ask], f.Probed()
 	switch silence := in.peer.Silence(now); {
+	case h.hoards(in.peer):
+		g.SetWaiting(f, gate.NeedGrant, false) // Each review tries again.
+		return now
 	case probe:
 		most = in.ready
 	case silence > creditTTL+h.expectedRTT(&in.flow) && silence < now-in.askedAt:
@@ -83,6 +86,12 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 		h.relayCredit(now, in, wire.Credit, wire.Probe)
 	}
 	return now
+}
+
+// hoards reports whether a sender holds much of the late credit, of which the port can keep room for little more. A sender
+// keeps a segment for each probe until its own port has time for that.
+func (h *Host) hoards(p *peer) bool {
+	return p.late > 0 && h.late >= h.gates[coflow.Ingress].SpareRoom()*3/4 && p.late >= h.late/8
 }
 
 func (h *Host) relayCredit(now coflow.Time, in *Inbound, kind wire.Kind, flags wire.Flags) {

@@ -119,7 +119,7 @@ func (h *Host) returnBeyond(now coflow.Time, out *Outbound, kept coflow.Bytes) {
 	if n := l.Return(kept); n > 0 {
 		h.gates[coflow.Egress].Refund(&out.gated, n)
 	}
-	l.relayed = [2]coflow.Bytes{} // The same ask is news in another epoch.
+	l.relayed[1] = 0 // The same ask is news in another epoch.
 	if !l.InBand {
 		h.scheduleRelay(out)
 	}
@@ -208,6 +208,8 @@ func (h *Host) mustRepeatAsk(now coflow.Time, out *Outbound) bool {
 	room := gate.ReviewPeriod
 	if !stalls {
 		room /= 2
+	} else if out.lane.relayed[0] <= out.offset { // Its receiver may know of no bytes, and then would never probe it.
+		room += min(waited, inquiryPeriod)
 	}
 	if !out.backlogged || !stalls && waited < inquiryPeriod || !out.lane.mustRelay(lane.Ask) || book.repeatsPaidAt-now > room {
 		return false

@@ -17,6 +17,7 @@ type peer struct {
 
 	credit   coflow.Bytes // the sum over its flows to this host
 	expired  coflow.Bytes // the part of credit that has expired
+	late     coflow.Bytes // the part of the receiver's late credit that is this peer's
 	withheld bool         // some of its flows have been refused credit, and must be refreshed once it is no longer congested
 }
 

@@ -9,13 +9,24 @@
 
 #define FLOOR_STEP (10 * MILLISECOND)
 #define FLOOR_DEPTH (200 * MILLISECOND)
+// Without signals only the receiver's window keeps many senders within its port. So a sender waits until that host has
+// surely noticed the floor too, and the receiver goes on until its sender has surely left it.
+#define UNHEARD_WAIT (4 * SECOND)
+#define ALONE_LINGER (500 * MILLISECOND)
 
 static __always_inline __u64 floor_begins(struct agent *agent, struct slot *slot) { return slot->lanes.floor_from ?: agent->expires; }
 
 // is_alone reports whether this host must limit a connection both ways, because neither asks nor credit can come.
 static __always_inline bool is_alone(struct agent *agent, struct slot *slot, __u64 now)
 {
-	return now > floor_begins(agent, slot) && !slot->lanes.in_band;
+	return !slot->lanes.in_band && (now > floor_begins(agent, slot) || now < slot->lanes.alone_until);
+}
+
+// needs_no_credit reports whether a connection at the floor may send as far as its peer's window allows.
+static __always_inline bool needs_no_credit(struct agent *agent, struct slot *slot, __u64 now)
+{
+	struct lanes *l = &slot->lanes;
+	return !l->their_key || (l->pinged_at && now > most(l->pinged_at, floor_begins(agent, slot)) + UNHEARD_WAIT);
 }
 
 // floor_over is what the floor gives one connection in some time.

@@ -65,11 +65,19 @@ __noinline int serve(__u32 number, __u64 stage)
 	__u32 allowed = receives ? l->their_want : l->credit;
 	__u32 limit = FRESH(l->limit[stage]), from = later(limit, moved);
 
-	if (bpf_ktime_get_ns() > floor_begins(agent, slot)) {
+	__u64 now = bpf_ktime_get_ns();
+	if (now > floor_begins(agent, slot)) {
 		if (receives && since(moved, limit) > segment) // The peer's kernel no longer holds it.
 			l->in_band = false;
-		ready += least(floor_over(agent, FLOOR_DEPTH), MOST_REACH); // This is its standing grant.
-		__u32 to = l->in_band && stage != ASK ? earlier(ready, allowed) : receives ? moved + FAR_BEHIND : ready;
+		__u32 to = ready + least(floor_over(agent, FLOOR_DEPTH), MOST_REACH); // This has its standing grant.
+		if (receives && !l->in_band) {
+			to = moved + FAR_BEHIND;
+			l->alone_until = l->their_key ? now + ALONE_LINGER : 0;
+		} else if (stage == SEND && needs_no_credit(agent, slot, now)) {
+			to = earlier(to, later(slot->ack_and_edge >> 32, moved + segment));
+		} else if (stage != ASK) {
+			to = earlier(to, allowed);
+		}
 		return after(to, from) && pay_floor(number, stage, moved, to, segment) ? RAISED : 0;
 	}
 	if (!terms->window)

@@ -111,6 +111,7 @@ type bpfLanes struct {
 	TheirOwner   uint64
 	FloorFrom    uint64
 	FloorPaidAt  [3]uint64
+	AloneUntil   uint64
 }
 
 type bpfMiss struct {
@@ -253,7 +254,7 @@ type bpfSlot struct {
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
-	_             [48]byte
+	_             [40]byte
 }
 
 type bpfSocketInfo struct {

@@ -88,6 +88,7 @@ struct lanes {
 
 	__u64 floor_from; // The agent has left the connection to the floor at this time, unless it is 0.
 	__u64 floor_paid_at[STAGES];
+	__u64 alone_until;
 };
 
 // The agent is to be woken when the connection has sent, had acknowledged, or read so much.
