@@ -45,7 +45,7 @@ func (c *connection) keepFloor(st clamp.State) {
 		locked.Core().MovedAtFloor(locked.Now(), cl.ticket)
 	}
 	c.inject(prompt)
-	if c.InBand() && (in.Ready.Since(st.Received) > 0 || st.Written.Since(st.Sent) > 0) {
+	if in.Ready.Since(st.Received) > 0 || st.Written.Since(st.Sent) > 0 {
 		c.inject(pingPeer) // Its kernel pays only when a packet passes.
 	}
 	if limit := in.Limits[lane.Credit]; !c.InBand() && limit != f.advertised {

@@ -98,9 +98,10 @@ func (m *machine) visit(s *socket) {
 			m.core.MovedAtFloor(m.local, m.ticketOf(s))
 		}
 		m.prompt(s, 0)
-		if s.inBand && max(s.ready, s.written) > s.moved {
+		if max(s.ready, s.written) > s.moved {
 			m.prompt(s, ping)
-		} else if !s.inBand && s.side == coflow.Ingress {
+		}
+		if !s.inBand && s.side == coflow.Ingress {
 			m.readSocket(s) // This advertises its window.
 		}
 	case s.floorFrom != 0:
