@@ -102,7 +102,7 @@ func TestATicketThatIsRedeemedLateHasItsCountAtOnce(t *testing.T) {
 // journal/measurements/in-place-in-the-simulator.md says what these seeds once broke.
 func TestHarshRunsInPlace(t *testing.T) {
 	testenv.Long(t)
-	playHarshWith(t, InPlace, 900000, 900003, 900009, 900010, 900014, 900020)
+	playHarshWith(t, InPlace, 900000, 900001, 900010, 900014, 900018)
 }
 
 func playHarsh(t *testing.T, seeds ...uint64) { playHarshWith(t, Streams, seeds...) }

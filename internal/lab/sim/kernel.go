@@ -197,7 +197,7 @@ func (m *machine) pump(s *socket, flags signalFlags) {
 	if s.side == coflow.Ingress {
 		m.serve(s, lane.Credit)
 	} else {
-		s.ready = max(s.ready, min(s.written, s.edge, s.moved+min(leastReach+m.Workload.Link.Over(reachTime), mostReach)))
+		s.ready = max(s.ready, min(s.written, s.edge, s.moved+min(leastReach+m.Workload.Link.Over(reachTime+2*m.distance(m.id, s.peer)), mostReach)))
 		m.serve(s, lane.Ask)
 		m.serve(s, lane.Send)
 	}

@@ -54,8 +54,12 @@ type machine struct {
 type link struct {
 	dialled, accepted uint32      // the newest of each
 	up, serving       bool        // whether that one stands
+	answered          uint32      // the newest that was dialled, and has brought a message
 	sentTill, gotTill coflow.Time // its messages keep their order
 }
+
+// stands reports whether either connection has got past its handshake.
+func (l *link) stands() bool { return l.serving || l.up && l.answered == l.dialled }
 
 // A processor is what holds up a slow host: one queue, for all that it sends to its peers and gets from them.
 type processor struct {
@@ -258,6 +262,7 @@ func (m *machine) hear(body any) {
 func (m *machine) accepts(e *event) bool {
 	l := &m.links[e.from]
 	if !e.message.Kind.FromSender() {
+		l.answered = e.conn
 		return l.up && l.dialled == e.conn
 	}
 	if e.first && m.core != nil {

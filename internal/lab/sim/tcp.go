@@ -15,7 +15,7 @@ const (
 	windowUnit = 128
 	segment    = (mss + windowUnit - 1) / windowUnit * windowUnit
 
-	// A kernel takes so much for ready: leastReach, and what the port carries in reachTime.
+	// A kernel takes so much for ready: leastReach, and what the port carries in reachTime and a round trip.
 	leastReach = 16<<10 + 2*mss
 	reachTime  = 2 * time.Millisecond
 	// One event stands for the segments of so much of a port's time.

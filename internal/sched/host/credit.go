@@ -195,7 +195,7 @@ func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
 	} else if hadCredit && !hasCredit {
 		h.creditedPeers--
 	}
-	if p.withheld && !h.congested(p) {
+	if p.withheld && !h.congested(p) && !h.hoards(p) {
 		p.withheld = false
 		for _, other := range h.inbound.all {
 			if other.peer == p {

@@ -66,7 +66,8 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 	most, probe := in.lane.Limits[lane.Ask], f.Probed()
 	switch silence := in.peer.Silence(now); {
 	case h.hoards(in.peer):
-		g.SetWaiting(f, gate.NeedGrant, false) // Each review tries again.
+		in.peer.withheld = true
+		g.SetWaiting(f, gate.NeedGrant, false)
 		return now
 	case probe:
 		most = in.ready
@@ -91,7 +92,11 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 // hoards reports whether a sender holds much of the late credit, of which the port can keep room for little more. A sender
 // keeps a segment for each probe until its own port has time for that.
 func (h *Host) hoards(p *peer) bool {
-	return p.late > 0 && h.late >= h.gates[coflow.Ingress].SpareRoom()*3/4 && p.late >= h.late/8
+	most := h.gates[coflow.Ingress].SpareRoom() * 3 / 4
+	if p.withheld { // Putting its flows back takes a look at all flows.
+		most -= most / 4
+	}
+	return p.late > 0 && h.late >= most && p.late >= h.late/8
 }
 
 func (h *Host) relayCredit(now coflow.Time, in *Inbound, kind wire.Kind, flags wire.Flags) {

@@ -9,6 +9,7 @@
 #define AF_INET 2
 #define SOCK_DONE (1ul << 1) // TCP has taken the peer's FIN.
 #define LEAST_REACH 16384
+#define REACH_MICROSECONDS 2048
 #define MOST_REACH (32 << 20)
 
 // The loader finds these fields in the running kernel by name.
@@ -67,7 +68,16 @@ struct tcp_options_received {
 	__u16 snd_wscale : 4, rcv_wscale : 4;
 } __attribute__((preserve_access_index));
 
+struct minmax_sample {
+	__u32 v;
+} __attribute__((preserve_access_index));
+
+struct minmax {
+	struct minmax_sample s[3];
+} __attribute__((preserve_access_index));
+
 struct tcp_sock {
+	struct minmax rtt_min;
 	__u32 snd_una, snd_nxt, snd_wnd, write_seq, rcv_nxt, rcv_wnd, copied_seq, mss_cache;
 	__u64 bytes_acked, bytes_received;
 	struct tcp_options_received rx_opt;
@@ -176,7 +186,9 @@ static __always_inline void measure(struct slot *slot, struct tcp_sock *tp)
 	}
 	__u32 mss = tp->mss_cache ?: 1, unit = 1 << slot->scale[EGRESS];
 	slot->lanes.segment = (mss + unit - 1) & -unit;
-	slot->reach = least(LEAST_REACH + 2 * mss + (((struct sock *)tp)->sk_pacing_rate >> 9), MOST_REACH);
+	__u64 rate = ((struct sock *)tp)->sk_pacing_rate >> 10, round_trip = tp->rtt_min.s[0].v;
+	__u64 span = REACH_MICROSECONDS + (round_trip < 1000000 ? round_trip : 0); // It is all ones until TCP has a sample.
+	slot->reach = least(LEAST_REACH + 2 * mss + (least(rate, MOST_REACH) * span >> 10), MOST_REACH);
 	slot->impatient = ((struct inet_connection_sock *)tp)->icsk_user_timeout;
 	slot->mss = mss;
 }

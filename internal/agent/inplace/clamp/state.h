@@ -104,7 +104,7 @@ struct slot {
 	__u64 ack_and_edge; // The peer's newest ACK is the low half, and the true end of its window the high half.
 	__u32 written, read;  // The program had written so far when a packet last passed, and has read so far.
 	__u32 sent, peer_seq; // Each end has sent up to here.
-	__u32 reach;          // At its own pace, TCP sends so many bytes in about 2 ms.
+	__u32 reach;          // At its own pace, TCP sends so many bytes in about 2 ms and a round trip, which its credit takes.
 	__u32 events, mode, held;
 	__u32 obstacle; // While there is one, no program alters, refuses or makes a segment.
 	struct milestone milestones[MILESTONES];
