@@ -52,6 +52,10 @@ type Coflow struct {
 	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint; it never falls
 	Inherited int64  `json:"inherited_bytes"` // see Registration.Continues
 
+	// Job is that of the Registration. Expected is what its earlier runs led the scheduler to expect, or 0.
+	Job      string `json:"job,omitempty"`
+	Expected int64  `json:"expected_bytes,omitempty"`
+
 	// AcceptBroken says that the seal has that word, so its job takes Unverified for a success.
 	AcceptBroken bool `json:"accept_broken,omitempty"`
 	// ServiceIsLowerBound is set until about a second after the end, and for good if a fault may have cost Service some bytes.
@@ -78,6 +82,9 @@ func (cf Coflow) Succeeded() bool {
 type Registration struct {
 	// Name is unique within the tenant, so that registering it again returns the same coflow. If empty, one is drawn.
 	Name string
+	// Job names what recurs, such as "daily-etl/stage-3", within the tenant. A job whose last runs were all large has its
+	// coflows demoted sooner, which lets others finish first. It is optional, and promises nothing about this run.
+	Job string
 	// Hosts names where the job expects to send or receive. It is only a hint.
 	Hosts []string
 	// Entrances names the hosts on which this caller may open tunnels. They are added to a seal that names hosts, so
@@ -109,6 +116,7 @@ func NewCaller() uint64 { return mathrand.Uint64() | 1 }
 func (r Registration) request() *apiv1.RegisterRequest {
 	request := &apiv1.RegisterRequest{
 		Name:        cmp.Or(r.Name, rand.Text()),
+		Job:         r.Job,
 		Hosts:       r.Hosts,
 		Entrances:   r.Entrances,
 		Caller:      r.Caller,
@@ -380,6 +388,8 @@ func coflowOf(cf *apiv1.Coflow) Coflow {
 		AdmittedAt:   when(cf.GetAdmittedAt()),
 		EndedAt:      when(cf.GetEndedAt()),
 
+		Job:                 cf.GetJob(),
+		Expected:            cf.GetExpectedBytes(),
 		AcceptBroken:        cf.GetAcceptBroken(),
 		ServiceIsLowerBound: cf.GetServiceIsLowerBound(),
 	}

@@ -25,6 +25,14 @@ import (
 // cancelTimeout is how long Coflow tries to cancel after a failure. A coflow that is not cancelled expires.
 const cancelTimeout = 5 * time.Second
 
+// A CoflowOption adds to the registration that Client.Coflow makes.
+type CoflowOption struct{ apply func(*Registration) }
+
+// RunOf names the job of which the coflow is a run; see Registration.Job.
+func RunOf(job string) CoflowOption {
+	return CoflowOption{func(r *Registration) { r.Job = job }}
+}
+
 // Coflow registers a coflow for the time of job, whose sockets from Scope.Connect it schedules. The servers need no change,
 // but their ports must be among the operator's tunnel_ports. If name is empty, one is drawn.
 // Calls on several hosts may share a name. The first to finish seals the coflow, which then waits for the others' connections.
@@ -33,13 +41,17 @@ const cancelTimeout = 5 * time.Second
 // waits until those have closed too. Then it seals the coflow, and waits until it has Succeeded. If job fails, a
 // connection breaks or ctx ends, it cancels the coflow, also one that is still queued. It then resets every socket on
 // which the job has not called CloseWrite, even those that the job has closed: see Conn.
-func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error) (result Coflow, _ error) {
+func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error, options ...CoflowOption) (result Coflow, _ error) {
 	entrance, err := c.hostName(ctx)
 	if err != nil {
 		return Coflow{}, err
 	}
 	here, caller := []string{entrance}, NewCaller()
-	cf, err := c.registerOrWithdraw(ctx, Registration{Name: name, Entrances: here, Caller: caller})
+	registration := Registration{Name: name, Entrances: here, Caller: caller}
+	for _, option := range options {
+		option.apply(&registration)
+	}
+	cf, err := c.registerOrWithdraw(ctx, registration)
 	if err != nil {
 		return cf, err
 	}

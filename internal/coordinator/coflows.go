@@ -179,7 +179,7 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 		}
 		reg := registry.Register{
 			Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Continues: request.Continues,
-			Entrances: entrances, Caller: request.Caller, Generation: generation,
+			Job: request.Job, Entrances: entrances, Caller: request.Caller, Generation: generation,
 		}
 		if err := cmp.Or(unknownHost, r.Check(wallTime(), reg), r.RoomForHosts(reg)); err != nil {
 			return registry.Coflow{}, nil, err
@@ -533,6 +533,7 @@ func (c *Coordinator) show(cf registry.Coflow, err error) (*apiv1.Coflow, error)
 		Sealed: cf.Sealed, Tunnels: cf.Tunnels, Flows: cf.Flows, Width: cf.Width, ServiceBytes: int64(cf.Service), InheritedBytes: int64(cf.Inherited),
 		RegisteredAt: when(cf.RegisteredAt), AdmittedAt: when(cf.AdmittedAt), EndedAt: when(cf.EndedAt),
 		ServiceIsLowerBound: cf.ServiceIsLowerBound(), AcceptBroken: cf.AcceptBroken, Inferred: cf.ID.Inferred(),
+		Job: cf.Job, ExpectedBytes: int64(cf.Expected),
 	}, nil
 }
 

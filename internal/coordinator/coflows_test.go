@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	rpc "connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -54,6 +55,33 @@ func TestACoflowCompletesOnlyOnceSealedAndAcknowledged(t *testing.T) {
 	}
 	if _, err := job.Register(ctx, client.Registration{Name: "stage-1"}); !errors.As(err, new(*client.EndedError)) {
 		t.Fatalf("registering an ended coflow's name gave %v", err)
+	}
+}
+
+func TestAJobsEarlierRunsAreCountedOrPut(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	ctx := patient(t)
+	startAgents(t, c)
+	job := connect(t, c, "search")
+	p := newPath(t, c, job)
+	history := &apiv1.PutJobsRequest{Tenant: "search", Jobs: []*apiv1.JobRuns{{Job: "index", Bytes: []int64{5e9, 6e9}}}}
+	wantCode(t, rpc.CodePermissionDenied)(job.Admin().PutJobs(ctx, history))
+	admin := connect(t, c, "admin").Admin()
+	wantCode(t, rpc.CodeNotFound)(admin.PutJobs(ctx, &apiv1.PutJobsRequest{Tenant: "nobody"}))
+	wantCode(t, rpc.CodeInvalidArgument)(admin.PutJobs(ctx, &apiv1.PutJobsRequest{Tenant: "search", Jobs: []*apiv1.JobRuns{{}}}))
+	must(admin.PutJobs(ctx, history))(t)
+
+	third := must(job.Register(ctx, client.Registration{Job: "index"}))(t)
+	must(0, p.carry(ctx, third.Ticket, 0, make([]byte, 300_000)))(t)
+	if third = must(job.SealAndWait(ctx, third.ID, client.FirstFlows(1)))(t); third.Job != "index" || third.Expected != 0 {
+		t.Errorf("after two runs: %+v", third)
+	}
+	if fourth := must(job.Register(ctx, client.Registration{Job: "index"}))(t); fourth.Expected != 300_000 {
+		t.Errorf("after three runs: %+v", fourth)
+	}
+	if other := must(connect(t, c, "ads").Register(ctx, client.Registration{Job: "index"}))(t); other.Expected != 0 {
+		t.Errorf("another tenant's job of that name: %+v", other)
 	}
 }
 

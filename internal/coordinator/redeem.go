@@ -40,7 +40,7 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 	entrances, unknown := hostsNamed(setup, request.Entrances)
 	reg := registry.Register{
 		ID: claims.Coflow, Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Entrances: entrances,
-		Caller: request.Caller, Turnover: plan.Turnover(max(claims.Turnover, request.Turnover)), Arrival: claims.Arrival,
+		Caller: request.Caller, Turnover: plan.Turnover(max(claims.Turnover, request.Turnover)), Arrival: claims.Arrival, Job: request.Job,
 	}
 	if err := cmp.Or(err, unknown, reg.Validate()); err != nil {
 		done(registry.Coflow{}, err)

@@ -45,6 +45,7 @@ class Client:
         self,
         name: str | None = None,
         *,
+        job: str | None = None,
         timeout: float | None = None,
         provisional: bool = False,
         until: Literal["complete", "delivered"] = "complete",
@@ -53,6 +54,7 @@ class Client:
 
         If the block raises or one of its connections breaks, the coflow is cancelled.
         `timeout` bounds the wait for admission and the wait at the end, each in seconds.
+        `job` names what recurs, such as "daily-etl/stage-3", so that what its earlier runs sent counts.
 
         With no name, the agent on this host admits the coflow by itself, at once and even with no coordinator.
         `provisional` allows that for a name too, which must then be new and not shared.
@@ -68,7 +70,10 @@ class Client:
             until = "complete"
         name = name or uuid.uuid4().hex
         caller = secrets.randbits(64) | 1  # It tells this block from others that share the name.
-        admitted = self._register({"name": name, "caller": caller, "provisional": provisional}, Deadline(timeout))
+        registration = {"name": name, "caller": caller, "provisional": provisional}
+        if job:
+            registration["job"] = job
+        admitted = self._register(registration, Deadline(timeout))
         coflow = Coflow(self, name, admitted["id"], admitted["ticket"], caller)
         if unasked and admitted.get("provisional"):
             coflow._acknowledge = functools.partial(coflow._await_commit, timeout)

@@ -123,7 +123,7 @@ func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	isNew := s.noteName(s.hash(by.owner(), r.Name))
-	invalid := registry.Register{Name: r.Name, Idle: r.IdleTimeout.AsDuration()}.Validate()
+	invalid := registry.Register{Name: r.Name, Job: r.Job, Idle: r.IdleTimeout.AsDuration()}.Validate()
 	// What a coflow inherits is part of its ticket, and only the leader knows it. In an outage it goes without.
 	if !isNew || !r.Provisional || invalid != nil || r.Continues != "" && s.agent.HasLease() {
 		return nil

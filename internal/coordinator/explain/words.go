@@ -186,7 +186,13 @@ func (q *analysis) queue() string {
 	case q.rules.Policy.IsAalo():
 		text += fmt.Sprintf("Its score is all that it has delivered, %s.", score)
 	default:
-		text += fmt.Sprintf("Its score is %s: %s, times %.2g for its width.", score, scoredBytes(view.Shape), q.rules.Factor(view.Shape))
+		seen := view.Shape
+		seen.Expected = 0
+		seenScore := q.rules.Score(seen)
+		text += fmt.Sprintf("Its score is %s: %s, times %.2g for its width.", coflow.Bytes(seenScore).Rounded(), scoredBytes(seen), q.rules.Factor(seen))
+		if view.Score > seenScore {
+			text += fmt.Sprintf(" That is raised to %s, because its job's last runs each moved %s or more.", score, q.Coflow.Expected.Rounded())
+		}
 		if q.Coflow.Inherited > 0 {
 			text += fmt.Sprintf(" Of those bytes, an earlier attempt moved %s.", q.Coflow.Inherited.Rounded())
 		}

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
@@ -72,6 +69,7 @@ func (r *Refusal) Error() string {
 type Register struct {
 	Tenant    coflow.Tenant
 	Name      string
+	Job       string        // the name of what recurs, if any; see jobs.go
 	Hosts     []coflow.Host // where the job expects to send or receive, if it knows
 	Idle      time.Duration // replaces Limits.IdleFor, unless 0
 	Continues string        // the name of a coflow whose attained service this one inherits, if it is still kept
@@ -99,10 +97,12 @@ func (reg Register) hostSet() []coflow.Host {
 // Validate says what is wrong with a registration in any registry, if anything.
 func (reg Register) Validate() error {
 	switch {
-	case !validName(reg.Name) || reg.Continues != "" && !validName(reg.Continues):
+	case !coflow.ValidName(reg.Name) || reg.Continues != "" && !coflow.ValidName(reg.Continues):
 		return fmt.Errorf("%w name: give 1 to %d bytes of printable text, unique among your coflows", ErrInvalid, MaxName)
 	case reg.Idle < 0 || reg.Idle > MaxIdle:
 		return fmt.Errorf("%w idle timeout %v: give at most %v", ErrInvalid, reg.Idle, MaxIdle)
+	case reg.Job != "":
+		return validateJob(reg.Job)
 	}
 	return nil
 }
@@ -141,10 +141,6 @@ func (r *Registry) Check(now coflow.Time, reg Register) error {
 		}
 	}
 	return nil
-}
-
-func validName(name string) bool {
-	return name != "" && len(name) <= MaxName && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
 }
 
 func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
@@ -204,6 +200,7 @@ func (r *Registry) add(now coflow.Time, a *tenantState, reg Register) *record {
 		c.Arrival = r.clock
 	}
 	c.addEntrances(reg)
+	c.Job, c.Expected = reg.Job, a.jobs.expect(reg.Job)
 	c.Service, c.live.progress.WithSums = reg.Service, reg.Service
 	if earlier := a.named[reg.Continues]; earlier != nil {
 		c.Inherited = earlier.Inherited + earlier.busiestPort()
@@ -319,6 +316,7 @@ func (r *Registry) announce(c *record, inherited bool) {
 	r.observer.Admit(plan.Admission{
 		Ticket:    r.setup.Ticket(c.Coflow),
 		Hosts:     c.live.hosts,
+		Expected:  c.Expected,
 		Idle:      c.live.idle,
 		Progress:  c.live.copyProgress(c.ID),
 		Inherited: inherited,

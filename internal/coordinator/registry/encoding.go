@@ -48,6 +48,8 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		out.Kind = &storev1.Command_Checkpoint{Checkpoint: encodeCheckpoint(c)}
 	case Starts:
 		out.Kind = &storev1.Command_Starts{Starts: &storev1.Starts{All: each(c, encodeStart)}}
+	case PutJobs:
+		out.Kind = &storev1.Command_PutJobs{PutJobs: encodePutJobs(c)}
 	case Expire:
 		out.Kind = &storev1.Command_Expire{Expire: &storev1.Expire{SpareQueued: c.SpareQueued, SpareEnded: c.SpareEnded}}
 	case Configure:
@@ -125,6 +127,8 @@ func (d *decoder) command(in *storev1.Command) Command {
 		return Starts(nil)
 	case *storev1.Command_Starts:
 		return Starts(each(kind.Starts.GetAll(), decodeStart))
+	case *storev1.Command_PutJobs:
+		return decodePutJobs(kind.PutJobs)
 	case *storev1.Command_Expire:
 		return Expire{kind.Expire.GetSpareQueued(), kind.Expire.GetSpareEnded()}
 	case *storev1.Command_Configure:
@@ -146,7 +150,7 @@ func each[From, To any](list []From, f func(From) To) []To {
 	return mapped
 }
 
-func convert[To, From ~uint32 | ~uint64](ids []From) []To {
+func convert[To, From ~uint32 | ~uint64 | ~int64](ids []From) []To {
 	return each(ids, func(id From) To { return To(id) })
 }
 
@@ -161,7 +165,7 @@ func encodeRegister(c Register) *storev1.Register {
 		Tenant: uint32(c.Tenant), Name: c.Name, Hosts: convert[uint32](c.Hosts), Idle: int64(c.Idle),
 		Continues: c.Continues, Generation: uint64(c.Generation), Id: uint64(c.ID), Reserve: encodeReserve(c.Reserve),
 		Entrances: convert[uint32](c.Entrances), Asked: each(c.Asked, encodeReading), Caller: c.Caller, Turnover: uint64(c.Turnover),
-		Arrival: uint64(c.Arrival), Service: int64(c.Service),
+		Arrival: uint64(c.Arrival), Service: int64(c.Service), Job: c.Job,
 	}
 }
 
@@ -170,7 +174,7 @@ func decodeRegister(c *storev1.Register) Register {
 		Tenant: coflow.Tenant(c.Tenant), Name: c.Name, Hosts: convert[coflow.Host](c.Hosts), Idle: time.Duration(c.Idle),
 		Continues: c.Continues, Generation: coflow.Generation(c.Generation), ID: coflow.ID(c.Id), Reserve: decodeReserve(c.Reserve),
 		Entrances: convert[coflow.Host](c.Entrances), Asked: each(c.Asked, decodeReading), Caller: c.Caller, Turnover: plan.Turnover(c.Turnover),
-		Arrival: coflow.Arrival(c.Arrival), Service: coflow.Bytes(c.Service),
+		Arrival: coflow.Arrival(c.Arrival), Service: coflow.Bytes(c.Service), Job: c.Job,
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // An Expiry ends a tenant's or an administrator's token. A token that has none lasts until it is revoked.
@@ -60,15 +62,15 @@ func (s *Setup) indexIdentity() error {
 
 func (i Issuer) validate() error {
 	switch {
-	case !validName(i.Name):
+	case !coflow.ValidName(i.Name):
 		return fmt.Errorf("a name is 1 to %d printable bytes", MaxName)
-	case !validName(i.URL), i.Keys == "" && !strings.HasPrefix(i.URL, "https://"):
+	case !coflow.ValidName(i.URL), i.Keys == "" && !strings.HasPrefix(i.URL, "https://"):
 		return errors.New("give its URL exactly as its tokens' iss claim has it; unless you give its keys too, that must start with https://")
-	case !validName(i.Audience):
+	case !coflow.ValidName(i.Audience):
 		return errors.New("give the audience, or its tokens for any other service would work here too")
 	case len(i.Rules) == 0:
 		return errors.New("it has no rule, and would admit nobody")
-	case slices.ContainsFunc(i.Rules, func(r Rule) bool { return !validName(r.Claim) || !validName(r.Value) }):
+	case slices.ContainsFunc(i.Rules, func(r Rule) bool { return !coflow.ValidName(r.Claim) || !coflow.ValidName(r.Value) }):
 		return errors.New("each rule needs a claim and a value")
 	}
 	return nil

@@ -15,7 +15,7 @@ import (
 
 // These bound what one coflow may ask the registry to hold.
 const (
-	MaxName       = 256
+	MaxName       = coflow.MaxName
 	MaxReason     = 512
 	MaxSealRanges = 4096
 	MaxIdle       = 24 * time.Hour
@@ -27,6 +27,8 @@ type Coflow struct {
 	ID         coflow.ID
 	Tenant     coflow.Tenant
 	Name       string
+	Job        string       // See Register.
+	Expected   coflow.Bytes // by its job's earlier runs, or 0
 	State      coflow.State
 	Reason     string       // why it was cancelled, has failed or is unverified
 	Width      uint32       // how many hosts the job stated
@@ -231,6 +233,7 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	c.Service = max(c.Service, e.Service)
 	c.Busiest = max(c.busiestPort(), e.Busiest)
 	c.live = nil
+	a.jobs.remember(&c.Coflow)
 	delete(r.live, c.ID)
 	a.keepEnded(c)
 	r.counts.Ended++

@@ -27,7 +27,7 @@ func drawCommand(t *rapid.T, r *Registry) Command {
 	by := func() Caller { return Caller{Tenant: coflow.Tenant(upTo(tenants - 1)), Admin: upTo(2) == 0} }
 	switch kind := upTo(15); {
 	case kind < 6:
-		return Register{Tenant: coflow.Tenant(upTo(tenants)), Name: name(), Hosts: []coflow.Host{0, coflow.Host(upTo(hosts))}, Continues: name()}
+		return Register{Tenant: coflow.Tenant(upTo(tenants)), Name: name(), Hosts: []coflow.Host{0, coflow.Host(upTo(hosts))}, Continues: name(), Job: fmt.Sprint("job", upTo(2))}
 	case kind < 9:
 		return Seal{By: by(), Coflow: id(), Seal: coflow.Seal{Flows: coflow.FirstFlows(upTo(2)), Tunnels: upTo(3) == 3}}
 	case kind < 10:

@@ -51,7 +51,7 @@ func (s *Setup) WithUplink(rack string, capacity coflow.Rate) *[]Uplink {
 }
 
 func checkRackName(name string) error {
-	if !validName(name) || strings.ContainsAny(name, " ,") {
+	if !coflow.ValidName(name) || strings.ContainsAny(name, " ,") {
 		return fmt.Errorf("a rack's name is 1 to %d printable bytes, with no spaces or commas", MaxName)
 	}
 	return nil

@@ -103,7 +103,7 @@ func (r *Registry) rename(a *tenantState, c *record, reg Register) *record {
 		c = new(*c)
 		a.ended[i], r.coflows[c.ID] = c, c
 	}
-	c.Name = reg.Name
+	c.Name, c.Job = reg.Name, reg.Job
 	a.named[c.Name] = c
 	if c.live != nil {
 		r.countLists(c, -1)

@@ -375,7 +375,7 @@ func (h Host) validate() error {
 	if h.Mode > coflow.Observe {
 		return fmt.Errorf("its mode is %d: use enforce or observe", h.Mode)
 	}
-	if h.Address != "" && !(hostAndPort.MatchString(h.Address) && validName(h.Address)) {
+	if h.Address != "" && !(hostAndPort.MatchString(h.Address) && coflow.ValidName(h.Address)) {
 		return fmt.Errorf("its address is %q: give it as host:port", h.Address)
 	}
 	if h.Rack != "" {
@@ -465,7 +465,7 @@ func indexNames[ID ~uint32, E entry[ID]](kind string, entries []E) (map[string]i
 		err := e.validate()
 		if _, taken := names[name]; taken {
 			err = fmt.Errorf("another %s has that name", kind)
-		} else if !validName(name) || strings.ContainsAny(name, " ,") {
+		} else if !coflow.ValidName(name) || strings.ContainsAny(name, " ,") {
 			err = fmt.Errorf("a name is 1 to %d printable bytes, with no spaces or commas", MaxName)
 		}
 		if err != nil {

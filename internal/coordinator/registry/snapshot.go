@@ -23,6 +23,7 @@ type Snapshot struct {
 	starts            []plan.Start
 	turnover          plan.Turnover
 	departures        []departure
+	jobs              []*pastRuns
 	intactFrom        coflow.ID // Only a snapshot of protocol 11 has it. Coflows with lower IDs are revived.
 }
 
@@ -39,6 +40,7 @@ func (r *Registry) Snapshot() *Snapshot {
 	}
 	for _, t := range r.setup.Tenants {
 		s.ended = append(s.ended, r.tenants[t.ID].ended...)
+		s.jobs = r.tenants[t.ID].jobs.appendTo(s.jobs)
 		s.fences = append(s.fences, Fence{t.ID, r.tenants[t.ID].generation})
 	}
 	// The log waits for this copy, so it is made in a few large allocations.
@@ -86,6 +88,9 @@ func (s *Snapshot) Encode() []byte {
 	for some := range slices.Chunk(s.ended, 256) {
 		data = appendMessage(data, &storev1.Registry{Ended: each(some, encodeRecord)})
 	}
+	for some := range slices.Chunk(s.jobs, 1024) {
+		data = appendMessage(data, &storev1.Registry{Jobs: each(some, encodePastRuns)})
+	}
 	return data
 }
 
@@ -131,6 +136,13 @@ func Restore(data []byte) (*Registry, error) {
 			return nil, fmt.Errorf("%w: it has a generation for tenant %d, which does not exist", errMalformed, f.Tenant)
 		}
 		a.generation = f.Generation
+	}
+	for _, runs := range s.jobs {
+		a := r.tenants[runs.tenant]
+		if a == nil {
+			return nil, fmt.Errorf("%w: it has a job of tenant %d, which does not exist", errMalformed, runs.tenant)
+		}
+		a.jobs.put(*runs)
 	}
 	for _, c := range slices.Concat(s.live, s.ended) {
 		if !r.insert(c) {
@@ -196,7 +208,7 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 		live: each(in.Live, d.record), ended: each(in.Ended, d.record), intactFrom: coflow.ID(in.IntactFrom),
 		reservingTerm: in.ReservingTerm, quotas: each(in.Quotas, d.quota), starts: each(in.Starts, decodeStart),
 		departures: each(in.Departures, decodeDeparture), turnover: plan.Turnover(in.Turnover),
-		clock: coflow.Arrival(in.Clock), closedUpTo: coflow.Arrival(in.ClosedUpTo),
+		clock: coflow.Arrival(in.Clock), closedUpTo: coflow.Arrival(in.ClosedUpTo), jobs: each(in.Jobs, decodePastRuns),
 	}
 	return s, d.err
 }
@@ -207,6 +219,7 @@ func encodeRecord(r *record) *storev1.Coflow {
 		Inherited: int64(r.Inherited), Service: int64(r.Service), Busiest: int64(r.Busiest), Sealed: r.Sealed, Tunnels: r.Tunnels, Flows: r.Flows,
 		RegisteredAt: int64(r.RegisteredAt), AdmittedAt: int64(r.AdmittedAt), EndedAt: int64(r.EndedAt), SealDigest: r.digest,
 		Entrances: convert[uint32](r.entrances), LowerBound: r.LowerBound, AcceptBroken: r.AcceptBroken, Arrival: uint64(r.Arrival),
+		Job: r.Job, Expected: int64(r.Expected),
 	}
 	if l := r.live; l != nil {
 		out.Unfinished = &storev1.Unfinished{
@@ -224,7 +237,7 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 		AcceptBroken: in.AcceptBroken || in.Unfinished.GetSeal().GetAcceptBroken(),
 		Inherited:    coflow.Bytes(in.Inherited), Service: coflow.Bytes(in.Service), Busiest: coflow.Bytes(in.Busiest),
 		RegisteredAt: coflow.Time(in.RegisteredAt), AdmittedAt: coflow.Time(in.AdmittedAt), EndedAt: coflow.Time(in.EndedAt),
-		LowerBound: in.LowerBound, Arrival: coflow.Arrival(in.Arrival),
+		LowerBound: in.LowerBound, Arrival: coflow.Arrival(in.Arrival), Job: in.Job, Expected: coflow.Bytes(in.Expected),
 	}}
 	if u := in.Unfinished; u != nil {
 		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}

@@ -120,7 +120,7 @@ func (s *Scheduled) register(ctx context.Context, r client.Registration, ask fun
 func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Admission, error) {
 	jobs := s.Tenants[c.Tenant]
 	r := s.registration(c.Tenant, c.ID)
-	r.Provisional = true
+	r.Job, r.Provisional = c.Job, true
 	senders, receivers := c.FirstWave()
 	for _, h := range slices.Compact(slices.Sorted(slices.Values(append(senders, receivers...)))) {
 		r.Hosts = append(r.Hosts, s.Names[h])

@@ -86,6 +86,9 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 			return nil, err
 		}
 	}
+	if err := putHistory(ctx, c.Admin, w); err != nil {
+		return nil, err
+	}
 
 	realTime := c.IsRealTime()
 	a := &faultPlayer{cluster: c, network: bed.Network, capacity: o.Capacity, lowered: map[int]int{}, halved: map[int]int{}, stopTries: map[fault.Fault]context.CancelFunc{}}

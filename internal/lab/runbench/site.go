@@ -43,6 +43,11 @@ func (site Site) hosts(count int) ([]config.Host, error) {
 // attach makes the session for some or all of a site's hosts. Its jobs register with the administrator's token, each on
 // its tenant's behalf.
 func (site Site) attach(ctx context.Context, t Trial, hosts []config.Host, own ...coflow.Host) (*session, error) {
+	if len(own) == 0 || own[0] == 0 { // One host does it for all.
+		if err := putHistory(ctx, site.Admin, t.Workload); err != nil {
+			return nil, err
+		}
+	}
 	carrier := &load.Scheduled{Workload: t.Workload, Agents: make([]*client.Client, len(hosts))}
 	s := newSession(ctx, t, own...)
 	for _, h := range hosts {

@@ -188,6 +188,20 @@ func (c *control) leaderLost() {
 	clear(c.waiters)
 }
 
+// putHistory gives the registry what it would have counted before the workload began.
+func (c *control) putHistory() error {
+	for i, t := range c.Workload.Tenants {
+		put := registry.PutJobs{Tenant: coflow.Tenant(i)}
+		for _, job := range t.Jobs {
+			put.Jobs = append(put.Jobs, registry.JobRuns{Job: job.Name, Bytes: job.Last(registry.RunsKept)})
+		}
+		if _, err := c.registry.Apply(0, put); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // arrive starts the next job, and schedules the one after.
 func (c *control) arrive() {
 	i := c.arrived
@@ -211,7 +225,7 @@ func (c *control) begin(j *job) {
 	if c.Unstated {
 		hosts = nil
 	}
-	reg := registry.Register{Tenant: coflow.Tenant(j.spec.Tenant), Name: r.name, Hosts: slices.Compact(hosts)}
+	reg := registry.Register{Tenant: coflow.Tenant(j.spec.Tenant), Name: r.name, Job: j.spec.Job, Hosts: slices.Compact(hosts)}
 	if !c.admitAtHome(r, reg) {
 		c.register(reg, func(got registry.Coflow, err error) { c.admitted(r, got, err) })
 	}

@@ -276,6 +276,9 @@ func (s *simulation) newControl() error {
 	if _, err := c.registry.Apply(0, setup); err != nil {
 		return err
 	}
+	if err := c.putHistory(); err != nil {
+		return err
+	}
 	for i := range s.Workload.Coflows {
 		spec := &s.Workload.Coflows[i]
 		c.outcomes = append(c.outcomes, report.Outcome{

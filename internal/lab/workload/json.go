@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"reflect"
 	"runtime"
@@ -25,7 +26,7 @@ type headerJSON struct {
 	Link    float64            `json:"link_mbps"`
 	Tenants map[string]float64 `json:"tenants"`
 	Racks   *racksJSON         `json:"racks,omitempty"`
-	// History and a coflow's Job are hints that a scheduler may use. No policy does, so they change no result.
+	// History has the bytes of earlier runs, by tenant and job.
 	History map[string]map[string][]float64 `json:"history,omitempty"`
 }
 
@@ -178,7 +179,37 @@ func decodeHeader(text []byte) (*Workload, error) {
 	}
 	var err error
 	w.Racks, err = h.Racks.decode()
-	return w, err
+	return w, cmp.Or(err, w.decodeHistory(h.History))
+}
+
+func (w *Workload) decodeHistory(history map[string]map[string][]float64) error {
+	for _, tenant := range slices.Sorted(maps.Keys(history)) {
+		i, known := w.tenantIndex(tenant)
+		if !known {
+			return fmt.Errorf("history: tenant %q is not among the tenants", tenant)
+		}
+		for _, name := range slices.Sorted(maps.Keys(history[tenant])) {
+			job := Job{Name: name}
+			if err := checkJob(name); err != nil {
+				return fmt.Errorf("history: %w", err)
+			}
+			for _, n := range history[tenant][name] {
+				if n < 0 || n > 1e18 {
+					return fmt.Errorf("history: a run of job %q has %g bytes: give 0 to 1e18", name, n)
+				}
+				job.Runs = append(job.Runs, coflow.Bytes(math.Ceil(n)))
+			}
+			w.Tenants[i].Jobs = append(w.Tenants[i].Jobs, job)
+		}
+	}
+	return nil
+}
+
+func checkJob(name string) error {
+	if !coflow.ValidName(name) {
+		return fmt.Errorf("job %.40q: give 1 to %d bytes of printable text", name, coflow.MaxName)
+	}
+	return nil
 }
 
 func (w *Workload) decodeCoflow(text []byte) (Coflow, error) {
@@ -196,8 +227,10 @@ func (w *Workload) decodeCoflow(text []byte) (Coflow, error) {
 		return Coflow{}, errors.New("at_ms is missing or out of range: give the milliseconds since the start")
 	case len(j.Flows) == 0:
 		return Coflow{}, errors.New("the coflow has no flows")
+	case j.Job != "" && checkJob(j.Job) != nil:
+		return Coflow{}, checkJob(j.Job)
 	}
-	c := Coflow{ID: j.ID, Tenant: tenant, At: fromMillis(*j.At), Class: j.Class, Flows: make([]Flow, len(j.Flows))}
+	c := Coflow{ID: j.ID, Tenant: tenant, At: fromMillis(*j.At), Class: j.Class, Job: j.Job, Flows: make([]Flow, len(j.Flows))}
 	for i, f := range j.Flows {
 		if err := f.check(w.Hosts); err != nil {
 			return Coflow{}, fmt.Errorf("flow %d: %w", i, err)
@@ -235,13 +268,29 @@ func (f flowJSON) check(hosts int) error {
 	return nil
 }
 
+func (t Tenant) encodeHistory() map[string][]float64 {
+	jobs := map[string][]float64{}
+	for _, job := range t.Jobs {
+		runs := make([]float64, len(job.Runs))
+		for i, n := range job.Runs {
+			runs[i] = float64(n)
+		}
+		jobs[job.Name] = runs
+	}
+	return jobs
+}
+
 // Write writes JSON Lines that Read takes back.
 func (w *Workload) Write(to io.Writer) error {
 	out := bufio.NewWriter(to)
 	enc := json.NewEncoder(out)
 	h := headerJSON{Hosts: float64(w.Hosts), Link: float64(w.Link / coflow.Mbps), Tenants: map[string]float64{}}
+	h.History = map[string]map[string][]float64{}
 	for _, t := range w.Tenants {
 		h.Tenants[t.Name] = t.Weight
+		if len(t.Jobs) > 0 {
+			h.History[t.Name] = t.encodeHistory()
+		}
 	}
 	if r := w.Racks; r.Hosts > 0 {
 		h.Racks = &racksJSON{float64(r.Hosts), float64(r.Uplink / coflow.Mbps)}
@@ -250,7 +299,7 @@ func (w *Workload) Write(to io.Writer) error {
 		return err
 	}
 	for _, c := range w.Coflows {
-		j := coflowJSON{ID: c.ID, Tenant: w.Tenants[c.Tenant].Name, At: new(toMillis(c.At)), Class: c.Class}
+		j := coflowJSON{ID: c.ID, Tenant: w.Tenants[c.Tenant].Name, At: new(toMillis(c.At)), Class: c.Class, Job: c.Job}
 		for _, f := range c.Flows {
 			j.Flows = append(j.Flows, flowJSON{
 				Src: new(float64(f.Src)), Dst: new(float64(f.Dst)), Bytes: new(float64(f.Bytes)),

@@ -72,7 +72,7 @@ func Read(r io.Reader) (*Workload, error) {
 // readBenchmark reads "PORTS COFLOWS" and then, for each coflow, "ID ARRIVAL_MS M mapper... R reducer:MB...".
 func readBenchmark(lines []line) (*Workload, error) {
 	head := fields{rest: strings.Fields(string(lines[0].text))}
-	w := &Workload{Link: benchmarkLink, Scale: 1, Tenants: []Tenant{{benchmarkTenant, 1}}}
+	w := &Workload{Link: benchmarkLink, Scale: 1, Tenants: []Tenant{{Name: benchmarkTenant, Weight: 1}}}
 	w.Hosts = head.whole("the number of ports", 1, maxHosts)
 	count := head.whole("the number of coflows", 0, maxTracedFlows)
 	if err := head.end(); err != nil {

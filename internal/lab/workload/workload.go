@@ -31,11 +31,21 @@ type Workload struct {
 type Tenant struct {
 	Name   string
 	Weight float64
+	Jobs   []Job // those that have run before the workload begins, in order of name
 }
+
+// A Job is what recurs.
+type Job struct {
+	Name string
+	Runs []coflow.Bytes // what each earlier run sent, oldest first
+}
+
+// Last returns at most n of the latest runs.
+func (j Job) Last(n int) []coflow.Bytes { return j.Runs[max(len(j.Runs)-n, 0):] }
 
 func sortedTenants(weights map[string]float64) (tenants []Tenant) {
 	for _, name := range slices.Sorted(maps.Keys(weights)) {
-		tenants = append(tenants, Tenant{name, weights[name]})
+		tenants = append(tenants, Tenant{Name: name, Weight: weights[name]})
 	}
 	return tenants
 }
@@ -50,6 +60,7 @@ type Coflow struct {
 	Tenant int           // an index into the workload's Tenants
 	At     time.Duration // when the job asks to register
 	Class  string        // a label for reports, which the scheduler never sees
+	Job    string        // the name of what recurs, which the scheduler sees; it may be empty
 	Flows  []Flow        // in order of After; a flow's index is its coflow.FlowID
 }
 
@@ -197,6 +208,13 @@ func (w *Workload) ScaleDown(factor float64) {
 		return max(min(n, 1), coflow.Bytes(math.Round(float64(n)/factor)))
 	}
 	w.Scale *= factor
+	for _, t := range w.Tenants {
+		for _, job := range t.Jobs {
+			for i, n := range job.Runs {
+				job.Runs[i] = shrink(n)
+			}
+		}
+	}
 	w.Link /= coflow.Rate(factor)
 	w.Racks.Uplink /= coflow.Rate(factor)
 	for _, c := range w.Coflows {

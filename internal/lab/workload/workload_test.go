@@ -29,7 +29,7 @@ func mustRead(t *testing.T, text string) *Workload {
 }
 
 func TestReadSurvivesWritingAndGzip(t *testing.T) {
-	want := &Workload{Hosts: 4, Link: 1e6, Scale: 1, Tenants: []Tenant{{"ads", 3}, {"search", 1}}, Coflows: []Coflow{{
+	want := &Workload{Hosts: 4, Link: 1e6, Scale: 1, Tenants: []Tenant{{Name: "ads", Weight: 3}, {Name: "search", Weight: 1}}, Coflows: []Coflow{{
 		ID: "a", Tenant: 1, At: 1500 * time.Microsecond, Class: "x",
 		Flows: []Flow{{Src: 0, Dst: 1, Bytes: 4000, RetryAt: 1000, Produce: 250_000}, {Src: 0, Dst: 2, Bytes: 3000, After: 10 * time.Millisecond}},
 	}}}
@@ -73,6 +73,8 @@ func TestErrorsSayWhereAndWhat(t *testing.T) {
 		`line 2: unknown field "after"`:                  head + job("a", "0", `{"src": 0, "dst": 1, "bytes": 1, "after": 5}`),
 		"line 1: racks needs":                            `{"hosts": 8, "link_mbps": 10, "tenants": {"a": 1}, "racks": {"hosts": 8}}`,
 		`line 1: "a" is given twice`:                     `{"hosts": 2, "link_mbps": 1, "tenants": {"a": 1, "a": 2}}`,
+		`line 1: history: tenant "b"`:                    `{"hosts": 2, "link_mbps": 1, "tenants": {"a": 1}, "history": {"b": {}}}`,
+		`line 1: history: a run of job "j"`:              `{"hosts": 2, "link_mbps": 1, "tenants": {"a": 1}, "history": {"a": {"j": [-1]}}}`,
 		"line 1: hosts is 8.5":                           `{"hosts": 8.5}`,
 		"line 1: hosts has a JSON string: give a number": `{"hosts": "8"}`,
 		"line 2: flow 0: it goes from host 0.5":          head + job("a", "0", `{"src": 0.5, "dst": 1, "bytes": 1}`),
@@ -98,12 +100,24 @@ func TestWhatChangesNoResultIsAccepted(t *testing.T) {
 		{`{`, "\ufeff{"},
 		{`8`, `8.0`},
 		{`7`, `7.0`},
-		{`8`, `8, "history": {"a": {"etl/3": [9, 12]}}`},
-		{`"x"`, `"x", "job": "etl/3"`},
 	} {
 		if got, err := Read(strings.NewReader(strings.Replace(plain, edit[0], edit[1], 1))); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("with %s it is %+v: %v", edit[1], got, err)
 		}
+	}
+}
+
+func TestJobsAndTheirHistoryAreReadScaledAndWritten(t *testing.T) {
+	w := mustRead(t, `{"hosts": 8, "link_mbps": 10, "tenants": {"a": 1}, "history": {"a": {"etl/3": [900, 1200]}}}
+{"id": "x", "tenant": "a", "job": "etl/3", "at_ms": 0, "flows": [{"src": 0, "dst": 7, "bytes": 1}]}`)
+	w.ScaleDown(100)
+	var file strings.Builder
+	if err := w.Write(&file); err != nil {
+		t.Fatal(err)
+	}
+	w = mustRead(t, file.String())
+	if want := []Job{{"etl/3", []coflow.Bytes{9, 12}}}; w.Coflows[0].Job != "etl/3" || !reflect.DeepEqual(w.Tenants[0].Jobs, want) {
+		t.Errorf("got %+v", w)
 	}
 }
 
@@ -153,7 +167,7 @@ func FuzzRead(f *testing.F) {
 }
 
 func TestAWarmUpUsesEachPairOnceAndLeaveOutDropsAHost(t *testing.T) {
-	w := &Workload{Hosts: 3, Tenants: []Tenant{{"t", 1}}, Coflows: []Coflow{
+	w := &Workload{Hosts: 3, Tenants: []Tenant{{Name: "t", Weight: 1}}, Coflows: []Coflow{
 		{Flows: []Flow{{Src: 0, Dst: 1, Bytes: 9}, {Src: 2, Dst: 1}}},
 		{Flows: []Flow{{Src: 0, Dst: 1}, {Src: 0, Dst: 2}}},
 	}}

@@ -40,6 +40,7 @@ provisional: it works, but only a later answer of a coordinator, as to "show", a
 	}
 	var r client.Registration
 	flags := cmd.Flags()
+	jobFlag(cmd, &r.Job)
 	flags.StringSliceVar(&r.Hosts, "hosts", nil, "the `names` of the hosts that will send or receive, if known")
 	flags.DurationVar(&r.IdleTimeout, "idle-timeout", 0, "fail the coflow once nothing has happened in it for this long; 0 for the cluster's limit")
 	flags.StringVar(&r.Continues, "continues", "", "the `name` of an earlier attempt, whose attained service this one inherits")
@@ -70,6 +71,10 @@ provisional: it works, but only a later answer of a coordinator, as to "show", a
 			}
 		})
 	})
+}
+
+func jobFlag(cmd *cobra.Command, job *string) {
+	cmd.Flags().StringVar(job, "job", "", "the `name` of the recurring job that a new coflow is a run of, so that its earlier runs count")
 }
 
 // coflowArgument returns a way to find the coflow that an argument of cmd gives by ID or by name.
@@ -257,6 +262,12 @@ func showCoflow(w io.Writer, cf client.Coflow) {
 	t.row("id", cf.ID)
 	t.row("name", cf.Name)
 	t.row("tenant", cf.Tenant)
+	if cf.Job != "" {
+		t.row("job", cf.Job)
+	}
+	if cf.Expected > 0 {
+		t.row("expected from earlier runs", coflow.Bytes(cf.Expected).Rounded())
+	}
 	t.row("state", cf.State)
 	if cf.Reason != "" {
 		t.row("reason", cf.Reason)

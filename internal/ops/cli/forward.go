@@ -47,6 +47,7 @@ seals decides that. Exit status 0 does not say that the coflow is complete: "shu
 	// See journal/decisions/tunnels.md.
 	flags.BoolVar(&f.request.AnyUser, "any-user", false, "let every user of this host connect, at your tenant's expense")
 	flags.StringVar(&f.name, "name", "", "the coflow's `name`, which forwards on several hosts may share")
+	jobFlag(cmd, &f.job)
 	flags.StringVar(&f.ticketFile, "ticket-file", "", "join the coflow whose ticket is in this `file`")
 	// This spares a job that retries the failure of its coflow; how often was not measured. It is off because wait can then
 	// succeed although bytes were lost. Turn it on only if the programs check their own results. See
@@ -55,6 +56,7 @@ seals decides that. Exit status 0 does not say that the coflow is complete: "shu
 	flags.StringVar(&f.api, "tunnel-api", "", "the `address` of the local agent's tunnel API, if it cannot be told from --agent")
 	fromEnvironment(flags, "tunnel-api")
 	cmd.MarkFlagsMutuallyExclusive("name", "ticket-file")
+	cmd.MarkFlagsMutuallyExclusive("job", "ticket-file")
 	cmd.MarkFlagsMutuallyExclusive("accept-broken", "ticket-file")
 	jsonFlag(cmd)
 	f.connection = connectionFlags(cmd)
@@ -63,6 +65,7 @@ seals decides that. Exit status 0 does not say that the coflow is complete: "shu
 }
 
 type forwarder struct {
+	job string
 	*connection
 	request               tunnel.Request
 	name, ticketFile, api string
@@ -103,7 +106,7 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 		return f.noAgent(err)
 	}
 	caller := client.NewCaller()
-	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Entrances: []string{entrance}, Caller: caller, Provisional: f.name == ""})
+	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Job: f.job, Entrances: []string{entrance}, Caller: caller, Provisional: f.name == ""})
 	if err != nil {
 		if cf.State == client.Queued && f.name == "" { // Nobody could use it, and it would take its tenant's place.
 			brief, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 5*time.Second)

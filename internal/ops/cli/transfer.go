@@ -25,10 +25,10 @@ func init() {
 
 // A transfer is what send and recv have in common.
 type transfer struct {
-	cmd              *cobra.Command
-	flow             client.Flow
-	name, ticketFile string
-	quiet            bool
+	cmd                   *cobra.Command
+	flow                  client.Flow
+	name, job, ticketFile string
+	quiet                 bool
 }
 
 func transferFlags(cmd *cobra.Command) *transfer {
@@ -38,6 +38,7 @@ func transferFlags(cmd *cobra.Command) *transfer {
 	cmd.Args = cobra.MaximumNArgs(1)
 	cmd.Annotations = map[string]string{streamsKey: "yes"}
 	flags.StringVar(&t.name, "coflow", "", "the coflow's `name`, which is registered if it is new; this needs your token")
+	jobFlag(cmd, &t.job)
 	flags.StringVar(&t.ticketFile, "ticket-file", "", "the `file` with the coflow's ticket; or put the ticket itself in $SHUFFLEFAIR_TICKET")
 	flags.Uint64Var(&t.flow.ID, "flow", 0, "the flow's `number` within the coflow")
 	flags.Uint32Var(&t.flow.Attempt, "attempt", 0, "raise this at both ends to send a flow again after a failure")
@@ -45,6 +46,7 @@ func transferFlags(cmd *cobra.Command) *transfer {
 	// and no journal entry covers it.
 	flags.BoolVarP(&t.quiet, "quiet", "q", false, "show no progress and no summary")
 	cmd.MarkFlagsMutuallyExclusive("coflow", "ticket-file")
+	cmd.MarkFlagsMutuallyExclusive("job", "ticket-file")
 	return t
 }
 
@@ -52,7 +54,7 @@ func (t *transfer) ticket(ctx context.Context, c *client.Client) (ticket string,
 	ticket = os.Getenv("SHUFFLEFAIR_TICKET")
 	switch {
 	case t.name != "":
-		cf, err := c.Register(ctx, client.Registration{Name: t.name})
+		cf, err := c.Register(ctx, client.Registration{Name: t.name, Job: t.job})
 		return cf.Ticket, cf.ID, err
 	case t.ticketFile != "":
 		read, err := client.TokenFile(t.ticketFile)

@@ -67,7 +67,9 @@ type activeCoflow struct {
 	weight      float64 // of its tenant
 	admittedAt  coflow.Time
 	statedHosts []coflow.Host
-	index       int // in Planner.active
+	expected    coflow.Bytes // See Admission.
+	mostPorts   int          // that have had backlogged flows at once
+	index       int          // in Planner.active
 }
 
 func (s *coflowShard) rememberEnd(id coflow.ID, state coflow.State) {
@@ -157,6 +159,8 @@ func (c *activeCoflow) shape(now coflow.Time) policy.Shape {
 		Largest:  c.largest,
 		Demand:   c.demand + c.ticket.Inherited,
 	}
+	// Half of the ports send, at best. So the busiest one carries at least this much of what is expected.
+	s.Expected = 2 * (c.expected / coflow.Bytes(max(c.mostPorts, int(c.ticket.Width), 2)))
 	mayLackReports := now-c.admittedAt < statedFor+c.shard.planner.firstReportsWithin() && s.Finished == 0
 	if mayLackReports {
 		s.Ports = max(s.Ports, int(c.ticket.Width))
@@ -167,6 +171,7 @@ func (c *activeCoflow) shape(now coflow.Time) policy.Shape {
 // score works out the coflow's queue and factor afresh, and reports whether its hosts should be told.
 func (c *activeCoflow) score(now coflow.Time) bool {
 	rules := c.shard.planner.rules
+	c.mostPorts = max(c.mostPorts, c.ports)
 	shape := c.shape(now)
 	if shape.Ports == 0 && c.factor != 0 {
 		return false // A coflow keeps its place between waves of flows.

@@ -159,6 +159,7 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 		ticket:      a.Ticket,
 		weight:      p.weightOf(a.Ticket),
 		statedHosts: a.Hosts,
+		expected:    a.Expected,
 		index:       len(p.active),
 		admittedAt:  now,
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited},

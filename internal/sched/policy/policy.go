@@ -35,6 +35,10 @@ const (
 	// minUnfinished bounds what finished flows can do for a coflow, or a long chain of flows would never fall.
 	minUnfinished = 1.0 / 4
 
+	// A job's history demotes a coflow by at most two queues, and only once it has left the top queues by itself. So a wrong
+	// guess cannot hold a small coflow back. See journal/decisions/what-a-job-sent-before.md.
+	mostGuessed = 4
+
 	// These are Aalo's queues, as published.
 	aaloQueues  = 10
 	aaloFirst   = 10 * coflow.MB
@@ -141,6 +145,8 @@ type Shape struct {
 	Largest  coflow.Bytes // by the largest flow
 	// Demand is the most that one port has had to carry: what it had attained, and what was buffered for it then.
 	Demand coflow.Bytes
+	// Expected is what its busiest port will carry if it is like its job's earlier runs, or 0.
+	Expected coflow.Bytes
 }
 
 // Factor returns the score that a byte through one port counts for. It flags wide coflows early: a coflow that holds
@@ -163,5 +169,10 @@ func (r *Rules) Score(s Shape) float64 {
 	if r.scoresTotal {
 		return float64(s.Total)
 	}
-	return float64(max(s.Busiest, s.Demand)) * r.Factor(s)
+	factor := r.Factor(s)
+	score := float64(max(s.Busiest, s.Demand)) * factor
+	if r.takesHints && r.Queue(score) >= TopQueues {
+		score = max(score, min(float64(s.Expected)*factor, mostGuessed*score))
+	}
+	return score
 }

@@ -47,6 +47,8 @@ const (
 	// AdminServiceRemoveTenantProcedure is the fully-qualified name of the AdminService's RemoveTenant
 	// RPC.
 	AdminServiceRemoveTenantProcedure = "/shufflefair.v1.AdminService/RemoveTenant"
+	// AdminServicePutJobsProcedure is the fully-qualified name of the AdminService's PutJobs RPC.
+	AdminServicePutJobsProcedure = "/shufflefair.v1.AdminService/PutJobs"
 	// AdminServiceCreateTokenProcedure is the fully-qualified name of the AdminService's CreateToken
 	// RPC.
 	AdminServiceCreateTokenProcedure = "/shufflefair.v1.AdminService/CreateToken"
@@ -87,6 +89,8 @@ type AdminServiceClient interface {
 	PutTenant(context.Context, *PutTenantRequest) (*PutTenantResponse, error)
 	// RemoveTenant is refused while the tenant has unfinished coflows.
 	RemoveTenant(context.Context, *RemoveTenantRequest) (*RemoveTenantResponse, error)
+	// PutJobs replaces what is remembered of some of a tenant's jobs, as when they move here from another cluster.
+	PutJobs(context.Context, *PutJobsRequest) (*PutJobsResponse, error)
 	// CreateToken shows the token once. Only its hash is kept.
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
@@ -148,6 +152,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceRemoveTenantProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("RemoveTenant")),
+			connect.WithClientOptions(opts...),
+		),
+		putJobs: connect.NewClient[PutJobsRequest, PutJobsResponse](
+			httpClient,
+			baseURL+AdminServicePutJobsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("PutJobs")),
 			connect.WithClientOptions(opts...),
 		),
 		createToken: connect.NewClient[CreateTokenRequest, CreateTokenResponse](
@@ -215,6 +225,7 @@ type adminServiceClient struct {
 	finishUpgrade  *connect.Client[FinishUpgradeRequest, FinishUpgradeResponse]
 	putTenant      *connect.Client[PutTenantRequest, PutTenantResponse]
 	removeTenant   *connect.Client[RemoveTenantRequest, RemoveTenantResponse]
+	putJobs        *connect.Client[PutJobsRequest, PutJobsResponse]
 	createToken    *connect.Client[CreateTokenRequest, CreateTokenResponse]
 	revokeToken    *connect.Client[RevokeTokenRequest, RevokeTokenResponse]
 	putIssuer      *connect.Client[PutIssuerRequest, PutIssuerResponse]
@@ -274,6 +285,15 @@ func (c *adminServiceClient) PutTenant(ctx context.Context, req *PutTenantReques
 // RemoveTenant calls shufflefair.v1.AdminService.RemoveTenant.
 func (c *adminServiceClient) RemoveTenant(ctx context.Context, req *RemoveTenantRequest) (*RemoveTenantResponse, error) {
 	response, err := c.removeTenant.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PutJobs calls shufflefair.v1.AdminService.PutJobs.
+func (c *adminServiceClient) PutJobs(ctx context.Context, req *PutJobsRequest) (*PutJobsResponse, error) {
+	response, err := c.putJobs.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -376,6 +396,8 @@ type AdminServiceHandler interface {
 	PutTenant(context.Context, *PutTenantRequest) (*PutTenantResponse, error)
 	// RemoveTenant is refused while the tenant has unfinished coflows.
 	RemoveTenant(context.Context, *RemoveTenantRequest) (*RemoveTenantResponse, error)
+	// PutJobs replaces what is remembered of some of a tenant's jobs, as when they move here from another cluster.
+	PutJobs(context.Context, *PutJobsRequest) (*PutJobsResponse, error)
 	// CreateToken shows the token once. Only its hash is kept.
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
@@ -433,6 +455,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceRemoveTenantProcedure,
 		svc.RemoveTenant,
 		connect.WithSchema(adminServiceMethods.ByName("RemoveTenant")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServicePutJobsHandler := connect.NewUnaryHandlerSimple(
+		AdminServicePutJobsProcedure,
+		svc.PutJobs,
+		connect.WithSchema(adminServiceMethods.ByName("PutJobs")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceCreateTokenHandler := connect.NewUnaryHandlerSimple(
@@ -503,6 +531,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServicePutTenantHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveTenantProcedure:
 			adminServiceRemoveTenantHandler.ServeHTTP(w, r)
+		case AdminServicePutJobsProcedure:
+			adminServicePutJobsHandler.ServeHTTP(w, r)
 		case AdminServiceCreateTokenProcedure:
 			adminServiceCreateTokenHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeTokenProcedure:
@@ -552,6 +582,10 @@ func (UnimplementedAdminServiceHandler) PutTenant(context.Context, *PutTenantReq
 
 func (UnimplementedAdminServiceHandler) RemoveTenant(context.Context, *RemoveTenantRequest) (*RemoveTenantResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.RemoveTenant is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) PutJobs(context.Context, *PutJobsRequest) (*PutJobsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.PutJobs is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error) {

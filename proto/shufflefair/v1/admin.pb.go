@@ -1630,6 +1630,149 @@ func (*RemoveTenantResponse) Descriptor() ([]byte, []int) {
 	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
+type PutJobsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// At most 1000.
+	Jobs          []*JobRuns `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutJobsRequest) Reset() {
+	*x = PutJobsRequest{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutJobsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutJobsRequest) ProtoMessage() {}
+
+func (x *PutJobsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutJobsRequest.ProtoReflect.Descriptor instead.
+func (*PutJobsRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PutJobsRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *PutJobsRequest) GetJobs() []*JobRuns {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+type JobRuns struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in RegisterRequest.
+	Job string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// What its last runs delivered, oldest first, and at most five. With none, the job is forgotten.
+	Bytes         []int64 `protobuf:"varint,2,rep,packed,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobRuns) Reset() {
+	*x = JobRuns{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobRuns) ProtoMessage() {}
+
+func (x *JobRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobRuns.ProtoReflect.Descriptor instead.
+func (*JobRuns) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *JobRuns) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *JobRuns) GetBytes() []int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
+type PutJobsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutJobsResponse) Reset() {
+	*x = PutJobsResponse{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutJobsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutJobsResponse) ProtoMessage() {}
+
+func (x *PutJobsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutJobsResponse.ProtoReflect.Descriptor instead.
+func (*PutJobsResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
 // Give either a tenant or admin.
 type CreateTokenRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1643,7 +1786,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1798,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1811,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1703,7 +1846,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1858,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1871,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1754,7 +1897,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1909,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1922,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1800,7 +1943,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1955,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1968,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeTokenResponse) GetUnknown() bool {
@@ -1855,7 +1998,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2010,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2023,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Issuer) GetName() string {
@@ -1939,7 +2082,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2094,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2107,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Rule) GetClaim() string {
@@ -2004,7 +2147,7 @@ type PutIssuerRequest struct {
 
 func (x *PutIssuerRequest) Reset() {
 	*x = PutIssuerRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2159,7 @@ func (x *PutIssuerRequest) String() string {
 func (*PutIssuerRequest) ProtoMessage() {}
 
 func (x *PutIssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2172,7 @@ func (x *PutIssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutIssuerRequest.ProtoReflect.Descriptor instead.
 func (*PutIssuerRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PutIssuerRequest) GetIssuer() *Issuer {
@@ -2048,7 +2191,7 @@ type PutIssuerResponse struct {
 
 func (x *PutIssuerResponse) Reset() {
 	*x = PutIssuerResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2203,7 @@ func (x *PutIssuerResponse) String() string {
 func (*PutIssuerResponse) ProtoMessage() {}
 
 func (x *PutIssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2216,7 @@ func (x *PutIssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutIssuerResponse.ProtoReflect.Descriptor instead.
 func (*PutIssuerResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PutIssuerResponse) GetIssuer() *Issuer {
@@ -2092,7 +2235,7 @@ type RemoveIssuerRequest struct {
 
 func (x *RemoveIssuerRequest) Reset() {
 	*x = RemoveIssuerRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2247,7 @@ func (x *RemoveIssuerRequest) String() string {
 func (*RemoveIssuerRequest) ProtoMessage() {}
 
 func (x *RemoveIssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2260,7 @@ func (x *RemoveIssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveIssuerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveIssuerRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RemoveIssuerRequest) GetName() string {
@@ -2135,7 +2278,7 @@ type RemoveIssuerResponse struct {
 
 func (x *RemoveIssuerResponse) Reset() {
 	*x = RemoveIssuerResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2290,7 @@ func (x *RemoveIssuerResponse) String() string {
 func (*RemoveIssuerResponse) ProtoMessage() {}
 
 func (x *RemoveIssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2303,7 @@ func (x *RemoveIssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveIssuerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveIssuerResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type ListIssuersRequest struct {
@@ -2171,7 +2314,7 @@ type ListIssuersRequest struct {
 
 func (x *ListIssuersRequest) Reset() {
 	*x = ListIssuersRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2326,7 @@ func (x *ListIssuersRequest) String() string {
 func (*ListIssuersRequest) ProtoMessage() {}
 
 func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2339,7 @@ func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersRequest.ProtoReflect.Descriptor instead.
 func (*ListIssuersRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type ListIssuersResponse struct {
@@ -2208,7 +2351,7 @@ type ListIssuersResponse struct {
 
 func (x *ListIssuersResponse) Reset() {
 	*x = ListIssuersResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2363,7 @@ func (x *ListIssuersResponse) String() string {
 func (*ListIssuersResponse) ProtoMessage() {}
 
 func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2376,7 @@ func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersResponse.ProtoReflect.Descriptor instead.
 func (*ListIssuersResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListIssuersResponse) GetIssuers() []*Issuer {
@@ -2263,7 +2406,7 @@ type PutHostRequest struct {
 
 func (x *PutHostRequest) Reset() {
 	*x = PutHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2418,7 @@ func (x *PutHostRequest) String() string {
 func (*PutHostRequest) ProtoMessage() {}
 
 func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2431,7 @@ func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostRequest.ProtoReflect.Descriptor instead.
 func (*PutHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PutHostRequest) GetName() string {
@@ -2350,7 +2493,7 @@ type PutHostResponse struct {
 
 func (x *PutHostResponse) Reset() {
 	*x = PutHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2505,7 @@ func (x *PutHostResponse) String() string {
 func (*PutHostResponse) ProtoMessage() {}
 
 func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2518,7 @@ func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostResponse.ProtoReflect.Descriptor instead.
 func (*PutHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PutHostResponse) GetHost() *Host {
@@ -2403,7 +2546,7 @@ type PutRackRequest struct {
 
 func (x *PutRackRequest) Reset() {
 	*x = PutRackRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2558,7 @@ func (x *PutRackRequest) String() string {
 func (*PutRackRequest) ProtoMessage() {}
 
 func (x *PutRackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2571,7 @@ func (x *PutRackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRackRequest.ProtoReflect.Descriptor instead.
 func (*PutRackRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PutRackRequest) GetName() string {
@@ -2454,7 +2597,7 @@ type PutRackResponse struct {
 
 func (x *PutRackResponse) Reset() {
 	*x = PutRackResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2609,7 @@ func (x *PutRackResponse) String() string {
 func (*PutRackResponse) ProtoMessage() {}
 
 func (x *PutRackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2622,7 @@ func (x *PutRackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRackResponse.ProtoReflect.Descriptor instead.
 func (*PutRackResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PutRackResponse) GetRack() *Rack {
@@ -2500,7 +2643,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2655,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2668,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -2550,7 +2693,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2705,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2718,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type ListTrafficRequest struct {
@@ -2590,7 +2733,7 @@ type ListTrafficRequest struct {
 
 func (x *ListTrafficRequest) Reset() {
 	*x = ListTrafficRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2745,7 @@ func (x *ListTrafficRequest) String() string {
 func (*ListTrafficRequest) ProtoMessage() {}
 
 func (x *ListTrafficRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2758,7 @@ func (x *ListTrafficRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrafficRequest.ProtoReflect.Descriptor instead.
 func (*ListTrafficRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListTrafficRequest) GetAfter() uint64 {
@@ -2647,7 +2790,7 @@ type ListTrafficResponse struct {
 
 func (x *ListTrafficResponse) Reset() {
 	*x = ListTrafficResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2802,7 @@ func (x *ListTrafficResponse) String() string {
 func (*ListTrafficResponse) ProtoMessage() {}
 
 func (x *ListTrafficResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2815,7 @@ func (x *ListTrafficResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrafficResponse.ProtoReflect.Descriptor instead.
 func (*ListTrafficResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListTrafficResponse) GetCoflows() []*ObservedCoflow {
@@ -2721,7 +2864,7 @@ type ObservedCoflow struct {
 
 func (x *ObservedCoflow) Reset() {
 	*x = ObservedCoflow{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2876,7 @@ func (x *ObservedCoflow) String() string {
 func (*ObservedCoflow) ProtoMessage() {}
 
 func (x *ObservedCoflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2889,7 @@ func (x *ObservedCoflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedCoflow.ProtoReflect.Descriptor instead.
 func (*ObservedCoflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ObservedCoflow) GetId() uint64 {
@@ -2822,7 +2965,7 @@ type ObservedPort struct {
 
 func (x *ObservedPort) Reset() {
 	*x = ObservedPort{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2977,7 @@ func (x *ObservedPort) String() string {
 func (*ObservedPort) ProtoMessage() {}
 
 func (x *ObservedPort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2990,7 @@ func (x *ObservedPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedPort.ProtoReflect.Descriptor instead.
 func (*ObservedPort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ObservedPort) GetHost() uint32 {
@@ -3046,7 +3189,14 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\v2\x16.shufflefair.v1.TenantR\x06tenant\")\n" +
 	"\x13RemoveTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
-	"\x14RemoveTenantResponse\"z\n" +
+	"\x14RemoveTenantResponse\"U\n" +
+	"\x0ePutJobsRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12+\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x17.shufflefair.v1.JobRunsR\x04jobs\"1\n" +
+	"\aJobRuns\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
+	"\x05bytes\x18\x02 \x03(\x03R\x05bytes\"\x11\n" +
+	"\x0fPutJobsResponse\"z\n" +
 	"\x12CreateTokenRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x126\n" +
@@ -3134,7 +3284,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\bfirst_at\x18\x04 \x01(\x03R\afirstAt\x12\x1d\n" +
 	"\n" +
 	"open_flows\x18\x05 \x01(\rR\topenFlows\x12\x12\n" +
-	"\x04busy\x18\x06 \x01(\x03R\x04busy2\x98\n" +
+	"\x04busy\x18\x06 \x01(\x03R\x04busy2\xe4\n" +
 	"\n" +
 	"\fAdminService\x12P\n" +
 	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12P\n" +
@@ -3142,7 +3292,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x0eUpdateSettings\x12%.shufflefair.v1.UpdateSettingsRequest\x1a&.shufflefair.v1.UpdateSettingsResponse\x12\\\n" +
 	"\rFinishUpgrade\x12$.shufflefair.v1.FinishUpgradeRequest\x1a%.shufflefair.v1.FinishUpgradeResponse\x12P\n" +
 	"\tPutTenant\x12 .shufflefair.v1.PutTenantRequest\x1a!.shufflefair.v1.PutTenantResponse\x12Y\n" +
-	"\fRemoveTenant\x12#.shufflefair.v1.RemoveTenantRequest\x1a$.shufflefair.v1.RemoveTenantResponse\x12V\n" +
+	"\fRemoveTenant\x12#.shufflefair.v1.RemoveTenantRequest\x1a$.shufflefair.v1.RemoveTenantResponse\x12J\n" +
+	"\aPutJobs\x12\x1e.shufflefair.v1.PutJobsRequest\x1a\x1f.shufflefair.v1.PutJobsResponse\x12V\n" +
 	"\vCreateToken\x12\".shufflefair.v1.CreateTokenRequest\x1a#.shufflefair.v1.CreateTokenResponse\x12V\n" +
 	"\vRevokeToken\x12\".shufflefair.v1.RevokeTokenRequest\x1a#.shufflefair.v1.RevokeTokenResponse\x12P\n" +
 	"\tPutIssuer\x12 .shufflefair.v1.PutIssuerRequest\x1a!.shufflefair.v1.PutIssuerResponse\x12Y\n" +
@@ -3166,7 +3317,7 @@ func file_shufflefair_v1_admin_proto_rawDescGZIP() []byte {
 	return file_shufflefair_v1_admin_proto_rawDescData
 }
 
-var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*Settings)(nil),               // 0: shufflefair.v1.Settings
 	(*Limits)(nil),                 // 1: shufflefair.v1.Limits
@@ -3189,38 +3340,41 @@ var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*PutTenantResponse)(nil),      // 18: shufflefair.v1.PutTenantResponse
 	(*RemoveTenantRequest)(nil),    // 19: shufflefair.v1.RemoveTenantRequest
 	(*RemoveTenantResponse)(nil),   // 20: shufflefair.v1.RemoveTenantResponse
-	(*CreateTokenRequest)(nil),     // 21: shufflefair.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 22: shufflefair.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),     // 23: shufflefair.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),    // 24: shufflefair.v1.RevokeTokenResponse
-	(*Issuer)(nil),                 // 25: shufflefair.v1.Issuer
-	(*Rule)(nil),                   // 26: shufflefair.v1.Rule
-	(*PutIssuerRequest)(nil),       // 27: shufflefair.v1.PutIssuerRequest
-	(*PutIssuerResponse)(nil),      // 28: shufflefair.v1.PutIssuerResponse
-	(*RemoveIssuerRequest)(nil),    // 29: shufflefair.v1.RemoveIssuerRequest
-	(*RemoveIssuerResponse)(nil),   // 30: shufflefair.v1.RemoveIssuerResponse
-	(*ListIssuersRequest)(nil),     // 31: shufflefair.v1.ListIssuersRequest
-	(*ListIssuersResponse)(nil),    // 32: shufflefair.v1.ListIssuersResponse
-	(*PutHostRequest)(nil),         // 33: shufflefair.v1.PutHostRequest
-	(*PutHostResponse)(nil),        // 34: shufflefair.v1.PutHostResponse
-	(*PutRackRequest)(nil),         // 35: shufflefair.v1.PutRackRequest
-	(*PutRackResponse)(nil),        // 36: shufflefair.v1.PutRackResponse
-	(*RemoveHostRequest)(nil),      // 37: shufflefair.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),     // 38: shufflefair.v1.RemoveHostResponse
-	(*ListTrafficRequest)(nil),     // 39: shufflefair.v1.ListTrafficRequest
-	(*ListTrafficResponse)(nil),    // 40: shufflefair.v1.ListTrafficResponse
-	(*ObservedCoflow)(nil),         // 41: shufflefair.v1.ObservedCoflow
-	(*ObservedPort)(nil),           // 42: shufflefair.v1.ObservedPort
-	nil,                            // 43: shufflefair.v1.GetStatusResponse.HostVersionsEntry
-	(*durationpb.Duration)(nil),    // 44: google.protobuf.Duration
+	(*PutJobsRequest)(nil),         // 21: shufflefair.v1.PutJobsRequest
+	(*JobRuns)(nil),                // 22: shufflefair.v1.JobRuns
+	(*PutJobsResponse)(nil),        // 23: shufflefair.v1.PutJobsResponse
+	(*CreateTokenRequest)(nil),     // 24: shufflefair.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 25: shufflefair.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),     // 26: shufflefair.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),    // 27: shufflefair.v1.RevokeTokenResponse
+	(*Issuer)(nil),                 // 28: shufflefair.v1.Issuer
+	(*Rule)(nil),                   // 29: shufflefair.v1.Rule
+	(*PutIssuerRequest)(nil),       // 30: shufflefair.v1.PutIssuerRequest
+	(*PutIssuerResponse)(nil),      // 31: shufflefair.v1.PutIssuerResponse
+	(*RemoveIssuerRequest)(nil),    // 32: shufflefair.v1.RemoveIssuerRequest
+	(*RemoveIssuerResponse)(nil),   // 33: shufflefair.v1.RemoveIssuerResponse
+	(*ListIssuersRequest)(nil),     // 34: shufflefair.v1.ListIssuersRequest
+	(*ListIssuersResponse)(nil),    // 35: shufflefair.v1.ListIssuersResponse
+	(*PutHostRequest)(nil),         // 36: shufflefair.v1.PutHostRequest
+	(*PutHostResponse)(nil),        // 37: shufflefair.v1.PutHostResponse
+	(*PutRackRequest)(nil),         // 38: shufflefair.v1.PutRackRequest
+	(*PutRackResponse)(nil),        // 39: shufflefair.v1.PutRackResponse
+	(*RemoveHostRequest)(nil),      // 40: shufflefair.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),     // 41: shufflefair.v1.RemoveHostResponse
+	(*ListTrafficRequest)(nil),     // 42: shufflefair.v1.ListTrafficRequest
+	(*ListTrafficResponse)(nil),    // 43: shufflefair.v1.ListTrafficResponse
+	(*ObservedCoflow)(nil),         // 44: shufflefair.v1.ObservedCoflow
+	(*ObservedPort)(nil),           // 45: shufflefair.v1.ObservedPort
+	nil,                            // 46: shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	(*durationpb.Duration)(nil),    // 47: google.protobuf.Duration
 }
 var file_shufflefair_v1_admin_proto_depIdxs = []int32{
-	44, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
-	44, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
-	44, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
-	44, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
-	44, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
-	44, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
+	47, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
+	47, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
+	47, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
+	47, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
+	47, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
+	47, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
 	2,  // 6: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
 	4,  // 7: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
 	7,  // 8: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
@@ -3230,62 +3384,65 @@ var file_shufflefair_v1_admin_proto_depIdxs = []int32{
 	3,  // 12: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
 	4,  // 13: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
 	12, // 14: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
-	43, // 15: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	46, // 15: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
 	5,  // 16: shufflefair.v1.GetStatusResponse.racks:type_name -> shufflefair.v1.Rack
-	44, // 17: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
+	47, // 17: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
 	7,  // 18: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
 	0,  // 19: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
 	1,  // 20: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
 	0,  // 21: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
 	1,  // 22: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
 	3,  // 23: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	44, // 24: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
-	26, // 25: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
-	25, // 26: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
-	25, // 27: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
-	25, // 28: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
-	4,  // 29: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
-	4,  // 30: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
-	5,  // 31: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
-	44, // 32: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
-	41, // 33: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
-	42, // 34: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
-	42, // 35: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
-	8,  // 36: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	13, // 37: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
-	15, // 38: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	10, // 39: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
-	17, // 40: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	19, // 41: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	21, // 42: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	23, // 43: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	27, // 44: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
-	29, // 45: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
-	31, // 46: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
-	33, // 47: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	37, // 48: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	35, // 49: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
-	39, // 50: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
-	9,  // 51: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	14, // 52: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	16, // 53: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	11, // 54: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
-	18, // 55: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	20, // 56: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	22, // 57: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	24, // 58: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	28, // 59: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
-	30, // 60: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
-	32, // 61: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
-	34, // 62: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	38, // 63: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	36, // 64: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
-	40, // 65: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
-	51, // [51:66] is the sub-list for method output_type
-	36, // [36:51] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 24: shufflefair.v1.PutJobsRequest.jobs:type_name -> shufflefair.v1.JobRuns
+	47, // 25: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
+	29, // 26: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
+	28, // 27: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
+	28, // 28: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
+	28, // 29: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
+	4,  // 30: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
+	4,  // 31: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
+	5,  // 32: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
+	47, // 33: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
+	44, // 34: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
+	45, // 35: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
+	45, // 36: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
+	8,  // 37: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	13, // 38: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	15, // 39: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	10, // 40: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
+	17, // 41: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	19, // 42: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	21, // 43: shufflefair.v1.AdminService.PutJobs:input_type -> shufflefair.v1.PutJobsRequest
+	24, // 44: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	26, // 45: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	30, // 46: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
+	32, // 47: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
+	34, // 48: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
+	36, // 49: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	40, // 50: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	38, // 51: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
+	42, // 52: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
+	9,  // 53: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	14, // 54: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	16, // 55: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	11, // 56: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
+	18, // 57: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	20, // 58: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	23, // 59: shufflefair.v1.AdminService.PutJobs:output_type -> shufflefair.v1.PutJobsResponse
+	25, // 60: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	27, // 61: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	31, // 62: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
+	33, // 63: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
+	35, // 64: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
+	37, // 65: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	41, // 66: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	39, // 67: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
+	43, // 68: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
+	53, // [53:69] is the sub-list for method output_type
+	37, // [37:53] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }
@@ -3296,14 +3453,14 @@ func file_shufflefair_v1_admin_proto_init() {
 	file_shufflefair_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_shufflefair_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_shufflefair_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_admin_proto_rawDesc), len(file_shufflefair_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

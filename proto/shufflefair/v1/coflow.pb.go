@@ -116,7 +116,10 @@ type Coflow struct {
 	AcceptBroken bool `protobuf:"varint,17,opt,name=accept_broken,json=acceptBroken,proto3" json:"accept_broken,omitempty"`
 	// More may have been delivered than service_bytes says. It is set from admission until about a second after the end,
 	// when every host has reported. It stays set if a fault may have cost the count some bytes.
-	ServiceIsLowerBound bool `protobuf:"varint,18,opt,name=service_is_lower_bound,json=serviceIsLowerBound,proto3" json:"service_is_lower_bound,omitempty"`
+	ServiceIsLowerBound bool   `protobuf:"varint,18,opt,name=service_is_lower_bound,json=serviceIsLowerBound,proto3" json:"service_is_lower_bound,omitempty"`
+	Job                 string `protobuf:"bytes,30,opt,name=job,proto3" json:"job,omitempty"`
+	// What its job's earlier runs led the scheduler to expect, or 0.
+	ExpectedBytes int64 `protobuf:"varint,31,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
 	// No job has registered it: it is one burst of connections that nobody claims. It ends as unverified, and never as complete.
 	Inferred      bool `protobuf:"varint,40,opt,name=inferred,proto3" json:"inferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -279,6 +282,20 @@ func (x *Coflow) GetServiceIsLowerBound() bool {
 	return false
 }
 
+func (x *Coflow) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *Coflow) GetExpectedBytes() int64 {
+	if x != nil {
+		return x.ExpectedBytes
+	}
+	return 0
+}
+
 func (x *Coflow) GetInferred() bool {
 	if x != nil {
 		return x.Inferred
@@ -369,8 +386,11 @@ type RegisterRequest struct {
 	Caller uint64 `protobuf:"varint,10,opt,name=caller,proto3" json:"caller,omitempty"`
 	// These go with provisional_ticket, whose home may have missed the starts of agents. With ask_of_starts the answer may be the
 	// error ABORTED, with MissedStarts in its details. Repeat the call without it, and with the turnover that those show.
-	AskOfStarts   bool   `protobuf:"varint,11,opt,name=ask_of_starts,json=askOfStarts,proto3" json:"ask_of_starts,omitempty"`
-	Turnover      uint32 `protobuf:"varint,12,opt,name=turnover,proto3" json:"turnover,omitempty"`
+	AskOfStarts bool   `protobuf:"varint,11,opt,name=ask_of_starts,json=askOfStarts,proto3" json:"ask_of_starts,omitempty"`
+	Turnover    uint32 `protobuf:"varint,12,opt,name=turnover,proto3" json:"turnover,omitempty"`
+	// The name of what recurs, such as "daily-etl/stage-3", within the tenant. Optional. A job whose last runs were all large
+	// has its coflows demoted sooner, which lets others finish first. It promises nothing about this run.
+	Job           string `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +507,13 @@ func (x *RegisterRequest) GetTurnover() uint32 {
 		return x.Turnover
 	}
 	return 0
+}
+
+func (x *RegisterRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
 }
 
 // MissedStarts are those that the log has recorded beyond a provisional ticket's turnover, in its order.
@@ -2036,7 +2063,7 @@ var File_shufflefair_v1_coflow_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\n" +
-	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9a\x05\n" +
+	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd3\x05\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -2057,12 +2084,14 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12\x18\n" +
 	"\atunnels\x18\x10 \x01(\bR\atunnels\x12#\n" +
 	"\raccept_broken\x18\x11 \x01(\bR\facceptBroken\x123\n" +
-	"\x16service_is_lower_bound\x18\x12 \x01(\bR\x13serviceIsLowerBound\x12\x1a\n" +
+	"\x16service_is_lower_bound\x18\x12 \x01(\bR\x13serviceIsLowerBound\x12\x10\n" +
+	"\x03job\x18\x1e \x01(\tR\x03job\x12%\n" +
+	"\x0eexpected_bytes\x18\x1f \x01(\x03R\rexpectedBytes\x12\x1a\n" +
 	"\binferred\x18( \x01(\bR\binferred\"]\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\x96\x03\n" +
+	"retryAfter\"\xa8\x03\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
@@ -2078,7 +2107,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06caller\x18\n" +
 	" \x01(\x04R\x06caller\x12\"\n" +
 	"\rask_of_starts\x18\v \x01(\bR\vaskOfStarts\x12\x1a\n" +
-	"\bturnover\x18\f \x01(\rR\bturnover\"C\n" +
+	"\bturnover\x18\f \x01(\rR\bturnover\x12\x10\n" +
+	"\x03job\x18\x14 \x01(\tR\x03job\"C\n" +
 	"\fMissedStarts\x123\n" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.shufflefair.v1.MissedStartR\x06starts\"\\\n" +
 	"\vMissedStart\x12\x1a\n" +

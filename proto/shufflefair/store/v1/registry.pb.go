@@ -40,6 +40,7 @@ type Command struct {
 	//	*Command_Redeem
 	//	*Command_Delegate
 	//	*Command_Date
+	//	*Command_PutJobs
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -206,6 +207,15 @@ func (x *Command) GetDate() *Date {
 	return nil
 }
 
+func (x *Command) GetPutJobs() *PutJobs {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PutJobs); ok {
+			return x.PutJobs
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -262,6 +272,10 @@ type Command_Date struct {
 	Date *Date `protobuf:"bytes,20,opt,name=date,oneof"`
 }
 
+type Command_PutJobs struct {
+	PutJobs *PutJobs `protobuf:"bytes,40,opt,name=put_jobs,json=putJobs,oneof"`
+}
+
 func (*Command_Register) isCommand_Kind() {}
 
 func (*Command_Seal) isCommand_Kind() {}
@@ -288,6 +302,8 @@ func (*Command_Delegate) isCommand_Kind() {}
 
 func (*Command_Date) isCommand_Kind() {}
 
+func (*Command_PutJobs) isCommand_Kind() {}
+
 type Register struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        uint32                 `protobuf:"varint,1,opt,name=tenant" json:"tenant,omitempty"`
@@ -304,6 +320,7 @@ type Register struct {
 	Service       int64                  `protobuf:"varint,30,opt,name=service" json:"service,omitempty"`
 	Turnover      uint64                 `protobuf:"varint,12,opt,name=turnover" json:"turnover,omitempty"`
 	Arrival       uint64                 `protobuf:"varint,13,opt,name=arrival" json:"arrival,omitempty"`
+	Job           string                 `protobuf:"bytes,40,opt,name=job" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +453,178 @@ func (x *Register) GetArrival() uint64 {
 	return 0
 }
 
+func (x *Register) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+type PutJobs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        uint32                 `protobuf:"varint,1,opt,name=tenant" json:"tenant,omitempty"`
+	Jobs          []*JobRuns             `protobuf:"bytes,2,rep,name=jobs" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutJobs) Reset() {
+	*x = PutJobs{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutJobs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutJobs) ProtoMessage() {}
+
+func (x *PutJobs) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutJobs.ProtoReflect.Descriptor instead.
+func (*PutJobs) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PutJobs) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *PutJobs) GetJobs() []*JobRuns {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+type JobRuns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           string                 `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Bytes         []int64                `protobuf:"varint,2,rep,packed,name=bytes" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobRuns) Reset() {
+	*x = JobRuns{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobRuns) ProtoMessage() {}
+
+func (x *JobRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobRuns.ProtoReflect.Descriptor instead.
+func (*JobRuns) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *JobRuns) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *JobRuns) GetBytes() []int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
+type PastRuns struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant uint32                 `protobuf:"varint,1,opt,name=tenant" json:"tenant,omitempty"`
+	// The CRC-64 of its name.
+	Job           uint64  `protobuf:"fixed64,2,opt,name=job" json:"job,omitempty"`
+	Bytes         []int64 `protobuf:"varint,3,rep,packed,name=bytes" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastRuns) Reset() {
+	*x = PastRuns{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastRuns) ProtoMessage() {}
+
+func (x *PastRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastRuns.ProtoReflect.Descriptor instead.
+func (*PastRuns) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PastRuns) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *PastRuns) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *PastRuns) GetBytes() []int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
 type Reading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Clock         uint64                 `protobuf:"fixed64,1,opt,name=clock" json:"clock,omitempty"`
@@ -446,7 +635,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +647,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[2]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +660,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{2}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reading) GetClock() uint64 {
@@ -499,7 +688,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +700,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +713,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{3}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reserve) GetTerm() uint64 {
@@ -559,7 +748,7 @@ type Delegate struct {
 
 func (x *Delegate) Reset() {
 	*x = Delegate{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +760,7 @@ func (x *Delegate) String() string {
 func (*Delegate) ProtoMessage() {}
 
 func (x *Delegate) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +773,7 @@ func (x *Delegate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegate.ProtoReflect.Descriptor instead.
 func (*Delegate) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{4}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Delegate) GetQuota() *Quota {
@@ -626,7 +815,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +827,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +840,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Quota) GetFirst() uint64 {
@@ -727,7 +916,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +928,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +941,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fence) GetTenant() uint32 {
@@ -782,7 +971,7 @@ type SealCommand struct {
 
 func (x *SealCommand) Reset() {
 	*x = SealCommand{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +983,7 @@ func (x *SealCommand) String() string {
 func (*SealCommand) ProtoMessage() {}
 
 func (x *SealCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +996,7 @@ func (x *SealCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCommand.ProtoReflect.Descriptor instead.
 func (*SealCommand) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SealCommand) GetTenant() uint32 {
@@ -861,7 +1050,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1062,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1075,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Seal) GetFlows() []uint64 {
@@ -950,7 +1139,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1151,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1164,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cancel) GetTenant() uint32 {
@@ -1015,7 +1204,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1216,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1229,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *End) GetEndings() []*Ending {
@@ -1066,7 +1255,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1267,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1280,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ending) GetCoflow() uint64 {
@@ -1147,7 +1336,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1348,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1361,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Checkpoint) GetCoflows() []*Progress {
@@ -1223,7 +1412,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1424,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1437,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Progress) GetCoflow() uint64 {
@@ -1378,7 +1567,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1579,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1592,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tally) GetHost() uint32 {
@@ -1459,7 +1648,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1660,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1673,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Retry) GetFlow() uint64 {
@@ -1517,7 +1706,7 @@ type Starts struct {
 
 func (x *Starts) Reset() {
 	*x = Starts{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1718,7 @@ func (x *Starts) String() string {
 func (*Starts) ProtoMessage() {}
 
 func (x *Starts) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1731,7 @@ func (x *Starts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starts.ProtoReflect.Descriptor instead.
 func (*Starts) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Starts) GetAll() []*Start {
@@ -1563,7 +1752,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1764,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1777,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Start) GetHost() uint32 {
@@ -1621,7 +1810,7 @@ type Date struct {
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1822,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1835,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 type Expire struct {
@@ -1660,7 +1849,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1861,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1874,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Expire) GetSpareQueued() bool {
@@ -1731,7 +1920,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1932,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1945,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Configure) GetRevision() uint64 {
@@ -1908,7 +2097,7 @@ type Uplinks struct {
 
 func (x *Uplinks) Reset() {
 	*x = Uplinks{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2109,7 @@ func (x *Uplinks) String() string {
 func (*Uplinks) ProtoMessage() {}
 
 func (x *Uplinks) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2122,7 @@ func (x *Uplinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplinks.ProtoReflect.Descriptor instead.
 func (*Uplinks) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Uplinks) GetAll() []*Uplink {
@@ -1954,7 +2143,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2155,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2168,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Uplink) GetRack() string {
@@ -2007,7 +2196,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2208,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2221,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2062,7 +2251,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2263,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2276,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -2142,7 +2331,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2343,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2356,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -2247,7 +2436,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2448,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2461,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -2337,7 +2526,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2538,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2551,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Host) GetId() uint32 {
@@ -2451,7 +2640,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2652,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2665,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -2498,7 +2687,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2699,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2712,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -2556,7 +2745,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2757,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2770,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -2602,7 +2791,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2803,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2816,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -2653,7 +2842,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2854,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2867,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -2702,7 +2891,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2903,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2916,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Issuer) GetName() string {
@@ -2784,7 +2973,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2985,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2998,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Rule) GetClaim() string {
@@ -2849,7 +3038,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3050,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3063,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -2894,7 +3083,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3095,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3108,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AddedMember) GetName() string {
@@ -2952,15 +3141,17 @@ type Registry struct {
 	Clock         uint64     `protobuf:"varint,11,opt,name=clock" json:"clock,omitempty"`
 	ClosedUpTo    uint64     `protobuf:"varint,12,opt,name=closed_up_to,json=closedUpTo" json:"closed_up_to,omitempty"`
 	// Only in a snapshot of protocol 11: the unfinished coflows with lower IDs are revived.
-	IntactFrom    uint64       `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
-	Departures    []*Departure `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
+	IntactFrom uint64       `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
+	Departures []*Departure `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
+	// Each tenant's are in the order in which they last ran.
+	Jobs          []*PastRuns `protobuf:"bytes,40,rep,name=jobs" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3163,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3176,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -3079,6 +3270,13 @@ func (x *Registry) GetDepartures() []*Departure {
 	return nil
 }
 
+func (x *Registry) GetJobs() []*PastRuns {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 // A Departure is a host that was removed while coflows were unfinished. Those arrived before `before`.
 type Departure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3092,7 +3290,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3302,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3315,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Departure) GetHost() uint32 {
@@ -3173,13 +3371,15 @@ type Coflow struct {
 	AcceptBroken  bool        `protobuf:"varint,25,opt,name=accept_broken,json=acceptBroken" json:"accept_broken,omitempty"`
 	Arrival       uint64      `protobuf:"varint,26,opt,name=arrival" json:"arrival,omitempty"`
 	LowerBound    bool        `protobuf:"varint,30,opt,name=lower_bound,json=lowerBound" json:"lower_bound,omitempty"`
+	Job           string      `protobuf:"bytes,40,opt,name=job" json:"job,omitempty"`
+	Expected      int64       `protobuf:"varint,41,opt,name=expected" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3391,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3404,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -3354,6 +3554,20 @@ func (x *Coflow) GetLowerBound() bool {
 	return false
 }
 
+func (x *Coflow) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *Coflow) GetExpected() int64 {
+	if x != nil {
+		return x.Expected
+	}
+	return 0
+}
+
 type Unfinished struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hosts         []uint32               `protobuf:"varint,1,rep,packed,name=hosts" json:"hosts,omitempty"`
@@ -3370,7 +3584,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3596,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3609,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -3464,7 +3678,7 @@ type SoleCaller struct {
 
 func (x *SoleCaller) Reset() {
 	*x = SoleCaller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3690,7 @@ func (x *SoleCaller) String() string {
 func (*SoleCaller) ProtoMessage() {}
 
 func (x *SoleCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3703,7 @@ func (x *SoleCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
 func (*SoleCaller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SoleCaller) GetHost() uint32 {
@@ -3510,7 +3724,7 @@ var File_shufflefair_store_v1_registry_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\x92\x06\n" +
+	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xce\x06\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.shufflefair.store.v1.RegisterH\x00R\bregister\x127\n" +
@@ -3528,8 +3742,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06starts\x18\v \x01(\v2\x1c.shufflefair.store.v1.StartsH\x00R\x06starts\x128\n" +
 	"\x06redeem\x18\f \x01(\v2\x1e.shufflefair.store.v1.RegisterH\x00R\x06redeem\x12<\n" +
 	"\bdelegate\x18\r \x01(\v2\x1e.shufflefair.store.v1.DelegateH\x00R\bdelegate\x120\n" +
-	"\x04date\x18\x14 \x01(\v2\x1a.shufflefair.store.v1.DateH\x00R\x04dateB\x06\n" +
-	"\x04kind\"\xa2\x03\n" +
+	"\x04date\x18\x14 \x01(\v2\x1a.shufflefair.store.v1.DateH\x00R\x04date\x12:\n" +
+	"\bput_jobs\x18( \x01(\v2\x1d.shufflefair.store.v1.PutJobsH\x00R\aputJobsB\x06\n" +
+	"\x04kind\"\xb4\x03\n" +
 	"\bRegister\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3547,7 +3762,18 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06caller\x18\v \x01(\x06R\x06caller\x12\x18\n" +
 	"\aservice\x18\x1e \x01(\x03R\aservice\x12\x1a\n" +
 	"\bturnover\x18\f \x01(\x04R\bturnover\x12\x18\n" +
-	"\aarrival\x18\r \x01(\x04R\aarrival\"/\n" +
+	"\aarrival\x18\r \x01(\x04R\aarrival\x12\x10\n" +
+	"\x03job\x18( \x01(\tR\x03job\"T\n" +
+	"\aPutJobs\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x121\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x1d.shufflefair.store.v1.JobRunsR\x04jobs\"1\n" +
+	"\aJobRuns\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
+	"\x05bytes\x18\x02 \x03(\x03R\x05bytes\"J\n" +
+	"\bPastRuns\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
+	"\x05bytes\x18\x03 \x03(\x03R\x05bytes\"/\n" +
 	"\aReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"E\n" +
@@ -3751,7 +3977,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xce\x04\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\x82\x05\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -3770,12 +3996,13 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"intactFrom\x12?\n" +
 	"\n" +
 	"departures\x18\x16 \x03(\v2\x1f.shufflefair.store.v1.DepartureR\n" +
-	"departuresJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"i\n" +
+	"departures\x122\n" +
+	"\x04jobs\x18( \x03(\v2\x1e.shufflefair.store.v1.PastRunsR\x04jobsJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"i\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x04\x10\x05\"\xe4\x04\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x04\x10\x05\"\x92\x05\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -3803,7 +4030,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\raccept_broken\x18\x19 \x01(\bR\facceptBroken\x12\x18\n" +
 	"\aarrival\x18\x1a \x01(\x04R\aarrival\x12\x1f\n" +
 	"\vlower_bound\x18\x1e \x01(\bR\n" +
-	"lowerBound\"\xd2\x02\n" +
+	"lowerBound\x12\x10\n" +
+	"\x03job\x18( \x01(\tR\x03job\x12\x1a\n" +
+	"\bexpected\x18) \x01(\x03R\bexpected\"\xd2\x02\n" +
 	"\n" +
 	"Unfinished\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x12\n" +
@@ -3831,109 +4060,115 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
-	(*Reading)(nil),      // 2: shufflefair.store.v1.Reading
-	(*Reserve)(nil),      // 3: shufflefair.store.v1.Reserve
-	(*Delegate)(nil),     // 4: shufflefair.store.v1.Delegate
-	(*Quota)(nil),        // 5: shufflefair.store.v1.Quota
-	(*Fence)(nil),        // 6: shufflefair.store.v1.Fence
-	(*SealCommand)(nil),  // 7: shufflefair.store.v1.SealCommand
-	(*Seal)(nil),         // 8: shufflefair.store.v1.Seal
-	(*Cancel)(nil),       // 9: shufflefair.store.v1.Cancel
-	(*End)(nil),          // 10: shufflefair.store.v1.End
-	(*Ending)(nil),       // 11: shufflefair.store.v1.Ending
-	(*Checkpoint)(nil),   // 12: shufflefair.store.v1.Checkpoint
-	(*Progress)(nil),     // 13: shufflefair.store.v1.Progress
-	(*Tally)(nil),        // 14: shufflefair.store.v1.Tally
-	(*Retry)(nil),        // 15: shufflefair.store.v1.Retry
-	(*Starts)(nil),       // 16: shufflefair.store.v1.Starts
-	(*Start)(nil),        // 17: shufflefair.store.v1.Start
-	(*Date)(nil),         // 18: shufflefair.store.v1.Date
-	(*Expire)(nil),       // 19: shufflefair.store.v1.Expire
-	(*Configure)(nil),    // 20: shufflefair.store.v1.Configure
-	(*Uplinks)(nil),      // 21: shufflefair.store.v1.Uplinks
-	(*Uplink)(nil),       // 22: shufflefair.store.v1.Uplink
-	(*AdminCall)(nil),    // 23: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 24: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 25: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 26: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 27: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 28: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 29: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 30: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 31: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 32: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 33: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 34: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 35: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 36: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 37: shufflefair.store.v1.Registry
-	(*Departure)(nil),    // 38: shufflefair.store.v1.Departure
-	(*Coflow)(nil),       // 39: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 40: shufflefair.store.v1.Unfinished
-	(*SoleCaller)(nil),   // 41: shufflefair.store.v1.SoleCaller
+	(*PutJobs)(nil),      // 2: shufflefair.store.v1.PutJobs
+	(*JobRuns)(nil),      // 3: shufflefair.store.v1.JobRuns
+	(*PastRuns)(nil),     // 4: shufflefair.store.v1.PastRuns
+	(*Reading)(nil),      // 5: shufflefair.store.v1.Reading
+	(*Reserve)(nil),      // 6: shufflefair.store.v1.Reserve
+	(*Delegate)(nil),     // 7: shufflefair.store.v1.Delegate
+	(*Quota)(nil),        // 8: shufflefair.store.v1.Quota
+	(*Fence)(nil),        // 9: shufflefair.store.v1.Fence
+	(*SealCommand)(nil),  // 10: shufflefair.store.v1.SealCommand
+	(*Seal)(nil),         // 11: shufflefair.store.v1.Seal
+	(*Cancel)(nil),       // 12: shufflefair.store.v1.Cancel
+	(*End)(nil),          // 13: shufflefair.store.v1.End
+	(*Ending)(nil),       // 14: shufflefair.store.v1.Ending
+	(*Checkpoint)(nil),   // 15: shufflefair.store.v1.Checkpoint
+	(*Progress)(nil),     // 16: shufflefair.store.v1.Progress
+	(*Tally)(nil),        // 17: shufflefair.store.v1.Tally
+	(*Retry)(nil),        // 18: shufflefair.store.v1.Retry
+	(*Starts)(nil),       // 19: shufflefair.store.v1.Starts
+	(*Start)(nil),        // 20: shufflefair.store.v1.Start
+	(*Date)(nil),         // 21: shufflefair.store.v1.Date
+	(*Expire)(nil),       // 22: shufflefair.store.v1.Expire
+	(*Configure)(nil),    // 23: shufflefair.store.v1.Configure
+	(*Uplinks)(nil),      // 24: shufflefair.store.v1.Uplinks
+	(*Uplink)(nil),       // 25: shufflefair.store.v1.Uplink
+	(*AdminCall)(nil),    // 26: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 27: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 28: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 29: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 30: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 31: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 32: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 33: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 34: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 35: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 36: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 37: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 38: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 39: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 40: shufflefair.store.v1.Registry
+	(*Departure)(nil),    // 41: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 42: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 43: shufflefair.store.v1.Unfinished
+	(*SoleCaller)(nil),   // 44: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
-	7,  // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
-	9,  // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
-	10, // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
-	12, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
-	19, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
-	20, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
-	6,  // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
-	3,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
-	16, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
+	10, // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
+	12, // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
+	13, // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
+	15, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
+	22, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
+	23, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
+	9,  // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
+	6,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
+	19, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
 	1,  // 10: shufflefair.store.v1.Command.redeem:type_name -> shufflefair.store.v1.Register
-	4,  // 11: shufflefair.store.v1.Command.delegate:type_name -> shufflefair.store.v1.Delegate
-	18, // 12: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
-	3,  // 13: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
-	2,  // 14: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
-	5,  // 15: shufflefair.store.v1.Delegate.quota:type_name -> shufflefair.store.v1.Quota
-	3,  // 16: shufflefair.store.v1.Delegate.reserve:type_name -> shufflefair.store.v1.Reserve
-	8,  // 17: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
-	11, // 18: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
-	13, // 19: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
-	15, // 20: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
-	14, // 21: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
-	17, // 22: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
-	24, // 23: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	25, // 24: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	28, // 25: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	35, // 26: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	26, // 27: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	27, // 28: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	30, // 29: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	32, // 30: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	30, // 31: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	23, // 32: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	21, // 33: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
-	22, // 34: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
-	29, // 35: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	31, // 36: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	33, // 37: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	34, // 38: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	36, // 39: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	20, // 40: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	6,  // 41: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	39, // 42: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	39, // 43: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	17, // 44: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
-	5,  // 45: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
-	38, // 46: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
-	40, // 47: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	8,  // 48: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	13, // 49: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	2,  // 50: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	41, // 51: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	7,  // 11: shufflefair.store.v1.Command.delegate:type_name -> shufflefair.store.v1.Delegate
+	21, // 12: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
+	2,  // 13: shufflefair.store.v1.Command.put_jobs:type_name -> shufflefair.store.v1.PutJobs
+	6,  // 14: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
+	5,  // 15: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
+	3,  // 16: shufflefair.store.v1.PutJobs.jobs:type_name -> shufflefair.store.v1.JobRuns
+	8,  // 17: shufflefair.store.v1.Delegate.quota:type_name -> shufflefair.store.v1.Quota
+	6,  // 18: shufflefair.store.v1.Delegate.reserve:type_name -> shufflefair.store.v1.Reserve
+	11, // 19: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
+	14, // 20: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
+	16, // 21: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
+	18, // 22: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
+	17, // 23: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
+	20, // 24: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
+	27, // 25: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	28, // 26: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	31, // 27: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	38, // 28: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	29, // 29: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	30, // 30: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	33, // 31: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	35, // 32: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	33, // 33: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	26, // 34: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	24, // 35: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
+	25, // 36: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
+	32, // 37: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	34, // 38: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	36, // 39: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	37, // 40: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	39, // 41: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	23, // 42: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	9,  // 43: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	42, // 44: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	42, // 45: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	20, // 46: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
+	8,  // 47: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
+	41, // 48: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	4,  // 49: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
+	43, // 50: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	11, // 51: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	16, // 52: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	5,  // 53: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	44, // 54: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -3955,6 +4190,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 		(*Command_Redeem)(nil),
 		(*Command_Delegate)(nil),
 		(*Command_Date)(nil),
+		(*Command_PutJobs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3962,7 +4198,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

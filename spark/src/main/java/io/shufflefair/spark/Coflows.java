@@ -46,6 +46,7 @@ final class Coflows {
   private final Tenants tenants;
   private final Clock clock;
   private final Function<Origin, String> prefix;
+  private final String application; // names the jobs of its stages, unless it is empty
   private final BiConsumer<Integer, String> cancelStage;
   private final Map<String, Coflow> open = new HashMap<>(); // by stage attempt
   private final Set<Coflow> unsealed = new LinkedHashSet<>(); // closed, and owed their end
@@ -67,6 +68,7 @@ final class Coflows {
     int stage;
     String attempt;
     String name;
+    String job;
     String continues;
     final Set<String> hosts = new TreeSet<>();
     long id; // 0 until it is admitted
@@ -84,10 +86,12 @@ final class Coflows {
       Tenants tenants,
       Clock clock,
       Function<Origin, String> prefix,
+      String application,
       BiConsumer<Integer, String> cancelStage) {
     this.tenants = tenants;
     this.clock = clock;
     this.prefix = prefix;
+    this.application = application;
     this.cancelStage = cancelStage;
     clock.every(RETRY_MS, this::sweep);
     clock.every(WATCH_MS, this::watchAll);
@@ -214,6 +218,7 @@ final class Coflows {
     coflow.stage = stage;
     coflow.attempt = attempt;
     coflow.name = prefix.apply(origin) + attempt + (earlier == 0 ? "" : "+" + earlier);
+    coflow.job = application.isEmpty() ? "" : "spark/" + application + "/stage-" + stage;
     coflow.continues = latestOfStage.getOrDefault(stage, "");
     return coflow;
   }
@@ -224,9 +229,13 @@ final class Coflows {
     }
   }
 
+  private static JsonNode ask(Coflow coflow, boolean isNew) throws Failure {
+    return coflow.tenant.agent.register(coflow.name, coflow.job, coflow.continues, IDLE_MS, isNew);
+  }
+
   private void register(Coflow coflow, boolean isNew) {
     try {
-      admitted(coflow, coflow.tenant.agent.register(coflow.name, coflow.continues, IDLE_MS, isNew));
+      admitted(coflow, ask(coflow, isNew));
     } catch (Failure failure) {
       refused(coflow, failure);
     }
@@ -350,7 +359,7 @@ final class Coflows {
         return coflow.id;
       }
     }
-    JsonNode answer = coflow.tenant.agent.register(coflow.name, coflow.continues, IDLE_MS, false);
+    JsonNode answer = ask(coflow, false);
     return answer.path("id").asLong();
   }
 }

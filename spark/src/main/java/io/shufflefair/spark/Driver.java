@@ -81,7 +81,8 @@ final class Driver implements DriverPlugin {
     Tenants.Tenant own = new Tenants.Tenant(agent);
     own.setStandingTicket(hello.path("standing_ticket").textValue());
     Tenants tenants = new Tenants(own, Settings.tokenDir(conf), clock);
-    coflows = new Coflows(tenants, clock, this::describe, this::cancel);
+    String application = plain(conf.get(Settings.JOB, spark.appName()), 200);
+    coflows = new Coflows(tenants, clock, this::describe, application, this::cancel);
     // Spark drops events when it is busy. A coflow then ends later, and by the agents' evidence.
     spark.addSparkListener(
         new SparkListener() {

@@ -24,6 +24,7 @@ final class Settings {
   static final String TOKEN_DIR = "spark.shufflefair.tokenDir";
   static final String TENANT = "spark.shufflefair.tenant";
   static final String USER = "spark.shufflefair.user";
+  static final String JOB = "spark.shufflefair.job";
   static final String WHEN_UNAVAILABLE = "spark.shufflefair.whenUnavailable";
   static final String MAX_WAIT = "spark.shufflefair.maxWait";
 

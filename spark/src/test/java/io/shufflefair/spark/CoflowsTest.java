@@ -40,6 +40,7 @@ class CoflowsTest {
           new Tenants(tenant, null, clock),
           clock,
           origin -> "spark/my-app/7/",
+          "my-app",
           (stage, why) -> cancelledStages.add(stage + ": " + why));
 
   /** Its tickets read "NAME after EARLIER". */
@@ -53,14 +54,16 @@ class CoflowsTest {
     final BlockingQueue<String> cancelled = new LinkedBlockingQueue<>();
     volatile String hosts; // of the last seal
     volatile boolean received; // likewise
+    volatile String lastJob;
 
     Registry() {
       super("", () -> "");
     }
 
     @Override
-    synchronized JsonNode register(String name, String continues, long idleMs, boolean isNew)
-        throws Failure {
+    synchronized JsonNode register(
+        String name, String job, String continues, long idleMs, boolean isNew) throws Failure {
+      lastJob = job;
       if (isNew != asked.add(name)) {
         throw new Failure(Reason.BAD_REQUEST, name + " is said to be new: " + isNew);
       }
@@ -122,6 +125,12 @@ class CoflowsTest {
   @AfterEach
   void stop() {
     clock.stop();
+  }
+
+  @Test
+  void aStageNamesItsJobWithNothingThatChangesFromRunToRun() throws Exception {
+    ticket(3, 1, null);
+    assertEquals("spark/my-app/stage-3", registry.lastJob);
   }
 
   @Test
