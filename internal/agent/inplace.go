@@ -92,6 +92,9 @@ func (l *Locked) Tenant(name string) (wire.TenantEntry, bool) {
 	return l.directory.Tenants[i], true
 }
 
+// IsReleased reports whether the operator has released a host's unclaimed connections.
+func (l *Locked) IsReleased(h coflow.Host) bool { return l.directory.byNumber[h].Released }
+
 // IsRevoked reports whether a ticket's tenant or token has been revoked, or its life of the cluster is over.
 func (l *Locked) IsRevoked(t coflow.Ticket) bool { return (*Agent)(l).checkTenant(t) != nil }
 

@@ -22,7 +22,8 @@ func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 }
 
 func (s *shell) Report(r *wire.Report) {
-	r.Draining = s.directory.byNumber[r.Host].Drained && !s.core.MayInheritFlows(r.SentAt)
+	self := s.directory.byNumber[r.Host]
+	r.Draining = self.Drained && !s.core.MayInheritFlows(r.SentAt) && !(self.Released && s.core.HasInferredFlows())
 	s.control.Report(r)
 }
 

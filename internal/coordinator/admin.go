@@ -327,6 +327,11 @@ func updatedHost(s *registry.Setup, name string, request *apiv1.PutHostRequest) 
 	update(&h.Address, request.Address)
 	update(&h.Rack, request.Rack)
 	update(&h.Draining, request.Draining)
+	update(&h.Released, request.Released)
+	if request.GetReleased() && !h.Draining {
+		return h, invalid("host: only one that drains can be released")
+	}
+	h.Released = h.Released && h.Draining
 	if request.CapacityMbps != nil {
 		h.Capacity = coflow.Rate(*request.CapacityMbps) * coflow.Mbps
 	}

@@ -179,7 +179,7 @@ func (c *Coordinator) directory() wire.Directory {
 	for _, h := range s.Hosts {
 		d.Hosts = append(d.Hosts, wire.HostEntry{
 			Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Expired: h.Vacated(), Capacity: h.Capacity, Mode: h.Mode,
-			NameInDNS: h.NameInDNS, Rack: h.Rack,
+			NameInDNS: h.NameInDNS, Rack: h.Rack, Released: h.Released,
 		})
 	}
 	for _, t := range s.Tenants {

@@ -149,6 +149,7 @@ func (c *Coordinator) showHost(h registry.Host, view plan.HostView) *apiv1.Host 
 		CapacityMbps: float64(cmp.Or(h.Capacity, view.Capacity) / coflow.Mbps),
 		Live:         live, AtFloor: live && view.Floor, Coflows: uint32(view.Coflows),
 		Drained:      h.Draining && live && view.Draining && view.Busy == 0,
+		Released:     h.Released,
 		Mode:         c.Setup().Settings.On(h.Mode).Mode.String(),
 		PeerProtocol: uint32(software.protocols.Newest), Protocols: showProtocols(software.protocols),
 	}

@@ -24,6 +24,7 @@ type connection struct {
 	serial  uint64   // No claim with this serial or a lower one becomes current.
 
 	interception interception
+	server       coflow.Host // of one that is intercepted
 	mode         clamp.Mode
 	events       clamp.Events // as of the last update
 	tenures      [2]*tenure   // These have the connection's lanes. The index is a coflow.Side.
@@ -92,7 +93,7 @@ func (c *connection) reconcile() {
 	}
 	c.claims = slices.DeleteFunc(c.claims, func(cl *claim) bool { return cl.finishIfDone(st) })
 	c.setMode()
-	if len(c.claims) == 0 && (c.mode == clamp.Watched || st.Has(clamp.Gone)) {
+	if len(c.claims) == 0 && (c.mode == clamp.Watched && c.interception != released || st.Has(clamp.Gone)) {
 		c.service.forget(c)
 		return
 	}

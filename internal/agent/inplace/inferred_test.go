@@ -127,3 +127,46 @@ func TestAReportSeesUnclaimedTraffic(t *testing.T) {
 		t.Errorf("the report has %+v", result.Tenants)
 	}
 }
+
+// drain returns once a host can be stopped.
+func (b *testbed) drain(host int, release bool) {
+	b.Helper()
+	must(b.Admin.Admin().PutHost(b.ctx, &apiv1.PutHostRequest{Name: cluster.HostName(host), Draining: new(true), Released: &release}))
+	b.eventually("the host is drained", func() bool {
+		time.Sleep(50 * time.Millisecond)
+		return must(b.Admin.Admin().GetStatus(b.ctx, &apiv1.GetStatusRequest{Hosts: true})).Hosts[host].Drained
+	})
+}
+
+func TestAReleasedHostNeedsNoAgentAndIsScheduledAgainAfterwards(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, intercepting(2))
+	pairs := []pair{b.connect(0, 1), b.connect(1, 0)}
+	b.transfer(pairs[0].client, pairs[0].server, coflow.MB)
+	b.drain(1, false) // Idle connections do not hold that up.
+	b.expectScheduled(pairs[0])
+
+	busy := b.connect(0, 1)
+	download := flood(busy.server, busy.client)
+	b.await(coflow.MB, download)
+	b.drain(1, true)
+	restart := b.inject(fault.KillAgent, 1)
+	b.await(30*coflow.MB, download)
+	b.finish(download)
+	pairs = append(pairs, b.connect(0, 1), b.connect(1, 0))
+	for _, p := range pairs {
+		b.expectUnscheduled(p)
+	}
+
+	restart()
+	must(b.Admin.Admin().PutHost(b.ctx, &apiv1.PutHostRequest{Name: cluster.HostName(1), Draining: new(false)}))
+	for host := range 2 {
+		b.eventually("all connections are scheduled", func() bool { return b.metric(host, `port_flows{side="egress"}`) == "5" })
+	}
+	for _, p := range pairs {
+		b.expectScheduled(p)
+		p.close()
+	}
+	busy.close()
+	b.expectNothingLeft()
+}

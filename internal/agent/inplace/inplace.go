@@ -262,6 +262,9 @@ func (s *Service) renewHeartbeat() {
 		floor = unheldFloor
 	}
 	s.floor = floor / coflow.Rate(max(len(s.byNumber), 1))
+	if s.locked.IsReleased(s.node.Self.Number) { // The kernel goes on intercepting once this agent has stopped.
+		floor = unheldFloor
+	}
 	now := s.locked.Now()
 	expired := s.kernel.Heartbeat(now+heartbeat, floor, len(s.byNumber))
 	if expired < clock.Now() && len(s.byNumber) > 0 {

@@ -26,6 +26,7 @@ const (
 	notIntercepted interception = iota
 	awaitingPeer                // The kernel limits what this host receives, because the other agent does not yet limit what it sends.
 	intercepted
+	released // One of its hosts is released. The kernel only watches it, so that it can have a claim again afterwards.
 )
 
 // A connection runs at the floor if the other host's agent has not taken it up after this long.
@@ -55,10 +56,21 @@ func (c *connection) takeOverIntercepted() {
 
 func (c *connection) claimForUser() {
 	s := c.service
+	if c.interception == released && s.releases(c.server) {
+		return
+	}
 	peer, inCluster := c.serverHost()
 	if !inCluster {
 		c.interception = notIntercepted // Like all traffic that leaves the cluster, it is no agent's to schedule.
 		return
+	}
+	c.server = peer
+	if s.releases(peer) {
+		c.interception = released
+		return
+	}
+	if c.interception == released {
+		c.interception = intercepted
 	}
 	m := c.inferMembership()
 	if m.Source.Tenant == noTenant.Tenant {
@@ -71,6 +83,11 @@ func (c *connection) claimForUser() {
 		return
 	}
 	s.stats.Unclaimed++
+}
+
+// releases reports whether the unclaimed connections with another host are to run free.
+func (s *Service) releases(peer coflow.Host) bool {
+	return s.locked.IsReleased(peer) || s.locked.IsReleased(s.node.Self.Number)
 }
 
 // inferMembership gives a connection to the default tenant if its owner's is not known.
@@ -88,15 +105,15 @@ func (c *connection) inferMembership() membership {
 	return membership{Source: coflow.Source{Tenant: tenant.Tenant, Application: application, Ports: ports}, Weight: tenant.Weight}
 }
 
-// followTenant ends the agent's claim if its tenant has been removed, or if the connection now belongs to another source.
-// The next update makes a new claim.
+// followTenant ends the agent's claim if its tenant has been removed, if the connection now belongs to another source, or if
+// one of its hosts is released. The next update makes any new claim.
 func (c *connection) followTenant() {
 	cl := c.current()
 	if cl == nil || !cl.Ours || !cl.isUnclaimed() {
 		return
 	}
 	now := c.inferMembership().Source
-	if now != cl.Source && now.Tenant != noTenant.Tenant || c.service.locked.IsRevoked(cl.ticket) {
+	if now != cl.Source && now.Tenant != noTenant.Tenant || c.service.locked.IsRevoked(cl.ticket) || c.service.releases(cl.Peer) {
 		cl.abort(nil)
 	}
 }

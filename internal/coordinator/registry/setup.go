@@ -34,6 +34,7 @@ type Host struct {
 	Mode     coflow.Mode // the host's own mode, or 0 if it follows the cluster's
 	Rack     string      // or empty
 	Draining bool        // Registrations that state the host are refused.
+	Released bool        // It drains, and its unclaimed connections are not scheduled.
 	JoinKey  TokenHash   // of the key with which the host joined, if it did. It tells a repeated join from another host's.
 
 	ExpiredAt coflow.Time // by the registry's clock, or 0; see Absences

@@ -156,6 +156,7 @@ type HostEntry struct {
 	// NameInDNS says that the host chose its own name, and that programs may mean a machine by it.
 	NameInDNS bool
 	Rack      string // or empty
+	Released  bool   // it is Drained, and connections that nobody claims run unscheduled to and from it
 }
 
 // Append appends the directory's encoding, which also suits an agent's copy on disk.
@@ -201,6 +202,7 @@ func (e *HostEntry) walk(f *fields) {
 	integer(f, 8, &e.Mode)
 	boolean(f, 9, &e.NameInDNS)
 	text(f, 10, &e.Rack)
+	boolean(f, 30, &e.Released)
 }
 
 // A Page replaces one part of an agent's directory.

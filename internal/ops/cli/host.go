@@ -110,15 +110,21 @@ func newHostDrainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drain NAME...",
 		Short: "Refuse new flows on hosts, and let those that are open finish",
-		Long: `Drain prepares hosts for leaving. A restart needs no drain, as flows resume where they stopped.
-A host stays drained until 'shufflefair host resume'.`,
-		Example: "  shufflefair host drain h17 'rack3-*' --wait --timeout 1h",
+		Long: `Drain prepares hosts for a reboot, a long stop of their agents, or their removal. An agent's restart needs no drain, as
+flows resume where they stopped. A host stays drained until 'shufflefair host resume'.
+
+While an agent is stopped, its host's connections in place run at the floor. With --release, those that nobody claims
+run unscheduled instead, at both ends and from now on.`,
+		Example: "  shufflefair host drain h17 'rack3-*' --wait --timeout 1h\n  shufflefair host drain h17 --wait --release",
 	}
 	// This tells when a host can be stopped without failing a flow; that was not measured. It is off because a long flow may
 	// hold it up for hours. Turn it on before maintenance. See journal/decisions/operating-it.md.
-	wait := cmd.Flags().Bool("wait", false, "return only once none of them has an unfinished flow")
+	wait := cmd.Flags().Bool("wait", false, "return only once none of them has an unfinished flow, or a burst of unclaimed traffic")
+	// This keeps a host's servers at full speed without its agent, where the floor is 7%. It is off because their traffic then
+	// crowds out other hosts' coflows. Turn it on if storage is on a listed port. See journal/decisions/inferred-coflows.md.
+	release := cmd.Flags().Bool("release", false, "let the connections that nobody claims run unscheduled, also once the agent has stopped")
 	return hostsCommand(cmd, func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
-		hosts, err := changeHosts(ctx, c, names, &apiv1.PutHostRequest{Draining: new(true)})
+		hosts, err := changeHosts(ctx, c, names, &apiv1.PutHostRequest{Draining: new(true), Released: ifGiven(cmd, "release", *release)})
 		if err == nil && *wait {
 			return awaitDrained(ctx, c, names)
 		}
@@ -154,7 +160,7 @@ func whyNotDrained(h *apiv1.Host) error {
 	case h.Coflows == 0:
 		return fmt.Errorf("%s has not yet confirmed its drain: raise --timeout", h.Name)
 	}
-	return fmt.Errorf("%s is draining, and still has %d coflows: raise --timeout, or cancel them", h.Name, h.Coflows)
+	return fmt.Errorf("%s is draining, and still has %d coflows: raise --timeout, cancel them, or --release those that are inferred", h.Name, h.Coflows)
 }
 
 func newHostResumeCommand() *cobra.Command {
@@ -221,6 +227,9 @@ func showHosts(w io.Writer, hosts ...*apiv1.Host) {
 		}
 		if h.Draining {
 			state += ", draining"
+		}
+		if h.Released {
+			state += ", released"
 		}
 		if h.Rack != "" {
 			state += ", in rack " + h.Rack

@@ -284,7 +284,12 @@ func (c *hostCoflow) receiving() bool {
 }
 
 // isBusy reports whether stopping this host would break one of the coflow's flows, which may be a retry that has outlived it.
+// Connections that nobody claims may never close, so they count only during a burst.
 func (c *hostCoflow) isBusy() bool {
+	if c.burst != nil {
+		_, running := c.burst.Running()
+		return running
+	}
 	return c.open() > 0 || slices.ContainsFunc(c.ports[coflow.Ingress].gated.Flows(), func(f *gate.Flow) bool {
 		in := f.Owner.(*Inbound)
 		return in.phase == senderExpected || in.lostAt != coflow.Never // It was open under an earlier agent.

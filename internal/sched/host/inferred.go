@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
@@ -75,4 +77,9 @@ func (h *Host) takeBursts(running bool) (bursts []wire.Burst) {
 	}
 	bursts, h.bursts = h.bursts, nil
 	return bursts
+}
+
+// HasInferredFlows reports whether any connection that nobody claims is scheduled here.
+func (h *Host) HasInferredFlows() bool {
+	return slices.ContainsFunc(h.coflows, func(c *hostCoflow) bool { return c.burst != nil && c.open() > 0 })
 }

@@ -398,7 +398,9 @@ type Host struct {
 	// It drains, and its agent has just reported that it knows that and has no unfinished flow.
 	Drained bool `protobuf:"varint,14,opt,name=drained,proto3" json:"drained,omitempty"`
 	// Empty if it has none.
-	Rack          string `protobuf:"bytes,15,opt,name=rack,proto3" json:"rack,omitempty"`
+	Rack string `protobuf:"bytes,15,opt,name=rack,proto3" json:"rack,omitempty"`
+	// It drains, and the connections that nobody claims run unscheduled to and from it.
+	Released      bool `protobuf:"varint,30,opt,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,13 @@ func (x *Host) GetRack() string {
 		return x.Rack
 	}
 	return ""
+}
+
+func (x *Host) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
 }
 
 type Rack struct {
@@ -2399,7 +2408,10 @@ type PutHostRequest struct {
 	// enforce or observe. It holds until the cluster's mode is next set.
 	Mode *string `protobuf:"bytes,6,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
 	// Empty for none.
-	Rack          *string `protobuf:"bytes,7,opt,name=rack,proto3,oneof" json:"rack,omitempty"`
+	Rack *string `protobuf:"bytes,7,opt,name=rack,proto3,oneof" json:"rack,omitempty"`
+	// With draining. Connections that nobody claims then run unscheduled to and from the host, also while its agent is down.
+	// The end of the drain ends that too.
+	Released      *bool `protobuf:"varint,30,opt,name=released,proto3,oneof" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2481,6 +2493,13 @@ func (x *PutHostRequest) GetRack() string {
 		return *x.Rack
 	}
 	return ""
+}
+
+func (x *PutHostRequest) GetReleased() bool {
+	if x != nil && x.Released != nil {
+		return *x.Released
+	}
+	return false
 }
 
 type PutHostResponse struct {
@@ -3078,7 +3097,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\rR\tmaxQueued\x12\x1b\n" +
 	"\ttoken_ids\x18\x06 \x03(\tR\btokenIds\x120\n" +
-	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\x87\x03\n" +
+	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xa3\x03\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3095,7 +3114,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\rpeer_protocol\x18\f \x01(\rR\fpeerProtocol\x12\x1c\n" +
 	"\tprotocols\x18\r \x01(\tR\tprotocols\x12\x18\n" +
 	"\adrained\x18\x0e \x01(\bR\adrained\x12\x12\n" +
-	"\x04rack\x18\x0f \x01(\tR\x04rack\"\x87\x01\n" +
+	"\x04rack\x18\x0f \x01(\tR\x04rack\x12\x1a\n" +
+	"\breleased\x18\x1e \x01(\bR\breleased\"\x87\x01\n" +
 	"\x04Rack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x1f\n" +
@@ -3229,7 +3249,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x14RemoveIssuerResponse\"\x14\n" +
 	"\x12ListIssuersRequest\"G\n" +
 	"\x13ListIssuersResponse\x120\n" +
-	"\aissuers\x18\x01 \x03(\v2\x16.shufflefair.v1.IssuerR\aissuers\"\x9c\x02\n" +
+	"\aissuers\x18\x01 \x03(\v2\x16.shufflefair.v1.IssuerR\aissuers\"\xca\x02\n" +
 	"\x0ePutHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\aaddress\x18\x02 \x01(\tH\x00R\aaddress\x88\x01\x01\x12(\n" +
@@ -3238,13 +3258,15 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"more_names\x18\x05 \x03(\tR\tmoreNames\x12\x17\n" +
 	"\x04mode\x18\x06 \x01(\tH\x03R\x04mode\x88\x01\x01\x12\x17\n" +
-	"\x04rack\x18\a \x01(\tH\x04R\x04rack\x88\x01\x01B\n" +
+	"\x04rack\x18\a \x01(\tH\x04R\x04rack\x88\x01\x01\x12\x1f\n" +
+	"\breleased\x18\x1e \x01(\bH\x05R\breleased\x88\x01\x01B\n" +
 	"\n" +
 	"\b_addressB\x10\n" +
 	"\x0e_capacity_mbpsB\v\n" +
 	"\t_drainingB\a\n" +
 	"\x05_modeB\a\n" +
-	"\x05_rack\"p\n" +
+	"\x05_rackB\v\n" +
+	"\t_released\"p\n" +
 	"\x0fPutHostResponse\x12(\n" +
 	"\x04host\x18\x01 \x01(\v2\x14.shufflefair.v1.HostR\x04host\x123\n" +
 	"\n" +
