@@ -1,6 +1,10 @@
 package inplace_test
 
 import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/whatif"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -169,4 +174,38 @@ func TestAReleasedHostNeedsNoAgentAndIsScheduledAgainAfterwards(t *testing.T) {
 	}
 	busy.close()
 	b.expectNothingLeft()
+}
+
+func TestACgroupGoesBeforeTheUser(t *testing.T) {
+	root := "/sys/fs/cgroup"
+	if _, err := os.Stat(root + "/unified"); err == nil {
+		root += "/unified"
+	}
+	name := fmt.Sprint("/shufflefair-test-", os.Getpid())
+	o := intercepting(2)
+	intercept := o.Edit
+	o.Edit = func(c *config.Cluster) {
+		intercept(c)
+		c.InPlace.Users = nil
+		c.InPlace.Cgroups = map[string]string{name: cluster.DefaultTenant, name + "/job*": evader}
+	}
+	b := newTestbed(t, o)
+	for _, dir := range []string{name, name + "/job1", name + "/job1/task"} { // They are newer than the agents.
+		err := os.Mkdir(root+dir, 0o755)
+		if err != nil {
+			testenv.Missing(t, err)
+		}
+		defer os.Remove(root + dir)
+	}
+	go func() {
+		if conn, err := b.servers[1].Accept(); err == nil {
+			io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+	}()
+	b.run(0, "bash", "-ec", fmt.Sprintf("echo $$ > %s; head -c 3000000 /dev/zero > /dev/tcp/%v/%d",
+		filepath.Join(root, name, "job1/task/cgroup.procs"), b.network.Addr(1), serverPort))
+	if cf := b.awaitInferred(client.Unverified, coflow.MB); cf.Name != name+"/job* on 8080" {
+		t.Errorf("its coflow is %+v", cf)
+	}
 }

@@ -20,7 +20,8 @@
 //	inject.go, recovery.go             the packets that make TCP notice a grant, or a path that has healed
 //	count.go                           where a claim's bytes lie in the connection, and how they are counted
 //	floor.go                           what an agent does while the other one is absent
-//	unclaimed.go, owner.go             connections that nobody claims, and whose they are
+//	unclaimed.go                       connections that nobody claims
+//	owner.go, cgroups.go               whose those are
 //	locate.go                          the addresses of the cluster's hosts
 //	pods.go                            other network namespaces, and the hosts of servers in them
 //	escapes.go                         connections that run unscheduled
@@ -218,6 +219,9 @@ func (s *Service) Run(ctx context.Context) {
 	if intercepts {
 		s.locateHosts(ctx)
 		helpers.Go(func() { s.watchMisses(ctx) })
+	}
+	if len(s.node.InPlace.Cgroups) > 0 {
+		helpers.Go(func() { s.followCgroups(ctx) })
 	}
 	helpers.Go(func() {
 		for clock.Pause(ctx, followPeriod) {

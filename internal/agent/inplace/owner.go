@@ -19,12 +19,14 @@ type owner struct {
 
 // owners holds the operator's rules for finding an owner.
 type owners struct {
+	cgroups       cgroupOwners
 	users         map[uint32]owner
 	defaultTenant string
 }
 
 func newOwners(p config.InPlace, log *slog.Logger) owners {
 	o := owners{users: map[uint32]owner{}, defaultTenant: p.DefaultTenant}
+	o.cgroups.outdated = make(chan struct{}, 1)
 	for name, tenant := range p.Users {
 		id := name
 		if known, err := user.Lookup(name); err == nil {
@@ -43,5 +45,5 @@ func newOwners(p config.InPlace, log *slog.Logger) owners {
 // owner goes by the first rule that fits.
 func (c *connection) owner() owner {
 	o := &c.service.owners
-	return cmp.Or(o.users[c.User()], owner{Tenant: o.defaultTenant, Application: fmt.Sprint("user ", c.User())})
+	return cmp.Or(o.cgroups.of(c.Cgroup()), o.users[c.User()], owner{Tenant: o.defaultTenant, Application: fmt.Sprint("user ", c.User())})
 }

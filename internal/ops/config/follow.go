@@ -42,6 +42,7 @@ func (c *Cluster) agentKeys() []agentKey {
 		{"in_place.probe_port", &c.InPlace.ProbePort},
 		{"in_place.pods", &c.InPlace.Pods},
 		{"in_place.unclaimed_ports", &c.InPlace.UnclaimedPorts},
+		{"in_place.cgroups", &c.InPlace.Cgroups},
 		{"in_place.users", &c.InPlace.Users},
 		{"in_place.default_tenant", &c.InPlace.DefaultTenant},
 	}

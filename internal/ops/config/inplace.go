@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"path/filepath"
 )
 
@@ -26,14 +27,15 @@ type InPlace struct {
 	// of their own, as the Helm chart does. See journal/decisions/pods.md.
 	Pods string `toml:"pods,omitempty"`
 
-	// A connection to one of these ports is scheduled even if nobody claims it. It belongs to the tenant that its Unix
-	// user maps to, by name or number, or else to the default one.
+	// A connection to one of these ports is scheduled even if nobody claims it. It belongs to the tenant that its cgroup
+	// or else its Unix user maps to, or else to the default one.
 	//
 	// That protects the first tenant to adopt the scheduler: beside another's stock sort, the p95 of its queries was 3.1 times
 	// better than with no scheduler, where earlier experiments had found them 54% slower. It is off because only the operator
 	// knows the ports, and it delays short messages: 0.68 ms against 0.25 for 15 KB. List the shuffle ports of jobs that have
 	// no plugin. See journal/decisions/no-way-around.md and journal/decisions/promises-in-place.md.
 	UnclaimedPorts Ports             `toml:"unclaimed_ports,omitempty"`
+	Cgroups        map[string]string `toml:"cgroups,omitempty"`
 	Users          map[string]string `toml:"users,omitempty"`
 	DefaultTenant  string            `toml:"default_tenant,omitempty"`
 }
@@ -45,6 +47,11 @@ func (p InPlace) PinsOf(host string) string { return filepath.Join(cmp.Or(p.Pins
 func (p InPlace) Probe() uint16 { return cmp.Or(p.ProbePort, DefaultProbePort) }
 
 func (p InPlace) check(tunnelPorts Ports) error {
+	for pattern := range p.Cgroups {
+		if _, err := filepath.Match(pattern, ""); err != nil || !filepath.IsAbs(pattern) || filepath.Clean(pattern) != pattern {
+			return fmt.Errorf("cgroups has %q: give a path as in /proc/self/cgroup, or a pattern such as \"/system.slice/trino*\"", pattern)
+		}
+	}
 	_, badPattern := filepath.Match(p.Pods, "")
 	switch catches := len(p.UnclaimedPorts) > 0; {
 	case p.Pods != "" && (badPattern != nil || !filepath.IsAbs(p.Pods)):

@@ -241,9 +241,12 @@ func (c *Conn) LetsSend(s State) bool {
 // User owns a connection that was Intercepted.
 func (c *Conn) User() uint32 { return c.slot.User }
 
+// Cgroup is the ID of the cgroup in which such a connection was opened, or 0.
+func (c *Conn) Cgroup() uint64 { return c.slot.Cgroup }
+
 // Intercept has an adopted connection pass for one that the kernel has Intercepted, also with the next agent.
 func (c *Conn) Intercept(user uint32) {
-	c.slot.User = user
+	c.slot.User, c.slot.Cgroup = user, 0
 	atomic.OrUint32(&c.slot.Events, uint32(Intercepted))
 }
 

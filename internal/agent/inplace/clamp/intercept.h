@@ -53,6 +53,7 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	answers = answers && classify_server(agent, &s->tuple, server_of(sk)) == LISTED_SERVER && !obstacle_in_segment(skb, s) && !obstacle_now(tp, &interface);
 	__u64 namespace = tp ? namespace_of(tp) : 0;
 	__u32 user = tp ? ((struct sock *)tp)->sk_uid.val : 0;
+	__u64 cgroup = tp ? cgroup_of((struct sock *)tp) : 0;
 	__u32 number;
 	if (answers && find_slot(&s->tuple, &number)) // TCP did not take the SYN-ACK before this one.
 		wake_agent(number, GONE | ABANDONED);
@@ -86,6 +87,7 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	slot->acked_total = slot->received_total = 0;
 	slot->mode = BOTH_WAYS;
 	slot->user = user;
+	slot->cgroup = cgroup;
 	slot->tuple = s->tuple;
 	__sync_fetch_and_add(&agent->connections, 1);
 	bpf_map_update_elem(&slot_numbers, &s->tuple, &number, BPF_ANY);

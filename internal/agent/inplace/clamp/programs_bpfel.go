@@ -242,6 +242,7 @@ type bpfSlot struct {
 	LastWindow    uint32
 	Impatient     uint32
 	User          uint32
+	Cgroup        uint64
 	AnsweredUntil uint64
 	TrickledUntil uint64
 	AckedTotal    int64
@@ -254,7 +255,7 @@ type bpfSlot struct {
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
-	_             [40]byte
+	_             [32]byte
 }
 
 type bpfSocketInfo struct {

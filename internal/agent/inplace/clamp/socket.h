@@ -38,6 +38,14 @@ struct sock_common {
 	unsigned long skc_flags;
 } __attribute__((preserve_access_index));
 
+struct kernfs_node {
+	__u64 id;
+} __attribute__((preserve_access_index));
+
+struct cgroup {
+	struct kernfs_node *kn;
+} __attribute__((preserve_access_index));
+
 struct sock {
 	struct sock_common __sk_common;
 	struct dst_entry *sk_dst_cache;
@@ -46,6 +54,9 @@ struct sock {
 	struct {
 		__u32 val;
 	} sk_uid;
+	struct {
+		struct cgroup *cgroup;
+	} sk_cgrp_data;
 } __attribute__((preserve_access_index));
 
 struct ipv6_pinfo {

@@ -116,7 +116,8 @@ struct slot {
 	__u32 scale[SIDES]; // Each window counts in units of two to this power.
 	__u32 last_ack[SIDES], last_window; // These were in the last ACKs for each direction, and the last that left.
 	__u32 impatient; // The socket has a TCP_USER_TIMEOUT.
-	__u32 user;      // A connection that was intercepted is this user's.
+	__u32 user;      // A connection that was intercepted is this user's,
+	__u64 cgroup;    // and was opened in the cgroup with this ID.
 	__u64 answered_until, trickled_until;
 	__s64 acked_total, received_total;
 	struct tuple tuple;
