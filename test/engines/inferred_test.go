@@ -20,7 +20,6 @@ import (
 const (
 	// The tenant of the engine, which knows nothing of the scheduler.
 	stockTenant = "stock"
-	smallJob    = "20"
 	giantPort   = workerPort + 99
 )
 
@@ -34,20 +33,20 @@ func TestAStockEnginePassesARegisteredGiant(t *testing.T) {
 				c.InPlace.DefaultTenant = stockTenant
 			})
 			start(r, false)
-			s := &story{rig: r, stock: r.run(smallJob, nil), seen: map[client.ID]bool{}}
+			s := &story{rig: r, stock: r.run(job, nil), seen: map[client.ID]bool{}}
 			if strings.HasPrefix(s.stock, "failed") {
 				t.Fatal(s.stock)
 			}
 			s.inferredTime()
 
 			r.startGiant()
-			s.expectStock(r.run(smallJob, nil))
+			s.expectStock(r.run(job, nil))
 			// Behind the giant it would have a twentieth of each port.
 			if alone, waited := s.inferredTime(); waited > 5*alone {
 				t.Errorf("its bytes take %.2f s alone, and waited for %.2f s", alone, waited)
 			}
-			s.expectStock(r.run(smallJob, func() { s.outage(fault.KillAgent, 1) }))
-			s.expectStock(r.run(smallJob, func() { s.outage(fault.KillLeader, 0) }))
+			s.expectStock(r.run(job, func() { s.outage(fault.KillAgent, 1) }))
+			s.expectStock(r.run(job, func() { s.outage(fault.KillLeader, 0) }))
 		})
 	}
 }
@@ -74,7 +73,7 @@ func (r *rig) startGiant() {
 		go io.Copy(sender, rand.NewChaCha8([32]byte{}))
 		go io.Copy(io.Discard, receiver)
 	}
-	r.await("the giant's first bytes", func() bool { return r.onTheWire()-before > hosts*30*coflow.MB })
+	r.await("the giant's first bytes", func() bool { return r.onTheWire()-before > hosts*50*coflow.MB })
 }
 
 // inferredTime waits for the end of the inferred coflows of the last job, and adds up their times in seconds.
@@ -101,7 +100,7 @@ func (s *story) inferredTime() (alone, waited float64) {
 			alone += answer.NetworkTime.GetAloneSeconds()
 			waited += answer.NetworkTime.GetWaitedSeconds()
 		}
-		return delivered > 10*coflow.MB
+		return delivered > 30*coflow.MB
 	})
 	s.Logf("inferred coflows carried %s, which take %.2f s alone, and waited for %.2f s", delivered.Rounded(), alone, waited)
 	return alone, waited
