@@ -74,7 +74,8 @@ func TestAJobsEarlierRunsAreCountedOrPut(t *testing.T) {
 
 	third := must(job.Register(ctx, client.Registration{Job: "index"}))(t)
 	must(0, p.carry(ctx, third.Ticket, 0, make([]byte, 300_000)))(t)
-	if third = must(job.SealAndWait(ctx, third.ID, client.FirstFlows(1)))(t); third.Job != "index" || third.Expected != 0 {
+	third = must(job.SealAndWait(ctx, third.ID, client.FirstFlows(1)))(t)
+	if third.Job != "index" || third.Expected != 0 {
 		t.Errorf("after two runs: %+v", third)
 	}
 	if fourth := must(job.Register(ctx, client.Registration{Job: "index"}))(t); fourth.Expected != 300_000 {

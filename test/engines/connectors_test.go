@@ -23,7 +23,8 @@ func TestConnectors(t *testing.T) {
 			t.Run("stock", func(t *testing.T) {
 				r := newRig(t, false, nil)
 				start(r, false)
-				if stock = r.run(job, nil); strings.HasPrefix(stock, "failed") {
+				stock = r.run(job, nil)
+				if strings.HasPrefix(stock, "failed") {
 					t.Fatal(stock)
 				}
 			})
