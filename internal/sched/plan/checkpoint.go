@@ -144,39 +144,57 @@ func (p *Planner) HasHeardAll() bool {
 
 func (p *Planner) checkpoint(shardsToSave int) []Progress {
 	p.ageEarlyReports()
-	var unsaved []*activeCoflow
-	rows := 0
-	take := func(c *activeCoflow) {
-		if c.unsaved {
-			c.unsaved = false
-			unsaved = append(unsaved, c)
-			rows += 1 + len(c.marks.unsaved) + len(c.marks.unsavedSinks)
-		}
-	}
+	var inTurn [shards]bool
 	for range shardsToSave {
 		p.checkpoints++
-		for _, c := range p.coflowShards[p.checkpoints%shards].coflows {
-			take(c)
-		}
+		inTurn[p.checkpoints%shards] = true
 	}
-	for _, s := range p.coflowShards {
-		for _, c := range s.urgentSaves {
-			if c.maySaveUrgently() {
-				take(c)
-			}
-		}
-		clear(s.urgentSaves)
-		s.urgentSaves = s.urgentSaves[:0]
-	}
-	saved := make([]Progress, len(unsaved))
-	p.runShards(rows, func(shard int) {
-		for i := len(saved) * shard / shards; i < len(saved)*(shard+1)/shards; i++ {
-			saved[i] = unsaved[i].save()
+	var unsaved [shards][]*activeCoflow
+	p.runShards(len(p.active)*shardsToSave/shards, func(shard int) { unsaved[shard] = p.coflowShards[shard].takeUnsaved(inTurn[shard]) })
+	all := slices.Concat(unsaved[:]...)
+	final := p.saveFinalCounts(inTurn)
+	saved := make([]Progress, len(all), len(all)+len(final))
+	p.runShards(len(all)*rowsPerSave, func(shard int) {
+		for i := len(all) * shard / shards; i < len(all)*(shard+1)/shards; i++ {
+			saved[i] = all[i].save()
 		}
 	})
-	saved = p.saveFinalCounts(saved)
-	slices.SortFunc(saved, func(a, b Progress) int { return cmp.Compare(a.Coflow, b.Coflow) })
+	for _, count := range final {
+		saved = append(saved, Progress{Coflow: count.coflow, WithSums: count.saved, Exact: count.exact})
+	}
 	return saved
+}
+
+// takeUnsaved returns the coflows that the checkpoint is to have, by ID. Out of turn those are only the urgent ones.
+func (s *coflowShard) takeUnsaved(inTurn bool) []*activeCoflow {
+	type keyed struct { // Sorting these touches no coflow.
+		id     coflow.ID
+		coflow *activeCoflow
+	}
+	var taken []keyed
+	take := func(id coflow.ID, c *activeCoflow) {
+		if c.unsaved {
+			c.unsaved = false
+			taken = append(taken, keyed{id, c})
+		}
+	}
+	if inTurn {
+		for id, c := range s.coflows {
+			take(id, c)
+		}
+	}
+	for _, c := range s.urgentSaves {
+		if c.maySaveUrgently() {
+			take(c.ticket.Coflow, c)
+		}
+	}
+	s.urgentSaves = emptied(s.urgentSaves)
+	slices.SortFunc(taken, func(a, b keyed) int { return cmp.Compare(a.id, b.id) })
+	unsaved := make([]*activeCoflow, len(taken))
+	for i := range taken {
+		unsaved[i] = taken[i].coflow
+	}
+	return unsaved
 }
 
 // saveUrgently asks for a place in the next checkpoint.

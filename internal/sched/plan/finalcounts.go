@@ -20,7 +20,8 @@ type finalCount struct {
 	tenant  coflow.Tenant
 	birth   Turnover // See Admission.Turnover.
 	marks   marks
-	saved   coflow.Bytes // as of the last checkpoint since the end
+	saved   coflow.Bytes // as of the last checkpoint since the end, or else the ending
+	exact   bool
 	endedAt coflow.Time
 	// lastRowAt is endedAt, or when a host last reported the coflow. Any later lease tells its host of the end.
 	lastRowAt coflow.Time
@@ -28,8 +29,9 @@ type finalCount struct {
 
 // finalCounts are those of one coflow shard.
 type finalCounts struct {
-	byID map[coflow.ID]*finalCount
-	all  []*finalCount // the oldest first
+	byID   map[coflow.ID]*finalCount
+	all    []*finalCount // the oldest first
+	memory int           // that they took when they were last saved
 }
 
 // add takes a coflow whose end is durable. The next Plan gives it a time.
@@ -37,6 +39,9 @@ func (f *finalCounts) add(c *activeCoflow) {
 	count := &finalCount{
 		coflow: c.ticket.Coflow, tenant: c.ticket.Tenant, birth: c.turnover, marks: c.marks,
 		endedAt: coflow.Never, lastRowAt: coflow.Never,
+	}
+	if c.ending != nil && c.ending.State == c.ended {
+		count.saved = c.proposedService
 	}
 	count.marks.lacking = count.marks.lacking || c.revived
 	if f.byID == nil {
@@ -91,22 +96,34 @@ func (p *Planner) hasUntoldCounts(tenant coflow.Tenant) bool {
 	return slices.ContainsFunc(p.hostShards[:], func(s *hostShard) bool { return s.withMoreAcks[tenant] > 0 })
 }
 
-// saveFinalCounts appends the counts that have risen or become exact, and forgets those that will not change again.
-func (p *Planner) saveFinalCounts(saved []Progress) []Progress {
+// manyFinalCounts in one shard take so long to go through that they wait for the shard's turn, as active coflows do.
+const manyFinalCounts = 256
+
+// saveFinalCounts returns the counts that have risen or become exact, and forgets those that will not change again.
+func (p *Planner) saveFinalCounts(inTurn [shards]bool) (changed []*finalCount) {
 	heardSince, turnover := p.allHeardSince(), p.lastTurnover()
 	room := p.config.tenantMemory // for all tenants together
 	for _, s := range p.coflowShards {
+		room -= s.finalCounts.memory
+	}
+	for shard, s := range p.coflowShards {
+		if !inTurn[shard] && len(s.finalCounts.all) > manyFinalCounts {
+			continue
+		}
+		room += s.finalCounts.memory
+		s.finalCounts.memory = 0
 		s.finalCounts.all = slices.DeleteFunc(s.finalCounts.all, func(c *finalCount) bool {
 			size := c.marks.memory() + c.marks.folding*markSize // Nothing is folded after the end.
 			givenUp := p.plannedAt-c.endedAt >= finalCountPatience || size > max(room, smallCoflow)
 			if !givenUp {
 				room -= size
+				s.finalCounts.memory += size
 			}
 			allTold := heardSince > c.lastRowAt && !p.hasUntoldCounts(c.tenant)
 			exact := allTold && !givenUp && !c.marks.lacking && turnover <= c.birth // What a former agent had yet to tell is lost.
 			if service := c.marks.withSums(); service > c.saved || exact {
-				c.saved = service
-				saved = append(saved, Progress{Coflow: c.coflow, WithSums: service, Exact: exact})
+				c.saved, c.exact = service, exact
+				changed = append(changed, c)
 			}
 			if allTold || givenUp {
 				delete(s.finalCounts.byID, c.coflow)
@@ -114,5 +131,5 @@ func (p *Planner) saveFinalCounts(saved []Progress) []Progress {
 			return allTold || givenUp
 		})
 	}
-	return saved
+	return changed
 }

@@ -15,6 +15,7 @@ func (l *term) completeAtOnce() {
 	l.t.Helper()
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
 	l.want(coflow.Complete, "")
+	l.saved.Merge(Progress{WithSums: l.activeCoflow(1).ending.Service}) // The registry takes an ending's count too.
 	l.End(1, coflow.Complete)
 }
 

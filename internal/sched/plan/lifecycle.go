@@ -50,8 +50,9 @@ type lifecycle struct {
 	marks         marks
 	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without marks
 
-	savedIdleness Idleness // as in the latest checkpoint, or the next if that has yet to be made
-	ending        *Ending  // set once the end has been found, though it may not be durable yet
+	savedIdleness   Idleness     // as in the latest checkpoint, or the next if that has yet to be made
+	proposedService coflow.Bytes // the least in any ending that has been found
+	ending          *Ending      // set once the end has been found, though it may not be durable yet
 }
 
 // Seal tells the planner which flows complete a coflow. A second call can only change what the job accepts or vouches for.
@@ -187,6 +188,7 @@ func (c *activeCoflow) endAs(e Ending) {
 	}
 	e.Coflow, e.Service, e.Busiest = c.ticket.Coflow, c.service(), c.busiest
 	c.ending = &e
+	c.proposedService = min(c.proposedService, e.Service)
 	c.shard.endings = append(c.shard.endings, *c.ending)
 }
 

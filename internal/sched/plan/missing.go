@@ -18,6 +18,8 @@ const (
 	// which all their marks would only make worse.
 	maxMissing    = 64
 	missingPeriod = 50 * time.Millisecond
+	// missingGapPerHost spaces out the rounds of leases that tell of missing hosts, to 100,000 leases a second.
+	missingGapPerHost = 10 * time.Microsecond
 )
 
 // markBudget divides marksPerHeartbeat among all hosts.
@@ -46,10 +48,15 @@ func (p *Planner) findMissing(now coflow.Time) {
 	if len(missing) > maxMissing {
 		missing = nil
 	}
-	news := slices.ContainsFunc(missing, func(id coflow.Host) bool { return !slices.Contains(p.missing, id) })
+	p.hasNewMissing = p.hasNewMissing || slices.ContainsFunc(missing, func(id coflow.Host) bool { return !slices.Contains(p.missing, id) })
 	p.missing = missing
+	if !p.hasNewMissing || now < p.nextMissingLeases {
+		return
+	}
+	p.hasNewMissing = false
+	p.nextMissingLeases = now + time.Duration(len(p.sortedHosts))*missingGapPerHost
 	for _, h := range p.sortedHosts {
-		if news && h.crowded {
+		if h.crowded {
 			p.hostShardOf(h.id).scheduleLease(now, h, urgent)
 		}
 	}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 const (
 	rowsPerThread    = 768 // This much work takes several times as long as waking a thread.
 	rowsPerLease     = 4   // to build one lease
+	rowsPerSave      = 16  // to save one coflow
 	rowsPerCoflow    = 4   // to score one coflow, or to update its hosts
 	dispatchesPerRow = 4   // Putting a row into a batch is cheaper than applying it.
 )
@@ -55,6 +57,8 @@ type Planner struct {
 	nextHousekeeping   coflow.Time
 	nextRates          coflow.Time
 	nextUplinks        coflow.Time
+	nextMissingLeases  coflow.Time
+	hasNewMissing      bool // of which no round of leases has told yet
 	nextMissing        coflow.Time
 	housekeepingRounds uint64
 	checkpoints        uint64 // how many times a shard has been saved
@@ -162,7 +166,7 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 		expected:    a.Expected,
 		index:       len(p.active),
 		admittedAt:  now,
-		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited},
+		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, proposedService: math.MaxInt64},
 	}
 	c.turnover, c.revived = a.Turnover, a.Revived
 	p.highestID = max(p.highestID, id)
