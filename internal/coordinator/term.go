@@ -25,6 +25,7 @@ const (
 	failoverBacklog = time.Second
 
 	planPeriodPerHost = 4 * time.Microsecond
+	maxPlanPause      = 50 * time.Millisecond
 	maxPlanPeriod     = 8 * time.Millisecond
 
 	// manyChanges is the number of changed coflows whose waiters take longer to answer than starting a goroutine does.
@@ -343,7 +344,7 @@ func (t *term) plan() {
 				t.renewAfterFailover(p, now)
 				p.Plan(now, t.leaseSender())
 				took := clock.Now() - now
-				tick.Reset(max(t.planPeriod()-took, min(took, 4*plan.Period))) // Slow plans must leave time for reports.
+				tick.Reset(max(t.planPeriod()-took, min(2*took, maxPlanPause))) // Slow plans must leave time for reports.
 				t.load.planned(took)
 				t.options.Timed(Planning, took)
 			})

@@ -9,9 +9,10 @@ import (
 
 // These bounds are in Rows.
 const (
-	maxBacklog  = 2 << 20
-	rowsPerTurn = 32 << 10 // This much takes the planner's threads a few milliseconds.
-	keptRows    = 4096     // A bundle that has grown beyond this is not used again.
+	maxBacklog     = 2 << 20
+	backlogPerHost = 512      // replaces maxBacklog in a large cluster. It is about two seconds of a burst.
+	rowsPerTurn    = 32 << 10 // This much takes the planner's threads a few milliseconds.
+	keptRows       = 4096     // A bundle that has grown beyond this is not used again.
 )
 
 // keptBundles and keptRoom bound the spare bundles, and the rows that they have room for together.
@@ -27,6 +28,7 @@ type Bundle struct {
 	tallies []wire.CoflowTally
 	shares  []wire.Share
 	rows    int
+	renewed bool // Renew has seen the reports.
 }
 
 // Rows measures the work that a report makes: one row for each item in its lists, and one for the rest.
@@ -37,7 +39,13 @@ func Rows(r *wire.Report) int {
 // Set replaces the bundle's reports. It may allocate, and then be made to assist the garbage collector, so the caller
 // should hold no lock that others need.
 func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
-	*b = Bundle{b.reports[:0], b.coflows[:0], b.acks[:0], b.marks[:0], b.tallies[:0], b.shares[:0], 0}
+	*b = Bundle{b.reports[:0], b.coflows[:0], b.acks[:0], b.marks[:0], b.tallies[:0], b.shares[:0], 0, false}
+	var coflows, acks, marks int
+	for _, r := range reports {
+		coflows, acks, marks = coflows+len(r.Coflows), acks+len(r.Acks), marks+len(r.Marks)
+	}
+	b.reports, b.coflows = slices.Grow(b.reports, len(reports)), slices.Grow(b.coflows, coflows)
+	b.acks, b.marks = slices.Grow(b.acks, acks), slices.Grow(b.marks, marks)
 	for _, r := range reports {
 		kept := *r
 		kept.Coflows = keep(&b.coflows, r.Coflows)
@@ -65,6 +73,7 @@ type Backlog struct {
 	queue, inUse, spare []*Bundle
 	rows                int
 	spareRoom           int
+	hosts               int            // in the cluster, as of the last Renew
 	list                []*wire.Report // the reports of the bundles in use
 }
 
@@ -112,7 +121,12 @@ func (b *Backlog) Next() (reports []*wire.Report, more bool) {
 // Renew keeps alive the leases of hosts whose reports wait. Gates go on ordering coflows under terms that are out of
 // date, whereas the floor would slow them all, and so deepen the overload. Call it several times in a lease's life.
 func (p *Planner) Renew(now coflow.Time, b *Backlog) {
+	b.hosts = len(p.sortedHosts)
 	for _, waiting := range slices.Backward(b.queue) {
+		if waiting.renewed {
+			return
+		}
+		waiting.renewed = true
 		for i := range slices.Backward(waiting.reports) {
 			p.renew(now, &waiting.reports[i])
 		}
@@ -137,4 +151,4 @@ func (p *Planner) renew(now coflow.Time, r *wire.Report) {
 }
 
 // Full reports whether further reports should be left where they are.
-func (b *Backlog) Full() bool { return b.rows >= maxBacklog }
+func (b *Backlog) Full() bool { return b.rows >= max(maxBacklog, b.hosts*backlogPerHost) }
