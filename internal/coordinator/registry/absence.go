@@ -47,12 +47,12 @@ type Absences struct {
 // the wall clock can expire a host.
 func (a *Absences) Changes(s *Setup, now, wall coflow.Time, live func(coflow.Host) bool) (change Configure, due bool) {
 	since := map[coflow.Host]coflow.Time{}
-	occupied := map[string]bool{}
+	var heard []string // addresses
 	for _, h := range s.Hosts {
 		began, wasSilent := a.since[h.ID]
 		switch {
 		case live(h.ID):
-			occupied[machine.WithPort(h.Address)] = true
+			heard = append(heard, h.Address)
 		case wasSilent:
 			since[h.ID] = began
 		default:
@@ -60,9 +60,15 @@ func (a *Absences) Changes(s *Setup, now, wall coflow.Time, live func(coflow.Hos
 		}
 	}
 	a.since = since
-	if len(occupied) == 0 { // A leader that hears nobody is itself the one that is cut off.
+	if len(heard) == 0 { // A leader that hears nobody is itself the one that is cut off.
 		a.since = nil
 		return Configure{}, false
+	}
+	occupied := map[string]bool{}
+	if len(since) > 0 {
+		for _, address := range heard {
+			occupied[machine.WithPort(address)] = true
+		}
 	}
 	limits := s.Enforced()
 	change.Revision = s.Revision

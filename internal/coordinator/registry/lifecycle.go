@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc64"
 	"iter"
+	"runtime"
 	"slices"
 	"time"
 
@@ -264,6 +265,9 @@ type Checkpoint []plan.Progress
 
 func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 	for i := range saved {
+		if i%prefetched == 0 {
+			r.prefetch(saved[i:min(i+prefetched, len(saved))])
+		}
 		p := &saved[i]
 		switch c := r.coflows[p.Coflow]; {
 		case c == nil:
@@ -277,6 +281,36 @@ func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 		}
 	}
 	return Coflow{}, nil
+}
+
+// prefetched is how many coflows of a checkpoint fit a processor's first cache.
+const prefetched = 16
+
+// prefetch reads what merging some progress will touch. The cache misses of each loop overlap, and those of one merge cannot.
+func (r *Registry) prefetch(saved Checkpoint) {
+	var records [prefetched]*record
+	var states [prefetched]*liveState
+	for i := range saved {
+		records[i] = r.coflows[saved[i].Coflow]
+	}
+	sum := 0
+	for i, c := range records {
+		if c != nil {
+			sum += int(c.State) + int(c.Service)
+			states[i] = c.live
+		}
+	}
+	for _, live := range states {
+		if live != nil {
+			sum += len(live.progress.Marks) + int(live.progress.WithSums) + len(live.progress.Acked) + int(live.progress.Idle.Version)
+		}
+	}
+	for _, live := range states {
+		for i := 0; live != nil && i < min(len(live.progress.Sinks), 32); i += 2 {
+			sum += int(live.progress.Sinks[i].Sum)
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // raiseFinalCount puts a changed copy of an ended coflow's record in its place.
