@@ -15,6 +15,8 @@ import (
 const (
 	baseHeap    = 256 << 20
 	heapPerHost = 384 << 10
+	// Each host beyond manyHosts adds less. That costs more collections, and keeps 20,000 hosts to 4 GB.
+	manyHosts, heapPerFurtherHost = 2000, 144 << 10
 
 	largeCluster                   = 1000 // hosts
 	usualGCPercent, largeGCPercent = 100, 300
@@ -38,12 +40,13 @@ func (c *Coordinator) keepHeapToBudget() {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
-		if budget := baseHeap + heapPerHost*hosts; hosts >= largeCluster && budget > 2*inHugePages {
+		budget := baseHeap + heapPerHost*min(hosts, manyHosts) + heapPerFurtherHost*max(hosts-manyHosts, 0)
+		if hosts >= largeCluster && budget > 2*inHugePages {
 			inHugePages = budget
 			preferHugePages(budget)
 		}
 		live, besides := measureMemory()
-		needed := max(baseHeap+heapPerHost*int64(hosts), live*3/2) + besides
+		needed := max(int64(budget), live*3/2) + besides
 		if needed > limit || needed < limit-limit/8 { // Each change stops the world for a moment.
 			limit = needed + needed/32
 			debug.SetMemoryLimit(limit)
