@@ -53,6 +53,8 @@ var meanings = map[string]string{
 	"in_place.pins":            "The directory on a BPF file system that keeps the kernel's programs. It is `" + config.DefaultPins + "` if unset.",
 	"in_place.probe_port":      fmt.Sprintf("The TCP port to which `doctor` connects from other hosts. It is %d if unset.", config.DefaultProbePort),
 	"in_place.pods":            "A pattern for the files of [pods' network namespaces](../in-place.md#pods), such as `/run/netns/*`. Pods are left alone if it is unset.",
+	"in_place.pod_tenant":      "What names the tenant of a pod's unclaimed connections: `namespace`, `service-account` or `label:KEY`. If it is unset, their Unix user does.",
+	"in_place.pod_tenants":     "The tenant for each such name that is not a tenant's own. A service account is written `NAMESPACE/ACCOUNT`.",
 	"in_place.unclaimed_ports": "The TCP ports on which connections are scheduled even if no program claims them.",
 	"in_place.cgroups":         "The tenant of the unclaimed connections of each cgroup and those below it, by a path or pattern in cgroup v2. The longest wins, and goes before `users`.",
 	"in_place.users":           "The tenant of each Unix user's unclaimed connections, by the user's name or number.",

@@ -45,6 +45,7 @@ type Diagnosis struct {
 	Escapes []Escape `json:"escapes,omitempty"` // The latest comes first.
 	Faults  []string `json:"faults,omitempty"`  // These would let a connection escape now.
 	Relayed int      `json:"relayed,omitempty"` // as in Stats
+	Traffic Traffic  `json:"traffic,omitzero"`
 	// Overtaken tells of the last time that another tool's program was found in front of the agent's.
 	Overtaken   string    `json:"overtaken,omitempty"`
 	OvertakenAt time.Time `json:"overtaken_at,omitzero"`
@@ -60,10 +61,12 @@ func (s *Service) Diagnose(ctx context.Context) (d Diagnosis) {
 	var hosts map[netip.Addr]coflow.Host
 	s.agent.WithLock(func() {
 		d, hosts = s.diagnosis, s.hosts
-		d.Relayed = s.countRelayed()
+		d.Relayed, d.Traffic = s.countRelayed(), s.stats.Traffic
 		d.Escapes, d.Faults = slices.Clone(d.Escapes), slices.Clone(d.Faults)
-		if s.podFault != "" {
-			d.Faults = append(d.Faults, s.podFault)
+		for _, fault := range []string{s.podFault, s.kubernetesFault} {
+			if fault != "" {
+				d.Faults = append(d.Faults, fault)
+			}
 		}
 	})
 	for _, address := range slices.SortedFunc(maps.Keys(hosts), netip.Addr.Compare) {

@@ -24,7 +24,9 @@
 //	owner.go, cgroups.go               whose those are
 //	locate.go                          the addresses of the cluster's hosts
 //	pods.go                            other network namespaces, and the hosts of servers in them
+//	podowners.go                       what Kubernetes says of whose a pod is
 //	escapes.go                         connections that run unscheduled
+//	unscheduled.go                     how much of the host's traffic is not scheduled
 //	probe.go                           the server for other hosts' doctors
 //
 // The reasons are in journal/decisions/in-place.md, journal/decisions/in-band.md, journal/decisions/no-way-around.md, journal/decisions/pods.md and
@@ -84,16 +86,18 @@ type Service struct {
 	claims    map[coflow.Tenant]int
 	lossNotes map[coflow.ID]uint32
 	unclaimedState
-	floor       coflow.Rate // Each connection gets this much while either of its agents is absent.
-	lastNote    uint32      // This is the highest key that a claim's note has had.
-	wheel       timingWheel
-	changed     []uint32 // scratch for Collect
-	collectedAt coflow.Time
-	searchAt    coflow.Time
-	warnAt      coflow.Time
-	stats       Stats
-	diagnosis   Diagnosis
-	podFault    string // This is why some pod lacks the programs.
+	floor           coflow.Rate // Each connection gets this much while either of its agents is absent.
+	lastNote        uint32      // This is the highest key that a claim's note has had.
+	wheel           timingWheel
+	changed         []uint32 // scratch for Collect
+	collectedAt     coflow.Time
+	searchAt        coflow.Time
+	warnAt          coflow.Time
+	stats           Stats
+	diagnosis       Diagnosis
+	meter           trafficMeter
+	kubernetesFault string
+	podFault        string // This is why some pod lacks the programs.
 
 	running  chan struct{} // The channel is closed once the agent may grant.
 	adopted  chan struct{}
@@ -226,10 +230,14 @@ func (s *Service) Run(ctx context.Context) {
 	helpers.Go(func() {
 		for clock.Pause(ctx, followPeriod) {
 			s.followInterfaces()
+			s.measureTraffic()
 		}
 	})
 	if s.node.InPlace.Pods != "" {
 		helpers.Go(func() { s.followPods(ctx) })
+	}
+	if intercepts && s.node.InPlace.PodTenant != "" {
+		helpers.Go(func() { s.followKubernetes(ctx) })
 	}
 	s.agent.WithLock(s.sweep)
 	close(s.running)
@@ -376,6 +384,7 @@ type Stats struct {
 	Relayed       int    // So many connections' signals go through the agents.
 	KernelGranted coflow.Bytes
 	Escaped       uint64 // So many have run on unscheduled, although they were claimed or on a listed port.
+	Traffic       Traffic
 }
 
 // Stats takes a snapshot.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os/user"
 	"strconv"
 
@@ -19,6 +20,7 @@ type owner struct {
 
 // owners holds the operator's rules for finding an owner.
 type owners struct {
+	pods          map[netip.Addr]owner // Kubernetes has told of these.
 	cgroups       cgroupOwners
 	users         map[uint32]owner
 	defaultTenant string
@@ -45,5 +47,8 @@ func newOwners(p config.InPlace, log *slog.Logger) owners {
 // owner goes by the first rule that fits.
 func (c *connection) owner() owner {
 	o := &c.service.owners
+	if c.goesByPod() {
+		return cmp.Or(o.pods[c.Local.Addr()], owner{Tenant: o.defaultTenant, Application: "unknown pods"})
+	}
 	return cmp.Or(o.cgroups.of(c.Cgroup()), o.users[c.User()], owner{Tenant: o.defaultTenant, Application: fmt.Sprint("user ", c.User())})
 }

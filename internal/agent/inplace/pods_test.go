@@ -37,7 +37,7 @@ type pod struct {
 	api          tunnel.Caller
 }
 
-func newPodbed(t *testing.T, overVXLAN bool, o cluster.Options, edit func(*config.InPlace)) *podbed {
+func newPodbed(t *testing.T, overVXLAN bool, o cluster.Options) *podbed {
 	b := &podbed{testbed: newTestbed(t, o), overVXLAN: overVXLAN}
 	for host := range o.Hosts {
 		b.files = append(b.files, t.TempDir())
@@ -56,9 +56,6 @@ func newPodbed(t *testing.T, overVXLAN bool, o cluster.Options, edit func(*confi
 			c.Pods = filepath.Join(b.files[host], "*")
 			if overVXLAN {
 				c.Interfaces = append(c.Interfaces, "vx0")
-			}
-			if edit != nil {
-				edit(c)
 			}
 		})
 	}
@@ -156,7 +153,7 @@ func TestPodsAreScheduledThroughTheirAgentsRestarts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			testenv.Long(t)
-			b := newPodbed(t, c.overVXLAN, intercepting(2), nil)
+			b := newPodbed(t, c.overVXLAN, intercepting(2))
 			near, far := b.start(0, c.near), b.start(1, c.far)
 			if name != "VXLAN" { // The receiver then checks the sums of what the programs have changed.
 				b.run(1, "nsenter", "--net="+far.Path(), "ethtool", "--offload", "eth0", "tx", "off")
@@ -207,7 +204,7 @@ func (b *podbed) expectNoPodEscaped() {
 
 func TestAPodClaimsOnlyItsOwnConnections(t *testing.T) {
 	testenv.Long(t)
-	b := newPodbed(t, false, cluster.Options{Hosts: 2}, nil)
+	b := newPodbed(t, false, cluster.Options{Hosts: 2})
 	owner, neighbour, far := b.start(0, "172.16.0.1"), b.start(0, "172.16.0.3"), b.start(1, "172.16.0.2")
 	cf := b.register()
 	ofPod, ofHost := b.between(owner, far), b.claim(b.connect(0, 1), cf)
@@ -231,7 +228,7 @@ func TestAPodClaimsOnlyItsOwnConnections(t *testing.T) {
 
 func TestAnAddressFollowsItsPodToAnotherHost(t *testing.T) {
 	testenv.Long(t)
-	b := newPodbed(t, true, intercepting(3), nil)
+	b := newPodbed(t, true, intercepting(3))
 	near, first := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
 	cut, cf := b.between(near, first), b.register()
 	b.check(near.api.Claim(b.ctx, byAddresses(cut, cf)))
@@ -253,9 +250,33 @@ func TestAnAddressFollowsItsPodToAnotherHost(t *testing.T) {
 	b.expectNoPodEscaped()
 }
 
+func TestPodsComeAndGoWhileTheirAgentIsDown(t *testing.T) {
+	testenv.Long(t)
+	b := newPodbed(t, false, intercepting(2))
+	first, far := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
+	cut, cf := b.between(first, far), b.register()
+	b.check(first.api.Claim(b.ctx, byAddresses(cut, cf)))
+	b.await(coflow.MB, flood(cut.client, cut.server))
+
+	restart := b.inject(fault.KillAgent, 0)
+	b.remove(first)
+	second := b.wire(0, "172.16.0.1")
+	early := b.between(second, far)
+	restart()
+	b.awaitAgentIn(second)
+	b.check(b.AwaitLeases(b.ctx))
+	b.expectFailure(cf, "")
+	b.transfer(early.server, early.client, coflow.MB)
+	b.expectScheduled(b.between(second, far))
+	pins := must(config.Read(filepath.Join(b.Layout.Host(cluster.HostName(0)), config.FileName))).InPlace.PinsOf(cluster.HostName(0))
+	if links := must(filepath.Glob(filepath.Join(pins, "pod_*"))); len(links) != 2 {
+		t.Errorf("the links %v are pinned, want just the new pod's two", links)
+	}
+}
+
 func TestPodsAndHostsReachEachOther(t *testing.T) {
 	testenv.Long(t)
-	b := newPodbed(t, true, intercepting(2), nil)
+	b := newPodbed(t, true, intercepting(2))
 	near, neighbour := b.start(0, "172.16.0.1"), b.start(0, "172.16.0.3")
 	b.expectScheduled(b.dial(1, 0, netip.AddrPortFrom(near.address, serverPort), near.server))
 	b.expectScheduled(b.join(near, netip.MustParseAddr("192.168.0.2"), b.servers[1]))

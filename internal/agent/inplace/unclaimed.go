@@ -113,7 +113,7 @@ func (c *connection) followTenant() {
 		return
 	}
 	now := c.inferMembership().Source
-	if now != cl.Source && now.Tenant != noTenant.Tenant || c.service.locked.IsRevoked(cl.ticket) || c.service.releases(cl.Peer) {
+	if now != cl.Source && now.Tenant != noTenant.Tenant && !c.isOfUnknownPod() || c.service.locked.IsRevoked(cl.ticket) || c.service.releases(cl.Peer) {
 		cl.abort(nil)
 	}
 }

@@ -41,6 +41,8 @@ func (c *Cluster) agentKeys() []agentKey {
 		{"in_place.pins", &c.InPlace.Pins},
 		{"in_place.probe_port", &c.InPlace.ProbePort},
 		{"in_place.pods", &c.InPlace.Pods},
+		{"in_place.pod_tenant", &c.InPlace.PodTenant},
+		{"in_place.pod_tenants", &c.InPlace.PodTenants},
 		{"in_place.unclaimed_ports", &c.InPlace.UnclaimedPorts},
 		{"in_place.cgroups", &c.InPlace.Cgroups},
 		{"in_place.users", &c.InPlace.Users},

@@ -5,12 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 )
 
 // The defaults of InPlace.
 const (
 	DefaultPins      = "/sys/fs/bpf/shufflefair"
 	DefaultProbePort = 7407
+)
+
+// The values of InPlace.PodTenant.
+const (
+	ByNamespace      = "namespace"
+	ByServiceAccount = "service-account" // Its name is NAMESPACE/ACCOUNT.
+	ByLabel          = "label:"          // The label's key follows.
 )
 
 // InPlace lets agents schedule programs' own connections. It is off while it lists no interface.
@@ -26,6 +35,10 @@ type InPlace struct {
 	// host's own. It is off because entering them takes CAP_SYS_ADMIN. Turn it on where jobs run in containers with addresses
 	// of their own, as the Helm chart does. See journal/decisions/pods.md.
 	Pods string `toml:"pods,omitempty"`
+	// PodTenant has the agent ask Kubernetes whose a pod's unclaimed connections are. It is off because only an agent that runs
+	// in a pod itself can ask. The Helm chart turns it on. PodTenants maps the names that are not a tenant's own.
+	PodTenant  string            `toml:"pod_tenant,omitempty"`
+	PodTenants map[string]string `toml:"pod_tenants,omitempty"`
 
 	// A connection to one of these ports is scheduled even if nobody claims it. It belongs to the tenant that its cgroup
 	// or else its Unix user maps to, or else to the default one.
@@ -56,6 +69,10 @@ func (p InPlace) check(tunnelPorts Ports) error {
 	switch catches := len(p.UnclaimedPorts) > 0; {
 	case p.Pods != "" && (badPattern != nil || !filepath.IsAbs(p.Pods)):
 		return errors.New(`pods must be a pattern for the files of network namespaces, such as "/run/netns/*"`)
+	case p.PodTenant != "" && p.Pods == "":
+		return errors.New("pod_tenant needs pods")
+	case !slices.Contains([]string{"", ByNamespace, ByServiceAccount}, p.PodTenant) && (!strings.HasPrefix(p.PodTenant, ByLabel) || p.PodTenant == ByLabel):
+		return fmt.Errorf(`pod_tenant is %q: use "namespace", "service-account" or "label:KEY"`, p.PodTenant)
 	case p.Pods != "" && len(p.Interfaces) == 0:
 		return errors.New("pods needs interfaces, for the host's own connections")
 	case catches && p.DefaultTenant == "":

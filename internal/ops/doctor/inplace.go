@@ -42,6 +42,7 @@ func (e *examination) inPlace(ctx context.Context) {
 	state, err := agent.InPlace(ctx)
 	peers := slices.DeleteFunc(slices.Clone(e.status.GetHosts()), func(h *apiv1.Host) bool { return h.Name == e.Host || !h.Live || h.Draining })
 	escapes := explainEscapes(state.Diagnosis, time.Now())
+	defer e.judgeTraffic(state.Diagnosis.Traffic)
 	switch {
 	case err != nil:
 		e.addFinding(check, Failed, "the agent's API does not answer: %v", err)
@@ -68,6 +69,20 @@ func (e *examination) inPlace(ctx context.Context) {
 	if n := state.Diagnosis.Relayed; n > 0 {
 		e.addFinding("signals", Warning, "%d connections in place are slower than they need be, because their path removes TCP option 253: have the firewalls pass it", n)
 	}
+}
+
+// judgeTraffic warns if unscheduled traffic is a large part of the host's, and enough to be in the way.
+func (e *examination) judgeTraffic(t inplace.Traffic) {
+	const check, largePart, noticeableLoad = "unscheduled traffic", 0.25, 0.05
+	if t.Capacity == 0 {
+		return
+	}
+	found := fmt.Sprintf("%.0f%% of this host's traffic in the last minute, or %.0f%% of its ports' capacity", 100*t.UnscheduledPart(), 100*t.Unscheduled/t.Capacity)
+	if t.UnscheduledPart() > largePart && t.Unscheduled > noticeableLoad*t.Capacity {
+		e.addFinding(check, Warning, "%s: it delays every coflow, so add its ports to in_place.unclaimed_ports, and set in_place.pods if it is containers'", found)
+		return
+	}
+	e.addFinding(check, OK, "%s", found)
 }
 
 // explainEscapes says why connections would run unscheduled now, and why some have done so lately.

@@ -135,6 +135,8 @@ func (s scrape) tunnels(t tunnel.Stats) {
 	s.counter("in_place_unclaimed_total", "Times that a connection from this host has been scheduled with no claim.", float64(t.InPlace.Unclaimed))
 	s.counter("in_place_sweeps_total", "Times that the agent has polled the connections in place that were due.", float64(t.InPlace.Sweeps))
 	s.counter("in_place_sweep_visits_total", "Connections that those sweeps have looked at. Only the kernel grants meanwhile.", float64(t.InPlace.Visits))
+	s.gauge("in_place_unscheduled_ratio", "The part of the host's traffic in the last minute that no gate has granted.", t.InPlace.Traffic.UnscheduledPart())
+	s.gauge("in_place_unscheduled_bytes_per_second", "That traffic's mean rate, sent and received together.", float64(t.InPlace.Traffic.Unscheduled))
 	s.counter("in_place_escapes_total", "Connections that ran unscheduled, although they were claimed or on a listed port. The log says why.", float64(t.InPlace.Escaped))
 	for _, code := range tunnel.Outcomes {
 		s.counter("tunnel_connections_ended_total", "Connections that entered a tunnel here, by how they ended.", float64(t.Ended[code]), "outcome", string(code))

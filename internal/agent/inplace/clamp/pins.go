@@ -15,6 +15,7 @@ import (
 	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/btf"
 	"github.com/cilium/ebpf/link"
+	"golang.org/x/sys/unix"
 )
 
 // A build takes over another's maps, and with them its connections, only if it lays them out alike. The kernel compares
@@ -22,7 +23,7 @@ import (
 
 // loadAfresh loads the programs. It keeps the pinned maps if it can, and otherwise removes all that is pinned.
 func (k *Kernel) loadAfresh(spec *ebpf.CollectionSpec) error {
-	err := checkTCX()
+	err := checkKernel()
 	if err != nil { // Whatever is pinned stays, for an agent that can use it.
 		return err
 	}
@@ -51,8 +52,8 @@ func (k *Kernel) loadAfresh(spec *ebpf.CollectionSpec) error {
 // Dropped returns how many connections Open has let go, because another build's maps held them.
 func (k *Kernel) Dropped() int { return k.dropped }
 
-// checkTCX tries the newest thing that the programs need. The verifier of an older kernel would not name the cause.
-func checkTCX() error {
+// checkKernel tries the newest thing that the programs need. The verifier of an older kernel would not name the cause.
+func checkKernel() error {
 	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Type: ebpf.SchedCLS, Instructions: asm.Instructions{asm.Mov.Imm(asm.R0, 0), asm.Return()}})
 	if err != nil {
 		return err
@@ -61,9 +62,19 @@ func checkTCX() error {
 	const noInterface = math.MaxInt32
 	_, err = link.AttachTCX(link.TCXOptions{Interface: noInterface, Program: program, Attach: ebpf.AttachTCXIngress})
 	if errors.Is(err, ebpf.ErrNotSupported) {
-		return err
+		return lacking("tcx, the hook for an interface's packets that came with Linux 6.6")
+	}
+	_, err = os.Stat("/sys/kernel/btf/vmlinux")
+	if errors.Is(err, os.ErrNotExist) {
+		return lacking("BTF, which CONFIG_DEBUG_INFO_BTF puts into /sys/kernel/btf/vmlinux")
 	}
 	return nil
+}
+
+func lacking(feature string) error {
+	var system unix.Utsname
+	_ = unix.Uname(&system) // It fails only for a bad pointer.
+	return fmt.Errorf("this kernel, %s, lacks %s: %w", unix.ByteSliceToString(system.Release[:]), feature, ebpf.ErrNotSupported)
 }
 
 func layoutName(spec *ebpf.CollectionSpec) string {
