@@ -22,7 +22,7 @@ HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 
 NEED_JAVA = a JDK, Maven and pip; on Debian: apt-get install openjdk-17-jdk-headless maven python3-pip
 SHA256SUM = $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
-.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit race-others fetch-spark test-spark spark fetch-engines test-engines flink spark-demo release release-binaries clean
+.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit race-others fetch-spark test-spark spark fetch-engines test-engines flink spark-demo release release-binaries image test-kubernetes clean
 
 build:
 	$(BUILD) -o bin/shufflefair ./cmd/shufflefair
@@ -115,6 +115,18 @@ release-binaries:
 	for platform in linux-amd64 linux-arm64 darwin-amd64 darwin-arm64; do \
 		GOOS=$${platform%-*} GOARCH=$${platform#*-} $(BUILD) -o dist/shufflefair-$$platform ./cmd/shufflefair || exit 1; \
 	done
+
+# image needs no container engine. deploy/README.md says how to push the file.
+IMAGE ?= registry.example.com/shufflefair:$(or $(VERSION),0.3.0-dev)
+ARCH ?= $(shell go env GOARCH)
+image:
+	GOOS=linux GOARCH=$(ARCH) $(BUILD) -o dist/shufflefair-linux-$(ARCH) ./cmd/shufflefair
+	go run ./tools/image dist/shufflefair-linux-$(ARCH) $(ARCH) $(IMAGE) > dist/shufflefair-image.tar
+
+# test-kubernetes starts a real Kubernetes on this machine. It needs root, and is not part of test-all. See test/kubernetes/run.
+test-kubernetes: build image spark fetch-spark
+	IMAGE=$(IMAGE) test/kubernetes/run routed
+	IMAGE=$(IMAGE) test/kubernetes/run vxlan
 
 clean:
 	rm -rf bin dist spark/target flink/target

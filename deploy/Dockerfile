@@ -1,3 +1,4 @@
+# `make image` needs no container engine, and is what the tests use. This is for pipelines that want a Dockerfile.
 # From the repository's root: docker build -f deploy/Dockerfile -t shufflefair:0.3.0-dev .
 FROM golang:1.26 AS build
 WORKDIR /src
@@ -7,7 +8,7 @@ COPY . .
 ARG VERSION=""
 RUN make build VERSION="$VERSION"
 
-# The binary is static. A shell is here only so that a pod can copy its credentials out of a read-only Secret.
+# The binary is static. A shell is here only to make its directory.
 FROM busybox:1.37
 COPY --from=build /src/bin/shufflefair /usr/local/bin/shufflefair
 RUN mkdir -p /var/lib/shufflefair && chown 7400:7400 /var/lib/shufflefair

@@ -39,3 +39,43 @@ A different hash at the client shows translation at once, where hosts had to wai
 A listener on the node's address would be open to the network, and would have to trust source addresses. A mounted Unix socket needs a `hostPath` in every job, and a change in each client.
 So the agent listens on the pod's own `127.0.0.1:7404`. No client changed, and the listener says which pod calls. It costs that port in every pod.
 A pod's Unix users count as one, because it chooses them itself.
+
+## Whose a pod is
+
+Each agent watches only its own node's pods, and maps their addresses to tenants. That takes two kinds of request, so it has a small client of its own and not Kubernetes' library.
+An address is published only after its pod has started. Until then the pod is the default tenant's, and its connections then change hands.
+The socket's cgroup would name the pod from its first byte, and also a pod on the host's network. It was not built, because the test's kubelets run on cgroup v1, where sockets do not carry it.
+
+## What is unscheduled
+
+An escape counts only connections on listed ports, which is why `doctor` had passed. The agent now subtracts what it has scheduled from its interfaces' counters, less 66 bytes for each packet. That needs no work for each packet.
+It goes by the busiest listed interface, because an overlay's bytes pass two. So a host with two busy cards shows too little.
+
+## Measured
+
+Emulated: four hosts in network namespaces on 7 cores, with links of 300 Mbps and one pod each. A giant of 48 connections runs in the pods. Another tenant fetches 1 MB from each of three pods, which takes 0.083 to 0.085 s when idle.
+Each cell has the medians of 20 fetches, in seconds, for two runs. Plain TCP ran first in each. The code included [inferred coflows](inferred-coflows.md).
+
+| | plain TCP | neither claims | the small one claims | unclaimed over plain TCP | giant, Mbps: plain; scheduled | shown as unscheduled |
+| --- | --- | --- | --- | --- | --- | --- |
+| routed | 0.562; 0.638 | 0.090; 0.090 | 0.095; 0.094 | 0.16; 0.14 | 1,106 and 1,108; 1,025 and 1,024 | 0.2% |
+| VXLAN | 0.773; 0.723 | 0.093; 0.093 | 0.100; 0.101 | 0.12; 0.13 | 1,067 and 1,064; 1,012 and 1,014 | 1.1% |
+
+The target was 0.15, which one routed run missed. Its idle time alone is 0.148 of plain TCP's. The giant loses 5 to 8%, of which 3% is the headroom in the capacity.
+Before unclaimed traffic was ranked by attained service, one run over VXLAN on 3 cores gave 0.457 s unclaimed and 0.105 s claimed, against 0.751.
+
+On a real Kubernetes 1.34 (`make test-kubernetes`), Spark 3.5.10 read 37.6 to 45.1 MB from other nodes in each job. Its tenant's count was 0.02 to 0.07% above that every time, with the plugin and without, routed and over VXLAN.
+
+Entering and leaving a pod takes 3.6 to 4.0 µs (real, three runs). Only the agent's own calls pay that, and no packet does. Pods were not measured on fast ports.
+
+## What failed
+
+- The first plan checked a pod's Unix user as a host's is checked. The agent's shared `sock_diag` socket belongs to the host's namespace, and the check protected nothing anyway.
+- Spark's plugin makes its claims through a pool, so pods could not simply be refused pools along with tunnels.
+- `helm upgrade --reuse-values --set inPlace=null` changed nothing, and left the programs in the kernel. Turning it off has a value of its own.
+- The coordinators' pods needed a shell to copy their first credentials. `--first-credentials` does that now, so the image holds one file.
+
+## Not built
+
+Linux 5.15 and 6.1 lack tcx. Classic `tc` filters could stand in, but they need netlink code and another way to keep the first place, and no such kernel was at hand to run the verifier.
+A connection through a Service's cluster address is counted as an escape. The option could carry the server's own address instead of a hash, if it had the room.

@@ -34,12 +34,16 @@ are changed live.`,
 	// old or wiped disk may then lose acknowledged registrations. Turn it on for one start, when no leader can be elected and
 	// the disk is known to be current. See journal/decisions/forgetful-members.md.
 	cmd.Flags().BoolVar(&options.TrustDisk, "trust-disk", false, "vote at once, on your word that the data directory is neither wiped nor an old copy")
+	first := cmd.Flags().String("first-credentials", "", "if --credentials has no node.pem, copy this `file` there, with the ca.pem and authority.pem beside it")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		options.Logger, err = daemon.logger(cmd)
 		if err != nil {
 			return err
 		}
 		defer daemon.flushLog()
+		if err := takeFirstCredentials(*first, daemon.Paths.Credentials); err != nil {
+			return badInput(err)
+		}
 		node, err := config.LoadCoordinator(daemon.Overrides)
 		if err != nil {
 			return badInput(err)

@@ -21,6 +21,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/net/kube"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
@@ -59,6 +60,8 @@ With --config, it also brings this host's configuration up to date with that fil
 	fromEnvironment(flags, "capacity")
 	flags.StringVar(&j.rack, "rack", "", "the `name` of this host's rack; once it has joined, only 'host set' changes that")
 	fromEnvironment(flags, "rack")
+	flags.StringVar(&j.rackLabel, "rack-label", "", "in Kubernetes, take the rack from the label with this `key`, of the node that --name names")
+	cmd.MarkFlagsMutuallyExclusive("rack", "rack-label")
 	_ = cmd.MarkFlagRequired("address") // The call fails only for an unknown flag.
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
 		j.wanted.Address = withPort(j.wanted.Address, defaultAgentPort, 0)
@@ -83,10 +86,27 @@ With --config, it also brings this host's configuration up to date with that fil
 type joiner struct {
 	cmd       *cobra.Command
 	dir, rack string
+	rackLabel string
 	wanted    config.Host
 }
 
 func (j *joiner) file() string { return filepath.Join(j.dir, config.FileName) }
+
+func (j *joiner) readRackLabel(ctx context.Context) error {
+	if j.rackLabel == "" {
+		return nil
+	}
+	api, err := kube.InCluster()
+	if err != nil {
+		return badInput(err)
+	}
+	labels, err := api.NodeLabels(ctx, j.wanted.Name)
+	j.rack = labels[j.rackLabel]
+	if err == nil && j.rack == "" {
+		fmt.Fprintf(j.cmd.ErrOrStderr(), "The node has no label %s, so this host joins with no rack.\n", j.rackLabel)
+	}
+	return err
+}
 
 // followedFile is a copy of the cluster's file, as it was when this host last took its changes.
 func (j *joiner) followedFile() string { return filepath.Join(j.dir, "followed.toml") }
@@ -218,6 +238,9 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 		outcome += fmt.Sprintf(", with its link's capacity of %v", capacity)
 	}
 	applicant := trust.NewApplicant()
+	if err := j.readRackLabel(ctx); err != nil {
+		return "", err
+	}
 	request := &apiv1.JoinRequest{Name: j.wanted.Name, Address: j.wanted.Address, CapacityMbps: capacity.Mbps(), Key: applicant.Key(), Rack: j.rack}
 	answer, err := enrolment(c).Join(ctx, request)
 	if err != nil {

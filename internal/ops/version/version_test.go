@@ -28,6 +28,8 @@ func TestEveryPartOfAReleaseHasTheSameVersion(t *testing.T) {
 	wantStated(t, "CHANGELOG.md", `(?m)^## (\d\S*)`, String())
 	wantStated(t, "spark/pom.xml", `<artifactId>shufflefair-spark</artifactId>\s*<version>(.*)</version>`, String())
 	wantStated(t, "flink/pom.xml", `<artifactId>shufflefair-flink</artifactId>\s*<version>(.*)</version>`, String())
+	wantStated(t, "deploy/helm/Chart.yaml", `(?m)^version: (.*)`, String())
+	wantStated(t, "Makefile", `(?m)^IMAGE .*,(.*)\)$`, String())
 	wantStated(t, "python/pyproject.toml", `(?m)^version = "(.*)"`, String())
 }
 

@@ -1,6 +1,7 @@
-# One agent on each node that is labelled shufflefair/agent=true.
-# Jobs reach it by mounting the node's /run/shufflefair, which holds its socket. Mount that read-only: it also holds
+# Every pod reaches its node's agent at 127.0.0.1:7404.
+# For streams, a job mounts the node's /run/shufflefair, which holds the agent's socket. Mount that read-only: it also holds
 # the agent's copy of acknowledgements, which a job that runs as root could change.
+{{- $pods := and .Values.scheduleInPlace .Values.inPlace.pods }}
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:
@@ -14,15 +15,17 @@ spec:
   template:
     metadata:
       labels: {app.kubernetes.io/name: shufflefair-agent}
+      annotations:
+        checksum/config: {{ include "shufflefair.toml" . | sha256sum | quote }}
     spec:
-      nodeSelector: {shufflefair/agent: "true"}
-      # The label alone says which nodes get an agent. Jobs also run on tainted ones.
-      tolerations:
-        - operator: Exists
+      nodeSelector: {{ toJson .Values.agent.nodeSelector }}
+      tolerations: {{ toJson .Values.agent.tolerations }}
+      priorityClassName: {{ quote .Values.agent.priorityClassName }}
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       # It owns the node's ports, so it uses the node's network.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
-      automountServiceAccountToken: false
+      serviceAccountName: agent
       enableServiceLinks: false
       securityContext:
         runAsUser: 0 # directories on the node belong to root
@@ -30,14 +33,19 @@ spec:
       initContainers:
         # This also gives a node that has joined whatever has changed in the ConfigMap.
         - name: join
-          image: shufflefair
+          image: {{ include "shufflefair.image" . }}
           args:
             - join
             - --config=/config/shufflefair.toml
             - --token-file=/secret/token
             - --name=$(NODE_NAME)
             - --address=$(NODE_IP)
-            - --capacity=10Gbps
+            {{- with .Values.agent.rackLabel }}
+            - --rack-label={{ . }}
+            {{- end }}
+            {{- with .Values.agent.capacity }}
+            - --capacity={{ . }}
+            {{- end }}
           env:
             - name: NODE_NAME
               valueFrom:
@@ -55,7 +63,7 @@ spec:
             - {name: secret, mountPath: /secret}
       containers:
         - name: agent
-          image: shufflefair
+          image: {{ include "shufflefair.image" . }}
           args:
             - agent
             - --socket=/run/shufflefair/agent.sock
@@ -63,6 +71,8 @@ spec:
             - --insecure-listen
             - --log-format=json
             - --real-time
+          env:
+            - {name: SHUFFLEFAIR_AGENT, value: /run/shufflefair/agent.sock} # for commands such as doctor
           ports:
             - {name: peers, containerPort: 7403}
             - {name: metrics, containerPort: 7405}
@@ -72,19 +82,37 @@ spec:
           livenessProbe:
             httpGet: {path: /healthz, port: metrics}
             initialDelaySeconds: 30
-          # No limit on CPU: a throttled agent leaves its ports idle.
-          resources:
-            requests: {cpu: "2", memory: 512Mi}
+          resources: {{ toJson .Values.agent.resources }}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
-            # Without the first two, another user of the node can fail a tunnel's coflow. A node without tunnels needs neither.
-            # SYS_NICE lets the agent go ahead of the jobs, for up to half of the node's cores.
-            capabilities: {drop: [ALL], add: [BPF, NET_ADMIN, SYS_NICE]}
+            appArmorProfile: {type: Unconfined} # The runtime's profile forbids writing to /sys/fs/bpf.
+            capabilities:
+              drop: [ALL]
+              add:
+                - BPF
+                - NET_ADMIN
+                - SYS_NICE # to go ahead of the jobs, for up to half of the node's cores
+                {{- if .Values.scheduleInPlace }}
+                - PERFMON
+                {{- end }}
+                {{- if $pods }}
+                - SYS_ADMIN # to enter pods' network namespaces
+                {{- end }}
           volumeMounts:
             - {name: state, mountPath: /var/lib/shufflefair}
             - {name: socket, mountPath: /run/shufflefair}
+            - {name: bpf, mountPath: /sys/fs/bpf} # Without scheduleInPlace, the agent removes what it has pinned there.
+            {{- with $pods }}
+            - {name: pods, mountPath: {{ dir . | quote }}, mountPropagation: HostToContainer, readOnly: true}
+            {{- end }}
       volumes:
+        - name: bpf
+          hostPath: {path: /sys/fs/bpf}
+        {{- with $pods }}
+        - name: pods
+          hostPath: {path: {{ dir . | quote }}, type: DirectoryOrCreate}
+        {{- end }}
         - name: state
           hostPath: {path: /var/lib/shufflefair, type: DirectoryOrCreate}
         - name: socket

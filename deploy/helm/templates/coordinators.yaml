@@ -27,7 +27,7 @@ metadata:
   name: coordinator
 spec:
   serviceName: coordinators
-  replicas: 3
+  replicas: {{ .Values.coordinator.replicas }}
   podManagementPolicy: Parallel
   minReadySeconds: 10
   selector:
@@ -36,6 +36,9 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: shufflefair-coordinator}
     spec:
+      nodeSelector: {{ toJson .Values.coordinator.nodeSelector }}
+      tolerations: {{ toJson .Values.coordinator.tolerations }}
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
@@ -49,39 +52,23 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app.kubernetes.io/name: shufflefair-coordinator}
-      initContainers:
-        # Credentials renew themselves, so they live on the volume. The Secret only gives the first ones.
-        - name: credentials
-          image: shufflefair
-          workingDir: /var/lib/shufflefair
-          command:
-            - sh
-            - -ec
-            - |
-              test -e node.pem && exit
-              umask 077
-              cat /config/ca.pem > ca.pem
-              cat /secret/authority.pem > authority.pem
-              cat "/secret/$HOSTNAME.pem" > node.pem
-          securityContext: &confined
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
-          volumeMounts:
-            - {name: state, mountPath: /var/lib/shufflefair}
-            - {name: config, mountPath: /config}
-            - {name: secret, mountPath: /secret}
       containers:
         - name: coordinator
-          image: shufflefair
+          image: {{ include "shufflefair.image" . }}
+          # Credentials renew themselves, so they live on the volume. The Secret only gives the first ones.
           args:
             - coordinator
             - --config=/config/shufflefair.toml
             - --credentials=/var/lib/shufflefair
+            - --first-credentials=/first/$(POD_NAME).pem
             - --data-dir=/var/lib/shufflefair/data
             - --listen-metrics=:7406
             - --insecure-listen
             - --log-format=json
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
           ports:
             - {name: api, containerPort: 7400}
             - {name: raft, containerPort: 7401}
@@ -93,22 +80,30 @@ spec:
           livenessProbe:
             httpGet: {path: /healthz, port: metrics}
             initialDelaySeconds: 30
-          # No limit on CPU: a throttled leader misses its heartbeats.
-          # The memory suits 2,000 hosts: see "What you need" in docs/operations.md.
-          resources:
-            requests: {cpu: "2", memory: 2Gi}
-          securityContext: *confined
+          resources: {{ toJson .Values.coordinator.resources }}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: state, mountPath: /var/lib/shufflefair}
             - {name: config, mountPath: /config}
+            - {name: first, mountPath: /first}
       volumes:
         - name: config
           configMap: {name: shufflefair}
-        - name: secret
-          secret: {secretName: coordinators, defaultMode: 288} # 0440
+        - name: first
+          projected:
+            defaultMode: 288 # 0440
+            sources:
+              - secret: {name: coordinators}
+              - configMap: {name: shufflefair}
   volumeClaimTemplates:
     - metadata: {name: state}
       spec:
         accessModes: [ReadWriteOnce]
+        {{- with .Values.coordinator.storageClassName }}
+        storageClassName: {{ quote . }}
+        {{- end }}
         resources:
-          requests: {storage: 10Gi}
+          requests: {storage: {{ .Values.coordinator.storage }}}
