@@ -39,6 +39,7 @@ type Server struct {
 	http         http.Server
 	home         *homes.Service
 	coordinators atomic.Pointer[client.Client]
+	calledAt     atomic.Int64 // when that was last used, or 0 if it has no connections
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -61,8 +62,8 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		s.Close()
 		return nil, err
 	}
-	s.running.Go(s.followCoordinators)
-	s.home = homes.Start(s.ctx, a, n.Trust, s.coordinators.Load, log)
+	s.running.Go(func() { s.followCoordinators(a) })
+	s.home = homes.Start(s.ctx, a, n.Trust, s.client, log)
 	s.running.Go(s.home.Wait)
 	if len(n.TunnelPorts) == 0 && n.Self.TunnelAPI == "" {
 		return s, nil

@@ -16,8 +16,11 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/agent/homes"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/reach"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -36,7 +39,7 @@ func relay[In any](s *Server, call func(context.Context, *client.Client, In) (an
 		var caller *client.Client
 		token, given := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer")
 		if given {
-			caller = s.coordinators.Load().As(strings.TrimSpace(token))
+			caller = s.client().As(strings.TrimSpace(token))
 			defer caller.Close()
 		} else if r.URL.Path != "/v1/hello" {
 			refuse(w, &tunnel.Error{Code: tunnel.BadToken, Message: "no token: send the header 'Authorization: Bearer TOKEN'"})
@@ -206,6 +209,26 @@ func showOutcome(cf client.Coflow) object {
 	}
 }
 
+// client returns the client through which calls are relayed. It connects to every member at its first call.
+func (s *Server) client() *client.Client {
+	s.calledAt.Store(int64(clock.Now()))
+	return s.coordinators.Load()
+}
+
+// hangUpIfIdle lets go of a large cluster's members once this host's jobs have left. They have no open files for every host
+// that has ever run one.
+func (s *Server) hangUpIfIdle(now coflow.Time, hosts func() int, addresses []string) {
+	const idleFor = time.Minute
+	last := s.calledAt.Load()
+	if last == 0 || now-coflow.Time(last) < idleFor {
+		return
+	}
+	s.calledAt.CompareAndSwap(last, 0)
+	if hosts() > reach.LargeCluster {
+		_ = s.useCoordinators(addresses) // They were accepted before.
+	}
+}
+
 // useCoordinators has calls relayed to these addresses from now on. Those that are under way have time to end.
 func (s *Server) useCoordinators(addresses []string) error {
 	next, err := client.New(client.Config{Coordinators: addresses, CurrentCA: s.node.Trust.Roots, CurrentToken: s.node.Trust.Pass})
@@ -222,11 +245,12 @@ func (s *Server) useCoordinators(addresses []string) error {
 }
 
 // followCoordinators takes up each change to the configuration's list of members, until the service closes.
-func (s *Server) followCoordinators() {
+func (s *Server) followCoordinators(a *agent.Agent) {
 	defer func() { s.coordinators.Load().Close() }()
 	listed := s.node.APIAddresses()
 	var read os.FileInfo
 	for clock.Pause(s.ctx, time.Second) {
+		s.hangUpIfIdle(clock.Now(), func() int { return len(a.Hosts()) }, listed)
 		file, err := os.Stat(s.node.File)
 		if err != nil || read != nil && os.SameFile(file, read) && file.ModTime().Equal(read.ModTime()) && file.Size() == read.Size() {
 			continue

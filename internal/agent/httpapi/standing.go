@@ -121,7 +121,7 @@ func (s *Server) outdatedStanding(issuer string) (tokens []string) {
 func (s *Server) renewStanding(token string) {
 	ctx, cancel := context.WithTimeout(s.ctx, relayTimeout)
 	defer cancel()
-	caller := s.coordinators.Load().As(token)
+	caller := s.client().As(token)
 	defer caller.Close()
 	if ticket, err := caller.StandingTicket(ctx); err == nil {
 		s.keepStanding(token, ticket)
