@@ -22,10 +22,7 @@ func (c *hostCoflow) busiest() coflow.Bytes {
 func (h *Host) hearBusiest(c *hostCoflow, n coflow.Bytes) {
 	if c.burst != nil {
 		if c.burst.Hear(n) {
-			for side, g := range h.gates {
-				gated := &c.ports[side].gated
-				g.HearBusiest(gated, coflow.Bytes(float64(n)/gated.Factor()))
-			}
+			h.demoteInferred(c)
 		}
 		return
 	}
@@ -39,10 +36,10 @@ func (h *Host) hearBusiest(c *hostCoflow, n coflow.Bytes) {
 }
 
 // setBuffered says how many of a flow's bytes wait at its sender. So a large coflow leaves the top queues before it has
-// used them. An inferred coflow goes by its sent bytes alone.
+// used them. A connection whose reader has stopped must not weigh on its source's later bursts.
 func (h *Host) setBuffered(now coflow.Time, f *flow, n coflow.Bytes) {
 	n = min(max(n, 0), maxBuffered)
-	if !h.terms.Rules.TakesHints() || f.ended || f.coflow.burst != nil {
+	if !h.terms.Rules.TakesHints() || f.ended || f.coflow.burst != nil && f.ready == f.offset {
 		n = 0
 	}
 	p := &f.coflow.ports[f.side]
@@ -50,6 +47,10 @@ func (h *Host) setBuffered(now coflow.Time, f *flow, n coflow.Bytes) {
 	f.buffered = n
 	p.Buffered += growth
 	if growth <= 0 {
+		return
+	}
+	if f.coflow.burst != nil {
+		h.demoteInferred(f.coflow)
 		return
 	}
 	queue := p.gated.Queue()

@@ -17,17 +17,30 @@ func (c *hostCoflow) attained() [2]coflow.Bytes {
 	return [2]coflow.Bytes{max(c.ports[coflow.Egress].gated.Attained(), 0), max(c.ports[coflow.Ingress].gated.Attained(), 0)}
 }
 
+// ownBusiest is the most that one of this host's ports has carried of a coflow, or has waiting.
+func (c *hostCoflow) ownBusiest(attained [2]coflow.Bytes) coflow.Bytes {
+	return max(attained[coflow.Egress]+c.ports[coflow.Egress].Buffered, attained[coflow.Ingress]+c.ports[coflow.Ingress].Buffered)
+}
+
 // ownScore is an inferred coflow's score by what this host has seen.
 func (c *hostCoflow) ownScore() coflow.Bytes {
-	attained := c.attained()
-	return coflow.Bytes(float64(max(attained[coflow.Egress], attained[coflow.Ingress])) * c.ports[coflow.Egress].gated.Factor())
+	return coflow.Bytes(float64(c.ownBusiest(c.attained())) * c.ports[coflow.Egress].gated.Factor())
+}
+
+// demoteInferred follows a rise in what a coflow has waiting, or in what has been heard of it.
+func (h *Host) demoteInferred(c *hostCoflow) {
+	score := max(c.ownScore(), c.burst.Heard())
+	for side, g := range h.gates {
+		gated := &c.ports[side].gated
+		g.HearBusiest(gated, coflow.Bytes(float64(score)/gated.Factor()))
+	}
 }
 
 // placeInferred ranks a coflow anew, with so much attained service.
 func (h *Host) placeInferred(now coflow.Time, c *hostCoflow, attained [2]coflow.Bytes) {
 	c.ticket.Arrival = c.burst.Arrival(c.id)
 	factor := h.terms.Rules.Factor(policy.Shape{Ports: c.burst.Ports()})
-	busiest := max(attained[coflow.Egress], attained[coflow.Ingress], coflow.Bytes(float64(c.burst.Heard())/factor))
+	busiest := max(c.ownBusiest(attained), coflow.Bytes(float64(c.burst.Heard())/factor))
 	for side, g := range h.gates {
 		g.Recount(now, &c.ports[side].gated, gate.Count{Attained: attained[side], Busiest: busiest, Factor: factor, Arrival: c.ticket.Arrival})
 	}

@@ -116,15 +116,17 @@ func TestAServerThatIsNeverIdleDoesNotSink(t *testing.T) {
 
 // Two tenants have endless backlogs. One of them may pause after every few seconds' worth, to start afresh.
 func TestPausingGainsLittle(t *testing.T) {
+	const socketBuffer = 4 * coflow.MB
 	share := func(burst coflow.Bytes) float64 {
 		s := newLaneNet(t, 3)
-		honest := s.connect(coflow.Ticket{Coflow: 1, Weight: 1, Inherited: 300 * coflow.MB}, 2, 1, coflow.TB)
-		l := s.connect(inferred(1), 0, 1, burst)
-		for s.now < 18*time.Second {
-			s.carry(10*ms, 0)
-			if l.Moved == l.Ready {
+		honest := s.connect(coflow.Ticket{Coflow: 1, Weight: 1, Inherited: 300 * coflow.MB}, 2, 1, 0)
+		l := s.connect(inferred(1), 0, 1, 0)
+		for end := burst; s.now < 18*time.Second; s.carry(10*ms, 0) {
+			honest.Ready, l.Ready = max(honest.Ready, honest.Moved+socketBuffer), min(l.Moved+socketBuffer, end)
+			if l.Moved == end {
+				honest.Ready += port.Over(2 * gate.ReviewPeriod)
 				s.carry(2*gate.ReviewPeriod, 0)
-				l.Ready += burst
+				end += burst
 			}
 		}
 		return float64(l.Moved) / float64(l.Moved+honest.Moved)
@@ -141,16 +143,27 @@ func TestPausingGainsLittle(t *testing.T) {
 
 func TestInOneQueueARegisteredCoflowGoesFirstAndThenTheOlderBurst(t *testing.T) {
 	s := newLaneNet(t, 4)
-	old := s.connect(inferred(1), 0, 1, coflow.TB)
+	old := s.connect(inferred(1), 0, 1, 16*coflow.MB)
 	s.carry(gate.ReviewPeriod+ms, 0)
 	var young []*testLane
 	for range 8 {
-		young = append(young, s.connect(inferred(2), 2, 1, coflow.TB))
+		young = append(young, s.connect(inferred(2), 2, 1, coflow.MB))
 	}
 	registered := s.connect(coflow.Ticket{Coflow: 1, Tenant: 3, Weight: 1, Arrival: coflow.Arrival(0).Add(100 * 365 * 24 * time.Hour)}, 3, 1, 0)
 	s.carry(ms, 0)
 	rank := func(l *testLane) policy.Rank { return policy.Rank{Coflow: l.in.lane.terms.Rank.Order} }
 	if !rank(registered).Before(rank(old)) || !rank(old).Before(rank(young[0])) {
 		t.Errorf("their ranks are %v, %v and %v", rank(registered), rank(old), rank(young[0]))
+	}
+}
+
+func TestABurstsWaitingBytesCountAsARegisteredCoflowsDo(t *testing.T) {
+	s := newLaneNet(t, 4)
+	registered := coflow.Ticket{Coflow: 1, Weight: 1}
+	s.connect(registered, 0, 1, 500*coflow.MB)
+	s.connect(inferred(1), 2, 3, 500*coflow.MB)
+	s.carry(5*ms, 0)
+	if got, want := s.queue(inferred(1), 2), s.queue(registered, 0); got == 0 || got != want {
+		t.Errorf("it is in queue %d, and the registered one in %d", got, want)
 	}
 }
