@@ -74,6 +74,7 @@ type term struct {
 	monitoring   monitoring
 	recorder     recorder
 	inferrer     inferrer
+	usage        usageMeter
 	waiters      waiters
 	changed      []registry.Coflow             // since the last call of Applied; guarded by the registry's lock
 	reserve      registry.Reserve              // goes with each command that takes an ID
@@ -141,6 +142,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.workers.Go(t.housekeeping)
 	t.workers.Go(t.adjustBackoff)
 	t.workers.Go(t.survey)
+	t.workers.Go(t.saveUsage)
 	t.workers.Go(t.watchReach)
 	t.plan()
 
@@ -305,6 +307,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	}
 	t.recorder.record(reports)
 	t.inferrer.record(reports)
+	t.usage.record(reports)
 	t.backlogLock.Lock()
 	bundle := t.backlog.Spare()
 	t.backlogLock.Unlock()

@@ -117,6 +117,20 @@ func TestInferredCoflowsKeepThePromisesThroughFaults(t *testing.T) {
 	}
 	b.finish(giants...)
 	b.awaitInferred(client.Unverified, coflow.MB*9/10)
+
+	moved := giants[0].received.Load() + giants[1].received.Load()
+	b.eventually("the ledger has most of the giants' bytes", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		answer, _ := b.job.Insight().GetUsage(b.ctx, &apiv1.GetUsageRequest{})
+		var charged int64
+		for _, row := range answer.GetRows() {
+			charged += row.Bytes
+		}
+		if charged > moved {
+			b.Fatalf("%d bytes have moved, and the ledger has %v", moved, answer)
+		}
+		return charged > moved/2
+	})
 }
 
 func TestAReportSeesUnclaimedTraffic(t *testing.T) {

@@ -201,7 +201,8 @@ func (r *Registry) add(now coflow.Time, a *tenantState, reg Register) *record {
 	}
 	c.addEntrances(reg)
 	c.Job, c.Expected = reg.Job, a.jobs.expect(reg.Job)
-	c.Service, c.live.progress.WithSums = reg.Service, reg.Service
+	r.raiseService(now, &c.Coflow, reg.Service)
+	c.live.progress.WithSums = reg.Service
 	if earlier := a.named[reg.Continues]; earlier != nil {
 		c.Inherited = earlier.Inherited + earlier.busiestPort()
 	}

@@ -50,6 +50,8 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		out.Kind = &storev1.Command_Starts{Starts: &storev1.Starts{All: each(c, encodeStart)}}
 	case PutJobs:
 		out.Kind = &storev1.Command_PutJobs{PutJobs: encodePutJobs(c)}
+	case Use:
+		out.Kind = &storev1.Command_Use{Use: &storev1.Use{All: each(c, encodeUsed)}}
 	case Expire:
 		out.Kind = &storev1.Command_Expire{Expire: &storev1.Expire{SpareQueued: c.SpareQueued, SpareEnded: c.SpareEnded}}
 	case Configure:
@@ -129,6 +131,8 @@ func (d *decoder) command(in *storev1.Command) Command {
 		return Starts(each(kind.Starts.GetAll(), decodeStart))
 	case *storev1.Command_PutJobs:
 		return decodePutJobs(kind.PutJobs)
+	case *storev1.Command_Use:
+		return Use(each(kind.Use.GetAll(), decodeUsed))
 	case *storev1.Command_Expire:
 		return Expire{kind.Expire.GetSpareQueued(), kind.Expire.GetSpareEnded()}
 	case *storev1.Command_Configure:

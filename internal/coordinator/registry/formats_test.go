@@ -62,6 +62,7 @@ func TestFormatsArePinned(t *testing.T) {
 	pinExample(t, "packed-checkpoint", usualCheckpoint())
 	pinCommand[Starts](t, "starts") // The first samples are protocol 11's Date entries, which are read as empty.
 	pinCommand[PutJobs](t, "put-jobs")
+	pinCommand[Use](t, "use")
 	pinCommand[Expire](t, "expire")
 	pinCommand[Configure](t, "configure")
 
@@ -74,6 +75,7 @@ func TestFormatsArePinned(t *testing.T) {
 		quotas: []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true}},
 		live:   []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
 		starts: compattest.Filled[[]plan.Start](), turnover: 1016, intactFrom: 1010, jobs: []*pastRuns{{1023, 1024, []coflow.Bytes{1025}}},
+		usage: []Usage{{1026, "tenant", "application", 1027}},
 	}
 	snapshot.setup.protocol = compat.Newest
 	compattest.Pin(t, "snapshot", snapshot, (*Snapshot).Encode, decodeSnapshot)

@@ -231,7 +231,7 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	if !c.State.Finished() {
 		r.closedUpTo = max(r.closedUpTo, c.Arrival)
 	}
-	c.Service = max(c.Service, e.Service)
+	r.raiseService(now, &c.Coflow, max(c.Service, e.Service))
 	c.Busiest = max(c.busiestPort(), e.Busiest)
 	c.live = nil
 	a.jobs.remember(&c.Coflow)
@@ -263,7 +263,7 @@ func (c *record) busiestPort() coflow.Bytes {
 // Checkpoint saves attained service and acknowledgements, for the next leader.
 type Checkpoint []plan.Progress
 
-func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
+func (saved Checkpoint) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	for i := range saved {
 		if i%prefetched == 0 {
 			r.prefetch(saved[i:min(i+prefetched, len(saved))])
@@ -275,9 +275,9 @@ func (saved Checkpoint) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 			width := c.knownWidth()
 			c.live.progress.Merge(*p)
 			r.tenants[c.Tenant].width += c.knownWidth() - width
-			c.Service = c.live.progress.Service()
+			r.raiseService(now, &c.Coflow, c.live.progress.Service())
 		case c.LowerBound && (p.Exact || p.Service() > c.Service):
-			r.raiseFinalCount(*c, p)
+			r.raiseFinalCount(now, *c, p)
 		}
 	}
 	return Coflow{}, nil
@@ -314,8 +314,8 @@ func (r *Registry) prefetch(saved Checkpoint) {
 }
 
 // raiseFinalCount puts a changed copy of an ended coflow's record in its place.
-func (r *Registry) raiseFinalCount(c record, p *plan.Progress) {
-	c.Service = max(c.Service, p.Service())
+func (r *Registry) raiseFinalCount(now coflow.Time, c record, p *plan.Progress) {
+	r.raiseService(now, &c.Coflow, max(c.Service, p.Service()))
 	c.LowerBound = !p.Exact
 	a := r.tenants[c.Tenant]
 	a.ended[c.endNumber-a.ended[0].endNumber] = &c

@@ -4,7 +4,7 @@
 //	Register -> Queued -> Active -> Complete, Unverified, Cancelled or Failed -> Forgotten
 //
 // Each entry of the log is a Command. Admission is in admission.go, quotas.go and redeem.go, a coflow's later life in
-// lifecycle.go, its job's earlier runs in jobs.go, and the operator's settings in setup.go.
+// lifecycle.go, its job's earlier runs in jobs.go, the ledger of bytes in usage.go, and the operator's settings in setup.go.
 // The leader's planner follows the changes as an Observer.
 //
 // A Registry reads no clock and depends on no map's order, so the same commands with the same times give the same
@@ -35,7 +35,7 @@ var (
 )
 
 // A Command is one entry of the replicated log: a Register, Redeem, Delegate, Fence,
-// Reserve, Seal, Cancel, End, Checkpoint, Starts, PutJobs, Expire or Configure.
+// Reserve, Seal, Cancel, End, Checkpoint, Starts, PutJobs, Use, Expire or Configure.
 // The registry may keep its slices.
 type Command interface {
 	apply(r *Registry, now coflow.Time) (Coflow, error)
@@ -68,6 +68,7 @@ type Registry struct {
 	starts        map[coflow.Host]plan.Start
 	turnover      plan.Turnover
 	departures    []departure // the oldest first
+	ledger        ledger
 	observer      Observer
 }
 

@@ -24,6 +24,7 @@ type Snapshot struct {
 	turnover          plan.Turnover
 	departures        []departure
 	jobs              []*pastRuns
+	usage             []Usage
 	intactFrom        coflow.ID // Only a snapshot of protocol 11 has it. Coflows with lower IDs are revived.
 }
 
@@ -32,7 +33,7 @@ func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
 		setup: r.setup, lastID: r.lastID, reservingTerm: r.reservingTerm,
 		ended: make([]*record, 0, r.counts.Ended), starts: r.sortedStarts(), turnover: r.turnover,
-		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo,
+		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo, usage: r.ledger.all(),
 	}
 	for _, q := range r.quotas {
 		q.redeemed = slices.Clone(q.redeemed)
@@ -91,6 +92,10 @@ func (s *Snapshot) Encode() []byte {
 	for some := range slices.Chunk(s.jobs, 1024) {
 		data = appendMessage(data, &storev1.Registry{Jobs: each(some, encodePastRuns)})
 	}
+	SortUsage(s.usage)
+	for some := range slices.Chunk(s.usage, 1024) {
+		data = appendMessage(data, &storev1.Registry{Usage: each(some, encodeUsage)})
+	}
 	return data
 }
 
@@ -136,6 +141,9 @@ func Restore(data []byte) (*Registry, error) {
 			return nil, fmt.Errorf("%w: it has a generation for tenant %d, which does not exist", errMalformed, f.Tenant)
 		}
 		a.generation = f.Generation
+	}
+	for _, u := range s.usage {
+		r.ledger.add(u)
 	}
 	for _, runs := range s.jobs {
 		a := r.tenants[runs.tenant]
@@ -209,6 +217,7 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 		reservingTerm: in.ReservingTerm, quotas: each(in.Quotas, d.quota), starts: each(in.Starts, decodeStart),
 		departures: each(in.Departures, decodeDeparture), turnover: plan.Turnover(in.Turnover),
 		clock: coflow.Arrival(in.Clock), closedUpTo: coflow.Arrival(in.ClosedUpTo), jobs: each(in.Jobs, decodePastRuns),
+		usage: each(in.Usage, decodeUsage),
 	}
 	return s, d.err
 }

@@ -18,6 +18,19 @@ type Burst struct {
 	Ports [2]PortCoflow
 }
 
+// Used is what an application has received outside registered coflows, since the host last said so.
+type Used struct {
+	Tenant      coflow.Tenant
+	Application string
+	Bytes       coflow.Bytes
+}
+
+func (u *Used) walk(f *fields) {
+	integer(f, 1, &u.Tenant)
+	text(f, 2, &u.Application)
+	integer(f, 3, &u.Bytes)
+}
+
 func (b *Burst) walk(f *fields) {
 	nested(f, 1, &b.Source, walkSource)
 	integer(f, 2, &b.BeganAt)

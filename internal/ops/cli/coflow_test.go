@@ -39,6 +39,8 @@ func TestTheCoflowCommands(t *testing.T) {
 		{tenant, "register d --timeout 1s", exitFailed, "deadline exceeded"},
 		{tenant, "register 42", exitUsage, "put a letter in it"},
 		{tenant, "register d --hosts nowhere", exitUsage, `none named "nowhere"`},
+		{tenant, "usage --csv", exitOK, "day,tenant,application,bytes"},
+		{tenant, "usage --from yesterday", exitUsage, "no date like"},
 		{tenant, "seal b", exitUsage, "flows ids tunnels"},
 		{tenant, "seal b --ids 9-3", exitUsage, "names no flows"},
 		{tenant, "seal b --ids=", exitUsage, "names no flows"},

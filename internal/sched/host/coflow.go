@@ -30,6 +30,7 @@ type hostCoflow struct {
 	tally        keptTally
 	counts       counts.Coflow
 	burst        *burst.Tracker // nil unless the coflow is inferred, and has its ticket
+	untold       coflow.Bytes   // what a standing coflow has received since the last review
 	source       coflow.Source  // of an inferred coflow
 	busy         busyClock
 	progress
@@ -352,6 +353,7 @@ func (h *Host) reviewCoflows(now coflow.Time) {
 			h.reviewInferred(now, c)
 		}
 		if c.id.Standing() {
+			h.noteUsage(c)
 			return h.forgetStanding(now, c)
 		}
 		if !c.state.Ended() {

@@ -56,6 +56,7 @@
 // Telling the leader:
 //
 //	report.go    what a report holds; pace.go decides when one is sent
+//	usage.go     the bytes of coflows that are not registered
 //	busy.go      the network's part of a coflow's time
 //	acks.go      the flows that have been delivered, which package acklog keeps
 //	marks.go     attained service, which package counts keeps; package quota paces both

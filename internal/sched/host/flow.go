@@ -305,6 +305,9 @@ func (h *Host) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 	f.credit -= n
 	p.Largest = max(p.Largest, f.offset)
 	h.moved[f.side] += n
+	if f.side == coflow.Ingress && f.Key.Coflow.Standing() {
+		f.coflow.untold += n
+	}
 	if f.crossesUplink() {
 		h.rack.crossed[f.side] += n
 	}

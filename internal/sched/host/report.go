@@ -22,6 +22,7 @@ type reporter struct {
 	sealDelays map[wire.Fence]int // see DelaySeals
 	shares     []wire.Share       // what each tenant has received and been entitled to
 	toldShares []wire.Share       // the same, as of the last report that had shares
+	used       []wire.Used        // see usage.go
 	bursts     []wire.Burst       // those that have ended since the last report
 
 	seq        uint64
@@ -179,6 +180,7 @@ func (h *Host) report(now coflow.Time) {
 	}
 	if now-h.sharedAt >= sharePeriod {
 		r.Shares = h.takeShares()
+		r.Used = h.takeUsage()
 		h.sharedAt = now
 	}
 	h.full = false

@@ -42,6 +42,8 @@ const (
 	// InsightServiceListInferredProcedure is the fully-qualified name of the InsightService's
 	// ListInferred RPC.
 	InsightServiceListInferredProcedure = "/shufflefair.v1.InsightService/ListInferred"
+	// InsightServiceGetUsageProcedure is the fully-qualified name of the InsightService's GetUsage RPC.
+	InsightServiceGetUsageProcedure = "/shufflefair.v1.InsightService/GetUsage"
 	// InsightServiceGetHostProcedure is the fully-qualified name of the InsightService's GetHost RPC.
 	InsightServiceGetHostProcedure = "/shufflefair.v1.InsightService/GetHost"
 	// InsightServiceGetHistoryProcedure is the fully-qualified name of the InsightService's GetHistory
@@ -60,6 +62,8 @@ type InsightServiceClient interface {
 	// ListInferred gives the coflows that agents have inferred from unclaimed connections under this leader: first the active
 	// ones, and of each kind the newest first. Explain takes their ids, and CoflowService does not.
 	ListInferred(context.Context, *ListInferredRequest) (*ListInferredResponse, error)
+	// GetUsage reads the ledger of delivered bytes, which survives restarts.
+	GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error)
 	GetHost(context.Context, *GetHostRequest) (*GetHostResponse, error)
 	// GetHistory has a sample for every 10 s of the last hour, or since this leader took over, oldest first.
 	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
@@ -100,6 +104,12 @@ func NewInsightServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(insightServiceMethods.ByName("ListInferred")),
 			connect.WithClientOptions(opts...),
 		),
+		getUsage: connect.NewClient[GetUsageRequest, GetUsageResponse](
+			httpClient,
+			baseURL+InsightServiceGetUsageProcedure,
+			connect.WithSchema(insightServiceMethods.ByName("GetUsage")),
+			connect.WithClientOptions(opts...),
+		),
 		getHost: connect.NewClient[GetHostRequest, GetHostResponse](
 			httpClient,
 			baseURL+InsightServiceGetHostProcedure,
@@ -121,6 +131,7 @@ type insightServiceClient struct {
 	getOverview  *connect.Client[GetOverviewRequest, GetOverviewResponse]
 	search       *connect.Client[SearchRequest, SearchResponse]
 	listInferred *connect.Client[ListInferredRequest, ListInferredResponse]
+	getUsage     *connect.Client[GetUsageRequest, GetUsageResponse]
 	getHost      *connect.Client[GetHostRequest, GetHostResponse]
 	getHistory   *connect.Client[GetHistoryRequest, GetHistoryResponse]
 }
@@ -161,6 +172,15 @@ func (c *insightServiceClient) ListInferred(ctx context.Context, req *ListInferr
 	return nil, err
 }
 
+// GetUsage calls shufflefair.v1.InsightService.GetUsage.
+func (c *insightServiceClient) GetUsage(ctx context.Context, req *GetUsageRequest) (*GetUsageResponse, error) {
+	response, err := c.getUsage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetHost calls shufflefair.v1.InsightService.GetHost.
 func (c *insightServiceClient) GetHost(ctx context.Context, req *GetHostRequest) (*GetHostResponse, error) {
 	response, err := c.getHost.CallUnary(ctx, connect.NewRequest(req))
@@ -190,6 +210,8 @@ type InsightServiceHandler interface {
 	// ListInferred gives the coflows that agents have inferred from unclaimed connections under this leader: first the active
 	// ones, and of each kind the newest first. Explain takes their ids, and CoflowService does not.
 	ListInferred(context.Context, *ListInferredRequest) (*ListInferredResponse, error)
+	// GetUsage reads the ledger of delivered bytes, which survives restarts.
+	GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error)
 	GetHost(context.Context, *GetHostRequest) (*GetHostResponse, error)
 	// GetHistory has a sample for every 10 s of the last hour, or since this leader took over, oldest first.
 	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
@@ -226,6 +248,12 @@ func NewInsightServiceHandler(svc InsightServiceHandler, opts ...connect.Handler
 		connect.WithSchema(insightServiceMethods.ByName("ListInferred")),
 		connect.WithHandlerOptions(opts...),
 	)
+	insightServiceGetUsageHandler := connect.NewUnaryHandlerSimple(
+		InsightServiceGetUsageProcedure,
+		svc.GetUsage,
+		connect.WithSchema(insightServiceMethods.ByName("GetUsage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	insightServiceGetHostHandler := connect.NewUnaryHandlerSimple(
 		InsightServiceGetHostProcedure,
 		svc.GetHost,
@@ -248,6 +276,8 @@ func NewInsightServiceHandler(svc InsightServiceHandler, opts ...connect.Handler
 			insightServiceSearchHandler.ServeHTTP(w, r)
 		case InsightServiceListInferredProcedure:
 			insightServiceListInferredHandler.ServeHTTP(w, r)
+		case InsightServiceGetUsageProcedure:
+			insightServiceGetUsageHandler.ServeHTTP(w, r)
 		case InsightServiceGetHostProcedure:
 			insightServiceGetHostHandler.ServeHTTP(w, r)
 		case InsightServiceGetHistoryProcedure:
@@ -275,6 +305,10 @@ func (UnimplementedInsightServiceHandler) Search(context.Context, *SearchRequest
 
 func (UnimplementedInsightServiceHandler) ListInferred(context.Context, *ListInferredRequest) (*ListInferredResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.InsightService.ListInferred is not implemented"))
+}
+
+func (UnimplementedInsightServiceHandler) GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.InsightService.GetUsage is not implemented"))
 }
 
 func (UnimplementedInsightServiceHandler) GetHost(context.Context, *GetHostRequest) (*GetHostResponse, error) {

@@ -1522,6 +1522,182 @@ func (x *ListInferredResponse) GetCoflows() []*Coflow {
 	return nil
 }
 
+// Days are like 2027-01-31, in UTC. One that is unset sets no limit.
+type GetUsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstDay      string                 `protobuf:"bytes,1,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
+	LastDay       string                 `protobuf:"bytes,2,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUsageRequest) Reset() {
+	*x = GetUsageRequest{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUsageRequest) ProtoMessage() {}
+
+func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
+func (*GetUsageRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetUsageRequest) GetFirstDay() string {
+	if x != nil {
+		return x.FirstDay
+	}
+	return ""
+}
+
+func (x *GetUsageRequest) GetLastDay() string {
+	if x != nil {
+		return x.LastDay
+	}
+	return ""
+}
+
+type GetUsageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By day, tenant and application.
+	Rows []*UsageRow `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The next page's first_day, or empty if this is the last.
+	NextDay       string `protobuf:"bytes,2,opt,name=next_day,json=nextDay,proto3" json:"next_day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUsageResponse) Reset() {
+	*x = GetUsageResponse{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUsageResponse) ProtoMessage() {}
+
+func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
+func (*GetUsageResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetUsageResponse) GetRows() []*UsageRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *GetUsageResponse) GetNextDay() string {
+	if x != nil {
+		return x.NextDay
+	}
+	return ""
+}
+
+type UsageRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Day   string                 `protobuf:"bytes,1,opt,name=day,proto3" json:"day,omitempty"`
+	// Empty for unclaimed connections whose tenant was not known.
+	Tenant        string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Application   string `protobuf:"bytes,3,opt,name=application,proto3" json:"application,omitempty"`
+	Bytes         int64  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRow) Reset() {
+	*x = UsageRow{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRow) ProtoMessage() {}
+
+func (x *UsageRow) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
+func (*UsageRow) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *UsageRow) GetDay() string {
+	if x != nil {
+		return x.Day
+	}
+	return ""
+}
+
+func (x *UsageRow) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *UsageRow) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *UsageRow) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type GetHostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1531,7 +1707,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1719,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1732,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -1581,7 +1757,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1769,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1782,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -1649,7 +1825,7 @@ type HostSample struct {
 
 func (x *HostSample) Reset() {
 	*x = HostSample{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1837,7 @@ func (x *HostSample) String() string {
 func (*HostSample) ProtoMessage() {}
 
 func (x *HostSample) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1850,7 @@ func (x *HostSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostSample.ProtoReflect.Descriptor instead.
 func (*HostSample) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HostSample) GetSecondsAgo() uint32 {
@@ -1706,7 +1882,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1894,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1907,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{23}
 }
 
 type GetHistoryResponse struct {
@@ -1743,7 +1919,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1931,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1944,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetHistoryResponse) GetSamples() []*Sample {
@@ -1796,7 +1972,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1984,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1997,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Sample) GetSecondsAgo() uint32 {
@@ -2003,7 +2179,18 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"H\n" +
 	"\x14ListInferredResponse\x120\n" +
-	"\acoflows\x18\x01 \x03(\v2\x16.shufflefair.v1.CoflowR\acoflows\"$\n" +
+	"\acoflows\x18\x01 \x03(\v2\x16.shufflefair.v1.CoflowR\acoflows\"I\n" +
+	"\x0fGetUsageRequest\x12\x1b\n" +
+	"\tfirst_day\x18\x01 \x01(\tR\bfirstDay\x12\x19\n" +
+	"\blast_day\x18\x02 \x01(\tR\alastDay\"[\n" +
+	"\x10GetUsageResponse\x12,\n" +
+	"\x04rows\x18\x01 \x03(\v2\x18.shufflefair.v1.UsageRowR\x04rows\x12\x19\n" +
+	"\bnext_day\x18\x02 \x01(\tR\anextDay\"l\n" +
+	"\bUsageRow\x12\x10\n" +
+	"\x03day\x18\x01 \x01(\tR\x03day\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12 \n" +
+	"\vapplication\x18\x03 \x01(\tR\vapplication\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"$\n" +
 	"\x0eGetHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xd7\x01\n" +
 	"\x0fGetHostResponse\x12(\n" +
@@ -2040,12 +2227,13 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\rLIMIT_NETWORK\x10\x06\x12\x13\n" +
 	"\x0fLIMIT_ALLOWANCE\x10\a\x12\x0f\n" +
 	"\vLIMIT_FLOOR\x10\b\x12\x10\n" +
-	"\fLIMIT_UPLINK\x10\t2\xf9\x03\n" +
+	"\fLIMIT_UPLINK\x10\t2\xc8\x04\n" +
 	"\x0eInsightService\x12J\n" +
 	"\aExplain\x12\x1e.shufflefair.v1.ExplainRequest\x1a\x1f.shufflefair.v1.ExplainResponse\x12V\n" +
 	"\vGetOverview\x12\".shufflefair.v1.GetOverviewRequest\x1a#.shufflefair.v1.GetOverviewResponse\x12G\n" +
 	"\x06Search\x12\x1d.shufflefair.v1.SearchRequest\x1a\x1e.shufflefair.v1.SearchResponse\x12Y\n" +
-	"\fListInferred\x12#.shufflefair.v1.ListInferredRequest\x1a$.shufflefair.v1.ListInferredResponse\x12J\n" +
+	"\fListInferred\x12#.shufflefair.v1.ListInferredRequest\x1a$.shufflefair.v1.ListInferredResponse\x12M\n" +
+	"\bGetUsage\x12\x1f.shufflefair.v1.GetUsageRequest\x1a .shufflefair.v1.GetUsageResponse\x12J\n" +
 	"\aGetHost\x12\x1e.shufflefair.v1.GetHostRequest\x1a\x1f.shufflefair.v1.GetHostResponse\x12S\n" +
 	"\n" +
 	"GetHistory\x12!.shufflefair.v1.GetHistoryRequest\x1a\".shufflefair.v1.GetHistoryResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
@@ -2063,7 +2251,7 @@ func file_shufflefair_v1_insight_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_insight_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_shufflefair_v1_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_shufflefair_v1_insight_proto_goTypes = []any{
 	(Limit)(0),                   // 0: shufflefair.v1.Limit
 	(*ExplainRequest)(nil),       // 1: shufflefair.v1.ExplainRequest
@@ -2083,22 +2271,25 @@ var file_shufflefair_v1_insight_proto_goTypes = []any{
 	(*SearchResponse)(nil),       // 15: shufflefair.v1.SearchResponse
 	(*ListInferredRequest)(nil),  // 16: shufflefair.v1.ListInferredRequest
 	(*ListInferredResponse)(nil), // 17: shufflefair.v1.ListInferredResponse
-	(*GetHostRequest)(nil),       // 18: shufflefair.v1.GetHostRequest
-	(*GetHostResponse)(nil),      // 19: shufflefair.v1.GetHostResponse
-	(*HostSample)(nil),           // 20: shufflefair.v1.HostSample
-	(*GetHistoryRequest)(nil),    // 21: shufflefair.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),   // 22: shufflefair.v1.GetHistoryResponse
-	(*Sample)(nil),               // 23: shufflefair.v1.Sample
-	(*Coflow)(nil),               // 24: shufflefair.v1.Coflow
-	(*Member)(nil),               // 25: shufflefair.v1.Member
-	(*Settings)(nil),             // 26: shufflefair.v1.Settings
-	(*Counts)(nil),               // 27: shufflefair.v1.Counts
-	(*Rack)(nil),                 // 28: shufflefair.v1.Rack
-	(State)(0),                   // 29: shufflefair.v1.State
-	(*Host)(nil),                 // 30: shufflefair.v1.Host
+	(*GetUsageRequest)(nil),      // 18: shufflefair.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),     // 19: shufflefair.v1.GetUsageResponse
+	(*UsageRow)(nil),             // 20: shufflefair.v1.UsageRow
+	(*GetHostRequest)(nil),       // 21: shufflefair.v1.GetHostRequest
+	(*GetHostResponse)(nil),      // 22: shufflefair.v1.GetHostResponse
+	(*HostSample)(nil),           // 23: shufflefair.v1.HostSample
+	(*GetHistoryRequest)(nil),    // 24: shufflefair.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),   // 25: shufflefair.v1.GetHistoryResponse
+	(*Sample)(nil),               // 26: shufflefair.v1.Sample
+	(*Coflow)(nil),               // 27: shufflefair.v1.Coflow
+	(*Member)(nil),               // 28: shufflefair.v1.Member
+	(*Settings)(nil),             // 29: shufflefair.v1.Settings
+	(*Counts)(nil),               // 30: shufflefair.v1.Counts
+	(*Rack)(nil),                 // 31: shufflefair.v1.Rack
+	(State)(0),                   // 32: shufflefair.v1.State
+	(*Host)(nil),                 // 33: shufflefair.v1.Host
 }
 var file_shufflefair_v1_insight_proto_depIdxs = []int32{
-	24, // 0: shufflefair.v1.ExplainResponse.coflow:type_name -> shufflefair.v1.Coflow
+	27, // 0: shufflefair.v1.ExplainResponse.coflow:type_name -> shufflefair.v1.Coflow
 	0,  // 1: shufflefair.v1.ExplainResponse.limit:type_name -> shufflefair.v1.Limit
 	4,  // 2: shufflefair.v1.ExplainResponse.findings:type_name -> shufflefair.v1.Finding
 	5,  // 3: shufflefair.v1.ExplainResponse.placement:type_name -> shufflefair.v1.Placement
@@ -2106,42 +2297,45 @@ var file_shufflefair_v1_insight_proto_depIdxs = []int32{
 	7,  // 5: shufflefair.v1.ExplainResponse.ahead:type_name -> shufflefair.v1.ActiveCoflow
 	6,  // 6: shufflefair.v1.ExplainResponse.ports:type_name -> shufflefair.v1.CoflowPort
 	3,  // 7: shufflefair.v1.ExplainResponse.network_time:type_name -> shufflefair.v1.NetworkTime
-	25, // 8: shufflefair.v1.GetOverviewResponse.members:type_name -> shufflefair.v1.Member
-	26, // 9: shufflefair.v1.GetOverviewResponse.settings:type_name -> shufflefair.v1.Settings
-	27, // 10: shufflefair.v1.GetOverviewResponse.coflows:type_name -> shufflefair.v1.Counts
+	28, // 8: shufflefair.v1.GetOverviewResponse.members:type_name -> shufflefair.v1.Member
+	29, // 9: shufflefair.v1.GetOverviewResponse.settings:type_name -> shufflefair.v1.Settings
+	30, // 10: shufflefair.v1.GetOverviewResponse.coflows:type_name -> shufflefair.v1.Counts
 	10, // 11: shufflefair.v1.GetOverviewResponse.hosts:type_name -> shufflefair.v1.HostLoad
 	11, // 12: shufflefair.v1.GetOverviewResponse.queues:type_name -> shufflefair.v1.QueueLoad
 	7,  // 13: shufflefair.v1.GetOverviewResponse.largest:type_name -> shufflefair.v1.ActiveCoflow
 	12, // 14: shufflefair.v1.GetOverviewResponse.shares:type_name -> shufflefair.v1.TenantShare
 	13, // 15: shufflefair.v1.GetOverviewResponse.completions:type_name -> shufflefair.v1.Completion
-	28, // 16: shufflefair.v1.GetOverviewResponse.racks:type_name -> shufflefair.v1.Rack
-	29, // 17: shufflefair.v1.SearchRequest.state:type_name -> shufflefair.v1.State
-	24, // 18: shufflefair.v1.SearchResponse.coflows:type_name -> shufflefair.v1.Coflow
-	24, // 19: shufflefair.v1.SearchResponse.inferred:type_name -> shufflefair.v1.Coflow
-	29, // 20: shufflefair.v1.ListInferredRequest.states:type_name -> shufflefair.v1.State
-	24, // 21: shufflefair.v1.ListInferredResponse.coflows:type_name -> shufflefair.v1.Coflow
-	30, // 22: shufflefair.v1.GetHostResponse.host:type_name -> shufflefair.v1.Host
-	10, // 23: shufflefair.v1.GetHostResponse.load:type_name -> shufflefair.v1.HostLoad
-	7,  // 24: shufflefair.v1.GetHostResponse.coflows:type_name -> shufflefair.v1.ActiveCoflow
-	20, // 25: shufflefair.v1.GetHostResponse.history:type_name -> shufflefair.v1.HostSample
-	23, // 26: shufflefair.v1.GetHistoryResponse.samples:type_name -> shufflefair.v1.Sample
-	1,  // 27: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
-	8,  // 28: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
-	14, // 29: shufflefair.v1.InsightService.Search:input_type -> shufflefair.v1.SearchRequest
-	16, // 30: shufflefair.v1.InsightService.ListInferred:input_type -> shufflefair.v1.ListInferredRequest
-	18, // 31: shufflefair.v1.InsightService.GetHost:input_type -> shufflefair.v1.GetHostRequest
-	21, // 32: shufflefair.v1.InsightService.GetHistory:input_type -> shufflefair.v1.GetHistoryRequest
-	2,  // 33: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
-	9,  // 34: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
-	15, // 35: shufflefair.v1.InsightService.Search:output_type -> shufflefair.v1.SearchResponse
-	17, // 36: shufflefair.v1.InsightService.ListInferred:output_type -> shufflefair.v1.ListInferredResponse
-	19, // 37: shufflefair.v1.InsightService.GetHost:output_type -> shufflefair.v1.GetHostResponse
-	22, // 38: shufflefair.v1.InsightService.GetHistory:output_type -> shufflefair.v1.GetHistoryResponse
-	33, // [33:39] is the sub-list for method output_type
-	27, // [27:33] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	31, // 16: shufflefair.v1.GetOverviewResponse.racks:type_name -> shufflefair.v1.Rack
+	32, // 17: shufflefair.v1.SearchRequest.state:type_name -> shufflefair.v1.State
+	27, // 18: shufflefair.v1.SearchResponse.coflows:type_name -> shufflefair.v1.Coflow
+	27, // 19: shufflefair.v1.SearchResponse.inferred:type_name -> shufflefair.v1.Coflow
+	32, // 20: shufflefair.v1.ListInferredRequest.states:type_name -> shufflefair.v1.State
+	27, // 21: shufflefair.v1.ListInferredResponse.coflows:type_name -> shufflefair.v1.Coflow
+	20, // 22: shufflefair.v1.GetUsageResponse.rows:type_name -> shufflefair.v1.UsageRow
+	33, // 23: shufflefair.v1.GetHostResponse.host:type_name -> shufflefair.v1.Host
+	10, // 24: shufflefair.v1.GetHostResponse.load:type_name -> shufflefair.v1.HostLoad
+	7,  // 25: shufflefair.v1.GetHostResponse.coflows:type_name -> shufflefair.v1.ActiveCoflow
+	23, // 26: shufflefair.v1.GetHostResponse.history:type_name -> shufflefair.v1.HostSample
+	26, // 27: shufflefair.v1.GetHistoryResponse.samples:type_name -> shufflefair.v1.Sample
+	1,  // 28: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
+	8,  // 29: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
+	14, // 30: shufflefair.v1.InsightService.Search:input_type -> shufflefair.v1.SearchRequest
+	16, // 31: shufflefair.v1.InsightService.ListInferred:input_type -> shufflefair.v1.ListInferredRequest
+	18, // 32: shufflefair.v1.InsightService.GetUsage:input_type -> shufflefair.v1.GetUsageRequest
+	21, // 33: shufflefair.v1.InsightService.GetHost:input_type -> shufflefair.v1.GetHostRequest
+	24, // 34: shufflefair.v1.InsightService.GetHistory:input_type -> shufflefair.v1.GetHistoryRequest
+	2,  // 35: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
+	9,  // 36: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
+	15, // 37: shufflefair.v1.InsightService.Search:output_type -> shufflefair.v1.SearchResponse
+	17, // 38: shufflefair.v1.InsightService.ListInferred:output_type -> shufflefair.v1.ListInferredResponse
+	19, // 39: shufflefair.v1.InsightService.GetUsage:output_type -> shufflefair.v1.GetUsageResponse
+	22, // 40: shufflefair.v1.InsightService.GetHost:output_type -> shufflefair.v1.GetHostResponse
+	25, // 41: shufflefair.v1.InsightService.GetHistory:output_type -> shufflefair.v1.GetHistoryResponse
+	35, // [35:42] is the sub-list for method output_type
+	28, // [28:35] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_insight_proto_init() }
@@ -2157,7 +2351,7 @@ func file_shufflefair_v1_insight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_insight_proto_rawDesc), len(file_shufflefair_v1_insight_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

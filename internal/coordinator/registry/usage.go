@@ -1,0 +1,178 @@
+package registry
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
+)
+
+// The ledger has the bytes that each tenant's applications have had delivered on each day. A registered coflow's bytes
+// enter it with the very entry that raises its count, so they count exactly once. All others come in a Use.
+//
+// The reasons are in journal/decisions/inferred-coflows.md.
+
+// These must never change within a protocol, because members that disagreed on them would diverge.
+const (
+	// MaxApplications is how many of a tenant's are told apart on one day. The rest are OtherApplications.
+	MaxApplications   = 200
+	OtherApplications = "(others)"
+	// The oldest day goes when there are more days or rows than these. Its age plays no part, since clocks can jump.
+	maxDays, maxUsageRows = 400, 200_000
+)
+
+// A Day is a number of days since 1970, in UTC.
+type Day uint32
+
+// DayOf returns the day of a time on the registry's clock.
+func DayOf(now coflow.Time) Day { return Day(max(now, 0) / (24 * time.Hour)) }
+
+// A Usage is one row of the ledger. It has the tenant's name, which outlasts the tenant.
+type Usage struct {
+	Day                 Day
+	Tenant, Application string
+	Bytes               coflow.Bytes
+}
+
+type ledger struct {
+	days map[Day]map[string]map[string]coflow.Bytes // by tenant, and then by application
+	rows int
+}
+
+func (l *ledger) add(u Usage) {
+	if l.days == nil {
+		l.days = map[Day]map[string]map[string]coflow.Bytes{}
+	}
+	if l.days[u.Day] == nil {
+		l.days[u.Day] = map[string]map[string]coflow.Bytes{}
+	}
+	if l.days[u.Day][u.Tenant] == nil {
+		l.days[u.Day][u.Tenant] = map[string]coflow.Bytes{}
+	}
+	applications := l.days[u.Day][u.Tenant]
+	l.rows -= len(applications)
+	applications[u.Application] += u.Bytes
+	l.rows += len(applications)
+}
+
+func (l *ledger) dropOldestDay() {
+	oldest := slices.Min(slices.Collect(maps.Keys(l.days)))
+	for _, applications := range l.days[oldest] {
+		l.rows -= len(applications)
+	}
+	delete(l.days, oldest)
+}
+
+func (l *ledger) appendDay(rows []Usage, day Day, wanted func(tenant string) bool) []Usage {
+	for tenant, applications := range l.days[day] {
+		if wanted(tenant) {
+			for application, n := range applications {
+				rows = append(rows, Usage{day, tenant, application, n})
+			}
+		}
+	}
+	return rows
+}
+
+func (l *ledger) all() (rows []Usage) {
+	for day := range l.days {
+		rows = l.appendDay(rows, day, func(string) bool { return true })
+	}
+	return rows
+}
+
+// SortUsage puts rows in order of day, tenant and application.
+func SortUsage(rows []Usage) {
+	slices.SortFunc(rows, func(a, b Usage) int {
+		return cmp.Or(cmp.Compare(a.Day, b.Day), cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Application, b.Application))
+	})
+}
+
+// Usage returns the rows of whole days that a caller may see, unsorted. It stops after the day on which it has so many,
+// and then also returns the next one to ask for.
+func (r *Registry) Usage(by Caller, first, last Day, enough int) (rows []Usage, next Day) {
+	own, _ := r.setup.Tenant(by.Tenant)
+	for _, day := range slices.Sorted(maps.Keys(r.ledger.days)) {
+		switch {
+		case day < first || day > last:
+		case len(rows) >= enough:
+			return rows, day
+		default:
+			rows = r.ledger.appendDay(rows, day, func(tenant string) bool { return by.Admin || tenant == own.Name })
+		}
+	}
+	return rows, 0
+}
+
+func (r *Registry) charge(now coflow.Time, tenant coflow.Tenant, application string, n coflow.Bytes) {
+	if n <= 0 {
+		return
+	}
+	owner, _ := r.setup.Tenant(tenant)
+	l, day := &r.ledger, DayOf(now)
+	applications := l.days[day][owner.Name]
+	if _, known := applications[application]; !known && len(applications) >= MaxApplications {
+		application = OtherApplications
+	}
+	l.add(Usage{day, owner.Name, application, n})
+	for len(l.days) > maxDays || l.rows > maxUsageRows && len(l.days) > 1 {
+		l.dropOldestDay()
+	}
+}
+
+// raiseService sets a coflow's count of delivered bytes.
+func (r *Registry) raiseService(now coflow.Time, c *Coflow, to coflow.Bytes) {
+	if c.Arrival != 0 { // Otherwise it is of protocol 11, of whose entries each member replays a different number.
+		r.charge(now, c.Tenant, applicationOf(c.Name), to-c.Service)
+	}
+	c.Service = to
+}
+
+// applicationOf returns the first two parts of a name like spark/nightly/app-7/stage-3, and never its last.
+func applicationOf(name string) string {
+	first := strings.IndexByte(name, '/')
+	if first < 0 {
+		return ""
+	}
+	if second := strings.IndexByte(name[first+1:], '/'); second >= 0 {
+		return name[:first+1+second]
+	}
+	return name[:first]
+}
+
+// Use adds bytes that belong to no registered coflow. It must not be proposed again if its fate is unknown.
+type Use []Used
+
+// Used is what one application has had delivered since the last Use.
+type Used struct {
+	Tenant      coflow.Tenant
+	Application string
+	Bytes       coflow.Bytes
+}
+
+func (all Use) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	for _, u := range all {
+		r.charge(now, u.Tenant, u.Application, u.Bytes)
+	}
+	return Coflow{}, nil
+}
+
+func encodeUsed(u Used) *storev1.Used {
+	return &storev1.Used{Tenant: uint32(u.Tenant), Application: u.Application, Bytes: int64(u.Bytes)}
+}
+
+func decodeUsed(u *storev1.Used) Used {
+	return Used{coflow.Tenant(u.Tenant), u.Application, coflow.Bytes(u.Bytes)}
+}
+
+func encodeUsage(u Usage) *storev1.Usage {
+	return &storev1.Usage{Day: uint32(u.Day), Tenant: u.Tenant, Application: u.Application, Bytes: int64(u.Bytes)}
+}
+
+func decodeUsage(u *storev1.Usage) Usage {
+	return Usage{Day(u.Day), u.Tenant, u.Application, coflow.Bytes(u.Bytes)}
+}

@@ -1,0 +1,61 @@
+package registry
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+const day = 24 * time.Hour
+
+func usageOf(r *Registry, by Caller) []Usage {
+	rows, _ := r.Usage(by, 0, math.MaxUint32, math.MaxInt)
+	SortUsage(rows)
+	return rows
+}
+
+func TestTheLedgerCountsEachByteOnceAndOutlastsASnapshot(t *testing.T) {
+	r := newCluster(t, Limits{}, 2, 1, 1)
+	c := apply(t, r, 0, Register{Name: "spark/nightly/app-7/stage-3", Arrival: 1})
+	apply(t, r, day, Checkpoint{{Coflow: c.ID, WithSums: 30}})
+	apply(t, r, day, Checkpoint{{Coflow: c.ID, WithSums: 30}})
+	apply(t, r, day, Use{{Tenant: 1, Application: "user 7", Bytes: 5}})
+	r, err := Restore(r.Snapshot().Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	apply(t, r, 2*day, End{{Coflow: c.ID, State: coflow.Failed, Service: 50}})
+	apply(t, r, 2*day, Checkpoint{{Coflow: c.ID, WithSums: 55}})
+
+	want := []Usage{{1, "t0", "spark/nightly", 30}, {1, "t1", "user 7", 5}, {2, "t0", "spark/nightly", 25}}
+	if got := usageOf(r, Caller{Admin: true}); !slices.Equal(got, want) {
+		t.Errorf("the ledger has %v, want %v", got, want)
+	}
+	if got := usageOf(r, Caller{Tenant: 1}); !slices.Equal(got, want[1:2]) {
+		t.Errorf("a tenant sees %v", got)
+	}
+	if page, next := r.Usage(Caller{Admin: true}, 0, 2, 1); len(page) != 2 || next != 2 {
+		t.Errorf("the first page has %v, and the next begins on day %d", page, next)
+	}
+}
+
+func TestTheLedgerIsBoundedAndNoClockEmptiesIt(t *testing.T) {
+	r := newCluster(t, Limits{}, 1, 1)
+	for i := range MaxApplications + 10 {
+		apply(t, r, day, Use{{Application: fmt.Sprint(i), Bytes: 1}})
+	}
+	apply(t, r, 9000*day, Use{{Bytes: 1}})
+	if rows := usageOf(r, Caller{}); len(rows) != MaxApplications+2 || rows[0] != (Usage{1, "t0", OtherApplications, 10}) {
+		t.Errorf("it has %d rows, and first %v", len(rows), rows[0])
+	}
+	for i := range time.Duration(maxDays) {
+		apply(t, r, (2+i)*day, Use{{Bytes: 1}})
+	}
+	if rows := usageOf(r, Caller{}); len(rows) != maxDays || r.ledger.rows != maxDays || rows[0].Day != 3 {
+		t.Errorf("it has %d rows, and first %v", len(rows), rows[0])
+	}
+}

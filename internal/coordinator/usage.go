@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"context"
+	"math"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+const (
+	// usagePeriod is how often the leader saves what hosts have told it, and so what a failover can lose of that.
+	usagePeriod = 2 * time.Second
+	// Beyond maxUnsaved applications in one period, only tenants are told apart.
+	maxUnsaved       = 4096
+	usageRowsPerPage = 10_000
+)
+
+// A usageMeter adds up the bytes of the coflows that are not registered.
+type usageMeter struct {
+	mu      sync.Mutex
+	unsaved map[registry.Used]coflow.Bytes // The keys have no Bytes.
+}
+
+func (m *usageMeter) record(reports []*wire.Report) {
+	for _, r := range reports {
+		if len(r.Used) > 0 {
+			m.add(r.Used)
+		}
+	}
+}
+
+func (m *usageMeter) add(all []wire.Used) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.unsaved == nil {
+		m.unsaved = map[registry.Used]coflow.Bytes{}
+	}
+	for _, u := range all {
+		key := registry.Used{Tenant: u.Tenant, Application: strings.ToValidUTF8(u.Application[:min(len(u.Application), coflow.MaxApplication)], "")}
+		if _, known := m.unsaved[key]; !known && len(m.unsaved) >= maxUnsaved {
+			key.Application = registry.OtherApplications
+		}
+		m.unsaved[key] += u.Bytes
+	}
+}
+
+func (m *usageMeter) take() (use registry.Use) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for used, n := range m.unsaved {
+		used.Bytes = n
+		use = append(use, used)
+	}
+	m.unsaved = nil
+	return use
+}
+
+// saveUsage runs until the term ends.
+func (t *term) saveUsage() {
+	for clock.Pause(t.ctx, usagePeriod) {
+		if use := t.usage.take(); len(use) > 0 {
+			if _, err := t.propose(t.ctx, use); err != nil && t.ctx.Err() == nil {
+				t.log.Warn("cannot save the usage of unregistered traffic", "error", err)
+			}
+		}
+	}
+}
+
+func (s insightService) GetUsage(ctx context.Context, request *apiv1.GetUsageRequest) (*apiv1.GetUsageResponse, error) {
+	call := callOf(ctx)
+	end, err := s.beginInspection(call.by)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	days := [2]registry.Day{0, math.MaxUint32}
+	for i, text := range []string{request.FirstDay, request.LastDay} {
+		day, err := time.Parse(time.DateOnly, text)
+		if err != nil && text != "" {
+			return nil, invalid("usage: %q is no date like 2027-01-31", text)
+		}
+		if err == nil {
+			days[i] = registry.Day(max(day.Unix(), 0) / secondsPerDay)
+		}
+	}
+	var rows []registry.Usage
+	var next registry.Day
+	call.term.state.read(func(r *registry.Registry) { rows, next = r.Usage(call.by, days[0], days[1], usageRowsPerPage) })
+	registry.SortUsage(rows)
+	answer := new(apiv1.GetUsageResponse)
+	for _, u := range rows {
+		answer.Rows = append(answer.Rows, &apiv1.UsageRow{Day: showDay(u.Day), Tenant: u.Tenant, Application: u.Application, Bytes: int64(u.Bytes)})
+	}
+	if next != 0 {
+		answer.NextDay = showDay(next)
+	}
+	return answer, nil
+}
+
+const secondsPerDay = 24 * 60 * 60
+
+func showDay(day registry.Day) string {
+	return time.Unix(int64(day)*secondsPerDay, 0).UTC().Format(time.DateOnly)
+}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+func init() { register("", newUsageCommand) }
+
+func newUsageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "usage",
+		GroupID: groupOperate,
+		Short:   "Show or export the bytes that each tenant's applications have had delivered",
+		Long: `Usage reads a ledger that survives restarts, and is in backups. It has a row for each day in UTC, tenant and application,
+for the last 400 days that had traffic. A tenant's token shows that tenant's rows. --csv and --json give every day.
+
+A registered coflow's application is the first two parts of a name like spark/nightly/stage-3. That of an unclaimed
+connection is its user, cgroup or workload. Its bytes are missed while an agent is down, and for a few seconds at a failover.`,
+		Example: "  shufflefair usage\n  shufflefair usage --from 2027-01-01 --to 2027-01-31 --csv > january.csv",
+		Args:    cobra.NoArgs,
+	}
+	request := new(apiv1.GetUsageRequest)
+	cmd.Flags().StringVar(&request.FirstDay, "from", "", "the first `date`, such as 2027-01-01")
+	cmd.Flags().StringVar(&request.LastDay, "to", "", "the last `date`")
+	// This only changes the format. It is off because people read the sums. Turn it on for a spreadsheet.
+	// See journal/decisions/inferred-coflows.md.
+	asCSV := cmd.Flags().Bool("csv", false, "write a row for each day, as CSV")
+	clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, _ []string) error {
+		all := new(apiv1.GetUsageResponse)
+		for more := true; more; more = request.FirstDay != "" {
+			page, err := c.Insight().GetUsage(ctx, request)
+			if err != nil {
+				return err
+			}
+			all.Rows, request.FirstDay = append(all.Rows, page.Rows...), page.NextDay
+		}
+		if *asCSV {
+			return writeUsageCSV(cmd.OutOrStdout(), all.Rows)
+		}
+		return emitAnswer(cmd, all, func(w io.Writer) { showUsage(w, all.Rows) })
+	})
+	cmd.MarkFlagsMutuallyExclusive("csv", "json")
+	return cmd
+}
+
+func showUsage(w io.Writer, rows []*apiv1.UsageRow) {
+	sums := map[[2]string]coflow.Bytes{}
+	for _, r := range rows {
+		sums[[2]string{r.Tenant, r.Application}] += coflow.Bytes(r.Bytes)
+	}
+	t := newTable(w, "tenant", "application", "delivered")
+	for _, key := range slices.SortedFunc(maps.Keys(sums), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
+		t.row(cmp.Or(key[0], "-"), cmp.Or(key[1], "-"), sums[key].Rounded())
+	}
+	t.flush()
+}
+
+func writeUsageCSV(w io.Writer, rows []*apiv1.UsageRow) error {
+	records := [][]string{{"day", "tenant", "application", "bytes"}}
+	for _, r := range rows {
+		application := r.Application
+		if strings.IndexAny(application, "=+-@") == 0 { // A spreadsheet would run it.
+			application = "'" + application
+		}
+		records = append(records, []string{r.Day, r.Tenant, application, fmt.Sprint(r.Bytes)})
+	}
+	return csv.NewWriter(w).WriteAll(records)
+}
