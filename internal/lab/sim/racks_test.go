@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
@@ -50,4 +51,41 @@ func TestRacksGiveOneResultOnAnyThreads(t *testing.T) {
 	if three := play(t, c); !reflect.DeepEqual(one.Outcomes, three.Outcomes) {
 		t.Error("three threads gave another result")
 	}
+}
+
+// inEveryWay runs a test by streams and in place.
+func inEveryWay(t *testing.T, test func(t *testing.T, play func(...workload.Coflow) *report.Report)) {
+	for _, transports := range []Transports{Streams, InPlace} {
+		t.Run(transports.String(), func(t *testing.T) {
+			test(t, func(coflows ...workload.Coflow) *report.Report { return play(t, inTwoRacks(transports, coflows...)) })
+		})
+	}
+}
+
+func TestASmallerCoflowGoesFirstOnAFullUplink(t *testing.T) {
+	inEveryWay(t, func(t *testing.T, play func(...workload.Coflow) *report.Report) {
+		// They share no host, and would get a sixth and a third of the uplink if it were shared by flow.
+		small, medium := across("small", 5*time.Second, 6, 1, 20*time.Millisecond), across("medium", 6*time.Second, 6, 2, 300*time.Millisecond)
+		r := play(across("large", 0, 0, 6, 8*time.Second), small, medium)
+		if small, medium := r.Classes["small"].Slowdown.Mean, r.Classes["medium"].Slowdown.Mean; small > 1.5 || medium > 1.5 {
+			t.Errorf("the slowdowns are %g and %g", small, medium)
+		}
+	})
+}
+
+func TestACongestedPathSlowsNoOther(t *testing.T) {
+	inEveryWay(t, func(t *testing.T, play func(...workload.Coflow) *report.Report) {
+		within := func(class string, src, dst coflow.Host) workload.Coflow {
+			return workload.Coflow{ID: class, Class: class, Flows: []workload.Flow{{Src: src, Dst: dst, Bytes: rackLink.Over(2 * time.Second)}}}
+		}
+		coflows := []workload.Coflow{within("in", 15, 8), within("out", 1, 7)}
+		for at := time.Duration(0); at < 4*time.Second; at += 100 * time.Millisecond {
+			coflows = append(coflows, across("flood", at, 0, 7, 110*time.Millisecond))
+		}
+		r := play(coflows...)
+		const leftOver = 2000 / (1 - 2.0/7) // Smaller coflows take two sevenths of both ports.
+		if in, out := r.Classes["in"].CCT.Mean, r.Classes["out"].CCT.Mean; max(in, out) > 1.25*leftOver {
+			t.Errorf("flows within the racks took %g and %g ms, and their ports need %.0f", in, out, leftOver)
+		}
+	})
 }

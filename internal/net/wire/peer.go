@@ -99,6 +99,7 @@ const (
 	CPUStarved                   // the author has lately lost much time to scheduling stalls, as under a CPU quota
 	Ping                         // on Ask or Ack: the author has heard nothing for a while, and wants any message in answer
 	Napping                      // from the receiver: its reader has lately left bytes unread for a while
+	Congested                    // the path to the author from this message's recipient is congested
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.

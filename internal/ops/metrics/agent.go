@@ -92,6 +92,7 @@ func (s scrape) ports(a agent.Stats) {
 		s.counter("port_granted_bytes_total", "What the port's gate has granted, credit that came back unused included.", float64(a.Core.Granted[side]), "side", side.String())
 		s.counter("port_moved_bytes_total", "Payload that has been sent or received.", float64(a.Core.Moved[side]), "side", side.String())
 		s.gauge("port_flows", "Open flows.", float64(a.Core.Flows[side]), "side", side.String())
+		s.gauge("port_congested_flows", "Open flows that queue somewhere between their hosts, as on a full uplink.", float64(a.Core.Congested[side]), "side", side.String())
 		s.gauge("port_links", "Open links to other agents.", float64(a.Links[side]), "side", side.String())
 		s.counter("port_flows_ended_total", ended, float64(a.FlowsDone[side]), "side", side.String(), "outcome", "finished")
 		s.counter("port_flows_ended_total", ended, float64(a.FlowsFailed[side]), "side", side.String(), "outcome", "failed")

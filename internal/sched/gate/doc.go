@@ -12,7 +12,7 @@
 //		g.Grant(now, f, n)
 //	}
 //
-// The gate never passes over the first flow. Everything else in this package only changes ranks:
+// The gate passes over the first flow only if its path is congested (congestion.go, yield.go). Everything else in this package only changes ranks:
 //
 //   - A coflow falls to lower queues as it attains service (coflow.go).
 //   - A tenant that has had more than its share ranks lower for a while: the allowance (allowance.go).

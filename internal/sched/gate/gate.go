@@ -34,6 +34,7 @@ type Gate struct {
 
 	waiting [needs]pifo
 	probes  probeTurns
+	aside   aside
 	turns   uint64    // counts events, to tell which flow has waited longest
 	coflows []*Coflow // those that have flows here
 	tenants []*tenant
@@ -102,7 +103,7 @@ func (g *Gate) TimerLate(by time.Duration) { g.bucket.late(by) }
 
 // Frame is the largest grant to a flow.
 func (g *Gate) Frame(f *Flow) coflow.Bytes {
-	if g.Urgent(f) && !f.state.Overdue {
+	if g.Urgent(f) && !f.state.Overdue || f.Yields() { // Long frames would make a shared queue swing.
 		return g.frame
 	}
 	return g.bulkFrame
@@ -121,6 +122,9 @@ func (g *Gate) First(need Need) *Flow {
 	first := q.first()
 	if need == NeedGrant && g.probes.waiting > 0 && g.probesPrecede(first) {
 		return g.firstLargeProbe()
+	}
+	if need == g.asideNeed() {
+		return g.orCongested(first)
 	}
 	return first
 }
@@ -190,6 +194,7 @@ func (g *Gate) SpareRoom() coflow.Bytes { return (g.bucket.rate - g.sliceRate())
 // Grant charges n bytes to a flow. OpensAt must have allowed them.
 func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {
 	g.countForProbes(f, n)
+	g.chargeYielding(now, f, n)
 	g.bucket.take(now, n, g.Urgent(f))
 	if g.terms.Floor {
 		g.pause(now, f, n)
@@ -223,7 +228,11 @@ func (g *Gate) Asked(f *Flow) {
 
 // KeepsTurn reports whether a flow that has just sent a frame may ask again before its coflow's other flows.
 func (g *Gate) KeepsTurn(f *Flow) bool {
-	return f.entries[NeedAsk].queued && f.granted/g.bulkFrame%framesPerTurn != 0 && !g.Outranks(g.First(NeedAsk), f)
+	if !f.entries[NeedAsk].queued || f.granted/g.bulkFrame%framesPerTurn == 0 {
+		return false
+	}
+	first := g.First(NeedAsk)
+	return first == nil || !g.Outranks(first, f)
 }
 
 // Refund takes back a grant that was not used. It still counts towards the capacity limit.
@@ -282,5 +291,5 @@ func (g *Gate) Tick(now coflow.Time) coflow.Time {
 	if now >= g.nextPlan {
 		g.payPlans(now)
 	}
-	return min(g.nextPlan, g.unpause(now))
+	return min(g.nextPlan, g.unpause(now), g.tickAside(now))
 }

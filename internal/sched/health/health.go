@@ -2,6 +2,7 @@
 //
 // Every message between hosts carries a timestamp and an echo of the last one received, so each message can time a round
 // trip. A host keeps one Peer for each other host, one QueueDelay for each of its ports, and one Pauses for itself.
+// Its Congestion finds the peers whose paths are congested.
 // Package host sizes its windows by the RTTs, and its gates divide the slice by each Peer's Health.
 //
 // The reasons are in journal/decisions/who-is-at-fault.md.
@@ -42,6 +43,11 @@ const (
 type Peer struct {
 	RTT    RTT
 	Shared bool // the peer's link or ours carries outside traffic
+
+	place    Place
+	oneWay   oneWay
+	queued   time.Duration // for how long its last message queued on its way here
+	lateness float64       // from 0 to 1; see Congestion
 
 	heardAt coflow.Time
 	skew    wire.Stamp // from our clock to the peer's, as of its last message
@@ -99,8 +105,10 @@ func (p *Peer) Hear(now coflow.Time, m *wire.Message, queue *QueueDelay) {
 	p.echoing = m.Clock != 0
 	sample := clock.Since(m.Echo)
 	if m.Echo == 0 || sample <= 0 {
+		p.queued = p.oneWay.queued(now, m, FaultMemory)
 		return
 	}
+	p.queued = p.oneWay.queued(now, m, sample)
 	p.RTT.update(now, sample, queue.Flooded)
 	if p.flags&wire.Shared == 0 { // Otherwise the queue is most likely on the peer's link.
 		queue.update(now, sample-p.RTT.Base())

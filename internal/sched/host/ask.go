@@ -42,11 +42,12 @@ func (s askState) credited() askState {
 
 // A commitment is a flow's part of its sender's window.
 type commitment struct {
-	askState askState
-	askedAt  coflow.Time  // since when it has waited for credit
-	amount   coflow.Bytes // its part of sender.committed
-	class    gate.Class
-	timed    bool // the flow is in sender.timed
+	askState  askState
+	askedAt   coflow.Time  // since when it has waited for credit
+	amount    coflow.Bytes // its part of sender.committed
+	class     gate.Class
+	congested bool // as amount was counted
+	timed     bool // the flow is in sender.timed
 }
 
 // asked is the offset up to which a flow has credit or has asked for it.
@@ -63,6 +64,7 @@ func (h *Host) refreshOutbound(now coflow.Time, out *Outbound) {
 	f := &out.gated
 	h.setBuffered(now, &out.flow, out.unsent())
 	h.setBacklogged(now, &out.flow, out.ready > out.offset && !out.stalled && out.lostAt == coflow.Never)
+	h.watchPath(now, &out.flow)
 	pending := out.credit
 	if out.awaiting() {
 		pending = out.asked() - out.offset
@@ -88,10 +90,11 @@ func (h *Host) refreshOutbound(now coflow.Time, out *Outbound) {
 
 // commit replaces a flow's part of the sender's commitments.
 func (h *Host) commit(out *Outbound, amount coflow.Bytes, class gate.Class) {
-	h.committed[out.class] -= out.amount
+	*h.committed[out.class].of(out.congested) -= out.amount
 	out.amount = amount
 	out.class = class
-	h.committed[out.class] += out.amount
+	out.congested = out.gated.Congested()
+	*h.committed[out.class].of(out.congested) += out.amount
 }
 
 // askWindow is the most that a flow may have asked for and not sent.
@@ -115,15 +118,15 @@ func (h *Host) spanOfFlow(out *Outbound, span time.Duration) coflow.Bytes {
 
 // hasRoom reports whether the port can commit to more for a flow.
 func (h *Host) hasRoom(f *gate.Flow) bool {
-	return h.askRoom(h.gates[coflow.Egress].Class(f), f.Owner.(*Outbound).lane != nil) >= 0
+	return h.askRoom(h.gates[coflow.Egress].Class(f), f.Congested(), h.isUnbraked(&f.Owner.(*Outbound).flow)) >= 0
 }
 
 // askRoom is what is left of the port's window for a class. Commitments to lower classes do not count.
-func (h *Host) askRoom(class gate.Class, forLane bool) coflow.Bytes {
+func (h *Host) askRoom(class gate.Class, congested, unbraked bool) coflow.Bytes {
 	g := h.gates[coflow.Egress]
-	room := g.Rate().Over(h.windowFor(coflow.Egress, class, forLane, sendWindow+g.Stretch()))
-	for _, n := range h.committed[:class+1] {
-		room -= n
+	room := g.Rate().Over(h.windowFor(coflow.Egress, class, unbraked, sendWindow+g.Stretch()))
+	for _, use := range h.committed[:class+1] {
+		room -= *use.of(congested)
 	}
 	return room
 }
@@ -131,8 +134,16 @@ func (h *Host) askRoom(class gate.Class, forLane bool) coflow.Bytes {
 // askForCredit has the best flows ask for more, for as long as the port has room to commit.
 func (h *Host) askForCredit(now coflow.Time) {
 	g := h.gates[coflow.Egress]
-	for f := g.First(gate.NeedAsk); f != nil && h.hasRoom(f); f = g.First(gate.NeedAsk) {
-		h.askFrame(now, f.Owner.(*Outbound))
+	g.PassOverCongested(false)
+	for f := g.First(gate.NeedAsk); f != nil; f = g.First(gate.NeedAsk) {
+		switch {
+		case h.hasRoom(f):
+			h.askFrame(now, f.Owner.(*Outbound))
+		case f.Congested():
+			g.PassOverCongested(true)
+		default:
+			return
+		}
 	}
 }
 

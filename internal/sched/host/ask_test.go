@@ -37,7 +37,7 @@ func TestAFlowTriesAFrameStreamsAWindowAndIsBlockedBySilence(t *testing.T) {
 	s.run(10 * ms)
 	sent := sender.sent
 	s.run(50 * ms)
-	if out.askState != blocked || sender.sent != sent || sender.committed != [len(sender.committed)]coflow.Bytes{} {
+	if out.askState != blocked || sender.sent != sent || sender.committed != [len(sender.committed)]windowUse{} {
 		t.Fatalf("without credit it is in state %d, has sent %d more messages and commits %v", out.askState, sender.sent-sent, sender.committed)
 	}
 	receiver.paused = false
@@ -158,7 +158,7 @@ func TestExpiredCreditCountsAgainstItsSenderAndNotThePort(t *testing.T) {
 		t.Fatalf("of %d bytes of credit, %d count against the port", held, receiver.live)
 	}
 	s.run(creditTTL)
-	if receiver.live != 0 || receiver.inWindow != 0 || receiver.peer(0).expired != held {
+	if receiver.live != 0 || receiver.inWindow != (windowUse{}) || receiver.peer(0).expired != held {
 		t.Errorf("later %d count against the port, and %d against the sender", receiver.live, receiver.peer(0).expired)
 	}
 }

@@ -20,6 +20,7 @@ type outstandingCredit struct {
 	live, expired coflow.Bytes
 	late          coflow.Bytes // expired, until it is lateCreditTTL old, and then 0
 	inWindow      coflow.Bytes // what live counts for against the port's window; see windowCharge
+	congested     bool         // as inWindow was counted
 	recalled      bool         // the flow's sender has been asked to return it, and has had none since
 	listed        bool         // the flow is in receiver.credited
 }
@@ -27,6 +28,7 @@ type outstandingCredit struct {
 // giveCredit gives credit to the best flows for as long as the port has room, and returns when it will have room again.
 func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 	g := h.gates[coflow.Ingress]
+	g.PassOverCongested(false)
 	for f := g.First(gate.NeedGrant); f != nil; f = g.First(gate.NeedGrant) {
 		in := f.Owner.(*Inbound)
 		if in.lane != nil {
@@ -52,8 +54,12 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 		if !probe && h.observing && h.allCredit >= maxSharedCredit {
 			n = min(n, minSharedWindow)
 		}
-		if !probe && h.inWindow > 0 && h.inWindow+n > h.creditLimit(g.Class(f), false) {
-			return coflow.Never // Only credit that is used, returned or expires makes room.
+		if !probe && h.windowLacks(in, n) {
+			if !f.Congested() {
+				return coflow.Never // Only credit that is used, returned or expires makes room.
+			}
+			g.PassOverCongested(true)
+			continue
 		}
 		if opens := h.opensAt(now, &in.flow, n); opens > now {
 			return opens
@@ -85,14 +91,20 @@ func (h *Host) peerWindow() coflow.Bytes {
 	return min(max(h.terms.Capacity.Over(health.PromisedRTT), minPeerWindow), maxPeerWindow)
 }
 
+// windowLacks reports whether the port's window has no room for n more bytes of a flow's credit.
+func (h *Host) windowLacks(in *Inbound, n coflow.Bytes) bool {
+	used := *h.inWindow.of(in.gated.Congested())
+	return used > 0 && used+n > h.creditLimit(h.gates[coflow.Ingress].Class(&in.gated), h.isUnbraked(&in.flow))
+}
+
 // creditLimit is the most that may be in the port's window once a flow of a class has had its credit.
-func (h *Host) creditLimit(class gate.Class, forLane bool) coflow.Bytes {
+func (h *Host) creditLimit(class gate.Class, unbraked bool) coflow.Bytes {
 	g := h.gates[coflow.Ingress]
 	window := creditWindow + 2*g.Stretch() // One long frame is on its way while the next is granted.
 	if class != gate.BulkClass {
 		window += urgentCredit + g.Stretch()
 	}
-	return h.gateTerms.Capacity.Over(h.windowFor(coflow.Ingress, class, forLane, window))
+	return h.gateTerms.Capacity.Over(h.windowFor(coflow.Ingress, class, unbraked, window))
 }
 
 // recallCredit asks for the credit that large coflows have not used yet, to make way for a new coflow. It skips lanes and
@@ -183,7 +195,9 @@ func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
 	h.live += in.live - was.live
 	h.late += in.late - was.late
 	p.late += in.late - was.late
-	h.inWindow += in.inWindow - was.inWindow
+	in.congested = in.gated.Congested()
+	*h.inWindow.of(was.congested) -= was.inWindow
+	*h.inWindow.of(in.congested) += in.inWindow
 	if in.lane == nil { // A lane has a connection of its own, so its trouble says little of the others.
 		p.expired += in.expired - was.expired
 	}

@@ -47,6 +47,7 @@
 //	lane.go      flows in place, and the budgets that the kernel spends; lanesend.go and lanereceive.go have the halves
 //	standinggrant.go  grants for bytes that a program has yet to write
 //	window.go    fitting windows to RTTs and queues; outside.go notices other traffic on the link
+//	congestion.go  keeping congested paths apart from the others
 //	rack.go      the slice of a rack's uplink
 //	meter.go     keeping opens, aborts and tiny frames to a part of the port
 //	progress.go  probes, and whether readers read

@@ -284,11 +284,13 @@ func (h *Host) budget(now coflow.Time, stage lane.Stage) (b lane.Budget) {
 	switch stage {
 	case lane.Ask:
 		b, first = h.gates[coflow.Egress].Lend(now, gate.NeedAsk, 0)
-		b.Window = [2]coflow.Bytes{h.askRoom(gate.BulkClass, true), h.askRoom(gate.BulkClass-1, true)}
+		urgentRoom := min(h.askRoom(gate.BulkClass-1, false, true), h.askRoom(gate.BulkClass-1, true, true))
+		b.Window = [2]coflow.Bytes{h.askRoom(gate.BulkClass, false, true), urgentRoom}
 	case lane.Credit:
 		b, first = h.gates[coflow.Ingress].Lend(now, gate.NeedGrant, h.held(coflow.Ingress))
+		used := [2]coflow.Bytes{h.inWindow.others, max(h.inWindow.others, h.inWindow.congested)} // No kernel gives credit to a flow that yields.
 		for urgency, class := range [2]gate.Class{gate.BulkClass, gate.BulkClass - 1} {
-			b.Window[urgency] = max(h.creditLimit(class, true)-b.Frame[urgency], 0) - h.inWindow
+			b.Window[urgency] = max(h.creditLimit(class, true)-b.Frame[urgency], 0) - used[urgency]
 		}
 	default:
 		b, first = h.gates[coflow.Egress].Lend(now, gate.NeedGrant, h.held(coflow.Egress))

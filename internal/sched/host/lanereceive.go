@@ -55,7 +55,9 @@ func (h *Host) LookIn(now coflow.Time, in *Inbound) {
 		h.relayCredit(now, in, wire.Ack, 0)
 	}
 	h.refreshInbound(now, in)
-	if in.limit >= lane.Unlimited {
+	if in.gated.Yields() { // The kernel knows no pace.
+		in.publishTerms(0)
+	} else if in.limit >= lane.Unlimited {
 		in.publishTerms(lane.Unlimited)
 	}
 }
@@ -74,7 +76,11 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 	case silence > creditTTL+h.expectedRTT(&in.flow) && silence < now-in.askedAt:
 		g.SetWaiting(f, gate.NeedGrant, false) // Its host may be gone. Each review tries again.
 		return now
-	case h.inWindow > 0 && h.inWindow+min(g.Quota(f), in.want-in.offset-in.credit) > h.creditLimit(g.Class(f), true):
+	case !h.windowLacks(in, min(g.Quota(f), in.want-in.offset-in.credit)):
+	case f.Congested():
+		g.PassOverCongested(true)
+		return now
+	default:
 		return coflow.Never
 	}
 	opens = h.grantLane(now, &in.flow, min(most, max(in.limit, in.offset+in.least())))

@@ -12,8 +12,8 @@ import (
 type peer struct {
 	health.Peer
 
-	place  place
-	lostAt coflow.Time // when the link to it was last lost
+	toldCongestedUntil coflow.Time // It has said that the path to it is congested.
+	lostAt             coflow.Time // when the link to it was last lost
 
 	credit   coflow.Bytes // the sum over its flows to this host
 	expired  coflow.Bytes // the part of credit that has expired
@@ -25,7 +25,8 @@ type peer struct {
 func (h *Host) peer(id coflow.Host) *peer {
 	p := h.peers[id]
 	if p == nil {
-		p = &peer{place: h.rack.placeOf(id)}
+		p = &peer{}
+		p.SetPlace(h.rack.placeOf(id))
 		h.peers[id] = p
 	}
 	return p
@@ -39,11 +40,14 @@ func (h *Host) Silence(now coflow.Time, peer coflow.Host) time.Duration {
 // Receive takes a peer's message. If that is Data and is accepted, Receive returns the flow, whose reader gets the payload.
 func (h *Host) Receive(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
 	h.gates[coflow.Ingress].Overhead(now, wire.PeerHeader)
+	p := h.peer(peer)
 	if m.Kind.FromSender() {
-		h.peer(peer).Hear(now, m, &h.queues[coflow.Ingress])
+		p.Hear(now, m, &h.queues[coflow.Ingress])
+		h.hearPath(now, p, m)
 		return h.hearSender(now, peer, m)
 	}
-	h.peer(peer).Hear(now, m, &h.queues[coflow.Egress])
+	p.Hear(now, m, &h.queues[coflow.Egress])
+	h.hearPath(now, p, m)
 	h.hearReceiver(now, peer, m)
 	return nil
 }
@@ -67,6 +71,9 @@ func (h *Host) transmit(now coflow.Time, to coflow.Host, p *peer, m *wire.Messag
 	m.Flags |= h.pauses.Flags(now)
 	if h.outside.shared() {
 		m.Flags |= wire.Shared
+	}
+	if h.congestion.Delays(now, &p.Peer) {
+		m.Flags |= wire.Congested
 	}
 	p.Stamp(now, m)
 	h.headers += coflow.Bytes(m.Size())

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/health"
 )
 
 // A flow that leaves its host's rack is due no more than its share of the uplink's slice, which only the leader can work
@@ -32,30 +33,21 @@ type rack struct {
 func (h *Host) LearnRack(hosts []coflow.Host) {
 	h.rack.hosts = hosts
 	for id, p := range h.peers {
-		p.place = h.rack.placeOf(id)
+		p.SetPlace(h.rack.placeOf(id))
 	}
 }
 
-// A place is where a peer is.
-type place uint8
-
-const (
-	anywhere place = iota // This host has no rack.
-	inRack
-	outsideRack
-)
-
-func (r *rack) placeOf(peer coflow.Host) place {
+func (r *rack) placeOf(peer coflow.Host) health.Place {
 	switch _, found := slices.BinarySearch(r.hosts, peer); {
 	case found:
-		return inRack
+		return health.InRack
 	case len(r.hosts) > 0:
-		return outsideRack
+		return health.OutsideRack
 	}
-	return anywhere
+	return health.Anywhere
 }
 
-func (f *flow) crossesUplink() bool { return f.peer != nil && f.peer.place == outsideRack }
+func (f *flow) crossesUplink() bool { return f.peer != nil && f.peer.Place() == health.OutsideRack }
 
 func (r *rack) hear(l *wire.Lease) {
 	r.shares = append(r.shares[:0], l.Uplink...)

@@ -69,15 +69,16 @@ func (in *Inbound) HadReader() bool { return in.orphanedFor > 0 }
 
 // A receiver is the receiving half of a host.
 type receiver struct {
-	inbound              flows[*Inbound]
-	arrived              []*Inbound   // those that have finished since the last step
-	served               []*Inbound   // those that are watched for naps, and have had bytes since the last step
-	credited             []*Inbound   // those that may have live credit
-	live, late, inWindow coflow.Bytes // the sums of those fields of outstandingCredit
-	creditedPeers        int          // how many senders hold credit
-	allCredit            coflow.Bytes // how much they hold
-	nextExpiry           coflow.Time
-	probePacer           probePacer
+	inbound       flows[*Inbound]
+	arrived       []*Inbound   // those that have finished since the last step
+	served        []*Inbound   // those that are watched for naps, and have had bytes since the last step
+	credited      []*Inbound   // those that may have live credit
+	live, late    coflow.Bytes // the sums of those fields of outstandingCredit
+	inWindow      windowUse    // likewise
+	creditedPeers int          // how many senders hold credit
+	allCredit     coflow.Bytes // how much they hold
+	nextExpiry    coflow.Time
+	probePacer    probePacer
 }
 
 // Attach gives a flow its reader, which holds the bytes below from and has room up to limit.
@@ -229,6 +230,7 @@ func (h *Host) refreshInbound(now coflow.Time, in *Inbound) {
 	available := min(in.ready, in.limit)
 	h.setBuffered(now, &in.flow, in.ready-in.offset)
 	h.setBacklogged(now, &in.flow, in.linked() && available > in.offset)
+	h.watchPath(now, &in.flow)
 	wanted := granted < in.want || in.gated.Probed()
 	h.gates[coflow.Ingress].SetWaiting(&in.gated, gate.NeedGrant, in.linked() && granted < available && wanted)
 	if in.fin && in.offset == in.ready && !in.finished {
@@ -252,7 +254,7 @@ func (h *Host) stepReceiver(now coflow.Time) coflow.Time {
 	}
 	g := h.gates[coflow.Ingress]
 	g.Tick(now)
-	return min(h.releaseProbes(now), h.giveCredit(now), g.Tick(now), h.nextExpiry)
+	return min(h.releaseProbes(now), h.giveCredit(now), g.Tick(now), h.nextExpiry, h.pingCongested(now))
 }
 
 // reply sends the sender a message that has only the flow's present state.

@@ -68,9 +68,9 @@ func (out *Outbound) linked() bool { return out.phase == awaitingResume || out.p
 // A sender is the sending half of a host.
 type sender struct {
 	outbound  flows[*Outbound]
-	committed [gate.BulkClass + 1]coflow.Bytes // by class, the sum of the flows' commitments
-	timed     []*Outbound                      // those that may have a deadline
-	toAsk     []*Outbound                      // those that may have askDue set
+	committed [gate.BulkClass + 1]windowUse // by class, the sum of the flows' commitments
+	timed     []*Outbound                   // those that may have a deadline
+	toAsk     []*Outbound                   // those that may have askDue set
 
 	nextTimeout, nextReopen coflow.Time
 

@@ -76,6 +76,7 @@ type Stats struct {
 	Observing      bool
 	LeasesExpired  uint64
 	Flows          [2]int
+	Congested      [2]int // flows whose paths are
 	Granted, Moved [2]coflow.Bytes
 	Shares         []wire.Share // of the ingress port
 	Extremes                    // of the last half minute or more
@@ -90,6 +91,7 @@ func (h *Host) Stats(now coflow.Time) Stats {
 		Observing:     h.observing,
 		LeasesExpired: h.leasesExpired,
 		Flows:         [2]int{len(h.outbound.all), len(h.inbound.all)},
+		Congested:     [2]int{h.gates[coflow.Egress].CongestedFlows(), h.gates[coflow.Ingress].CongestedFlows()},
 		Granted:       [2]coflow.Bytes{h.gates[coflow.Egress].Granted, h.gates[coflow.Ingress].Granted},
 		Moved:         h.moved,
 		Shares:        slices.Clone(h.shares),

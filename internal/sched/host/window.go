@@ -31,9 +31,15 @@ func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Durati
 	return window - min(max(excess, 0), window)
 }
 
-// windowFor is portWindow, unless that is for a lane. The agents' round trips say nothing of bytes that do not pass through them.
-func (h *Host) windowFor(side coflow.Side, class gate.Class, forLane bool, window time.Duration) time.Duration {
-	if forLane {
+// isUnbraked reports whether the port's queue says nothing of a flow. A lane's bytes do not pass through the agents, and the
+// queue of congested paths is not that of the others.
+func (h *Host) isUnbraked(f *flow) bool {
+	return f.lane != nil || h.gates[f.side].CongestedFlows() > 0 && !f.gated.OnCongestedPath()
+}
+
+// windowFor is portWindow, unless that is for a flow that isUnbraked.
+func (h *Host) windowFor(side coflow.Side, class gate.Class, unbraked bool, window time.Duration) time.Duration {
+	if unbraked {
 		return window
 	}
 	return h.portWindow(side, class, window)

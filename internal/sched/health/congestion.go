@@ -1,0 +1,81 @@
+package health
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+)
+
+const (
+	// CongestionMemory is for how long paths count as congested after the last sign of it.
+	CongestionMemory = time.Second
+	// lateAfter is the least delay that is a sign of congestion.
+	lateAfter = 500 * time.Microsecond
+)
+
+// A Place is where a peer is.
+type Place uint8
+
+// The places.
+const (
+	Anywhere Place = iota // This host has no rack.
+	InRack
+	OutsideRack
+)
+
+// SetPlace says where the peer is. One outside the rack is suspected of sharing any congestion, until it is seen not to.
+func (p *Peer) SetPlace(place Place) {
+	if place != p.place {
+		p.place, p.lateness = place, 0
+		if place == OutsideRack {
+			p.lateness = 1
+		}
+	}
+}
+
+// Place is where the peer is.
+func (p *Peer) Place() Place { return p.place }
+
+// isLate reports whether the peer's messages are mostly late when there is congestion.
+func (p *Peer) isLate() bool { return p.lateness >= 0.5 }
+
+// Congestion follows the queue on the congested paths into one host, and learns which peers are behind it.
+type Congestion struct {
+	until     coflow.Time
+	delay     time.Duration // a moving average
+	sampledAt coflow.Time
+}
+
+// SampledAt is when Hear last had a sample that counts.
+func (c *Congestion) SampledAt() coflow.Time { return c.sampledAt }
+
+// Delays reports whether a peer's path is congested. If outside traffic fills a host's link, the queue is not ours to drain.
+func (c *Congestion) Delays(now coflow.Time, p *Peer) bool {
+	return now < c.until && p.isLate() && !p.Shared
+}
+
+// Hear follows Peer.Hear, for a message whose own payload takes a port some time. It returns for how long the message has
+// queued, and whether that tells of the congestion.
+func (c *Congestion) Hear(now coflow.Time, p *Peer, own time.Duration) (delay time.Duration, counts bool) {
+	if p.place != OutsideRack || p.Shared {
+		return 0, false
+	}
+	delay = max(p.queued-own, 0)
+	late := max(lateAfter, c.delay/2)
+	switch {
+	case delay > late:
+		p.lateness += (1 - p.lateness) / 2
+	case delay <= late/2 && c.delay > 2*lateAfter && now-c.sampledAt < gate.SamplePeriod: // It is prompt while others are late.
+		p.lateness -= p.lateness / 8
+	}
+	if !p.isLate() {
+		return 0, false
+	}
+	c.delay += (delay - c.delay) / 4
+	c.sampledAt = now
+	if c.delay > lateAfter {
+		c.until = now + CongestionMemory
+	}
+	return delay, true
+}
