@@ -1,42 +1,21 @@
 package inplace
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // This file has the other host's side of a claim: an agent learns of it from the header of a flow.
 
-// A header opens a claim's flow.
-type header struct {
-	membership
-	Serial uint64
-	Tuple  clamp.Tuple // This is the sending host's view.
-	Ours   bool        // The claim was made on the sending host.
-	Judge  uint64      // See claimTerms.
-	Closed bool
-	Gone   bool `json:",omitempty"` // The sender's socket has ended, and the flow's end does not close the claim.
-	Awaits bool // The sending host expects a flow in return.
-	// Established says that the receiving host has taken the claim up before.
-	Established bool
-	Ruler       ruler         // This measures the bytes that the sending host sends.
-	Mark        coflow.FlowID // This is the number of their mark.
-	From        coflow.Bytes  // The flow begins at this offset in them.
-	Key         uint32        // The receiving host must put this into its signals.
-}
-
 // Offered implements agent.InPlace. A ticket's signature is checked without the agent's lock.
 func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
 	s.offers.Go(func() {
 		<-s.running
-		var h header
-		malformed := json.Unmarshal([]byte(text), &h)
+		h, malformed := decodeHeader([]byte(text))
 		ticket, badTicket := h.read(func(text string) (coflow.Ticket, error) { return s.node.Trust.CheckTicket(text, time.Now()) })
 		if badTicket == nil && ticket.Coflow != key.Coflow {
 			badTicket = errors.New("the ticket is for another coflow")

@@ -371,6 +371,7 @@ func (cl *claim) reportLoss(why error) {
 // that, unless the claim never took hold. The other host speaks for a judge that has forgotten the claim.
 func (cl *claim) abort(why error) {
 	c := cl.conn
+	c.hadAbort = true
 	switch inForce := !cl.closed && cl.isAnswered(); {
 	case inForce && !cl.isUnclaimed() && c.service.locked.IsRevoked(cl.ticket): // It would otherwise run free.
 		c.mustReset = true

@@ -36,6 +36,7 @@ type connection struct {
 	refreshAt  coflow.Time
 	destroyAt  coflow.Time // This is 0 until the first reset.
 	mustReset  bool        // The coflow has ended badly, its ticket is revoked, or the tenant has too many connections.
+	hadAbort   bool        // One of its claims was aborted.
 	escaped    bool        // The connection has been counted as an escape.
 	obstructed bool        // The kernel had let it go at the last update.
 

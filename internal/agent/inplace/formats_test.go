@@ -8,5 +8,5 @@ import (
 
 func TestFormatsArePinned(t *testing.T) {
 	compattest.PinJSON(t, "note", compattest.Filled[savedClaim]())
-	compattest.PinJSON(t, "header", compattest.Filled[header]())
+	compattest.Pin(t, "header", compattest.Filled[header](), header.encode, decodeHeader)
 }

@@ -13,6 +13,8 @@
 // connections run at the floor, so a restart breaks nothing.
 //
 //	claim.go, accept.go, restore.go    a claim's life on its own host, on the other, and across a restart
+//	header.go                          what a flow tells the other host of its claim
+//	keptslots.go                       released connections that may be claimed again
 //	connection.go                      one socket, and its mode
 //	lanes.go                           what the core sees of a connection
 //	sweep.go                           when a connection is looked at
@@ -81,6 +83,7 @@ type Service struct {
 
 	byTuple   map[clamp.Tuple]*connection // This map holds the newest connection with those addresses.
 	byNumber  map[uint32]*connection
+	kept      keptSlots
 	byCoflow  map[coflow.ID]map[*claim]struct{}
 	byName    map[claimName]*claim
 	claims    map[coflow.Tenant]int
@@ -248,7 +251,7 @@ func (s *Service) Run(ctx context.Context) {
 		idle := false
 		s.agent.WithLock(func() {
 			s.sweep()
-			idle = len(s.byNumber) == 0 && !intercepts
+			idle = len(s.byNumber) == 0 && s.kept.isEmpty() && !intercepts
 		})
 		if idle {
 			select {
@@ -296,7 +299,11 @@ func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
 			return c, nil
 		}
 	}
-	conn, err := s.kernel.Adopt(t)
+	var err error
+	conn := s.kept.take(t)
+	if conn == nil {
+		conn, err = s.kernel.Adopt(t)
+	}
 	switch {
 	case errors.Is(err, clamp.ErrNoSocket):
 		return nil, fmt.Errorf("%w, or its addresses are translated on the way: %s has none from %v", ErrBroken, s.node.Self.Name, t)
@@ -332,7 +339,11 @@ func (s *Service) forget(c *connection) {
 	c.leaveFloor()
 	deliver(c.Conn, c.pendingInjections&^destroySocket) // TCP must learn that it is free.
 	c.pendingInjections = 0
-	c.Free()
+	if c.mayKeepSlot() {
+		s.kept.keep(s.locked.Now(), c.Conn)
+	} else {
+		c.Free()
+	}
 }
 
 // Ended implements agent.InPlace. A coflow that is cancelled, fails or is forgotten resets its connections, as it does its tunnels.

@@ -1,7 +1,6 @@
 package inplace
 
 import (
-	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -124,16 +123,18 @@ func (s *sender) open(st clamp.State) {
 		return
 	}
 	s.reopenAt = locked.Now() + reopenPeriod
-	h := header{
-		membership: cl.membership, Serial: cl.Serial, Tuple: cl.conn.Tuple, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
+	h := header{Tuple: cl.conn.Tuple, fixedHeader: fixedHeader{
+		Serial: cl.Serial, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
 		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, Mark: cl.Mark,
 		Key: cl.conn.Key(), Gone: cl.awaitsLateAnswer(),
+	}}
+	if cl.Ours || !cl.isJudged() { // A judge takes no flow of a claim that it does not know.
+		h.membership = cl.membership
 	}
 	if !s.isNew {
 		h.From = s.sent(st)
 	}
-	text, _ := json.Marshal(h) // Strings and numbers cannot fail.
-	out, err := locked.Core().Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(text))
+	out, err := locked.Core().Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(h.encode()))
 	if err != nil {
 		s.failed(err)
 		return

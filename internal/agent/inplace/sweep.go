@@ -66,6 +66,7 @@ func (s *Service) sweep() {
 		}
 	}
 	s.renewHeartbeat()
+	s.kept.expire(s.locked.Now())
 	for _, c := range s.wheel.advance() {
 		c.visit()
 	}

@@ -1,0 +1,70 @@
+package inplace
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"net/netip"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A header opens a claim's flow. Each claim sends two over the ports that it shares with payload, so they are short: the
+// fields of a fixed size as they are, the addresses, and then the membership in JSON, if the receiving host could need it.
+type header struct {
+	fixedHeader
+	Tuple clamp.Tuple // This is the sending host's view.
+	membership
+}
+
+type fixedHeader struct {
+	Serial uint64
+	Ours   bool   // The claim was made on the sending host.
+	Judge  uint64 // See claimTerms.
+	Closed bool
+	Gone   bool // The sender's socket has ended, and the flow's end does not close the claim.
+	Awaits bool // The sending host expects a flow in return.
+	// Established says that the receiving host has taken the claim up before.
+	Established bool
+	Ruler       ruler         // This measures the bytes that the sending host sends.
+	Mark        coflow.FlowID // This is the number of their mark.
+	From        coflow.Bytes  // The flow begins at this offset in them.
+	Key         uint32        // The receiving host must put this into its signals.
+}
+
+// An endpoint has an IPv4 address in its mapped form.
+type endpoint struct {
+	Address [16]byte
+	Port    uint16
+}
+
+func endpointOf(a netip.AddrPort) endpoint { return endpoint{a.Addr().As16(), a.Port()} }
+
+func (e endpoint) parse() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom16(e.Address).Unmap(), e.Port)
+}
+
+type packedHeader struct {
+	Fixed       fixedHeader
+	Local, Peer endpoint
+}
+
+// encode cannot fail, since a header has only strings and numbers.
+func (h header) encode() []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, &packedHeader{h.fixedHeader, endpointOf(h.Tuple.Local), endpointOf(h.Tuple.Peer)})
+	if h.membership == (membership{}) {
+		return encoded
+	}
+	text, _ := json.Marshal(h.membership)
+	return append(encoded, text...)
+}
+
+func decodeHeader(encoded []byte) (header, error) {
+	var packed packedHeader
+	size, err := binary.Decode(encoded, binary.BigEndian, &packed)
+	h := header{fixedHeader: packed.Fixed, Tuple: clamp.Tuple{Local: packed.Local.parse(), Peer: packed.Peer.parse()}}
+	if err == nil && size < len(encoded) {
+		err = json.Unmarshal(encoded[size:], &h.membership)
+	}
+	return h, err
+}
