@@ -77,7 +77,7 @@ func emulations() []results.Run {
 		runs = append(runs, run)
 	}
 	const shaped = "run w.jsonl --scale 250 --links 1"
-	const inPlace = shaped + " --headroom 0.03 --transports in-place"
+	const inPlace = shaped + " --headroom 0.03 --transports in-place --congestion cubic" // Plain TCP has the same.
 	add("peak-100", "default", "peak --hosts 100", "run w.jsonl --scale 250")
 	for _, workload := range []string{"peak --hosts 50", "crowded --hosts 32 --length 12s", "habits --hosts 32 --length 12s"} {
 		name := "shaped-" + strings.Fields(workload)[0]

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"io"
 	"net"
-	"sync"
 	"syscall"
 )
 
@@ -48,17 +47,21 @@ func (c *peekingConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-var scratch = sync.Pool{New: func() any { return new([readSize]byte) }}
-
-func (c *peekingConn) consume() error {
-	buffer := scratch.Get().(*[readSize]byte)
-	defer scratch.Put(buffer)
-	for c.peeked > 0 {
-		n, err := c.Conn.Read(buffer[:min(c.peeked, readSize)])
-		if err != nil {
-			return err
+// consume has the kernel discard the bytes, so that peeking costs no second copy.
+func (c *peekingConn) consume() (err error) {
+	if c.peeked == 0 {
+		return nil
+	}
+	closed := c.socket.Control(func(fd uintptr) {
+		for n := 1; c.peeked > 0 && (n > 0 || err == syscall.EINTR); c.peeked -= max(n, 0) {
+			n, _, err = syscall.Recvfrom(int(fd), discarded[:min(c.peeked, readSize)], syscall.MSG_TRUNC)
 		}
-		c.peeked -= n
+	})
+	if c.peeked > 0 {
+		return cmp.Or(closed, err, io.ErrUnexpectedEOF)
 	}
 	return nil
 }
+
+// discarded only tells the kernel how much to discard.
+var discarded [readSize]byte
