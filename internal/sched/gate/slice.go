@@ -172,8 +172,9 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 }
 
 // isBehind reports whether the slice must serve a tenant. It goes by the least that the tenant's share can be.
+// An observing port's capacity is made up, and what it reserved by that would go first for seconds once it enforces.
 func (g *Gate) isBehind(t *tenant) bool {
-	return t.deficit > float64(g.tenantShare(t, Faulty).Over(sliceGrace))
+	return g.terms.Rules.Mode != coflow.Observe && t.deficit > float64(g.tenantShare(t, Faulty).Over(sliceGrace))
 }
 
 // matchReservations matches what other ports have reserved for a tenant, and returns how many bytes that took. Flows

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
@@ -309,4 +310,29 @@ func TestAPortKeepsRoomForAFloorThatHasJustEnded(t *testing.T) {
 	}
 	s.carry(110*ms, 1)
 	s.expectFullPort(1, 0.95)
+}
+
+// An observing gate takes its port for far faster than it is, so every tenant seems to be behind on its share.
+func TestObservingLeavesNoDebtForEnforcingToPay(t *testing.T) {
+	s := newLaneNet(t, 3)
+	setMode := func(mode coflow.Mode) {
+		for _, a := range s.hosts {
+			a.lease(func(l *wire.Lease) { l.Settings.Lease, l.Settings.Mode = time.Minute, mode })
+		}
+	}
+	setMode(coflow.Observe)
+	giant := s.connect(large(1), 2, 1, 0)
+	for range 2000 {
+		giant.Ready += port.Over(ms)
+		giant.Moved = max(giant.Ready-coflow.MB, 0)
+		giant.cut = true
+		s.carry(ms, 1)
+	}
+	setMode(coflow.Enforce)
+	giant.cut, giant.Ready = false, coflow.TB
+	s.carry(500*ms, 1)
+	small := s.connect(coflow.Ticket{Coflow: 2, Tenant: 1, Weight: 1}, 0, 1, 0)
+	if took, alone := s.timeOf(5*coflow.MB, small), port.Time(5*coflow.MB); took > 2*alone {
+		t.Errorf("a small coflow took %v, and would take %v alone", took, alone)
+	}
 }
