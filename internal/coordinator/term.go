@@ -184,6 +184,7 @@ func (t *term) Admit(a plan.Admission) {
 }
 
 func (t *term) Seal(id coflow.ID, s coflow.Seal) {
+	t.recorder.recordSeal(id, s)
 	t.post(func(p *plan.Planner, now coflow.Time) { p.Seal(now, id, s) })
 	if !t.deferReports.Load() {
 		clock.Wake(t.wakePlanner) // The coflow's flows may all be acknowledged already.

@@ -47,6 +47,14 @@ func (r *recorder) record(reports []*wire.Report) {
 	}
 }
 
+func (r *recorder) recordSeal(id coflow.ID, s coflow.Seal) {
+	if s.Tunnels && r.recording.Load() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.log.Sealed(wallTime(), id)
+	}
+}
+
 func (r *recorder) recordInferred(c inferred.Coflow) {
 	if !r.recording.Load() {
 		return
@@ -108,7 +116,7 @@ func (s adminService) ListTraffic(ctx context.Context, request *apiv1.ListTraffi
 		answer.Coflows = append(answer.Coflows, &apiv1.ObservedCoflow{
 			Id: uint64(c.ID), Tenant: uint32(c.Tenant), RegisteredAt: int64(c.RegisteredAt), EndedAt: int64(c.EndedAt),
 			Complete: c.State == coflow.Complete, Senders: showPorts(c.Ports[coflow.Egress]), Receivers: showPorts(c.Ports[coflow.Ingress]),
-			Inferred: c.ID.Inferred(),
+			Inferred: c.ID.Inferred(), SealedAt: int64(c.SealedAt),
 		})
 	}
 	if more {

@@ -39,7 +39,8 @@ type Coflow struct {
 	Tenant                coflow.Tenant
 	State                 coflow.State
 	RegisteredAt, EndedAt coflow.Time
-	Ports                 [2][]Port // by side, in order of host
+	SealedAt              coflow.Time // of a coflow of connections, whose job seals it when it has its bytes; or 0
+	Ports                 [2][]Port   // by side, in order of host
 }
 
 // Size is the number of ports in the record.
@@ -58,9 +59,9 @@ type Log struct {
 
 // An openRecord is the record of a coflow that may still be reported.
 type openRecord struct {
-	known   registry.Coflow // Its ID is 0 until the registry has been asked.
-	heardAt coflow.Time
-	hosts   map[coflow.Host]*hostCoflow
+	known             registry.Coflow // Its ID is 0 until the registry has been asked.
+	heardAt, sealedAt coflow.Time
+	hosts             map[coflow.Host]*hostCoflow
 }
 
 // A hostCoflow adds up the counters of a host's agents, which start again from 0 with each incarnation.
@@ -79,15 +80,10 @@ func NewLog(now coflow.Time) *Log {
 func (l *Log) Add(now coflow.Time, r *wire.Report) {
 	for i := range r.Coflows {
 		reported := &r.Coflows[i]
-		f := l.open[reported.Coflow]
+		f := l.hear(now, reported.Coflow)
 		if f == nil {
-			if len(l.open) == maxOpen {
-				continue
-			}
-			f = &openRecord{hosts: map[coflow.Host]*hostCoflow{}}
-			l.open[reported.Coflow] = f
+			continue
 		}
-		f.heardAt = now
 		u := f.hosts[r.Host]
 		if u == nil {
 			u = &hostCoflow{incarnation: r.Incarnation}
@@ -95,6 +91,26 @@ func (l *Log) Add(now coflow.Time, r *wire.Report) {
 		}
 		u.add(now, r, reported)
 	}
+}
+
+// Sealed notes the seal of a coflow of connections.
+func (l *Log) Sealed(now coflow.Time, id coflow.ID) {
+	if f := l.hear(now, id); f != nil {
+		f.sealedAt = cmp.Or(f.sealedAt, now)
+	}
+}
+
+// hear finds or opens a coflow's record. It returns nil if there are too many.
+func (l *Log) hear(now coflow.Time, id coflow.ID) *openRecord {
+	f := l.open[id]
+	if f == nil && len(l.open) < maxOpen {
+		f = &openRecord{hosts: map[coflow.Host]*hostCoflow{}}
+		l.open[id] = f
+	}
+	if f != nil {
+		f.heardAt = now
+	}
+	return f
 }
 
 func (u *hostCoflow) add(now coflow.Time, r *wire.Report, reported *wire.HostCoflow) {
@@ -173,7 +189,7 @@ func (l *Log) close(c Coflow) {
 }
 
 func (f *openRecord) record() Coflow {
-	c := Coflow{ID: f.known.ID, Tenant: f.known.Tenant, State: f.known.State, RegisteredAt: f.known.RegisteredAt}
+	c := Coflow{ID: f.known.ID, Tenant: f.known.Tenant, State: f.known.State, RegisteredAt: f.known.RegisteredAt, SealedAt: f.sealedAt}
 	if c.State.Ended() {
 		c.EndedAt = f.known.EndedAt
 	}

@@ -150,6 +150,9 @@ func (b *builder) add(c *apiv1.ObservedCoflow) bool {
 		for _, p := range c.Receivers {
 			b.Busy[played.ID] = max(b.Busy[played.ID], time.Duration(p.Busy))
 		}
+		if c.SealedAt != 0 { // Its job went on then, and did not wait for every host's word.
+			b.Took[played.ID] = min(b.Took[played.ID], max(time.Duration(c.SealedAt-start), b.Busy[played.ID]))
+		}
 	}
 	b.Workload.Coflows = append(b.Workload.Coflows, played)
 	return true

@@ -2876,7 +2876,9 @@ type ObservedCoflow struct {
 	Senders   []*ObservedPort `protobuf:"bytes,6,rep,name=senders,proto3" json:"senders,omitempty"`
 	Receivers []*ObservedPort `protobuf:"bytes,7,rep,name=receivers,proto3" json:"receivers,omitempty"`
 	// Its times are those of its first and last bytes, and it is never complete.
-	Inferred      bool `protobuf:"varint,8,opt,name=inferred,proto3" json:"inferred,omitempty"`
+	Inferred bool `protobuf:"varint,8,opt,name=inferred,proto3" json:"inferred,omitempty"`
+	// When its job sealed it, if it is a coflow of connections; or else 0.
+	SealedAt      int64 `protobuf:"varint,9,opt,name=sealed_at,json=sealedAt,proto3" json:"sealed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2965,6 +2967,13 @@ func (x *ObservedCoflow) GetInferred() bool {
 		return x.Inferred
 	}
 	return false
+}
+
+func (x *ObservedCoflow) GetSealedAt() int64 {
+	if x != nil {
+		return x.SealedAt
+	}
+	return 0
 }
 
 type ObservedPort struct {
@@ -3289,7 +3298,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.v1.ObservedCoflowR\acoflows\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x03R\x05until\"\xa4\x02\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\"\xc1\x02\n" +
 	"\x0eObservedCoflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12#\n" +
@@ -3298,7 +3307,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x126\n" +
 	"\asenders\x18\x06 \x03(\v2\x1c.shufflefair.v1.ObservedPortR\asenders\x12:\n" +
 	"\treceivers\x18\a \x03(\v2\x1c.shufflefair.v1.ObservedPortR\treceivers\x12\x1a\n" +
-	"\binferred\x18\b \x01(\bR\binferred\"\x9c\x01\n" +
+	"\binferred\x18\b \x01(\bR\binferred\x12\x1b\n" +
+	"\tsealed_at\x18\t \x01(\x03R\bsealedAt\"\x9c\x01\n" +
 	"\fObservedPort\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x14\n" +
