@@ -145,6 +145,10 @@ type marks struct {
 	folding int  // how many of the open ones are of delivered flows, which the next checkpoint folds
 	lacking bool // Some bytes may be in no mark that will ever be heard.
 
+	// These have been folded since the last checkpoint. See foldAtOnce.
+	newlyFolded      coflow.FlowSet
+	newlyFoldedBytes coflow.Bytes
+
 	sinks        sinkTable
 	unsavedSinks []*sink
 	unmarked     coflow.Bytes // by how much the sinks' sums are ahead of their marks
@@ -242,8 +246,11 @@ func (m *marks) raiseMark(heard wire.Mark) bool {
 	key := markKey{heard.Flow, uint64(heard.Attempt)}
 	was, known := m.open[key]
 	final := was.final || heard.Final && heard.Attempt == 0
-	if heard.Bytes <= was.bytes && final == was.final || !known && heard.Attempt == 0 && m.folded.Has(heard.Flow) {
+	if heard.Bytes <= was.bytes && final == was.final || !known && heard.Attempt == 0 && m.isFolded(heard.Flow) {
 		return false
+	}
+	if final && !known && m.foldAtOnce(heard) {
+		return true
 	}
 	if m.open == nil {
 		m.open = map[markKey]openMark{}
@@ -269,6 +276,28 @@ func (m *marks) raiseMark(heard wire.Mark) bool {
 	if part := was.subtotal; part != nil {
 		part.marked = addBytes(part.marked, more)
 	}
+	m.raiseBySubtotal(to)
+	return true
+}
+
+func (m *marks) isFolded(flow coflow.FlowID) bool {
+	return m.newlyFolded.Has(flow) || m.folded.Has(flow)
+}
+
+// foldAtOnce takes a final mark that is the first of its flow, unless it must be open until the next checkpoint. In a large
+// cluster nearly all marks are such, and they then need no map.
+func (m *marks) foldAtOnce(heard wire.Mark) bool {
+	const mostRanges = 256 // Adding to a set moves the ranges that follow.
+	if heard.Bytes == 0 || heard.Subtotal != 0 || heard.Flow >= coflow.FirstTunnelFlow || len(m.newlyFolded) >= mostRanges {
+		return false
+	}
+	to := m.sinkOf(heard.Sink)
+	m.newlyFolded.Add(heard.Flow)
+	m.newlyFoldedBytes = addBytes(m.newlyFoldedBytes, heard.Bytes)
+	m.total = addBytes(m.total, heard.Bytes)
+	to.Folded = addBytes(to.Folded, heard.Bytes)
+	m.update(to, heard.Bytes, 0)
+	m.saveSoon(to)
 	m.raiseBySubtotal(to)
 	return true
 }
@@ -300,7 +329,9 @@ func (m *marks) save(to *Progress) {
 	if m.withSums() > m.total {
 		to.WithSums = m.withSums()
 	}
-	to.Folded = coflow.SetOf(final)
+	to.Folded = m.newlyFolded.Union(coflow.SetOf(final))
+	to.FoldedBytes = addBytes(to.FoldedBytes, m.newlyFoldedBytes)
+	m.newlyFolded, m.newlyFoldedBytes = nil, 0
 	m.folded = m.folded.Union(to.Folded)
 	m.folding = 0
 	m.unsaved = nil
