@@ -47,7 +47,7 @@ type Absences struct {
 // the wall clock can expire a host.
 func (a *Absences) Changes(s *Setup, now, wall coflow.Time, live func(coflow.Host) bool) (change Configure, due bool) {
 	since := map[coflow.Host]coflow.Time{}
-	var heard []string // addresses
+	heard := make([]string, 0, len(s.Hosts)) // addresses
 	for _, h := range s.Hosts {
 		began, wasSilent := a.since[h.ID]
 		switch {

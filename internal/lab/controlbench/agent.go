@@ -150,20 +150,20 @@ type agent struct {
 	link       *control.Client
 	nextReport atomic.Int64 // written under mu
 
-	mu         sync.Mutex
-	report     wire.Report // the next one
-	schedules  []schedule
-	senderAcks []senderAck
-	changes    []change
-	fullAt     coflow.Time
-	sharedAt   coflow.Time
-	receivers  []coflow.Tenant // those that have received something since then
-	pace       host.Pace
-	markBudget uint32
-	leaseEnds  coflow.Time   // of the last lease that was live when it came, or 0
-	termAt     coflow.Time   // when the first such lease of the present term came
-	margin     time.Duration // the least that a lease has had left
-	expired    int64
+	mu                      sync.Mutex
+	report                  wire.Report // the next one
+	schedules               []schedule
+	senderAcks              []senderAck
+	changes                 []change
+	fullAt                  coflow.Time
+	sharedAt                coflow.Time
+	receivers               []coflow.Tenant // those that have received something since then
+	pace                    host.Pace
+	markBudget              uint32
+	leaseEnds               coflow.Time   // of the last lease that was live when it came, or 0
+	termAt                  coflow.Time   // when the first such lease of the present term came
+	margin                  time.Duration // the least that a lease has had left
+	expired, expiredAtStart int64
 }
 
 func (a *agent) expect(id coflow.ID, u *hostCoflow) {
@@ -366,6 +366,9 @@ func (a *agent) endLease(now coflow.Time) {
 		a.margin = min(a.margin, a.leaseEnds-now)
 		if now >= a.leaseEnds {
 			a.expired++
+			if now < coflow.Time(a.worker.origin.Load()) {
+				a.expiredAtStart++
+			}
 		}
 	}
 }
@@ -381,6 +384,7 @@ func (a *agent) finish(now coflow.Time, r *workerResult) {
 	a.endLease(now)
 	r.LeastMargin = min(r.LeastMargin, a.margin)
 	r.Expired = r.Expired + a.expired
+	r.ExpiredAtStart += a.expiredAtStart
 	if a.termAt < coflow.Time(a.worker.origin.Load())+a.worker.Duration {
 		a.termAt = now
 	}

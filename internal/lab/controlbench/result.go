@@ -54,12 +54,13 @@ type Result struct {
 	Elections uint64 `json:"elections"`
 
 	// These cover the whole run, the failover included.
-	StartMS       float64 `json:"start_ms"` // from when the agents dialled, all at once, until all had their connections and a lease
-	LeasesExpired int64   `json:"leases_expired"`
-	LeaseMarginMS float64 `json:"lease_margin_ms"`       // the least that a lease had left when the next came
-	FailoverMS    float64 `json:"failover_ms,omitempty"` // from the kill until every agent had a new leader's lease
-	Unfinished    int64   `json:"unfinished"`
-	FirstFailure  string  `json:"first_failure,omitempty"`
+	StartMS        float64 `json:"start_ms"` // from when the agents dialled, all at once, until all had their connections and a lease
+	LeasesExpired  int64   `json:"leases_expired"`
+	ExpiredAtStart int64   `json:"leases_expired_at_start"` // those of them that did before the window, when the load is busiest
+	LeaseMarginMS  float64 `json:"lease_margin_ms"`         // the least that a lease had left when the next came
+	FailoverMS     float64 `json:"failover_ms,omitempty"`   // from the kill until every agent had a new leader's lease
+	Unfinished     int64   `json:"unfinished"`
+	FirstFailure   string  `json:"first_failure,omitempty"`
 }
 
 func newResult(o Options, w *window, workers []workerResult) *Result {
@@ -76,6 +77,7 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		sum.Active = sum.Active + c.Active
 		sum.Unfinished = sum.Unfinished + c.Unfinished
 		sum.Expired = sum.Expired + c.Expired
+		sum.ExpiredAtStart += c.ExpiredAtStart
 		sum.Failure = cmp.Or(sum.Failure, c.Failure)
 		sum.LeastMargin = min(sum.LeastMargin, c.LeastMargin)
 		sum.Started = max(sum.Started, c.Started)
@@ -89,7 +91,7 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		RegistrationsPerS: per(float64(sum.Register.Count()), max(o.Duration, sum.LastRegistered)),
 		Plan:              w.Plans.Summary(), Staleness: sum.Staleness.Summary(),
 		Register: sum.Register.Summary(), Complete: sum.Complete.Summary(), Unsaved: sum.Unsaved.Summary(), LoadLag: sum.Lag.Summary(),
-		StartMS: report.MS(sum.Started), LeasesExpired: sum.Expired, LeaseMarginMS: report.MS(sum.LeastMargin), Unfinished: sum.Unfinished, FirstFailure: sum.Failure,
+		StartMS: report.MS(sum.Started), ExpiredAtStart: sum.ExpiredAtStart, LeasesExpired: sum.Expired, LeaseMarginMS: report.MS(sum.LeastMargin), Unfinished: sum.Unfinished, FirstFailure: sum.Failure,
 	}
 	for second := range workers[0].RegisterBySecond {
 		var all report.Histogram
@@ -163,7 +165,7 @@ func (r *Result) Print(w io.Writer) {
 		fmt.Fprintf(t, "others\t%.2f cores in each follower, %.2f in all members, and %.1f in the load\n", r.FollowerCores, r.CoordinatorCores, r.LoadCores)
 	}
 	fmt.Fprintf(t, "leases\t%.0f/s; %d expired; the closest had %s left\n", r.LeasesPerS, r.LeasesExpired, report.Duration(r.LeaseMarginMS))
-	fmt.Fprintf(t, "start\tevery agent had its connections and a lease after %s\n", report.Duration(r.StartMS))
+	fmt.Fprintf(t, "start\tevery agent had its connections and a lease after %s; %d expired before the window\n", report.Duration(r.StartMS), r.ExpiredAtStart)
 	fmt.Fprintf(t, "elections\t%d\n", r.Elections)
 	if r.ReportGapMS > 0 {
 		fmt.Fprintf(t, "reports\tthe leader asked changes to wait for up to %s\n", report.Duration(r.ReportGapMS))

@@ -57,6 +57,7 @@ type workerResult struct {
 	// The remaining fields cover the whole run.
 	Started             time.Duration // from when the agents dialled until all had their connections and a lease
 	Unfinished, Expired int64
+	ExpiredAtStart      int64         // the part of Expired that came before the window
 	LeastMargin         time.Duration // that a lease had left when the next came
 	LastNewTerm         time.Duration // from the opening of the window until the last agent got its first lease from a new leader
 	Failure             string        // the first
