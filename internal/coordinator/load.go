@@ -124,8 +124,11 @@ func (t *term) adjustBackoff() {
 			t.deferReports.Store(t.load.leftOver > 0 || float64(t.load.rows) > deferAboveRows*loadPeriod.Seconds())
 			t.counts.plannerBusy.Add(int64(t.load.busy))
 			backoff := t.load.nextBackoff()
-			p.SetBackoff(backoff)
 			t.backlogLock.Lock()
+			if backoff == maxBackoff && t.load.overloaded() && t.backlog.FarBehind() {
+				backoff = wire.SheddingBackoff
+			}
+			p.SetBackoff(backoff)
 			p.Renew(now, &t.backlog)
 			t.backlogLock.Unlock()
 			if t.load.overloaded() && backoff > minBackoff && time.Since(warned) > time.Minute {

@@ -185,6 +185,10 @@ const SenderCountHeartbeats = 3
 // MaxReportGap keeps a heartbeat and a round of checkpoints well within the second that a failover may roll back.
 const MaxReportGap = 400 * time.Millisecond
 
+// SheddingBackoff is the Backoff of a leader that is so far behind that its counts are late anyway. Hosts then tell the counts
+// that have merely grown only in one heartbeat of SenderCountHeartbeats, so that it can catch up.
+const SheddingBackoff = MaxReportGap
+
 // A Lease says how a host divides both of its ports.
 type Lease struct {
 	Host        coflow.Host

@@ -54,11 +54,18 @@ func (p *Pace) Report(now coflow.Time, jitter float64) (counts bool, next coflow
 	p.reportedAt = now
 	// Counts are most of what the leader reads, so they ride on another report only if a heartbeat is nearly due.
 	counts = p.countedAt == 0 || now-p.countedAt >= min(beat*2/3, Heartbeat)
+	from := p.countedAt
+	if counts {
+		from = now
+	}
+	if p.backoff >= wire.SheddingBackoff && p.countedAt != 0 && now-p.countedAt < (wire.SenderCountHeartbeats-1)*beat {
+		counts = false
+	}
 	if counts {
 		p.countedAt = now
 		p.rounds++
 	}
-	return counts, p.countedAt + beat - time.Duration(jitter*float64(beat/10))
+	return counts, from + beat - time.Duration(jitter*float64(beat/10))
 }
 
 // CountsSent reports whether a coflow's count of sent bytes belongs in this round of counts.

@@ -150,5 +150,8 @@ func (p *Planner) renew(now coflow.Time, r *wire.Report) {
 	}
 }
 
+// FarBehind reports whether so many reports wait that hosts should shed some of their counts.
+func (b *Backlog) FarBehind() bool { return b.rows >= maxBacklog/2 }
+
 // Full reports whether further reports should be left where they are.
 func (b *Backlog) Full() bool { return b.rows >= max(maxBacklog, b.hosts*backlogPerHost) }
