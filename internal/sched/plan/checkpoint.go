@@ -149,14 +149,15 @@ func (p *Planner) checkpoint(shardsToSave int) []Progress {
 		p.checkpoints++
 		inTurn[p.checkpoints%shards] = true
 	}
-	var unsaved [shards][]*activeCoflow
+	var unsaved [shards][]unsavedCoflow
 	p.runShards(len(p.active)*shardsToSave/shards, func(shard int) { unsaved[shard] = p.coflowShards[shard].takeUnsaved(inTurn[shard]) })
 	all := slices.Concat(unsaved[:]...)
+	slices.SortFunc(all, func(a, b unsavedCoflow) int { return cmp.Compare(a.id, b.id) })
 	final := p.saveFinalCounts(inTurn)
 	saved := make([]Progress, len(all), len(all)+len(final))
 	p.runShards(len(all)*rowsPerSave, func(shard int) {
 		for i := len(all) * shard / shards; i < len(all)*(shard+1)/shards; i++ {
-			saved[i] = all[i].save()
+			saved[i] = all[i].coflow.save()
 		}
 	})
 	for _, count := range final {
@@ -165,17 +166,18 @@ func (p *Planner) checkpoint(shardsToSave int) []Progress {
 	return saved
 }
 
-// takeUnsaved returns the coflows that the checkpoint is to have, by ID. Out of turn those are only the urgent ones.
-func (s *coflowShard) takeUnsaved(inTurn bool) []*activeCoflow {
-	type keyed struct { // Sorting these touches no coflow.
-		id     coflow.ID
-		coflow *activeCoflow
-	}
-	var taken []keyed
+// An unsavedCoflow can be sorted without a look at the coflow.
+type unsavedCoflow struct {
+	id     coflow.ID
+	coflow *activeCoflow
+}
+
+// takeUnsaved returns the coflows that the checkpoint is to have. Out of turn those are only the urgent ones.
+func (s *coflowShard) takeUnsaved(inTurn bool) (taken []unsavedCoflow) {
 	take := func(id coflow.ID, c *activeCoflow) {
 		if c.unsaved {
 			c.unsaved = false
-			taken = append(taken, keyed{id, c})
+			taken = append(taken, unsavedCoflow{id, c})
 		}
 	}
 	if inTurn {
@@ -189,12 +191,7 @@ func (s *coflowShard) takeUnsaved(inTurn bool) []*activeCoflow {
 		}
 	}
 	s.urgentSaves = emptied(s.urgentSaves)
-	slices.SortFunc(taken, func(a, b keyed) int { return cmp.Compare(a.id, b.id) })
-	unsaved := make([]*activeCoflow, len(taken))
-	for i := range taken {
-		unsaved[i] = taken[i].coflow
-	}
-	return unsaved
+	return taken
 }
 
 // saveUrgently asks for a place in the next checkpoint.
