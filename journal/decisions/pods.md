@@ -67,6 +67,7 @@ Before unclaimed traffic was ranked by attained service, one run over VXLAN on 3
 On a real Kubernetes 1.34 (`make test-kubernetes`), Spark 3.5.10 read 37.6 to 45.1 MB from other nodes in each job. Its tenant's count was 0.02 to 0.07% above that every time, with the plugin and without, routed and over VXLAN.
 
 Entering and leaving a pod takes 3.6 to 4.0 µs (real, three runs). Only the agent's own calls pay that, and no packet does. Pods were not measured on fast ports.
+Following 110 idle pods took 7% of a core when each was looked into every second, and takes 5% with rests of up to 15 s (real, one run each). The files are still listed every 50 ms.
 
 ## What failed
 

@@ -42,6 +42,8 @@ func newPodbed(t *testing.T, overVXLAN bool, o cluster.Options) *podbed {
 	for host := range o.Hosts {
 		b.files = append(b.files, t.TempDir())
 		b.run(host, "sh", "-ec", "echo 1 >/proc/sys/net/ipv4/ip_forward; echo 1 >/proc/sys/net/ipv6/conf/all/forwarding")
+		// kube-proxy has this rule.
+		b.run(host, "nft", "add table inet pods; add chain inet pods through { type filter hook forward priority 0; }; add rule inet pods through ct state invalid drop")
 		if overVXLAN {
 			b.run(host, "sh", "-ec", fmt.Sprintf(`ip link add vx0 type vxlan id 1 dstport 4789 dev eth0
 				ip addr add 192.168.0.%[1]d/24 dev vx0; ip addr add fd00::%[1]d/64 dev vx0 nodad; ip link set vx0 up`, host+1))

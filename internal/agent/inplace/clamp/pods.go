@@ -25,9 +25,9 @@ import (
 
 const (
 	podPrefix = "pod_" // This starts the names of the pinned links to pods' interfaces.
-	// A namespace is made before its interfaces are. So a young one is looked into at every call, and others at this period.
-	podLookPeriod = time.Second
-	podYouth      = 5 * time.Second
+	// A namespace is made before its interfaces are. So it is looked into at every call at first, and then ever more rarely.
+	podYouth        = 2 * time.Second
+	longestLookRest = 15 * time.Second
 
 	highestNamedHost = 1<<20 - 1 // See CHECK_BITS in server.h.
 )
@@ -79,6 +79,14 @@ func (p *Pod) Enter(f func() error) error {
 		}
 	}()
 	return f()
+}
+
+func (p *Pod) restAt(now time.Time) time.Duration {
+	age := max(now.Sub(p.foundAt)-podYouth, 0)
+	if !p.IsAttached() || p.fault != nil {
+		return min(age/10, time.Second)
+	}
+	return min(age, longestLookRest)
 }
 
 func (p *Pod) close() {
@@ -162,9 +170,7 @@ func (k *Kernel) FollowPods() (gone []*Pod, err error) {
 			if p.fault == nil && len(p.network().devices) > 0 {
 				p.attached.Store(true)
 			}
-			if now.Sub(p.foundAt) > podYouth || p.IsAttached() && now.Sub(p.foundAt) > podLookPeriod {
-				p.lookAt = now.Add(podLookPeriod)
-			}
+			p.lookAt = now.Add(p.restAt(now))
 		}
 		if p.fault != nil {
 			err = errors.Join(err, fmt.Errorf("in %s: %w", p.Path, p.fault))
