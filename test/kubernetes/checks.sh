@@ -83,6 +83,13 @@ shuffle() {
 	expect "$fetched bytes have crossed between nodes" test "$fetched" -gt 30000000
 }
 
+replace_agents_in_shuffle() {
+	local moved='port_moved_bytes_total{side="ingress"' before
+	before=$(of_agents "$moved")
+	while [ "$(of_agents "$moved")" -lt $((before + 2000000)) ]; do sleep 0.05; done
+	kubectl delete pods -l app.kubernetes.io/name=shufflefair-agent >replaced.log
+}
+
 has_served() { test "$(of_coordinators "tenant_received_bytes_total{tenant=\"$1\"")" -ge "$fetched"; }
 
 echo "== installing the chart"
@@ -93,8 +100,9 @@ expect "all four nodes schedule in place, the tainted one too" test "$(of_agents
 expect "the labelled nodes are in their rack" test "$(sf host list | grep -c east)" = 2
 
 echo "== Spark with the plugin"
-shuffle with-plugin --jars "$ROOT/spark/target/shufflefair-spark.jar" --conf spark.plugins=io.shufflefair.spark.Plugin \
-	--conf spark.shufflefair.tokenFile="$WORK/cluster/tenants/etl.token"
+plugin=(--jars "$ROOT/spark/target/shufflefair-spark.jar" --conf spark.plugins=io.shufflefair.spark.Plugin
+	--conf spark.shufflefair.tokenFile="$WORK/cluster/tenants/etl.token")
+shuffle with-plugin "${plugin[@]}"
 eventually has_served etl
 echo "ok: the token's tenant has had $(of_coordinators 'tenant_received_bytes_total{tenant="etl"') bytes scheduled"
 expect "its stages' coflows are complete" grep -q spark/ <(sf list --state complete)
@@ -106,6 +114,13 @@ eventually has_served adhoc
 echo "ok: the namespace's tenant has had $(of_coordinators 'tenant_received_bytes_total{tenant="adhoc"') bytes scheduled"
 expect "no connection has escaped" test "$(of_agents in_place_escapes_total)" = 0
 expect "the doctor is content" kubectl exec -i daemonset/agent -c agent -- shufflefair doctor --token-file /dev/stdin <cluster/tenants/etl.token
+
+echo "== Spark with the plugin, while every agent is replaced in the middle of its shuffle"
+replace_agents_in_shuffle &
+shuffle under-faults "${plugin[@]}"
+expect "the agents have been replaced" grep -q deleted replaced.log
+expect "no task has failed" test "$(cat events-under-faults/* | grep SparkListenerTaskEnd | grep -vc '"Reason":"Success"')" = 0
+kubectl rollout status daemonset/agent --timeout 180s >/dev/null
 
 echo "== turning it off"
 set_values --set scheduleInPlace=false
