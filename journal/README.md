@@ -55,6 +55,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [What may complete or fail a coflow](decisions/evidence.md)
 - 2027-01-05 [When a tunnel is over, and what it has carried](decisions/the-end-of-a-tunnel.md)
 - 2027-01-08 [One rule for completion](decisions/one-rule-for-completion.md)
+- 2027-01-08 [What only the job knows](decisions/what-only-the-job-knows.md)
 - 2027-01-08 [How a client tells a clean end from a broken one, and when it gives its word](decisions/when-a-client-gives-its-word.md)
 - 2027-01-08 [A cluster of one grows only on new ports](decisions/growing-from-one.md)
 - 2027-01-08 [Why a coordinator that returns is safe, and when it must wait](decisions/why-recovery-is-safe.md)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
@@ -56,10 +57,17 @@ func (a *Agent) DoubtOrder(id coflow.ID, proof coflow.Ticket) {
 
 const refusedMove = "the agent refused to move a pooled connection there: "
 
+var errNoEntrance = &stream.Error{
+	Cause: wire.Denied, Text: "the ticket opens only streams, since this host has require_entrances: register the coflow with its entrances",
+}
+
 func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ticket) error) (coflow.Ticket, error) {
 	t, err := a.checkTicket(ticket)
 	if err != nil {
 		return t, err
+	}
+	if a.node.RequireEntrances && !t.HasEntrance && !t.Coflow.Standing() {
+		return t, errNoEntrance
 	}
 	if err := a.confirmMembership(t); err != nil {
 		return t, err

@@ -166,10 +166,12 @@ type Ticket struct {
 	Token     uint64 // in a standing ticket, the mark of the token that asked for it; otherwise 0
 
 	// A standing ticket has none of these.
-	Turnover  uint32 // in a provisional ticket, how many starts and removals the log had before it was given out
+	Turnover  uint32 // how many starts and removals the log had before it was given out
 	HostsGone uint32 // as of the ticket's signing
 	Arrival   Arrival
 	Origin    Origin
+	// HasEntrance says that a registration has named an entrance, so that no seal of the coflow leaves its connections out.
+	HasEntrance bool
 }
 
 // HostsGone counts the numbers below next that no host has. It rises whenever a host is removed, or undone by a restore.

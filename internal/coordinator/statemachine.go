@@ -17,7 +17,6 @@ type stateMachine struct {
 	reconfigured func()
 	halt         func(error)
 	setup        atomic.Pointer[registry.Setup] // the registry's setup, for reading without the lock
-	highestID    atomic.Uint64                  // likewise, its LastID
 	clockJumps   clockJumps
 
 	mu       sync.RWMutex
@@ -95,7 +94,6 @@ func decodeAll(entries []replica.Entry) []decodedEntry {
 }
 
 func (m *stateMachine) publishSetup() {
-	m.highestID.Store(uint64(m.registry.LastID()))
 	if s := m.registry.Setup(); s != m.setup.Load() {
 		m.setup.Store(s)
 		m.reconfigured()
@@ -187,5 +185,3 @@ func (m *stateMachine) expects(id coflow.ID) (expected bool) {
 	m.read(func(r *registry.Registry) { expected = r.Expects(id) })
 	return expected
 }
-
-func (m *stateMachine) lastID() coflow.ID { return coflow.ID(m.highestID.Load()) }

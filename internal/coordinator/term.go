@@ -121,7 +121,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
 	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
-	config.SavesAreLate, config.LastID = t.savesAreLate, c.state.lastID
+	config.SavesAreLate = t.savesAreLate
 	c.state.read(func(r *registry.Registry) {
 		config.ClosedUpTo, t.lastInherited = r.ClosedUpTo(), r.LastArrival()
 		t.reserve = registry.Reserve{Term: number, Above: unusedID(r.LastID(), time.Now())}

@@ -30,6 +30,7 @@ class Client:
         token: str | None = None,
         token_file: str | os.PathLike[str] | None = None,
         agent: str | None = None,
+        explicit_ends: bool = False,
     ) -> None:
         if token is None and token_file is None:
             token_file = os.environ.get("SHUFFLEFAIR_TOKEN_FILE")
@@ -39,6 +40,9 @@ class Client:
         self._token = token or ""
         self._token_file = token_file
         self._agent = Agent(agent)
+        # With this, a socket that a job has given up and left open never passes for whole (T210). It is off because it fails
+        # sound jobs that leave sockets to the block. Turn it on in all others. See journal/decisions/what-only-the-job-knows.md.
+        self._explicit_ends = explicit_ends
 
     @contextlib.contextmanager
     def coflow(
@@ -237,7 +241,10 @@ class Coflow:
         connections = self._end()
         self._raise_unless_excused()
         half_close = functools.partial(Connection.half_close, descriptors=functools.cache(_kernel.descriptors))
-        for step in half_close, Connection.finish:
+        steps: list[Callable[[Connection, Deadline], None]] = [half_close, Connection.finish]
+        if self._client._explicit_ends:
+            steps.insert(0, lambda connection, _: connection.reset_if_left_open())
+        for step in steps:
             for connection in connections:
                 try:
                     step(connection, deadline)

@@ -23,6 +23,7 @@ LEFT_BEHIND = (
     "it was reset, since its descriptor or its file was handed out, and the block cannot tell whether all was sent: "
     "close what took it within the socket's own `with`, or flush that and call the socket's shutdown(socket.SHUT_WR)"
 )
+LEFT_OPEN = "it was reset, since it was left open and the client has explicit_ends: close each socket that is whole"
 
 
 class LeftBehind(Error):
@@ -115,6 +116,13 @@ class Connection:
         if left_behind:
             stream.reset(LEFT_BEHIND)
             raise LeftBehind("client_failed", self._broke(LEFT_BEHIND))
+
+    def reset_if_left_open(self) -> None:
+        stream = self._stream
+        held_by_files = any(s.is_open_for_its_files for s in self._sockets)
+        if stream.state is State.OPEN and not held_by_files and _kernel.can_send(stream.kept):
+            stream.reset(LEFT_OPEN)
+            raise LeftBehind("client_failed", self._broke(LEFT_OPEN))
 
     def half_close(self, deadline: Deadline, descriptors: Callable[[], collections.Counter[int]]) -> None:
         """Sends what the socket's files still hold, and then the end."""

@@ -92,6 +92,29 @@ class Endings(unittest.TestCase):
                     s.sendall(piece)
         self.assertEqual(outcomes.get(timeout=10), "reset")
 
+    def test_with_explicit_ends_a_socket_that_is_left_open_is_reset(self):
+        """T210. The block cannot see a failure that the job has caught."""
+        outcomes = self.serve(read_to_the_end)
+        client = shufflefair.Client(explicit_ends=True)
+        with self.assertRaisesRegex(shufflefair.Error, "left open"), client.coflow() as c:
+            c.accept_broken()
+            s = c.connect("h1", PORT)
+            with contextlib.suppress(OSError):
+                s.sendall(bytes(50_000))
+                time.sleep(0.2)
+                raise OSError("the disk has failed")
+        self.assertEqual(outcomes.get(timeout=10), "reset")
+        for end in "close", "shutdown", "file":
+            with client.coflow() as c:
+                s = c.connect("h1", PORT)
+                if end == "file":
+                    file = closed_but_for_its_file(s)
+                    file.write("whole")
+                else:
+                    s.sendall(b"whole")
+                    s.close() if end == "close" else s.shutdown(socket.SHUT_WR)
+            self.assertEqual(outcomes.get(timeout=10), "a clean end after 5 bytes")
+
     def test_a_job_that_is_terminated_resets_its_sockets(self):
         outcomes = self.serve(read_to_the_end)
         job = f"""if True:

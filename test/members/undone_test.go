@@ -15,7 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -93,14 +95,28 @@ func (s *site) askForTunnel(ticket string) string {
 }
 
 // The job has named no entrance, and its seal names only flows.
-func TestARestoreHidesNoLostUploadFromASealOfFlows(t *testing.T) {
+func TestARestoreHidesNoLostUploadFromASealOfFlows(t *testing.T) { restoreAfterALoss(t, nil, nil) }
+
+func TestNorDoesOneAfterWhichTheAgentsRestart(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "D121", Symptom: "after the restore: .*complete", Parallel: true}) {
+		restoreAfterALoss(t, nil, []string{"h0", "h1"})
+	}
+}
+
+// D121. With require_entrances, every coflow that has connections is such a one.
+func TestACoflowWithAnEntranceIsUnverifiedAfterARestoreAndRestarts(t *testing.T) {
+	restoreAfterALoss(t, []string{"h0"}, []string{"h0", "h1"})
+}
+
+func restoreAfterALoss(t *testing.T, entrances, restarted []string) {
 	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.allowTunnels()
 	s.start("c0", "h0", "h1")
 	s.run("doctor", "--wait", "20s")
-	ticket := s.register(s.connect("ads"), "job").Ticket
-	backup := filepath.Join(s.dir, "backup")
+	cf, err := s.connect("ads").Register(s.Context(), client.Registration{Name: "job", Entrances: entrances})
+	s.must(err)
+	ticket, backup := cf.Ticket, filepath.Join(s.dir, "backup")
 	s.run("backup", backup)
 	entrance, err := tunnel.Open(s.Context(), s.address("h0", tunnelAPIPort), tunnel.Request{Ticket: ticket, Host: "h1", Port: 7337})
 	s.must(err)
@@ -121,10 +137,16 @@ func TestARestoreHidesNoLostUploadFromASealOfFlows(t *testing.T) {
 	}
 	time.Sleep(time.Second) // The agents hear of the failure.
 	s.stop("c0")
+	s.stop(restarted...)
+	s.start(restarted...)
 	s.run("restore", backup, "--yes", "--config", s.config("c0"))
 	s.start("c0")
 	s.run("doctor", "--wait", "20s")
-	if out := outcome(); !strings.Contains(out, "failed") {
+	want := "failed"
+	if restarted != nil { // Nobody knows of the loss any more.
+		want = "unverified"
+	}
+	if out := outcome(); !strings.Contains(out, want) {
 		t.Errorf("after the restore: %s", out)
 	}
 }

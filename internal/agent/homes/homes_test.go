@@ -16,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func TestMain(m *testing.M) {
@@ -44,7 +45,7 @@ func newTestbed(t *testing.T, tenants ...config.Tenant) *testbed {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	withAPI := func(c *config.Cluster) { c.TunnelPorts = []config.PortRange{{First: 9000, Last: 9000}} }
-	b := &testbed{Cluster: cluster.ForTest(t, cluster.Options{Hosts: 3, Tenants: tenants, Edit: withAPI}), t: t, ctx: ctx}
+	b := &testbed{Cluster: cluster.ForTest(t, cluster.Options{Hosts: 3, Faulty: true, Tenants: tenants, Edit: withAPI}), t: t, ctx: ctx}
 	b.job, b.from, b.to = b.Client(cluster.DefaultTenant, 0), b.Client(cluster.DefaultTenant, 1), b.Client(cluster.DefaultTenant, 2)
 	b.awaitQuota(b.job)
 	return b
@@ -170,6 +171,26 @@ func TestDeliveredWaitsForARetryOfADeliveredFlow(t *testing.T) {
 	must(must(b.to.Receive(b.ctx, cf.Ticket, retry)).Read(make([]byte, 1)))
 	b.move(cf, 1)() // Its receipt follows the news of the retry.
 	b.expectUndelivered(cf.ID, client.FirstFlows(2))
+}
+
+func TestDeliveredWaitsForARetryOfWhichTheHomeHasNotHeard(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C113", Symptom: "is delivered after", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	cf := b.provisional("")
+	b.move(cf, 0)()
+	later := b.provisional("")
+	b.move(later, 0)()
+	b.check(b.job.SealAndWaitDelivered(b.ctx, later.ID, client.FirstFlows(1))) // Its receipt follows the first.
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	must(b.CutLinks())
+	must(b.to.Receive(b.ctx, cf.Ticket, client.Flow{Attempt: 1}))
+	brief, cancel := context.WithTimeout(b.ctx, 30*time.Second)
+	defer cancel()
+	if b.job.SealAndWaitDelivered(brief, cf.ID, client.FirstFlows(1)) == nil {
+		t.Error("the coflow is delivered after a reader has asked for a retry")
+	}
 }
 
 func TestAHomeLeavesToTheLeaderWhatOnlyThatCanRecordOrRefuse(t *testing.T) {

@@ -66,6 +66,25 @@ print(c.state)
 	}
 }
 
+func TestASocketThatAJobHasGivenUpIsReset(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T210", Symptom: "a clean end after 4 bytes", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	go b.runBlocks(`
+import contextlib, shufflefair
+with shufflefair.Client().coflow() as c, contextlib.suppress(OSError):
+    c.connect("h1", 8080).sendall(b"half")
+    raise OSError("the disk has failed")
+`)
+	conn := must(target.Accept())
+	defer conn.Close()
+	if got, err := io.ReadAll(conn); err == nil {
+		t.Errorf("the server read a clean end after %d bytes", len(got))
+	}
+}
+
 func TestPythonBlocksStartAndFinishWithNoCoordinator(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)

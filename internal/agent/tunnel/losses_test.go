@@ -1,6 +1,7 @@
 package tunnel_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -408,6 +410,55 @@ func TestAConnectionThatASealOfFlowsLeavesOutIsResetAndReported(t *testing.T) {
 	b.expectReset("the client", near)
 	b.awaitReset(far)
 	b.expectReset("the server", far)
+}
+
+// hideUpload seals only flows, after an upload of which no leader can hear and that its server does not read.
+func (b *testbed) hideUpload() (mend func() error) {
+	mendNear, mendFar := must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))
+	b.abandonUpload()
+	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{}))
+	return func() error { return errors.Join(mendNear(), mendFar()) }
+}
+
+func TestASealOfFlowsAloneHidesNoConnectionOfAPlainTicket(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K61", Symptom: "the coflow is complete", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	b.hideUpload()
+	brief, cancel := context.WithTimeout(b.ctx, time.Minute)
+	defer cancel()
+	if cf, _ := b.job.Wait(brief, b.coflow.ID); cf.State == client.Complete {
+		t.Error("the coflow is complete, and its server has read nothing")
+	}
+}
+
+// K61 and D121 need a connection of a coflow that has no entrance.
+func TestWhereEntrancesAreRequiredNoSealLeavesAConnectionOut(t *testing.T) {
+	t.Parallel()
+	b := startTestbed(t, 0, false, func(c *config.Cluster) { c.RequireEntrances = true })
+	for provisional := false; !provisional; { // The leader's tickets come first, and then a home's.
+		b.coflow = must(b.job.Register(b.ctx, client.Registration{Provisional: true}))
+		provisional = b.coflow.Provisional
+		if _, err := tunnel.Open(b.ctx, b.api(), b.request()); err == nil || !strings.Contains(err.Error(), "require_entrances") {
+			t.Fatalf("a plain ticket's tunnel gave %v", err)
+		}
+		pooled := poolbed{testbed: b, pool: b.openPool()}
+		pooled.order(tunnel.OpOpen, 1, b.coflow)
+		pooled.next(tunnel.Broken, 1, tunnel.BadToken)
+		must(b.job.SealAndWait(b.ctx, b.coflow.ID, client.Seal{}))
+	}
+	for _, ticket := range []string{
+		must(b.job.StandingTicket(b.ctx)), must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}, Provisional: true})).Ticket,
+	} {
+		b.coflow.Ticket = ticket
+		b.openOnce().Close()
+	}
+	b.coflow = must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
+	mend := b.hideUpload()
+	b.expectStaysActive()
+	b.check(mend())
+	b.expectStaysActive()
 }
 
 // K61. The leader hears only the exit, whose server refuses the connection.

@@ -22,7 +22,7 @@ import (
 //	key          32 bytes   the ticket key, which is its own id
 //	key expiry    8 bytes
 //	endorsement  ASN.1      ECDSA, of the key, its expiry and its scope, by the cluster's authority
-//	extension    20 bytes   arrival 8, quota 8, home 4; what is missing at the end reads as zeros
+//	extension    21 bytes   arrival 8, quota 8, home 4, has entrance 1; what is missing at the end reads as zeros
 //
 // Only a standing ticket has a token. A coflow's has its turnover 4 and hosts gone 4 in that place.
 //
@@ -31,7 +31,7 @@ import (
 const (
 	ticketPrefix  = "sft1"
 	claimsSize    = 56
-	extensionSize = 20
+	extensionSize = 21
 	signedSize    = claimsSize + ed25519.SignatureSize
 	keySize       = ed25519.PublicKeySize + 8
 
@@ -73,8 +73,9 @@ type packedClaims struct {
 	Token     uint64
 	Expiry    int64
 
-	Arrival coflow.Arrival
-	Origin  coflow.Origin
+	Arrival     coflow.Arrival
+	Origin      coflow.Origin
+	HasEntrance bool
 }
 
 func (c claims) pack() packedClaims {
@@ -82,7 +83,7 @@ func (c claims) pack() packedClaims {
 	if !t.Coflow.Standing() {
 		t.Token = uint64(t.Turnover)<<32 | uint64(t.HostsGone)
 	}
-	return packedClaims{t.Coflow, t.Tenant, t.Weight, t.Width, t.Inherited, t.Life, t.Token, c.Expiry, t.Arrival, t.Origin}
+	return packedClaims{t.Coflow, t.Tenant, t.Weight, t.Width, t.Inherited, t.Life, t.Token, c.Expiry, t.Arrival, t.Origin, t.HasEntrance}
 }
 
 func (p packedClaims) unpack() claims {
@@ -90,7 +91,7 @@ func (p packedClaims) unpack() claims {
 	if !t.Coflow.Standing() {
 		t.Token, t.Turnover, t.HostsGone = 0, uint32(p.Token>>32), uint32(p.Token)
 	}
-	t.Arrival, t.Origin = p.Arrival, p.Origin
+	t.Arrival, t.Origin, t.HasEntrance = p.Arrival, p.Origin, p.HasEntrance
 	return claims{t, p.Expiry}
 }
 

@@ -305,7 +305,7 @@ func (r *Registry) dequeue(a *tenantState, c *record) {
 }
 
 func (r *Registry) admit(now coflow.Time, a *tenantState, c *record, ticketed plan.Turnover) {
-	c.live.turnover = ticketed
+	c.Turnover = ticketed
 	c.State = coflow.Active
 	c.AdmittedAt = now
 	r.countActive(a, c, +1)
@@ -321,7 +321,7 @@ func (r *Registry) announce(c *record, inherited bool) {
 		Idle:      c.live.idle,
 		Progress:  c.live.copyProgress(c.ID),
 		Inherited: inherited,
-		Turnover:  c.live.turnover,
+		Turnover:  c.Turnover,
 		Revived:   c.live.revived,
 	})
 	if c.Sealed {
@@ -334,7 +334,7 @@ func (s *Setup) Ticket(c Coflow) coflow.Ticket {
 	tenant, _ := s.Tenant(c.Tenant)
 	return coflow.Ticket{
 		Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited, Life: s.Life(),
-		HostsGone: s.hostsGone(), Arrival: c.Arrival,
+		Turnover: uint32(c.Turnover), HostsGone: s.hostsGone(), Arrival: c.Arrival, HasEntrance: c.HasEntrance,
 	}
 }
 

@@ -38,7 +38,7 @@ func (r *Registry) noteDepartures(c Configure) {
 	}
 	oldest := plan.Turnover(math.MaxUint64) // of the tickets that may be in use. A queued coflow's is 0, as if it were unknown.
 	for _, c := range r.live {
-		oldest = min(oldest, c.live.turnover)
+		oldest = min(oldest, c.Turnover)
 	}
 	for _, q := range r.quotas {
 		oldest = min(oldest, q.turnover)

@@ -138,6 +138,7 @@ func (c *record) addEntrances(reg Register) {
 	slices.SortFunc(sole, func(a, b soleCaller) int { return cmp.Compare(a.host, b.host) })
 	l.soleCallers = sole
 	c.entrances = union(c.entrances, reg.Entrances)
+	c.HasEntrance = len(c.entrances) > 0
 }
 
 func has(sorted []coflow.Host, h coflow.Host) bool {

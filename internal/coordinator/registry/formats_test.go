@@ -66,10 +66,11 @@ func TestFormatsArePinned(t *testing.T) {
 	pinCommand[Expire](t, "expire")
 	pinCommand[Configure](t, "configure")
 
-	live := &record{Coflow: compattest.Filled[Coflow](), digest: 1001, live: &liveState{
+	live := &record{entrances: []coflow.Host{1023}, Coflow: compattest.Filled[Coflow](), digest: 1001, live: &liveState{
 		hosts: []coflow.Host{1002}, idle: 1003, seal: compattest.Filled[coflow.Seal](), progress: compattest.Filled[plan.Progress](),
-		asked: []Reading{{1011, 1012}}, turnover: 1013, revived: true, soleCallers: []soleCaller{{1014, 1015}},
+		asked: []Reading{{1011, 1012}}, revived: true, soleCallers: []soleCaller{{1014, 1015}},
 	}}
+	live.Turnover = 1013
 	snapshot := &Snapshot{
 		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, clock: 1006, closedUpTo: 1007,
 		quotas: []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true}},

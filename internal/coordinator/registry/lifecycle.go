@@ -43,6 +43,8 @@ type Coflow struct {
 	// AcceptBroken is that of the seal. It outlasts the seal, since it tells clients what Unverified means to the job.
 	// An ending that it does not cover clears it.
 	AcceptBroken bool
+	HasEntrance  bool          // A registration has named one.
+	Turnover     plan.Turnover // until it ends; see plan.Admission
 
 	Arrival                           coflow.Arrival
 	RegisteredAt, AdmittedAt, EndedAt coflow.Time
@@ -73,9 +75,8 @@ type liveState struct {
 	idle     time.Duration
 	seal     coflow.Seal
 	progress plan.Progress
-	asked    []Reading     // See Register.
-	turnover plan.Turnover // See plan.Admission.
-	revived  bool          // likewise
+	asked    []Reading // See Register.
+	revived  bool      // See plan.Admission.
 
 	soleCallers []soleCaller // by host
 }
@@ -233,7 +234,7 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	}
 	r.raiseService(now, &c.Coflow, max(c.Service, e.Service))
 	c.Busiest = max(c.busiestPort(), e.Busiest)
-	c.live = nil
+	c.live, c.Turnover = nil, 0
 	a.jobs.remember(&c.Coflow)
 	delete(r.live, c.ID)
 	a.keepEnded(c)

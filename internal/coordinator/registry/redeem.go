@@ -64,8 +64,8 @@ func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	c := r.coflows[x.ID]
 	if c != nil {
 		c = r.rename(a, c, reg)
-		if c.live != nil && x.Turnover > c.live.turnover {
-			c.live.turnover = min(x.Turnover, r.turnover)
+		if c.live != nil && x.Turnover > c.Turnover {
+			c.Turnover = min(x.Turnover, r.turnover)
 			r.announce(c, false)
 		}
 	} else {

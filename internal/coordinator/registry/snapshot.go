@@ -233,7 +233,7 @@ func encodeRecord(r *record) *storev1.Coflow {
 	if l := r.live; l != nil {
 		out.Unfinished = &storev1.Unfinished{
 			Hosts: convert[uint32](l.hosts), Idle: int64(l.idle), Seal: encodeSeal(l.seal), Progress: encodeProgress(l.progress),
-			Asked: each(l.asked, encodeReading), Turnover: uint64(l.turnover), SoleCallers: each(l.soleCallers, encodeSoleCaller), Revived: l.revived,
+			Asked: each(l.asked, encodeReading), Turnover: uint64(r.Turnover), SoleCallers: each(l.soleCallers, encodeSoleCaller), Revived: l.revived,
 		}
 	}
 	return out
@@ -246,12 +246,12 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 		AcceptBroken: in.AcceptBroken || in.Unfinished.GetSeal().GetAcceptBroken(),
 		Inherited:    coflow.Bytes(in.Inherited), Service: coflow.Bytes(in.Service), Busiest: coflow.Bytes(in.Busiest),
 		RegisteredAt: coflow.Time(in.RegisteredAt), AdmittedAt: coflow.Time(in.AdmittedAt), EndedAt: coflow.Time(in.EndedAt),
-		LowerBound: in.LowerBound, Arrival: coflow.Arrival(in.Arrival), Job: in.Job, Expected: coflow.Bytes(in.Expected),
+		LowerBound: in.LowerBound, Arrival: coflow.Arrival(in.Arrival), HasEntrance: len(in.Entrances) > 0, Job: in.Job, Expected: coflow.Bytes(in.Expected),
 	}}
 	if u := in.Unfinished; u != nil {
 		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}
 		r.live.asked, r.live.revived = each(u.Asked, decodeReading), u.Revived
-		r.live.turnover, r.live.soleCallers = plan.Turnover(u.Turnover), each(u.SoleCallers, decodeSoleCaller)
+		r.Turnover, r.live.soleCallers = plan.Turnover(u.Turnover), each(u.SoleCallers, decodeSoleCaller)
 	}
 	return r
 }

@@ -203,7 +203,7 @@ type Lease struct {
 	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, as many marks and twice as many rows; or 0 for any number
 	MarkBudget  uint32        // A host that has more flows or marks than this reports sums in their place. 0 is no limit.
 	KeepMarks   bool          // The leader is late in saving what it has been told, so the host must forget no mark.
-	HighestID   coflow.ID     // of the coflows that the leader has scheduled
+	Start       uint32        // the turnover with which the log has recorded this agent, or 0
 
 	Settings coflow.Settings
 	Capacity coflow.Rate // of each port

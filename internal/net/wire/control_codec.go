@@ -224,7 +224,7 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 55, &l.TicketLag)
 	list(f, 58, &l.Uplink, (*UplinkShare).walk)
 	integer(f, 60, &l.MarkBudget)
-	integer(f, 61, &l.HighestID)
+	integer(f, 61, &l.Start)
 	list(f, 62, &l.Missing, walkHost)
 	boolean(f, 70, &l.KeepMarks)
 }

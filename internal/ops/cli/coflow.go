@@ -42,6 +42,7 @@ provisional: it works, but only a later answer of a coordinator, as to "show", a
 	flags := cmd.Flags()
 	jobFlag(cmd, &r.Job)
 	flags.StringSliceVar(&r.Hosts, "hosts", nil, "the `names` of the hosts that will send or receive, if known")
+	flags.StringSliceVar(&r.Entrances, "entrances", nil, "the `names` of the hosts on which the ticket will open connections; every seal then covers those")
 	flags.DurationVar(&r.IdleTimeout, "idle-timeout", 0, "fail the coflow once nothing has happened in it for this long; 0 for the cluster's limit")
 	flags.StringVar(&r.Continues, "continues", "", "the `name` of an earlier attempt, whose attained service this one inherits")
 	flags.StringVar(&r.Tenant, "tenant", "", "with an administrator's token, the tenant to register for")

@@ -88,7 +88,7 @@ func (q *quota) issue(now coflow.Time, r Registration) coflow.Ticket {
 	}
 	t := q.Template
 	t.Coflow, t.Width, t.Arrival = first+coflow.ID(*taken), uint32(r.Width), q.clock(now)
-	t.Turnover, t.HostsGone = q.news.Turnover, q.news.HostsGone
+	t.Turnover, t.HostsGone, t.HasEntrance = q.news.Turnover, q.news.HostsGone, r.IsEntrance
 	*taken++
 	q.unsettled++
 	q.running++

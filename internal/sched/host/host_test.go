@@ -17,7 +17,7 @@ const (
 )
 
 var (
-	ticket = coflow.Ticket{Coflow: 7, Weight: 1}
+	ticket = coflow.Ticket{Coflow: 7, Weight: 1, Turnover: 1}
 	first  = coflow.FlowKey{Coflow: 7}
 )
 

@@ -52,7 +52,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	if missedLease || l.Resync && l.Answers >= h.fullAt {
 		h.LeaderChanged(now)
 	}
-	marksAreDue := h.counts.Hear(l, h.fence == (wire.Fence{}) || h.fence.Epoch != l.Fence.Epoch)
+	marksAreDue := h.counts.Hear(l)
 	if marksAreDue {
 		h.reportBy(h.pace.Urgent(now + reportGap))
 	}

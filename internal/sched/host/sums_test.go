@@ -34,7 +34,7 @@ func newCrowd(t *testing.T, firstFlow coflow.FlowID) *crowd {
 	c := &crowd{testNet: newTestNet(t, 2)}
 	c.failOver()
 	for _, a := range c.hosts {
-		c.limit(a, 0)
+		c.limit(a, ticket.Turnover)
 	}
 	c.open(firstFlow)
 	return c
@@ -52,9 +52,9 @@ func (c *crowd) finish(flows []*Outbound) {
 	c.run(10 * ms)
 }
 
-func (c *crowd) limit(a *testHost, highest coflow.ID) {
+func (c *crowd) limit(a *testHost, start uint32) {
 	a.fence = wire.Fence{}
-	a.lease(func(l *wire.Lease) { l.MarkBudget, l.HighestID = 4, highest })
+	a.lease(func(l *wire.Lease) { l.MarkBudget, l.Start = 4, start })
 }
 
 func (c *crowd) open(firstFlow coflow.FlowID) {
@@ -121,7 +121,7 @@ func (c *crowd) replaceReceiver() {
 	a.reports = nil
 	a.incarnation++
 	a.start()
-	c.limit(a, ticket.Coflow)
+	c.limit(a, ticket.Turnover+1)
 }
 
 func forStreamsAndTunnels(t *testing.T, test func(*crowd, coflow.FlowID)) {
@@ -357,9 +357,9 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 			lease := func(rate uint32) {
 				for _, a := range c.hosts {
 					a.lease(func(l *wire.Lease) {
-						l.MarkBudget, l.AckRate = 65, rate
+						l.MarkBudget, l.AckRate, l.Start = 65, rate, ticket.Turnover
 						if story.restarted {
-							l.HighestID = ticket.Coflow
+							l.Start++
 						}
 					})
 				}
@@ -452,7 +452,7 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 // leaseAsAmongThousands gives both hosts the budget and the rate that each of 2,000 has.
 func (c *crowd) leaseAsAmongThousands() {
 	for _, a := range c.hosts {
-		a.lease(func(l *wire.Lease) { l.MarkBudget, l.AckRate = 65, 500 })
+		a.lease(func(l *wire.Lease) { l.MarkBudget, l.AckRate, l.Start = 65, 500, ticket.Turnover })
 	}
 }
 
@@ -463,7 +463,7 @@ func TestATenantsCoflowsKeepToARate(t *testing.T) {
 	c.leaseAsAmongThousands()
 	sender, receiver := c.hosts[0], c.hosts[1]
 	for id := range coflow.ID(coflows) {
-		own := coflow.Ticket{Coflow: ticket.Coflow + id, Tenant: ticket.Tenant, Weight: 1}
+		own := coflow.Ticket{Coflow: ticket.Coflow + id, Tenant: ticket.Tenant, Weight: 1, Turnover: ticket.Turnover}
 		out, err := sender.Open(c.now, own, coflow.FlowKey{Coflow: own.Coflow}, 1, 0, "")
 		if err == nil {
 			_, err = receiver.Attach(c.now, own, out.Key, 0, coflow.GB)

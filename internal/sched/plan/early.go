@@ -116,13 +116,6 @@ func (p *Planner) Orphans() (ids []coflow.ID) {
 	return ids[:min(len(ids), maxOrphans)]
 }
 
-func (p *Planner) lastTicketedID() coflow.ID {
-	if p.config.LastID == nil {
-		return p.highestID
-	}
-	return p.config.LastID()
-}
-
 // applyEarlyReports brings a coflow that has just been admitted up to date. If any of its early reports were dropped, its
 // hosts are asked for full reports.
 func (c *activeCoflow) applyEarlyReports(now coflow.Time) {

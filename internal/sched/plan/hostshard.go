@@ -213,7 +213,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		AckRates:    p.ackRates(h),
 		MarkBudget:  p.markBudget(),
 		KeepMarks:   p.hasOldEarlyReports,
-		HighestID:   p.lastTicketedID(),
+		Start:       uint32(h.start()),
 		Settings:    p.rules.Settings.On(h.mode),
 		Capacity:    h.portRate(),
 		Revision:    p.revision,

@@ -195,6 +195,7 @@ func TestLeasesShareOutTheMarksAndNameAFewMissingHosts(t *testing.T) {
 			cluster.Hosts[h] = coflow.Mbps
 		}
 		p.Configure(0, cluster)
+		p.Started(Start{Number: 7})
 		p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: 7, Weight: 1}})
 		var last wire.Lease
 		for now, seq := Period, uint64(1); now < 2*wire.Heartbeat+missingPeriod; now, seq = now+missingPeriod, seq+1 {
@@ -209,7 +210,7 @@ func TestLeasesShareOutTheMarksAndNameAFewMissingHosts(t *testing.T) {
 				}
 			})
 		}
-		if len(last.Missing) != named || last.MarkBudget != marksPerHeartbeat/hosts || last.HighestID != 7 {
+		if len(last.Missing) != named || last.MarkBudget != marksPerHeartbeat/hosts || last.Start != 7 {
 			t.Errorf("with %d hosts silent, the last lease was %+v", silent, last)
 		}
 	}

@@ -52,7 +52,6 @@ type Planner struct {
 	missing     []coflow.Host // See findMissing.
 
 	polledAt           coflow.Time // A seal waits for a report that every host has made at or after this time.
-	highestID          coflow.ID   // of all that have been admitted
 	plannedAt          coflow.Time
 	nextHousekeeping   coflow.Time
 	nextRates          coflow.Time
@@ -169,7 +168,6 @@ func (p *Planner) Admit(now coflow.Time, a Admission) {
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, proposedService: math.MaxInt64},
 	}
 	c.turnover, c.revived = a.Turnover, a.Revived
-	p.highestID = max(p.highestID, id)
 	c.restore(now, a.Progress)
 	shard.coflows[id] = c
 	p.active = append(p.active, c)

@@ -68,6 +68,14 @@ func (h *host) isRecorded() bool {
 	return h.recorded.Number != 0 && h.recorded.Incarnation == h.incarnation
 }
 
+// start returns the number of the present agent's start, or 0 until the log has that.
+func (h *host) start() Turnover {
+	if !h.isRecorded() {
+		return 0
+	}
+	return h.recorded.Number
+}
+
 // hasRunSince reports whether the host's present agent had been recorded at some point of the log.
 func (h *host) hasRunSince(t Turnover) bool { return h.isRecorded() && h.recorded.Number <= t }
 

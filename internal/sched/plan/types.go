@@ -15,8 +15,6 @@ type Config struct {
 	StateOf func(coflow.ID) coflow.State
 	// Expects asks whether such a coflow may be about to be admitted. It is optional, and is called as StateOf is.
 	Expects func(coflow.ID) bool
-	// LastID asks for the highest ID that a ticket may have, a provisional one included. It is optional, and must be cheap.
-	LastID func() coflow.ID
 	// SavesAreLate asks whether a checkpoint has been waiting for the log for over LateSave. It is optional.
 	SavesAreLate func() bool
 	// Spread calls do for each shard on up to so many threads, and returns when all calls have. It is optional.

@@ -42,9 +42,9 @@ type Keeper struct {
 	version uint64
 
 	peers      map[coflow.Host]*peer
-	budget     int       // of marks, or 0 for no limit
-	wholeAbove coflow.ID // Coflows with higher IDs have begun under this agent.
-	subtotalID uint64    // is new with each full report
+	budget     int    // of marks, or 0 for no limit
+	start      uint32 // as in a lease. A coflow whose ticket has this turnover has begun under this agent.
+	subtotalID uint64 // is new with each full report
 }
 
 // New returns a Keeper of up to limit marks for one tenant, and twice as many for all.

@@ -47,12 +47,9 @@ func (k *Keeper) peer(id coflow.Host) *peer {
 	return p
 }
 
-// Hear takes a lease, which may be the agent's first of an epoch. It reports whether withheld marks have fallen due.
-func (k *Keeper) Hear(l *wire.Lease, first bool) (due bool) {
-	k.budget = int(l.MarkBudget)
-	if first {
-		k.wholeAbove = l.HighestID
-	}
+// Hear takes a lease. It reports whether withheld marks have fallen due.
+func (k *Keeper) Hear(l *wire.Lease) (due bool) {
+	k.budget, k.start = int(l.MarkBudget), l.Start
 	for _, missing := range l.Missing {
 		due = k.LosePeer(missing) || due
 	}
@@ -100,7 +97,7 @@ func (k *Keeper) withholdMark(m *mark) bool {
 
 // lacksSum reports whether a mark is of bytes that this host has received, and its sum of those may not be whole.
 func (k *Keeper) lacksSum(m *mark) bool {
-	return m.inbound && !m.Sink.IsOfTunnels() && (m.coflow.partial || m.Coflow <= k.wholeAbove)
+	return m.inbound && !m.Sink.IsOfTunnels() && (m.coflow.partial || k.start == 0 || m.coflow.ticket.Turnover < k.start)
 }
 
 // enrolMark returns the subtotal that a crowded host's mark joins as it is told, or 0.
