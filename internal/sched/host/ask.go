@@ -102,7 +102,7 @@ func (h *Host) askWindow(out *Outbound) coflow.Bytes {
 	g := h.gates[coflow.Egress]
 	f := &out.gated
 	span := time.Duration(0)
-	if g.Class(f) <= gate.TopClass || h.observing { // The flow cannot spare a round trip to try its receiver.
+	if g.Class(f) < gate.TopClass+quickQueues || h.observing { // The flow cannot spare a round trip to try its receiver.
 		span = sendWindow + out.RTT()
 	} else if out.askState == streaming || f.InSlice() {
 		span = flowWindow + out.RTT()
@@ -323,7 +323,7 @@ func (h *Host) Outranks(a, b *Outbound) bool {
 	return h.gates[coflow.Egress].Outranks(&a.gated, &b.gated)
 }
 
-// IsNarrowAndNew reports whether a flow's coflow is in the top queue, and has at most so many flows from this host.
+// IsNarrowAndNew reports whether a flow's coflow is in the quickQueues, and has at most so many flows from this host.
 func (out *Outbound) IsNarrowAndNew(flows int) bool {
-	return out.gated.Queue() == 0 && len(out.coflow.ports[coflow.Egress].gated.Flows()) <= flows
+	return out.gated.Queue() < quickQueues && len(out.coflow.ports[coflow.Egress].gated.Flows()) <= flows
 }

@@ -107,7 +107,7 @@ func (h *Host) creditLimit(class gate.Class, unbraked bool) coflow.Bytes {
 	return h.gateTerms.Capacity.Over(h.windowFor(coflow.Ingress, class, unbraked, window))
 }
 
-// recallCredit asks for the credit that large coflows have not used yet, to make way for a new coflow. It skips lanes and
+// recallCredit asks for the credit that large coflows have not used yet, to make way for a small one. It skips lanes and
 // slow paths, on which that would come too late.
 func (h *Host) recallCredit(now coflow.Time) {
 	for _, in := range h.credited {
@@ -123,7 +123,7 @@ func (h *Host) recallCredit(now coflow.Time) {
 // grantCredit sends a flow n bytes of credit, for which the port has room.
 func (h *Host) grantCredit(now coflow.Time, in *Inbound, n coflow.Bytes) {
 	probe := in.gated.Probed()
-	if h.gates[coflow.Ingress].Class(&in.gated) == gate.TopClass {
+	if class := h.gates[coflow.Ingress].Class(&in.gated); class >= gate.TopClass && class < gate.TopClass+quickQueues {
 		h.recallCredit(now)
 	}
 	in.recalled = false

@@ -14,7 +14,7 @@ import (
 const (
 	// sendWindow is how much a sender commits to: credit in hand, and asks that it still expects to be answered.
 	sendWindow = 2500 * time.Microsecond
-	// flowWindow is how much of sendWindow one flow may have, unless its coflow is in the top queue.
+	// flowWindow is how much of sendWindow one flow may have, unless its coflow is in the quickQueues.
 	flowWindow = 1500 * time.Microsecond
 	// askTimeout is how much longer than an RTT an ask may go unanswered before its sender turns to other flows.
 	askTimeout = 500 * time.Microsecond
@@ -34,8 +34,11 @@ const (
 	// distantCredit is the most that may be out when a sender gets credit whose round trip outlasts creditTTL. A port with
 	// the widest slice can keep room for so much.
 	distantCredit = 25 * time.Millisecond
-	// recallFrom is the first queue whose unused credit is recalled for a new coflow, in whose way those bytes would be.
-	recallFrom = 6
+	// quickQueues is the number of queues whose coflows are over in a few dozen milliseconds. Their flows ask for a whole window
+	// at once. Buffered bytes can put a new coflow into any of them.
+	quickQueues = 3
+	// recallFrom is the first queue whose unused credit is recalled for such a coflow, in whose way those bytes would be.
+	recallFrom = 4
 	// unaskedCredit is how much credit a sender accepts beyond its asks, which leaves room for probes. Any more would let
 	// one receiver claim its sender's whole window.
 	unaskedCredit = 2 << 10
