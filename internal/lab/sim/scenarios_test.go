@@ -12,6 +12,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -229,4 +230,17 @@ func TestRandomRuns(t *testing.T) {
 			play(t, c)
 		})
 	}
+}
+
+// One flow may have only a part of its sender's window. The giant fills the rest, and its credit must wait.
+func TestOneLargeFlowPassesAGiantAtItsSender(t *testing.T) {
+	t.Parallel()
+	c := scenario(t, "lone", 10, 250*time.Millisecond, 1, "")
+	one, giant := c.Workload.Coflows[0], workload.Coflow{ID: "giant", Tenant: 1}
+	one.At, one.Class = 2*time.Second, "one"
+	for to := coflow.Host(2); to < 10; to++ {
+		giant.Flows = append(giant.Flows, workload.Flow{Dst: to, Bytes: 2 * coflow.GB})
+	}
+	c.Workload.Coflows = []workload.Coflow{giant, one}
+	atMost(t, "the flow's slowdown", play(t, c).Classes["one"].Slowdown.Mean, 1.2)
 }

@@ -219,9 +219,9 @@ func (g *Gate) requeue(f *Flow, need Need) {
 	e := &f.entries[need]
 	rank := f.rank
 	if g.side == coflow.Egress && need == NeedGrant && !g.Urgent(f) && !f.state.Reserved {
-		// A large coflow's rank has already decided when the flow could ask. Its credit is used in order of arrival, because
-		// the receiver has set its port aside, and credit that goes back still counts against the limit there.
-		rank = policy.Rank{Level: rank.Level, Turn: e.since}
+		// The flow's turn within its large coflow has already decided when it could ask. The coflow's credit is used in order of
+		// arrival, because each receiver has set its port aside, and credit that goes back still counts against the limit there.
+		rank.Turn = e.since
 	}
 	queued := e.waits && !f.paused
 	if need == NeedGrant {
