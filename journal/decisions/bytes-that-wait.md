@@ -49,6 +49,37 @@ The queues matter only for giants, so we measured them in the fluid model, on th
 | the fraction in full, worth up to four queues | 25.3 | not run |
 | both | not run | 25.1 |
 
+## It made the headline worse, at first
+
+Single runs of `peak` had hidden that. So we pooled four seeds on 100 hosts, which is 6,600 small coflows. A shuffle of 30 MB now starts
+in queue 1 or 2, and only queue 0 could ask for a whole window at once and recall large coflows' credit.
+
+| | `peak`: small p50; p99 | its mean CCT | `crowded` | `habits` |
+| --- | --- | --- | --- | --- |
+| before waiting bytes | 1.43; 2.69 | 738 | 383 | 425 |
+| with them and the fraction | 1.46; 2.78 | 706 | 318 | 299 |
+| a first threshold of 40 MB | 1.43; 2.65 | 706 | | |
+| five queues recall, from queue 5 | 1.40; 2.63 | 706 | 337 | 309 |
+| five ask at once and recall, from queue 6 | 1.37; 2.62 | 708 | 332 | 349 |
+| the same, from queue 5 | 1.36; 2.58 | 709 | 340 | 348 |
+| that, with frames of 0.25 ms | 1.35; 2.53 | 718 | | |
+| **three ask at once and recall, from queue 4** | **1.39; 2.58** | **705** | **319** | **299** |
+
+The baselines' second queue gains from this too: strict Aalo's p99 on 20 hosts fell from 4.45 to 4.05.
+
+## On real processes
+
+Emulated on 8 hosts and 7 cores, with `--scale 250 --links 1 --congestion cubic --headroom 0.03 --priority=false`, seed 5, 10 s of arrivals.
+These are waiting bytes, the fraction and the queues together, by streams. Cells are the mean CCT in ms of three alternating runs.
+The machine's other cores were busy, and arrivals were up to 14 ms late at p99.
+
+| | plain TCP | before | after | after, over TCP |
+| --- | --- | --- | --- | --- |
+| `crowded` | 1,336; 1,393; 1,393 | 1,061; 1,190; 1,089 | 696; 819; 852 | 0.52 to 0.61 |
+| `habits` | 951; 937; 935 | 1,206; 1,356; 1,321 | 613; 740; 916 | 0.65 to 0.98 |
+
+One pair in place gave 2,251 and 1,677 on `crowded`, with the cores over 90% busy. It shows that the hint works there, and no speed.
+
 ## Where least attained service is weakest
 
 Three new workloads, on 16 hosts and seed 2. Cells are for one class.
@@ -88,9 +119,37 @@ gap is 20 to 26% over 30 s, because a backlog compounds. We took away one cause 
 Our guess was the limit of 105%, and it costs nothing. The leader's pace costs 1 to 4%, because only the leader can promote. Nothing
 else is worth over 2%, and both windows are at their best. What remains, about a tenth, we put down to matching, by elimination: a port that
 commits little idles while it finds a partner, and one that commits more serves the wrong flow. Ports at 90% load
-multiply any idle time: in the fluid model, 3% less capacity costs 17%. We found no cheap cure.
+multiply any idle time: in the fluid model, 3% less capacity costs 17%. We found no cure for that.
 
-The last row was the surprise, and led to the fraction in full. That promotion was worth more than the whole mechanism costs.
+One part of matching did have a cure. A flow may have 60% of its sender's window, a giant fills the rest, and credit was used as it
+came. So a coflow with one flow lost 40% of the port to a giant in a lower queue. Means hide that, since most coflows have more flows.
+
+| a sender uses large coflows' credit | one flow's slowdown | `mesh`: small p99 | `alltoall`, ms | `twins`, mean CCT |
+| --- | --- | --- | --- | --- |
+| as it came | 1.70 | 2.96 | 970 | 703 |
+| as it came, and a lone flow has the whole window | 1.30 | | | 797 |
+| by rank | 1.08 | 3.52 | 982 | 700 |
+| **by coflow, and within one as it came** | **1.08** | 2.96 | 970 | 700 |
+
+With the giant on both of the flow's ports, its slowdown only falls from 1.90 to 1.70. We did not find out why.
+
+The last row of the first table was the surprise, and led to the fraction in full. That promotion was worth more than the whole mechanism costs.
+
+## Against ideal fair sharing
+
+With all of the above, and no history. The fluid model gives fair sharing.
+
+| mean CCT over fair sharing's | all | small | medium | large |
+| --- | --- | --- | --- | --- |
+| `crowded`, seeds 1 to 3 | 0.59 to 0.60 | 0.15 | 0.76 | |
+| `habits`, seeds 1 to 3 (small p99: 0.79 to 0.82) | 0.66 to 0.69 | the same | | |
+| `peak`, 60 hosts | 0.55 | 0.22 | 0.54 | 0.89 |
+| `steady`, 40 hosts | 0.72 | 0.48 | 0.69 | 0.88 |
+| `hol`, 40 hosts | 1.00 | 1.35 | | 1.00 |
+| `mesh`, 40 hosts | 0.70 | 0.16 | | 1.00 |
+| `greedy`, 250 hosts | 2.96 | **3.0** | 0.15 | |
+
+Nearly all of `greedy`'s small coflows are the flooder's, which the allowance holds back on purpose. Those of `hol` pay for a commit that the model lacks.
 
 ## What lost
 

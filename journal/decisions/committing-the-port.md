@@ -2,7 +2,7 @@
 
 2027-01-05
 
-Status: current
+Status: current, but credit is now [used by coflow first](bytes-that-wait.md#where-the-mechanisms-cost-goes)
 
 Figures are simulated, with 32 hosts, seed 1 and a round trip of 0.2 ms unless they say otherwise, as small p99 slowdown / mean CCT in ms. The workload files are those of our earlier
 experiments, where the ideal model of our order gives 5.7 / 513 on `crowded` and 21 / 403 on `habits`. One run each; differences under 0.2 and 2% are noise.
