@@ -125,6 +125,7 @@ func TestWhatBecomesOfAConnectionWhoseAgentEndsInACut(t *testing.T) {
 		"the server has not ended":                {plain, "client ends, server drains", "", lostUnseen},
 		"the server writes in the cut":            {plain, "client ends, server drains", "server writes, server ends", lostUnseen},
 		"the client has not read":                 {plain, "server sends, server ends, client ends, server drains", "", lostInSight},
+		"nor has it heard of the server's read":   {plain, "client sends, client ends, server sends, server ends", "server drains", lostUnseen},
 		"the client has not ended":                {plain, "server ends, client drains", "", lostInSight},
 		"the client writes in the cut":            {plain, "server ends, client drains", "client writes, client ends", lostInSight},
 	}
@@ -148,6 +149,7 @@ func TestWhatBecomesOfAConnectionWhoseAgentEndsInACut(t *testing.T) {
 				scenes[name] = b.newScene(id)
 				scenes[name].play(story.beforeCut)
 			}
+			time.Sleep(300 * time.Millisecond) // The acknowledgements of those ends are saved and cross, which nothing shows.
 			mend := cut()
 			for name, s := range scenes {
 				s.play(stories[name].inCut)

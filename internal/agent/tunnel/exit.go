@@ -242,8 +242,15 @@ func (k *pooledExit) awaitEnd() coflow.FlowID {
 // carry carries a binding to its end.
 func (k *pooledExit) carry(l *binding, ticket coflow.Ticket, in *stream.Reader, back *stream.Writer) {
 	err := k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back)
+	// An entrance hangs up once it knows how its bindings have ended, and that can overtake its last acknowledgement. The
+	// binding then bears a later one's error, which is no reason to doubt it.
+	if err != nil && isCutOff(err) && context.Cause(k.ctx) == errHungUp {
+		return
+	}
 	k.slot.service.reportAtExit(ticket, k.from, err)
 }
+
+var errHungUp = &Error{ClientFailed, closedByProgram}
 
 var errGone = &Error{Stale, "the connection's other end has closed while it was parked"}
 
@@ -283,7 +290,7 @@ func (s observer) HungUp(key coflow.FlowKey, from string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if k := s.pooledExits[key.Flow]; k != nil && k.from == from {
-		k.cancel(&Error{ClientFailed, closedByProgram})
+		k.cancel(errHungUp)
 	}
 	if m := s.answered[key.Flow]; m != nil && m.to == from {
 		m.leaveAloneLocked()
