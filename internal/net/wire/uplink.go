@@ -14,6 +14,17 @@ type UplinkShare struct {
 	PerFlow [2]coflow.Rate // by side
 }
 
+// Shares returns what one of the tenant's flows gets of a slice, by side. Weights are those of the tenants that have Flows.
+func (c Crossing) Shares(slice coflow.Rate, weight float64, weights [2]float64) (perFlow [2]coflow.Rate) {
+	for side, flows := range c.Flows {
+		if flows == 0 {
+			flows, weights[side] = 1, weights[side]+weight
+		}
+		perFlow[side] = slice * coflow.Rate(weight/weights[side]/float64(flows))
+	}
+	return perFlow
+}
+
 func (c *Crossing) walk(f *fields) {
 	integer(f, 1, &c.Tenant)
 	integer(f, 2, &c.Flows[coflow.Egress])

@@ -2,12 +2,11 @@ package gate
 
 import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 // A congested path must not hold up the others. So its flows wait aside, in a queue of their own, for the first step that
 // commits the port: an ask on an egress port, and credit on an ingress port. They keep their ranks, but the gate passes over
-// them while they have to wait for their path. Probes and overdue bytes never wait for that.
+// them while they have to wait for their path. Probes never wait for that.
 
 // aside is a gate's account of its flows on congested paths.
 type aside struct {
@@ -40,7 +39,7 @@ func (g *Gate) SetCongested(f *Flow, congested bool) {
 }
 
 // Congested reports whether the flow waits aside.
-func (f *Flow) Congested() bool { return f.congested && f.rank.Level != policy.Overdue }
+func (f *Flow) Congested() bool { return f.congested && !f.state.Probed }
 
 // OnCongestedPath is as SetCongested has it.
 func (f *Flow) OnCongestedPath() bool { return f.congested }

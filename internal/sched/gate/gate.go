@@ -103,7 +103,7 @@ func (g *Gate) TimerLate(by time.Duration) { g.bucket.late(by) }
 
 // Frame is the largest grant to a flow.
 func (g *Gate) Frame(f *Flow) coflow.Bytes {
-	if g.Urgent(f) && !f.state.Overdue || f.Yields() { // Long frames would make a shared queue swing.
+	if g.Urgent(f) && !f.state.Overdue || f.Congested() && !f.state.Overdue { // Long frames would make a shared queue swing.
 		return g.frame
 	}
 	return g.bulkFrame
@@ -119,14 +119,19 @@ func (g *Gate) First(need Need) *Flow {
 	if q.levels != 0 && g.terms.Rules.WeightedLevels() {
 		return q.heaps[g.weighted.pick(q.levels, g.frame)][0].entry.flow
 	}
-	first := q.first()
+	first := g.firstRanked(need)
 	if need == NeedGrant && g.probes.waiting > 0 && g.probesPrecede(first) {
 		return g.firstLargeProbe()
 	}
-	if need == g.asideNeed() {
-		return g.orCongested(first)
-	}
 	return first
+}
+
+// firstRanked is First without the large probes.
+func (g *Gate) firstRanked(need Need) *Flow {
+	if need == g.asideNeed() {
+		return g.orCongested(g.waiting[need].first())
+	}
+	return g.waiting[need].first()
 }
 
 // Outranks reports whether a ranks before b by more than the round robin within a coflow.

@@ -85,7 +85,7 @@ func (g *Gate) firstLargeProbe() (first *Flow) {
 func (g *Gate) countForProbes(f *Flow, n coflow.Bytes) {
 	p := &g.probes
 	switch {
-	case f.probeEntry.queued && g.probesPrecede(g.waiting[NeedGrant].first()):
+	case f.probeEntry.queued && g.probesPrecede(g.firstRanked(NeedGrant)):
 		p.earned = max(p.earned-float64(n), -float64(n))
 		if p.byTenant {
 			f.coflow.tenant.probeTurn = g.nextTurn()

@@ -130,7 +130,7 @@ func (g *Gate) accrue(now coflow.Time, f *Flow) {
 	if f.bound > 0 {
 		due = min(due, float64(f.bound)*elapsed.Seconds())
 	}
-	t.deficit += min(due, float64(f.advertisedThere)*elapsed.Seconds())
+	f.pay(-min(due, float64(f.advertisedThere)*elapsed.Seconds()))
 	if f.accruedAt >= f.paidUntil {
 		f.deficit = max(f.deficit, 0)
 	}
@@ -172,9 +172,6 @@ func (g *Gate) share(f *Flow) coflow.Rate {
 	share := g.tenantShare(t, h) / coflow.Rate(max(t.shares[h].flows, 1))
 	return min(share, cmp.Or(f.bound, share))
 }
-
-// BoundShare says that a flow is due no more than some rate, because of a port that has no gate. 0 lifts the bound.
-func (f *Flow) BoundShare(most coflow.Rate) { f.bound = most }
 
 // recentShare is a flow's share, or what that has lately been if it was more. Other flows come and go between two
 // reviews, and what a flow has earned meanwhile must not be written off because they happen to be there at a review.

@@ -98,11 +98,11 @@ func (f *Flow) Short() bool { return f.state.Short }
 func (f *Flow) Moved(n coflow.Bytes) {
 	f.unreserved += n - min(max(f.ours-f.moved, 0), n)
 	f.moved += n
-	f.coflow.tenant.deficit -= float64(n)
+	f.pay(float64(n))
 }
 
 // Unread says that n of the bytes that have moved lie in front of a resting reader, and so have not served its tenant.
-func (f *Flow) Unread(n coflow.Bytes) { f.coflow.tenant.deficit += float64(n) }
+func (f *Flow) Unread(n coflow.Bytes) { f.pay(-float64(n)) }
 
 // Review deals the slice and meters the allowances. It returns the flows whose other ends must hear from this one.
 func (g *Gate) Review(now coflow.Time) (tell []*Flow) {
@@ -156,11 +156,15 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	if g.isBehind(t) {
 		behind = t.deficit
 	}
+	behindOnUplink := g.behindOnUplink(t)
 	behind -= g.matchReservations(now, t)
 	// The port then reserves as much more as the tenant is still behind.
 	for _, f := range t.backlog {
 		if f.ours-f.moved < g.recentShare(f).Over(sliceGrace)+g.bulkFrame { // Otherwise it is not using its turns.
 			behind -= g.reserve(now, f, behind, f.end)
+			if f.bound > 0 {
+				behindOnUplink -= g.reserve(now, f, behindOnUplink, f.end)
+			}
 		}
 		if f.ours > f.told || f.peak > f.advertised { // A host may have left that to a message which it then did not send.
 			tell = append(tell, f)

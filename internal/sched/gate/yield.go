@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -11,7 +12,8 @@ import (
 // A switch's queue knows no ranks, but every host behind it can measure its delay. So each queue of large coflows
 // tolerates a little more delay than the one below it, and an ingress port paces its credit on congested paths to keep to
 // that. The delay settles at what the best coflows that can fill the path tolerate. Those above them then run at full
-// speed, and those below nearly stop, on all hosts and with no message between them. Small coflows never yield.
+// speed, and those below nearly stop, on all hosts and with no message between them. Small coflows yield only to a far longer delay,
+// which they have caused themselves, and overdue bytes to a longer one still. So the queue stays short enough for probes.
 //
 // The reasons are in journal/decisions/racks.md.
 
@@ -22,6 +24,8 @@ const (
 	leastTolerantQueue = 12
 	leastTolerated     = 600 * time.Microsecond
 	toleranceStep      = 400 * time.Microsecond
+	topTolerated       = 8 * time.Millisecond
+	overdueTolerated   = 16 * time.Millisecond
 	// mostExcess bounds what one sample counts for, since a lost packet makes a few of them very late.
 	mostExcess = 1500 * time.Microsecond
 
@@ -37,12 +41,16 @@ const (
 	slicePace = 2
 )
 
-// yielding paces all of a port's large coflows on congested paths together. Each path by itself would have too few samples.
+// overdueQueue stands for overdue bytes, among the queues.
+const overdueQueue = policy.MaxQueues + 1
+
+// yielding paces all of a port's flows on congested paths together. Each path by itself would have too few samples.
 type yielding struct {
-	paces     [policy.MaxQueues]float64 // by queue, whether or not a coflow is there
+	paces     [overdueQueue + 1]float64 // by queue, whether or not a coflow is there
 	delay     time.Duration
 	sampledAt coflow.Time
 
+	uplink    coflow.Rate // or 0
 	grantedAt coflow.Time
 	granted   coflow.Bytes // the last grant's
 }
@@ -52,7 +60,12 @@ func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
 // excess is by how many milliseconds the delay is more than a queue tolerates. It may be negative.
 func (y *yielding) excess(queue int) float64 {
 	tolerated := leastTolerated + toleranceStep*time.Duration(max(leastTolerantQueue-queue, 0))
-	return milliseconds(min(y.delay-tolerated, mostExcess))
+	if queue == overdueQueue {
+		tolerated = overdueTolerated
+	} else if queue < policy.TopQueues {
+		tolerated = topTolerated
+	}
+	return milliseconds(min(max(y.delay-tolerated, -2*mostExcess), mostExcess))
 }
 
 // PathDelayed tells an ingress gate for how long a message has queued on a congested path.
@@ -65,30 +78,50 @@ func (g *Gate) PathDelayed(now coflow.Time, delay time.Duration) {
 	}
 }
 
-// Yields reports whether the flow is a large coflow's, on a congested path.
-func (f *Flow) Yields() bool { return f.Congested() && f.state.RanksAs >= policy.TopQueues }
+// SetUplink tells an ingress gate the most that all its congested paths can carry together, or 0 if that is unknown.
+func (g *Gate) SetUplink(capacity coflow.Rate) { g.aside.yielding.uplink = capacity }
+
+// pathRate is the rate of a queue that is not held back.
+func (g *Gate) pathRate() coflow.Rate {
+	return min(g.bucket.rate, cmp.Or(g.aside.yielding.uplink, g.bucket.rate))
+}
+
+// part is how much of the pathRate a queue may have.
+func (y *yielding) part(queue int) coflow.Rate {
+	if pace := y.paces[queue] - paceGain*y.excess(queue); pace < 0 {
+		return coflow.Rate(math.Exp(pace))
+	}
+	return 1
+}
+
+func (f *Flow) yieldsAs() int {
+	if f.rank.Level == policy.Overdue {
+		return overdueQueue
+	}
+	return min(int(f.state.RanksAs), policy.MaxQueues)
+}
+
+// Yields reports whether a flow's grants keep to a pace. On a congested path a large coflow's always do.
+func (g *Gate) Yields(f *Flow) bool {
+	return f.Congested() && (!g.Urgent(f) || g.pathRate() < g.bucket.rate || g.aside.yielding.part(f.yieldsAs()) < 1)
+}
 
 // yieldsUntil returns when a flow that waits aside may have its next grant.
 func (g *Gate) yieldsUntil(f *Flow) coflow.Time {
 	y := &g.aside.yielding
-	if !f.Yields() || y.granted == 0 {
-		return 0
-	}
-	queue := min(int(f.state.RanksAs), len(y.paces)-1)
-	pace := y.paces[queue] - paceGain*y.excess(queue)
-	if pace >= 0 {
+	rate := g.pathRate() * y.part(f.yieldsAs())
+	if rate == g.bucket.rate {
 		return y.grantedAt
 	}
-	rate := g.bucket.rate * coflow.Rate(math.Exp(pace))
-	if f.state.Reserved {
-		rate = max(rate, slicePace*g.sliceRate())
+	if f.rank.Level == policy.Reserved {
+		rate = max(rate, g.pathRate()*min(slicePace*g.sliceRate()/g.terms.Capacity, 1)*y.part(0))
 	}
 	return y.grantedAt + rate.Time(y.granted)
 }
 
 // chargeYielding comes before a grant of n bytes.
 func (g *Gate) chargeYielding(now coflow.Time, f *Flow, n coflow.Bytes) {
-	if y := &g.aside.yielding; f.Yields() && g.side == coflow.Ingress {
+	if y := &g.aside.yielding; g.Yields(f) && g.side == coflow.Ingress {
 		y.grantedAt, y.granted = min(now, max(g.yieldsUntil(f), now-g.bucket.depth)), n
 	}
 }

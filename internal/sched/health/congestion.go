@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sched/gate"
 )
 
 const (
@@ -44,6 +43,7 @@ func (p *Peer) isLate() bool { return p.lateness >= 0.5 }
 type Congestion struct {
 	until     coflow.Time
 	delay     time.Duration // a moving average
+	latest    time.Duration
 	sampledAt coflow.Time
 }
 
@@ -66,14 +66,14 @@ func (c *Congestion) Hear(now coflow.Time, p *Peer, own time.Duration) (delay ti
 	switch {
 	case delay > late:
 		p.lateness += (1 - p.lateness) / 2
-	case delay <= late/2 && c.delay > 2*lateAfter && now-c.sampledAt < gate.SamplePeriod: // It is prompt while others are late.
+	case 2*delay+lateAfter < c.latest-(now-c.sampledAt): // The queue cannot have drained so soon, so the peer is not behind it.
 		p.lateness -= p.lateness / 8
 	}
 	if !p.isLate() {
 		return 0, false
 	}
 	c.delay += (delay - c.delay) / 4
-	c.sampledAt = now
+	c.latest, c.sampledAt = delay, now
 	if c.delay > lateAfter {
 		c.until = now + CongestionMemory
 	}

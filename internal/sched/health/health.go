@@ -54,9 +54,10 @@ type Peer struct {
 	echoing bool       // that message's timestamp has yet to be echoed
 	flags   wire.Flags // what the peer said of its own pauses and its link, in its last message
 
-	awaitedAt coflow.Time               // since when the peer has owed an answer, or 0
-	slowSince [gate.Healthy]coflow.Time // by health: since when all RTTs have been over its limit, or 0
-	until     [gate.Healthy]coflow.Time // by health: until when the peer has no better one
+	awaitedAt     coflow.Time               // since when the peer has owed an answer, or 0
+	troubledUntil coflow.Time               // It has been silent, or a link has broken.
+	slowSince     [gate.Healthy]coflow.Time // by health: since when all RTTs have been over its limit, or 0
+	until         [gate.Healthy]coflow.Time // by health: until when the peer has no better one
 }
 
 // Silence is for how long the peer has owed an answer.
@@ -82,7 +83,7 @@ func (p *Peer) isSilent(now coflow.Time) bool { return p.Silence(now) > p.RTT.Sm
 
 // IsWell reports whether nothing speaks against the peer, except perhaps a queue on the way to it.
 func (p *Peer) IsWell(now coflow.Time) bool {
-	return !p.isSilent(now) && p.flags&(wire.Noisy|wire.CPUStarved) == 0 && p.RTT.Base() <= PromisedRTT
+	return !p.isSilent(now) && now >= p.troubledUntil && p.flags&(wire.Noisy|wire.CPUStarved) == 0 && p.RTT.Base() <= PromisedRTT
 }
 
 // Stamp puts the timestamps into a message for the peer, whose flags must be complete.
@@ -98,6 +99,9 @@ func (p *Peer) Stamp(now coflow.Time, m *wire.Message) {
 // Hear takes any message from the peer. If that times a round trip, it also updates the delay of the port concerned.
 func (p *Peer) Hear(now coflow.Time, m *wire.Message, queue *QueueDelay) {
 	clock := wire.StampAt(now)
+	if p.isSilent(now) {
+		p.troubledUntil = now + FaultMemory
+	}
 	p.heardAt = now
 	p.awaitedAt = 0
 	p.flags = m.Flags & (wire.Noisy | wire.CPUStarved | wire.Shared)
@@ -144,4 +148,7 @@ func (p *Peer) NeedsPing(now coflow.Time) bool {
 func (p *Peer) Quiet(now coflow.Time) bool { return p.awaitedAt == 0 && now-p.heardAt >= pingAfter }
 
 // LinkDown notes that a link to or from the peer has broken.
-func (p *Peer) LinkDown(now coflow.Time) { p.until[gate.Faulty] = now + FaultMemory }
+func (p *Peer) LinkDown(now coflow.Time) {
+	p.until[gate.Faulty] = now + FaultMemory
+	p.troubledUntil = now + FaultMemory
+}

@@ -53,7 +53,7 @@ func (h *Host) watchPath(now coflow.Time, f *flow) {
 // pingCongested keeps the samples coming while flows yield, and returns when it next may have to.
 func (h *Host) pingCongested(now coflow.Time) coflow.Time {
 	f, c := h.gates[coflow.Ingress].FirstCongested(), &h.congestion
-	if f == nil || !f.Yields() {
+	if f == nil || !h.gates[coflow.Ingress].Yields(f) {
 		return coflow.Never
 	}
 	if due := max(c.SampledAt(), c.pingedAt) + c.pingGap; now < due {

@@ -212,7 +212,7 @@ func (h *Host) Stepped(now coflow.Time) {
 func (h *Host) review(now coflow.Time) {
 	h.reviewing = true
 	h.reviewExtremes(now)
-	h.rack.crossings = nil
+	h.boundCrossings(now)
 	h.reviewSender(now)
 	h.reviewReceiver(now)
 	h.reviewFormerRetries(now)

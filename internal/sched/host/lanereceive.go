@@ -55,7 +55,7 @@ func (h *Host) LookIn(now coflow.Time, in *Inbound) {
 		h.relayCredit(now, in, wire.Ack, 0)
 	}
 	h.refreshInbound(now, in)
-	if in.gated.Yields() { // The kernel knows no pace.
+	if h.gates[coflow.Ingress].Yields(&in.gated) { // The kernel knows no pace.
 		in.publishTerms(0)
 	} else if in.limit >= lane.Unlimited {
 		in.publishTerms(lane.Unlimited)

@@ -10,11 +10,13 @@ import (
 )
 
 // A flow that leaves its host's rack is due no more than its share of the uplink's slice, which only the leader can work
-// out (plan/uplinks.go). Without a recent word from the leader, the flow gets its share of the hosts' ports.
+// out (plan/uplinks.go). A host by itself knows only a looser bound, from its own flows.
 
 const (
 	// countsAfter is how long a flow must have been backlogged to lessen other flows' shares of an uplink.
 	countsAfter = 500 * time.Millisecond
+	// ownMargin makes up for the review that it takes a host to see that a share has grown.
+	ownMargin = 1.2
 	// uplinkSharesLast is for how long the leader's word holds. It spans the longest heartbeat.
 	uplinkSharesLast = wire.MaxReportGap * 3 / 2
 )
@@ -25,6 +27,8 @@ type rack struct {
 	crossings []wire.Crossing // as of the last review
 	crossed   [2]coflow.Bytes // payload, by side
 
+	uplink    coflow.Rate                      // or 0
+	bounds    map[coflow.Tenant][2]coflow.Rate // on one flow's share, by side, until the next review
 	shares    []wire.UplinkShare
 	sharesEnd coflow.Time
 }
@@ -51,20 +55,48 @@ func (f *flow) crossesUplink() bool { return f.peer != nil && f.peer.Place() == 
 
 func (r *rack) hear(l *wire.Lease) {
 	r.shares = append(r.shares[:0], l.Uplink...)
+	r.uplink = l.UplinkCapacity
 	r.sharesEnd = l.Answers + uplinkSharesLast
+}
+
+// boundCrossings begins a review. It turns the counts of the last one into bounds.
+func (h *Host) boundCrossings(now coflow.Time) {
+	r := &h.rack
+	counted := r.crossings
+	r.crossings, r.bounds = nil, nil
+	if r.uplink == 0 || len(counted) == 0 {
+		return
+	}
+	var weights [2]float64
+	for _, c := range counted {
+		for side, flows := range c.Flows {
+			weights[side] += float64(min(flows, 1)) * h.weights[c.Tenant].value
+		}
+	}
+	r.bounds = map[coflow.Tenant][2]coflow.Rate{}
+	for _, c := range counted {
+		if weight := h.weights[c.Tenant].value; weight > 0 {
+			r.bounds[c.Tenant] = c.Shares(r.uplink*coflow.Rate(ownMargin*h.terms.Rules.Slice), weight, weights)
+		}
+	}
+	for _, s := range r.shares {
+		if own, known := r.bounds[s.Tenant]; known && now < r.sharesEnd {
+			r.bounds[s.Tenant] = [2]coflow.Rate{min(own[0], s.PerFlow[0]), min(own[1], s.PerFlow[1])}
+		}
+	}
 }
 
 // reviewCrossing counts a flow for the leader, and bounds its share of the slice.
 func (h *Host) reviewCrossing(now coflow.Time, f *flow) {
 	r := &h.rack
-	f.gated.BoundShare(0)
-	if !f.crossesUplink() || !f.backlogged {
+	if !f.crossesUplink() {
+		f.gated.BoundShare(0)
+		return
+	} else if !f.backlogged {
 		return
 	}
 	tenant := f.Tenant()
-	if i := slices.IndexFunc(r.shares, func(s wire.UplinkShare) bool { return s.Tenant == tenant }); i >= 0 && now < r.sharesEnd {
-		f.gated.BoundShare(r.shares[i].PerFlow[f.side])
-	}
+	f.gated.BoundShare(r.bounds[tenant][f.side])
 	i := slices.IndexFunc(r.crossings, func(c wire.Crossing) bool { return c.Tenant == tenant })
 	if i < 0 {
 		i = len(r.crossings)

@@ -74,7 +74,7 @@ func (h *Host) expectedRTT(f *flow) time.Duration {
 // lately been flooded has its own queue in all those RTTs, and does not let them fill it again.
 func (h *Host) windowCharge(f *flow, n coflow.Bytes, window time.Duration) coflow.Bytes {
 	elsewhere := f.peer.RTT.Smoothed - h.queues[f.side].Median - sendWindow
-	if f.lane != nil {
+	if f.lane != nil || f.gated.OnCongestedPath() { // More bytes would only lengthen that path's queue.
 		elsewhere = 0
 	}
 	longest := maxRTT

@@ -19,6 +19,8 @@ const (
 	uplinksPeriod = 100 * time.Millisecond
 	// uplinkMargin makes up for the time that it takes hosts to hear that a share has grown.
 	uplinkMargin = 2
+	// mostOfUplink bounds the slice with that margin, which leaves room for the flows that are not counted.
+	mostOfUplink = 0.55
 )
 
 // A Rack is some hosts behind an uplink of known capacity.
@@ -84,15 +86,9 @@ func (p *Planner) appendUplinkShares(shares []wire.UplinkShare, h *host) []wire.
 		if h.rack == nil || weight == 0 {
 			continue
 		}
-		share := wire.UplinkShare{Tenant: c.Tenant}
-		for side, flows := range h.rack.flows[c.Tenant] {
-			weights := h.rack.weights[side]
-			if flows == 0 {
-				flows, weights = 1, weights+weight
-			}
-			share.PerFlow[side] = h.rack.Uplink * coflow.Rate(uplinkMargin*p.rules.Slice*weight/weights/float64(flows))
-		}
-		shares = append(shares, share)
+		c.Flows = h.rack.flows[c.Tenant]
+		slice := h.rack.Uplink * coflow.Rate(min(uplinkMargin*p.rules.Slice, mostOfUplink))
+		shares = append(shares, wire.UplinkShare{Tenant: c.Tenant, PerFlow: c.Shares(slice, weight, h.rack.weights)})
 	}
 	return shares
 }

@@ -11,7 +11,7 @@ import (
 
 func TestAnUplinksSliceIsDividedByWeightAndThenByFlow(t *testing.T) {
 	settings := coflow.DefaultSettings()
-	settings.Slice = 0.25
+	settings.Slice = 0.25 // With the margin, that is half of the uplink.
 	p := New(0, Config{})
 	p.Configure(0, Cluster{
 		Settings: settings, Weights: map[coflow.Tenant]float64{0: 3, 1: 1, 2: 4}, Hosts: map[coflow.Host]coflow.Rate{0: 1, 1: 1, 2: 1},
