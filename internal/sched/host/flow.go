@@ -269,7 +269,7 @@ func (h *Host) reviewFlow(now coflow.Time, f *flow) {
 	f.recentlyBacklogged = f.backlogged
 	p := &f.coflow.ports[f.side]
 	p.waiting = p.waiting || f.backlogged && now-f.backloggedAt >= longWait
-	if b := f.coflow.burst; b != nil && f.backlogged && now-f.backloggedAt >= gate.ReviewPeriod/2 {
+	if b := f.coflow.burst; b != nil && f.isStarved(now) {
 		b.Waiting()
 	}
 	if f.stalled {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -11,6 +12,15 @@ import (
 
 // No leader places an inferred coflow. Each host ranks it by its own count and width, and by its peers' scores. A host
 // tells only its own score: one that it had merely heard would pass back and forth, and outlive its burst.
+
+// stuckAfter is longer than a starved coflow may go without progress.
+const stuckAfter = 1500 * time.Millisecond
+
+// isStarved reports whether a flow has long waited for its turn. One that no longer moves at all is stuck for some other
+// reason, and must not keep its source's burst going for ever.
+func (f *flow) isStarved(now coflow.Time) bool {
+	return f.backlogged && now-f.backloggedAt >= gate.ReviewPeriod/2 && now-max(f.movedAt, f.backloggedAt) < stuckAfter
+}
 
 // attained is a coflow's service by side. A grant may come back after its burst has ended.
 func (c *hostCoflow) attained() [2]coflow.Bytes {

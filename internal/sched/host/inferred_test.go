@@ -167,3 +167,13 @@ func TestABurstsWaitingBytesCountAsARegisteredCoflowsDo(t *testing.T) {
 		t.Errorf("it is in queue %d, and the registered one in %d", got, want)
 	}
 }
+
+func TestAConnectionThatIsStuckKeepsNoBurstGoing(t *testing.T) {
+	s := newLaneNet(t, 2)
+	s.connect(inferred(1), 0, 1, coflow.KB).cut = true
+	s.timeOf(100*coflow.MB, s.connect(inferred(1), 0, 1, 0))
+	s.carry(stuckAfter, 0)
+	if queues := [2]uint8{s.queue(inferred(1), 0), s.queue(inferred(1), 1)}; queues != [2]uint8{} {
+		t.Errorf("it is still in queues %v", queues)
+	}
+}
