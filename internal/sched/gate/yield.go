@@ -18,8 +18,9 @@ import (
 // The reasons are in journal/decisions/racks.md.
 
 const (
-	// SamplePeriod is how often PathDelayed should be called while flows yield.
-	SamplePeriod = 3 * time.Millisecond
+	leastSampleGap = 3 * time.Millisecond
+	// longestSample is the most time that one sample stands for.
+	longestSample = 20 * time.Millisecond
 	// The queues from leastTolerantQueue on tolerate leastTolerated, and each one above them toleranceStep more.
 	leastTolerantQueue = 12
 	leastTolerated     = 600 * time.Microsecond
@@ -71,7 +72,7 @@ func (y *yielding) excess(queue int) float64 {
 // PathDelayed tells an ingress gate for how long a message has queued on a congested path.
 func (g *Gate) PathDelayed(now coflow.Time, delay time.Duration) {
 	y := &g.aside.yielding
-	elapsed := milliseconds(min(now-y.sampledAt, 2*SamplePeriod))
+	elapsed := milliseconds(min(now-y.sampledAt, longestSample))
 	y.sampledAt, y.delay = now, delay
 	for queue, pace := range y.paces {
 		y.paces[queue] = min(max(pace-paceDrift*elapsed*(y.excess(queue)+paceFairness*pace), slowestPace), 0)
@@ -117,6 +118,16 @@ func (g *Gate) yieldsUntil(f *Flow) coflow.Time {
 		rate = max(rate, g.pathRate()*min(slicePace*g.sliceRate()/g.terms.Capacity, 1)*y.part(0))
 	}
 	return y.grantedAt + rate.Time(y.granted)
+}
+
+// SampleGap is how long a port may go without a sample while a flow yields. A slow peer must not spend its time on answering
+// pings, so that is as long as between two grants. A lane's grants bring no samples, so it needs more.
+func (g *Gate) SampleGap(f *Flow) time.Duration {
+	gap := g.yieldsUntil(f) - g.aside.yielding.grantedAt
+	if f.follower != nil {
+		gap /= 3
+	}
+	return max(gap, leastSampleGap)
 }
 
 // chargeYielding comes before a grant of n bytes.

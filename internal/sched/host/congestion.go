@@ -5,7 +5,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/health"
 )
 
@@ -66,7 +65,8 @@ func (h *Host) pingCongested(now coflow.Time) coflow.Time {
 		m.Flags |= wire.Ping
 		h.transmit(now, in.Peer, in.peer, m, nil)
 	}
-	c.pingedAt, c.pingGap = now, gate.SamplePeriod/2+time.Duration(h.jitter.Int64N(int64(gate.SamplePeriod)))
+	gap := h.gates[coflow.Ingress].SampleGap(f)
+	c.pingedAt, c.pingGap = now, gap/2+time.Duration(h.jitter.Int64N(int64(gap)))
 	return now + c.pingGap
 }
 

@@ -34,7 +34,11 @@ func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Durati
 // isUnbraked reports whether the port's queue says nothing of a flow. A lane's bytes do not pass through the agents, and the
 // queue of congested paths is not that of the others.
 func (h *Host) isUnbraked(f *flow) bool {
-	return f.lane != nil || h.gates[f.side].CongestedFlows() > 0 && !f.gated.OnCongestedPath()
+	if f.lane != nil {
+		return true
+	}
+	isPrompt := f.peer.RTT.Smoothed > 0 && f.peer.RTT.Smoothed-f.peer.RTT.Base() < h.queues[f.side].Median/2 // No peer is, if this host is slow.
+	return h.gates[f.side].CongestedFlows() > 0 && !f.gated.OnCongestedPath() && isPrompt
 }
 
 // windowFor is portWindow, unless that is for a flow that isUnbraked.
