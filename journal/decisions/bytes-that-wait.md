@@ -65,6 +65,9 @@ in queue 1 or 2, and only queue 0 could ask for a whole window at once and recal
 | that, with frames of 0.25 ms | 1.35; 2.53 | 718 | | |
 | **three ask at once and recall, from queue 4** | **1.39; 2.58** | **705** | **319** | **299** |
 
+The headline itself, 30 s on 400 hosts with seeds 1 to 3, is now 2.65, 2.58 and 2.67, where the manual had 2.80, 2.75 and 2.85. The mean CCT
+fell from 644, 641 and 665 ms to 606, 602 and 624. The target of 2.5 is still missed. Until `delivered` it is 2.22, 2.13 and 2.20, and the rest is the commit.
+
 The baselines' second queue gains from this too: strict Aalo's p99 on 20 hosts fell from 4.45 to 4.05.
 
 ## On real processes
