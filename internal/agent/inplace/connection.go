@@ -94,6 +94,9 @@ func (c *connection) reconcile() {
 	}
 	c.claims = slices.DeleteFunc(c.claims, func(cl *claim) bool { return cl.finishIfDone(st) })
 	c.setMode()
+	if len(c.claims) == 0 && c.interception == released { // A kernel whose signals are answered waits for credit.
+		c.Pair(0)
+	}
 	if len(c.claims) == 0 && (c.mode == clamp.Watched && c.interception != released || st.Has(clamp.Gone)) {
 		c.service.forget(c)
 		return

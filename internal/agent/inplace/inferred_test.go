@@ -151,10 +151,26 @@ func TestAReportSeesUnclaimedTraffic(t *testing.T) {
 func (b *testbed) drain(host int, release bool) {
 	b.Helper()
 	must(b.Admin.Admin().PutHost(b.ctx, &apiv1.PutHostRequest{Name: cluster.HostName(host), Draining: new(true), Released: &release}))
-	b.eventually("the host is drained", func() bool {
-		time.Sleep(50 * time.Millisecond)
-		return must(b.Admin.Admin().GetStatus(b.ctx, &apiv1.GetStatusRequest{Hosts: true})).Hosts[host].Drained
-	})
+	for range 2 { // As the command does, since the first answer may come from before the change.
+		time.Sleep(500 * time.Millisecond)
+		b.eventually("the host is drained", func() bool {
+			return must(b.Admin.Admin().GetStatus(b.ctx, &apiv1.GetStatusRequest{Hosts: true})).Hosts[host].Drained
+		})
+	}
+}
+
+// The dead agent's kernel still holds its end, and must not wait for credit from an end that has been let go.
+func TestAReleaseThatComesTooLateStallsNothing(t *testing.T) {
+	b := newTestbed(t, intercepting(2))
+	p := b.connect(0, 1)
+	b.transfer(p.server, p.client, 100*coflow.KB)
+	b.transfer(p.client, p.server, 100*coflow.KB)
+	b.inject(fault.KillAgent, 1)
+	must(b.Admin.Admin().PutHost(b.ctx, &apiv1.PutHostRequest{Name: cluster.HostName(1), Draining: new(true), Released: new(true)}))
+	b.eventually("the connection is let go", func() bool { return b.metric(0, `port_flows{side="egress"}`) == "0" })
+	p.client.SetDeadline(time.Now().Add(20 * time.Second))
+	b.transfer(p.server, p.client, 500*coflow.KB)
+	b.transfer(p.client, p.server, 500*coflow.KB)
 }
 
 func TestAReleasedHostNeedsNoAgentAndIsScheduledAgainAfterwards(t *testing.T) {
