@@ -16,6 +16,8 @@
 // updates into leases. The two kinds of shard take turns, and no two shards of one kind write to the same memory. So each
 // turn can run on several threads without a lock, and has the same result on any number of threads.
 //
+// uplinks.go divides the slices of racks.
+//
 // Counts go on after an ending (finalcounts.go): see journal/decisions/a-count-rises-after-the-end.md.
 //
 // The reasons are in journal/decisions/what-the-coordinator-decides.md, journal/decisions/books-and-desks.md,
