@@ -31,13 +31,13 @@ The home signs a ticket at once, and **redeems** it at the leader. Only the answ
 | fault | what happens |
 | --- | --- |
 | The home dies. | The Go client redeems the ticket itself. Failing that, the leader adopts a ticket that hosts have reported for 1.5 s. |
-| It returns with an old disk. | Nothing, since a quota is never saved. |
+| Its agent restarts, even with an old disk. | The next one [goes on](#outlasting-a-restart) from the host's memory. A quota is never on a disk. |
 | It is paused or cut off. | The client asks the leader after 250 ms. The leader fences the quota after 11 minutes of its own clock. |
 | The name turns out to be taken. | The ticket is void, and its flows fail. That is why a chosen name needs `provisional`, while a registration with no name gets a home by default. |
 
 IDs no longer show age. Tickets carry an `Arrival` from a hybrid clock, which ranks coflows, orders lists, and decides which are in doubt.
 
-[The model](../../internal/sched/home/model_test.go) has 53,712 states and no breach. Leaving out any one of five rules breaks it.
+[The model](../../internal/sched/home/model_test.go) has 117,004 states and no breach. Leaving out any one of six rules breaks it.
 
 ## Results
 
@@ -62,6 +62,25 @@ Emulated at 100 hosts and scale 250, with the same pause, three runs of each wer
 | until delivered | | 5.08, 23.9, 43.5 |
 | p99 wait for a ticket, ms | 335, 156, 176 | 6, 54, 135 |
 | the sandbox's wait for cores, s | 296, 116, 239 | 7, 384, 473 |
+
+### Later runs
+
+Simulated at `693ec2fc`, with `sim --faults kill-leader@13s+2s` and its like, on the same workload. The figures are the p99 slowdown of the 771 small coflows that arrive in those 2 s.
+
+| the leader is | until complete | until delivered | over the first row; the target is 1.5 |
+| --- | --- | --- | --- |
+| sound (`lag-planner@13s+1ms` marks the window, so it is not quite free of faults) | 3.53 | 3.13 | |
+| killed | 46.2 | 3.77 | 1.20 |
+| paused | 46.2 | 3.77 | 1.20 |
+| cut off | 46.2 | 3.73 | 1.19 |
+
+Against the earlier 2.80 with no fault, that is 1.35 at most. The paused leader's 3.77 is worse than the earlier 2.99, and we did not find out why. `complete` waits for the next leader, and elections were not changed.
+
+Each of these runs took 9 to 14 minutes on a shared core, so 2,000 hosts were not run again. [The last figure](../../docs/performance.md#at-peak-load), 3.34 until complete, is older than homes and misses 2.7.
+
+A tiny Spark query misses 1.02. On real processes at `03086551`, with `bench spark --idle --unshaped --workers 2 --sort-executors 1 --sort-mb 20`, its p50 was 274 ms against stock Spark's 236, and 363 against 343: 1.16 and 1.06.
+We cut a third round short. Both applications, the agents and the coordinators shared three cores of a busy machine, and the sort moved from 0.81 to 1.51 between the rounds, so 2% cannot be seen there.
+The query waits for no commit. The likely cause is the cores that tunnels and each executor's question to the driver take, which was not profiled.
 
 ## The outside audit
 
@@ -96,14 +115,67 @@ The home first had a rule of its own. Now it asks `verdict.Decide`, and shares `
 - The leader waits for a running retry, and the home did not. Receivers now also tell the home when a retry begins or fails.
 - The home took `received` for delivered, where the leader would wait for an open connection, or fail the coflow for a known loss. Sending every tally to the home too would double that traffic. So the home never answers for connections, and `received` only frees the slot.
 
+## Outlasting a restart
+
+A home lost two things with its agent: the seals that it had yet to commit, so that a delivered coflow failed as abandoned, and its quotas. The second was why Spark still had its fallback.
+
+| option | result |
+| --- | --- |
+| The job goes on sealing in the background. | Not built. A job that has heard `delivered` may exit. |
+| Keep them on disk. | Not built. An old disk would give one ID to two coflows, as the model shows, and a slow one would delay every ticket. |
+| Keep the token, so that the next agent can make the calls. | Not built. Tokens are written nowhere. |
+| Wait until a job shows that token again. | Not built for seals, since the job may be gone. It is how a quota is found again. |
+| **Small files in the host's memory, and a call under the agent's own pass.** | Chosen. `HandOver` also serves a token that has expired in the outage. |
+
+The next agent uses an inherited quota only until its first lease, and counts its predecessor's tickets against the slots. It never releases that quota, since it may not know of every ticket.
+A reboot of the home's host still loses both. Closing that needs a second host's disk, which is the commit that `delivered` is there to skip.
+
+Spark's fallback then went, in `cef78424`. The standing ticket now only parks its claims. A retried stage, which `continues` another, is admitted in an outage without its inheritance.
+What it costs: a stage now waits out an outage if its tenant's limit is under 16, if the driver's host has rebooted, or after 8 to 10 minutes.
+
+On real processes, a shuffle met a large coflow with eight flows into the same port. This is its part of that port's traffic, at its median byte:
+
+| | the leader is killed | no coordinator, at the floor |
+| --- | --- | --- |
+| a Python block | 0.98 to 1.00 | 0.31 to 0.33 |
+| a stage of Spark 4.3 | 1.00 | 0.31 |
+| a tunnel under the standing ticket, as the fallback gave | not run | 0.05 |
+
+The floor holds one flow to a fifth of the port. Our first version of this test gave 1.00 in the outage too, because the shuffle ended before the leases did.
+
+## Starts that a home has missed
+
+The outside audit's seed 804 failed at `d827c47b`: a coflow was unverified for a bystander that had restarted 4 s before its registration. Its record was not kept, but a host was cut off from the leader then, and a home there would have signed an old turnover.
+No chain of messages leads from such a start to the ticket, so only a duration can order them.
+
+| option | result |
+| --- | --- |
+| Compare the ticket's `Arrival` with the time of the start. | Not built. A wrong wall clock would give a false `complete`. |
+| The redemption states the ticket's age. | Not built. A request that is delayed makes the ticket look younger. |
+| A home that hears no leader admits nothing. | Not built. That is the outage for which homes exist. |
+| **The leader states the agents' uptimes, and the ticket's holder compares them with its age.** | Chosen. Any delay only adds doubt, and no two clocks are compared. |
+
+It costs a round trip, and only when the log has a start that the ticket lacks. The holder's answer is not signed, since a job may say `received` anyway.
+Seed 804 passed at `5e1aae0d`, in its one run there, with 4.3% of starvation. Doubt remains if the leader adopts the ticket and judges it before its holder is heard, or has yet to hear the agent itself.
+
+## IDs are no clock
+
+A restore now flags the unfinished coflows and the quotas. A removal goes by `Arrival` and the turnover. A lease names the number of its agent's start in place of the highest ID, and every ticket has its turnover.
+IDs are still handed out in rising order, which tells a forgotten one from one that is unused.
+
+## Delivered for connections
+
+It was not built. The home would need its own tally of the coflow, but also to close its ports and to read its pools' orders ahead of the leader's seal, which is a second path for seals.
+A block knows by itself when its connections have ended well, and Python's `until="delivered"` uses that.
+
 ## What went wrong
 
 - That run used up the room for quotas, because a tenant that named itself got a second account. They now share one, and the least quota went from 16 slots to 8.
 - `torture` found adopted coflows that ended unverified for no reason. The leader had dated them by their quota. Tallies now carry the ticket's turnover.
-- It also found that a home which is cut off cannot know of another agent's start. Connections through that agent then end unverified, unless the seal has `received`. That stays.
+- It also found that a home which is cut off cannot know of another agent's start. Connections through that agent then end unverified, unless the seal has `received`. [Timing the ticket](#starts-that-a-home-has-missed) has since narrowed that.
 - A recalled quota was given back only after a second, which kept a queued coflow waiting. It now goes at once.
 - The change was meant to delete as much as it added. It added about 2,700 lines to the product, and deleted 870.
-- Spark still needs the standing ticket as a last resort, when its driver's agent has no quota. A restart of that agent during an outage is enough.
+- Spark at first kept the standing ticket as a last resort, since a restart of its driver's agent in an outage lost the quota.
 - **A home forgot its coflows' entrances.** It took a seal of flows for delivered while a tunnel was unread, and an adoption registered no entrance, so a seal from another host completed a coflow that had lost an upload. [A second reader](../measurements/a-second-reader-of-the-endings.md) showed both on real processes. The upper half of a quota's IDs now says that the home is the entrance, and a home admits no other entrance. That changes no format, and halves a quota's tickets to 4,096. A bit in the ticket would not do, since the leader adopts by ID.
 - Go's `Register` with no name had become provisional, which broke programs of 0.2.0. It is durable again unless `Provisional` is set. A Python block still starts at once, and waits for the commit only if its ID or name is read.
 - A second caller of an uncommitted name got the first one's ticket unrecorded, so the first one's `received` would have covered its connections. It now waits for the leader.

@@ -16,7 +16,7 @@ import (
 )
 
 // A home outlasts a restart of its agent. The next one hands the registrations and seals that no leader has answered over
-// under its own pass, and admits from the stored quotas until it hears a leader.
+// under its own pass, and admits from the stored quotas until it hears a leader. See journal/decisions/homes.md.
 
 const (
 	quotaPrefix, owedPrefix = "quota-", "owed-"
