@@ -29,8 +29,11 @@ type floorState struct {
 func (c *connection) keepFloor(st clamp.State) {
 	locked := c.service.locked
 	cl := c.claims[len(c.claims)-1]
-	paused := locked.Core().Silence(locked.Now(), cl.Peer) > pausedAfter
-	if absent := cl.isAnswered() && (paused || !locked.Linked(cl.Peer)) || cl.isOverdue(); !absent {
+	silence := locked.Core().Silence(locked.Now(), cl.Peer)
+	if absent := cl.isAnswered() && (silence > pausedAfter || !locked.Linked(cl.Peer)) || cl.isOverdue(); !absent {
+		if silence > heartbeat && st.Acked == st.Sent && st.Written.Since(st.Sent) > 0 {
+			c.inject(pingPeer) // Its kernel may have taken over, and pays only when a packet passes.
+		}
 		c.leaveFloor()
 		return
 	}

@@ -23,6 +23,7 @@ const (
 type timingWheel struct {
 	sweep uint64 // This is the number of the latest sweep.
 	due   [longestRest + 1][]*connection
+	at    coflow.Time // of the latest sweep
 }
 
 // A schedule is one connection's place on the wheel.
@@ -57,6 +58,17 @@ func (w *timingWheel) advance() []*connection {
 	return due
 }
 
+// advanceTo is advance for all the sweeps that a late one stands for. Otherwise an agent that waits for a core would
+// stretch every rest by as much.
+func (w *timingWheel) advanceTo(now coflow.Time) []*connection {
+	due := w.advance()
+	for range min((now-w.at)/sweepPeriod, longestRest) - 1 {
+		due = append(due, w.advance()...)
+	}
+	w.at = now
+	return due
+}
+
 // sweep renews the heartbeat, and visits the connections that are due.
 func (s *Service) sweep() {
 	if now := s.locked.Now(); now >= s.searchAt { // The wake-up for an intercepted connection can be lost.
@@ -67,7 +79,7 @@ func (s *Service) sweep() {
 	}
 	s.renewHeartbeat()
 	s.kept.expire(s.locked.Now())
-	for _, c := range s.wheel.advance() {
+	for _, c := range s.wheel.advanceTo(s.locked.Now()) {
 		c.visit()
 	}
 	s.locked.Core().KeepRoomForFloor(s.locked.Now(), s.floor*coflow.Rate(s.stats.AtFloor))

@@ -87,7 +87,11 @@ func (m *machine) renewHeartbeat() {
 func (m *machine) visit(s *socket) {
 	l, hasMoved := &m.links[s.peer], s.moved > s.movedAtVisit
 	s.visitAt, s.movedAtVisit = m.now+settledRest, s.moved
-	switch absent := s.paired && !s.gone && (m.core.Silence(m.local, s.peer) > pausedAfter || !l.stands()); {
+	silence := m.core.Silence(m.local, s.peer)
+	if silence > heartbeat && s.acked == s.moved && s.written > s.moved {
+		m.prompt(s, ping)
+	}
+	switch absent := s.paired && !s.gone && (silence > pausedAfter || !l.stands()); {
 	case absent:
 		if s.floorFrom == 0 {
 			s.floorFrom = m.local

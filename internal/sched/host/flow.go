@@ -221,8 +221,7 @@ func (h *Host) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
 
 // needsPing reports whether a flow's peer has gone silent, and the flow is unwatched or lessens other flows' shares of the slice.
 func (h *Host) needsPing(now coflow.Time, f *flow) bool {
-	isRelayed := f.usesLane() && !f.lane.InBand && f.peer != nil && f.lostAt == coflow.Never // Its peer, once paused, would soon send without credit.
-	if f.unwatched() || isRelayed {
+	if f.unwatched() || f.mustNoticePause() {
 		return f.peer.Quiet(now)
 	}
 	return f.backlogged && f.readerState == reading && h.terms.Rules.Promises() && f.peer.NeedsPing(now)

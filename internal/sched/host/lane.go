@@ -88,6 +88,12 @@ func (h *Host) UseKernel(k lane.Kernel) { h.lanes.kernel = k }
 // usesLane reports whether the flow has a lane, and has not ended there.
 func (f *flow) usesLane() bool { return f.lane != nil && !f.lane.over }
 
+// mustNoticePause reports whether a lane needs to know that its other agent has stopped. That host's kernel then gives
+// credit only when it is pinged, and where no signals pass it soon sends without credit.
+func (f *flow) mustNoticePause() bool {
+	return f.usesLane() && f.peer != nil && f.lostAt == coflow.Never && (!f.lane.InBand || f.side == coflow.Egress && f.backlogged)
+}
+
 func (h *Host) openLane(f *flow, l lane.Lane) {
 	f.Metered = true
 	f.lane = &laneEnd{Lane: l}
