@@ -101,12 +101,26 @@ func (h *Host) openLane(f *flow, l lane.Lane) {
 	h.gates[f.side].Follow(&f.gated, f.lane)
 }
 
-func (h *Host) closeLane(f *flow) {
+func (h *Host) closeLane(now coflow.Time, f *flow) {
 	h.lanes.open--
 	h.dropStanding(f)
 	h.owe(f, 0)
 	f.lane.setTerms(lane.Terms{})
 	f.lane.over = true
+	h.chargeSpent(now, f, f.lane.Look().Spent) // The kernel could spend until just now.
+}
+
+// lookedAt is the latest time at which the kernel can have done what a look shows. This agent may have been paused since.
+func (h *Host) lookedAt(now coflow.Time) coflow.Time {
+	return max(min(now, h.lanes.lentUntil), h.event.At)
+}
+
+func (h *Host) chargeSpent(now coflow.Time, f *flow, n coflow.Bytes) {
+	if n > 0 {
+		h.traceBytes(h.lookedAt(now), trace.Granted, f.side, f, 0, n)
+		f.lane.granted += n
+		h.charge(now, f, n, (*gate.Gate).Spent)
+	}
 }
 
 func (h *Host) owe(f *flow, announcement coflow.Bytes) {
@@ -118,12 +132,8 @@ func (h *Host) owe(f *flow, announcement coflow.Bytes) {
 func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
 	l, g := f.lane, h.gates[f.side]
 	was, l.State = l.State, l.Look()
-	at := max(min(now, h.lanes.lentUntil), h.event.At) // This agent may have been paused since.
-	if l.Spent > 0 {
-		h.traceBytes(at, trace.Granted, f.side, f, 0, l.Spent)
-		l.granted += l.Spent
-		h.charge(now, f, l.Spent, (*gate.Gate).Spent)
-	}
+	at := h.lookedAt(now)
+	h.chargeSpent(now, f, l.Spent)
 	if l.Returned > 0 {
 		h.traceBytes(at, trace.Returned, f.side, f, 0, l.Returned)
 		g.Refund(&f.gated, l.Returned)

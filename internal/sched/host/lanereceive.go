@@ -160,7 +160,7 @@ func (h *Host) closeInboundLane(now coflow.Time, in *Inbound) {
 		h.look(now, &in.flow)
 		in.credit = 0 // The lane's next flow takes it over.
 		h.countCredit(now, in, 0)
-		h.closeLane(&in.flow)
+		h.closeLane(now, &in.flow)
 	}
 }
 

@@ -239,6 +239,6 @@ func (h *Host) closeOutboundLane(now coflow.Time, out *Outbound) {
 	if out.usesLane() {
 		h.LookOut(now, out)
 		h.countUnsent(out.lane, 0, false)
-		h.closeLane(&out.flow)
+		h.closeLane(now, &out.flow)
 	}
 }
