@@ -211,7 +211,12 @@ func (m *merge) exitFellSilent(f *flow, life span) bool {
 	if f.in == nil {
 		return false
 	}
-	return m.silentUntilIdle(f.dst, span{f.in.opened, min(m.reportedBy(f.dst, f.in.ended), life.to)})
+	untold := span{f.in.opened, min(m.reportedBy(f.dst, f.in.ended), life.to)}
+	// A connection in place outlives its exit's agent, and so can end well after its entrance has given that up.
+	givenUp := slices.ContainsFunc(m.under(&flow{src: f.dst, dst: f.dst}, record.AgentPaused), func(x span) bool {
+		return x.from < untold.to && untold.from < x.to && min(x.to, life.to)-x.from >= record.LongOutage
+	})
+	return givenUp || m.silentUntilIdle(f.dst, untold)
 }
 
 // reportedBy returns when a leader must have heard of what happened on a host at some time.
