@@ -104,4 +104,6 @@ These are the gains of single changes with 2,000 connections, one run each on 4 
 - With 1,000 connections that started at once at 80 Mbps, a link once carried 106% in 100 ms, with the agents' messages. The gate now counts signals, keeps room for announcements that are due, and lets both take 8% of a window and not 3.5%. Peaks fell from 102-105% to 101-103.5% in 16 runs.
 - `TestNoConnectionStallsAcrossFailovers` failed once with BBR, with a stall of 1.77 s. Its links drop packets, and in the stalls that were examined TCP had nothing in flight and waited for a grant.
   With 14 copies on 4 busy cores, 2 of 28 runs had a stall of over a second, the worst 1.11 s. The old code had one in 18 of 28, the worst 1.68 s.
+  [Its cause](../bugs/in-place/late-sweeps-stretched-every-rest.md) was found later.
+- [The simulator](../measurements/in-place-in-the-simulator.md) then found ten more ways to break a promise.
 - A third seed broke `service_rollback`: [a receiver did not count its sender's last bytes](../bugs/in-place/a-receiver-did-not-count-its-senders-last-bytes.md).

@@ -39,3 +39,28 @@ One fault was the model's. It took a link for up while a dial to a dead agent wa
 
 **A price.** Where a firewall removes signals, a connection now stands still for 4 s after either agent has gone, before the floor begins. To hold such a connection to its credit by the receive window at all times would avoid that.
 It was not built: a sender asks only for what that window allows, so credit could never grow, and each credit would need a window update.
+
+## What still breaks
+
+Of the 80 fresh seeds from 910000, 14 failed, on `721d4c26` with [the mends for late agents](../bugs/in-place/late-sweeps-stretched-every-rest.md). None broke `port_capacity`, `exactly_once` or `service_rollback`.
+
+| seeds | promise | cause |
+| --- | --- | --- |
+| 910001, 910003, 910010, 910030, 910039, 910048, 910054, 910055, 910064, 910072, 910075 | `progress`, by up to 5 s | Each has a port of 2.5 to 25 Mbps. Where that was examined, it had hundreds or thousands of starved coflows, each of which needs a whole segment. |
+| 910062 | `floor` | With a slice of 1% on a port of 2.5 Mbps, one segment is more than the floor allows a flow in 100 ms. |
+| 910034 | `complete_after_ack` | A home signed tickets without knowing of an agent's start. It passes since `8cb3d9b1`. |
+| 910037 | `complete_after_ack` | The audit's fault. A receiver's agent froze for good, and its coflows rightly ended unverified after a minute. The audit allowed that only after ten. |
+
+A port of 10 Mbps carries 810 segments in a second, and half that without a lease. No order gets more coflows than that through. Smaller grants would gain little, since a window counts in units of 1 KB on recent kernels, and TCP sends a part of a segment only after 200 ms.
+But the slice takes its part first, and a coflow with several flows may get several probes. So the promise breaks sooner: with 960 coflows at 25 Mbps and a slice of 25%, with 570 and a slice of 40%, and with 230 at 10 Mbps just after a peer's restart.
+
+**Tried, and not kept:** probes went before the slice whenever that was ahead of its rate. The longest stall went from 1.37 s to 0.85 (910039) and from 1.01 to 0.56 (910072), but from 1.20 to 1.83 (910054), and 910048 had not ended after a simulated hour. Why was not found.
+
+## The outside audit
+
+Real processes in network namespaces, with `AUDIT_IN_PLACE=1`.
+
+| seed | cores | starved | longest standstill | verdict |
+| --- | --- | --- | --- | --- |
+| 820, on `721d4c26` | 7 | 2.8% | 0.67 s | **Failed**: `exactly_once` 2. Two claims were refused with `peer_unreachable` 1.7 s after their far host's reboot had ended, before any byte. That agent took 7.4 s to load its BPF programs, and 0.3 to 0.7 s at its other starts. Why is not known. |
+| 821, on `356a0ef0` | 7, each with a spinning process | 9.1% | 0.67 s | Passed. Above 5% starved, that is no evidence for `progress` or `tenant_share`. |

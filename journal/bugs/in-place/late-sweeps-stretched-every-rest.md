@@ -1,0 +1,20 @@
+# Late sweeps stretched every rest (T310)
+
+2027-01-08
+
+**Found by.** `TestNoConnectionStallsAcrossFailovers/bbr`, in 14 copies at once on 4 cores. All figures are emulated, on a machine that had other load.
+
+**How it showed.** A fetch waited for over a second, in 10 of 28 runs. An earlier day had 2 of 28.
+
+**A wrong guess.** A lost signal. [The simulator](../../measurements/in-place-in-the-simulator.md) did find two such stalls, but the 10 of 28 were counted after they had been mended.
+
+**Cause.** Each agent logged the state of every lane that stood still, and how late its sweeps were. They were up to 1.4 s late, since 56 agents shared those cores with no priority.
+The timing wheel counted sweeps and not time, so a rest of 100 ms could last for seconds. A reader that had long read all its bytes went on passing for resting, and a resting reader gets no probe.
+By reading, there was a second cause. A kernel whose agent is late gives credit only when a packet passes, and the sender sent none until its peer had been silent for 2.5 s.
+
+**Fix.** A late sweep visits all that the missed ones would have. A waiting sender pings its peer's kernel once that agent has owed an answer for 100 ms.
+
+**What is left.** 12 of 70 runs still had such a wait. In the traces that were read, both agents ran only once in 150 to 900 ms, so that each step of a probe took as long.
+`progress` excuses a stall of the machine of over 100 ms, but this test does not look for one. With the agents in real time all 28 runs failed, by up to 17 s. The test's own programs then probably had no core left, which was not checked.
+
+**Test.** `TestALateSweepVisitsAllThatHaveBecomeDue` in `agent/inplace`. The ping has none of its own.
