@@ -46,7 +46,7 @@ Of the 80 fresh seeds from 910000, 14 failed, on `721d4c26` with [the mends for 
 
 | seeds | promise | cause |
 | --- | --- | --- |
-| 910001, 910003, 910010, 910030, 910039, 910048, 910054, 910055, 910064, 910072, 910075 | `progress`, by up to 5 s | Each has a port of 2.5 to 25 Mbps. Where that was examined, it had hundreds or thousands of starved coflows, each of which needs a whole segment. |
+| 910001, 910003, 910010, 910030, 910039, 910048, 910054, 910055, 910064, 910072, 910075 | `progress`, by up to 6.4 s | Each has a port of 2.5 to 25 Mbps. Where that was examined, it had hundreds or thousands of starved coflows, each of which needs a whole segment. |
 | 910062 | `floor` | With a slice of 1% on a port of 2.5 Mbps, one segment is more than the floor allows a flow in 100 ms. |
 | 910034 | `complete_after_ack` | A home signed tickets without knowing of an agent's start. It passes since `8cb3d9b1`. |
 | 910037 | `complete_after_ack` | The audit's fault. A receiver's agent froze for good, and its coflows rightly ended unverified after a minute. The audit allowed that only after ten. |
@@ -63,4 +63,5 @@ Real processes in network namespaces, with `AUDIT_IN_PLACE=1`.
 | seed | cores | starved | longest standstill | verdict |
 | --- | --- | --- | --- | --- |
 | 820, on `721d4c26` | 7 | 2.8% | 0.67 s | **Failed**: `exactly_once` 2. Two claims were refused with `peer_unreachable` 1.7 s after their far host's reboot had ended, before any byte. That agent took 7.4 s to load its BPF programs, and 0.3 to 0.7 s at its other starts. Why is not known. |
-| 821, on `356a0ef0` | 7, each with a spinning process | 9.1% | 0.67 s | Passed. Above 5% starved, that is no evidence for `progress` or `tenant_share`. |
+| 821, with the mends for late agents | 7, each with a spinning process | 9.1% | 0.67 s | Passed. Above 5% starved, that is no evidence for `progress` or `tenant_share`. |
+| 822, likewise | 7 | 5.0% | 0.79 s | No promise broke. **Failed**: `no_crash` 1. One of the audit's own applications got a SIGHUP, in the second in which the shell that had started the run ended. |
