@@ -2,7 +2,7 @@
 
 2027-01-04, with additions on 2027-01-05
 
-Status: current
+Status: current. Beyond 3,000 hosts an agent [connects to only a majority](twenty-thousand-hosts.md).
 
 ## Who leads
 
