@@ -34,17 +34,3 @@ func TestEachHostIsLinkedToAMajorityAndEachMemberToAnEvenPart(t *testing.T) {
 		t.Error("a small cluster's agents leave members out")
 	}
 }
-
-func TestALeaderThatIsStillBeingDialledKeepsItsPlace(t *testing.T) {
-	var tracker Tracker
-	now, others := coflow.Time(0), []Count{{"other", 13_000}}
-	for own := 1000; own <= 10_000; own += 1000 {
-		now += Period
-		if successor := tracker.Successor(now, own, others); successor != "" {
-			t.Fatalf("it hands over with %d hosts", own)
-		}
-	}
-	if tracker.Successor(now+minAheadFor, 10_000, others) == "" {
-		t.Error("it stays once its count has stopped rising")
-	}
-}

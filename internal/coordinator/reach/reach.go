@@ -26,9 +26,6 @@ const (
 	// margin is the part of another member's hosts that the leader may fail to hear. Those hosts are at the floor,
 	// which costs less than a failover costs all the others.
 	margin = 0.1
-	// A leader whose count has grown by this part in one round is still being dialled. When a whole cluster starts, its other work
-	// makes it the slowest at handshakes, and so would any successor's.
-	rising = 0.02
 )
 
 // A Count is how many hosts a member has heard within Window.
@@ -39,17 +36,12 @@ type Count struct {
 
 // A Tracker is one leader's memory of the counts. The zero value is ready for a new term.
 type Tracker struct {
-	own        int                    // in the last round
 	aheadSince map[string]coflow.Time // the members that were ahead in every round since then
 }
 
 // Successor takes a round of counts: the leader's own, and those of the members that answered and are fit to lead. It
 // returns the member to hand over to, or "" for none.
 func (j *Tracker) Successor(now coflow.Time, own int, others []Count) (successor string) {
-	if j.own > 0 && float64(own) > (1+rising)*float64(j.own) {
-		j.aheadSince = nil
-	}
-	j.own = own
 	ahead := map[string]coflow.Time{}
 	most := 0
 	for _, other := range others {
