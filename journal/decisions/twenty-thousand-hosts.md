@@ -29,7 +29,7 @@ Any two majorities overlap. So whenever there is a leader, one of an agent's mem
 - **Up to 3,000 hosts nothing changes.**
 
 The simulator takes its links and that patience from the same package, and `torture` relays on every even seed from 5,000,000.
-We forced relays on 25 other seeds as well. One broke `tenant_share`, by 1.41 s against 1, and does not without relays: see [the seed](#a-seed-that-is-not-explained).
+25 seeds have run with relays and without racks. One broke `tenant_share`, by 1.41 s against 1, and does not without relays: see [the seed](#a-seed-that-is-not-explained).
 
 Two more things grew with the hosts. Each agent listed the directory's 625 pages in its hello, 140 MB in all at a failover, and now names them by one digest.
 And an agent that had ever relayed a job's call stayed connected to every member's API. In a large cluster it now hangs up after an idle minute. The benchmark's agents would never have shown that.
