@@ -49,7 +49,7 @@ These are means of seeds 1 to 3, on `bbb5c87a`. With `--undeclared` nothing yiel
 | one uplink halved, undeclared | 1,107 | 106 | 61.1 |
 | **one uplink halved** | 718 | 24.2 | 65.1 |
 
-The target for small p99 was 3.5 on 200 hosts, which we did not run. The queue that ranks the large coflows is up to 3.4 ms long, and a small one crosses it several times.
+On 200 hosts the mean is 178 ms and small p99 4.4, which misses the target of 3.5. The queue that ranks the large coflows is up to 3.4 ms long, and a small one crosses it several times.
 Without racks, `peak`, `crowded` and `habits` give the same results as before.
 
 These are the gains of single changes while we worked, in mean CCT on seed 1. Runs differ by about 10 ms with any change at all.
@@ -66,18 +66,20 @@ These are the gains of single changes while we worked, in mean CCT on seed 1. Ru
 
 Separate windows cut the time of a flow within a rack, beside a flooded uplink, from 4.5 s to 2.8. That is what its port had left.
 
-Emulated on real TCP, with ten hosts on three busy cores and an early version, one run each: four large flows fill an uplink as fast as one port, and 10 MB crosses it every 50 ms.
+Emulated on real TCP, on `534e1040`, with ten hosts on three cores of a busy machine, one run each. Four large flows fill an uplink as fast as one port, a fifth stays within a rack, and 10 MB crosses every 50 ms.
+The run on 48 hosts that the target is for was not made.
 
-| | the large flows, ms | 10 MB: mean; p99, ms |
-| --- | --- | --- |
-| plain CUBIC | 4,213 | 33; 142 |
-| streams, not yielding | 4,240 | 30; 44 |
-| streams | 4,296 | 17; 30 |
-| streams, with queues of 2 ms | 4,284 | 21; 52 |
-| in place, not yielding | 4,286 | 118; 223 |
-| in place | 4,304 | 35; 50 |
+| | the large flows, ms | within the rack, ms | 10 MB: mean; p99, ms |
+| --- | --- | --- | --- |
+| plain CUBIC | 4,248 | 2,127 | 30; 98 |
+| streams, undeclared | 4,249 | 2,779 | 45; 84 |
+| streams | 4,433 | 2,345 | 21; 37 |
+| streams, with queues of 2 ms | 4,302 | 2,321 | 28; 50 |
+| in place, undeclared | 4,320 | 2,856 | 130; 1,188 |
+| in place | 4,498 | 2,612 | 39; 97 |
 
-That run in place broke `port_capacity`. Two more did not, and we did not find the cause.
+With an earlier version, one of three runs in place broke `port_capacity`, and we did not find the cause.
+Two runs with `halve-uplink` stood still for the whole fault. We put that down to the test bed: a queued packet that is larger than the shaper's new bucket never leaves. It now gets a new queue, and twelve halvings since stalled nothing.
 
 ## Where nobody has declared a rack
 
@@ -106,4 +108,5 @@ In declared racks, such slow hosts still cost a p99 of 30 for 17, and a quarter 
 
 - Of `torture`'s seeds 2000000 to 2000023 at `--scale 250`, five failed before that last change, and 2000010 and 2000023 still break `tenant_share`, by up to 3 s.
   Each has a slice of 25% or more, an uplink of a quarter of one port or less, and long spells without a leader. Other tolerances only moved the failure between seeds.
+- With both transports, of seeds 2000024 to 2000035, 2000026 breaks `port_capacity`: senders released 109% towards a port. It has a slice of 40%.
 - Large coflows also yield to traffic that no agent schedules on an uplink. That was not measured.

@@ -38,7 +38,10 @@ link set %[1]sd master %[3]s up`
 // Uplink is the rate that the racks were built with.
 func (n *Network) Uplink() coflow.Rate { return n.config.Uplink }
 
-// SetUplink shapes a rack's uplink, both ways.
+// SetUplink shapes a rack's uplink, both ways. It drops what is queued there, since a packet that is larger than the new
+// bucket would block the link for good.
 func (n *Network) SetUplink(rack int, rate coflow.Rate) error {
-	return run(fmt.Sprintf("qdisc replace dev %[1]su %[2]s\nqdisc replace dev %[1]sd %[2]s", n.rackBridge(rack), n.bucket(rate)), "tc", "-batch", "-")
+	const shape = "qdisc replace dev %[1]s root pfifo\nqdisc replace dev %[1]s %[2]s\n"
+	bridge, bucket := n.rackBridge(rack), n.bucket(rate)
+	return run(fmt.Sprintf(shape, bridge+"u", bucket)+fmt.Sprintf(shape, bridge+"d", bucket), "tc", "-batch", "-")
 }
