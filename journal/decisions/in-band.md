@@ -79,6 +79,18 @@ These are the gains of single changes with 2,000 connections, one run each on 4 
 | look only at lanes that have changed, and rest longer | 22.9 |
 | relay less, bulk | 24.2 |
 
+And these are the gains of its two halves. Each variant ran three times in turn, on 4 cores of a busy machine, by
+`bench link --transports in-place --capacity 10Gbps --connections 0 --idle 0 --listed-hosts 2 --duration 1s --rounds 100`. The first three columns are of 8 fetching connections. The wire needs 8 ms for 10 MB.
+
+| | Gbps | agents' cores | 10 MB, median in ms | a lone fetch in ms |
+| --- | --- | --- | --- | --- |
+| as built | 9.87; 9.96; 9.92 | 0.82; 0.75; 0.87 | 8.3; 8.3; 8.4 | 0.47; 0.41; 0.38 |
+| no budget is lent, so the agents make every grant | 9.60; 8.34; 9.83 | 0.95; 0.93; 1.05 | 10.8; 19.1; 15.1 | 0.75; 0.66; 0.80 |
+| signals are dropped, so the agents relay them | 9.34; 8.64; 9.68 | 2.24; 2.40; 2.34 | 23.3; 110.8; 12.6 | 0.94; 0.84; 0.86 |
+| plain TCP, unshaped | | | | 0.21 to 0.34 |
+
+Signals save nearly all of the processor time, and the kernel's grants mainly delay. Neither was measured by itself with 2,000 connections.
+
 ## Targets that were missed
 
 - **One fetching connection** rose from 10-11 Gbps to 9-15, which is 0.53 of unshaped plain TCP in the quietest run. The target was 0.85.

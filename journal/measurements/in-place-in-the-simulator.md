@@ -54,6 +54,8 @@ Of the 80 fresh seeds from 910000, 14 failed, on `721d4c26` with [the mends for 
 A port of 10 Mbps carries 810 segments in a second, and half that without a lease. No order gets more coflows than that through. Smaller grants would gain little, since a window counts in units of 1 KB on recent kernels, and TCP sends a part of a segment only after 200 ms.
 But the slice takes its part first, and a coflow with several flows may get several probes. So the promise breaks sooner: with 960 coflows at 25 Mbps and a slice of 25%, with 570 and a slice of 40%, and with 230 at 10 Mbps just after a peer's restart.
 
+Four of those seeds (910001, 910054, 910055 and 910062) were run again at `--scale 25`, whose ports are ten times as fast, on `534e1040`. All four passed, with stalls of at most 0.61 s.
+
 **Tried, and not kept:** probes went before the slice whenever that was ahead of its rate. The longest stall went from 1.37 s to 0.85 (910039) and from 1.01 to 0.56 (910072), but from 1.20 to 1.83 (910054), and 910048 had not ended after a simulated hour. Why was not found.
 
 ## The outside audit
@@ -65,3 +67,4 @@ Real processes in network namespaces, with `AUDIT_IN_PLACE=1`.
 | 820, on `721d4c26` | 7 | 2.8% | 0.67 s | **Failed**: `exactly_once` 2. Two claims were refused with `peer_unreachable` 1.7 s after their far host's reboot had ended, before any byte. That agent took 7.4 s to load its BPF programs, and 0.3 to 0.7 s at its other starts. Why is not known. |
 | 821, with the mends for late agents | 7, each with a spinning process | 9.1% | 0.67 s | Passed. Above 5% starved, that is no evidence for `progress` or `tenant_share`. |
 | 822, likewise | 7 | 5.0% | 0.79 s | No promise broke. **Failed**: `no_crash` 1. One of the audit's own applications got a SIGHUP, in the second in which the shell that had started the run ended. |
+| 823, on `534e1040` | 7 | 7.4% | 0.91 s | Passed, again with no evidence for `progress` or `tenant_share`. |
