@@ -113,6 +113,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Measuring the path that programs use](decisions/measuring-in-place.md)
 - 2027-01-08 [A short manual, and what left it](decisions/a-short-manual.md)
 - 2027-01-08 [Granting in the kernel, so that no byte waits for a process](decisions/in-band.md)
+- 2027-01-08 [What a claim costs](decisions/what-a-claim-costs.md)
 - 2027-01-08 [Scheduling pods from inside their namespaces](decisions/pods.md)
 - 2027-01-08 [Racks: large coflows yield to delay](decisions/racks.md)
 - 2027-01-08 [Coflows that nobody names](decisions/inferred-coflows.md)

@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current
+Status: current, except [for an agent in real time](what-a-claim-costs.md)
 
 All figures are of real processes in network namespaces, on a busy virtual machine.
 

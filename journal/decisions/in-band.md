@@ -97,7 +97,7 @@ Signals save nearly all of the processor time, and the kernel's grants mainly de
 - **A port of 100 Gbps with 8 connections** fell from 86-90 Gbps to 52-57, where plain TCP had 63-91 (three runs, 32 idle cores). With 200 it rose from 65-80 to 92-98.
   With 8 the agents now take 0.1 cores and not 3.2, and TCP waits for its window. Either the window is too small, or the programs' threads now do the sending that the agents' did. On another machine the new code gave 99.1.
 - **`crowded` on 32 hosts** at `--scale 250` has not gained: a mean of 1,558 and 1,686 ms against 1,624 before, and about 870 for plain TCP. Small coflows' p99 slowdown was 268 and 388 against 89.
-  One new run and two old ones left coflows unfinished. The agents took 14 cores, for the claim and release of each flow, which this work did not touch.
+  One new run and two old ones left coflows unfinished. The agents took 14 cores, [which was wrongly put down to claims](what-a-claim-costs.md).
 - **With every core busy,** one run of `bench link --busy-cores` gave 20.6 to 24.5 Gbps with 8 and 2,000 connections, and 8 to 23 ms for 10 MB. Two more, and all three of the old code, were stopped after 60 s.
 - `peak` on 50 hosts was not measured.
 

@@ -31,7 +31,8 @@
 //	unscheduled.go                     how much of the host's traffic is not scheduled
 //	probe.go                           the server for other hosts' doctors
 //
-// The reasons are in journal/decisions/in-place.md, journal/decisions/in-band.md, journal/decisions/no-way-around.md, journal/decisions/pods.md and
+// The reasons are in journal/decisions/in-place.md, journal/decisions/in-band.md, journal/decisions/what-a-claim-costs.md,
+// journal/decisions/no-way-around.md, journal/decisions/pods.md and
 // journal/decisions/promises-in-place.md.
 package inplace
 
