@@ -43,14 +43,6 @@ static __always_inline void record_segment(struct agent *agent, struct slot *slo
 		wake_agent(number, FIN_SEEN);
 }
 
-// has_more_to_come reports whether the peer may need ACKs in order to use its grants. Two ports stand idle while it waits for one,
-// so a late reader must not hold them up. Old bytes make TCP's next 16 ACKs prompt.
-static __always_inline bool has_more_to_come(struct slot *slot)
-{
-	struct lanes *l = &slot->lanes;
-	return l->terms[INGRESS].window && !slot->obstacle && since(l->their_ready, slot->peer_seq) > l->their_segment;
-}
-
 // ingress takes signals, and lowers the window for what this host sends.
 static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 {
@@ -76,13 +68,12 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 		return NEXT_PROGRAM;
 	}
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
-	bool is_ack = (s.tcp.flags & (SYN | RST | ACK)) == ACK, plausible = false, delays_acks = false;
+	bool is_ack = (s.tcp.flags & (SYN | RST | ACK)) == ACK, plausible = false;
 	if (tp) {
 		record_unlocked(slot, tp, sk);
 		notice_signature(skb, &s, slot, tp);
 		slot->expected = tp->rcv_nxt;
 		plausible = is_plausible(&s, slot, tp);
-		delays_acks = may_delay_acks((void *)tp);
 	}
 	bpf_sk_release(sk);
 	if (!is_ack)
@@ -95,17 +86,14 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 			slot->lanes.pinged_at = 0;
 			slot->lanes.in_band = true;
 		}
-		if ((heard & ACK_NOW || (heard & NEWS && delays_acks && has_more_to_come(slot))) && plausible)
+		if (heard & ACK_NOW && plausible)
 			send_copy(skb, link_header, number, OLD_BYTES, 0);
 		if (heard != FORGED && pump(skb, link_header, number, heard & PING ? PONG : 0, can_copy(skb, link_header, &s)))
 			show_window(skb, link_header, slot, number, false);
 		return DROP;
 	}
-	__u32 received = slot->peer_seq;
 	if (plausible && intact)
 		record_segment(agent, slot, number, &s);
-	if (delays_acks && slot->peer_seq != received && skb->len <= CHEAP_COPY && has_more_to_come(slot))
-		send_copy(skb, link_header, number, OLD_BYTES, 0);
 	pump(skb, link_header, number, 0, can_copy(skb, link_header, &s));
 	lower_window(skb, &s, send_window(number, bpf_ntohl(s.tcp.ack)));
 	slot->last_ack[EGRESS] = bpf_ntohl(s.tcp.ack);

@@ -73,9 +73,6 @@ struct inet_connection_sock {
 	void *icsk_ulp_ops;
 	__u8 icsk_retransmits, icsk_backoff;
 	__u32 icsk_user_timeout;
-	struct {
-		__u8 quick, pingpong;
-	} icsk_ack;
 } __attribute__((preserve_access_index));
 
 struct tcp_options_received {
@@ -160,12 +157,6 @@ static __always_inline bool wants_errors(struct inet_sock *inet)
 		return true;
 	struct ipv6_pinfo *ipv6 = bpf_core_field_exists(inet->pinet6) ? inet->pinet6 : NULL;
 	return HAS_BIT(ipv6, recverr) && ipv6 && BPF_CORE_READ_BITFIELD_PROBED(ipv6, recverr);
-}
-
-// may_delay_acks reports whether TCP may soon leave its ACKs until its program reads.
-static __always_inline bool may_delay_acks(struct inet_connection_sock *icsk)
-{
-	return icsk->icsk_ack.quick <= 1 || icsk->icsk_ack.pingpong;
 }
 
 // record_progress notes what TCP has sent and received. The packets have normally told all of that already. But the fate
