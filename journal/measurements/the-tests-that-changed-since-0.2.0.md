@@ -57,6 +57,29 @@ A pool with over 3 MB waiting, a JSON escape, or a bad ticket of its own tenant 
 | Go's and Python's blocks, Spark, and the move to one harness | Assertions were kept or added, or follow an upgrade step. |
 | CI | No package or test has left it. `make test` no longer lints, but CI does. |
 
+## The second reading
+
+Another reader, who also wrote none of them, read every changed line of an existing test or audit from `2f83488f` on, in some 55 files. This was reading, with the runs that are named below.
+
+| change | as strict? |
+| --- | --- |
+| The built-in audit excuses `unverified` if a connection's exit was paused for 55 s, where it wanted 10 minutes. | **No: it gained an excuse, after seed 910037 had failed.** Accepted, since a fault of the coflow's own host permits that ending, and the entrance gives a peer up after a minute. It had no test. `APausedExitIsACauseOfDoubtOnceItsEntranceGivesItUp` now plants four cases that it must not excuse. |
+| The same audit checks the slice of racks' ports. | Stricter. A halved uplink halves the due and excuses nothing. A change of settings binds a rack only once every host could have heard it, which is lenient while any host is cut off. Seeds 2000010 and 2000023 fail it, and got no excuse. |
+| `stagesGoOnThroughAnOutage...` became `stagesThatNobodyCanAdmitWait...`. | **No.** A Spark stage with no quota now waits where it went on. The fallback was deleted on purpose, and the changelog has the step. `OutagesStopNoNewStage` has the same faults, and now wants each stage's own coflow. |
+| `GoingAroundGainsNothing` and `EachUsersTenantHasItsShare` run at scale 0.01, and `TenantsWithNoClaimsShareAnIdlePort` at 100. | **Narrower, with the same limits.** Unclaimed traffic no longer ranks last, so at scale 1 it rightly passes a giant. The first still shows that no trick avoids the gates. That none sheds attained service is tested only on the core, and not on real connections. |
+| `PausingGainsLittle` allows 1.25 times the steady share. | It is new, and was first written with 1.05, which bursts of 400 ms missed. So pausing does gain an eighth, and the manual now says so. |
+| `WhatBecomesOfAConnectionWhoseAgentEndsInACut` waits 300 ms before its cut. | Yes, though this changed a fault test's timing after a failure. One story assumed that an acknowledgement had crossed. A new story has it miss the cut, and forbids `complete`. The wait is for time, so a stalled machine can still fail the test. |
+| `AWideGiantLeavesTheTopQueueEarly` no longer needs to see the giant in the top queue. | Yes. Both bounds stay, and another guard keeps it from passing on nothing. |
+| Fixtures of `sched/host` and `sched/policy` have 64 or 100 times the bytes for the last queue, and 10 MB for a small coflow. | Yes. There are six more queues, and waiting bytes count. |
+| `SharesCountOnlyWhatHappenedInTheWindow` lost its steps for baselines and restarts. | Yes. Agents now report gains, and the window's edges are still checked to the second. |
+| `EnforcingHelpsTheSmallCoflow` has other observed times. | Yes. The thresholds are the same, and a second case bounds the gain from above. |
+| Workloads with `racks`, `job` or `history` left the lists of what is refused or ignored. | Yes. They are now obeyed, and have tests of their own. |
+| X89, X100 and C70 lost their marks. K61, D121, T210 and C113 gained tests that are expected to fail. | Stricter. |
+| The model of homes, pinned formats, `Lease.Start` for `HighestID`, `completeAtOnce`, and the order of CI's stages | Yes. No assertion or stage was dropped. The header of a claim was pinned anew, for a protocol that is not released. |
+| `ALeaderThatIsStillBeingDialledKeepsItsPlace` came and went with its mechanism. `HarshRunsInPlace` is new, and leaves out three slow seeds that passed. | Nothing was lost. |
+
+Nothing had to be restored.
+
 ## Runs of the outside audit
 
 | code | seed | verdict |

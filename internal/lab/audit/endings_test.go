@@ -179,6 +179,27 @@ func TestAHostsSilenceIsACauseOfDoubtOnlyIfItLasts(t *testing.T) {
 	)
 }
 
+func TestAPausedExitIsACauseOfDoubtOnceItsEntranceGivesItUp(t *testing.T) {
+	during := func(effect record.Effect, host coflow.Host, from, to coflow.Time) func(*scene) {
+		return func(s *scene) {
+			s.run.Idle = defaultIdle
+			j := s.job("ads")
+			f := j.unnamed(sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f.serve(sec, 2*sec, 1)
+			f.end(2*sec+ms, true, true)
+			s.fault(effect, from, to, host)
+			j.call(70*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Unverified, Reason: "silence"})
+		}
+	}
+	catches(t, report.CompleteAfterAck, 80*sec,
+		plant{"for over a minute", "", during(record.AgentPaused, 1, 1500*ms, 75*sec)},
+		plant{"for less", "is unverified", during(record.AgentPaused, 1, 1500*ms, 50*sec)},
+		plant{"once it has told of the end", "is unverified", during(record.AgentPaused, 1, 9*sec, 75*sec)},
+		plant{"another host is paused", "is unverified", during(record.AgentPaused, 2, 1500*ms, 75*sec)},
+		plant{"it is only cut from the leader", "is unverified", during(record.AgentCut, 1, 1500*ms, 75*sec)},
+	)
+}
+
 func TestAnEarlierRebootIsACauseOnlyIfNoLeaderCouldHearItsAgent(t *testing.T) {
 	ended := func(deafUntil coflow.Time) func(*scene) {
 		return func(s *scene) {
