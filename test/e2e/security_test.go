@@ -129,7 +129,7 @@ func TestTokens(t *testing.T) {
 
 		// Every method is tried, so that one added later cannot be left open by mistake.
 		tokenless := []protoreflect.Name{"Renew", "Join", "WatchLeader"} // two have proofs of their own, and one tells no secret
-		forTenants := []protoreflect.Name{"GetStatus", "GetMember", "GetOverview", "Explain", "Search", "GetHost", "GetHistory"}
+		forTenants := []protoreflect.Name{"GetStatus", "GetMember", "GetOverview", "Explain", "Search", "GetHost", "GetHistory", "ListInferred", "GetUsage"}
 		for _, method := range everyMethod() {
 			name := method.Name()
 			service := method.Parent().FullName()
@@ -142,6 +142,12 @@ func TestTokens(t *testing.T) {
 				}
 			}
 			if slices.Contains(tokenless, name) {
+				continue
+			}
+			if name == "HandOver" { // It takes an agent's pass, for which no token will do.
+				for who, token := range map[string]string{"a stranger": "", "a tenant": s.Secrets.TenantTokens["bob"]} {
+					s.expectRefused(t, who+" calls HandOver", "only a ticket's home", refusal(token, http.StatusForbidden))
+				}
 				continue
 			}
 			s.expectRefused(t, "a stranger calls "+string(name), "no token", refusal("", http.StatusUnauthorized))
@@ -311,7 +317,7 @@ func TestImpostors(t *testing.T) {
 		} {
 			s.expectRefused(t, name, c.logged, func(t *testing.T) error { return closedOn(dialWith(t, c.as, c.address), nil) })
 		}
-		s.expectRefused(t, "an agent reports as another host", "host h2 has the number 2, and sent a report for number 0", func(t *testing.T) error {
+		s.expectRefused(t, "an agent reports as another host", "host number 2 sent a report for number 0", func(t *testing.T) error {
 			leader, err := s.Leader(t.Context())
 			check(t, err)
 			return closedOn(uplink(t, stolen, s.Config.Coordinators[leader]), wire.AppendFrame(nil, reportFrame, (&wire.Report{Host: 0, Seq: 1}).Append))
