@@ -124,6 +124,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-04 [The first working build, as a baseline](measurements/baseline.md)
 - 2027-01-04 [Why the kernel counted more bytes than the gates](measurements/the-kernels-count.md)
 - 2027-01-04 [What runs on separate machines showed](measurements/real-machines.md)
+- 2027-01-08 [Connections in place on separate machines](measurements/in-place-on-separate-machines.md)
 - 2027-01-04 [Bugs that tests found only under load](measurements/tests-on-a-crowded-machine.md)
 - 2027-01-04 [A review by someone new to the code](measurements/reading-it-fresh.md)
 - 2027-01-04 [Every measurement that the documents once reported, commit by commit](measurements/measurements.md)
