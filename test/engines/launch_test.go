@@ -21,8 +21,12 @@ func (r *rig) inCheckout(path string) string {
 	return path
 }
 
+func (r *rig) daskEnv() []string {
+	return []string{"PYTHONPATH=" + daskHome + ":" + r.inCheckout("python"), "DASK_TEMPORARY_DIRECTORY=" + r.dir, "OMP_NUM_THREADS=1"}
+}
+
 func startDask(r *rig, connector bool) {
-	env := []string{"PYTHONPATH=" + daskHome + ":" + r.inCheckout("python"), "DASK_TEMPORARY_DIRECTORY=" + r.dir, "OMP_NUM_THREADS=1"}
+	env := r.daskEnv()
 	scheduler := r.command(0, env, "python3", "-m", "dask", "scheduler", "--host", r.ip(0), "--no-dashboard")
 	if connector {
 		scheduler.Args = append(scheduler.Args, "--preload", "shufflefair.dask")

@@ -10,7 +10,6 @@ from distributed import Scheduler
 from ._scheduler import Coflows
 
 
-async def dask_setup(scheduler: Scheduler) -> None:
-    coflows = Coflows(scheduler)
-    await coflows.greet()
-    scheduler.add_plugin(coflows, name="shufflefair")
+def dask_setup(scheduler: Scheduler) -> None:
+    """Dask only logs a preload's errors, so whatever can fail is left to the plugin's start."""
+    scheduler.add_plugin(Coflows(scheduler), name="shufflefair")

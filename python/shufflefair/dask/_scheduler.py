@@ -46,17 +46,17 @@ class Run:
 
 
 class Coflows(SchedulerPlugin):
+    _client: Client  # from the start on
+
     def __init__(self, scheduler: Scheduler) -> None:
         self._scheduler = scheduler
-        self._client = Client()
         self._runs: dict[str, Run] = {}  # by the shuffle's ID
         self._endings: set[asyncio.Future[None]] = set()
 
-    async def greet(self) -> None:
-        """Fails for a missing agent or a wrong token, and has the agent fetch a quota."""
-        await patiently(functools.partial(self._client._call_once, "/v1/hello", {}), RESTART_PATIENCE)
-
     async def start(self, scheduler: Scheduler) -> None:
+        """Stops the scheduler for a missing agent or a wrong token, and has the agent fetch a quota."""
+        self._client = Client()
+        await patiently(functools.partial(self._client._call_once, "/v1/hello", {}), RESTART_PATIENCE)
         scheduler.handlers["shufflefair_ticket"] = self._ticket
         await scheduler.register_worker_plugin(None, dumps(Senders()), name="shufflefair", idempotent=False)
 

@@ -28,9 +28,13 @@ MAX_IDLE = 256
 
 class Senders(WorkerPlugin):
     async def setup(self, worker: Worker) -> None:
-        agent = Agent(None)
         ip, port = get_address_host_port(worker.address)
-        hello = await patiently(functools.partial(agent.call, "/v1/hello", {"host": ip, "port": port}), RESTART_PATIENCE)
+        try:
+            agent = Agent(None)
+            hello = await patiently(functools.partial(agent.call, "/v1/hello", {"host": ip, "port": port}), RESTART_PATIENCE)
+        except Error as error:  # Dask would only log it, and run this worker's shuffles unscheduled.
+            worker.loop.add_callback(_stop, worker, f"shufflefair: {error}")
+            raise
         runs = worker.plugins["shuffle"].shuffle_runs
         refresh = runs._refresh
 
@@ -43,6 +47,11 @@ class Senders(WorkerPlugin):
             return run
 
         runs._refresh = refresh_and_schedule
+
+
+async def _stop(worker: Worker, reason: str) -> None:
+    await worker  # Until it has started, its nanny does not answer, so closing it would hang.
+    await worker.close(reason=reason)
 
 
 class Pool:
