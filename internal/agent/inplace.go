@@ -92,8 +92,10 @@ func (l *Locked) Tenant(name string) (wire.TenantEntry, bool) {
 	return l.directory.Tenants[i], true
 }
 
-// IsReleased reports whether the operator has released a host's unclaimed connections.
-func (l *Locked) IsReleased(h coflow.Host) bool { return l.directory.byNumber[h].Released }
+// IsReleased reports whether the operator has released a host's unclaimed connections, or has removed the host.
+func (l *Locked) IsReleased(h coflow.Host) bool {
+	return l.directory.byNumber[h].Released || l.directory.isRevoked(h)
+}
 
 // IsRevoked reports whether a ticket's tenant or token has been revoked, or its life of the cluster is over.
 func (l *Locked) IsRevoked(t coflow.Ticket) bool { return (*Agent)(l).checkTenant(t) != nil }

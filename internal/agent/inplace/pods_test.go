@@ -18,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // A podbed is a testbed whose hosts have pods. Every address may be on any host.
@@ -301,4 +302,17 @@ func TestPodsAndHostsReachEachOther(t *testing.T) {
 	b.transfer(translated.server, translated.client, coflow.MB)
 	b.expectRefusal(near.api.Claim(b.ctx, byAddresses(translated, b.register())), tunnel.NotInPlace, "translated")
 	b.eventually("the translated connection is counted", func() bool { return b.metric(0, "in_place_escapes_total") == "1" })
+}
+
+// Its kernel goes on naming it in handshakes, although no agent will ever answer for it.
+func TestPodsOnARemovedHostAreLeftAlone(t *testing.T) {
+	testenv.Long(t)
+	b := newPodbed(t, false, intercepting(2))
+	near, far := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
+	early := b.between(near, far)
+	b.drain(1, true)
+	b.inject(fault.KillAgent, 1)
+	must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: cluster.HostName(1)}))
+	b.expectUnscheduled(early)
+	b.expectUnscheduled(b.between(near, far))
 }
