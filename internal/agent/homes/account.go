@@ -24,7 +24,7 @@ type account struct {
 	Credential
 	owner    owner
 	core     home.Account
-	stored   home.UsedIDs  // as the store has it
+	stored   home.Revision // as the store has it
 	resumed  bool          // Its quota is the last agent's.
 	template coflow.Ticket // of its latest quota, with the token's mark
 	name     string        // its tenant's

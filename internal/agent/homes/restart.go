@@ -48,7 +48,7 @@ type owedCoflow struct {
 func (s *Service) storeQuota(a *account) {
 	saved := a.core.Save(clock.Now())
 	switch {
-	case saved.Used == a.stored:
+	case saved.Revision() == a.stored:
 	case saved.Used.First == 0:
 		s.store.remove(a.owner.quotaName())
 	default:
@@ -56,7 +56,7 @@ func (s *Service) storeQuota(a *account) {
 		saved.Key = nil
 		s.store.put(a.owner.quotaName(), storedQuota{SavedQuota: saved, Key: key, TenantName: a.name})
 	}
-	a.stored = saved.Used
+	a.stored = saved.Revision()
 }
 
 // resume gives a new account the quota that the last agent had for it.
@@ -67,7 +67,7 @@ func (s *Service) resume(a *account) {
 		q.Quota.Key = q.Key
 		a.core.Resume(q.SavedQuota, q.running)
 		a.useTemplate(q.Template, q.TenantName)
-		a.stored, a.resumed = q.Used, true
+		a.stored, a.resumed = q.Revision(), true
 	}
 }
 

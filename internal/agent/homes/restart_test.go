@@ -146,3 +146,21 @@ func TestAHomeThatMissedAnAgentsStartDoubtsItOnlyForOlderTickets(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartedHomeRemembersTheStartsThatItHadHeardOf(t *testing.T) {
+	b := newTestbed(t)
+	agent := must(config.LoadAgent(config.Overrides{File: b.Layout.Host("h0") + "/" + config.FileName}))
+	turnover := func() uint32 { return must(agent.Trust.CheckTicket(b.provisional("").Ticket, time.Time{})).Turnover }
+	before := turnover()
+	b.check(must(b.Inject(b.ctx, fault.KillAgent, 1))())
+	b.awaitQuota(b.from) // It comes behind that agent's start.
+	heard := turnover()
+	for ; heard == before; heard = turnover() {
+		time.Sleep(500 * time.Millisecond) // More demand would bring a new quota, which is always stored.
+	}
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	b.restartHome(fault.KillAgent)
+	if got := must(agent.Trust.CheckTicket(b.post("/v1/register", nil).Ticket, time.Time{})).Turnover; got < heard {
+		t.Errorf("the home had heard of %d starts, and its next ticket knows of %d", heard, got)
+	}
+}

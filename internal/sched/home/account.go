@@ -208,11 +208,20 @@ type SavedQuota struct {
 	AskedAt, HeardAt coflow.Time
 }
 
-// UsedIDs bounds the IDs that have been taken from each half of a quota. A SavedQuota is current while this stays the same.
+// UsedIDs bounds the IDs that have been taken from each half of a quota.
 type UsedIDs struct {
 	First               coflow.ID // 0 if there is no quota to save
 	Plain, WithEntrance int
 }
+
+// A Revision stays the same for as long as a SavedQuota need not be stored again.
+type Revision struct {
+	used                UsedIDs
+	turnover, hostsGone uint32 // With old ones, the next agent's tickets would doubt agents that are older than they are.
+}
+
+// Revision returns the quota's revision.
+func (s SavedQuota) Revision() Revision { return Revision{s.Used, s.News.Turnover, s.News.HostsGone} }
 
 // Save returns the quota in use, if there is one.
 func (a *Account) Save(now coflow.Time) SavedQuota {
