@@ -134,7 +134,7 @@ func (m *merge) checkEndsPromptly(s *coflowRecord, t *tally) {
 // for as long as the system waits for a job.
 func (m *merge) checkFailureHasCause(s *coflowRecord, t *tally) {
 	failed := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Failed })
-	if failed == coflow.Never || m.run.Policy != coflow.Default.String() || m.brokeConnection(s, failed) {
+	if failed == coflow.Never || m.run.Policy != coflow.Default.String() || m.brokeConnection(s, failed) || m.exitGaveUp(s, failed) {
 		return
 	}
 	var moving []span
@@ -176,6 +176,19 @@ func (m *merge) brokeConnection(s *coflowRecord, before coflow.Time) bool {
 		}
 	}
 	return false
+}
+
+// exitGaveUp reports whether, before a time, a connection had broken at its exit while its entrance's agent had long stood still.
+// The program at that entrance learns nothing of it.
+func (m *merge) exitGaveUp(s *coflowRecord, before coflow.Time) bool {
+	return slices.ContainsFunc(s.flows, func(f flow) bool {
+		if !f.isTunnel() || f.out == nil || f.in == nil || f.in.clean || f.in.ended > before+m.clockError {
+			return false
+		}
+		return slices.ContainsFunc(m.under(&flow{src: f.src, dst: f.src}, record.AgentPaused), func(x span) bool {
+			return x.from+record.LongOutage <= f.in.ended && f.in.ended <= x.to
+		})
+	})
 }
 
 // checkDoubtHasCause finds a coflow that ended unverified although it had only streams, or no fault had touched its hosts.

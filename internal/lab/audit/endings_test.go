@@ -135,6 +135,31 @@ func TestACoflowIsIdleFromItsLastByteEvenIfItsRegistrationIsAnsweredLater(t *tes
 	catches(t, report.CompleteAfterAck, 30*sec, plant{"after the time-out", "", failed(2 * sec)}, plant{"too soon", "was failed", failed(9 * sec)})
 }
 
+// The coflow's other connection moves to the end, so only the broken one can be the cause.
+func TestAFrozenEntranceIsACauseOfFailureOnlyOnceItsExitHasGivenUp(t *testing.T) {
+	failed := func(frozen coflow.Host, from, to, exitEnds coflow.Time) func(*scene) {
+		return func(s *scene) {
+			s.run.Idle = 600 * sec
+			j := s.job("ads")
+			f := j.unnamed(sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f.serve(sec, 2*sec, 1)
+			f.atReceiver(exitEnds, record.ReceiveFailed, 0, 0)
+			other := j.unnamed(sec, coflow.FlowKey{Flow: coflow.FirstTunnelFlow + 1}, 2, 1)
+			other.serve(sec, 65*sec, 1)
+			other.end(66*sec, false, false)
+			s.fault(record.AgentPaused, from, to, frozen)
+			j.fail(65 * sec)
+		}
+	}
+	catches(t, report.CompleteAfterAck, 70*sec,
+		plant{"after a minute", "", failed(0, 2*sec, coflow.Never, 64*sec)},
+		plant{"too soon", "was failed", failed(0, 30*sec, coflow.Never, 64*sec)},
+		plant{"it had woken", "was failed", failed(0, 2*sec, 60*sec, 64*sec)},
+		plant{"the exit still waited", "was failed", failed(0, 2*sec, coflow.Never, 66*sec)},
+		plant{"another host was frozen", "was failed", failed(3, 2*sec, coflow.Never, 64*sec)},
+	)
+}
+
 func TestOnlyAnEntrancesRestartIsACauseOfDoubt(t *testing.T) {
 	ended := func(state coflow.State, flow coflow.FlowID, at coflow.Time, host coflow.Host) func(*scene) {
 		return func(s *scene) {
