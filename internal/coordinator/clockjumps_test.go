@@ -10,6 +10,28 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
+const longTerm = time.Hour
+
+func TestALeaderForgetsNothingRightAfterALongOutage(t *testing.T) {
+	m := newStateMachine(func() {}, func(err error) { t.Fatal(err) })
+	for _, command := range []registry.Command{
+		registry.Configure{Tenants: []registry.Tenant{{ID: 1, Name: "ads", Weight: 1}}},
+		registry.Register{Tenant: 1, Name: "job"},
+		registry.Cancel{By: registry.Caller{Tenant: 1}, Coflow: 1},
+	} {
+		if err := apply(m, registry.Encode(compat.Newest, wallTime(), command)).err; err != nil {
+			t.Fatal(err)
+		}
+	}
+	const outage = 10 * time.Minute
+	wall, now := wallTime()+outage, clock.Now()+outage
+	for _, led := range []time.Duration{0, 59 * time.Second, time.Minute} {
+		if _, due := m.expiry(wall+led, now+led, led); due != (led == time.Minute) {
+			t.Errorf("%v into the term, due is %v", led, due)
+		}
+	}
+}
+
 func TestAJumpOfTheClockExpiresNothing(t *testing.T) {
 	m := newStateMachine(func() {}, func(err error) { t.Fatal(err) })
 	for _, command := range []registry.Command{
@@ -32,7 +54,7 @@ func TestAJumpOfTheClockExpiresNothing(t *testing.T) {
 		{8 * time.Minute, time.Hour, false},
 		{10 * time.Minute, time.Hour + time.Second, true},
 	} {
-		if _, due := m.expiry(wall+step.passed+step.wrongBy, now+step.passed); due != step.due {
+		if _, due := m.expiry(wall+step.passed+step.wrongBy, now+step.passed, longTerm); due != step.due {
 			t.Errorf("after %v, with a clock wrong by %v: due is %v", step.passed, step.wrongBy, due)
 		}
 	}
@@ -53,8 +75,8 @@ func TestAJumpOfTheClockDoesNotShortenTheLongerLimit(t *testing.T) {
 	}
 	wall := wallTime() + 24*time.Hour
 	now := clock.Now()
-	m.expiry(wall, now)
-	expire, due := m.expiry(wall+11*time.Minute, now+11*time.Minute)
+	m.expiry(wall, now, longTerm)
+	expire, due := m.expiry(wall+11*time.Minute, now+11*time.Minute, longTerm)
 	apply(m, registry.Encode(compat.Newest, wall+11*time.Minute, expire))
 	if ended, queued := m.stateOf(1), m.stateOf(3); !due || ended != coflow.Cancelled || queued != coflow.Failed {
 		t.Errorf("11 minutes after the jump, due is %v, the ended coflow is %v and the queued one %v", due, ended, queued)
@@ -84,7 +106,7 @@ func TestARestartDoesNotLengthenTheQueuesLimit(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if _, due := m.expiry(wallTime(), clock.Now()); due != c.due {
+		if _, due := m.expiry(wallTime(), clock.Now(), longTerm); due != c.due {
 			t.Errorf("if %s, due is %v", name, due)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
@@ -145,10 +146,10 @@ func (m *stateMachine) lookUp(look lookUp) (registry.Coflow, registry.Command, e
 
 // expiry returns the command for what has expired in the registry, and whether anything has. After a jump of the clock,
 // each limit waits until whatever came before the jump is truly that old.
-func (m *stateMachine) expiry(wall, now coflow.Time) (expire registry.Expire, due bool) {
+func (m *stateMachine) expiry(wall, now coflow.Time, led time.Duration) (expire registry.Expire, due bool) {
 	limits := m.setup.Load().Enforced()
 	steady := m.clockJumps.see(wall, now)
-	expire = registry.Expire{SpareQueued: steady < limits.QueueFor, SpareEnded: steady < limits.RetainFor}
+	expire = registry.Expire{SpareQueued: steady < limits.QueueFor, SpareEnded: steady < limits.RetainFor || limits.SparesEnded(led)}
 	m.read(func(r *registry.Registry) {
 		expire.SpareQueued = expire.SpareQueued && !trulyOverdue(r, wall, registry.Reading{Clock: clock.Name(), At: now})
 		due = (!expire.SpareQueued || !expire.SpareEnded) && expire.Due(r, wall)

@@ -399,7 +399,7 @@ func (t *term) housekeeping() {
 	var absences registry.Absences
 	quotaAges := registry.QuotaAges{}
 	for clock.Pause(t.ctx, housekeepingPeriod) {
-		if expire, due := t.state.expiry(wallTime(), clock.Now()); due {
+		if expire, due := t.state.expiry(wallTime(), clock.Now(), clock.Now()-t.began); due {
 			_, _ = t.propose(t.ctx, expire) // After a failure, the next round tries again.
 		}
 		t.adoptTickets()

@@ -339,8 +339,9 @@ type Expire struct {
 	SpareQueued, SpareEnded bool // The ages of these coflows may span a jump of the clock.
 }
 
-// Due reports whether an Expire that spares nothing would change anything.
-func (r *Registry) Due(now coflow.Time) bool { return Expire{}.Due(r, now) }
+// SparesEnded reports whether a leader that has led for some time must still keep all ended coflows. An outage may have
+// outlasted RetainFor, and their jobs are only now repeating the calls that it left unanswered.
+func (l Limits) SparesEnded(led time.Duration) bool { return led < min(l.RetainFor, time.Minute) }
 
 // Due reports whether this Expire would change anything.
 func (e Expire) Due(r *Registry, now coflow.Time) bool {

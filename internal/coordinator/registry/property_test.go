@@ -64,7 +64,7 @@ func TestMembersAgreeAndCoflowsOnlyMoveOn(t *testing.T) {
 			before := r.Snapshot()
 			counts := r.Counts()
 			encodedBefore := r.Snapshot().Encode()
-			due := r.Due(now)
+			due := Expire{}.Due(r, now)
 			var foretold error
 			if reg, is := command.(Register); is {
 				foretold = r.Check(now, reg)
@@ -77,7 +77,7 @@ func TestMembersAgreeAndCoflowsOnlyMoveOn(t *testing.T) {
 			case Register:
 				checkRegistration(t, r, command, got, err, foretold)
 			case Expire:
-				if changed != due || r.Due(now) {
+				if changed != due || (Expire{}).Due(r, now) {
 					t.Fatalf("Due said %v, and Expire changed something: %v", due, changed)
 				}
 			}

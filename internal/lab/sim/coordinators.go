@@ -146,8 +146,8 @@ func (c *control) lead(member int, term uint64) {
 			l.insist(registry.Checkpoint(part))
 		}
 		l.takeOver(quotaAges)
-		if c.registry.Due(c.now) {
-			l.propose(registry.Expire{}, nil)
+		if expire := (registry.Expire{SpareEnded: c.registry.Setup().Enforced().SparesEnded(c.now - l.began)}); expire.Due(c.registry, c.now) {
+			l.propose(expire, nil)
 		}
 	})
 }
