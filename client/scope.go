@@ -136,7 +136,7 @@ type Scope struct {
 	failure error              // of the first connection that broke
 }
 
-// A TunnelError says why a connection was refused or broke. docs/tunnels.md lists the codes.
+// A TunnelError says why a connection was refused or broke. docs/reference/agent-api.md lists the codes.
 type TunnelError struct {
 	Code    string `json:"error"`
 	Message string `json:"message"`

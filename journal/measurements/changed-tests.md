@@ -662,7 +662,7 @@ With N101's fix, the registration in N89's test bears the leader's clock, as a r
 | change | verdict |
 | --- | --- |
 | `TestBytesThatFollowAServersCloseBelongToTheirCoflow` gave the entrance 500 ms to hear of its server's close (A150). Without that sleep, as on a machine that stalls, a park came first and the client waited two minutes for a reset. The test now waits until the entrance's metrics show its flow as finished. Its cases and checks are the same. | **A little weaker, so the sleep is back,** after the wait. Both forms failed when the entrance ignored later bytes, or a park's offset. Only the old one failed when the grace began at the close and not at the client's read, which `TestAClientIsNotResetJustAsItWritesItsNextRequest` also catches. |
-| Was the old test wrong? | **Only in part.** A sleep did not ensure the order that its cases are about, so the wait stays. But the reset that it waited for is [promised](../../docs/tunnels.md#pools) in either order, and did not come in 4 of 4 tries in which the park crossed the close. That is a bug of the agents, which stays open as A150. `TestAClientIsResetWhenItsParkCrossesItsServersClose` shows it. |
+| Was the old test wrong? | **Only in part.** A sleep did not ensure the order that its cases are about, so the wait stays. But the reset that it waited for is [promised](../../docs/reference/agent-api.md#pools) in either order, and did not come in 4 of 4 tries in which the park crossed the close. That is a bug of the agents, which stays open as A150. `TestAClientIsResetWhenItsParkCrossesItsServersClose` shows it. |
 
 ## An undone fix, and a ledger that was tidied away: an independent reader
 

@@ -12,7 +12,7 @@ These bugs are open. Their tests are expected to fail (A191 and T272 have none o
 
 | ID | what a user sees | how likely | what was tried | test |
 | --- | --- | --- | --- | --- |
-| T130 | A coflow completes without the bytes that followed a `move` which the agent would have refused, since the pool had opened nothing for that tenant. The owner sees its connection reset. | Very low. The owner must hold the tickets of two tenants and break [that rule](../../docs/tunnels.md#pools). Before the agent has read the order, it must then die together with its survivor, or the pool's tenant must have over 10 MB of orders waiting on that host. | [Nothing then tells such a pool from any other](../bugs/endings/a-seal-overtook-a-move-to-a-new-tenant.md). It stays by choice: the cures let any tenant fail or [hold up](../bugs/endings/a-flood-of-orders-held-up-all-seals.md) all others' coflows, or make each move wait for an answer. | `tunnel: TestAMoveToANewTenantThatDiesWithAgentAndSurvivorMakesNoCompleteCoflow` |
+| T130 | A coflow completes without the bytes that followed a `move` which the agent would have refused, since the pool had opened nothing for that tenant. The owner sees its connection reset. | Very low. The owner must hold the tickets of two tenants and break [that rule](../../docs/reference/agent-api.md#pools). Before the agent has read the order, it must then die together with its survivor, or the pool's tenant must have over 10 MB of orders waiting on that host. | [Nothing then tells such a pool from any other](../bugs/endings/a-seal-overtook-a-move-to-a-new-tenant.md). It stays by choice: the cures let any tenant fail or [hold up](../bugs/endings/a-flood-of-orders-held-up-all-seals.md) all others' coflows, or make each move wait for an answer. | `tunnel: TestAMoveToANewTenantThatDiesWithAgentAndSurvivorMakesNoCompleteCoflow` |
 | T131 | A coflow fails although both programs have read everything, because the link between the agents failed while its pooled connection was idle and not parked. | The owner must leave the connection unparked for over a second of the cut. Nothing is lost. | Both agents see [the same as of a client that waits](../bugs/endings/a-failed-dial-came-before-the-park.md) for the rest of its answer. It stays by choice: if neither were reset, that client could try no other way past a dead agent for a minute. | `tunnel: TestAFailedDialFailsNoCoflowWhosePooledBytesWereAllRead` |
 | K61 | A coflow completes without a connection, because its seal names only flows. | Very low. The job must hand its ticket to a host that no registration names as an entrance, and leave `tunnels` out of its seal. The leader must not have heard of the connection, which is brand new or on hosts that are cut off. | [Such a seal now asks the registered entrances](../bugs/clients/a-seal-of-flows-ignored-the-registered-entrances.md), which covers the blocks, Spark and `forward` without `--ticket-file`. To doubt other hosts, every coflow would have to wait for every host, also a dead one. Or a ticket would have to say whether it may open connections, which changes every client. | `tunnel: TestASealOfFlowsAloneHidesNoConnectionOfUnheardHosts` |
 | D128 | A coflow completes without the bytes that followed a `move`, because its ticket was signed by an authority that the agent has retired, or does not trust yet. The pool's owner gets `broken`, and its client a reset. | Low. An operator must take a step of a rotation early, as after a leak. That ticket must not be among the last thousand that the agent has checked, or the agent must die before it reads the order. | [A ticket that it has checked now fails its coflow](../bugs/tunnels/a-retired-ticket-hid-a-refused-move.md). Believing others was tried, and let a revoked token fail its tenant's coflows. | `members: TestAMoveWithARetiredTicketFailsACoflowThatIsNewToItsHost` |

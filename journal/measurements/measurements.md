@@ -377,7 +377,7 @@ machines and [from hour to hour](../decisions/slow-hosts.md). Most reports named
 
 ### 200 hosts
 
-On each host, as [benchmarks.md](../../docs/lab.md#on-many-machines) describes, with `default`, `fair` and `aalo` in turn, and three coordinators of 4 cores:
+On each host, as [benchmarks.md](../../internal/lab/README.md#on-many-machines) describes, with `default`, `fair` and `aalo` in turn, and three coordinators of 4 cores:
 
 ```console
 shufflefair bench run peak.jsonl --scale 250 --policy default --configure --host h17 --record /var/tmp/run1 --out part

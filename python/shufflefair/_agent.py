@@ -1,4 +1,4 @@
-"""The HTTP API of the agent on this host, as docs/tunnels.md describes it."""
+"""The HTTP API of the agent on this host, as docs/reference/agent-api.md describes it."""
 
 from __future__ import annotations
 

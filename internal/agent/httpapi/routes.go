@@ -74,7 +74,7 @@ func (s *Server) serveTunnel(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) servePool(w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Upgrade") != tunnel.PoolProtocol {
-		refuse(w, &tunnel.Error{Code: tunnel.BadRequest, Message: "send the header 'Upgrade: " + tunnel.PoolProtocol + "', as docs/tunnels.md describes"})
+		refuse(w, &tunnel.Error{Code: tunnel.BadRequest, Message: "send the header 'Upgrade: " + tunnel.PoolProtocol + "', as docs/reference/agent-api.md describes"})
 		return
 	}
 	owner, err := s.claimantOf(r)

@@ -99,7 +99,7 @@ func Decode(text []byte, into any) error {
 	strict := json.NewDecoder(bytes.NewReader(text))
 	strict.DisallowUnknownFields() // a misspelt "once" would leave a port open
 	if err := strict.Decode(into); err != nil {
-		return &Error{BadRequest, "this is not the JSON that docs/tunnels.md describes: " + err.Error()}
+		return &Error{BadRequest, "this is not the JSON that docs/reference/agent-api.md describes: " + err.Error()}
 	}
 	return nil
 }

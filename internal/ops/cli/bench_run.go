@@ -50,7 +50,7 @@ func newBenchRunCommand() *cobra.Command {
 		Long: fmt.Sprintf(`Play a workload through the public client, open loop, and report completion times and the promises' verdicts.
 
 It starts a cluster of its own, unless --attach points it at one that runs on this machine, or --host makes it one
-host's part in a run on many machines. docs/benchmarks.md and docs/lab.md say more.
+host's part in a run on many machines. docs/benchmarks.md and internal/lab/README.md say more.
 
 Faults are what[:target]@start[+length], or the mixes random and brief. The kinds are %v.`, fault.Kinds),
 		Example: `  shufflefair workload peak --hosts 20 > peak.jsonl

@@ -18,7 +18,7 @@ import java.util.Set;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.JsonNode;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.ObjectMapper;
 
-/** The HTTP API of the agent on this host. docs/tunnels.md describes it. */
+/** The HTTP API of the agent on this host. docs/reference/agent-api.md describes it. */
 final class Agent {
   /** The range of protocols that this release speaks. The agent refuses one that it does not share. */
   private static final String PROTOCOLS = "12";

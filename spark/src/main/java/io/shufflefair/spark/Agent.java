@@ -15,7 +15,7 @@ import java.util.Collection;
 import java.util.function.Supplier;
 import org.apache.spark.storage.BlockManagerId;
 
-/** The tunnel API of the agent on this host. docs/tunnels.md describes it. */
+/** The tunnel API of the agent on this host. docs/reference/agent-api.md describes it. */
 class Agent {
   /** The range of protocols that this release speaks. The agent refuses one that it does not share. */
   static final String PROTOCOLS = "12";

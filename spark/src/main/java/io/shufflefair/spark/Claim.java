@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Has the agents schedule Spark's own connection to a server, in place. docs/in-place.md says how.
+ * Has the agents schedule Spark's own connection to a server, in place. docs/reference/agent-api.md says how.
  *
  * <p>Once claimed, the connection is never released: it is parked in the tenant's standing coflow.
  * So the kernel holds it to the floor whenever an agent is down, and a new stage can then use it

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
- * An executor's conversation with its agent about all of its connections. docs/tunnels.md describes
+ * An executor's conversation with its agent about all of its connections. docs/reference/agent-api.md describes
  * it. No method blocks. When the conversation ends, so do its tunnels.
  */
 final class Pool {
