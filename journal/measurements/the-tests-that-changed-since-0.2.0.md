@@ -78,7 +78,10 @@ Another reader, who also wrote none of them, read every changed line of an exist
 | The model of homes, pinned formats, `Lease.Start` for `HighestID`, `completeAtOnce`, and the order of CI's stages | Yes. No assertion or stage was dropped. The header of a claim was pinned anew, for a protocol that is not released. |
 | `ALeaderThatIsStillBeingDialledKeepsItsPlace` came and went with its mechanism. `HarshRunsInPlace` is new, and leaves out three slow seeds that passed. | Nothing was lost. |
 
-Nothing had to be restored.
+Nothing had to be restored. But `make test` failed in a fresh clone, on two tests that nobody had followed up. This reader changed both, so **they lack a second reader**:
+
+- `TestTokens` tries every call, and met three new ones. `ListInferred` and `GetUsage` are for tenants, and show each only its own rows. `HandOver` takes an agent's pass, and must now refuse both a stranger and a tenant.
+- `TestImpostors` waited for a line of the log that had been reworded. It names the host by number alone now, and the refusal is checked as before.
 
 ## Runs of the outside audit
 
