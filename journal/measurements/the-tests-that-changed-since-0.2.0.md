@@ -64,6 +64,7 @@ Another reader, who also wrote none of them, read every changed line of an exist
 | change | as strict? |
 | --- | --- |
 | The built-in audit excuses `unverified` if a connection's exit was paused for 55 s, where it wanted 10 minutes. | **No: it gained an excuse, after seed 910037 had failed.** Accepted, since a fault of the coflow's own host permits that ending, and the entrance gives a peer up after a minute. It had no test. `APausedExitIsACauseOfDoubtOnceItsEntranceGivesItUp` now plants four cases that it must not excuse. |
+| It excuses `failed` if a connection broke at its exit after its entrance had been paused for 55 s. | **No: a second excuse, after seed 1700009 had failed.** Accepted. Bytes were lost, for which `failed` is the promised ending, and the check had looked only at the frozen end. Four plants bound it. Neither excuse touches `complete`. |
 | The same audit checks the slice of racks' ports. | Stricter. A halved uplink halves the due and excuses nothing. A change of settings binds a rack only once every host could have heard it, which is lenient while any host is cut off. Seeds 2000010 and 2000023 fail it, and got no excuse. |
 | `stagesGoOnThroughAnOutage...` became `stagesThatNobodyCanAdmitWait...`. | **No.** A Spark stage with no quota now waits where it went on. The fallback was deleted on purpose, and the changelog has the step. `OutagesStopNoNewStage` has the same faults, and now wants each stage's own coflow. |
 | `GoingAroundGainsNothing` and `EachUsersTenantHasItsShare` run at scale 0.01, and `TenantsWithNoClaimsShareAnIdlePort` at 100. | **Narrower, with the same limits.** Unclaimed traffic no longer ranks last, so at scale 1 it rightly passes a giant. The first still shows that no trick avoids the gates. That none sheds attained service is tested only on the core, and not on real connections. |
@@ -75,7 +76,7 @@ Another reader, who also wrote none of them, read every changed line of an exist
 | `EnforcingHelpsTheSmallCoflow` has other observed times. | Yes. The thresholds are the same, and a second case bounds the gain from above. |
 | Workloads with `racks`, `job` or `history` left the lists of what is refused or ignored. | Yes. They are now obeyed, and have tests of their own. |
 | X89, X100 and C70 lost their marks. K61, D121, T210 and C113 gained tests that are expected to fail. | Stricter. |
-| The model of homes, pinned formats, `Lease.Start` for `HighestID`, `completeAtOnce`, and the order of CI's stages | Yes. No assertion or stage was dropped. The header of a claim was pinned anew, for a protocol that is not released. |
+| The model of homes, pinned formats, `Lease.Start` for `HighestID`, `completeAtOnce`, a new argument in the tests of clocks' jumps, and the order of CI's stages | Yes. No assertion or stage was dropped. The header of a claim was pinned anew, for a protocol that is not released. |
 | `ALeaderThatIsStillBeingDialledKeepsItsPlace` came and went with its mechanism. `HarshRunsInPlace` is new, and leaves out three slow seeds that passed. | Nothing was lost. |
 
 Nothing had to be restored. But `make test` failed in a fresh clone, on two tests that nobody had followed up. This reader changed both, so **they lack a second reader**:
