@@ -89,10 +89,3 @@ func TestACongestedPathSlowsNoOther(t *testing.T) {
 		}
 	})
 }
-
-// Such a host's queue looks like a path's to all its peers.
-func TestYieldingDoesNotSinkASlowHost(t *testing.T) {
-	c := withSlowHosts(t, 20, 1, 0.6)
-	c.Workload.Racks = workload.Racks{Hosts: 10, Uplink: 10 * c.Workload.Link}
-	atMost(t, "small p99 slowdown", play(t, c).Sizes["small"].Slowdown.P99, 60)
-}

@@ -244,3 +244,10 @@ func TestOneLargeFlowPassesAGiantAtItsSender(t *testing.T) {
 	c.Workload.Coflows = []workload.Coflow{giant, one}
 	atMost(t, "the flow's slowdown", play(t, c).Classes["one"].Slowdown.Mean, 1.2)
 }
+
+// Such a host's queue looks like a path's to all its peers.
+func TestYieldingDoesNotSinkASlowHost(t *testing.T) {
+	c := withSlowHosts(t, 20, 1, 0.6)
+	c.Workload.Racks = workload.Racks{Hosts: 10, Uplink: 10 * c.Workload.Link}
+	atMost(t, "small p99 slowdown", play(t, c).Sizes["small"].Slowdown.P99, 60)
+}
