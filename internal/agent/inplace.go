@@ -76,6 +76,15 @@ func (l *Locked) Core() *host.Host { return l.core }
 // Now is when the lock was taken.
 func (l *Locked) Now() coflow.Time { return l.now }
 
+// LinkedAt returns when the link to a peer came up, or false if it is not up.
+func (l *Locked) LinkedAt(peer coflow.Host) (coflow.Time, bool) {
+	out := l.links[coflow.Egress][peer]
+	if out == nil || out.conn == nil {
+		return 0, false
+	}
+	return out.upAt, true
+}
+
 // Linked reports whether a link to or from a peer is up.
 func (l *Locked) Linked(peer coflow.Host) bool {
 	out := l.links[coflow.Egress][peer]

@@ -37,6 +37,7 @@ type link struct {
 	protocol   compat.Protocol // agreed on in the handshake
 	queued     *turn           // while an attempt waits for a turn
 	begunAt    coflow.Time     // when the last such wait ended
+	upAt       coflow.Time     // when the handshake was done
 	stripes
 	id     uint64 // drawn by the sender
 	peer   coflow.Host
@@ -162,6 +163,7 @@ func (a *Agent) establish(l *link, m *greetedConn, conn *sock.Conn) {
 	l.incarnation = m.incarnation
 	l.certified = m.peer
 	l.conn = conn
+	l.upAt = a.now
 	a.counts.LinksOpened++
 	l.protocol = m.protocol
 	for i := range l.early {

@@ -16,6 +16,8 @@ import (
 const (
 	// answerTimeout is how long a claim waits for the other host's agent. Opening a flow needs no turn at a gate.
 	answerTimeout = 3 * time.Second
+	// loadTimeout extends that while the link is new. Its agent may have just booted, and be waiting for its kernel's programs.
+	loadTimeout = 10 * time.Second
 	// handshakeTimeout is how long a claim waits for the server's socket to exist. It allows for one lost SYN-ACK.
 	handshakeTimeout = 2 * time.Second
 	inquiryPeriod    = time.Second
@@ -137,12 +139,8 @@ func (s *Service) Claim(ctx context.Context, r Request) error {
 }
 
 func (s *Service) awaitAnswer(ctx context.Context, cl *claim) error {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-	defer cancel()
-	select {
-	case <-cl.answered:
+	if cl.isAnsweredWithin(ctx, answerTimeout) || cl.isAnsweredWithin(ctx, s.timeLeftToLoad(cl.Peer)) {
 		return cl.refusal
-	case <-ctx.Done():
 	}
 	return s.withLock(func() error {
 		if !cl.isAnswered() {
@@ -151,6 +149,25 @@ func (s *Service) awaitAnswer(ctx context.Context, cl *claim) error {
 		}
 		return cl.refusal
 	})
+}
+
+func (cl *claim) isAnsweredWithin(ctx context.Context, patience time.Duration) bool {
+	select {
+	case <-cl.answered:
+		return true
+	case <-time.After(patience):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func (s *Service) timeLeftToLoad(peer coflow.Host) (left time.Duration) {
+	s.agent.WithLock(func() {
+		if at, linked := s.locked.LinkedAt(peer); linked {
+			left = at + loadTimeout - s.locked.Now()
+		}
+	})
+	return left
 }
 
 func (s *Service) withLock(f func() error) error {

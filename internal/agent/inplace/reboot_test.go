@@ -116,3 +116,14 @@ func TestARebootOfTheServersHostEndsTheWaitForALateAnswer(t *testing.T) {
 	restart()
 	b.expectEnd(cf, client.Unverified, "in place")
 }
+
+func TestAClaimWaitsForAFarAgentThatIsLoadingItsPrograms(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2, SlowKernel: 6 * time.Second})
+	restart := b.inject(fault.KillAgent, 1)
+	node := must(config.LoadAgent(config.Overrides{File: filepath.Join(b.Layout.Host("h1"), config.FileName)}))
+	b.check(os.RemoveAll(node.InPlace.PinsOf("h1")))
+	restart()
+	p := b.claim(b.connect(0, 1), b.register())
+	b.transfer(p.client, p.server, 20*coflow.KB)
+}

@@ -48,6 +48,7 @@ type childConfig struct {
 	WarmLinks  int
 	Record     string
 	Conditions conditions
+	SlowKernel time.Duration
 
 	RealTimeThreads int // An agent has so many once it runs in real time. With 0 it keeps those that it has.
 }
@@ -233,7 +234,7 @@ func (c *child) startAgent(o childConfig, where config.Overrides, log *slog.Logg
 		options.Trace = gate
 		c.closers = append(c.closers, gate)
 	}
-	inPlace := inplace.Open(node, log)
+	inPlace := openInPlace(o, node, log)
 	c.closers = append(c.closers, inPlace)
 	options.InPlace = inPlace
 	a, err := agent.Start(node, options)
@@ -247,6 +248,24 @@ func (c *child) startAgent(o childConfig, where config.Overrides, log *slog.Logg
 		return err
 	}
 	return c.keep(metrics.ServeAgent(a, tunnels.Tunnels, node))
+}
+
+func openInPlace(o childConfig, node *config.Node[config.Host], log *slog.Logger) *inplace.Service {
+	if o.SlowKernel == 0 {
+		return inplace.Open(node, log)
+	}
+	return inplace.OpenInBackground(node, slog.New(lateHandler{log.Handler(), time.Now().Add(o.SlowKernel)}))
+}
+
+// A lateHandler logs nothing before its time. It stands in for a slow kernel, since loading ends with a line in the log.
+type lateHandler struct {
+	slog.Handler
+	from time.Time
+}
+
+func (h lateHandler) Handle(ctx context.Context, r slog.Record) error {
+	time.Sleep(time.Until(h.from))
+	return h.Handler.Handle(ctx, r)
 }
 
 // keep arranges for a service that has started to be closed when the child stops.

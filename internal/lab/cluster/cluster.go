@@ -62,6 +62,9 @@ type Options struct {
 	// Prioritize gives the nodes the processor priority that the files in deploy/ do, where that is allowed.
 	Prioritize bool
 
+	// SlowKernel is how long agents with nothing pinned take to load their BPF programs, while they carry streams already.
+	SlowKernel time.Duration
+
 	// Faulty makes nodes dial through a wrapper that can be cut. Faults other than those of the network do not need it.
 	Faulty bool
 }

@@ -53,7 +53,9 @@ func (c *Cluster) newProcess(member bool, dirs ...string) *process {
 		Daemon: Daemon{Name: filepath.Base(dirs[0]), LogFile: filepath.Join(dirs[0], LogName), mayLeave: true},
 		argv:   []string{self, childArgument, dirs[0]},
 		env:    os.Environ(),
-		config: childConfig{Member: member, Dirs: dirs, Faulty: o.Faulty, WarmLinks: o.WarmLinks, Record: o.Record, Prioritize: o.Prioritize},
+		config: childConfig{
+			Member: member, Dirs: dirs, Faulty: o.Faulty, WarmLinks: o.WarmLinks, Record: o.Record, Prioritize: o.Prioritize, SlowKernel: o.SlowKernel,
+		},
 	}
 	if !member && os.Getenv("GOMAXPROCS") == "" {
 		// A second thread costs a process of many agents a sixth more processor time, but spares it stalls when several
