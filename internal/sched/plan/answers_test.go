@@ -180,14 +180,29 @@ func TestAStartIsProposedOnceUnlessItIsLost(t *testing.T) {
 }
 
 func TestADeadAgentsLateReportIsNoAnswer(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.logStalls = true
-	l.Seal(l.now, 1, ofHost0)
-	l.restart(0, connected)
-	l.beat(time.Second, 0)
-	l.Hear(l.now, &wire.Report{Host: 0, Seq: 1, Full: true})
-	l.pass(2 * housekeepingPeriod)
-	l.want(coflow.Active, "")
+	for _, sentAt := range []coflow.Time{0, time.Hour} {
+		l := newTerm(t, Progress{})
+		l.logStalls = true
+		l.Seal(l.now, 1, ofHost0)
+		l.restart(0, connected)
+		l.beat(time.Second, 0)
+		l.Hear(l.now, &wire.Report{Host: 0, Seq: 1, Full: true, SentAt: sentAt})
+		l.pass(2 * housekeepingPeriod)
+		l.want(coflow.Active, "")
+	}
+}
+
+func TestAReplacedAgentStartsAgainOnlyByALaterReport(t *testing.T) {
+	for sentAt, want := range map[coflow.Time][]Start{61 * time.Second: nil, 63 * time.Second: {{Host: 0, Incarnation: 1}}} {
+		l := newTerm(t, Progress{})
+		l.restart(0, wire.Report{SentAt: 60 * time.Second})
+		l.pass(2 * time.Second)
+		l.restart(0, wire.Report{})
+		l.Hear(l.now, &wire.Report{Host: 0, Incarnation: 1, Seq: 2, SentAt: sentAt})
+		if got := l.Starts(); !slices.Equal(got, want) {
+			t.Errorf("after a report of %v the leader proposes %v, want %v", sentAt, got, want)
+		}
+	}
 }
 
 func TestAReportThatFollowsALostOneIsNoAnswer(t *testing.T) {

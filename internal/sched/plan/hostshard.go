@@ -45,7 +45,8 @@ type host struct {
 	heardAt       coflow.Time // when the last report came, or else when the host was configured
 	sessionAt     coflow.Time // when the session's first report came
 	startedAt     coflow.Time // of its agent, or 0 if that is not known
-	recorded      Start       // the last that the log has
+	replaced      replacedAgent
+	recorded      Start // the last that the log has
 	startProposed bool
 
 	// These describe the last lease.

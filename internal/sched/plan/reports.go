@@ -63,7 +63,7 @@ func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
 // dispatch notes what a report says of its host, and puts the rest into the coflow shards' batches.
 func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 	h := s.planner.hosts[r.Host]
-	if h == nil {
+	if h == nil || h.replaced.hasSent(r) {
 		return
 	}
 	if !h.inContact || r.Incarnation != h.incarnation {
@@ -373,6 +373,9 @@ func (c *activeCoflow) setPorts(hc *hostCoflow, ports *[2]wire.PortCoflow, held 
 func (s *hostShard) beginSession(now coflow.Time, h *host, incarnation uint64) {
 	s.endSession(h)
 	if incarnation != h.incarnation {
+		if h.seq > 0 {
+			h.replaced = replacedAgent{h.incarnation, h.answers + now - h.heardAt}
+		}
 		h.renews = 0
 		h.freshAt, h.markerLease = 0, 0
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // An agent knows only of the connections that it has carried itself. So its answer covers a coflow only if it was running
@@ -22,6 +23,18 @@ type Start struct {
 	Host        coflow.Host
 	Incarnation uint64
 	Number      Turnover // given by the log, from 1
+}
+
+// A replacedAgent is the one that a host had before its present one. A late report of it must not pass for another start,
+// which would cast doubt on the coflows of its successor.
+type replacedAgent struct {
+	incarnation uint64
+	at          coflow.Time // on its own clock; 0 if there was none
+}
+
+// hasSent reports whether a report is one from before the replacement. A later one shows that this agent is the live one.
+func (a replacedAgent) hasSent(r *wire.Report) bool {
+	return r.Incarnation == a.incarnation && r.SentAt < a.at
 }
 
 // A Removal is a host that has left the cluster.
