@@ -56,6 +56,8 @@ type binding struct {
 	received uint64    // the offset at which the other program's bytes ended; set before written is closed
 	cutAt    time.Time // when the far agent first could not be dialled, while an earlier binding was open
 
+	beforeBreak func(why error) // nil at the entrance. See reportFirst.
+
 	// A binding ends unasked when its server or its pool closes, or at a bad order. The client may write on until its
 	// owner releases the binding.
 	unasked    atomic.Bool
@@ -132,7 +134,15 @@ func (c *pooled) breakOn(l *binding, err error) error {
 	if a := c.abandoned.Load(); a != nil && err != nil {
 		err = a.why
 	}
+	c.announce(l, err)
 	return breakOn(err, c.breaker(l))
+}
+
+// announce comes before an error ends a binding's flows. Once the agent has reset the socket, errors say nothing of the program.
+func (c *pooled) announce(l *binding, err error) {
+	if err != nil && l.beforeBreak != nil && c.abandoned.Load() == nil {
+		l.beforeBreak(err)
+	}
 }
 
 func (c *pooled) breaker(l *binding) context.CancelCauseFunc {
@@ -335,6 +345,7 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	if late != nil && !isUnconfirmed(late) {
 		return late
 	}
+	c.announce(l, unread)
 	return cmp.Or(confirm(c.ctx, in, unread), late)
 }
 

@@ -96,7 +96,10 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	if dial.err != nil {
 		return cmp.Or(context.Cause(ctx), dial.err)
 	}
-	return splice(ctx, cancel, dial.target, in, back)
+	return splice(ctx, func(why error) {
+		s.reportFirst(ctx, ticket, from, why)
+		cancel(why)
+	}, dial.target, in, back)
 }
 
 // A targetDial has its socket or its error once done is closed.
@@ -241,6 +244,7 @@ func (k *pooledExit) awaitEnd() coflow.FlowID {
 
 // carry carries a binding to its end.
 func (k *pooledExit) carry(l *binding, ticket coflow.Ticket, in *stream.Reader, back *stream.Writer) {
+	l.beforeBreak = func(why error) { k.slot.service.reportFirst(k.ctx, ticket, k.from, why) }
 	err := k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back)
 	// An entrance hangs up once it knows how its bindings have ended, and that can overtake its last acknowledgement. The
 	// binding then bears a later one's error, which is no reason to doubt it.

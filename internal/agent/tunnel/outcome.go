@@ -1,6 +1,8 @@
 package tunnel
 
 import (
+	"context"
+
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
@@ -59,5 +61,13 @@ func (s *Service) reportAtExit(t coflow.Ticket, entrance string, err error) {
 	}
 	if code := WithCode(err).Code; code == PeerUnreachable || code == TargetFailed {
 		s.agent.BreakAtExit(t, entrance, outcome(err, func() bool { return true }))
+	}
+}
+
+// reportFirst is reportAtExit for a server's failure that is about to end a connection's flows. Only those keep the coflow
+// waiting if the entrance has died, so the leader must hear of the loss no later than of their end.
+func (s *Service) reportFirst(connection context.Context, t coflow.Ticket, entrance string, err error) {
+	if connection.Err() == nil && WithCode(err).Code == TargetFailed {
+		s.reportAtExit(t, entrance, err)
 	}
 }
