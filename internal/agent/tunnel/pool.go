@@ -14,6 +14,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,6 +64,9 @@ const (
 	usualBindings = 2
 	// maxClaiming bounds the claims that a pool makes at once.
 	maxClaiming = 256
+	// ordersPerTurn is how many orders a pool applies before it lets other goroutines run. The runtime alone would give each
+	// busy pool 10 ms, and every step of a lease or a report would wait for all of them.
+	ordersPerTurn = 16
 )
 
 // ServePool takes over a connection on which a user gives orders, the first of which may have been read already.
@@ -108,7 +112,10 @@ func (p *pool) serve(orders io.Reader) {
 func (p *pool) applyAll(orders io.Reader) error {
 	lines := bufio.NewScanner(orders)
 	lines.Buffer(nil, MaxRequest)
-	for lines.Scan() {
+	for n := 1; lines.Scan(); n++ {
+		if n%ordersPerTurn == 0 {
+			runtime.Gosched()
+		}
 		var o Order
 		err := Decode(lines.Bytes(), &o)
 		if err == nil {
