@@ -8,6 +8,7 @@
 
 import asyncio
 import contextlib
+import faulthandler
 import gc
 import io
 import itertools
@@ -148,7 +149,9 @@ class Endings(unittest.TestCase):
 
         threading.Thread(target=turn_away, daemon=True).start()
         successes = 0
+        self.addCleanup(faulthandler.cancel_dump_traceback_later)
         for _ in range(2000):
+            faulthandler.dump_traceback_later(20, exit=True)  # No block may hang, or end only by its time-out.
             with contextlib.suppress(shufflefair.Error, OSError):
                 with self.client.coflow(timeout=20) as c, c.connect("h1", PORT) as s:
                     s.sendall(bytes(1000))

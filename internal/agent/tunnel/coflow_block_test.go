@@ -44,7 +44,11 @@ func TestHowAPythonBlockEnds(t *testing.T) {
 	for i, found := range cases {
 		t.Run(found[1], func(t *testing.T) {
 			t.Parallel()
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			patience := 2 * time.Minute
+			if found[1] == "a_server_that_hangs_up_at_once_is_no_success" {
+				patience = 6 * time.Minute // It limits each of its 2,000 blocks by itself. Their sum depends on the machine.
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
 			tests := exec.CommandContext(ctx, "python3", "-B", script, "Endings.test_"+found[1])
 			tests.Env = append(os.Environ(), "PYTHONPATH=../../../python", "TEST_SERVER_IP="+server, fmt.Sprint("TEST_SERVER_PORT=", allowedPort+i),
