@@ -63,8 +63,8 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("unknown mode %d: use enforce or observe", s.Mode)
 	case !(s.Slice >= 0.01 && s.Slice <= 0.4):
 		return fmt.Errorf("slice is %g: set it between 0.01 and 0.4", s.Slice)
-	case !(s.Scale >= 0.01 && s.Scale <= 1e6):
-		return fmt.Errorf("scale is %g: set it between 0.01 and 1000000, or to 1 outside tests", s.Scale)
+	case !(s.Scale >= 0.01 && s.Scale <= 1e8):
+		return fmt.Errorf("scale is %g: set it between 0.01 and 100000000, or to 1 outside tests", s.Scale)
 	case s.Lease < time.Second || s.Lease > time.Minute:
 		return fmt.Errorf("lease lifetime is %v: set it between 1s and 1m, well over a failover", s.Lease)
 	}

@@ -24,7 +24,7 @@ func TestATenantGetsItsShareBetweenTheBurstsOfAHeavierOne(t *testing.T) {
 				Hosts: 4, Capacity: capacity,
 				Tenants: []config.Tenant{{Name: "ann", Weight: 1}, {Name: "bob", Weight: 1}, {Name: "cat", Weight: weight}},
 			})}
-			s.admin(t, "settings --scale 1000000") // All coflows are then in the lowest queue, and the oldest goes first.
+			s.admin(t, "settings --scale 64000000") // All coflows are then in the lowest queue, and the oldest goes first.
 			cat := s.register(t, "cat")
 			s.startBulkFlow(t, "ann", 2, 0)
 			s.startBulkFlow(t, "bob", 1, 3) // His sender has other work, as most do.

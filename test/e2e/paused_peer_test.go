@@ -21,7 +21,7 @@ func TestATenantsShareGrowsWhileANeighboursReceiverIsStopped(t *testing.T) {
 				Hosts: 4, Capacity: capacity,
 				Tenants: []config.Tenant{{Name: "ann", Weight: 1}, {Name: "bob", Weight: 1}, {Name: "cat", Weight: 3}},
 			})}
-			s.admin(t, "settings --scale 1000000") // All coflows are then in the lowest queue, and the oldest goes first.
+			s.admin(t, "settings --scale 64000000") // All coflows are then in the lowest queue, and the oldest goes first.
 			for _, to := range []int{1, 2, 1, 2} {
 				s.startBulkFlow(t, "ann", 0, to)
 			}

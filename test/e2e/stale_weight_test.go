@@ -29,7 +29,7 @@ func TestAChangedWeightHoldsAtTheFloor(t *testing.T) {
 	for name, outage := range map[string]bool{"with a leader": false, "at the floor": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
-			s.admin(t, "settings --scale 1000000 --slice 0.2")
+			s.admin(t, "settings --scale 64000000 --slice 0.2")
 			s.startBulkFlow(t, "ann", 0, 2) // At the floor it takes two flows to fill the port.
 			s.startBulkFlow(t, "ann", 0, 2)
 			bob := &bulkFlow{Coflow: s.register(t, "bob")}

@@ -22,7 +22,7 @@ import (
 func TestSteeringReachesRunningCoflows(t *testing.T) {
 	testenv.Long(t)
 	s := newSite(t)
-	s.admin(t, "settings --scale 1000000")
+	s.admin(t, "settings --scale 64000000")
 	s.admin(t, "host set h0 --capacity 1Gbps") // so that only h2's port decides
 	ann := s.startBulkFlow(t, "ann", 0, 2)
 	time.Sleep(time.Second)
