@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -108,11 +110,18 @@ func (s site) callsOverHTTP2(ctx context.Context, member, connections int) (star
 	}
 }
 
-// keepsItsTerm starts a flood, and fails if there is an election within three seconds.
+// keepsItsTerm starts a flood, and fails if a term begins or the leader steps down within three seconds.
 func (s site) keepsItsTerm(leader int, flood func()) {
 	s.t.Helper()
+	// A follower that doubts its leader for a moment logs it as new again, but in the same term.
 	elections := func() int {
-		return strings.Count(s.logOf(s.Layout.Coordinator(cluster.MemberName((leader+1)%3))), "new leader")
+		var logs string
+		for member := range s.Config.Coordinators {
+			logs += s.logOf(s.Layout.Coordinator(cluster.MemberName(member)))
+		}
+		terms := regexp.MustCompile(`\bterm=\d+`).FindAllString(logs, -1)
+		slices.Sort(terms)
+		return len(slices.Compact(terms)) + strings.Count(logs, "no longer leading")
 	}
 	before := elections()
 	flood()
