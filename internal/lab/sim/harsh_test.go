@@ -93,6 +93,14 @@ func TestHarshRunsWithExtras(t *testing.T) {
 	playHarsh(t, FirstSeedWithExtras, FirstSeedWithExtras+1, FirstSeedWithExtras+2, 800305, 803024, 804811)
 }
 
+// The seed has racks of three hosts behind uplinks of 15 and 30% of one port, and a slice of 40%.
+func TestTheShareOfAnUplinkThatIsFarSlowerThanAPort(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G81", Symptom: "tenant_share +BROKEN"}) {
+		return
+	}
+	playHarsh(t, 2100033)
+}
+
 // C135 showed with this seed. Package coordinator has a test that depends on none.
 func TestATicketThatIsRedeemedLateHasItsCountAtOnce(t *testing.T) {
 	t.Parallel()
