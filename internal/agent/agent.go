@@ -73,6 +73,7 @@ type Agent struct {
 
 	// mu guards all that follows.
 	mu         sync.Mutex
+	trace      trace.Sorter
 	core       *host.Host
 	revocation revocation
 	now        coflow.Time // when lock was last called
@@ -181,6 +182,9 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.receipts = receipts{secrets: saved.Secrets}
 	a.receipts.adopt(node.Trust.ReceiptSecret())
 	a.directory = newDirectory(saved.Directory, node.Hosts)
+	if o.Trace != nil {
+		a.trace.To, o.Trace = o.Trace, &a.trace
+	}
 	a.core = host.New(clock.Now(), host.Config{
 		Host:        node.Self.Number,
 		Incarnation: a.incarnation,
@@ -228,6 +232,9 @@ func (a *Agent) Close() error {
 	}
 	a.running.Wait()
 	if first {
+		a.mu.Lock()
+		a.trace.Flush()
+		a.mu.Unlock()
 		a.closeAcks()
 	}
 	return nil

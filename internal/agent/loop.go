@@ -42,6 +42,7 @@ func (a *Agent) stepAndUnlock() {
 		a.runDeferred()
 		next = a.core.Step(a.now)
 	}
+	a.trace.Flush()
 	next = min(next, a.wakeAcksFile())
 	ended := clock.Now()
 	a.core.Stepped(ended)

@@ -172,6 +172,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [A72: An agent loaded its programs at every start](in-place/an-agent-loaded-its-programs-at-every-start.md)
 - 2027-01-08 [A booting agent waited for the kernel](in-place/a-booting-agent-waited-for-the-kernel.md)
 - 2027-01-08 [A receiver did not count its sender's last bytes](in-place/a-receiver-did-not-count-its-senders-last-bytes.md)
+- 2027-01-08 [Bytes were dated when their agent looked](in-place/bytes-were-dated-when-their-agent-looked.md)
 - 2027-01-08 [Late sweeps stretched every rest (T310)](in-place/late-sweeps-stretched-every-rest.md)
 - 2027-01-06 [A110: A second agent removed the programs of the first](in-place/a-second-agent-removed-the-programs-of-the-first.md)
 - 2027-01-06 [K94: A corked tail never left](in-place/a-corked-tail-never-left.md)

@@ -75,7 +75,7 @@ The next things to try on 32 hosts are that headroom, charging messages and sign
 With busy cores, the one process that plays all 32 hosts' jobs got 3 cores where it needs 5, and its median arrival was 113 ms late. So that row says more of the machine than of the scheduler.
 
 The first 12 s of `peak` on 50 hosts, without coflows of 50 GB or more, had a small p99 of 24 and 28, against plain TCP's 28 and the streams' 3.9. The makespan was 1.00 and 1.01 of plain TCP's. A small coflow spends a median of 6 ms on its ending alone.
-**`port_capacity` broke in all three such runs,** which came before `b2a5435f`, with no fault, at 1.054, 1.068 and, under BBR, 1.113. In the first two, what TCP itself sent peaked at 1.018. A fold of 10 hosts still gave 1.053 after that commit.
+**`port_capacity` broke in all three such runs,** which came before `b2a5435f`, with no fault, at 1.054, 1.068 and, under BBR, 1.113. In the first two, what TCP itself sent peaked at 1.018. A fold of 10 hosts still gave 1.053 after that commit. There, [the record had dated bytes late](../bugs/in-place/bytes-were-dated-when-their-agent-looked.md), which is mended.
 
 ## What did not help
 

@@ -158,6 +158,11 @@ func (f *outflow) Look() lane.State {
 	return s
 }
 
+// Departures implements lane.Timed.
+func (f *outflow) Departures(now coflow.Time) []lane.Departure {
+	return f.claim.conn.Departures(now, f.seen.moved, f.moved)
+}
+
 func (f *outflow) SendEnded(err error) {
 	s := f.sender
 	if s.flow != f {

@@ -46,6 +46,7 @@ var timedTests = []func(*testing.T){
 	TestRestingReadersInPlaceHideNoStall,
 	TestStandingWindowsCountAgainstThePorts,
 	TestStarvedConnectionsKeepMoving,
+	TestTheRecordSaysWhenBytesLeftAndNotWhenTheirAgentLooked,
 	TestTheTurnsOfManyCoflowsKeepToThePort,
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
-	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
 // A flow in place has a lane, through which its asks and credit go instead of through messages. Its offset is what has
@@ -52,9 +51,9 @@ type laneEnd struct {
 	lane.Lane
 	lane.State // as of the last look
 	terms      lane.Terms
+	traced     laneTrace
 	standing
 	over      bool         // the flow no longer uses it
-	granted   coflow.Bytes // So much has been granted and has not moved.
 	announced coflow.Bytes // The sender has said that so many bytes were the flow's own.
 	foretold  coflow.Bytes // The sender has said that so many are written.
 	owed      coflow.Bytes // its part of the laneBook's
@@ -107,18 +106,13 @@ func (h *Host) closeLane(now coflow.Time, f *flow) {
 	h.owe(f, 0)
 	f.lane.setTerms(lane.Terms{})
 	f.lane.over = true
-	h.chargeSpent(now, f, f.lane.Look().Spent) // The kernel could spend until just now.
-}
-
-// lookedAt is the latest time at which the kernel can have done what a look shows. This agent may have been paused since.
-func (h *Host) lookedAt(now coflow.Time) coflow.Time {
-	return max(min(now, h.lanes.lentUntil), h.event.At)
+	spent := f.lane.Look().Spent // The kernel could spend until just now.
+	h.traceGrant(h.whileLent(now), f, spent)
+	h.chargeSpent(now, f, spent)
 }
 
 func (h *Host) chargeSpent(now coflow.Time, f *flow, n coflow.Bytes) {
 	if n > 0 {
-		h.traceBytes(h.lookedAt(now), trace.Granted, f.side, f, 0, n)
-		f.lane.granted += n
 		h.charge(now, f, n, (*gate.Gate).Spent)
 	}
 }
@@ -132,17 +126,12 @@ func (h *Host) owe(f *flow, announcement coflow.Bytes) {
 func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
 	l, g := f.lane, h.gates[f.side]
 	was, l.State = l.State, l.Look()
-	at := h.lookedAt(now)
+	h.traceLook(now, f)
 	h.chargeSpent(now, f, l.Spent)
 	if l.Returned > 0 {
-		h.traceBytes(at, trace.Returned, f.side, f, 0, l.Returned)
 		g.Refund(&f.gated, l.Returned)
 	}
 	if n := l.Moved - f.offset; n > 0 {
-		if granted := min(n, l.granted); granted > 0 { // The rest was the floor's, or granted to the lane's last flow.
-			h.traceBytes(at, [2]trace.Kind{coflow.Egress: trace.Sent, coflow.Ingress: trace.Received}[f.side], f.side, f, f.offset, granted)
-			l.granted -= granted
-		}
 		g.Arrived(now, n)
 		h.owe(f, wire.PeerHeader)
 		h.advance(now, f, n)
@@ -207,8 +196,7 @@ func (h *Host) grantLane(now coflow.Time, f *flow, most coflow.Bytes) (opens cof
 	}
 	if l.Raise(stage, l.Limits[stage], to) {
 		n := to - max(l.Limits[stage], f.offset)
-		h.traceBytes(now, trace.Granted, f.side, f, 0, n)
-		l.granted += n
+		h.traceGrant(now, f, n)
 		l.short = max(l.short-n, 0)
 		h.grant(now, f, n)
 	}

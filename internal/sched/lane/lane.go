@@ -94,6 +94,18 @@ type Lane interface {
 	Hear(signal string)
 }
 
+// A Timed lane knows when its bytes left.
+type Timed interface {
+	// Departures returns the latest few as of the last look, the oldest first.
+	Departures(now coflow.Time) []Departure
+}
+
+// A Departure says that a lane had Moved so far At some time.
+type Departure struct {
+	At    coflow.Time
+	Moved coflow.Bytes
+}
+
 // A Bucket is a port's token bucket. An array is by urgency, with the urgent flows' value second.
 type Bucket struct {
 	Rate   coflow.Rate

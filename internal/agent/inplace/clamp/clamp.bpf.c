@@ -161,6 +161,8 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 		if (is_held(&s, slot))
 			return hold(skb, link_header, slot, number, now);
 	}
+	if (after(s.end_seq, slot->sent)) // This comes first, so that the agent sees no byte without its time.
+		record_departure(&slot->lanes, s.end_seq, now);
 	count_passed(agent, slot, EGRESS, advance(&slot->sent, s.end_seq));
 	pass_milestone(slot, number, SENT, s.end_seq);
 	if (s.tcp.flags & FIN)

@@ -1,9 +1,12 @@
 package clamp
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
@@ -54,6 +57,20 @@ func (c *Conn) Account(side coflow.Side) (spent, returned coflow.Bytes) {
 		returned = take(&c.slot.Lanes.Returned)
 	}
 	return take(&c.slot.Lanes.Spent[lane.Granting(side)]), returned
+}
+
+// Departures is lane.Timed's, with offsets that count from a recent sequence number, which has the offset base.
+func (c *Conn) Departures(now coflow.Time, from Seq, base coflow.Bytes) (departures []lane.Departure) {
+	const unit = 1024 // ns
+	for i := range c.slot.Lanes.Departures {
+		word := atomic.LoadUint64(&c.slot.Lanes.Departures[i])
+		at := (now/unit + coflow.Time(int32(uint32(word>>32)-uint32(now/unit)))) * unit
+		if word != 0 && (at-now).Abs() < time.Minute { // Its clock wraps around after 73.
+			departures = append(departures, lane.Departure{At: at, Moved: base + coflow.Bytes(Seq(word).Since(from))})
+		}
+	}
+	slices.SortFunc(departures, func(a, b lane.Departure) int { return cmp.Compare(a.At, b.At) })
+	return departures
 }
 
 // Raise is lane.Lane's. It takes effect with the next packet or Prompt.

@@ -41,6 +41,12 @@ static __always_inline void keep_up(struct slot *slot)
 	}
 }
 
+// record_departure keeps the last of each tick, which is about a millisecond.
+static __always_inline void record_departure(struct lanes *l, __u32 sent, __u64 now)
+{
+	FRESH(l->departures[(now >> 20) % DEPARTURES]) = now >> 10 << 32 | sent;
+}
+
 // is_worth_a_signal reports whether a lane should tell of so many more bytes, while it has so many in hand.
 static __always_inline bool is_worth_a_signal(__s64 more, __s64 unused, __u32 segment)
 {

@@ -112,6 +112,7 @@ type bpfLanes struct {
 	FloorFrom    uint64
 	FloorPaidAt  [3]uint64
 	AloneUntil   uint64
+	Departures   [16]uint64
 }
 
 type bpfMiss struct {

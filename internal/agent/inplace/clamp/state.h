@@ -16,6 +16,7 @@
 #include <bpf/bpf_helpers.h>
 
 #define MAX_CONNS 32768
+#define DEPARTURES 16
 #define MILLISECOND 1000000ull
 #define SECOND (1000 * MILLISECOND)
 
@@ -89,6 +90,9 @@ struct lanes {
 	__u64 floor_from; // The agent has left the connection to the floor at this time, unless it is 0.
 	__u64 floor_paid_at[STAGES];
 	__u64 alone_until;
+
+	// These say how far the connection had sent in each of the last few ticks. The high half is the time in 1,024 ns.
+	__u64 departures[DEPARTURES];
 };
 
 // The agent is to be woken when the connection has sent, had acknowledged, or read so much.

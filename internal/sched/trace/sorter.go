@@ -1,0 +1,31 @@
+package trace
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A Sorter puts the events of one step in order of time. A core learns lane by lane what its kernel has done since the last.
+type Sorter struct {
+	To Sink
+
+	step   []Event
+	latest coflow.Time
+}
+
+// Trace implements Sink, but takes events in any order.
+func (s *Sorter) Trace(e *Event) { s.step = append(s.step, *e) }
+
+// Flush ends a step. An event that is older than one of an earlier step gets that one's time.
+func (s *Sorter) Flush() {
+	slices.SortStableFunc(s.step, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	for i := range s.step {
+		e := &s.step[i]
+		s.latest = max(s.latest, e.At)
+		e.At = s.latest
+		s.To.Trace(e)
+	}
+	s.step = s.step[:0]
+}
