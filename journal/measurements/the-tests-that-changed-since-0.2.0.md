@@ -75,6 +75,10 @@ Another reader, who also wrote none of them, read every changed line of an exist
 | `SharesCountOnlyWhatHappenedInTheWindow` lost its steps for baselines and restarts. | Yes. Agents now report gains, and the window's edges are still checked to the second. |
 | `EnforcingHelpsTheSmallCoflow` has other observed times. | Yes. The thresholds are the same, and a second case bounds the gain from above. |
 | Workloads with `racks`, `job` or `history` left the lists of what is refused or ignored. | Yes. They are now obeyed, and have tests of their own. |
+| X100's and its sibling's `keepsItsTerm` reads all members' terms, and not one follower's "new leader". | **Looser, after a failure, but the test was wrong.** In that run the leader kept term 2, and a follower doubted it for 31 ms. Any new term or stepping down still fails. Late heartbeats alone no longer do. |
+| `a_server_that_hangs_up_at_once_is_no_success` has 6 minutes in all, where it had 2, and 20 s for each block. | **Its limit was raised after a failure.** Accepted: its 2,000 blocks and its assertion are the same, and one hang now fails it, where a few could pass. That run's log cannot show whether it hung or was slow. |
+| Four tests in `test/e2e` have 64 times the scale. | Yes. That restores the last queue's threshold, which six more queues had raised. Spark's `StageHeldInTheSlice` keeps the old scale, and passes: it checks by itself that the stage is held. |
+| G81 has a new mark. | It is an open bug that a new seed found. No passing test got a mark. |
 | X89, X100 and C70 lost their marks. K61, D121, T210 and C113 gained tests that are expected to fail. | Stricter. |
 | The model of homes, pinned formats, `Lease.Start` for `HighestID`, `completeAtOnce`, a new argument in the tests of clocks' jumps, and the order of CI's stages | Yes. No assertion or stage was dropped. The header of a claim was pinned anew, for a protocol that is not released. |
 | `ALeaderThatIsStillBeingDialledKeepsItsPlace` came and went with its mechanism. `HarshRunsInPlace` is new, and leaves out three slow seeds that passed. | Nothing was lost. |
@@ -83,6 +87,17 @@ Nothing had to be restored. But `make test` failed in a fresh clone, on two test
 
 - `TestTokens` tries every call, and met three new ones. `ListInferred` and `GetUsage` are for tenants, and show each only its own rows. `HandOver` takes an agent's pass, and must now refuse both a stranger and a tenant.
 - `TestImpostors` waited for a line of the log that had been reworded. It names the host by number alone now, and the refusal is checked as before.
+
+## A fresh clone on two cores
+
+That reader ran the README's commands as an ordinary user, with an empty build cache, on a machine whose load was 50 to 180. These are real processes, one run each.
+
+| code | `demo`, with compiling | `make test` |
+| --- | --- | --- |
+| `9b508260` | 103 s | It failed those two tests after 410 s. |
+| `d83b03c7` | 98 s | It passed in 504 s, against an aim of 480. Package `tunnel` took 206 s, and the audited runs 104. |
+
+Tests that need root, such as those in place, are skipped for such a user. `Rank` and `Decide` were each two steps from the README, and both were found within a minute.
 
 ## Runs of the outside audit
 
