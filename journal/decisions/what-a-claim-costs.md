@@ -79,6 +79,19 @@ The first 12 s of `peak` on 50 hosts, without coflows of 50 GB or more, had a sm
 
 ## What did not help
 
+**Charging overhead to the bucket.** On a port that has had lanes, `Gate.Overhead` also took tokens. It counts a signal as 40 bytes, and a message without its TCP and IP headers, so twice its count is about what the wire carries.
+The simulator does not show the loss, so it was not asked. These are three runs each in turn, of a fold of 4 hosts on 4 cores, beside other work with a load average of 100:
+
+| | mean CCT, ms | small p99 |
+| --- | --- | --- |
+| not charged | 929; 756; 894 | 184; 73; 276 |
+| charged as counted | 1,306; 776; 978 | 605; 132; 335 |
+| charged twice | 796; 825; 822 | 88; 98; 90 |
+| not charged, on links that are a fifth faster | 656 | 66 |
+
+In single runs of a fold of 5, both were worse: 2,296, with `progress` broken, and 1,901, against 1,319. So it was not kept. Twice the count was steadier, and is worth a run on 32 quiet cores.
+Even if it works, it only moves the queue from the link to the gate: the payload still loses those 6%, on a workload that is 90% busy.
+
 **Prompt ACKs.** Lanes that returned their credit had a congestion window of 2 to 19 segments in flight, and no ACK for 12 ms, because Linux delays one until the program reads. `988e34ea` had the receiver hand its TCP a few old bytes whenever that ran out of prompt ACKs.
 On the fold of 4 hosts such returns fell from 69 to 7. But the table shows no gain on 32 hosts, and it adds packets and processor time, so it was reverted. Try it again once the links no longer overflow.
 
