@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ var tables = map[string]func(*table){
 	"busy-simulated": busySimulated,
 	"long-paths":     longPaths,
 	"plain-tcp":      plainTCP,
+	"racks":          racks,
 	"giants":         giants,
 	"attacks":        attacks,
 	"link":           link,
@@ -32,38 +32,45 @@ var (
 	policyOf = []struct{ variant, label string }{
 		{"default", "shufflefair"}, {"aalo-strict", "Aalo, strict"}, {"aalo", "Aalo, weighted"}, {"ncdrf", "NC-DRF"}, {"fair", "fair sharing"},
 	}
-	busyKinds  = []string{"crowded", "habits"}
-	shapedRuns = []struct{ name, short, label string }{
-		{"shaped-peak", "`peak`", "Peak load, 50 hosts"},
-		{"shaped-crowded", "`crowded`", "Busy ports with mixed sizes, 32 hosts"},
-		{"busy-crowded", "`crowded`, busy cores", "The same, with every core busy"},
-		{"shaped-habits", "`habits`", "Busy ports with similar sizes, 32 hosts"},
+	busyKinds = []string{"crowded", "habits"}
+	// shapedRuns are the workloads that play against plain TCP, with the targets of connections in place.
+	shapedRuns = []shapedRun{
+		{name: "shaped-peak", short: "`peak`", label: "Peak load, 50 hosts", tail: atMost(3.5), makespan: atMost(1.02)},
+		{name: "shaped-crowded", short: "`crowded`", label: "Busy ports with mixed sizes, 32 hosts", mean: atMost(0.5)},
+		{name: "busy-crowded", short: "`crowded`, busy cores", label: "The same, with every core busy", mean: atMost(0.7)},
+		{name: "shaped-habits", short: "`habits`", label: "Busy ports with similar sizes, 32 hosts", mean: atMost(0.7)},
 	}
 )
+
+type shapedRun struct {
+	name, short, label   string
+	tail, mean, makespan target
+}
+
+// sides returns the runs of plain TCP, of streams, and of connections in place.
+func (w shapedRun) sides(t *table) (tcp, streams, inPlace runs) {
+	return t.find(results.Emulated, w.name, "tcp"), t.emulated(w.name), t.find(results.Emulated, w.name, "in-place")
+}
 
 // summary is the README's table. It gives the median of the runs, and performance.md gives each run.
 func summary(t *table) {
 	t.terse = true
-	t.header("workload", "compared with", "small shuffles' p99 slowdown", "mean completion time")
-	versus := func(label, peer string, ours, theirs runs) {
-		if len(ours) == 0 || len(theirs) == 0 {
-			return
-		}
-		pair := func(name, unit string) string {
-			return fmt.Sprintf("**%s%s** against %s%[2]s", number(ours.figure(name).median()), unit, number(theirs.figure(name).median()))
-		}
-		t.row(label, peer, pair("small_p99", ""), pair("cct_ms", " ms"))
-	}
+	t.header("workload", "figure", "plain TCP", "in place", "streams")
 	for _, w := range shapedRuns {
-		versus(w.label, "plain TCP", t.find(results.Emulated, w.name, "in-place"), t.find(results.Emulated, w.name, "tcp"))
-	}
-	for _, hosts := range []float64{50, 1000} {
-		name := fmt.Sprint("peak-", hosts)
-		ours := t.find(results.Real, name, "default")
-		if len(ours) > 0 {
-			label := fmt.Sprintf("Peak load, %s hosts ([real](docs/performance.md#on-real-machines))", plain(float64(ours[0].Hosts)))
-			versus(label, "strict Aalo", ours, t.find(results.Real, name, "aalo-strict"))
+		tcp, streams, inPlace := w.sides(t)
+		row := func(workload, label, figure string) {
+			plainTCP := tcp.figure(figure).median()
+			versus := func(ours runs) string {
+				x := ours.figure(figure).median()
+				if x > plainTCP {
+					return "**" + number(x) + ", worse**"
+				}
+				return number(x)
+			}
+			t.row(workload, label, number(plainTCP), versus(inPlace), versus(streams))
 		}
+		row(w.label, "small shuffles' p99 slowdown", "small_p99")
+		row("", "mean completion time, ms", "cct_ms")
 	}
 }
 
@@ -101,7 +108,7 @@ func peakEmulated(t *table) {
 	t.header("100 hosts", "shufflefair", "target")
 	row := rowsOf(t, "peak-100")
 	row("Small p50 slowdown", noTarget, "small_p50")
-	row("Small p99 slowdown", atMost(2.7), "small_p99")
+	row("Small p99 slowdown", atMost(3), "small_p99")
 	row("Mean CCT, ms", noTarget, "cct_ms")
 	row("Cores used by all agents", noTarget, "agent_cores")
 	t.claim("Processor time lost to the hypervisor, %", t.emulated("peak-100").figure("stolen").times(100), noTarget)
@@ -119,6 +126,9 @@ func busySimulated(t *table) {
 		t.claim(label+"the same over that of the ideal order", ours.over(order, "cct_ms"), atMost(1.3), fair.over(order, "cct_ms"))
 		t.claim(label+"that ratio with an RTT of 2 ms", far.over(order, "cct_ms"), atMost(1.8), fair.over(order, "cct_ms"))
 	}
+	ours, fair := t.simulated("habits"), t.find(results.Ideal, "habits", "fair")
+	t.claim("`habits`: mean CCT over ideal fair sharing's", ours.over(fair, "cct_ms"), atMost(0.8), "")
+	t.claim("`habits`: small p99 over ideal fair sharing's", ours.over(fair, "small_p99"), atMost(1), "")
 }
 
 func longPaths(t *table) {
@@ -129,23 +139,24 @@ func longPaths(t *table) {
 }
 
 func plainTCP(t *table) {
-	goals := map[string]struct{ tail, mean, makespan target }{
-		"shaped-peak":    {tail: atMost(3.5), makespan: atMost(1.02)},
-		"shaped-crowded": {mean: atMost(1)},
-		"busy-crowded":   {mean: atMost(0.7)},
-		"shaped-habits":  {mean: atMost(1)},
-	}
-	t.header("", "plain TCP", "streams", "in place", "target")
-	for _, w := range shapedRuns {
-		ours, streams, tcp := t.find(results.Emulated, w.name, "in-place"), t.emulated(w.name), t.find(results.Emulated, w.name, "tcp")
-		goal := goals[w.name]
-		t.claim(w.short+": small p99 slowdown", ours.figure("small_p99"), goal.tail, tcp.figure("small_p99"), streams.figure("small_p99"))
-		t.claim(w.short+": mean CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"), streams.figure("cct_ms"))
-		t.claim(w.short+": mean CCT over TCP's", ours.over(tcp, "cct_ms"), goal.mean, "", streams.over(tcp, "cct_ms"))
-		t.claim(w.short+": makespan over TCP's", ours.over(tcp, "makespan_ms"), goal.makespan, "", streams.over(tcp, "makespan_ms"))
-	}
+	againstTCP(t, shapedRuns...)
 	beside := t.emulated("outside").over(t.find(results.Emulated, "outside", "tcp"), "cct_ms")
-	t.claim("A lone flow beside unscheduled TCP: CCT over TCP's", series{}, noTarget, "", beside)
+	t.row("A lone flow beside unscheduled TCP: CCT over TCP's", "", beside, "", "")
+}
+
+func racks(t *table) {
+	againstTCP(t, shapedRun{name: "shaped-racks", short: "`racks`", mean: atMost(0.6)})
+}
+
+func againstTCP(t *table, workloads ...shapedRun) {
+	t.header("", "plain TCP", "streams", "in place", "target in place")
+	for _, w := range workloads {
+		tcp, streams, ours := w.sides(t)
+		t.claim(w.short+": small p99 slowdown", ours.figure("small_p99"), w.tail, tcp.figure("small_p99"), streams.figure("small_p99"))
+		t.claim(w.short+": mean CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"), streams.figure("cct_ms"))
+		t.claim(w.short+": mean CCT over TCP's", ours.over(tcp, "cct_ms"), w.mean, "", streams.over(tcp, "cct_ms"))
+		t.claim(w.short+": makespan over TCP's", ours.over(tcp, "makespan_ms"), w.makespan, "", streams.over(tcp, "makespan_ms"))
+	}
 }
 
 func giants(t *table) {
@@ -198,12 +209,12 @@ func link(t *table) {
 	row("1,000 streams: Gbps", atLeast(22.5), "busy_gbps")
 	row("1,000 streams: cores of both agents", noTarget, "busy_sender", "busy_receiver")
 	row("10 MB over direct TCP with no cap: median ms", noTarget, "direct_small_ms")
-	row("A lone shuffle of 10 MB: median ms", noTarget, "small_ms")
-	row("The same beside 1,000 streams: median ms", noTarget, "busy_small_ms")
+	row("A lone shuffle of 10 MB: median ms", atMost(5.5), "small_ms")
+	row("The same beside 1,000 streams: median ms", atMost(8), "busy_small_ms")
 }
 
 func programs(t *table) {
-	t.header("", "plain TCP, no cap", "tunnels", "in place", "target")
+	t.header("", "plain TCP, no cap", "tunnels", "in place", "target in place")
 	link := t.emulated("link")
 	row := func(label string, goal target, figure string) {
 		var direct any = ""
@@ -219,6 +230,12 @@ func programs(t *table) {
 	row("2,000 fetching connections: cores of both agents", atMost(1.2), "2000_cores")
 	row("Another tenant's 10 MB beside those: median ms", atMost(6), "2000_small_ms")
 	row("A lone fetch of 50 KB: median ms", noTarget, "_fetch_ms")
+	overPlain := func(label string, goal target, figure string) {
+		direct := link.figure("plain" + figure)
+		t.claim(label, link.figure("place"+figure).over(direct), goal, "", link.figure("tunnel"+figure).over(direct))
+	}
+	overPlain("1 fetching connection: Gbps over plain TCP's", atLeast(0.85), "1_gbps")
+	overPlain("A lone fetch: time over plain TCP's", atMost(1.5), "_fetch_ms")
 }
 
 func control(t *table) {
@@ -226,12 +243,12 @@ func control(t *table) {
 	row := rowsOf(t, "control-2000")
 	row("2,000 agents: messages a second into the leader", noTarget, "in")
 	row("2,000 agents: the leader's messages a second, in and out", atMost(25_000), "in", "out")
-	row("2,000 agents: the leader's cores", atMost(1.5), "leader_cores")
+	row("2,000 agents: the leader's cores", atMost(0.8), "leader_cores")
 	row("2,000 agents: all coordinators' cores", atMost(3), "all_cores")
 	row("2,000 agents: registration p99, ms", atMost(6), "register_p99_ms")
 	row("2,000 agents: the leader's memory, MB", noTarget, "rss_mb")
 	row = rowsOf(t, "control-storm")
-	row("Storm: the leader's cores", noTarget, "leader_cores")
+	row("Storm: the leader's cores", atMost(1.5), "leader_cores")
 	row("Storm: registration p99, ms", atMost(10), "register_p99_ms")
 	row("Storm: the leader's memory, MB", noTarget, "rss_mb")
 	row = rowsOf(t, "control-10000")

@@ -59,6 +59,15 @@ func (rs runs) over(others runs, name string) series {
 	return s
 }
 
+// over divides each figure by its counterpart in another series of the same runs.
+func (s series) over(divisors series) series {
+	ratios := make(series, len(s))
+	for i, x := range s {
+		ratios[i] = x / divisors[i]
+	}
+	return ratios
+}
+
 func (s series) times(factor float64) series {
 	scaled := make(series, len(s))
 	for i, x := range s {
@@ -239,24 +248,8 @@ func (t *table) caption() string {
 		if r.Note != "" && !t.terse {
 			add(&notes, "%s", r.Note)
 		}
-		run := fmt.Sprintf("a run of `%s` (%s)", r.Name, r.Variant)
-		if r.Kind == results.Simulated {
-			run = fmt.Sprintf("seed %d of `%s` (%s)", r.Seed, r.Name, r.Variant)
-		}
-		if r.Kind == results.Real && r.Variant == "default" {
-			run = fmt.Sprintf("a run of shufflefair on %s hosts", plain(float64(r.Hosts)))
-		}
-		if len(r.Broken) > 0 {
-			add(&troubles, "In %s, the guarantee named `%s` broke.", run, strings.Join(r.Broken, "` and `"))
-		}
-		if len(r.Void) > 0 {
-			add(&troubles, "In %s, the audit could not decide `%s`.", run, strings.Join(r.Void, "` or `"))
-		}
-		if r.Figures["unfinished"] > 0 {
-			add(&troubles, "In %s, %.0f coflows did not finish.", run, r.Figures["unfinished"])
-		}
-		if r.Failure != "" {
-			add(&troubles, "There was an error in %s: `%s`.", run, r.Failure)
+		for _, trouble := range troublesOf(r) {
+			add(&troubles, "In %s, %s.", t.runsWith(trouble, r), trouble)
 		}
 		audited = audited || r.Workload != ""
 	}
@@ -264,4 +257,40 @@ func (t *table) caption() string {
 		add(&sources, "No promise broke.")
 	}
 	return strings.Join(slices.Concat(sources, notes, troubles), " ")
+}
+
+// troublesOf says what went wrong in a run.
+func troublesOf(r results.Run) []string {
+	var troubles []string
+	for _, promise := range r.Broken {
+		troubles = append(troubles, "the guarantee named `"+promise+"` broke")
+	}
+	if undecided := slices.DeleteFunc(slices.Clone(r.Void), func(promise string) bool { return slices.Contains(r.Broken, promise) }); len(undecided) > 0 {
+		troubles = append(troubles, "the audit could not decide `"+strings.Join(undecided, "` or `")+"`")
+	}
+	if r.Figures["unfinished"] > 0 {
+		troubles = append(troubles, fmt.Sprintf("%.0f coflows did not finish", r.Figures["unfinished"]))
+	}
+	if r.Failure != "" {
+		troubles = append(troubles, "the benchmark reported an error")
+	}
+	return troubles
+}
+
+// runsWith names r, together with those of its repeats that had the same trouble.
+func (t *table) runsWith(trouble string, r results.Run) string {
+	what := fmt.Sprintf("`%s` (%s)", r.Name, r.Variant)
+	if r.Kind == results.Simulated {
+		return fmt.Sprintf("seed %d of %s", r.Seed, what)
+	}
+	count := 0
+	for _, other := range t.used {
+		if other.Kind == r.Kind && other.Name == r.Name && other.Variant == r.Variant && slices.Contains(troublesOf(other), trouble) {
+			count++
+		}
+	}
+	if count == 1 {
+		return "a run of " + what
+	}
+	return fmt.Sprintf("%d runs of %s", count, what)
 }

@@ -1,0 +1,34 @@
+# Against release 0.2.0
+
+2027-01-08
+
+The manual's figures were of commits that are not on main, so all were measured again or removed. [The old ones](release-0.2.0.md) are kept.
+
+## In turn, emulated
+
+`e726fda` and `0a975b3f` took turns on a fresh virtual machine with 32 cores (AMD EPYC). Both played `crowded --hosts 32 --length 12s` by streams, with `--scale 250 --links 1 --headroom 0.03`. Every run is listed.
+
+| | `e726fda` | `0a975b3f` | plain CUBIC |
+| --- | --- | --- | --- |
+| mean CCT, ms | 745; 749; 748 | 636; 629; 585 | 1,029; 1,025; 1,025 |
+| small p50 slowdown | 4.97; 5.00; 4.82 | **6.88; 7.42; 5.42** | 35.5; 37.5; 37.0 |
+| small p99 slowdown | 10.5; 10.5; 9.43 | **69.6; 51.3; 16.8** | 282; 325; 318 |
+| makespan, s | 15.4; 15.4; 15.3 | 15.5; 15.4; 15.3 | 14.1; 14.1; 14.2 |
+| the agents' cores | 10.9; 11.1; 10.7 | **14.6; 15.4; 13.4** | |
+| processor time lost to the hypervisor, % | 0.1; 0.2; 0.1 | 4.0; 3.9; 0.9 | 0; 0; 0.1 |
+
+The mean fell by a sixth. **The tail grew, and the agents take a third more cores.** The two worst runs lost 4% of their time to the hypervisor, but the third is worse than the release too.
+The simulator has no processors, and shows no such loss (5.31 with seed 1 of the whole workload). The cause was not looked for.
+
+The release was not run on the other workloads. Against its published figures, from another day, `habits` by streams fell from 859-942 ms to 547-562, while plain TCP's fell from 830-842 to 752-764.
+The small p99 of `peak` on 50 hosts rose from 4.6-5.8 to 7.6-8.3.
+
+## What went wrong in these runs
+
+[Performance](../../docs/performance.md#against-plain-tcp) has all their figures.
+
+- In place, `port_capacity` broke in all three runs of `peak` and in one of `crowded`. `6814eeb3` has since changed how the audit dates those bytes.
+- In place, `progress` broke in two runs of `habits`, whose longest stalls were 1.5 and 1.3 s.
+- With busy cores, streams broke `progress` in two runs, with stalls of 1.9 and 3.6 s. The audit marked both as void, too. The remaining run had a mean of 830 ms, a quarter of theirs.
+- With busy cores, each run in place reported an error in sending a flow. Only its first 60 characters were kept. No coflow was left unfinished.
+- `bench link` was stopped three times after 75 to 81 s, when the time for these runs had run out, and gave no figures.
