@@ -207,3 +207,30 @@ func TestCancellingResetsAConnectionAfterTheInterfaceChangesItsAddress(t *testin
 		t.Errorf("the client read to %v, want a reset", err)
 	}
 }
+
+// The flow's size reaches the reader's agent only with the message that opens it again on a new link.
+func TestAnEndThatComesWithANewLinkIsNoAcknowledgement(t *testing.T) {
+	testenv.Long(t)
+	testenv.Need(t, "nft")
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	b.check(p.server.CloseWrite())
+	must(io.ReadAll(p.client))
+	b.expectActive(cf) // Meanwhile the client's agent hears of that end.
+	b.run(1, "nft", "add table ip cut; add chain ip cut in { type filter hook input priority 0; }; "+
+		"add rule ip cut in ip saddr "+b.network.Addr(0).String()+" tcp dport != 8080 reject with tcp reset")
+	must(p.client.Write(make([]byte, 2*coflow.KB)))
+	b.check(p.client.CloseWrite())
+	b.seal(cf)
+	b.expectActive(cf)
+	b.run(1, "nft", "delete table ip cut")
+	if state := b.stateWithin(cf, 4*time.Second); state != client.Active {
+		t.Fatalf("the coflow is %v, and its server has read nothing", state)
+	}
+	got := must(io.ReadAll(p.server))
+	p.close()
+	if counted := b.complete(cf); len(got) != int(2*coflow.KB) || counted != 2*coflow.KB {
+		t.Errorf("the server has read %d bytes, and the count is %d", len(got), counted)
+	}
+}

@@ -21,12 +21,12 @@ type receiver struct {
 	ruler      ruler
 	markNumber coflow.FlowID
 	from       coflow.Bytes // The flow begins at this offset in the claim.
-	announced  coflow.Bytes
-	finished   bool        // The sender has announced its last byte.
-	taken      bool        // The program has read that byte.
-	gone       bool        // See header.
-	read       clamp.Seq   // The program had read up to here at the last look.
-	overdueAt  coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
+	announced  coflow.Bytes // So many have been counted as the coflow's service.
+	finished   bool         // The sender has announced its last byte.
+	taken      bool         // The program has read that byte.
+	gone       bool         // See header.
+	read       clamp.Seq    // The program had read up to here at the last look.
+	overdueAt  coflow.Time  // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
 
 	asked      bool      // The core wants to know whether the program reads.
 	readWas    clamp.Seq // It had read up to here when the core asked.
@@ -35,7 +35,7 @@ type receiver struct {
 }
 
 // end is the offset in the claim up to which the sender has announced bytes.
-func (r *receiver) end() coflow.Bytes { return r.from + r.announced }
+func (r *receiver) end() coflow.Bytes { return r.from + r.in.Announced() }
 
 // receive replaces the claim's inbound flow, which its sender must have given up.
 func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
@@ -112,6 +112,7 @@ func (r *receiver) Finished() {
 		return
 	}
 	r.finished = true
+	r.Announced() // The end may have come with an Open on a new link, of which the receiver hears nothing.
 	r.overdueAt = cl.conn.service.locked.Now() + stragglerPatience
 	cl.conn.Refresh()
 	if !cl.conn.State().Has(clamp.FinSeen) && !r.gone && !(cl.Ours && cl.isJudged()) {
