@@ -12,8 +12,12 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
-// reopenPeriod is the least time between two flows of one sender.
+// reopenPeriod is the least time between two flows of one sender, once the server has its socket.
 const reopenPeriod = 100 * time.Millisecond
+
+// handshakePause is how long a claim of some age waits after the server's host has found no socket. A young one has most
+// likely just overtaken the handshake's last ACK. See journal/measurements/in-place-on-separate-machines.md.
+func handshakePause(age time.Duration) time.Duration { return min(age/2, reopenPeriod) }
 
 // A stage says how far a sender has come.
 type stage uint8
@@ -180,10 +184,15 @@ func (f *outflow) SendEnded(err error) {
 // failed decides whether another flow is worth trying.
 func (s *sender) failed(err error) {
 	cl := s.claim
-	switch refused := refusalIn(err); {
+	refused := refusalIn(err)
+	isEarly := errors.Is(refused, ErrBroken) && cl.mayPrecedeHandshake()
+	if now := cl.conn.service.locked.Now(); isEarly {
+		s.reopenAt = min(s.reopenAt, now+handshakePause(now-cl.beganAt))
+	}
+	switch {
 	case cl.isUnclaimed() && cl.Ours && !cl.closed:
 		cl.failedUnclaimed(err)
-	case errors.Is(refused, ErrBroken) && cl.mayPrecedeHandshake():
+	case isEarly:
 		cl.conn.inject(advertiseReceiveWindow) // The ACK that this causes completes the handshake, if the first was lost.
 	case refused != nil:
 		cl.abort(refused)
