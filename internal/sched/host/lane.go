@@ -126,6 +126,9 @@ func (h *Host) owe(f *flow, announcement coflow.Bytes) {
 func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
 	l, g := f.lane, h.gates[f.side]
 	was, l.State = l.State, l.Look()
+	if l.Key != was.Key { // The other end has ignored what was relayed so far.
+		l.relayed = [2]coflow.Bytes{}
+	}
 	h.traceLook(now, f)
 	h.chargeSpent(now, f, l.Spent)
 	if l.Returned > 0 {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -18,6 +19,8 @@ type testLane struct {
 	seen     lane.State
 	returned coflow.Bytes
 	cut      bool // TCP sends nothing
+	noBand   bool // the cores must relay its signals
+	heard    string
 	out      *Outbound
 	in       *Inbound
 }
@@ -29,7 +32,7 @@ type testLaneEnd struct {
 
 func (e testLaneEnd) Look() lane.State {
 	s := e.State
-	s.Own, s.Segment, s.InBand = s.Moved, segment, true
+	s.Own, s.Segment, s.InBand = s.Moved, segment, !e.noBand
 	if e.side == coflow.Ingress {
 		s.Returned, e.returned = e.returned, 0
 	}
@@ -51,8 +54,13 @@ func (l *testLane) Return(to coflow.Bytes) coflow.Bytes {
 }
 
 func (*testLane) SetTerms(lane.Terms) {}
-func (*testLane) Signal() string      { return "signal" }
-func (*testLane) Hear(string)         {}
+func (e testLaneEnd) Signal() string  { return fmt.Sprint(e.side, " with key ", e.Key) }
+
+func (e testLaneEnd) Hear(signal string) {
+	if e.side == coflow.Ingress {
+		e.heard = signal
+	}
+}
 
 // send sends whole segments, or all that is ready.
 func (l *testLane) send() {
@@ -334,5 +342,19 @@ func TestObservingLeavesNoDebtForEnforcingToPay(t *testing.T) {
 	small := s.connect(coflow.Ticket{Coflow: 2, Tenant: 1, Weight: 1}, 0, 1, 0)
 	if took, alone := s.timeOf(5*coflow.MB, small), port.Time(5*coflow.MB); took > 2*alone {
 		t.Errorf("a small coflow took %v, and would take %v alone", took, alone)
+	}
+}
+
+// A program that claims nothing writes before the far agent has told its key. The kernel asks only once, which may be lost.
+func TestAnAskThatWasRelayedWithNoKeyIsRelayedAgain(t *testing.T) {
+	s := newLaneNet(t, 2)
+	l := s.connect(ticket, 0, 1, 24)
+	l.noBand, l.cut = true, true
+	for key := range uint32(2) {
+		l.Key = key
+		s.carry(3*ms, 1)
+		if want := (testLaneEnd{l, coflow.Egress}).Signal(); l.heard != want {
+			t.Errorf("the receiver has heard %q, want %q", l.heard, want)
+		}
 	}
 }

@@ -59,6 +59,7 @@ type State struct {
 	Spent, Returned coflow.Bytes
 	Busiest         coflow.Bytes // from the other host's Terms
 	InBand          bool         // signals get through
+	Key             uint32       // Signals bear this, and the other end ignores all but its own. It is 0 until that has told it.
 }
 
 // A Rank is a policy.Rank without the turn within a coflow.

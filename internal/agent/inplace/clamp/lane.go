@@ -20,6 +20,7 @@ type LaneState struct {
 	Limits     [lane.Stages]Seq
 	Segment    coflow.Bytes
 	Gossip     uint64
+	TheirKey   uint32
 	HasAccount bool // Account would return something.
 }
 
@@ -28,7 +29,7 @@ func loadSeq(p *uint32) Seq { return Seq(atomic.LoadUint32(p)) }
 // Lane costs no system call.
 func (c *Conn) Lane(side coflow.Side) LaneState {
 	l := &c.slot.Lanes
-	s := LaneState{Gossip: atomic.LoadUint64(&l.TheirGossip)}
+	s := LaneState{Gossip: atomic.LoadUint64(&l.TheirGossip), TheirKey: atomic.LoadUint32(&l.TheirKey)}
 	s.HasAccount = atomic.LoadUint32(&l.Spent[lane.Granting(side)]) != 0
 	if side == coflow.Ingress {
 		s.HasAccount = s.HasAccount || atomic.LoadUint32(&l.Returned) != 0
