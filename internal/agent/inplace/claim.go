@@ -401,6 +401,9 @@ func (cl *claim) abort(why error) {
 	if cl.Ours && cl.Established || errors.Is(why, errForgotten) {
 		cl.reportAbort(why)
 	}
+	if _, refused := errors.AsType[refusal](why); refused && cl.Established {
+		c.inject(advertiseReceiveWindow) // If the other host has lost its socket, it answers this ACK with a reset.
+	}
 	cl.close()
 	cl.answer(why)
 	cl.awaitsInbound = false

@@ -1,10 +1,12 @@
 package inplace_test
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -126,4 +128,26 @@ func TestAClaimWaitsForAFarAgentThatIsLoadingItsPrograms(t *testing.T) {
 	restart()
 	p := b.claim(b.connect(0, 1), b.register())
 	b.transfer(p.client, p.server, 20*coflow.KB)
+}
+
+// The server's TCP has nothing to send, so only its agent can find out that the client is gone.
+func TestARebootOfTheClientsHostResetsAServerThatWaitsForAnAnswer(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	p := b.claim(b.connect(0, 1), b.register())
+	b.check(p.server.SetKeepAlive(false))
+	must(p.server.Write([]byte("unread")))
+	b.check(p.server.CloseWrite())
+	must(p.client.Read(make([]byte, 1)))
+	time.Sleep(time.Second) // The FIN is acknowledged.
+	b.duringCut(func() { // The reboot sends no reset, and is over before the server's agent misses its peer.
+		restart := b.inject(fault.RebootHost, 0)
+		p.client.Close()
+		b.forgetKernel(0)
+		restart()
+	})
+	b.check(p.server.SetReadDeadline(time.Now().Add(30 * time.Second)))
+	if _, err := p.server.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the server's read ends with %v", err)
+	}
 }
