@@ -48,7 +48,7 @@ Of the 80 fresh seeds from 910000, 14 failed, on `721d4c26` with [the mends for 
 | --- | --- | --- |
 | 910001, 910003, 910010, 910030, 910039, 910048, 910054, 910055, 910064, 910072, 910075 | `progress`, by up to 6.4 s | Each has a port of 2.5 to 25 Mbps. Where that was examined, it had hundreds or thousands of starved coflows, each of which needs a whole segment. |
 | 910062 | `floor` | With a slice of 1% on a port of 2.5 Mbps, one segment is more than the floor allows a flow in 100 ms. |
-| 910034 | `complete_after_ack` | A home signed tickets without knowing of an agent's start. It passes since `8cb3d9b1`. |
+| 910034 | `complete_after_ack` | A home signed tickets without knowing of an agent's start. That was mended in `8cb3d9b1`, and [another cause](torture-before-the-release.md#what-was-mended) in `f84458e3`. |
 | 910037 | `complete_after_ack` | The audit's fault. A receiver's agent froze for good, and its coflows rightly ended unverified after a minute. The audit allowed that only after ten. |
 
 A port of 10 Mbps carries 810 segments in a second, and half that without a lease. No order gets more coflows than that through. Smaller grants would gain little, since a window counts in units of 1 KB on recent kernels, and TCP sends a part of a segment only after 200 ms.
