@@ -31,4 +31,24 @@ The small p99 of `peak` on 50 hosts rose from 4.6-5.8 to 7.6-8.3.
 - In place, `progress` broke in two runs of `habits`, whose longest stalls were 1.5 and 1.3 s.
 - With busy cores, streams broke `progress` in two runs, with stalls of 1.9 and 3.6 s. The audit marked both as void, too. The remaining run had a mean of 830 ms, a quarter of theirs.
 - With busy cores, each run in place reported an error in sending a flow. Only its first 60 characters were kept. No coflow was left unfinished.
-- `bench link` was stopped three times after 75 to 81 s, when the time for these runs had run out, and gave no figures.
+- `bench link` was stopped three times after 75 to 81 s, when the time for these runs had run out, and gave no figures. It needs 115 s.
+
+## Later runs, emulated
+
+These are of `569e2d2a`, on another such machine, once each and in place. They ran beside those of the link, the coordinator and racks that the manual shows.
+
+| | mean CCT, ms | small p99 | makespan, s | promises |
+| --- | --- | --- | --- | --- |
+| `peak` on 50 hosts | 1,761 | 108 | 68.3 | all held |
+| `crowded` with `--headroom 0.08` | 1,424 | 94.7 | 19.1 | all held |
+| `crowded` with busy cores | 3,963 | 1,809 | 16.5 | all held |
+
+The last had an error in sending again, and this time its text was kept: the process that plays the jobs had too many open files.
+
+Against the release's published figures, which were not measured in turn:
+
+- The leader of 2,000 agents takes 1.7 to 2.0 cores, against 1.6 to 1.9. With 10,000 it takes 7.8 to 8.0, against 6.8 to 8.1.
+- `peak` on 100 hosts has a small p99 of 5.0 in one run, against 2.9 to 3.8. Its agents take 7.6 cores, against 5.0 to 5.7.
+- 8 streams at 25 Gbps take 4.2 to 4.6 cores, against 3.2 to 3.5.
+
+Spark was not measured.
