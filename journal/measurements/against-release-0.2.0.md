@@ -18,7 +18,16 @@ The manual's figures were of commits that are not on main, so all were measured 
 | processor time lost to the hypervisor, % | 0.1; 0.2; 0.1 | 4.0; 3.9; 0.9 | 0; 0; 0.1 |
 
 The mean fell by a sixth. **The tail grew, and the agents take a third more cores.** The two worst runs lost 4% of their time to the hypervisor, but the third is worse than the release too.
-The simulator has no processors, and shows no such loss (5.31 with seed 1 of the whole workload). The cause was not looked for.
+The simulator has no processors, and shows no such loss (5.31 with seed 1 of the whole workload).
+
+**The tail comes from the agents' real-time priority,** which `bench run` sets as root. `e726fda` and `676781b4` took turns on the same workload, and the second also ran with `--priority=false`:
+
+| | `e726fda` | real time | `--priority=false` | the same, in place |
+| --- | --- | --- | --- | --- |
+| small p99 slowdown | 14.4; 9.85; 11.0 | 58.7; 15.1; 153 | 16.0; 9.28; 10.0 | 169; 166; 122 |
+| mean CCT, ms | 795; 747; 746 | 595; 577; 647 | 652; 558; 575 | 1,634; 1,546; 1,507 |
+
+The first round waited longest for the hypervisor. Probably 32 such agents keep the process that plays the jobs from its cores; that was not traced. The priority does not explain the loss in place.
 
 The release was not run on the other workloads. Against its published figures, from another day, `habits` by streams fell from 859-942 ms to 547-562, while plain TCP's fell from 830-842 to 752-764.
 The small p99 of `peak` on 50 hosts rose from 4.6-5.8 to 7.6-8.3.

@@ -140,7 +140,7 @@ func TestARebootOfTheClientsHostResetsAServerThatWaitsForAnAnswer(t *testing.T) 
 	b.check(p.server.CloseWrite())
 	must(p.client.Read(make([]byte, 1)))
 	time.Sleep(time.Second) // The FIN is acknowledged.
-	b.duringCut(func() { // The reboot sends no reset, and is over before the server's agent misses its peer.
+	b.duringCut(func() {    // The reboot sends no reset, and is over before the server's agent misses its peer.
 		restart := b.inject(fault.RebootHost, 0)
 		p.client.Close()
 		b.forgetKernel(0)
