@@ -22,7 +22,24 @@ sudo taskset -c 0-3 ./inplace.test -test.v -test.run '^(TestNoConnectionStallsAc
 
 Two guesses were wrong. The latest mends are not the cause. And T310 had been put down to agents that lack a core, but it is more frequent when they have one.
 
-Neither is traced or mended, and release 0.2.0 was not tried.
+Both then failed in CI too, at `676781b4`, on a quiet machine. Release 0.2.0 was not tried.
 
-- Most stalls last about 0.85 or 1.85 s. That suggests a lost window update, which `advertisePeriod` repeats after 0.8 s, and then a repair that takes another second.
-- The evader had 22 to 26% of its port on the wire. Its connections carry 1,000 bytes each, so their handshakes and resets, which need no grant, are the first thing to count.
+## The stall
+
+A segment of 2,048 bytes passed the program, and the host's own queue dropped its last 600. The sender's lane took all for sent. The receiver's probe gave one segment's credit from what had arrived, which left the sender 1,448 bytes, and no grant is smaller than a segment.
+Where the sender did have a grant, nothing showed TCP its window. So a probe whose credit goes unused now gets a second segment, and a connection whose bytes stay unacknowledged is prompted.
+
+| change, under BBR | runs with a stall of over 1 s |
+| --- | --- |
+| repeat window updates after 0.4 s, not 0.8 | 1 of 13, on a busy machine, where 0 of 4 failed without it |
+| repeat asks and credit after 0.3 s, not 1 | 4 of 8 |
+| ping the peer while waiting | 9 of 12 |
+| only the prompt | 4 of 8 |
+| **the prompt and the second segment** | 0 of 10, the longest 0.73 s |
+
+The first three were guesses from the stalls' lengths, which were really those of TCP's persist timer. Printing both lanes' limits during a stall found the cause. The second segment was not tried by itself.
+
+## The evader
+
+It had 22 to 26% of its port on the wire, of which payload was 11%. Handshakes, first signals and the agents' messages need no grant. A tenant's new unclaimed connections are now paced, as if each cost 1,500 bytes of 5% of the port, after a burst of 3 s.
+The evader then had 15 to 17% in 8 runs. No connection waits for over 50 ms, so a tenant that opens far more at a time should still get more (T342). That was not measured.

@@ -68,7 +68,7 @@ func (c *connection) recoverFromLoss(st clamp.State) {
 		return
 	}
 	if st.Acked == c.recovery.acked && st.Acked != st.Sent {
-		c.inject(undoBackoff)
+		c.inject(undoBackoff | prompt) // If this host's own queue dropped the bytes, TCP waits for its window.
 	}
 	if c.WindowReopened() && now >= c.recovery.advertiseAt {
 		c.recovery.advertiseAt = now + advertisePeriod

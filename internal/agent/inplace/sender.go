@@ -123,7 +123,7 @@ func (s *sender) hidesReset(st clamp.State) bool {
 func (s *sender) open(st clamp.State) {
 	cl := s.claim
 	locked := cl.conn.service.locked
-	if locked.Now() < s.reopenAt {
+	if !cl.conn.hasCome(s.reopenAt) {
 		return
 	}
 	s.reopenAt = locked.Now() + reopenPeriod

@@ -41,10 +41,33 @@ type unclaimedState struct {
 	owners  owners
 	hosts   map[netip.Addr]coflow.Host
 	locator *locator
+	// openingsPaidAt is a token bucket for each tenant's new connections.
+	openingsPaidAt map[coflow.Tenant]coflow.Time
+}
+
+// A connection's handshake, its first signals and the agents' messages about it need no grant. So a tenant whose
+// connections are tiny could fill a port with those. See journal/measurements/two-tests-that-pass-only-when-crowded.md.
+const (
+	openingCost  coflow.Bytes = 1500
+	openingShare              = 0.05 // of a port, for each tenant
+	openingBurst              = 3 * time.Second
+	// longestOpeningWait ends before the connection is overdue.
+	longestOpeningWait = overdueAfter / 2
+)
+
+// payForOpening returns when a tenant's new connection may be taken up.
+func (s *Service) payForOpening(tenant coflow.Tenant) coflow.Time {
+	now, rate := s.locked.Now(), s.stats.Traffic.Capacity/2*openingShare
+	if rate == 0 {
+		return 0
+	}
+	paidAt := min(max(s.openingsPaidAt[tenant], now-openingBurst)+rate.Time(openingCost), now+longestOpeningWait)
+	s.openingsPaidAt[tenant] = paidAt
+	return paidAt
 }
 
 func newUnclaimedState(p config.InPlace, log *slog.Logger) unclaimedState {
-	return unclaimedState{owners: newOwners(p, log), locator: &locator{}}
+	return unclaimedState{owners: newOwners(p, log), locator: &locator{}, openingsPaidAt: map[coflow.Tenant]coflow.Time{}}
 }
 
 // takeOverIntercepted starts from the state in which the kernel has left a connection that it intercepted.
@@ -76,12 +99,13 @@ func (c *connection) claimForUser() {
 	if m.Source.Tenant == noTenant.Tenant {
 		s.warn("a connection has no tenant, and so no share", c.Tuple, fmt.Errorf("this agent knows of no tenant %q", s.node.InPlace.DefaultTenant))
 	}
-	_, err := c.begin(claimTerms{membership: m, Serial: c.nextSerial(), Peer: peer, Ours: true, User: c.User()}, m.Source.Ticket(m.Weight))
+	cl, err := c.begin(claimTerms{membership: m, Serial: c.nextSerial(), Peer: peer, Ours: true, User: c.User()}, m.Source.Ticket(m.Weight))
 	if err != nil { // Letting it run would reward the tenant for having too many.
 		c.mustReset = true
 		s.warn("reset a connection that cannot be scheduled", c.Tuple, err)
 		return
 	}
+	cl.sender.reopenAt = s.payForOpening(m.Source.Tenant)
 	s.stats.Unclaimed++
 }
 

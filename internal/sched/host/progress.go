@@ -125,6 +125,8 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 			h.refreshInbound(now, in)
 		}
 		switch {
+		case in.probeFallsShort(now):
+			h.queueProbe(now, in)
 		case in.probing || in.readTo < in.offset: // Its bytes are on their way to its reader.
 		case probeAll || idle:
 			h.queueProbe(now, in)
@@ -143,6 +145,13 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 			h.queueProbe(now, first)
 		}
 	}
+}
+
+// probeFallsShort reports whether a lane's probe needs a second segment. Its sender takes bytes that were lost for sent, and
+// what is then left of one segment's credit is too little to use. See journal/measurements/two-tests-that-pass-only-when-crowded.md.
+func (in *Inbound) probeFallsShort(now coflow.Time) bool {
+	return in.probing && in.usesLane() && in.expired > 0 && in.credit < 2*in.least() && !in.gated.AwaitsLargeProbe() &&
+		now-in.creditAt >= gate.ReviewPeriod
 }
 
 // probesBefore reports whether a flow suits its coflow's first probe better than another. That is the one that has waited
