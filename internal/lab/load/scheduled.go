@@ -38,7 +38,12 @@ type Scheduled struct {
 	active map[coflow.ID]int // each one's tenant
 	served atomic.Int64
 	tries  atomic.Int64
+
+	awaited sync.WaitGroup // calls that are not yet durable
 }
+
+// AwaitRecord returns once every call is in the History. Their contexts must have ended.
+func (s *Scheduled) AwaitRecord() { s.awaited.Wait() }
 
 // Connect opens the connections that a running job would have. Opened together in mid-run, they make the kernel enlarge
 // the process's table of descriptors, which stops each of them for 10 ms or more.
@@ -66,10 +71,10 @@ func (s *Scheduled) call(ctx context.Context, note record.Call, ask func() (clie
 	if cf.Provisional { // The call goes on the record once it is durable, since it acknowledges nothing before.
 		claims, _ := trust.ReadTicket(cf.Ticket)
 		note.Home = &claims.Origin.Home
-		go func() {
+		s.awaited.Go(func() {
 			durable, err := cf.Durable(ctx)
 			s.record(ctx, note, durable, err)
-		}()
+		})
 	} else {
 		s.record(ctx, note, cf, err)
 	}

@@ -162,6 +162,7 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	r.OutsideMbps = outsideMbps()
 	r.Machine.attribute(spent, cpuOf(c), clock.Now()-run.Start)
 	problems := s.close()
+	carrier.AwaitRecord()
 	if r.Leader != nil {
 		r.Leader.countCalls(s.callsDuringArrivals(run.Start))
 	}
