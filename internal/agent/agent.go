@@ -11,6 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/directory"
+	"github.com/shufflefair/shufflefair/internal/agent/outbox"
+	"github.com/shufflefair/shufflefair/internal/agent/receipt"
+	"github.com/shufflefair/shufflefair/internal/agent/turns"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
@@ -61,6 +65,8 @@ type Agent struct {
 	control      *control.Client
 	peerLimiter  *connlimit.Limiter    // bounds unfinished handshakes, and rate-limits the log of all refusals
 	handshakes   *connlimit.Handshakes // of the connections that are accepted
+	linkTurns    turns.Queue
+	tunnelTurns  turns.Queue
 	limits       limits
 	alarm        *clock.Alarm
 	leased       chan struct{} // closed by the first lease
@@ -82,9 +88,7 @@ type Agent struct {
 	met        []*source   // have heard of their readers since the last step
 	inPlace    InPlace     // nil until it has been restored
 	deferred   []func()    // calls into the core that came up while it was running
-	unflushed  []*outlet   // have had frames queued since the last step
-	corked     []*outlet   // hold bytes that may wait for more, until uncorkAt
-	uncorkAt   coflow.Time
+	outbox     outbox.Outbox
 	frame      []byte         // scratch: the header of the frame that is being queued
 	payload    bufchain.Chain // scratch: that frame's payload
 
@@ -92,10 +96,9 @@ type Agent struct {
 	overruled    uint64      // the highest epoch that a leader's word has replaced; no ticket leads back to it
 	leadersLife  coflow.Life // that of the newest leader
 	ledAt        coflow.Time // when that last vouched for it
-	directory    directory
+	directory    heldDirectory
 	links        [2]map[coflow.Host]*link // by side
-	turns        handshakeTurns
-	tunnelTurns  handshakeTurns
+	hedges       hedgeBackoff
 	stripedLinks int                 // how many links have dialled stripes
 	sending      map[coflow.Host]int // how many flows go to each peer that has any
 	sessions     map[*session]struct{}
@@ -104,7 +107,7 @@ type Agent struct {
 	observer     Observer
 	hangups      []*hangup
 	windows      windowPool
-	receipts     receipts
+	receipts     *receipt.Signer
 	counts       Counts
 }
 
@@ -179,9 +182,8 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	}
 
 	a.ctx, a.stop = context.WithCancel(context.Background())
-	a.receipts = receipts{secrets: saved.Secrets}
-	a.receipts.adopt(node.Trust.ReceiptSecret())
-	a.directory = newDirectory(saved.Directory, node.Hosts)
+	a.receipts = receipt.NewSigner(node.Trust.ReceiptSecret(), saved.Secrets)
+	a.directory = heldDirectory{View: directory.New(saved.Directory, node.Hosts)}
 	if o.Trace != nil {
 		a.trace.To, o.Trace = o.Trace, &a.trace
 	}

@@ -34,7 +34,7 @@ func (a *Agent) catchUp() {
 	quietUntil := time.Now().Add(quietStart)
 	defer func() { a.pause(time.Until(quietUntil)) }()
 	a.mu.Lock()
-	peers := a.directory.neighbours(a.Host(), catchUpPeers)
+	peers := a.directory.Neighbours(a.Host(), catchUpPeers)
 	a.mu.Unlock()
 	var asking sync.WaitGroup
 	for _, peer := range peers {
@@ -62,10 +62,10 @@ func (a *Agent) catchUp() {
 // learnSetup gives the core what the directory says of this host and of the tenants.
 func (a *Agent) learnSetup(now coflow.Time) {
 	d := &a.directory
-	self := d.byNumber[a.Host()]
+	self := d.Host(a.Host())
 	capacity := cmp.Or(self.Capacity, coflow.Rate(a.node.Self.Capacity))
 	a.core.Learn(now, host.Setup{Version: d.Version, Settings: d.Settings.On(self.Mode), Capacity: capacity})
-	a.core.LearnRack(d.rack(self.Rack))
+	a.core.LearnRack(d.Rack(self.Rack))
 	for _, t := range d.Tenants {
 		a.core.LearnWeight(now, d.Version, t.Tenant, t.Weight)
 	}

@@ -19,7 +19,7 @@
 // # Files
 //
 //	agent.go      starting and stopping
-//	loop.go       the lock, the step of the core, and batched writes
+//	loop.go       the lock and the step of the core; package outbox batches its writes
 //	shell.go      the core's callbacks
 //
 //	session.go    a client's connection
@@ -32,7 +32,8 @@
 //	link.go       a link's life; frames.go reads its frames, and stripes.go spreads it over several connections
 //	handshake.go  dialling and TLS; greeting.go is what both ends say first
 //	linkpool.go   opening links ahead of need, closing idle ones, and keep-alives
-//	directory.go  the cluster's hosts and tenants
+//	turns.go      when a handshake may begin, by the rotation of package turns
+//	directory.go  adopting a new list of hosts and tenants, which package directory indexes
 //	interface.go  the network interface's counters
 //
 // These serve an agent that restarts:
@@ -40,8 +41,9 @@
 //	state.go      the saved settings and directory; catchup.go brings them up to date
 //	acks.go       waiting until package acks has saved acknowledgements and counts
 //	memory.go     where in the machine's memory they are saved
-//	receipt.go    how a reader proves what it has had
 //	met.go        how each end of a flow learns that the other has come
+//
+// Package receipt lets a reader prove to such an agent what it has had.
 //
 // The reasons are in journal/decisions/wake-ups.md, journal/decisions/slow-hosts.md, journal/decisions/gathering-messages.md,
 // journal/decisions/filling-a-fast-port.md and journal/decisions/observing.md.

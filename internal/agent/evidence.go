@@ -153,7 +153,7 @@ func (a *Agent) BreakAtExit(t coflow.Ticket, entrance string, err error) {
 	}
 	a.lock()
 	defer a.stepAndUnlock()
-	from, known := a.directory.byName[entrance]
+	from, known := a.directory.Named(entrance)
 	if !known { // It has left the cluster.
 		from.Host = a.Host()
 	}

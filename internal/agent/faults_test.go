@@ -144,7 +144,7 @@ func TestLinkBreaksAndResumesWithAnyOfItsStripes(t *testing.T) {
 			if a.counts.LinksOpened <= uint64(victim) || l == nil || len(l.outlets) < stripeCount {
 				return false
 			}
-			return l.outlets[stripeCount-1].conn.Written() > 1<<20
+			return l.outlets[stripeCount-1].Conn.Written() > 1<<20
 		})
 		b.mu.Lock()
 		conn = b.dialed[victim].(*net.TCPConn)

@@ -38,7 +38,7 @@ func (a *Agent) greet(m *greetedConn, side coflow.Side) error {
 	directory := a.directory.Directory
 	ours := wire.Greeting{Encrypt: a.node.EncryptPayload, Leased: a.core.Leased(), Directory: directory.Version, Incarnation: a.incarnation}
 	ours.Life = a.core.Life()
-	err := a.directory.checkRevoked(m.peer)
+	err := a.directory.CheckRevoked(m.peer)
 	a.mu.Unlock()
 	if err != nil {
 		return err

@@ -27,7 +27,7 @@ const (
 	// redialAfter is the first gap between hedged dials, and the gap then doubles. The kernel would repeat a lost SYN only
 	// after a second, which is all that a coflow may stall.
 	redialAfter = 50 * time.Millisecond
-	// rehandshakeAfter is how long flows wait for a handshake before it may be hedged; see mayHedge.
+	// rehandshakeAfter is how long flows wait for a handshake before it may be hedged; see hedgeBackoff.
 	// A dialer that waits for the acceptor's part has nothing to retransmit, so without a hedge only a keep-alive shows
 	// that the acceptor gave up during a partition.
 	rehandshakeAfter = 400 * time.Millisecond
@@ -85,7 +85,7 @@ func (a *Agent) exchangeDirectories(host coflow.Host) {
 // dialAndGreet dials a peer and exchanges greetings with it. If that is to open a link, it waits for its turns.
 func (a *Agent) dialAndGreet(ctx context.Context, host coflow.Host, opening *link) (*greetedConn, error) {
 	a.mu.Lock()
-	peer := a.directory.byNumber[host]
+	peer := a.directory.Host(host)
 	a.mu.Unlock()
 	if peer.Address == "" {
 		return nil, errors.New("the host has left the cluster")
@@ -212,7 +212,7 @@ func (a *Agent) acceptPeer(socket net.Conn) {
 
 // checkPeer is the last check before a connection becomes a link. The directory may have changed since the greeting.
 func (a *Agent) checkPeer(m *greetedConn) error {
-	if err := a.directory.checkRevoked(m.peer); err != nil {
+	if err := a.directory.CheckRevoked(m.peer); err != nil {
 		return err
 	}
 	return a.checkPeersLife(m.life)

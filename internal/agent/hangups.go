@@ -34,7 +34,7 @@ type hangup struct {
 func (a *Agent) HangUp(key coflow.FlowKey, to string) {
 	a.lock()
 	defer a.stepAndUnlock()
-	if peer, known := a.directory.byName[to]; known && a.ctx.Err() == nil {
+	if peer, known := a.directory.Named(to); known && a.ctx.Err() == nil {
 		h := &hangup{peer: peer.Host, key: key, since: a.now}
 		a.say(h)
 		if len(a.hangups) < maxHangups {
@@ -53,7 +53,7 @@ func (a *Agent) repeatHangups() map[coflow.Host]bool {
 	owed := map[coflow.Host]bool{}
 	a.hangups = slices.DeleteFunc(a.hangups, func(h *hangup) bool {
 		switch l := a.links[coflow.Egress][h.peer]; {
-		case a.now-h.since > ParkedFor || a.directory.isRevoked(h.peer):
+		case a.now-h.since > ParkedFor || a.directory.IsRevoked(h.peer):
 			return true
 		case l == nil || l.conn == nil:
 			h.saidAt = a.now
@@ -70,12 +70,12 @@ func (a *Agent) repeatHangups() map[coflow.Host]bool {
 
 func (a *Agent) hearHangup(peer coflow.Host, key coflow.FlowKey) {
 	if a.observer != nil {
-		a.observer.HungUp(key, a.directory.byNumber[peer].Name)
+		a.observer.HungUp(key, a.directory.Host(peer).Name)
 	}
 }
 
 func (a *Agent) tellLinked(l *link) {
 	if a.observer != nil && l.conn != nil {
-		a.observer.Linked(a.directory.byNumber[l.peer].Name, l.incarnation)
+		a.observer.Linked(a.directory.Host(l.peer).Name, l.incarnation)
 	}
 }

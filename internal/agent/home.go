@@ -54,8 +54,8 @@ func (a *Agent) Admits(t coflow.Ticket, hosts, entrances []string) bool {
 	d, life := a.directory, a.core.Life()
 	a.mu.Unlock()
 	unusable := func(name string) bool {
-		e, known := d.byName[name]
+		e, known := d.Named(name)
 		return !known || e.Drained
 	}
-	return a.CheckMembership() == nil && !t.Life.Differs(life) && d.checkAccess(t) == nil && !slices.ContainsFunc(slices.Concat(hosts, entrances), unusable)
+	return a.CheckMembership() == nil && !t.Life.Differs(life) && d.CheckAccess(t) == nil && !slices.ContainsFunc(slices.Concat(hosts, entrances), unusable)
 }

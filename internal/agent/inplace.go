@@ -103,7 +103,7 @@ func (l *Locked) Tenant(name string) (wire.TenantEntry, bool) {
 
 // IsReleased reports whether the operator has released a host's unclaimed connections, or has removed the host.
 func (l *Locked) IsReleased(h coflow.Host) bool {
-	return l.directory.byNumber[h].Released || l.directory.isRevoked(h)
+	return l.directory.Host(h).Released || l.directory.IsRevoked(h)
 }
 
 // IsRevoked reports whether a ticket's tenant or token has been revoked, or its life of the cluster is over.

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/outbox"
+	"github.com/shufflefair/shufflefair/internal/agent/turns"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
@@ -31,13 +33,14 @@ var (
 
 // A link carries the flows from one host to another. The sender dials it.
 type link struct {
-	outlet                     // has no conn until the handshake is done
+	conn       *sock.Conn      // nil until the handshake is done
 	early      []peerFrame     // messages from before that, which cannot be encoded until there is a protocol
 	earlyBytes int             // roughly what the frames of those messages will take
 	protocol   compat.Protocol // agreed on in the handshake
-	queued     *turn           // while an attempt waits for a turn
+	queued     *turns.Turn     // while an attempt waits for a turn
 	begunAt    coflow.Time     // when the last such wait ended
 	upAt       coflow.Time     // when the handshake was done
+	outlet     outbox.Outlet   // of conn
 	stripes
 	id     uint64 // drawn by the sender
 	peer   coflow.Host
@@ -85,7 +88,7 @@ func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 	} else {
 		waiting = l.hold(m, &a.payload)
 		if l.queued != nil {
-			a.turns.list(l.queued, m.Tenant, m.Key.Coflow)
+			l.queued.List(m.Tenant, m.Key.Coflow)
 		}
 	}
 	if waiting > maxLinkQueue {
@@ -129,7 +132,7 @@ func (a *Agent) dial(l *link) {
 		if wait := l.begunAt + rehandshakeAfter - clock.Now(); l.begunAt != 0 && wait > 0 {
 			return wait, false
 		}
-		return rehandshakeAfter, l.begunAt != 0 && len(l.early) > 0 && l.queued == nil && a.turns.mayHedge(clock.Now())
+		return rehandshakeAfter, l.begunAt != 0 && len(l.early) > 0 && l.queued == nil && a.hedges.allow(clock.Now())
 	})
 	var conn *sock.Conn
 	if err == nil { // Only the winning attempt sends a header, since the acceptor keeps the last link that sends one.
@@ -163,6 +166,7 @@ func (a *Agent) establish(l *link, m *greetedConn, conn *sock.Conn) {
 	l.incarnation = m.incarnation
 	l.certified = m.peer
 	l.conn = conn
+	l.outlet = outbox.Outlet{Conn: conn}
 	l.upAt = a.now
 	a.counts.LinksOpened++
 	l.protocol = m.protocol
@@ -214,7 +218,7 @@ func (a *Agent) readLink(l *link) error {
 		a.counts.FramesReceived++
 		if f.damaged {
 			a.counts.BadFrames++
-			a.peerLimiter.Refuse("asked again for payload that failed its checksum", a.directory.byNumber[l.peer].Name, fmt.Errorf("%v", f.Key))
+			a.peerLimiter.Refuse("asked again for payload that failed its checksum", a.directory.Host(l.peer).Name, fmt.Errorf("%v", f.Key))
 			a.core.Damaged(a.now, l.peer, f.Key)
 			return nil
 		}
@@ -263,13 +267,13 @@ func (a *Agent) logLinkFailure(l *link, why error) {
 	switch {
 	case errors.Is(why, wire.ErrMalformed):
 		a.counts.BadFrames++
-		a.peerLimiter.Refuse("broke a link that carried a bad frame", a.directory.byNumber[l.peer].Name, why)
+		a.peerLimiter.Refuse("broke a link that carried a bad frame", a.directory.Host(l.peer).Name, why)
 	case errors.Is(why, compat.ErrIncompatible):
 		a.counts.PeersRefused++
-		a.peerLimiter.Refuse("cannot talk to a peer of another release", a.directory.byNumber[l.peer].Name, why)
+		a.peerLimiter.Refuse("cannot talk to a peer of another release", a.directory.Host(l.peer).Name, why)
 	case errors.Is(why, trust.ErrImpostor):
 		a.counts.PeersRefused++
-		a.peerLimiter.Refuse("refused a peer that is not the agent it should be", a.directory.byNumber[l.peer].Address, why)
+		a.peerLimiter.Refuse("refused a peer that is not the agent it should be", a.directory.Host(l.peer).Address, why)
 	default:
 		a.log.Debug("a link between agents failed", "peer", l.peer, "side", l.side, "error", why)
 	}

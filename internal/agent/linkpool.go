@@ -45,7 +45,7 @@ func (a *Agent) maintainLinks() {
 	for running := true; running; running = a.pause(maintainPeriod) {
 		a.lock()
 		var cold []coflow.Host
-		neighbours := a.directory.neighbours(a.Host(), a.options.WarmLinks)
+		neighbours := a.directory.Neighbours(a.Host(), a.options.WarmLinks)
 		owed := a.repeatHangups() // Those peers are dialled too.
 		neighbours = slices.DeleteFunc(neighbours, func(peer coflow.Host) bool { return owed[peer] })
 		neighbours = append(slices.Collect(maps.Keys(owed)), neighbours...)
@@ -62,7 +62,7 @@ func (a *Agent) maintainLinks() {
 			}
 			warm[peer] = w
 		}
-		maps.DeleteFunc(warm, func(peer coflow.Host, _ warmBackoff) bool { return a.directory.isRevoked(peer) })
+		maps.DeleteFunc(warm, func(peer coflow.Host, _ warmBackoff) bool { return a.directory.IsRevoked(peer) })
 		a.closeIdleLinks()
 		a.stepAndUnlock()
 		for _, peer := range cold {

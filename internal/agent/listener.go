@@ -45,7 +45,7 @@ func (l *listener) offer(in *host.Inbound) {
 	if in.Key.Flow >= coflow.FirstTunnelFlow || in.HadReader() {
 		return
 	}
-	m := wire.Local{Op: wire.OpOffer, Key: in.Key, Peer: l.session.agent.directory.byNumber[in.Peer].Name}
+	m := wire.Local{Op: wire.OpOffer, Key: in.Key, Peer: l.session.agent.directory.Host(in.Peer).Name}
 	m.SetWriter(in.Writer)
 	l.send(m, nil)
 	if l.closing != nil {

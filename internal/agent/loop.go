@@ -1,9 +1,7 @@
 package agent
 
 import (
-	"time"
-
-	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/agent/outbox"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -46,18 +44,12 @@ func (a *Agent) stepAndUnlock() {
 	next = min(next, a.wakeAcksFile())
 	ended := clock.Now()
 	a.core.Stepped(ended)
-	next = min(next, a.uncork())
+	next = min(next, a.outbox.Uncork(a.now))
 	if next != a.alarmAt {
 		a.alarmAt = next
 		a.alarm.Set(next - ended)
 	}
-	conns := make([]*sock.Conn, 0, 16)
-	for _, o := range a.unflushed {
-		conns = append(conns, o.conn)
-		o.unflushed = false
-	}
-	clear(a.unflushed)
-	a.unflushed = a.unflushed[:0]
+	conns := a.outbox.Take(make([]*sock.Conn, 0, 16))
 	var inject func()
 	if a.inPlace != nil {
 		inject = a.inPlace.Stepped()
@@ -89,62 +81,14 @@ func (a *Agent) runDeferred() {
 	a.deferred = a.deferred[:0]
 }
 
-// An outlet is the writing half of a connection. Frames are queued on it under the agent's lock, and flushed after that
-// is released.
-type outlet struct {
-	conn      *sock.Conn
-	unflushed bool // it is in Agent.unflushed
-	corked    bool // it is in Agent.corked
-}
-
 // queue puts a.frame and payload on o, and returns how many bytes are waiting there.
-func (a *Agent) queue(o *outlet, payload *bufchain.Chain) int {
-	a.flushSoon(o)
-	return o.conn.Queue(a.frame, payload)
+func (a *Agent) queue(o *outbox.Outlet, payload *bufchain.Chain) int {
+	return a.outbox.Queue(o, a.frame, payload)
 }
 
-func (a *Agent) flushSoon(o *outlet) {
-	if !o.unflushed {
-		o.unflushed = true
-		a.unflushed = append(a.unflushed, o)
-	}
-}
-
-// On a slow port frames are small, and waking a reader for each would cost more than all other work on them. So a
-// client's outlet is corked, as with TCP_CORK, until it holds uncorkBytes or maxCorkDelay has passed.
-const (
-	uncorkBytes  = 64 << 10
-	maxCorkDelay = 5 * time.Millisecond
-)
-
-// queueCorked is like queue, for bytes that more will follow. They leave with those, or after maxCorkDelay at the
-// latest.
-func (a *Agent) queueCorked(o *outlet, payload *bufchain.Chain) int {
-	waiting := o.conn.Queue(a.frame, payload)
-	if waiting >= uncorkBytes {
-		a.flushSoon(o)
-	} else if !o.corked {
-		if len(a.corked) == 0 {
-			a.uncorkAt = a.now + maxCorkDelay
-		}
-		o.corked = true
-		a.corked = append(a.corked, o)
-	}
-	return waiting
-}
-
-// uncork flushes the corked outlets if their delay is nearly over, and returns when it must be called again.
-func (a *Agent) uncork() coflow.Time {
-	if len(a.corked) > 0 && a.now < a.uncorkAt-maxCorkDelay/4 {
-		return a.uncorkAt
-	}
-	for _, o := range a.corked {
-		o.corked = false
-		a.flushSoon(o)
-	}
-	clear(a.corked)
-	a.corked = a.corked[:0]
-	return coflow.Never
+// queueCorked is like queue, for bytes that more will follow.
+func (a *Agent) queueCorked(o *outbox.Outlet, payload *bufchain.Chain) int {
+	return a.outbox.QueueCorked(a.now, o, a.frame, payload)
 }
 
 // readLoop reads a connection until it fails. Each call of feed gives one frame to the core, and the core is stepped

@@ -38,7 +38,7 @@ func (a *Agent) directoryLag(t coflow.Ticket) (_ time.Duration, lags bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	d := &a.directory
-	if t.Life.Differs(d.Life) || t.HostsGone <= coflow.HostsGone(d.NextHost, len(d.Hosts)) && !d.isRevoked(a.Host()) {
+	if t.Life.Differs(d.Life) || t.HostsGone <= coflow.HostsGone(d.NextHost, len(d.Hosts)) && !d.IsRevoked(a.Host()) {
 		return 0, false
 	}
 	if d.outdatedAt == 0 {

@@ -100,7 +100,7 @@ func (s *session) awaitIntroductions(next int64) {
 func (k *sink) Met() {
 	if !k.senderKnown {
 		k.senderKnown = true
-		m := wire.Local{Op: wire.OpMet, Peer: k.session.agent.directory.byNumber[k.in.Peer].Name}
+		m := wire.Local{Op: wire.OpMet, Peer: k.session.agent.directory.Host(k.in.Peer).Name}
 		m.SetWriter(k.in.Writer)
 		k.send(m)
 	}

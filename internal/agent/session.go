@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/outbox"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
@@ -33,7 +34,8 @@ const (
 
 // A session is one client's connection.
 type session struct {
-	outlet
+	conn   *sock.Conn
+	outlet outbox.Outlet // of conn
 	claims
 	agent     *Agent
 	ctx       context.Context
@@ -124,7 +126,8 @@ func (a *Agent) serveClient(socket *net.UnixConn) {
 func (a *Agent) serveSession(conn *sock.Conn, user int) {
 	<-a.caughtUp
 	s := &session{
-		outlet:     outlet{conn: conn},
+		conn:       conn,
+		outlet:     outbox.Outlet{Conn: conn},
 		agent:      a,
 		inProcess:  conn.IsPipe(),
 		ends:       map[uint64]localEnd{},
@@ -232,7 +235,7 @@ func (s *session) open(m *wire.Local) error {
 			err = a.openListener(at, ticket)
 		case wire.OpReconfirm:
 			a.core.ExpectReader(a.now, at.key, readerOf(m))
-			refusal := a.core.Reconfirm(a.now, ticket, at.key, a.receipts.proven(at.key, m), m.Writer())
+			refusal := a.core.Reconfirm(a.now, ticket, at.key, a.receipts.Proven(at.key, m), m.Writer())
 			s.remembered[ticket.Coflow] = true
 			if m.Stream != 0 { // This waits until the acknowledgement is saved.
 				at.close(refusal)
@@ -282,7 +285,7 @@ func (a *Agent) checkTenant(t coflow.Ticket) error {
 	if err := a.checkLife(t); err != nil {
 		return err
 	}
-	return a.directory.checkAccess(t)
+	return a.directory.CheckAccess(t)
 }
 
 // authorize refuses revoked tenants and numbers that no honest client has, and keeps ordinary clients from what only tunnels may do.
@@ -315,7 +318,7 @@ func (at streamAddress) send(m wire.Local, payload *bufchain.Chain) (waiting int
 	return at.sendVia(at.session.agent.queue, m, payload)
 }
 
-func (at streamAddress) sendVia(queue func(*outlet, *bufchain.Chain) int, m wire.Local, payload *bufchain.Chain) (waiting int) {
+func (at streamAddress) sendVia(queue func(*outbox.Outlet, *bufchain.Chain) int, m wire.Local, payload *bufchain.Chain) (waiting int) {
 	a := at.session.agent
 	m.Stream = at.number
 	m.Protocol = at.session.protocol

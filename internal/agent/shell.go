@@ -22,7 +22,7 @@ func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 }
 
 func (s *shell) Report(r *wire.Report) {
-	self := s.directory.byNumber[r.Host]
+	self := s.directory.Host(r.Host)
 	r.Draining = self.Drained && !s.core.MayInheritFlows(r.SentAt) && !(self.Released && s.core.HasInferredFlows())
 	s.control.Report(r)
 }
@@ -39,7 +39,7 @@ func (s *shell) SendEnded(out *host.Outbound, err error) {
 
 // withHostName adds a lost peer's name to an error, since the core knows hosts only by number.
 func (s *shell) withHostName(peer coflow.Host, err error) error {
-	if name := s.directory.byNumber[peer].Name; name != "" && errors.Is(err, host.ErrPeerLost) {
+	if name := s.directory.Host(peer).Name; name != "" && errors.Is(err, host.ErrPeerLost) {
 		return fmt.Errorf("%w (host %s)", err, name)
 	}
 	return err
@@ -50,7 +50,7 @@ func (s *shell) Offered(in *host.Inbound) {
 	id := in.Key.Coflow
 	repeated := a.offers[id][in.Key] != nil // A sender opens its flow again after a broken link.
 	isNew := !repeated && !in.HadReader() && !a.core.MayInheritFlows(a.now)
-	drained := a.directory.checkDrained(a.Host()) // The sender may not have heard of that.
+	drained := a.directory.CheckDrained(a.Host()) // The sender may not have heard of that.
 	a.listOffer(in)
 	switch {
 	case !a.admitOffer(in):
@@ -61,7 +61,7 @@ func (s *shell) Offered(in *host.Inbound) {
 			l.offer(in)
 		}
 	case a.observer != nil:
-		a.observer.Offered(in.Key, a.directory.byNumber[in.Peer].Name, in.Header, in.HadReader())
+		a.observer.Offered(in.Key, a.directory.Host(in.Peer).Name, in.Header, in.HadReader())
 	default:
 		a.later(func() { a.refuse(in.Key, "host "+a.Name()+" takes no tunnels") })
 	}

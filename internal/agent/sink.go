@@ -63,7 +63,7 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 	}
 	waiting := a.offers[at.key.Coflow][at.key] != nil
 	if !waiting && m.Start == wire.Fresh && !at.session.inProcess {
-		if err := a.directory.checkDrained(a.Host()); err != nil {
+		if err := a.directory.CheckDrained(a.Host()); err != nil {
 			return err
 		}
 	}
@@ -71,7 +71,7 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 	if err != nil {
 		return err
 	}
-	proven := a.receipts.proven(at.key, m)
+	proven := a.receipts.Proven(at.key, m)
 	k := &sink{streamAddress: at, ticket: ticket, delivered: m.Offset, unproven: proven != m.Offset}
 	k.advance(m)
 	in, err := a.core.AttachAs(a.now, ticket, at.key, readerOf(m), k.held, k.allowed())
@@ -84,7 +84,7 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 		a.core.Proven(in)
 	}
 	a.setInboundClaim(in, claim)
-	if sender, known := a.directory.byName[m.Peer]; known {
+	if sender, known := a.directory.Named(m.Peer); known {
 		a.core.ExpectSender(in, sender.Host)
 	}
 	a.withdrawOffer(at.key)
@@ -205,7 +205,7 @@ func (k *sink) deliver(payload *bufchain.Chain, more bool) {
 	m.SetWriter(k.in.Writer)
 	k.delivered += n
 	if !k.unproven {
-		m.Receipt = s.agent.receipts.sign(k.key, wire.Receipt{Offset: k.delivered})
+		m.Receipt = s.agent.receipts.Sign(k.key, wire.Receipt{Offset: k.delivered})
 	}
 	k.updateUnread()
 	held := new(bufchain.Chain)

@@ -42,12 +42,12 @@ type source struct {
 }
 
 func (a *Agent) openSource(at streamAddress, ticket coflow.Ticket, m *wire.Local) error {
-	to, known := a.directory.byName[m.Peer]
+	to, known := a.directory.Named(m.Peer)
 	if !known {
 		return fmt.Errorf("%w %q: `shufflefair status` lists the cluster's hosts", wire.UnknownHost, m.Peer)
 	}
 	if m.Start == wire.Fresh && !at.session.inProcess { // Tunnels have their own rule for draining hosts.
-		if err := a.directory.checkDrained(a.Host(), to.Host); err != nil {
+		if err := a.directory.CheckDrained(a.Host(), to.Host); err != nil {
 			return err
 		}
 	}

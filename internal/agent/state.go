@@ -89,8 +89,8 @@ func (a *Agent) persistState(saved state) {
 		current := saved
 		secret := a.node.Trust.ReceiptSecret()
 		a.mu.Lock()
-		a.receipts.adopt(secret)
-		current.Secrets = a.receipts.secrets
+		a.receipts.Adopt(secret)
+		current.Secrets = a.receipts.Secrets()
 		setup := a.core.Setup()
 		current.Settings = setup.Settings
 		current.Capacity = setup.Capacity

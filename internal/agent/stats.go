@@ -50,7 +50,7 @@ func (a *Agent) Stats() Stats {
 		Clients:      len(a.sessions),
 		TurnedAway:   a.peerLimiter.Refused() + a.limits.anonymous.Refused(),
 		Reserved:     a.windows.reserved,
-		Drained:      a.directory.byNumber[a.Host()].Drained,
+		Drained:      a.directory.Host(a.Host()).Drained,
 		Leader:       a.control.Leader(),
 		Coordinators: a.control.Connected(),
 	}

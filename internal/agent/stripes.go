@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/outbox"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -22,7 +23,7 @@ const (
 
 // stripes are a link's further connections.
 type stripes struct {
-	outlets []*outlet
+	outlets []*outbox.Outlet
 
 	// These fields are the sender's.
 	striped     bool // the stripes have been dialled
@@ -35,7 +36,7 @@ type stripes struct {
 }
 
 // route returns where the frame with a.payload goes. If that is a stripe, it says so on the link.
-func (a *Agent) route(l *link) *outlet {
+func (a *Agent) route(l *link) *outbox.Outlet {
 	if a.payload.Len() < largeFrame {
 		return &l.outlet
 	}
@@ -70,7 +71,7 @@ func (a *Agent) dialStripes(l *link) {
 
 // addStripe takes over conn. On the sender's side arrived is nil, and conn is read only to notice when it closes.
 func (a *Agent) addStripe(l *link, conn *sock.Conn, arrived chan peerFrame) {
-	l.outlets = append(l.outlets, &outlet{conn: conn})
+	l.outlets = append(l.outlets, &outbox.Outlet{Conn: conn})
 	a.running.Go(func() {
 		f := &frameReader{Conn: conn, agent: a, peer: l.peer}
 		a.serveLinkConn(l, conn, func() error {

@@ -120,7 +120,7 @@ func (a *Agent) tellUnreachable(peer wire.HostEntry, why error) {
 func (a *Agent) IsLinkedTo(name string) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	peer, known := a.directory.byName[name]
+	peer, known := a.directory.Named(name)
 	return known && a.isLinkedTo(peer.Host)
 }
 
