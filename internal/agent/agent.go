@@ -75,40 +75,34 @@ type Agent struct {
 	incarnation  uint64        // drawn at each start, to tell this agent from its predecessors
 	sharedMemory sock.SharedPool
 	acks         acksWriter
+	revocation   revocation
 	onReceipt    atomic.Pointer[func(coflow.FlowKey, wire.Stage)]
 
 	// mu guards all that follows.
-	mu         sync.Mutex
-	trace      trace.Sorter
-	core       *host.Host
-	revocation revocation
-	now        coflow.Time // when lock was last called
-	alarmAt    coflow.Time
-	leasedAt   coflow.Time // when the last lease came
-	met        []*source   // have heard of their readers since the last step
-	inPlace    InPlace     // nil until it has been restored
-	deferred   []func()    // calls into the core that came up while it was running
-	outbox     outbox.Outbox
-	frame      []byte         // scratch: the header of the frame that is being queued
-	payload    bufchain.Chain // scratch: that frame's payload
+	mu       sync.Mutex
+	trace    trace.Sorter
+	core     *host.Host
+	now      coflow.Time // when lock was last called
+	alarmAt  coflow.Time
+	leasedAt coflow.Time // when the last lease came
+	met      []*source   // have heard of their readers since the last step
+	inPlace  InPlace     // nil until it has been restored
+	deferred []func()    // calls into the core that came up while it was running
+	outbox   outbox.Outbox
+	frame    []byte         // scratch: the header of the frame that is being queued
+	payload  bufchain.Chain // scratch: that frame's payload
 
-	epoch        uint64      // the leader's, or a higher one that the agent has heard of since
-	overruled    uint64      // the highest epoch that a leader's word has replaced; no ticket leads back to it
-	leadersLife  coflow.Life // that of the newest leader
-	ledAt        coflow.Time // when that last vouched for it
-	directory    heldDirectory
-	links        [2]map[coflow.Host]*link // by side
-	hedges       hedgeBackoff
-	stripedLinks int                 // how many links have dialled stripes
-	sending      map[coflow.Host]int // how many flows go to each peer that has any
-	sessions     map[*session]struct{}
-	offers       map[coflow.ID]map[coflow.FlowKey]*host.Inbound // flows that have no reader
-	listeners    map[coflow.ID]*listener
-	observer     Observer
-	hangups      []*hangup
-	windows      windowPool
-	receipts     *receipt.Signer
-	counts       Counts
+	epochs    epochs
+	directory heldDirectory
+	links     linkTable
+	sessions  map[*session]struct{}
+	offers    offers
+	listeners map[coflow.ID]*listener
+	observer  Observer
+	hangups   []*hangup
+	windows   windowPool
+	receipts  *receipt.Signer
+	counts    Counts
 }
 
 // CheckAlone fails as Start would if another agent runs for the host. Call it before touching what that agent would be using.
@@ -151,10 +145,9 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		startedAt:   time.Now(),
 		caughtUp:    make(chan struct{}),
 		incarnation: rand.Uint64(),
-		links:       [2]map[coflow.Host]*link{{}, {}},
-		sending:     map[coflow.Host]int{},
+		links:       newLinkTable(),
 		sessions:    map[*session]struct{}{},
-		offers:      map[coflow.ID]map[coflow.FlowKey]*host.Inbound{},
+		offers:      offers{},
 		listeners:   map[coflow.ID]*listener{},
 		windows:     windowPool{holders: map[*source]struct{}{}},
 	}
@@ -197,7 +190,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		MaxFlows:    maxFlows,
 		Trace:       o.Trace,
 	}, inPlaceShell{(*shell)(a)})
-	a.overruled = saved.Overruled
+	a.epochs.overruled = saved.Overruled
 	a.loadRevocation()
 	a.enterLife(saved.Directory.Life, saved.Directory.Version.Epoch)
 	a.learnSetup(clock.Now())
@@ -278,7 +271,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			a.setRevoked(false)
 			a.letObserverCatchUp()
 			a.lock()
-			a.followLeader(a.leadersLife, l.Fence.Epoch)
+			a.followLeader(a.epochs.leadersLife, l.Fence.Epoch)
 			a.core.Lease(a.now, l)
 			a.leasedAt = a.now
 			a.stepAndUnlock()

@@ -36,12 +36,10 @@ func (a *Agent) takeDirectory(received wire.Directory) {
 	if !d.SameAccess(&old) {
 		a.core.Revoke(a.now, func(t coflow.Ticket) bool { return d.CheckAccess(t) != nil })
 	}
-	for _, links := range a.links {
-		for peer, l := range links {
-			impostor := l.conn != nil && d.CheckRevoked(l.certified) != nil
-			if d.IsRevoked(peer) || impostor || d.HasMoved(peer, &old) {
-				a.dropLink(l, errMoved)
-			}
+	for l := range a.links.all() {
+		impostor := l.conn != nil && d.CheckRevoked(l.certified) != nil
+		if d.IsRevoked(l.peer) || impostor || d.HasMoved(l.peer, &old) {
+			a.dropLink(l, errMoved)
 		}
 	}
 }

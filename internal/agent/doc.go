@@ -31,6 +31,7 @@
 //
 //	link.go       a link's life; frames.go reads its frames, and stripes.go spreads it over several connections
 //	handshake.go  dialling and TLS; greeting.go is what both ends say first
+//	linktable.go  which links there are
 //	linkpool.go   opening links ahead of need, closing idle ones, and keep-alives
 //	turns.go      when a handshake may begin, by the rotation of package turns
 //	directory.go  adopting a new list of hosts and tenants, which package directory indexes

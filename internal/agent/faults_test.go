@@ -140,7 +140,7 @@ func TestLinkBreaksAndResumesWithAnyOfItsStripes(t *testing.T) {
 			a := b.agents[0]
 			a.mu.Lock()
 			defer a.mu.Unlock()
-			l := a.links[coflow.Egress][1]
+			l := a.links.get(coflow.Egress, 1)
 			if a.counts.LinksOpened <= uint64(victim) || l == nil || len(l.outlets) < stripeCount {
 				return false
 			}
@@ -379,7 +379,7 @@ func TestLinksAreWarmedAndIdleOnesClosed(t *testing.T) {
 		t.Fatalf("%d links, want 3", links())
 	}
 	a.mu.Lock()
-	for _, l := range a.links[coflow.Egress] {
+	for _, l := range a.links.outbound() {
 		l.usedAt -= 2 * idleLinkLife
 	}
 	a.mu.Unlock()

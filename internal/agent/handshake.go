@@ -192,7 +192,7 @@ func (a *Agent) acceptPeer(socket net.Conn) {
 		return
 	}
 	peer := m.peer
-	old := a.links[coflow.Ingress][peer.Host]
+	old := a.links.get(coflow.Ingress, peer.Host)
 	switch {
 	case header.Stripe == 0:
 		if old != nil {

@@ -45,17 +45,17 @@ func (a *Agent) HangUp(key coflow.FlowKey, to string) {
 
 func (a *Agent) say(h *hangup) {
 	a.sendToPeer(h.peer, &wire.Message{Kind: wire.Hangup, Key: h.key})
-	h.link, h.saidAt = a.links[coflow.Egress][h.peer], a.now
+	h.link, h.saidAt = a.links.get(coflow.Egress, h.peer), a.now
 }
 
 // repeatHangups says again those whose links have been replaced. It returns the peers to which any is still owed.
 func (a *Agent) repeatHangups() map[coflow.Host]bool {
 	owed := map[coflow.Host]bool{}
 	a.hangups = slices.DeleteFunc(a.hangups, func(h *hangup) bool {
-		switch l := a.links[coflow.Egress][h.peer]; {
+		switch l := a.links.get(coflow.Egress, h.peer); {
 		case a.now-h.since > ParkedFor || a.directory.IsRevoked(h.peer):
 			return true
-		case l == nil || l.conn == nil:
+		case !l.isUp():
 			h.saidAt = a.now
 		case l != h.link:
 			a.say(h)

@@ -78,8 +78,8 @@ func (l *Locked) Now() coflow.Time { return l.now }
 
 // LinkedAt returns when the link to a peer came up, or false if it is not up.
 func (l *Locked) LinkedAt(peer coflow.Host) (coflow.Time, bool) {
-	out := l.links[coflow.Egress][peer]
-	if out == nil || out.conn == nil {
+	out := l.links.get(coflow.Egress, peer)
+	if !out.isUp() {
 		return 0, false
 	}
 	return out.upAt, true
@@ -87,9 +87,7 @@ func (l *Locked) LinkedAt(peer coflow.Host) (coflow.Time, bool) {
 
 // Linked reports whether a link to or from a peer is up.
 func (l *Locked) Linked(peer coflow.Host) bool {
-	out := l.links[coflow.Egress][peer]
-	in := l.links[coflow.Ingress][peer]
-	return out != nil && out.conn != nil || in != nil && in.conn != nil
+	return l.links.get(coflow.Egress, peer).isUp() || l.links.get(coflow.Ingress, peer).isUp()
 }
 
 // Tenant finds a tenant by its name.
@@ -125,12 +123,12 @@ func (l *Locked) Accept(t coflow.Ticket, key coflow.FlowKey, limit coflow.Bytes,
 	in.Owner = m
 	l.core.ReceiveOn(l.now, in, m)
 	(*Agent)(l).releaseInboundClaim(in) // It is no longer an offer, and flows in place have a bound of their own.
-	(*Agent)(l).withdrawOffer(key)
+	l.offers.remove(key)
 	return in, nil
 }
 
 // IsOffered reports whether a flow waits for a reader.
-func (l *Locked) IsOffered(key coflow.FlowKey) bool { return l.offers[key.Coflow][key] != nil }
+func (l *Locked) IsOffered(key coflow.FlowKey) bool { return l.offers.has(key) }
 
 // Refuse aborts a flow that waits for a reader.
 func (l *Locked) Refuse(key coflow.FlowKey, reason string) { (*Agent)(l).refuse(key, reason) }
@@ -172,7 +170,7 @@ func (s inPlaceShell) Offered(in *host.Inbound) {
 		s.shell.Offered(in)
 		return
 	}
-	(*Agent)(s.shell).listOffer(in)
+	s.offers.add(in)
 	if (*Agent)(s.shell).admitOffer(in) {
 		s.later(func() { s.options.InPlace.Offered(in.Key, in.Peer, header) })
 	}

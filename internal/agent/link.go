@@ -55,6 +55,9 @@ type link struct {
 	probing     bool           // its keep-alives are frequent, because flows wait on it in silence
 }
 
+// isUp reports whether there is a link, and its handshake is done.
+func (l *link) isUp() bool { return l != nil && l.conn != nil }
+
 // sendToPeer queues m and a.payload. A sender's message dials a link if there is none. A receiver's is dropped then,
 // since the sender will open its flows again.
 func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
@@ -72,7 +75,7 @@ func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 	if m.Kind.FromSender() {
 		side = coflow.Egress
 	}
-	l := a.links[side][peer]
+	l := a.links.get(side, peer)
 	if l == nil && side == coflow.Ingress {
 		return
 	}
@@ -118,7 +121,7 @@ func (l *link) hold(m *wire.Message, payload *bufchain.Chain) (waiting int) {
 func (a *Agent) newLink(peer coflow.Host, side coflow.Side, id uint64) *link {
 	l := &link{id: id, peer: peer, side: side, usedAt: a.now}
 	l.ctx, l.cancel = context.WithCancel(a.ctx)
-	a.links[side][peer] = l
+	a.links.add(l)
 	return l
 }
 
@@ -132,7 +135,7 @@ func (a *Agent) dial(l *link) {
 		if wait := l.begunAt + rehandshakeAfter - clock.Now(); l.begunAt != 0 && wait > 0 {
 			return wait, false
 		}
-		return rehandshakeAfter, l.begunAt != 0 && len(l.early) > 0 && l.queued == nil && a.hedges.allow(clock.Now())
+		return rehandshakeAfter, l.begunAt != 0 && len(l.early) > 0 && l.queued == nil && a.links.hedges.allow(clock.Now())
 	})
 	var conn *sock.Conn
 	if err == nil { // Only the winning attempt sends a header, since the acceptor keeps the last link that sends one.
@@ -236,16 +239,13 @@ func (a *Agent) dropLink(l *link, why error) {
 		return
 	}
 	l.cancel()
-	delete(a.links[l.side], l.peer)
+	a.links.remove(l)
 	for i := range l.early {
 		l.early[i].payload.Reset()
 	}
 	l.early = nil
 	if l.conn != nil {
 		a.counts.LinksClosed++
-	}
-	if l.striped {
-		a.stripedLinks--
 	}
 	a.core.LinkDown(a.now, l.peer, l.side)
 	a.logLinkFailure(l, why)
@@ -255,8 +255,8 @@ func (a *Agent) dropLink(l *link, why error) {
 func (a *Agent) dropStaleLinks(peer coflow.Host, incarnation uint64) {
 	a.lock()
 	defer a.stepAndUnlock()
-	for _, links := range a.links {
-		if l := links[peer]; l != nil && l.conn != nil && l.incarnation != incarnation {
+	for _, side := range [...]coflow.Side{coflow.Egress, coflow.Ingress} {
+		if l := a.links.get(side, peer); l.isUp() && l.incarnation != incarnation {
 			a.dropLink(l, errRestarted)
 		}
 	}

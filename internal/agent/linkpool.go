@@ -51,8 +51,8 @@ func (a *Agent) maintainLinks() {
 		neighbours = append(slices.Collect(maps.Keys(owed)), neighbours...)
 		for _, peer := range neighbours {
 			w := warm[peer]
-			switch l := a.links[coflow.Egress][peer]; {
-			case l != nil && l.conn != nil:
+			switch l := a.links.get(coflow.Egress, peer); {
+			case l.isUp():
 				l.usedAt = max(l.usedAt, a.now-minIdleLife) // A warm link never counts as idle.
 				w = warmBackoff{at: a.now + rand.N(time.Duration(len(neighbours))*rewarmGap)}
 			case l == nil && a.now >= w.at:
@@ -74,7 +74,7 @@ func (a *Agent) maintainLinks() {
 // warmUp dials a peer that has no link, and waits briefly for the outcome.
 func (a *Agent) warmUp(peer coflow.Host) {
 	a.lock()
-	if a.links[coflow.Egress][peer] != nil || a.ctx.Err() != nil {
+	if a.links.get(coflow.Egress, peer) != nil || a.ctx.Err() != nil {
 		a.unlock()
 		return
 	}
@@ -93,13 +93,13 @@ func (a *Agent) warmUp(peer coflow.Host) {
 
 // closeIdleLinks closes the links that have long been silent, even if they have flows. Such flows merely dial again.
 func (a *Agent) closeIdleLinks() {
-	excess := len(a.links[coflow.Egress]) - maxIdleLinks
+	excess := len(a.links.outbound()) - maxIdleLinks
 	life := idleLinkLife
 	if excess > 0 {
 		life = minIdleLife
 	}
 	var idle []*link
-	for _, l := range a.links[coflow.Egress] {
+	for _, l := range a.links.outbound() {
 		if l.striped && a.now-l.lastLargeAt > stripedLinkLife && a.now-l.usedAt > maintainPeriod {
 			a.dropLink(l, errLinkIdle)
 		} else if a.now-l.usedAt > life {
@@ -122,8 +122,8 @@ func (a *Agent) probeSilentLinks() {
 	for a.pause(maintainPeriod) {
 		changes := map[sock.Socket]time.Duration{}
 		a.lock()
-		for peer, l := range a.links[coflow.Egress] {
-			switch hasFlows := a.sending[peer] > 0; {
+		for peer, l := range a.links.outbound() {
+			switch hasFlows := a.links.hasFlowsTo(peer); {
 			case l.conn == nil:
 			case hasFlows && !l.probing && a.now-l.usedAt >= maintainPeriod:
 				l.probing = true

@@ -14,6 +14,26 @@ import (
 // within which the two ends of such a retry must open.
 const retryWait = 5 * time.Second
 
+// offers are the inbound flows that have no reader.
+type offers map[coflow.ID]map[coflow.FlowKey]*host.Inbound
+
+func (o offers) has(key coflow.FlowKey) bool { return o[key.Coflow][key] != nil }
+
+func (o offers) add(in *host.Inbound) {
+	id := in.Key.Coflow
+	if o[id] == nil {
+		o[id] = map[coflow.FlowKey]*host.Inbound{}
+	}
+	o[id][in.Key] = in
+}
+
+func (o offers) remove(key coflow.FlowKey) {
+	delete(o[key.Coflow], key)
+	if len(o[key.Coflow]) == 0 {
+		delete(o, key.Coflow)
+	}
+}
+
 // A listener tells a client of the flows of one coflow that arrive with no reader.
 type listener struct {
 	streamAddress

@@ -48,10 +48,10 @@ func (s *shell) withHostName(peer coflow.Host, err error) error {
 func (s *shell) Offered(in *host.Inbound) {
 	a := (*Agent)(s)
 	id := in.Key.Coflow
-	repeated := a.offers[id][in.Key] != nil // A sender opens its flow again after a broken link.
+	repeated := a.offers.has(in.Key) // A sender opens its flow again after a broken link.
 	isNew := !repeated && !in.HadReader() && !a.core.MayInheritFlows(a.now)
 	drained := a.directory.CheckDrained(a.Host()) // The sender may not have heard of that.
-	a.listOffer(in)
+	a.offers.add(in)
 	switch {
 	case !a.admitOffer(in):
 	case in.Key.Flow < coflow.FirstTunnelFlow && isNew && drained != nil:
@@ -67,21 +67,6 @@ func (s *shell) Offered(in *host.Inbound) {
 	}
 }
 
-func (a *Agent) listOffer(in *host.Inbound) {
-	id := in.Key.Coflow
-	if a.offers[id] == nil {
-		a.offers[id] = map[coflow.FlowKey]*host.Inbound{}
-	}
-	a.offers[id][in.Key] = in
-}
-
-func (a *Agent) withdrawOffer(key coflow.FlowKey) {
-	delete(a.offers[key.Coflow], key)
-	if len(a.offers[key.Coflow]) == 0 {
-		delete(a.offers, key.Coflow)
-	}
-}
-
 func (s *shell) Ask(in *host.Inbound) { in.Owner.(*sink).send(wire.Local{Op: wire.OpReading}) }
 
 func (s *shell) Finished(in *host.Inbound, size coflow.Bytes) { in.Owner.(*sink).finish(size) }
@@ -91,7 +76,7 @@ func (s *shell) ReceiveEnded(in *host.Inbound, err error) {
 	if k, attached := in.Owner.(*sink); attached {
 		k.ended(err)
 	} else {
-		(*Agent)(s).withdrawOffer(in.Key)
+		s.offers.remove(in.Key)
 	}
 }
 

@@ -69,7 +69,7 @@ func TestALinkIsDroppedWhenItsPeerGreetsAsANewIncarnation(t *testing.T) {
 	b.deafenLinks()
 	sender := b.agents[0]
 	sender.mu.Lock()
-	old := sender.links[coflow.Egress][1]
+	old := sender.links.get(coflow.Egress, 1)
 	sender.mu.Unlock()
 	b.restart(1)
 	b.agents[1].exchangeDirectories(0)

@@ -61,7 +61,7 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 	if m.Bytes > m.Offset {
 		return errUnexpected(m)
 	}
-	waiting := a.offers[at.key.Coflow][at.key] != nil
+	waiting := a.offers.has(at.key)
 	if !waiting && m.Start == wire.Fresh && !at.session.inProcess {
 		if err := a.directory.CheckDrained(a.Host()); err != nil {
 			return err
@@ -87,7 +87,7 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 	if sender, known := a.directory.Named(m.Peer); known {
 		a.core.ExpectSender(in, sender.Host)
 	}
-	a.withdrawOffer(at.key)
+	a.offers.remove(at.key)
 	k.in = in
 	in.Owner = k
 	at.session.ends[at.number] = k

@@ -73,7 +73,7 @@ func (a *Agent) openSource(at streamAddress, ticket coflow.Ticket, m *wire.Local
 	if isForward(m.Text) {
 		s.entered = new(ticket)
 	}
-	a.sending[to.Host]++
+	a.links.countFlowsTo(to.Host, 1)
 	s.sendWindow = a.newSendWindow(ticket.Tenant)
 	if out.IsNarrowAndNew(narrowCoflow) { // It is about to be served, and has no round trips to spare for earning a window.
 		s.earned = windowBudget
@@ -255,10 +255,7 @@ func (s *source) ended(err error) {
 	s.minimumClaim.Release()
 	s.flowClaim.Release()
 	a := s.session.agent
-	a.sending[s.out.Peer]--
-	if a.sending[s.out.Peer] == 0 {
-		delete(a.sending, s.out.Peer)
-	}
+	a.links.countFlowsTo(s.out.Peer, -1)
 	a.counts.count(coflow.Egress, err)
 	s.closeAfter(s.out.Delivered, err)
 	if errors.Is(err, host.ErrAborted) {

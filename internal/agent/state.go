@@ -30,7 +30,7 @@ type state struct {
 	Settings   coflow.Settings
 	Version    wire.SetupVersion // of Capacity and Settings
 	Directory  wire.Directory
-	Overruled  uint64   // see Agent.overruled
+	Overruled  uint64   // see epochs.overruled
 	Secrets    []string // for receipts, the newest first
 }
 
@@ -96,7 +96,7 @@ func (a *Agent) persistState(saved state) {
 		current.Capacity = setup.Capacity
 		current.Version = setup.Version
 		current.Directory = a.directory.Directory
-		current.Overruled = a.overruled
+		current.Overruled = a.epochs.overruled
 		a.mu.Unlock()
 		if reflect.DeepEqual(current, saved) {
 			continue

@@ -54,11 +54,9 @@ func (a *Agent) Stats() Stats {
 		Leader:       a.control.Leader(),
 		Coordinators: a.control.Connected(),
 	}
-	for side, links := range a.links {
-		for _, l := range links {
-			if l.conn != nil {
-				s.Links[side]++
-			}
+	for l := range a.links.all() {
+		if l.isUp() {
+			s.Links[l.side]++
 		}
 	}
 	return s

@@ -42,9 +42,7 @@ func (a *Agent) route(l *link) *outbox.Outlet {
 	}
 	l.largeBytes += a.payload.Len()
 	l.lastLargeAt = a.now
-	if !l.striped && l.largeBytes >= stripeAfter && a.stripedLinks < maxStripedLinks {
-		l.striped = true
-		a.stripedLinks++
+	if l.largeBytes >= stripeAfter && a.links.tryStripe(l) {
 		a.running.Go(func() { a.dialStripes(l) })
 	}
 	if len(l.outlets) == 0 {

@@ -38,10 +38,8 @@ func (a *Agent) Observe(o Observer) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.observer = o
-	for _, links := range a.links {
-		for _, l := range links {
-			a.tellLinked(l)
-		}
+	for l := range a.links.all() {
+		a.tellLinked(l)
 	}
 }
 
@@ -125,6 +123,6 @@ func (a *Agent) IsLinkedTo(name string) bool {
 }
 
 func (a *Agent) isLinkedTo(peer coflow.Host) bool {
-	l := a.links[coflow.Egress][peer]
+	l := a.links.get(coflow.Egress, peer)
 	return l != nil && l.conn != nil
 }
