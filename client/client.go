@@ -5,7 +5,8 @@
 // [Client.Receive]. The driver then calls [Client.SealAndWait]. A program that has its own sockets and servers wraps its
 // work in [Client.Coflow] instead.
 //
-// Every call goes straight to the leader, and is repeated through a failover until its context ends.
+// The agent on the job's host admits a coflow that has no name. Every other call goes straight to the leader, and is repeated
+// through a failover until its context ends.
 // A Client is safe for concurrent use, and one is enough for a process.
 package client
 
@@ -30,6 +31,11 @@ type Config struct {
 	Token        string   // a tenant's or an administrator's, or a JWT of an issuer that the cluster trusts
 	CA           []byte   // the cluster's certificate authority, as PEM
 	Agent        string   // the local agent's socket; streams and provisional tickets need it
+
+	// WaitForCommits has Register give a provisional ticket only to a Registration that asks for one. Its other answers then
+	// acknowledge the registration, with no call of Coflow.Durable. It is off because each costs a commit, and waits through
+	// failovers. Turn it on in a program that passes drawn names to other processes. See journal/decisions/homes.md.
+	WaitForCommits bool
 
 	// CurrentToken, if set, replaces Token and is asked at each call, so that the client outlives a token. See TokenFile.
 	CurrentToken func() string

@@ -100,12 +100,12 @@ type Registration struct {
 	Continues string
 	// Tenant is for an administrator, who registers on a tenant's behalf.
 	Tenant string
-	// Provisional says that the name is new and this caller's alone, as a drawn one always is. The agent on this host may
+	// Provisional says that the name is new and this caller's alone, which Register assumes of a drawn one. This host's agent may
 	// then admit the coflow by itself, at once and even with no coordinator. Such an answer has Coflow.Provisional set: its
 	// ticket and ID can be used, but only Coflow.Durable or a later answer acknowledges the registration.
 	//
-	// It saves a round trip and a commit, and hides failovers. It is off because the answer is no acknowledgement, and an agent
-	// cannot know who else uses a name: if that is taken, the ticket is void. Turn it on for every name that is neither shared
+	// It saves a round trip and a commit, and hides failovers. It is off because only the leader knows who else uses a
+	// chosen name: if that is taken, the ticket is void. Turn it on for every name that is neither shared
 	// nor registered again by a restarted job. See journal/decisions/homes.md.
 	Provisional bool
 }
@@ -133,7 +133,10 @@ func (r Registration) request() *apiv1.RegisterRequest {
 // Register returns an active coflow and its ticket. It waits through refusals and queueing for as long as ctx allows.
 // If ctx ends while the coflow is queued, it is returned with the error, and keeps its place until it is cancelled.
 // If the name belongs to a coflow that has ended, it returns that one, with no ticket, and an *EndedError.
+//
+// With no name, the ticket may be provisional, which acknowledges nothing: see Coflow.Provisional and Coflow.Durable.
 func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
+	r.Provisional = r.Provisional || r.Name == "" && !c.router.config.WaitForCommits
 	request := r.request()
 	for {
 		cf, err := c.admit(ctx, request)
@@ -159,7 +162,7 @@ func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
 	}
 }
 
-// TryRegister returns the first answer: a coflow, which may be queued, or a *Refusal.
+// TryRegister returns the first answer: a coflow, which may be queued, or a *Refusal. Without Provisional it is the leader's.
 // After a refusal the coflow does not exist, and no request that this client has sent so far can create it.
 func (c *Client) TryRegister(ctx context.Context, r Registration) (Coflow, error) {
 	return c.admit(ctx, r.request())

@@ -86,7 +86,7 @@ func ExampleCoflow_Durable() {
 	mapper, reducer, _ := connect()
 	defer mapper.Close()
 	defer reducer.Close()
-	cf, err := mapper.Register(ctx, client.Registration{Provisional: true})
+	cf, err := mapper.Register(ctx, client.Registration{})
 	check(err)
 	go sendText(mapper, cf.Ticket, client.Flow{}, "at once")
 
@@ -94,7 +94,7 @@ func ExampleCoflow_Durable() {
 	check(err)
 	text, err := io.ReadAll(r)
 	check(err)
-	durable, err := cf.Durable(ctx) // Only a job that passes the ID on, or exits early, has to ask.
+	durable, err := cf.Durable(ctx) // Only a job that passes the name on, or exits early, has to ask.
 	check(err)
 	fmt.Printf("%q, %v\n", text, durable.ID == cf.ID)
 	// Output: "at once", true

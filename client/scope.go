@@ -33,6 +33,11 @@ func RunOf(job string) CoflowOption {
 	return CoflowOption{func(r *Registration) { r.Job = job }}
 }
 
+// Unshared says that the block's name is new and its own, so that it starts as soon as one with no name; see Registration.Provisional.
+func Unshared() CoflowOption {
+	return CoflowOption{func(r *Registration) { r.Provisional = true }}
+}
+
 // Coflow registers a coflow for the time of job, whose sockets from Scope.Connect it schedules. The servers need no change,
 // but their ports must be among the operator's tunnel_ports. If name is empty, one is drawn.
 // Calls on several hosts may share a name. The first to finish seals the coflow, which then waits for the others' connections.
@@ -95,7 +100,7 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 // registerOrWithdraw is Register for a caller that will not come back. If ctx ends first, it cancels the coflow, which
 // would otherwise be admitted later, and hold one of its tenant's places until it was abandoned.
 func (c *Client) registerOrWithdraw(ctx context.Context, r Registration) (Coflow, error) {
-	r.Name, r.Provisional = cmp.Or(r.Name, rand.Text()), r.Name == ""
+	r.Name, r.Provisional = cmp.Or(r.Name, rand.Text()), r.Provisional || r.Name == ""
 	cf, err := c.Register(ctx, r)
 	if err == nil || !expired(ctx) {
 		return cf, err

@@ -111,10 +111,14 @@ class Client:
 
     def _call_once(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
         token = read_token(self._token_file) if self._token_file else token_in(self._token, "the token")
+        sent = dict(body)
+        body.pop("provisional", None)  # An agent that has restarted would take a repeat for a new call.
         try:
-            return self._agent.call(path, body, token)
-        finally:
-            body.pop("provisional", None)  # An agent that has restarted would take a repeat for a new call.
+            return self._agent.call(path, sent, token)
+        except Error as error:
+            if isinstance(error.__cause__, ConnectionRefusedError):  # No agent has seen this one.
+                body.update(sent)
+            raise
 
 
 class Coflow:

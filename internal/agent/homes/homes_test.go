@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
@@ -216,6 +217,25 @@ func TestRegisterAcknowledgesUnlessItsCallerAllowsLess(t *testing.T) {
 	}
 }
 
+func TestOnlyAChosenNameWaitsForTheLeader(t *testing.T) {
+	b := newTestbed(t)
+	job := must(client.New(client.Config{
+		Coordinators: b.Config.APIAddresses(), Token: b.Secrets.TenantTokens[cluster.DefaultTenant], CA: b.Secrets.Authority.PEM(), Agent: b.Socket(0),
+	}))
+	defer job.Close()
+	shared := must(b.to.Register(b.ctx, client.Registration{Name: "shared"}))
+	if again := must(job.Register(b.ctx, client.Registration{Name: "shared"})); again.Provisional || again.ID != shared.ID {
+		t.Errorf("the name of coflow %d gave %+v", shared.ID, again)
+	}
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	cf := must(job.Register(b.ctx, client.Registration{}))
+	if !cf.Provisional {
+		t.Errorf("with no coordinator, %+v was acknowledged", cf)
+	}
+	must(job.Coflow(b.ctx, "its own", func(*client.Scope) error { return revive() }, client.Unshared()))
+	must(cf.Durable(b.ctx))
+}
+
 func TestAJobOutlastsItsHome(t *testing.T) {
 	for _, kind := range []fault.Kind{fault.KillAgent, fault.PauseAgent, fault.WipeAgent, fault.RewindAgent} {
 		t.Run(string(kind), func(t *testing.T) {
@@ -232,7 +252,14 @@ func TestAJobOutlastsItsHome(t *testing.T) {
 				t.Errorf("with no home, the answer was %+v", homeless)
 			}
 			b.check(heal())
-			b.awaitQuota(b.job)
+			for renewed := false; !renewed; { // The new agent begins with its predecessor's quota, and then has none for a moment.
+				next := must(b.job.Register(b.ctx, client.Registration{Provisional: true}))
+				if must(next.Durable(b.ctx)).ID == cf.ID {
+					t.Fatalf("ID %d was given out again", cf.ID)
+				}
+				must(b.job.SealAndWait(b.ctx, next.ID, client.FirstFlows(0)))
+				renewed = next.Provisional && must(trust.ReadTicket(next.Ticket)).Origin != must(trust.ReadTicket(cf.Ticket)).Origin
+			}
 			if next := must(b.provisional("").Durable(b.ctx)); next.ID == cf.ID {
 				t.Errorf("ID %d was given out again", cf.ID)
 			}

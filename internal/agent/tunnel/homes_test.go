@@ -1,8 +1,10 @@
 package tunnel_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"strconv"
@@ -160,4 +162,33 @@ func TestAGoBlockSitsOutARestartOfItsAgent(t *testing.T) {
 	if ended.State != client.Complete || ended.Service != 5 {
 		t.Errorf("it ended as %+v: %v", ended, err)
 	}
+}
+
+// Its first attempts find no agent, which must not leave the later ones to the leader.
+func TestAPythonBlockSitsOutARestartOfItsAgentInAnOutage(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	b.serveSink()
+	for !must(b.job.Register(b.ctx, client.Registration{Provisional: true})).Provisional { // until its home has a quota
+	}
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	restart := must(b.Inject(b.ctx, fault.KillAgent, 0))
+	started := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer started.Close()
+	restarted := make(chan error, 1)
+	go func() {
+		if conn, err := started.Accept(); err == nil {
+			restarted <- errors.Join(conn.Close(), restart())
+		}
+	}()
+	out, err := b.runBlocks(fmt.Sprintf(`
+import shufflefair, socket
+socket.create_connection(("127.0.0.1", %d))
+with shufflefair.Client().coflow(until="delivered") as c:
+    c.connect("h1", 8080).sendall(b"later")
+`, started.Addr().(*net.TCPAddr).Port))
+	if err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	b.check(<-restarted)
 }

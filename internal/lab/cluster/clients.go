@@ -12,9 +12,10 @@ import (
 )
 
 // connect makes the administrator's clients: one for the cluster, and one that knows only each member.
+// Tests hold each registration to the promises of an acknowledged one, unless it asks for less.
 func (c *Cluster) connect() (err error) {
 	dial := func(addresses ...string) *client.Client {
-		made, bad := client.New(client.Config{Coordinators: addresses, Token: c.Secrets.AdminToken, CA: c.Secrets.Authority.PEM()})
+		made, bad := client.New(client.Config{Coordinators: addresses, Token: c.Secrets.AdminToken, CA: c.Secrets.Authority.PEM(), WaitForCommits: true})
 		if err = errors.Join(err, bad); bad == nil {
 			c.clients = append(c.clients, made)
 		}

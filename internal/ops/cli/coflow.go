@@ -56,7 +56,6 @@ provisional: it works, but only a later answer of a coordinator, as to "show", a
 		if _, err := strconv.ParseUint(r.Name, 10, 64); err == nil {
 			return badInputf("the name %s would be taken for an ID: put a letter in it", r.Name)
 		}
-		r.Provisional = r.Provisional || r.Name == "" && !*once
 		ask := c.Register
 		if *once {
 			ask = c.TryRegister

@@ -106,7 +106,7 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 		return f.noAgent(err)
 	}
 	caller := client.NewCaller()
-	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Job: f.job, Entrances: []string{entrance}, Caller: caller, Provisional: f.name == ""})
+	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Job: f.job, Entrances: []string{entrance}, Caller: caller})
 	if err != nil {
 		if cf.State == client.Queued && f.name == "" { // Nobody could use it, and it would take its tenant's place.
 			brief, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 5*time.Second)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import os
 from typing import Any
 
 from distributed import Scheduler, SchedulerPlugin
@@ -17,17 +18,19 @@ from ._worker import Senders
 
 # A shuffle may pause for as long as its inputs take to compute. Only a dead scheduler's coflows reach this time-out.
 IDLE_MS = 24 * 3600 * 1000
+# The coordinators keep no more of a tenant's jobs than this.
+MAX_JOBS = 10_000
 
 
 class Run:
     """One attempt at a shuffle, and its coflow."""
 
-    def __init__(self, client: Client, run_id: int, name: str) -> None:
+    def __init__(self, client: Client, run_id: int, name: str, job: str) -> None:
         self.id = run_id
         self.hosts: set[str] = set()  # They have been given the ticket.
         self._client = client
         self._name = name
-        self.admission = asyncio.ensure_future(self._call("/v1/register", name=name, idle_ms=IDLE_MS, provisional=True))
+        self.admission = asyncio.ensure_future(self._call("/v1/register", name=name, job=job, idle_ms=IDLE_MS, provisional=True))
 
     async def _call(self, path: str, **body: Any) -> dict[str, Any]:
         return await patiently(functools.partial(self._client._call_once, path, body))
@@ -38,7 +41,7 @@ class Run:
         coflow = {"name": self._name} if self.admission.exception() else {"id": self.admission.result()["id"]}  # It may be queued.
         try:
             if outcome == "memory":  # Every worker has had an answer to each shard that it sent, also to those that it sent again.
-                await self._call("/v1/seal", **coflow, hosts=sorted(self.hosts), received=True, accept_broken=True)
+                await self._call("/v1/seal", **coflow, hosts=sorted(self.hosts), received=True, accept_broken=True, provisional=True)
             else:
                 await self._call("/v1/cancel", **coflow, reason=f"the shuffle was {outcome}")
         except Error as error:
@@ -52,6 +55,10 @@ class Coflows(SchedulerPlugin):
         self._scheduler = scheduler
         self._runs: dict[str, Run] = {}  # by the shuffle's ID
         self._endings: set[asyncio.Future[None]] = set()
+        self._job = os.environ.get("SHUFFLEFAIR_JOB", "")
+        self._numbers: dict[str, int] = {}  # by the shuffle's ID
+        if len(self._job.encode()) > 200 or not self._job.isprintable():
+            raise Error("bad_request", "SHUFFLEFAIR_JOB must be printable text of at most 200 bytes")
 
     async def start(self, scheduler: Scheduler) -> None:
         """Stops the scheduler for a missing agent or a wrong token, and has the agent fetch a quota."""
@@ -68,10 +75,17 @@ class Coflows(SchedulerPlugin):
         run = self._runs.get(shuffle_id)
         if run is None or run.id != run_id:
             self._end(shuffle_id, "restarted")
-            run = self._runs[shuffle_id] = Run(self._client, run_id, f"dask/{self._scheduler.id[-12:]}/{shuffle_id}.{run_id}")
+            name = f"dask/{self._scheduler.id[-12:]}/{shuffle_id}.{run_id}"
+            run = self._runs[shuffle_id] = Run(self._client, run_id, name, self._job_of(shuffle_id))
         run.hosts.add(host)
         ticket: str = (await asyncio.shield(run.admission))["ticket"]
         return ticket
+
+    def _job_of(self, shuffle_id: str) -> str:
+        """A shuffle's ID changes with its input, so what recurs is its place among the scheduler's shuffles."""
+        if not self._job or len(self._numbers) == MAX_JOBS:
+            return ""
+        return f"dask/{self._job}/shuffle-{self._numbers.setdefault(shuffle_id, len(self._numbers))}"
 
     def transition(self, key: Any, start: str, finish: str, *args: Any, **kwargs: Any) -> None:
         if finish in ("memory", "released", "erred", "forgotten") and (shuffle_id := id_from_key(key)):

@@ -7,6 +7,7 @@ import io.shufflefair.spark.Failure.Reason;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -158,6 +159,7 @@ class Agent {
         Reason.AGENT_DOWN,
         String.format(
             "no agent answers at %s (%s): start 'shufflefair agent' on this host, or set %s",
-            address, cause.getMessage(), Settings.AGENT));
+            address, cause.getMessage(), Settings.AGENT),
+        cause instanceof ConnectException);
   }
 }

@@ -75,7 +75,7 @@ final class Coflows {
     String ticket; // null while there is none that works
     Failure failure = new Failure(Reason.NOT_ADMITTED, "the coflow is being registered");
     boolean registering;
-    boolean asked; // a registration has been sent
+    boolean asked; // a registration may have reached an agent
     boolean provisional; // the agent has admitted it by itself
     boolean watched; // a question about its state is under way
     long askedAt = Long.MIN_VALUE / 2;
@@ -237,7 +237,7 @@ final class Coflows {
     try {
       admitted(coflow, ask(coflow, isNew));
     } catch (Failure failure) {
-      refused(coflow, failure);
+      refused(coflow, failure, isNew && failure.unsent);
     }
   }
 
@@ -251,7 +251,8 @@ final class Coflows {
     notifyAll();
   }
 
-  private synchronized void refused(Coflow coflow, Failure failure) {
+  private synchronized void refused(Coflow coflow, Failure failure, boolean isStillNew) {
+    coflow.asked = !isStillNew;
     coflow.failure = failure;
     coflow.registering = false;
     if (failure.reason == Reason.COFLOW_CLOSED) {

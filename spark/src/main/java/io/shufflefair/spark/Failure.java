@@ -55,9 +55,15 @@ final class Failure extends Exception {
   }
 
   final Reason reason;
+  final boolean unsent; // no agent can have seen the call
 
   Failure(Reason reason, String message) {
+    this(reason, message, false);
+  }
+
+  Failure(Reason reason, String message, boolean unsent) {
     super(message, null, false, false);
+    this.unsent = unsent;
     this.reason = reason;
   }
 }
