@@ -85,7 +85,7 @@ A program that claims nothing writes before the far agent has told its key. Its 
 So all depended on the kernel's one signal. `1c7d8276` forgets what was relayed whenever the key changes.
 The longest fetch, emulated, then took 4.5, 2.8 and 4.2 s. The last of those ran beside the second build, which took 15.1.
 
-**Some connections resume late (T330, open).** Of 87 flows that were moving when a partition of 10 s began, 80 resumed within 0.25 s of its end, two after 0.9 s, and five after 2.7 to 2.8 s.
+**Some connections resume late (T330, [since mended](../bugs/in-place/a-cut-was-taken-for-a-round-trip.md)).** Of 87 flows that were moving when a partition of 10 s began, 80 resumed within 0.25 s of its end, two after 0.9 s, and five after 2.7 to 2.8 s.
 Three of those five were all that their coflows had left, which breaks `progress` even with its second of grace. They stood still for 12.7 s, which is about six doublings of a timer of 200 ms.
 So we guess that TCP's back-off was not undone for them, and that a longer partition would delay them more. We have no capture of it.
 

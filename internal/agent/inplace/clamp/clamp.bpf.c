@@ -8,6 +8,7 @@
 #include "endings.h"
 #include "intercept.h"
 #include "lane.h"
+#include "stale.h"
 #include "window.h"
 
 #define NEXT_PROGRAM -1 // TCX_NEXT, which leaves the packet to whatever else is attached.
@@ -69,11 +70,14 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	}
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
 	bool is_ack = (s.tcp.flags & (SYN | RST | ACK)) == ACK, plausible = false;
+	__u32 clock_offset = 0;
 	if (tp) {
 		record_unlocked(slot, tp, sk);
 		notice_signature(skb, &s, slot, tp);
 		slot->expected = tp->rcv_nxt;
 		plausible = is_plausible(&s, slot, tp);
+		follow_cut(slot, tp);
+		clock_offset = tp->tsoffset;
 	}
 	bpf_sk_release(sk);
 	if (!is_ack)
@@ -96,6 +100,8 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 		record_segment(agent, slot, number, &s);
 	pump(skb, link_header, number, 0, can_copy(skb, link_header, &s));
 	lower_window(skb, &s, send_window(number, bpf_ntohl(s.tcp.ack)));
+	if (slot->lanes.sent_before_cut && is_limited(slot))
+		hide_cut(skb, s.tcp_offset, 4 * (s.tcp.words >> 4), slot->lanes.sent_before_cut, clock_offset);
 	slot->last_ack[EGRESS] = bpf_ntohl(s.tcp.ack);
 	return NEXT_PROGRAM;
 }

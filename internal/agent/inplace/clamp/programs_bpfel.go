@@ -83,36 +83,37 @@ type bpfInterface struct {
 }
 
 type bpfLanes struct {
-	_            structs.HostLayout
-	Limit        [3]uint32
-	Spent        [3]uint32
-	Ready        uint32
-	TheirReady   uint32
-	Segment      uint32
-	TheirSegment uint32
-	Credit       uint64
-	TheirWant    uint64
-	Terms        [2]bpfTerms
-	Returned     uint32
-	Key          uint32
-	TheirKey     uint32
-	KnowsEpoch   uint32
-	InBand       uint32
-	ToldReady    uint32
-	ToldWant     uint32
-	ToldCredit   uint32
-	ToldEpochs   uint32
-	_            [4]byte
-	ToldAt       uint64
-	PingedAt     uint64
-	Gossip       uint64
-	TheirGossip  uint64
-	Owner        uint64
-	TheirOwner   uint64
-	FloorFrom    uint64
-	FloorPaidAt  [3]uint64
-	AloneUntil   uint64
-	Departures   [16]uint64
+	_             structs.HostLayout
+	Limit         [3]uint32
+	Spent         [3]uint32
+	Ready         uint32
+	TheirReady    uint32
+	Segment       uint32
+	TheirSegment  uint32
+	Credit        uint64
+	TheirWant     uint64
+	Terms         [2]bpfTerms
+	Returned      uint32
+	Key           uint32
+	TheirKey      uint32
+	KnowsEpoch    uint32
+	InBand        uint32
+	ToldReady     uint32
+	ToldWant      uint32
+	ToldCredit    uint32
+	ToldEpochs    uint32
+	_             [4]byte
+	ToldAt        uint64
+	PingedAt      uint64
+	Gossip        uint64
+	TheirGossip   uint64
+	Owner         uint64
+	TheirOwner    uint64
+	FloorFrom     uint64
+	FloorPaidAt   [3]uint64
+	AloneUntil    uint64
+	SentBeforeCut uint64
+	Departures    [16]uint64
 }
 
 type bpfMiss struct {
@@ -256,7 +257,7 @@ type bpfSlot struct {
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
-	_             [32]byte
+	_             [24]byte
 }
 
 type bpfSocketInfo struct {

@@ -89,7 +89,7 @@ struct minmax {
 
 struct tcp_sock {
 	struct minmax rtt_min;
-	__u32 snd_una, snd_nxt, snd_wnd, write_seq, rcv_nxt, rcv_wnd, copied_seq, mss_cache;
+	__u32 snd_una, snd_nxt, snd_wnd, write_seq, rcv_nxt, rcv_wnd, copied_seq, mss_cache, tsoffset;
 	__u64 bytes_acked, bytes_received;
 	struct tcp_options_received rx_opt;
 	__u8 repair : 1;

@@ -90,6 +90,7 @@ struct lanes {
 	__u64 floor_from; // The agent has left the connection to the floor at this time, unless it is 0.
 	__u64 floor_paid_at[STAGES];
 	__u64 alone_until;
+	__u64 sent_before_cut; // This is a sequence number, or 0 once all before it is acknowledged.
 
 	// These say how far the connection had sent in each of the last few ticks. The high half is the time in 1,024 ns.
 	__u64 departures[DEPARTURES];

@@ -1,0 +1,65 @@
+// SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
+//
+// Keeping a cut out of TCP's estimate of the round trip. The first ACKs after one can tell of segments that arrived before it.
+// TCP would time those, and then wait for as long as the cut took before it repeats another segment.
+// See journal/bugs/in-place/a-cut-was-taken-for-a-round-trip.md.
+
+#pragma once
+
+#include "segment.h"
+#include "socket.h"
+
+#define CUT_TIMEOUTS 2    // So many time-outs in a row are taken for a cut.
+#define STALE_ECHO_MS 300
+#define MOST_BLOCKS 4
+
+// Linux aligns both options with two NOPs, and puts the timestamps first.
+#define TIMESTAMPS_OPTION 0x0101080a
+#define SACK_OPTION 0x010105
+
+// follow_cut notes which of the unacknowledged bytes were sent before a cut.
+static __always_inline void follow_cut(struct slot *slot, struct tcp_sock *tp)
+{
+	struct lanes *l = &slot->lanes;
+	if (((struct inet_connection_sock *)tp)->icsk_retransmits >= CUT_TIMEOUTS)
+		l->sent_before_cut = tp->snd_nxt ?: 1;
+	else if (l->sent_before_cut && !after(l->sent_before_cut, tp->snd_una))
+		l->sent_before_cut = 0;
+}
+
+static __always_inline __u32 load_word(struct __sk_buff *skb, __u32 offset)
+{
+	__be32 word = 0;
+	bpf_skb_load_bytes(skb, offset, &word, sizeof word);
+	return bpf_ntohl(word);
+}
+
+static __always_inline void replace_word(struct __sk_buff *skb, __u32 tcp_offset, __u32 offset, __u32 was, __u32 value)
+{
+	__be32 word = bpf_htonl(value);
+	bpf_l4_csum_replace(skb, tcp_offset + offsetof(struct tcp_header, check), bpf_htonl(was), word, sizeof word);
+	bpf_skb_store_bytes(skb, offset, &word, sizeof word, 0);
+}
+
+// hide_cut takes from an ACK what TCP could time across a cut: an old timestamp's echo, and selective ACKs of older bytes.
+// TCP may then repeat bytes that have arrived. It never times a cumulative ACK that covers a repeated segment.
+__noinline int hide_cut(struct __sk_buff *skb, __u32 tcp_offset, __u32 header_size, __u32 sent_before_cut, __u32 clock_offset)
+{
+	__u32 at = tcp_offset + sizeof(struct tcp_header), end = tcp_offset + header_size;
+	__u32 ack = load_word(skb, tcp_offset + offsetof(struct tcp_header, ack));
+	if (at + 12 <= end && load_word(skb, at) == TIMESTAMPS_OPTION) {
+		__u32 echo = load_word(skb, at + 8), now = bpf_ktime_get_ns() / MILLISECOND + clock_offset;
+		if (now - echo > STALE_ECHO_MS)
+			replace_word(skb, tcp_offset, at + 8, echo, 0);
+		at += 12;
+	}
+	if (load_word(skb, at) >> 8 != SACK_OPTION)
+		return 0;
+	at += 4;
+	for (int block = 0; block < MOST_BLOCKS && at + 8 <= end; block++, at += 8) {
+		__u32 from = load_word(skb, at), to = load_word(skb, at + 4);
+		if (after(from, ack)) // TCP ignores a block that is left empty.
+			replace_word(skb, tcp_offset, at, from, earlier(later(from, sent_before_cut), to));
+	}
+	return 0;
+}
