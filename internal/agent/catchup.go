@@ -65,7 +65,7 @@ func (a *Agent) learnSetup(now coflow.Time) {
 	self := d.Host(a.Host())
 	capacity := cmp.Or(self.Capacity, coflow.Rate(a.node.Self.Capacity))
 	a.core.Learn(now, host.Setup{Version: d.Version, Settings: d.Settings.On(self.Mode), Capacity: capacity})
-	a.core.LearnRack(d.Rack(self.Rack))
+	a.core.LearnRacks(d.All())
 	for _, t := range d.Tenants {
 		a.core.LearnWeight(now, d.Version, t.Tenant, t.Weight)
 	}

@@ -176,10 +176,11 @@ func (c *Coordinator) directory() wire.Directory {
 	}
 	slices.Sort(d.Members)
 	d.Members = slices.Compact(d.Members)
+	uplinks := s.UplinksByRack()
 	for _, h := range s.Hosts {
 		d.Hosts = append(d.Hosts, wire.HostEntry{
 			Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Expired: h.Vacated(), Capacity: h.Capacity, Mode: h.Mode,
-			NameInDNS: h.NameInDNS, Rack: h.Rack, Released: h.Released,
+			NameInDNS: h.NameInDNS, Rack: h.Rack, Uplink: uplinks[h.Rack], Released: h.Released,
 		})
 	}
 	for _, t := range s.Tenants {

@@ -81,17 +81,6 @@ func (d *View) Neighbours(self coflow.Host, n int) (hosts []coflow.Host) {
 	return hosts
 }
 
-// Rack returns the sorted hosts of the named rack. The empty name has none.
-func (d *View) Rack(name string) (hosts []coflow.Host) {
-	for _, e := range d.hosts {
-		if e.Rack == name && name != "" {
-			hosts = append(hosts, e.Host)
-		}
-	}
-	slices.Sort(hosts)
-	return hosts
-}
-
 // CheckDrained fails if one of the hosts takes no new flows.
 func (d *View) CheckDrained(hosts ...coflow.Host) error {
 	for _, h := range hosts {

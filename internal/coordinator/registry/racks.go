@@ -41,6 +41,15 @@ func (s *Setup) Racks() []Rack {
 	return slices.SortedFunc(maps.Values(racks), func(a, b Rack) int { return cmp.Compare(a.Name, b.Name) })
 }
 
+// UplinksByRack returns the capacities that are known.
+func (s *Setup) UplinksByRack() map[string]coflow.Rate {
+	uplinks := make(map[string]coflow.Rate, len(s.Uplinks))
+	for _, u := range s.Uplinks {
+		uplinks[u.Rack] = u.Capacity
+	}
+	return uplinks
+}
+
 // WithUplink returns the uplinks as they are once a rack has a capacity. With 0 it has none.
 func (s *Setup) WithUplink(rack string, capacity coflow.Rate) *[]Uplink {
 	uplinks := slices.DeleteFunc(slices.Clone(s.Uplinks), func(u Uplink) bool { return u.Rack == rack })

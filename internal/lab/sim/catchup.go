@@ -70,6 +70,7 @@ func (m *machine) learn(directory *registry.Setup) {
 	}
 	m.core.Learn(m.local, m.setup())
 	m.learnWeights()
+	m.learnRacks()
 	if !m.saving {
 		m.saving = true
 		m.after(savePeriod-m.now%savePeriod, m.save)
@@ -95,7 +96,7 @@ func (m *machine) save() {
 func (m *machine) restart() {
 	m.directory = m.disk.directory
 	q := question{m.id, m.deaths}
-	if !fault.Has(m.Faults, fault.LowerCapacity) && len(m.Changes) == 0 { // nobody could tell it anything new
+	if !fault.Has(m.Faults, fault.LowerCapacity) && !fault.Has(m.Faults, fault.HalveUplink) && len(m.Changes) == 0 { // nobody could tell it anything new
 		m.caughtUp(q)
 		return
 	}

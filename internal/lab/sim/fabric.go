@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"cmp"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // The fabric is the node that holds all racks' ports. Everything that a host sends to another rack waits in two queues
@@ -74,6 +77,24 @@ func (w *world) declareRacks(setup *registry.Configure) {
 			setup.Hosts[h].Rack = workload.RackName(rack)
 		}
 	}
+}
+
+// learnRacks gives the core what the agent's directory says of racks.
+func (m *machine) learnRacks() {
+	racks := m.declared()
+	if racks.Hosts == 0 {
+		return
+	}
+	var uplinks map[string]coflow.Rate
+	if m.directory != nil {
+		uplinks = m.directory.UplinksByRack()
+	}
+	hosts := make([]wire.HostEntry, m.Workload.Hosts)
+	for id := range coflow.Host(len(hosts)) {
+		name := workload.RackName(racks.Of(id))
+		hosts[id] = wire.HostEntry{Host: id, Rack: name, Uplink: cmp.Or(uplinks[name], racks.Uplink)}
+	}
+	m.core.LearnRacks(hosts)
 }
 
 // halveUplink schedules such a fault. The operator declares each new capacity as soon as it holds.

@@ -95,10 +95,13 @@ func TestHarshRunsWithExtras(t *testing.T) {
 
 // The seed has racks of three hosts behind uplinks of 15 and 30% of one port, and a slice of 40%.
 func TestTheShareOfAnUplinkThatIsFarSlowerThanAPort(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G81", Symptom: "tenant_share +BROKEN"}) {
-		return
-	}
 	playHarsh(t, 2100033)
+}
+
+// In the first, agents restart with no leader to tell them of their uplinks. In the second, hundreds of flows have a doubtful peer.
+func TestHarshRunsInRacksThatOnceFailed(t *testing.T) {
+	testenv.Long(t)
+	playHarsh(t, 2000010, 5100029)
 }
 
 // C135 showed with this seed. Package coordinator has a test that depends on none.

@@ -365,9 +365,7 @@ func (m *machine) start() {
 		Host: m.id, Incarnation: incarnation, Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: withoutLanes{m.sink},
 	}, inPlaceShell{m})
 	m.learnWeights()
-	if racks := m.declared(); racks.Hosts > 0 {
-		m.core.LearnRack(m.Workload.HostsOf(racks.Of(m.id)))
-	}
+	m.learnRacks()
 	m.core.RestoreMarks(m.local, slices.Concat(m.disk.synced.marks, m.disk.appended.marks))
 	m.core.RestoreAcks(m.local, slices.Concat(m.disk.synced.acks, m.disk.appended.acks))
 	m.reattach()

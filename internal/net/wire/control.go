@@ -219,8 +219,6 @@ type Lease struct {
 
 	// Uplink is whole in every lease. It covers the last report's Crossings, if the uplink's capacity is known.
 	Uplink []UplinkShare
-	// UplinkCapacity is that of the host's rack, or 0.
-	UplinkCapacity coflow.Rate
 	// AckRates replace AckRate for the tenants that the last report named in MoreAcks.
 	AckRates []AckRate
 	// Missing tells a Crowded host which others are silent or have just lost their records, and with them their sums.

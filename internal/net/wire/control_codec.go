@@ -223,7 +223,6 @@ func (l *Lease) walk(f *fields) {
 	list(f, 54, &l.AckRates, (*AckRate).walk)
 	integer(f, 55, &l.TicketLag)
 	list(f, 58, &l.Uplink, (*UplinkShare).walk)
-	double(f, 59, &l.UplinkCapacity)
 	integer(f, 60, &l.MarkBudget)
 	integer(f, 61, &l.Start)
 	list(f, 62, &l.Missing, walkHost)

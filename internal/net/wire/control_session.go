@@ -155,8 +155,9 @@ type HostEntry struct {
 	Mode     coflow.Mode // the host's own mode, or 0 if it follows the cluster's
 	// NameInDNS says that the host chose its own name, and that programs may mean a machine by it.
 	NameInDNS bool
-	Rack      string // or empty
-	Released  bool   // it is Drained, and connections that nobody claims run unscheduled to and from it
+	Rack      string      // or empty
+	Uplink    coflow.Rate // of that rack, or 0
+	Released  bool        // it is Drained, and connections that nobody claims run unscheduled to and from it
 }
 
 // Append appends the directory's encoding, which also suits an agent's copy on disk.
@@ -202,6 +203,7 @@ func (e *HostEntry) walk(f *fields) {
 	integer(f, 8, &e.Mode)
 	boolean(f, 9, &e.NameInDNS)
 	text(f, 10, &e.Rack)
+	double(f, 11, &e.Uplink)
 	boolean(f, 30, &e.Released)
 }
 

@@ -19,12 +19,12 @@ type tenant struct {
 	seenAt coflow.Time // when it was last active, or Never until its first review
 
 	// These fields are for the slice. Amounts are in bytes.
-	shares        [Healthy + 1]share
-	deficit       float64 // what its flows have been due on both of their ports, less all that they have moved
-	uplinkDeficit float64 // the same as deficit, for its flows across an uplink
-	carriedOver   float64 // the deficits of flows that were given up, which go to its other flows
-	matchBudget   float64 // how much of the other ports' reservations this one may still match
-	backlog       []*Flow // during a review
+	shares      [Healthy + 1]share
+	deficit     float64 // what its flows have been due on both of their ports, less all that they have moved
+	carriedOver float64 // the deficits of flows that were given up, which go to its other flows
+	matchBudget float64 // how much of the other ports' reservations this one may still match
+	backlog     []*Flow // during a review
+	uplink      uplinkAccount
 
 	largeProbes pifo   // its flows that wait for the grant of one
 	probeTurn   uint64 // when it last had its turn at those

@@ -1,6 +1,8 @@
 package gate
 
 import (
+	"cmp"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
@@ -8,13 +10,37 @@ import (
 // commits the port: an ask on an egress port, and credit on an ingress port. They keep their ranks, but the gate passes over
 // them while they have to wait for their path. Probes never wait for that.
 
+// A Path stands for the peers that are behind one bottleneck, such as those of one far rack.
+type Path uint8
+
+const (
+	// Clear is for all flows that meet no congestion.
+	Clear Path = 0
+	// Paths bounds their number. Each costs samples and has a least pace, so the racks of a large cluster share them.
+	Paths Path = 9
+)
+
+// leastFrame is the least that a slow uplink shortens a frame to, so that headers stay a small part of it.
+const leastFrame = coflow.KB
+
 // aside is a gate's account of its flows on congested paths.
 type aside struct {
 	flows      int // that are joined
-	waiting    pifo
-	passedOver bool
-	yielding   yielding // on an ingress port
+	paths      [Paths]path
+	passedOver [Paths]bool
 	now        coflow.Time
+}
+
+type path struct {
+	waiting  pifo
+	yielding // on an ingress port
+}
+
+// A route is a flow's way through the network.
+type route struct {
+	path       Path
+	queuedOn   Path        // where its entry for the gate's asideNeed is
+	bottleneck coflow.Rate // its slowest uplink, or 0
 }
 
 func (g *Gate) asideNeed() Need {
@@ -24,47 +50,74 @@ func (g *Gate) asideNeed() Need {
 	return NeedGrant
 }
 
-// SetCongested says whether a joined flow's path is congested.
-func (g *Gate) SetCongested(f *Flow, congested bool) {
-	if f.congested == congested {
-		return
+// SetPath puts a joined flow on a congested path, or on Clear. The bottleneck is the capacity of its slowest uplink if that
+// is less than the port's, and otherwise 0.
+func (g *Gate) SetPath(f *Flow, path Path, bottleneck coflow.Rate) {
+	f.bottleneck = bottleneck
+	if f.path != path {
+		g.aside.flows += int(min(path, 1)) - int(min(f.path, 1))
+		f.path = path
+		g.requeue(f, g.asideNeed())
 	}
-	f.congested = congested
-	if congested {
-		g.aside.flows++
-	} else {
-		g.aside.flows--
+}
+
+// Path is the one for which the flow waits.
+func (f *Flow) Path() Path {
+	if f.state.Probed {
+		return Clear
 	}
-	g.requeue(f, g.asideNeed())
+	return f.path
 }
 
 // Congested reports whether the flow waits aside.
-func (f *Flow) Congested() bool { return f.congested && !f.state.Probed }
+func (f *Flow) Congested() bool { return f.Path() != Clear }
 
-// OnCongestedPath is as SetCongested has it.
-func (f *Flow) OnCongestedPath() bool { return f.congested }
+// OnCongestedPath is as SetPath has it.
+func (f *Flow) OnCongestedPath() bool { return f.path != Clear }
 
 // CongestedFlows counts the flows whose paths are congested.
 func (g *Gate) CongestedFlows() int { return g.aside.flows }
 
-// PassOverCongested says whether First must leave out the flows that wait aside, because their window is full.
-func (g *Gate) PassOverCongested(pass bool) { g.aside.passedOver = pass }
+// pathRate is the most that a flow's path can carry.
+func (g *Gate) pathRate(f *Flow) coflow.Rate {
+	return min(g.bucket.rate, cmp.Or(f.bottleneck, g.bucket.rate))
+}
 
-// FirstCongested returns the best of the flows that wait aside, or nil.
-func (g *Gate) FirstCongested() *Flow { return g.aside.waiting.first() }
+// IsBottlenecked reports whether the flow waits aside for an uplink that is slower than the port.
+func (f *Flow) IsBottlenecked() bool { return f.bottleneck > 0 && f.Congested() }
 
-// orCongested chooses between the best of the other flows, which may be nil, and the best that waits aside.
-func (g *Gate) orCongested(other *Flow) *Flow {
-	f := g.FirstCongested()
-	switch {
-	case f == nil, g.aside.passedOver:
-		return other
-	case other != nil && (other.rank.Level < f.rank.Level || other.rank.Level == f.rank.Level && other.rank.Before(f.rank)):
-		return other
-	case g.yieldsUntil(f) > g.aside.now:
-		return other
+// ScaleToPath takes a frame or a window, which is some time of the port, and returns as much time of a flow's slowest uplink.
+func (g *Gate) ScaleToPath(f *Flow, n coflow.Bytes) coflow.Bytes {
+	if !f.IsBottlenecked() {
+		return n
 	}
-	return f
+	return max(coflow.Bytes(float64(n)*float64(f.bottleneck/g.terms.Capacity)), min(n, leastFrame))
+}
+
+// PassOver has First leave out the flows of a congested path, because its window is full.
+func (g *Gate) PassOver(path Path) { g.aside.passedOver[path] = true }
+
+// PassOverNone undoes PassOver.
+func (g *Gate) PassOverNone() { clear(g.aside.passedOver[:]) }
+
+// FirstOn returns the best of the flows that wait for a congested path, or nil.
+func (g *Gate) FirstOn(path Path) *Flow { return g.aside.paths[path].waiting.first() }
+
+// orCongested chooses between the best of the other flows, which may be nil, and those that wait aside.
+func (g *Gate) orCongested(best *Flow) *Flow {
+	if g.aside.flows == 0 {
+		return best
+	}
+	for path := range Paths {
+		f := g.FirstOn(path)
+		switch {
+		case f == nil, g.aside.passedOver[path]:
+		case best != nil && (best.rank.Level < f.rank.Level || best.rank.Level == f.rank.Level && best.rank.Before(f.rank)):
+		case g.yieldsUntil(f) <= g.aside.now:
+			best = f
+		}
+	}
+	return best
 }
 
 // queueOf returns the priority queue in which a flow now waits for a need, and takes it out of any other.
@@ -72,22 +125,33 @@ func (g *Gate) queueOf(f *Flow, need Need) *pifo {
 	if need != g.asideNeed() {
 		return &g.waiting[need]
 	}
-	queue, other := &g.waiting[need], &g.aside.waiting
-	if f.Congested() {
-		queue, other = other, queue
+	if f.queuedOn != f.Path() {
+		g.queueOn(f.queuedOn).set(&f.entries[need], f.rank, false)
+		f.queuedOn = f.Path()
 	}
-	if f.isAside != f.Congested() {
-		f.isAside = !f.isAside
-		other.set(&f.entries[need], f.rank, false)
-	}
-	return queue
+	return g.queueOn(f.queuedOn)
 }
 
-// tickAside returns when the best flow that waits aside will have yielded for long enough, unless it has.
+func (g *Gate) queueOn(path Path) *pifo {
+	if path == Clear {
+		return &g.waiting[g.asideNeed()]
+	}
+	return &g.aside.paths[path].waiting
+}
+
+// tickAside returns when the next of the paths' best flows will have yielded for long enough.
 func (g *Gate) tickAside(now coflow.Time) coflow.Time {
 	g.aside.now = now
-	if f := g.FirstCongested(); f != nil && g.yieldsUntil(f) > now {
-		return g.yieldsUntil(f)
+	next := coflow.Never
+	if g.aside.flows == 0 {
+		return next
 	}
-	return coflow.Never
+	for path := range Paths {
+		if f := g.FirstOn(path); f != nil {
+			if until := g.yieldsUntil(f); until > now {
+				next = min(next, until)
+			}
+		}
+	}
+	return next
 }

@@ -34,12 +34,10 @@ type Flow struct {
 	follower Follower     // nil unless the flow is a lane's
 	segment  coflow.Bytes // the least grant that such a flow can use
 
-	congested bool // its path
-	isAside   bool // its entry for the gate's asideNeed belongs in the queue of those that wait aside
-
 	paused      bool // by the floor's limit on one flow
 	pausedUntil coflow.Time
 
+	route
 	reservation
 	newFlow
 }
@@ -69,7 +67,7 @@ func (g *Gate) Leave(now coflow.Time, f *Flow) {
 	for need := range needs {
 		g.SetWaiting(f, need, false)
 	}
-	g.SetCongested(f, false)
+	g.SetPath(f, Clear, 0)
 	c := f.coflow
 	if f.moved < f.end {
 		c.tenant.carriedOver += max(f.deficit+float64(max(f.ours-f.moved, 0)), 0)

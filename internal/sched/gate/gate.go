@@ -103,10 +103,10 @@ func (g *Gate) TimerLate(by time.Duration) { g.bucket.late(by) }
 
 // Frame is the largest grant to a flow.
 func (g *Gate) Frame(f *Flow) coflow.Bytes {
-	if g.Urgent(f) && !f.state.Overdue || f.Congested() && !f.state.Overdue { // Long frames would make a shared queue swing.
-		return g.frame
+	if (g.Urgent(f) || f.Congested()) && !f.state.Overdue || f.IsBottlenecked() { // Long frames would make a shared queue swing.
+		return g.ScaleToPath(f, g.frame)
 	}
-	return g.bulkFrame
+	return g.ScaleToPath(f, g.bulkFrame)
 }
 
 // Stretch is how much longer a large coflow's frame takes than it would on a fast port. Windows and timeouts that cover

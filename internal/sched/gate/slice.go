@@ -73,6 +73,9 @@ func (g *Gate) match(now coflow.Time, f *Flow) {
 	if !f.state.Reserved {
 		f.matchedAt = now
 		f.state.VirtualClock = now
+		if first := g.FirstOn(f.path); first != nil && first.state.Reserved { // The clocks of a path that cannot keep up lag behind.
+			f.state.VirtualClock = min(now, first.state.VirtualClock)
+		}
 		f.state.Overdue = g.tight() && f.health == Healthy || now < f.newUntil && (f.inherited || f.matched)
 	}
 	g.refresh(f)
@@ -106,6 +109,9 @@ func (f *Flow) Unread(n coflow.Bytes) { f.pay(-float64(n)) }
 
 // Review deals the slice and meters the allowances. It returns the flows whose other ends must hear from this one.
 func (g *Gate) Review(now coflow.Time) (tell []*Flow) {
+	for i := range g.aside.paths {
+		g.aside.paths[i].due = 0
+	}
 	if g.terms.Rules.Promises() {
 		for _, c := range g.coflows {
 			for _, f := range c.flows {
@@ -130,6 +136,7 @@ func (g *Gate) listBacklog(now coflow.Time, f *Flow) {
 	f.deficit = min(f.deficit, float64(g.recentShare(f).Over(sliceMemory)+g.bulkFrame))
 	t := f.coflow.tenant
 	t.backlog = append(t.backlog, f)
+	g.aside.paths[f.path].due += g.Entitled(f)
 	if f.state.Reserved && now-f.matchedAt >= ReviewPeriod/2 {
 		f.state.Overdue = true
 		g.refresh(f)
@@ -156,16 +163,16 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	if g.isBehind(t) {
 		behind = t.deficit
 	}
-	behindOnUplink := g.behindOnUplink(t)
+	g.reviewUplink(t)
 	behind -= g.matchReservations(now, t)
 	// The port then reserves as much more as the tenant is still behind.
 	for _, f := range t.backlog {
-		if f.ours-f.moved < g.recentShare(f).Over(sliceGrace)+g.bulkFrame { // Otherwise it is not using its turns.
+		if g.usesItsTurns(f) {
 			behind -= g.reserve(now, f, behind, f.end)
-			if f.bound > 0 {
-				behindOnUplink -= g.reserve(now, f, behindOnUplink, f.end)
-			}
 		}
+	}
+	g.dealUplink(now, t)
+	for _, f := range t.backlog {
 		if f.ours > f.told || f.peak > f.advertised { // A host may have left that to a message which it then did not send.
 			tell = append(tell, f)
 		}
@@ -173,6 +180,10 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	clear(t.backlog)
 	t.backlog = t.backlog[:0]
 	return tell
+}
+
+func (g *Gate) usesItsTurns(f *Flow) bool {
+	return f.ours-f.moved < g.recentShare(f).Over(sliceGrace)+g.ScaleToPath(f, g.bulkFrame)
 }
 
 // isBehind reports whether the slice must serve a tenant. It goes by the least that the tenant's share can be.
@@ -261,10 +272,14 @@ func (f *Flow) surplus() float64 {
 // which would otherwise be short by as much in a window that begins just after it.
 func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Bytes) float64 {
 	from := max(f.ours, f.moved)
-	quantum := 1 + min(2*g.bulkFrame, g.share(f).Over(longestTurn), g.tenantShare(f.coflow.tenant, Faulty).Over(sliceGrace))
+	quantum := 1 + min(2*g.ScaleToPath(f, g.bulkFrame), g.share(f).Over(longestTurn), g.tenantShare(f.coflow.tenant, Faulty).Over(sliceGrace))
 	if f.state.Key.Coflow.Standing() {
 		// A flow that ends keeps what it was paid ahead, and these flows cost nothing to open. So they earn that slowly.
 		quantum = min(quantum, 1+f.moved/standingAdvance)
+	}
+	uplink := &f.coflow.tenant.uplink
+	if f.bound > 0 {
+		quantum, most = min(quantum, coflow.Bytes(uplink.grace())), min(most, uplink.budget())
 	}
 	to := min(from+coflow.Bytes(min(max(f.deficit, float64(quantum)), most)), limit, f.end)
 	if f.deficit <= 0 || to <= from {
@@ -272,6 +287,9 @@ func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Byte
 	}
 	to = max(to, min(f.moved+f.segment, limit, f.end)) // A lane would be granted that much anyway.
 	f.ours = to
+	if f.bound > 0 {
+		uplink.spent += float64(to - from)
+	}
 	f.deficit -= float64(to - from)
 	f.paidUntil = now + g.share(f).Time(coflow.Bytes(max(-f.deficit, 0)))
 	g.match(now, f)

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -13,7 +12,10 @@ import (
 // tolerates a little more delay than the one below it, and an ingress port paces its credit on congested paths to keep to
 // that. The delay settles at what the best coflows that can fill the path tolerate. Those above them then run at full
 // speed, and those below nearly stop, on all hosts and with no message between them. Small coflows yield only to a far longer delay,
-// which they have caused themselves, and overdue bytes to a longer one still. So the queue stays short enough for probes.
+// which they have caused themselves. So the queue stays short enough for probes.
+//
+// Overdue bytes keep a pace in proportion to what their flows are due. Hosts without a leader may claim more than an uplink
+// can carry, and then all give up the same part of their claims.
 //
 // The reasons are in journal/decisions/racks.md.
 
@@ -26,7 +28,9 @@ const (
 	leastTolerated     = 600 * time.Microsecond
 	toleranceStep      = 400 * time.Microsecond
 	topTolerated       = 8 * time.Millisecond
-	overdueTolerated   = 16 * time.Millisecond
+	overdueTolerated   = 24 * time.Millisecond
+	// Overdue bytes come in a burst after each review. For peakMemory, small coflows do not take the lull after it for room.
+	peakMemory = ReviewPeriod
 	// mostExcess bounds what one sample counts for, since a lost packet makes a few of them very late.
 	mostExcess = 1500 * time.Microsecond
 
@@ -40,18 +44,18 @@ const (
 	paceFairness = 0.1
 	// slicePace is the least rate of reserved bytes, as a multiple of the slice.
 	slicePace = 2
+	// Overdue bytes may have overduePace times what is due, divided by the square of how many times the delay is overdueTolerated.
+	overduePace = 2
 )
 
-// overdueQueue stands for overdue bytes, among the queues.
-const overdueQueue = policy.MaxQueues + 1
-
-// yielding paces all of a port's flows on congested paths together. Each path by itself would have too few samples.
+// yielding paces a port's flows on one congested path.
 type yielding struct {
-	paces     [overdueQueue + 1]float64 // by queue, whether or not a coflow is there
+	paces     [policy.MaxQueues + 1]float64 // by queue, whether or not a coflow is there
 	delay     time.Duration
+	peak      time.Duration // of the delay, lately
 	sampledAt coflow.Time
 
-	uplink    coflow.Rate // or 0
+	due       coflow.Rate // to its flows from the slice, as of the last review
 	grantedAt coflow.Time
 	granted   coflow.Bytes // the last grant's
 }
@@ -60,31 +64,26 @@ func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
 
 // excess is by how many milliseconds the delay is more than a queue tolerates. It may be negative.
 func (y *yielding) excess(queue int) float64 {
+	delay := y.delay
 	tolerated := leastTolerated + toleranceStep*time.Duration(max(leastTolerantQueue-queue, 0))
-	if queue == overdueQueue {
-		tolerated = overdueTolerated
-	} else if queue < policy.TopQueues {
+	if queue < policy.TopQueues {
 		tolerated = topTolerated
+		if y.peak > 2*topTolerated {
+			delay = max(delay, y.peak-topTolerated)
+		}
 	}
-	return milliseconds(min(max(y.delay-tolerated, -2*mostExcess), mostExcess))
+	return milliseconds(min(max(delay-tolerated, -2*mostExcess), mostExcess))
 }
 
 // PathDelayed tells an ingress gate for how long a message has queued on a congested path.
-func (g *Gate) PathDelayed(now coflow.Time, delay time.Duration) {
-	y := &g.aside.yielding
+func (g *Gate) PathDelayed(now coflow.Time, path Path, delay time.Duration) {
+	y := &g.aside.paths[path].yielding
 	elapsed := milliseconds(min(now-y.sampledAt, longestSample))
+	y.peak = max(delay, time.Duration(float64(y.peak)*math.Exp(-float64(now-y.sampledAt)/float64(peakMemory))))
 	y.sampledAt, y.delay = now, delay
 	for queue, pace := range y.paces {
 		y.paces[queue] = min(max(pace-paceDrift*elapsed*(y.excess(queue)+paceFairness*pace), slowestPace), 0)
 	}
-}
-
-// SetUplink tells an ingress gate the most that all its congested paths can carry together, or 0 if that is unknown.
-func (g *Gate) SetUplink(capacity coflow.Rate) { g.aside.yielding.uplink = capacity }
-
-// pathRate is the rate of a queue that is not held back.
-func (g *Gate) pathRate() coflow.Rate {
-	return min(g.bucket.rate, cmp.Or(g.aside.yielding.uplink, g.bucket.rate))
 }
 
 // part is how much of the pathRate a queue may have.
@@ -97,33 +96,47 @@ func (y *yielding) part(queue int) coflow.Rate {
 
 func (f *Flow) yieldsAs() int {
 	if f.rank.Level == policy.Overdue {
-		return overdueQueue
+		return 0
 	}
 	return min(int(f.state.RanksAs), policy.MaxQueues)
 }
 
 // Yields reports whether a flow's grants keep to a pace. On a congested path a large coflow's always do.
 func (g *Gate) Yields(f *Flow) bool {
-	return f.Congested() && (!g.Urgent(f) || g.pathRate() < g.bucket.rate || g.aside.yielding.part(f.yieldsAs()) < 1)
+	return f.Congested() && (!g.Urgent(f) || g.pace(f) < g.bucket.rate)
+}
+
+// pace is the rate of a congested path's grants while a flow is the first there.
+func (g *Gate) pace(f *Flow) coflow.Rate {
+	y, most := &g.aside.paths[f.path].yielding, g.pathRate(f)
+	rate := most * y.part(f.yieldsAs())
+	switch f.rank.Level {
+	case policy.Reserved:
+		return max(rate, most*min(slicePace*g.sliceRate()/g.terms.Capacity, 1)*y.part(0))
+	case policy.Overdue:
+		late := coflow.Rate(max(y.delay, overdueTolerated)) / coflow.Rate(overdueTolerated)
+		return max(rate, min(overduePace*y.due/late/late, most))
+	default:
+		return rate
+	}
 }
 
 // yieldsUntil returns when a flow that waits aside may have its next grant.
 func (g *Gate) yieldsUntil(f *Flow) coflow.Time {
-	y := &g.aside.yielding
-	rate := g.pathRate() * y.part(f.yieldsAs())
-	if rate == g.bucket.rate {
+	y := &g.aside.paths[f.path].yielding
+	if y.granted == 0 {
 		return y.grantedAt
 	}
-	if f.rank.Level == policy.Reserved {
-		rate = max(rate, g.pathRate()*min(slicePace*g.sliceRate()/g.terms.Capacity, 1)*y.part(0))
+	if rate := g.pace(f); rate < g.bucket.rate {
+		return y.grantedAt + rate.Time(y.granted)
 	}
-	return y.grantedAt + rate.Time(y.granted)
+	return y.grantedAt
 }
 
 // SampleGap is how long a port may go without a sample while a flow yields. A slow peer must not spend its time on answering
 // pings, so that is as long as between two grants. A lane's grants bring no samples, so it needs more.
 func (g *Gate) SampleGap(f *Flow) time.Duration {
-	gap := g.yieldsUntil(f) - g.aside.yielding.grantedAt
+	gap := g.yieldsUntil(f) - g.aside.paths[f.path].grantedAt
 	if f.follower != nil {
 		gap /= 3
 	}
@@ -132,7 +145,7 @@ func (g *Gate) SampleGap(f *Flow) time.Duration {
 
 // chargeYielding comes before a grant of n bytes.
 func (g *Gate) chargeYielding(now coflow.Time, f *Flow, n coflow.Bytes) {
-	if y := &g.aside.yielding; g.Yields(f) && g.side == coflow.Ingress {
+	if y := &g.aside.paths[f.path].yielding; g.side == coflow.Ingress && g.Yields(f) {
 		y.grantedAt, y.granted = min(now, max(g.yieldsUntil(f), now-g.bucket.depth)), n
 	}
 }

@@ -83,7 +83,7 @@ func (p *Peer) isSilent(now coflow.Time) bool { return p.Silence(now) > p.RTT.Sm
 
 // IsWell reports whether nothing speaks against the peer, except perhaps a queue on the way to it.
 func (p *Peer) IsWell(now coflow.Time) bool {
-	return !p.isSilent(now) && now >= p.troubledUntil && p.flags&(wire.Noisy|wire.CPUStarved) == 0 && p.RTT.Base() <= PromisedRTT
+	return !p.isSilent(now) && now >= p.troubledUntil && p.flags&(wire.Noisy|wire.CPUStarved) == 0 && p.RTT.least <= PromisedRTT+rttTolerance
 }
 
 // Stamp puts the timestamps into a message for the peer, whose flags must be complete.
@@ -120,6 +120,9 @@ func (p *Peer) Hear(now coflow.Time, m *wire.Message, queue *QueueDelay) {
 	p.checkPath(now, sample, gate.Suspect, PromisedRTT)
 	// A busy port keeps a queue of a few milliseconds standing. That must not push a path within the promise over the limit.
 	behindOwnQueue := min(p.RTT.Base(), PromisedRTT) + min(queue.Median, PromisedRTT/2)
+	if p.place == OutsideRack { // An uplink's queue is no fault, however long it stands.
+		sample = p.RTT.least
+	}
 	p.checkPath(now, sample, gate.Faulty, max(PromisedRTT+rttTolerance, behindOwnQueue))
 }
 

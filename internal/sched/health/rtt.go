@@ -23,6 +23,9 @@ type RTT struct {
 	minima   [2]time.Duration // of this span and the last
 	spanEnds coflow.Time
 	samples  int // in this span
+
+	least     time.Duration // This is like Base, but forgets as slowly as a oneWay does.
+	sampledAt coflow.Time
 }
 
 // Base is the RTT without queues.
@@ -30,7 +33,7 @@ func (r *RTT) Base() time.Duration { return min(r.minima[0], r.minima[1]) }
 
 func (r *RTT) update(now coflow.Time, sample time.Duration, flooded bool) {
 	if r.Smoothed == 0 {
-		*r = RTT{minima: [2]time.Duration{sample, sample}, Smoothed: sample, spanEnds: now + baseRTTSpan}
+		*r = RTT{minima: [2]time.Duration{sample, sample}, Smoothed: sample, least: sample, sampledAt: now, spanEnds: now + baseRTTSpan}
 		if flooded {
 			r.minima[0] = min(sample, PromisedRTT)
 		}
@@ -40,6 +43,7 @@ func (r *RTT) update(now coflow.Time, sample time.Duration, flooded bool) {
 		r.spanEnds = now + baseRTTSpan
 		r.samples = 0
 	}
+	r.least, r.sampledAt = min(sample, r.least+time.Duration(float64(now-r.sampledAt)*2*clockDrift)), now
 	r.samples++
 	r.minima[0] = min(r.minima[0], sample)
 	r.Smoothed += (min(sample, FaultMemory) - r.Smoothed) / 8 // One very late answer must not swamp the average.

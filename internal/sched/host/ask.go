@@ -42,12 +42,12 @@ func (s askState) credited() askState {
 
 // A commitment is a flow's part of its sender's window.
 type commitment struct {
-	askState  askState
-	askedAt   coflow.Time  // since when it has waited for credit
-	amount    coflow.Bytes // its part of sender.committed
-	class     gate.Class
-	congested bool // as amount was counted
-	timed     bool // the flow is in sender.timed
+	askState askState
+	askedAt  coflow.Time  // since when it has waited for credit
+	amount   coflow.Bytes // its part of sender.committed
+	class    gate.Class
+	path     gate.Path // as amount was counted
+	timed    bool      // the flow is in sender.timed
 }
 
 // asked is the offset up to which a flow has credit or has asked for it.
@@ -90,11 +90,11 @@ func (h *Host) refreshOutbound(now coflow.Time, out *Outbound) {
 
 // commit replaces a flow's part of the sender's commitments.
 func (h *Host) commit(out *Outbound, amount coflow.Bytes, class gate.Class) {
-	*h.committed[out.class].of(out.congested) -= out.amount
+	h.committed[out.class][out.path] -= out.amount
 	out.amount = amount
 	out.class = class
-	out.congested = out.gated.Congested()
-	*h.committed[out.class].of(out.congested) += out.amount
+	out.path = out.gated.Path()
+	h.committed[out.class][out.path] += out.amount
 }
 
 // askWindow is the most that a flow may have asked for and not sent.
@@ -113,20 +113,20 @@ func (h *Host) askWindow(out *Outbound) coflow.Bytes {
 // spanOfFlow is what a flow can send in some time, and at least a frame.
 func (h *Host) spanOfFlow(out *Outbound, span time.Duration) coflow.Bytes {
 	g := h.gates[coflow.Egress]
-	return max(g.Frame(&out.gated), g.FlowRate().Over(span+g.Stretch()))
+	return max(g.Frame(&out.gated), g.ScaleToPath(&out.gated, g.FlowRate().Over(span+g.Stretch())))
 }
 
 // hasRoom reports whether the port can commit to more for a flow.
 func (h *Host) hasRoom(f *gate.Flow) bool {
-	return h.askRoom(h.gates[coflow.Egress].Class(f), f.Congested(), h.isUnbraked(&f.Owner.(*Outbound).flow)) >= 0
+	return h.askRoom(h.gates[coflow.Egress].Class(f), f.Path(), h.isUnbraked(&f.Owner.(*Outbound).flow)) >= 0
 }
 
 // askRoom is what is left of the port's window for a class. Commitments to lower classes do not count.
-func (h *Host) askRoom(class gate.Class, congested, unbraked bool) coflow.Bytes {
+func (h *Host) askRoom(class gate.Class, path gate.Path, unbraked bool) coflow.Bytes {
 	g := h.gates[coflow.Egress]
 	room := g.Rate().Over(h.windowFor(coflow.Egress, class, unbraked, sendWindow+g.Stretch()))
-	for _, use := range h.committed[:class+1] {
-		room -= *use.of(congested)
+	for above := range class + 1 {
+		room -= h.committed[above][path]
 	}
 	return room
 }
@@ -134,13 +134,13 @@ func (h *Host) askRoom(class gate.Class, congested, unbraked bool) coflow.Bytes 
 // askForCredit has the best flows ask for more, for as long as the port has room to commit.
 func (h *Host) askForCredit(now coflow.Time) {
 	g := h.gates[coflow.Egress]
-	g.PassOverCongested(false)
+	g.PassOverNone()
 	for f := g.First(gate.NeedAsk); f != nil; f = g.First(gate.NeedAsk) {
 		switch {
 		case h.hasRoom(f):
 			h.askFrame(now, f.Owner.(*Outbound))
 		case f.Congested():
-			g.PassOverCongested(true)
+			g.PassOver(f.Path())
 		default:
 			return
 		}

@@ -5,14 +5,15 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/health"
 )
 
 // A receiver finds out which of its senders' paths are congested (package health), and tells those senders. Flows on such
 // paths wait aside at both gates, where large coflows yield to the delay (package gate), and have windows of their own.
 
-// congestion is what a host knows of the queues between its peers and itself.
-type congestion struct {
+// A pathWatch is what a host knows of the queue between some of its peers and itself.
+type pathWatch struct {
 	health.Congestion
 	pingedAt coflow.Time
 	pingGap  time.Duration // drawn at random, or the hosts behind one queue would all take their turns together
@@ -24,58 +25,78 @@ func (h *Host) hearPath(now coflow.Time, p *peer, m *wire.Message) {
 	if m.Flags&wire.Congested != 0 {
 		p.toldCongestedUntil = now + health.CongestionMemory
 	}
-	if h.observing || !h.terms.Rules.Promises() {
+	if !h.mindsPaths() {
 		return
 	}
 	var own time.Duration
 	if m.Kind == wire.Data {
 		own = h.terms.Capacity.Time(m.Bytes)
 	}
-	if delay, counts := h.congestion.Hear(now, &p.Peer, own); counts {
-		h.gates[coflow.Ingress].PathDelayed(now, delay)
+	if delay, counts := h.paths[p.path].Hear(now, &p.Peer, own); counts {
+		h.gates[coflow.Ingress].PathDelayed(now, p.path, delay)
 	}
 }
 
-// watchPath follows any change to a flow that is at its gate.
+func (h *Host) mindsPaths() bool { return !h.observing && h.terms.Rules.Promises() }
+
+// isDelayed reports whether the path from a peer to this host is congested.
+func (h *Host) isDelayed(now coflow.Time, p *peer) bool { return h.paths[p.path].Delays(now, &p.Peer) }
+
+// watchPath follows any change to a flow that is at its gate. An uplink that is slower than the port always counts as congested.
 func (h *Host) watchPath(now coflow.Time, f *flow) {
-	congested := false
-	if f.peer != nil && f.side == coflow.Egress {
-		congested = now < f.peer.toldCongestedUntil
-	} else if f.peer != nil {
-		congested = h.congestion.Delays(now, &f.peer.Peer)
+	p := f.peer
+	if p == nil || !f.gated.Joined() {
+		return
 	}
-	if f.gated.Joined() {
-		h.gates[f.side].SetCongested(&f.gated, congested)
+	g := h.gates[f.side]
+	switch {
+	case p.bottleneck > 0 && p.bottleneck < h.terms.Capacity && h.mindsPaths():
+		g.SetPath(&f.gated, p.path, p.bottleneck)
+	case f.side == coflow.Egress && now < p.toldCongestedUntil, f.side == coflow.Ingress && h.isDelayed(now, p):
+		g.SetPath(&f.gated, p.path, 0)
+	default:
+		g.SetPath(&f.gated, gate.Clear, 0)
 	}
 }
 
 // pingCongested keeps the samples coming while flows yield, and returns when it next may have to.
 func (h *Host) pingCongested(now coflow.Time) coflow.Time {
-	f, c := h.gates[coflow.Ingress].FirstCongested(), &h.congestion
-	if f == nil || !h.gates[coflow.Ingress].Yields(f) {
-		return coflow.Never
+	next := coflow.Never
+	if g := h.gates[coflow.Ingress]; g.CongestedFlows() > 0 {
+		for path := range gate.Paths {
+			if f := g.FirstOn(path); f != nil && g.Yields(f) {
+				next = min(next, h.pingPath(now, &h.paths[path], f.Owner.(*Inbound)))
+			}
+		}
 	}
-	if due := max(c.SampledAt(), c.pingedAt) + c.pingGap; now < due {
+	return next
+}
+
+func (h *Host) pingPath(now coflow.Time, p *pathWatch, in *Inbound) coflow.Time {
+	if due := max(p.SampledAt(), p.pingedAt) + p.pingGap; now < due {
 		return due
 	}
-	in := f.Owner.(*Inbound)
 	if in.peer.Silence(now) < creditTTL { // A peer that does not answer is left to the review.
 		in.peer.Await(now)
 		m := h.receiverState(in, wire.Ack)
 		m.Flags |= wire.Ping
 		h.transmit(now, in.Peer, in.peer, m, nil)
 	}
-	gap := h.gates[coflow.Ingress].SampleGap(f)
-	c.pingedAt, c.pingGap = now, gap/2+time.Duration(h.jitter.Int64N(int64(gap)))
-	return now + c.pingGap
+	gap := h.gates[coflow.Ingress].SampleGap(&in.gated)
+	p.pingedAt, p.pingGap = now, gap/2+time.Duration(h.jitter.Int64N(int64(gap)))
+	return now + p.pingGap
 }
 
-// A windowUse is how much is taken of a port's two windows: that of the flows on congested paths, and that of the others.
-type windowUse struct{ congested, others coflow.Bytes }
+// A windowUse is how much is taken of a port's windows, of which each path has one.
+type windowUse [gate.Paths]coflow.Bytes
 
-func (u *windowUse) of(congested bool) *coflow.Bytes {
-	if congested {
-		return &u.congested
+// leastAskRoom is what a kernel may commit to a class of lanes, whose paths it does not know.
+func (h *Host) leastAskRoom(class gate.Class) coflow.Bytes {
+	room := h.askRoom(class, gate.Clear, true)
+	if h.gates[coflow.Egress].CongestedFlows() > 0 {
+		for path := range gate.Paths {
+			room = min(room, h.askRoom(class, path, true))
+		}
 	}
-	return &u.others
+	return room
 }

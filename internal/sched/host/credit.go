@@ -20,7 +20,7 @@ type outstandingCredit struct {
 	live, expired coflow.Bytes
 	late          coflow.Bytes // expired, until it is lateCreditTTL old, and then 0
 	inWindow      coflow.Bytes // what live counts for against the port's window; see windowCharge
-	congested     bool         // as inWindow was counted
+	path          gate.Path    // as inWindow was counted
 	recalled      bool         // the flow's sender has been asked to return it, and has had none since
 	listed        bool         // the flow is in receiver.credited
 }
@@ -28,7 +28,7 @@ type outstandingCredit struct {
 // giveCredit gives credit to the best flows for as long as the port has room, and returns when it will have room again.
 func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 	g := h.gates[coflow.Ingress]
-	g.PassOverCongested(false)
+	g.PassOverNone()
 	for f := g.First(gate.NeedGrant); f != nil; f = g.First(gate.NeedGrant) {
 		in := f.Owner.(*Inbound)
 		if in.lane != nil {
@@ -58,7 +58,7 @@ func (h *Host) giveCredit(now coflow.Time) coflow.Time {
 			if !f.Congested() {
 				return coflow.Never // Only credit that is used, returned or expires makes room.
 			}
-			g.PassOverCongested(true)
+			g.PassOver(f.Path())
 			continue
 		}
 		if opens := h.opensAt(now, &in.flow, n); opens > now {
@@ -93,8 +93,11 @@ func (h *Host) peerWindow() coflow.Bytes {
 
 // windowLacks reports whether the port's window has no room for n more bytes of a flow's credit.
 func (h *Host) windowLacks(in *Inbound, n coflow.Bytes) bool {
-	used := *h.inWindow.of(in.gated.Congested())
-	return used > 0 && used+n > h.creditLimit(h.gates[coflow.Ingress].Class(&in.gated), h.isUnbraked(&in.flow))
+	g, used := h.gates[coflow.Ingress], h.inWindow[in.gated.Path()]
+	if in.gated.IsBottlenecked() { // All the receivers' windows can stand in that uplink's queue at once.
+		return used > 0 && used+n > g.ScaleToPath(&in.gated, h.gateTerms.Capacity.Over(creditWindow))
+	}
+	return used > 0 && used+n > h.creditLimit(g.Class(&in.gated), h.isUnbraked(&in.flow))
 }
 
 // creditLimit is the most that may be in the port's window once a flow of a class has had its credit.
@@ -195,9 +198,9 @@ func (h *Host) countCredit(now coflow.Time, in *Inbound, live coflow.Bytes) {
 	h.live += in.live - was.live
 	h.late += in.late - was.late
 	p.late += in.late - was.late
-	in.congested = in.gated.Congested()
-	*h.inWindow.of(was.congested) -= was.inWindow
-	*h.inWindow.of(in.congested) += in.inWindow
+	in.path = in.gated.Path()
+	h.inWindow[was.path] -= was.inWindow
+	h.inWindow[in.path] += in.inWindow
 	if in.lane == nil { // A lane has a connection of its own, so its trouble says little of the others.
 		p.expired += in.expired - was.expired
 	}

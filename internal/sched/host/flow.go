@@ -210,6 +210,7 @@ func (h *Host) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
 	h.gates[f.side].SetBacklog(now, &f.gated, grade)
 	if backlogged && !f.backlogged {
 		f.backloggedAt = now
+		h.boundShare(now, f)
 	}
 	f.backlogged = backlogged
 	f.timeBacklog(now, backlogged && !f.ended)

@@ -109,14 +109,14 @@ type Host struct {
 	coflowsOf     map[coflow.Tenant]int // how many each tenant has, if AdmitCoflow has needed that since the last review
 	oldDeliveries deliveries            // of ended coflows, and those that an earlier agent has saved
 
-	peers      map[coflow.Host]*peer
-	queues     [2]health.QueueDelay // by side
-	pauses     health.Pauses
-	outside    outside
-	congestion congestion
-	rack       rack
-	moved      [2]coflow.Bytes // payload, by side
-	headers    coflow.Bytes    // bytes of messages that have been sent since the last step
+	peers   map[coflow.Host]*peer
+	queues  [2]health.QueueDelay // by side
+	pauses  health.Pauses
+	outside outside
+	paths   [gate.Paths]pathWatch
+	rack    rack
+	moved   [2]coflow.Bytes // payload, by side
+	headers coflow.Bytes    // bytes of messages that have been sent since the last step
 
 	nextStep   coflow.Time // as Step last returned it
 	nextReview coflow.Time // or Never while there is nothing to review
@@ -212,7 +212,7 @@ func (h *Host) Stepped(now coflow.Time) {
 func (h *Host) review(now coflow.Time) {
 	h.reviewing = true
 	h.reviewExtremes(now)
-	h.boundCrossings(now)
+	h.boundCrossings()
 	h.reviewSender(now)
 	h.reviewReceiver(now)
 	h.reviewFormerRetries(now)

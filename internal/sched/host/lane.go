@@ -2,6 +2,7 @@ package host
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -291,11 +292,10 @@ func (h *Host) budget(now coflow.Time, stage lane.Stage) (b lane.Budget) {
 	switch stage {
 	case lane.Ask:
 		b, first = h.gates[coflow.Egress].Lend(now, gate.NeedAsk, 0)
-		urgentRoom := min(h.askRoom(gate.BulkClass-1, false, true), h.askRoom(gate.BulkClass-1, true, true))
-		b.Window = [2]coflow.Bytes{h.askRoom(gate.BulkClass, false, true), urgentRoom}
+		b.Window = [2]coflow.Bytes{h.askRoom(gate.BulkClass, gate.Clear, true), h.leastAskRoom(gate.BulkClass - 1)}
 	case lane.Credit:
 		b, first = h.gates[coflow.Ingress].Lend(now, gate.NeedGrant, h.held(coflow.Ingress))
-		used := [2]coflow.Bytes{h.inWindow.others, max(h.inWindow.others, h.inWindow.congested)} // No kernel gives credit to a flow that yields.
+		used := [2]coflow.Bytes{h.inWindow[gate.Clear], slices.Max(h.inWindow[:])} // No kernel gives credit to a flow that yields.
 		for urgency, class := range [2]gate.Class{gate.BulkClass, gate.BulkClass - 1} {
 			b.Window[urgency] = max(h.creditLimit(class, true)-b.Frame[urgency], 0) - used[urgency]
 		}

@@ -78,7 +78,7 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 		return now
 	case !h.windowLacks(in, min(g.Quota(f), in.want-in.offset-in.credit)):
 	case f.Congested():
-		g.PassOverCongested(true)
+		g.PassOver(f.Path())
 		return now
 	default:
 		return coflow.Never

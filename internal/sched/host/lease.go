@@ -60,7 +60,6 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	h.fence = l.Fence
 	h.pace.Hear(l)
 	h.rack.hear(l)
-	h.gates[coflow.Ingress].SetUplink(l.UplinkCapacity)
 	if h.quota.Hear(l) {
 		h.reportBy(h.pace.Urgent(now))
 	}

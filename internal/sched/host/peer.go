@@ -5,12 +5,16 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/health"
 )
 
 // A peer is another host: its health, and the credit that it has from this one.
 type peer struct {
 	health.Peer
+
+	path       gate.Path   // on which its flows wait, while that is congested
+	bottleneck coflow.Rate // the slowest uplink between the two hosts, or 0
 
 	toldCongestedUntil coflow.Time // It has said that the path to it is congested.
 	lostAt             coflow.Time // when the link to it was last lost
@@ -26,7 +30,7 @@ func (h *Host) peer(id coflow.Host) *peer {
 	p := h.peers[id]
 	if p == nil {
 		p = &peer{}
-		p.SetPlace(h.rack.placeOf(id))
+		h.rack.locate(id, p)
 		h.peers[id] = p
 	}
 	return p
@@ -72,7 +76,7 @@ func (h *Host) transmit(now coflow.Time, to coflow.Host, p *peer, m *wire.Messag
 	if h.outside.shared() {
 		m.Flags |= wire.Shared
 	}
-	if h.congestion.Delays(now, &p.Peer) {
+	if h.isDelayed(now, p) {
 		m.Flags |= wire.Congested
 	}
 	p.Stamp(now, m)

@@ -154,7 +154,7 @@ func (h *Host) report(now coflow.Time) {
 		Host: h.config.Host, Incarnation: h.config.Incarnation, Seq: h.seq, SentAt: now, Lease: h.fence,
 		Full: h.full, Floor: h.terms.Floor, Capacity: h.config.Capacity, Uptime: now - h.startedAt + 1,
 	}
-	r.Crossings = h.rack.crossings
+	r.Crossings = h.rack.crossings()
 	r.Prompt = h.hasDoubts()
 	r.Crowded = h.counts.IsCrowded(len(h.outbound.all) + len(h.inbound.all))
 	r.RefusedMoves = h.takeRefusedMoves(h.full)

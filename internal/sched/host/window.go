@@ -55,6 +55,9 @@ func (h *Host) windowFor(side coflow.Side, class gate.Class, unbraked bool, wind
 // flow would.
 func (f *flow) RTT() time.Duration {
 	rtt := f.peer.RTT.Base()
+	if f.gated.OnCongestedPath() { // Its queue may have stood for so long that it passes for the path's length.
+		rtt = min(rtt, health.PromisedRTT)
+	}
 	if f.gated.InSlice() {
 		rtt = max(rtt, min(f.peer.RTT.Smoothed, health.PromisedRTT)/3)
 	}
@@ -78,7 +81,7 @@ func (h *Host) expectedRTT(f *flow) time.Duration {
 // lately been flooded has its own queue in all those RTTs, and does not let them fill it again.
 func (h *Host) windowCharge(f *flow, n coflow.Bytes, window time.Duration) coflow.Bytes {
 	elsewhere := f.peer.RTT.Smoothed - h.queues[f.side].Median - sendWindow
-	if f.lane != nil || f.gated.OnCongestedPath() { // More bytes would only lengthen that path's queue.
+	if f.lane != nil || f.gated.OnCongestedPath() || f.crossesUplink() { // More bytes would only lengthen that path's queue.
 		elsewhere = 0
 	}
 	longest := maxRTT

@@ -226,9 +226,6 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Closed:      p.closures.appendNewer(l.Closed[:0], h.closures),
 		ClosedUpTo:  p.config.ClosedUpTo,
 	}
-	if h.rack != nil {
-		l.UplinkCapacity = h.rack.Uplink
-	}
 	if h.crowded {
 		l.Missing = p.missing
 	}
