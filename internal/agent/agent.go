@@ -275,7 +275,9 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			a.core.Lease(a.now, l)
 			a.leasedAt = a.now
 			a.stepAndUnlock()
-			markLeased()
+			if !l.IsRenewal() {
+				markLeased()
+			}
 		},
 	})
 }

@@ -28,3 +28,17 @@ func (c *Coordinator) HasPlanner() bool {
 func (c *Coordinator) AwaitsHosts(now coflow.Time) bool {
 	return now < c.leading().began+failoverBacklog
 }
+
+// StallPlanner keeps the planner and the log from all work until the result is called.
+func (c *Coordinator) StallPlanner() (resume func()) {
+	t := c.leading()
+	t.planning.Lock()
+	c.state.mu.Lock()
+	return func() {
+		c.state.mu.Unlock()
+		t.planning.Unlock()
+	}
+}
+
+// LeasesSent takes no lock that StallPlanner holds.
+func (c *Coordinator) LeasesSent() uint64 { return c.agentServer.Stats().Leases }

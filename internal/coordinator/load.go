@@ -116,11 +116,11 @@ func spread(threads, parts int, do func(part int)) {
 	pending.Wait()
 }
 
-// adjustBackoff sets the backoff, and renews the leases of hosts whose reports wait, until the term ends.
+// adjustBackoff sets the backoff until the term ends.
 func (t *term) adjustBackoff() {
 	var warned time.Time
 	for clock.Pause(t.ctx, loadPeriod) {
-		t.post(func(p *plan.Planner, now coflow.Time) {
+		t.post(func(p *plan.Planner, _ coflow.Time) {
 			t.deferReports.Store(t.load.leftOver > 0 || float64(t.load.rows) > deferAboveRows*loadPeriod.Seconds())
 			t.counts.plannerBusy.Add(int64(t.load.busy))
 			backoff := t.load.nextBackoff()
@@ -129,7 +129,6 @@ func (t *term) adjustBackoff() {
 				backoff = wire.SheddingBackoff
 			}
 			p.SetBackoff(backoff)
-			p.Renew(now, &t.backlog)
 			t.backlogLock.Unlock()
 			if t.load.overloaded() && backoff > minBackoff && time.Since(warned) > time.Minute {
 				t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", backoff)

@@ -64,6 +64,7 @@ type term struct {
 	// deferReports leaves reports until the next plan, by when there are enough of them to spread over several threads.
 	deferReports  atomic.Bool
 	backlogFullAt atomic.Int64 // when reports were last left in their sockets
+	renewals      renewals
 
 	lastInherited coflow.Arrival // the order of the newest coflow at the term's start
 	countsSaved   chan struct{}  // closed once the log has the hosts' first reports; see inherited.go
@@ -138,6 +139,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	c.agentServer.Lead(c.Setup().Life(), epoch, number)
 	c.log.Info("leading", "term", number, "prepared_in", clock.Now()-t.began)
 
+	t.workers.Go(func() { t.renewLeases(epoch) })
 	t.workers.Go(t.checkpoint)
 	t.workers.Go(t.housekeeping)
 	t.workers.Go(t.adjustBackoff)
@@ -306,6 +308,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	if t == nil {
 		return
 	}
+	t.renewals.hear(clock.Now(), reports)
 	t.recorder.record(reports)
 	t.inferrer.record(reports)
 	t.usage.record(reports)
@@ -315,7 +318,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	bundle.Set(reports...)
 	t.backlogLock.Lock()
 	t.backlog.Add(bundle)
-	backlogFull := t.backlog.Full()
+	backlogFull := t.backlog.Full(len(t.Setup().Hosts))
 	t.backlogLock.Unlock()
 	switch {
 	case t.deferReports.Load():
@@ -334,7 +337,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 func (t *term) backlogFull() bool {
 	t.backlogLock.Lock()
 	defer t.backlogLock.Unlock()
-	return t.backlog.Full()
+	return t.backlog.Full(len(t.Setup().Hosts))
 }
 
 // plan sends leases until the term ends.
@@ -345,8 +348,7 @@ func (t *term) plan() {
 		select {
 		case <-tick.C:
 			t.withPlanner(func(p *plan.Planner, now coflow.Time) {
-				t.renewAfterFailover(p, now)
-				p.Plan(now, t.leaseSender())
+				p.Plan(now, t.leaseSender(now))
 				took := clock.Now() - now
 				tick.Reset(max(t.planPeriod()-took, min(2*took, maxPlanPause))) // Slow plans must leave time for reports.
 				t.load.planned(took)
@@ -360,23 +362,13 @@ func (t *term) plan() {
 	}
 }
 
-// renewAfterFailover gives hosts a lease as soon as their first reports arrive, since reading all of those takes long.
-// Later in the term, the renewals of adjustBackoff are soon enough.
-func (t *term) renewAfterFailover(p *plan.Planner, now coflow.Time) {
-	if now-t.began < failoverBacklog {
-		t.backlogLock.Lock()
-		defer t.backlogLock.Unlock()
-		p.Renew(now, &t.backlog)
-	}
-}
-
 // planPeriod grows with the cluster. A large cluster's leases wait far longer for the report gap anyway, and each plan
 // wakes the planner's goroutine and the writers.
 func (t *term) planPeriod() time.Duration {
 	return min(max(time.Duration(len(t.Setup().Hosts))*planPeriodPerHost, plan.Period), maxPlanPeriod)
 }
 
-func (t *term) leaseSender() func(*wire.Lease) {
+func (t *term) leaseSender(now coflow.Time) func(*wire.Lease) {
 	var lag time.Duration
 	if t.options.PlannerLag != nil {
 		lag = t.options.PlannerLag()
@@ -386,6 +378,7 @@ func (t *term) leaseSender() func(*wire.Lease) {
 	return func(l *wire.Lease) {
 		l.WallClock, l.TicketLag = wallClock, ticketLag
 		l.KeepMarks = l.KeepMarks || t.savesAreLate()
+		t.renewals.noteLease(now, l)
 		if lag == 0 {
 			t.agentServer.Send(l)
 		} else if late := new(wire.Lease); late.Decode(l.Append(nil)) == nil {

@@ -35,7 +35,7 @@ type Cluster struct {
 	Members []*coordinator.Coordinator // nil while stopped
 	Homes   []*homes.Service           // by host, once the agents run
 
-	agents    []*agent.Agent
+	Agents    []*agent.Agent
 	stopHomes []func()
 	logger    *slog.Logger
 	network   network
@@ -133,12 +133,12 @@ func (c *Cluster) StartAgents() error {
 		if err != nil {
 			return err
 		}
-		c.agents = append(c.agents, a)
+		c.Agents = append(c.Agents, a)
 		if err := c.startHome(a, node); err != nil {
 			return err
 		}
 	}
-	for _, a := range c.agents {
+	for _, a := range c.Agents {
 		select {
 		case <-a.Leased():
 		case <-time.After(time.Minute):
@@ -226,7 +226,7 @@ func (c *Cluster) Close() (err error) {
 		stop()
 	}
 	c.Heal()
-	for _, a := range c.agents {
+	for _, a := range c.Agents {
 		err = errors.Join(err, a.Close())
 	}
 	for i := range c.Members {

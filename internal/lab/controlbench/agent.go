@@ -1,7 +1,6 @@
 package controlbench
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -160,8 +159,11 @@ type agent struct {
 	receivers               []coflow.Tenant // those that have received something since then
 	pace                    host.Pace
 	markBudget              uint32
-	leaseEnds               coflow.Time   // of the last lease that was live when it came, or 0
-	termAt                  coflow.Time   // when the first such lease of the present term came
+	leaseEnds               coflow.Time // of the last lease that was live when it came, or 0
+	leaseLife               time.Duration
+	renewedAt               coflow.Time
+	term                    uint64
+	termAt                  coflow.Time   // when the first live lease or renewal of that term came
 	margin                  time.Duration // the least that a lease has had left
 	expired, expiredAtStart int64
 }
@@ -229,6 +231,8 @@ func (a *agent) send() {
 	due := coflow.Time(a.nextReport.Load())
 	if a.worker.measuring(due) {
 		a.worker.result.Lag.Add(now - due)
+	} else if a.leaseEnds != 0 && now < coflow.Time(a.worker.origin.Load()) {
+		a.worker.result.LagAtStart.Add(now - due)
 	}
 	counts, beat := a.pace.Report(now, rand.Float64())
 	if r.Full {
@@ -314,6 +318,13 @@ func (a *agent) takeLease(l *wire.Lease) {
 	defer a.mu.Unlock()
 	now := clock.Now()
 	last := a.report.Lease
+	if l.IsRenewal() {
+		a.renewedAt = max(a.renewedAt, l.Renews)
+		if l.Prolongs(last) && now < a.leaseEnds {
+			a.prolongLease(now, l)
+		}
+		return
+	}
 	if l.Fence.Compare(last) <= 0 {
 		return
 	}
@@ -326,17 +337,8 @@ func (a *agent) takeLease(l *wire.Lease) {
 	if l.Prompt {
 		a.reportBy(a.pace.Urgent(now))
 	}
-	if l.Fence.Term != last.Term {
-		a.termAt = 0
-	}
-	if ends := l.Begins() + l.Settings.Lease; ends > now {
-		if a.leaseEnds == 0 {
-			a.worker.leased.Add(1)
-		}
-		a.endLease(now)
-		a.leaseEnds = ends
-		a.termAt = cmp.Or(a.termAt, now)
-	}
+	a.leaseLife = l.Settings.Lease
+	a.prolongLease(now, l)
 	if !l.Resync {
 		a.answer(now, l.Answers)
 	}
@@ -347,6 +349,21 @@ func (a *agent) takeLease(l *wire.Lease) {
 			a.schedules[i] = a.schedules[len(a.schedules)-1]
 			a.schedules = a.schedules[:len(a.schedules)-1]
 		}
+	}
+}
+
+func (a *agent) prolongLease(now coflow.Time, l *wire.Lease) {
+	ends := max(l.Answers, a.renewedAt) + a.leaseLife
+	if ends <= now {
+		return
+	}
+	if a.leaseEnds == 0 {
+		a.worker.leased.Add(1)
+	}
+	a.endLease(now)
+	a.leaseEnds = ends
+	if l.Fence.Term != a.term {
+		a.term, a.termAt = l.Fence.Term, now
 	}
 }
 

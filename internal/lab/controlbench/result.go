@@ -54,7 +54,8 @@ type Result struct {
 	Elections uint64 `json:"elections"`
 
 	// These cover the whole run, the failover included.
-	StartMS        float64 `json:"start_ms"` // from when the agents dialled, all at once, until all had their connections and a lease
+	StartMS        float64 `json:"start_ms"`             // from when the agents dialled, all at once, until all had their connections and a lease
+	StartLagMS     float64 `json:"load_lag_at_start_ms"` // the p99 of how late the synthetic agents were before the window
 	LeasesExpired  int64   `json:"leases_expired"`
 	ExpiredAtStart int64   `json:"leases_expired_at_start"` // those of them that did before the window, when the load is busiest
 	LeaseMarginMS  float64 `json:"lease_margin_ms"`         // the least that a lease had left when the next came
@@ -69,6 +70,7 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		c := &workers[i]
 		sum.Staleness.Merge(&c.Staleness)
 		sum.Lag.Merge(&c.Lag)
+		sum.LagAtStart.Merge(&c.LagAtStart)
 		sum.Unsaved.Merge(&c.Unsaved)
 		sum.Register.Merge(&c.Register)
 		sum.Complete.Merge(&c.Complete)
@@ -93,6 +95,7 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		Register: sum.Register.Summary(), Complete: sum.Complete.Summary(), Unsaved: sum.Unsaved.Summary(), LoadLag: sum.Lag.Summary(),
 		StartMS: report.MS(sum.Started), ExpiredAtStart: sum.ExpiredAtStart, LeasesExpired: sum.Expired, LeaseMarginMS: report.MS(sum.LeastMargin), Unfinished: sum.Unfinished, FirstFailure: sum.Failure,
 	}
+	r.StartLagMS = sum.LagAtStart.Summary().P99
 	for second := range workers[0].RegisterBySecond {
 		var all report.Histogram
 		for i := range workers {

@@ -48,6 +48,7 @@ type workerOrders struct {
 type workerResult struct {
 	Staleness, Register, Complete report.Histogram
 	Lag                           report.Histogram // from when a report was due until its agent made it
+	LagAtStart                    report.Histogram // the same before the window, once the agent has a lease
 	Unsaved                       report.Histogram // the age of durable counts
 	Calls, Flows                  int64
 	Active                        time.Duration // the lives of all coflows together

@@ -290,7 +290,7 @@ func (c *Client) receive(s *session, frameType byte, body []byte) error {
 		if err := s.lease.Decode(body); err != nil {
 			return err
 		}
-		c.answeredAt, c.leaseLife = clock.Now(), s.lease.Settings.Lease
+		c.answeredAt, c.leaseLife = clock.Now(), cmp.Or(s.lease.Settings.Lease, c.leaseLife)
 		c.config.OnLease(&s.lease)
 	case frameType == framePage && s.base != nil && c.config.OnDirectory != nil:
 		return c.takePage(s, body)

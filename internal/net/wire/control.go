@@ -195,7 +195,7 @@ type Lease struct {
 	Incarnation uint64
 	Fence       Fence
 	Answers     coflow.Time   // SentAt of the newest report that the lease reflects
-	Renews      coflow.Time   // SentAt of a newer report that an overloaded leader has yet to read, or 0
+	Renews      coflow.Time   // See IsRenewal.
 	Resync      bool          // the leader has missed a report, and wants a full one
 	Prompt      bool          // the leader waits for a report that was made after this lease came
 	ReportGap   time.Duration // the least time between reports of changes; it also lengthens the heartbeat
@@ -230,6 +230,15 @@ type Lease struct {
 	WallClock int64
 	// TicketLag is by how many seconds that has jumped ahead. Coflows' tickets last so much longer, but no standing ones.
 	TicketLag int64
+}
+
+// IsRenewal reports whether the message only lets the host's present terms count from Renews, on its own clock. A leader
+// whose planner is behind sends those. They have nothing else but the host, its incarnation, the epoch and the term.
+func (l *Lease) IsRenewal() bool { return l.Renews != 0 }
+
+// Prolongs reports whether a renewal applies to a lease with some fence. A new leader can keep its predecessor's alive.
+func (l *Lease) Prolongs(held Fence) bool {
+	return l.Fence.Epoch == held.Epoch && l.Fence.Term >= held.Term
 }
 
 // Begins returns the time, on the agent's clock, from which the lease's lifetime counts.

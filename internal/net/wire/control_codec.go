@@ -169,12 +169,12 @@ func (fence *Fence) walk(f *fields) {
 func (l *Lease) Append(dst []byte) []byte { return encode(dst, l, (*Lease).walk) }
 
 // Decode overwrites the lease, reusing its slices. If it succeeds, no number is negative, infinite or NaN, and the
-// settings and the seals are valid.
+// settings and the seals are valid. A renewal has no settings.
 func (l *Lease) Decode(src []byte) error {
 	if err := decode(src, l, (*Lease).walk); err != nil {
 		return err
 	}
-	if err := l.Settings.Validate(); err != nil {
+	if err := l.Settings.Validate(); err != nil && !l.IsRenewal() {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	for _, s := range l.Sealed {

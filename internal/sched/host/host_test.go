@@ -409,24 +409,6 @@ func TestLeasesAreFencedAndCountFromTheReport(t *testing.T) {
 	}
 }
 
-func TestALeaseCountsFromAReportThatIsStillUnread(t *testing.T) {
-	s := newTestNet(t, 1)
-	a := s.hosts[0]
-	s.run(3 * time.Second)
-	a.lease(func(l *wire.Lease) {
-		l.Answers = 0
-		l.Renews = s.now - time.Second
-	})
-	s.run(990 * time.Millisecond)
-	if a.Stats(s.now).Floor {
-		t.Error("the lease ended early")
-	}
-	s.run(20 * time.Millisecond)
-	if !a.Stats(s.now).Floor {
-		t.Error("the lease has not ended")
-	}
-}
-
 // FuzzAHostilePeer has host 2 say anything about any flow. That may end its own flows, and no one else's.
 func FuzzAHostilePeer(f *testing.F) {
 	f.Add([]byte("\x01\x01\x00\x00\x00\x00\x00\xff\x00\xff\x00\x00\x00\x03\x01\x00\x00\x00\x10\x00\xff\x00\xff\x00\x00\x00"))

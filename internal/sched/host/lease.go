@@ -14,7 +14,7 @@ import (
 // A host is in one of two states, which gate.Terms.Floor holds:
 //
 //	at the floor -> leased        when a valid lease arrives
-//	leased       -> at the floor  at leaseEnds, unless another has arrived
+//	leased       -> at the floor  at leaseEnds, unless another or a renewal has arrived
 //
 // At the floor a host keeps the settings and the capacity of its last lease, unless it has learned a newer Setup.
 
@@ -27,6 +27,7 @@ type lease struct {
 
 	fence         wire.Fence  // of the newest lease; older ones are ignored
 	leaseEnds     coflow.Time // or Never at the floor
+	renewedAt     coflow.Time // No lease counts from an earlier time.
 	leasesExpired uint64
 
 	version wire.SetupVersion // of the setup in terms
@@ -42,8 +43,15 @@ type weight struct {
 // Lease takes a lease, unless it is for someone else or fenced off. One that is already over still brings its news.
 func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	ours := l.Host == h.config.Host && l.Incarnation == h.config.Incarnation
-	valid := l.Begins() <= now && l.Settings.Validate() == nil && l.Capacity > 0
-	if !ours || !valid || l.Fence.Compare(h.fence) <= 0 {
+	if !ours || l.Begins() > now {
+		return
+	}
+	if l.IsRenewal() {
+		h.renewLease(now, l)
+		return
+	}
+	valid := l.Settings.Validate() == nil && l.Capacity > 0
+	if !valid || l.Fence.Compare(h.fence) <= 0 {
 		return
 	}
 	// Leases and reports carry only what has changed, so after a gap in either the leader needs a full report.
@@ -76,7 +84,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	h.settleDoubts(now, l)
 
 	// The lifetime counts from our own report, so a lease that was delayed is not a longer one.
-	ends := l.Begins() + l.Settings.Lease
+	ends := max(l.Answers, h.renewedAt) + l.Settings.Lease
 	if ends <= now {
 		return
 	}
@@ -93,6 +101,16 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 		h.traceTerms(now, trace.Answered, l.Answers)
 	}
 	h.placeCoflows(now)
+}
+
+// renewLease prolongs the terms in force. At the floor those may be out of date, so it takes a lease to leave it. That
+// lease then counts from the renewal, however old the report is that it answers.
+func (h *Host) renewLease(now coflow.Time, l *wire.Lease) {
+	h.renewedAt = max(h.renewedAt, l.Renews)
+	if ends := l.Renews + h.terms.Rules.Lease; l.Prolongs(h.fence) && now < h.leaseEnds && h.leaseEnds < ends {
+		h.leaseEnds = ends
+		h.traceTerms(now, trace.Leased, ends)
+	}
 }
 
 // expireLease drops the host to the floor.

@@ -3,7 +3,6 @@ package plan
 import (
 	"slices"
 
-	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
@@ -28,7 +27,6 @@ type Bundle struct {
 	tallies []wire.CoflowTally
 	shares  []wire.Share
 	rows    int
-	renewed bool // Renew has seen the reports.
 }
 
 // Rows measures the work that a report makes: one row for each item in its lists, and one for the rest.
@@ -39,7 +37,7 @@ func Rows(r *wire.Report) int {
 // Set replaces the bundle's reports. It may allocate, and then be made to assist the garbage collector, so the caller
 // should hold no lock that others need.
 func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
-	*b = Bundle{b.reports[:0], b.coflows[:0], b.acks[:0], b.marks[:0], b.tallies[:0], b.shares[:0], 0, false}
+	*b = Bundle{b.reports[:0], b.coflows[:0], b.acks[:0], b.marks[:0], b.tallies[:0], b.shares[:0], 0}
 	var coflows, acks, marks int
 	for _, r := range reports {
 		coflows, acks, marks = coflows+len(r.Coflows), acks+len(r.Acks), marks+len(r.Marks)
@@ -73,7 +71,6 @@ type Backlog struct {
 	queue, inUse, spare []*Bundle
 	rows                int
 	spareRoom           int
-	hosts               int            // in the cluster, as of the last Renew
 	list                []*wire.Report // the reports of the bundles in use
 }
 
@@ -118,40 +115,8 @@ func (b *Backlog) Next() (reports []*wire.Report, more bool) {
 	return b.list, len(b.queue) > 0
 }
 
-// Renew keeps alive the leases of hosts whose reports wait. Gates go on ordering coflows under terms that are out of
-// date, whereas the floor would slow them all, and so deepen the overload. Call it several times in a lease's life.
-func (p *Planner) Renew(now coflow.Time, b *Backlog) {
-	b.hosts = len(p.sortedHosts)
-	for _, waiting := range slices.Backward(b.queue) {
-		if waiting.renewed {
-			return
-		}
-		waiting.renewed = true
-		for i := range slices.Backward(waiting.reports) {
-			p.renew(now, &waiting.reports[i])
-		}
-	}
-}
-
-func (p *Planner) renew(now coflow.Time, r *wire.Report) {
-	h := p.hosts[r.Host]
-	if h == nil {
-		return
-	}
-	// After a failover the host is unknown. It can still have a lease, since one that names no coflow changes no priority.
-	if h.session == 0 && h.leases == 0 && h.renews == 0 {
-		h.incarnation = r.Incarnation
-		h.configured = r.Capacity
-		p.hostShardOf(h.id).proposeStart(h)
-	}
-	if r.Incarnation == h.incarnation && r.SentAt-max(h.answers, h.renews) >= p.rules.Lease/4 {
-		h.renews = r.SentAt
-		p.hostShardOf(h.id).scheduleLease(now, h, atOnce)
-	}
-}
-
 // FarBehind reports whether so many reports wait that hosts should shed some of their counts.
 func (b *Backlog) FarBehind() bool { return b.rows >= maxBacklog/2 }
 
-// Full reports whether further reports should be left where they are.
-func (b *Backlog) Full() bool { return b.rows >= max(maxBacklog, b.hosts*backlogPerHost) }
+// Full reports whether further reports of a cluster of so many hosts should be left where they are.
+func (b *Backlog) Full(hosts int) bool { return b.rows >= max(maxBacklog, hosts*backlogPerHost) }

@@ -41,7 +41,6 @@ type host struct {
 	incarnation   uint64
 	seq           uint64      // of the last report
 	answers       coflow.Time // when that report was sent, on the agent's clock
-	renews        coflow.Time // the same for a newer report that is still in the backlog, or 0
 	heardAt       coflow.Time // when the last report came, or else when the host was configured
 	sessionAt     coflow.Time // when the session's first report came
 	startedAt     coflow.Time // of its agent, or 0 if that is not known
@@ -205,7 +204,6 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Incarnation: h.incarnation,
 		Fence:       p.fence(h.leases),
 		Answers:     h.answers,
-		Renews:      h.renews,
 		Resync:      !h.synced,
 		Prompt:      h.polledAt > h.freshAt,
 		ReportGap:   p.ReportGap(),
@@ -229,7 +227,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 	if h.crowded {
 		l.Missing = p.missing
 	}
-	h.begins = l.Begins()
+	h.begins = l.Answers
 	h.revision = l.Revision
 	h.closures = p.closures.version
 	h.hadMoreAcks = h.moreAcks

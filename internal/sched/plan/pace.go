@@ -61,7 +61,7 @@ func (p *Planner) ReportGap() time.Duration {
 
 // scheduleLease brings a host's next lease forward, as far as the urgency calls for.
 func (s *hostShard) scheduleLease(now coflow.Time, h *host, urgency urgency) {
-	if urgency == withNextLease || !h.inContact && h.renews == 0 {
+	if urgency == withNextLease || !h.inContact {
 		return
 	}
 	p := s.planner

@@ -99,9 +99,6 @@ func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 }
 
 func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
-	if r.SentAt >= h.renews {
-		h.renews = 0
-	}
 	if r.Full { // The rows of a full report bring all of the host's seals back.
 		h.sealed = nil
 		h.closures = 0
@@ -376,7 +373,6 @@ func (s *hostShard) beginSession(now coflow.Time, h *host, incarnation uint64) {
 		if h.seq > 0 {
 			h.replaced = replacedAgent{h.incarnation, h.answers + now - h.heardAt}
 		}
-		h.renews = 0
 		h.freshAt, h.markerLease = 0, 0
 	}
 	h.inContact = true

@@ -19,4 +19,4 @@ With the same planted pause, 20 runs of 20 pass.
 
 **Cost.** In the second case the new agent gets its lease only once its report has been read. A ledger that an earlier build has misled stays so, for the coflows from before its host's last reboot.
 
-**Test.** `TestARenewalHidesNoReboot` in `internal/sched/plan`. The simulator renews no leases, and so could not have shown this.
+**Test.** `TestAFirstReportShowsARebootToALeaderThatHadNoSessionWithTheHost` in `internal/sched/plan`. Renewals no longer pass through the planner. The simulator renews no leases, and so could not have shown this.
