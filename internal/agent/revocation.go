@@ -7,8 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
+	"github.com/shufflefair/shufflefair/internal/sys/note"
 )
 
 // A revocation says that a coordinator has refused this host, and that none has given it a lease since. A file keeps that
@@ -29,15 +31,18 @@ func (a *Agent) CheckMembership() error {
 	return nil
 }
 
-// revocationFile returns the file's path, and its text. That has the host's number, so a host that joins anew is free of it.
-func (a *Agent) revocationFile() (path, text string) {
-	return filepath.Join(a.node.Paths.Data, "revoked"), fmt.Sprintf("A coordinator has said that host %d is no longer in the cluster.\n", a.Host())
+// revocationFacts are what the file holds. A host that joins anew has another number, and so is free of it.
+type revocationFacts struct {
+	Host coflow.Host `json:"revoked_host"`
 }
 
+func (a *Agent) revocationPath() string { return filepath.Join(a.node.Paths.Data, "revoked") }
+
 func (a *Agent) loadRevocation() {
-	path, text := a.revocationFile()
-	found, _ := os.ReadFile(path)
-	a.revocation.inForce.Store(string(found) == text)
+	text, _ := os.ReadFile(a.revocationPath())
+	facts, err := note.Decode[revocationFacts](text)
+	version1 := fmt.Sprintf("A coordinator has said that host %d is no longer in the cluster.\n", a.Host())
+	a.revocation.inForce.Store(err == nil && facts.Host == a.Host() || string(text) == version1)
 }
 
 // setRevoked takes effect at once, and does not wait for the disk.
@@ -51,10 +56,10 @@ func (a *Agent) setRevoked(revoked bool) {
 	a.running.Go(func() {
 		a.revocation.saving.Lock()
 		defer a.revocation.saving.Unlock()
-		path, text := a.revocationFile()
+		path, text := a.revocationPath(), note.Encode(revocationFacts{Host: a.Host()})
 		if !a.revocation.inForce.Load() {
 			_ = os.Remove(path) // If it stays, the next agent waits for its first lease.
-		} else if err := durable.WriteFile(path, []byte(text), 0o644); err != nil {
+		} else if err := durable.WriteFile(path, text, 0o644); err != nil {
 			a.log.Warn("cannot note that this host has left the cluster, so do not start its agent again", "error", err)
 		}
 	})

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -19,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
+	"github.com/shufflefair/shufflefair/internal/sys/note"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -33,8 +33,6 @@ import (
 
 const (
 	formedName    = "formed"
-	formedText    = "This coordinator has been part of a cluster, in epoch %d.\n"
-	aloneText     = "It has led that alone, in term %d.\n"
 	foundingTries = 4
 )
 
@@ -100,7 +98,8 @@ func (n *formedNote) find(credentials string) {
 		n.path = filepath.Join(credentials, formedName)
 		text, err := os.ReadFile(n.path)
 		n.found = err == nil || errors.Is(err, fs.ErrPermission)
-		_, _ = fmt.Sscanf(string(text), formedText+aloneText, &n.epoch, &n.term) // A damaged note names no epoch.
+		facts := decodeFormed(text)
+		n.epoch, n.term = facts.Epoch, facts.LoneTerm
 		n.loneTerm.Store(n.term)
 	}
 }
@@ -125,10 +124,7 @@ func (c *Coordinator) noteFormed() {
 		if epoch == notedEpoch && term == notedTerm {
 			continue
 		}
-		text := fmt.Appendf(nil, formedText, epoch)
-		if term != 0 {
-			text = fmt.Appendf(text, aloneText, term)
-		}
+		text := note.Encode(formedFacts{Epoch: epoch, LoneTerm: term})
 		if err := durable.WriteFile(c.formed.path, text, 0o644); err != nil {
 			c.log.Info("cannot leave a note beside the credentials, which helps if all members lose their disks", "error", err)
 		}

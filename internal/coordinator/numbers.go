@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	"github.com/shufflefair/shufflefair/internal/sys/note"
 )
 
 // A cluster that has lost history numbers new hosts and tenants from the clock's seconds, since the numbers have too few bits
@@ -23,7 +23,6 @@ import (
 
 const (
 	numbersName = "numbers"
-	numbersText = "Hosts have had numbers below %d, and tenants below %d.\n"
 
 	// numberPatience is how long a join may have queued and still wait for a number. After that it is told why it is slow.
 	numberPatience = time.Second
@@ -62,12 +61,9 @@ type numbersNote struct {
 func (n *numbersNote) find(dirs ...string) {
 	n.paths = notePaths(numbersName, dirs)
 	for _, path := range n.paths {
-		var host coflow.Host
-		var tenant coflow.Tenant
 		text, _ := os.ReadFile(path) // Without a note, the clock is the only bound.
-		if _, err := fmt.Sscanf(string(text), numbersText, &host, &tenant); err == nil {
-			n.host, n.tenant = max(n.host, host), max(n.tenant, tenant)
-		}
+		facts := decodeNumbers(text)
+		n.host, n.tenant = max(n.host, facts.NextHost), max(n.tenant, facts.NextTenant)
 	}
 }
 
@@ -81,7 +77,7 @@ func (c *Coordinator) noteNumbers() {
 	if uint64(host) <= max(uint64(n.host), era) && uint64(tenant) <= max(uint64(n.tenant), era) {
 		return
 	}
-	if err := writeNote(n.paths, fmt.Appendf(nil, numbersText, host, tenant)); err != nil {
+	if err := writeNote(n.paths, note.Encode(numbersFacts{NextHost: host, NextTenant: tenant})); err != nil {
 		c.log.Warn("cannot note the numbers of hosts and tenants, so a restore on this member might repeat them", "error", err)
 		return
 	}

@@ -339,7 +339,7 @@ func (s *site) awaitSaved(ticket string, files ...string) {
 	for _, file := range files {
 		if !eventually(30*time.Second, func() bool {
 			text, _ := os.ReadFile(file)
-			return regexp.MustCompile(fmt.Sprint(`("Life":|epoch )`, claims.Life)).Match(text)
+			return regexp.MustCompile(fmt.Sprint(`("Life":|"epoch":)`, claims.Life)).Match(text)
 		}) {
 			s.must(fmt.Errorf("%s does not name life %d", file, claims.Life))
 		}

@@ -1,0 +1,24 @@
+# The agent's jobs get types of their own, and it keeps one lock
+
+2027-01-08
+
+Status: current
+
+`agent.Agent` had 51 fields, and any of its files could change any of them. The rules for links, such as that a striped one is counted until it is dropped, were spread over several files.
+No speed was measured for this change, which adds no work to the path of a byte.
+
+| option | verdict |
+| --- | --- |
+| a lock for each job | Not tried. One step of the core calls back into links, sessions and windows, so every frame would take several locks. See [wake-ups](wake-ups.md). |
+| embed groups of fields | That shortens the struct, and hides nothing. |
+| **a package for each job that never calls the core** | `directory`, `turns`, `receipt` and `outbox`, beside `acks`. `turns` has its own lock, so a burst of tunnels no longer takes the agent's for its turns. |
+| **a type for each table that the core's callbacks use** | `linkTable`, `offers` and `epochs`. |
+
+The agent now has 44 fields, 22 of them under its lock, where there were 32. Sessions and links stay in its package, since both feed the core and are called by it.
+
+## Notes on disk
+
+The files `formed`, `numbers` and `revoked` were English sentences, so mending a word would have changed a format. They are now JSON with a version, through `sys/note`. The sentences are still read.
+
+The log, snapshots and `acks` are protobuf. We did not use it here, because the runbook sends an operator to these files, and their neighbours `roster.json` and `agent.json` are JSON too.
+They stay separate files: `numbers` may fall back to the data directory, and `formed` would be useless there.
