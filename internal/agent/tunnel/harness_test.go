@@ -29,8 +29,6 @@ import (
 
 func TestMain(m *testing.M) {
 	cluster.RunChild()
-	// Each test has a cluster. The race detector would have each of its processes sleep for a second as it exits.
-	os.Setenv("GORACE", os.Getenv("GORACE")+" atexit_sleep_ms=0")
 	flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxClusters))) // The command line overrides this.
 	os.Exit(m.Run())
 }

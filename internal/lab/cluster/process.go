@@ -52,7 +52,7 @@ func (c *Cluster) newProcess(member bool, dirs ...string) *process {
 	p := &process{
 		Daemon: Daemon{Name: filepath.Base(dirs[0]), LogFile: filepath.Join(dirs[0], LogName), mayLeave: true},
 		argv:   []string{self, childArgument, dirs[0]},
-		env:    os.Environ(),
+		env:    append(os.Environ(), "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE")), // The race detector would sleep for a second at each exit.
 		config: childConfig{
 			Member: member, Dirs: dirs, Faulty: o.Faulty, WarmLinks: o.WarmLinks, Record: o.Record, Prioritize: o.Prioritize, SlowKernel: o.SlowKernel,
 		},
