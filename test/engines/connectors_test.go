@@ -65,6 +65,14 @@ func (s *story) tell() {
 
 	s.Log("the leader is killed")
 	s.expectStock(s.run(job, func() { s.outage(fault.KillLeader, 0) }))
+	second := s.expectEnds(client.Complete)[0]
+	// One Dask scheduler runs both, and numbers its shuffles.
+	if !strings.HasPrefix(first.Job, s.prefix+"nightly/") || second.Job != strings.Replace(first.Job, "shuffle-0", "shuffle-1", 1) {
+		s.Errorf("two runs were of the jobs %q and %q", first.Job, second.Job)
+	}
+
+	s.Log("the home's agent is killed")
+	s.expectStock(s.run(job, func() { s.outage(fault.KillAgent, 0) }))
 	s.expectEnds(client.Complete)
 
 	s.Log("an agent is killed")

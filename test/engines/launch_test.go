@@ -30,7 +30,7 @@ func startDask(r *rig, connector bool) {
 	scheduler := r.command(0, env, "python3", "-m", "dask", "scheduler", "--host", r.ip(0), "--no-dashboard")
 	if connector {
 		scheduler.Args = append(scheduler.Args, "--preload", "shufflefair.dask")
-		scheduler.Env = append(scheduler.Env, "SHUFFLEFAIR_TOKEN_FILE="+r.Layout.TenantToken(cluster.DefaultTenant))
+		scheduler.Env = append(scheduler.Env, "SHUFFLEFAIR_JOB=nightly", "SHUFFLEFAIR_TOKEN_FILE="+r.Layout.TenantToken(cluster.DefaultTenant))
 	}
 	r.launch("scheduler", scheduler)
 	address := "tcp://" + r.ip(0) + ":8786"

@@ -135,7 +135,7 @@ final class Agent {
       }
       return new Answer(http);
     } catch (IOException e) {
-      throw absent(e.getMessage());
+      throw (Refusal) absent(e.getMessage()).initCause(e);
     }
   }
 

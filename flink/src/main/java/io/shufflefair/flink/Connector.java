@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.apache.flink.api.common.JobStatus;
 import org.apache.flink.configuration.BatchExecutionOptions;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
@@ -71,8 +70,8 @@ public final class Connector extends NettyShuffleServiceFactory implements JobSt
   @Override
   public JobStatusChangedListener createListener(Context context) {
     return event -> {
-      if (event instanceof JobExecutionStatusEvent && ((JobExecutionStatusEvent) event).newStatus() == JobStatus.FINISHED) {
-        Master.finished(event.jobId());
+      if (event instanceof JobExecutionStatusEvent) {
+        Master.statusChanged(event.jobId(), event.jobName(), ((JobExecutionStatusEvent) event).newStatus());
       }
     };
   }

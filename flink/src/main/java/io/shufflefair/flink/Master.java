@@ -1,5 +1,6 @@
 package io.shufflefair.flink;
 
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -10,8 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.JobStatus;
 import org.apache.flink.runtime.io.network.partition.ResultPartitionType;
 import org.apache.flink.runtime.jobgraph.IntermediateDataSetID;
 import org.apache.flink.runtime.shuffle.NettyShuffleDescriptor;
@@ -31,11 +32,15 @@ final class Master extends NettyShuffleMaster {
   /** An exchange is idle for as long as its producers compute. Only a dead JobManager's coflows reach this time-out. */
   private static final long IDLE_MS = Duration.ofHours(24).toMillis();
 
+  /** So many characters of a job's name fit the agent's limit in any script. */
+  private static final int MAX_NAME = 50;
+
   /** Flink makes the listener apart from the master, so they meet here. */
   private static final Map<JobID, Job> JOBS = new ConcurrentHashMap<>();
 
   private static final class Job {
     final Map<IntermediateDataSetID, Coflow> coflows = new ConcurrentHashMap<>();
+    volatile String name = "";
     volatile boolean finished;
   }
 
@@ -47,8 +52,13 @@ final class Master extends NettyShuffleMaster {
     this.agent = agent;
   }
 
-  static void finished(JobID id) {
-    Optional.ofNullable(JOBS.get(id)).ifPresent(job -> job.finished = true);
+  static void statusChanged(JobID id, String name, JobStatus status) {
+    if (status == JobStatus.RUNNING) {
+      int[] kept = name.codePoints().filter(c -> !Character.isISOControl(c)).limit(MAX_NAME).toArray();
+      JOBS.computeIfAbsent(id, unknown -> new Job()).name = new String(kept, 0, kept.length);
+    } else if (status == JobStatus.FINISHED) {
+      Optional.ofNullable(JOBS.get(id)).ifPresent(job -> job.finished = true);
+    }
   }
 
   @Override
@@ -59,8 +69,10 @@ final class Master extends NettyShuffleMaster {
     if (partition.getPartitionType() != ResultPartitionType.BLOCKING || producer.getDataPort() < 0) {
       return stock;
     }
-    Map<IntermediateDataSetID, Coflow> coflows = JOBS.computeIfAbsent(job, id -> new Job()).coflows;
-    Coflow coflow = coflows.computeIfAbsent(partition.getResultId(), exchange -> new Coflow("flink/" + job + "/" + exchange));
+    Job known = JOBS.computeIfAbsent(job, id -> new Job());
+    // An exchange's ID is new in each run, while its producer's follows from the job's graph.
+    String recurring = "flink/" + known.name + "/" + producer.getProducerExecutionId().getJobVertexId();
+    Coflow coflow = known.coflows.computeIfAbsent(partition.getResultId(), exchange -> new Coflow("flink/" + job + "/" + exchange, recurring));
     return stock.thenCombine(
         coflow.admission,
         (descriptor, admitted) ->
@@ -85,22 +97,21 @@ final class Master extends NettyShuffleMaster {
 
   private final class Coflow {
     private final String name;
+    private final String job;
+    private boolean sent; // An agent that has restarted would take a provisional repeat for a new call.
     private final CompletableFuture<Optional<JsonNode>> admission;
 
     /** The suffix keeps the name new when a job runs again under its ID. */
-    Coflow(String exchange) {
+    Coflow(String exchange, String job) {
+      this.job = job;
       name = exchange + "." + UUID.randomUUID().toString().substring(0, 8);
       admission = CompletableFuture.supplyAsync(this::register, calls);
     }
 
     /** Flink fails a task whose partitions take 10 s to register, so an exchange that cannot be admitted goes without. */
     private Optional<JsonNode> register() {
-      AtomicBoolean first = new AtomicBoolean(true); // An agent that has restarted would take a provisional repeat for a new call.
       try {
-        return Optional.of(
-            Agent.persist(
-                Agent.RESTART,
-                () -> agent.call("/v1/register", Map.of("name", name, "idle_ms", IDLE_MS, "provisional", first.getAndSet(false)))));
+        return Optional.of(Agent.persist(Agent.RESTART, this::registerOnce));
       } catch (Agent.Refusal refusal) {
         if (!refusal.mayPass()) {
           throw new CompletionException(refusal);
@@ -109,6 +120,15 @@ final class Master extends NettyShuffleMaster {
         return Optional.empty();
       } catch (InterruptedException e) {
         throw new CompletionException(e);
+      }
+    }
+
+    private JsonNode registerOnce() throws Agent.Refusal {
+      try {
+        return agent.call("/v1/register", Map.of("name", name, "job", job, "idle_ms", IDLE_MS, "provisional", !sent));
+      } catch (Agent.Refusal refusal) {
+        sent |= !(refusal.getCause() instanceof ConnectException);
+        throw refusal;
       }
     }
 
@@ -123,7 +143,7 @@ final class Master extends NettyShuffleMaster {
                 return agent.call("/v1/cancel", Map.of("name", name, "reason", "it was not admitted in time"));
               }
               return finished
-                  ? agent.call("/v1/seal", Map.of("id", id.get(), "received", true, "accept_broken", true))
+                  ? agent.call("/v1/seal", Map.of("id", id.get(), "received", true, "accept_broken", true, "provisional", true))
                   : agent.call("/v1/cancel", Map.of("id", id.get(), "reason", "the job did not finish"));
             });
       } catch (Agent.Refusal | InterruptedException e) {

@@ -81,7 +81,7 @@ public final class Shuffles {
           .keyBy(record -> record[0] * 256 + record[1])
           .map(new Check(order.endsWith("fail")));
       try {
-        System.out.println("RESULT " + flink.execute().getAllAccumulatorResults());
+        System.out.println("RESULT " + flink.execute("nightly").getAllAccumulatorResults());
       } catch (Exception e) {
         System.out.println("RESULT failed: " + ExceptionUtils.stringifyException(e).replace('\n', ' '));
       }
