@@ -15,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -146,8 +147,7 @@ func (c *Client) Redeem(ctx context.Context, request *apiv1.RegisterRequest, ans
 	for _, s := range missed.Starts {
 		starts = append(starts, coflow.MissedStart{Turnover: s.Turnover, Uptime: s.Uptime.AsDuration()})
 	}
-	age := max(time.Since(asked), time.Since(asked.Round(0))) // A monotonic clock stops while its machine sleeps.
-	request.Turnover = coflow.TurnoverBefore(age, starts)
+	request.Turnover = coflow.TurnoverBefore(clock.LongestSince(asked), starts)
 	request.AskOfStarts = false
 	return c.Call(ctx, apiv1.CoflowServiceRegisterProcedure, request, answer)
 }
@@ -184,9 +184,10 @@ func (c *Client) callAbout(ctx context.Context, id ID, procedure string, request
 	return c.callForCoflow(ctx, procedure, request, response)
 }
 
-// SealAndWaitDelivered is like SealAndWait, but returns as soon as every flow that s names has been taken whole by its
-// receiver. If the coflow had a provisional ticket, this host's agent can tell that from the receivers' receipts, before
-// any commit and with no coordinator. Otherwise it comes when the coflow is complete.
+// SealAndWaitDelivered is like SealAndWait, but returns as soon as every flow and connection that s covers has been taken whole
+// by its receiver. If the coflow had a provisional ticket, this host's agent can tell that from the other agents, before any commit
+// and with no coordinator. Otherwise it comes when the coflow is complete, as it does for Tunnels without Hosts, and after any
+// loss or doubt.
 //
 // A nil error acknowledges neither the registration nor the seal. The agent sees to both, and the coflow completes as usual
 // unless that agent's host is lost first. A job that needs to know calls SealAndWait afterwards.

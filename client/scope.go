@@ -25,17 +25,29 @@ import (
 // cancelTimeout is how long Coflow tries to cancel after a failure. A coflow that is not cancelled expires.
 const cancelTimeout = 5 * time.Second
 
-// A CoflowOption adds to the registration that Client.Coflow makes.
-type CoflowOption struct{ apply func(*Registration) }
+// A CoflowOption says how Client.Coflow registers its coflow, or ends it.
+type CoflowOption struct{ apply func(*blockOptions) }
+
+type blockOptions struct {
+	Registration
+	untilDelivered bool
+}
 
 // RunOf names the job of which the coflow is a run; see Registration.Job.
 func RunOf(job string) CoflowOption {
-	return CoflowOption{func(r *Registration) { r.Job = job }}
+	return CoflowOption{func(r *blockOptions) { r.Job = job }}
 }
 
 // Unshared says that the block's name is new and its own, so that it starts as soon as one with no name; see Registration.Provisional.
 func Unshared() CoflowOption {
-	return CoflowOption{func(r *Registration) { r.Provisional = true }}
+	return CoflowOption{func(r *blockOptions) { r.Provisional = true }}
+}
+
+// UntilDelivered ends a block with Client.SealAndWaitDelivered, and so with a coflow that is still active. It applies to a provisional
+// coflow, unless the job has called AcceptBroken. It saves a commit, and lets the block end during an outage. It is off because nothing
+// is then acknowledged. Turn it on wherever that does not matter. See journal/decisions/homes.md.
+func UntilDelivered() CoflowOption {
+	return CoflowOption{func(r *blockOptions) { r.untilDelivered = true }}
 }
 
 // Coflow registers a coflow for the time of job, whose sockets from Scope.Connect it schedules. The servers need no change,
@@ -52,11 +64,11 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 		return Coflow{}, err
 	}
 	here, caller := []string{entrance}, NewCaller()
-	registration := Registration{Name: name, Entrances: here, Caller: caller}
+	wanted := blockOptions{Registration: Registration{Name: name, Entrances: here, Caller: caller}}
 	for _, option := range options {
-		option.apply(&registration)
+		option.apply(&wanted)
 	}
-	cf, err := c.registerOrWithdraw(ctx, registration)
+	cf, err := c.registerOrWithdraw(ctx, wanted.Registration)
 	if err != nil {
 		return cf, err
 	}
@@ -84,6 +96,11 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	}
 	seal := Seal{Tunnels: true, Hosts: here, Caller: caller}
 	if err := s.giveWord(&seal); err != nil {
+		return cf, err
+	}
+	if wanted.untilDelivered && cf.Provisional && !seal.AcceptBroken {
+		err := c.SealAndWaitDelivered(ctx, cf.ID, seal)
+		completed = err == nil
 		return cf, err
 	}
 	ended, err := c.SealAndWait(ctx, cf.ID, seal)

@@ -76,7 +76,7 @@ type Agent struct {
 	sharedMemory sock.SharedPool
 	acks         acksWriter
 	revocation   revocation
-	onReceipt    atomic.Pointer[func(coflow.FlowKey, wire.Stage)]
+	onReceipt    atomic.Pointer[func(coflow.Host, *wire.Message)]
 
 	// mu guards all that follows.
 	mu       sync.Mutex

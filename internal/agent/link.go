@@ -66,9 +66,9 @@ func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
 		a.later(func() { a.core.Withdraw(a.now, kind, key, errOutOfRange) })
 		return
 	}
-	if m.Kind == wire.Taken && peer == a.Host() {
-		flow, stage := m.Key, m.Stage()
-		a.running.Go(func() { a.hearReceipt(flow, stage) })
+	if m.Kind.ConcernsHome() && peer == a.Host() {
+		own := *m
+		a.running.Go(func() { a.hearHomeMessage(peer, &own) })
 		return
 	}
 	side := coflow.Ingress
@@ -209,8 +209,8 @@ func (a *Agent) readLink(l *link) error {
 		if err != nil {
 			return err
 		}
-		if f.Kind == wire.Taken {
-			a.hearReceipt(f.Key, f.Stage())
+		if f.Kind.ConcernsHome() {
+			a.hearHomeMessage(l.peer, &f.Message)
 			return nil
 		}
 		a.lock()

@@ -42,13 +42,16 @@ type MissedStart struct {
 	Uptime   time.Duration // of its agent and those of the earlier missed starts. It errs on the short side.
 }
 
-// TurnoverBefore returns that of the last missed start which came before a ticket, or 0. The ticket's age must err on the long
-// side, and be taken after the uptimes were. No two clocks are compared, and their rates may differ by 1%.
+// TurnoverBefore returns that of the last missed start which came before a ticket of some age, or 0.
 func TurnoverBefore(age time.Duration, missed []MissedStart) (turnover uint32) {
 	for _, s := range missed {
-		if s.Uptime > age+age/100 {
+		if Predates(s.Uptime, age) {
 			turnover = s.Turnover
 		}
 	}
 	return turnover
 }
+
+// Predates reports whether something that has lasted for a time on another host began before a ticket. The ticket's age must
+// err on the long side, and be taken after that time was. No two clocks are compared, and their rates may differ by 1%.
+func Predates(lasted, age time.Duration) bool { return lasted > age+age/100 }

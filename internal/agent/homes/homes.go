@@ -76,6 +76,8 @@ type Coflow struct {
 	sealed    bool
 	delivered signal // or else its seal has been turned down
 	complete  bool
+
+	sealRefused bool
 }
 
 // isVoid reports whether the leader has turned the ticket down, or has answered with another coflow.
@@ -271,7 +273,8 @@ func (s *Service) AwaitSaved(ctx context.Context, by Credential, name string, id
 
 // Seal takes a young coflow's first seal to the leader, in the background. It returns nil for any other seal.
 func (s *Service) Seal(token string, r *apiv1.SealRequest) *Coflow {
-	seal := coflow.Seal{Tunnels: r.Tunnels, Received: r.Received}
+	hosts, known := s.agent.HostsNamed(r.Hosts)
+	seal := coflow.Seal{Tunnels: r.Tunnels, Hosts: hosts, Received: r.Received}
 	for _, flows := range r.Ranges {
 		seal.Flows = append(seal.Flows, coflow.FlowRange{First: coflow.FlowID(flows.First), End: coflow.FlowID(flows.End)})
 	}
@@ -282,7 +285,7 @@ func (s *Service) Seal(token string, r *apiv1.SealRequest) *Coflow {
 	if c == nil || c.sealed || r.FirstFlows != 0 || !seal.Flows.Valid() || lacksTunnels || len(seal.Flows) > registry.MaxSealRanges {
 		return nil
 	}
-	if c.isVoid() || !s.agent.Admits(c.account.template, r.Hosts, nil) { // The leader must say what is wrong.
+	if c.isVoid() || !known || !s.agent.Admits(c.account.template, r.Hosts, nil) { // The leader must say what is wrong.
 		return nil
 	}
 	c.sealed = true
@@ -308,6 +311,7 @@ func (s *Service) Seal(token string, r *apiv1.SealRequest) *Coflow {
 			c.owed.Seal = nil
 			s.storeOwed(c)
 		}
+		c.sealRefused = err != nil
 		c.complete = answer.GetCoflow().GetState() == apiv1.State_STATE_COMPLETE
 		if err != nil || coflow.State(answer.GetCoflow().GetState()).Ended() {
 			c.delivered.raise()
@@ -316,12 +320,33 @@ func (s *Service) Seal(token string, r *apiv1.SealRequest) *Coflow {
 	return c
 }
 
-func (s *Service) hearReceipt(flow coflow.FlowKey, stage wire.Stage) {
+// AwaitDelivered reports whether this home has found a coflow delivered before ctx ended. It needs the seal for that.
+func (s *Service) AwaitDelivered(ctx context.Context, token string, id coflow.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c := s.core.Find(flow.Coflow); c != nil {
+	c := s.find(token, id)
+	if c == nil || !c.sealed {
+		return false
+	}
+	s.agent.TellEntrances(c.core.Close(), c.core.Await()...)
+	over := c.delivered.channel()
+	s.mu.Unlock()
+	select {
+	case <-over:
+	case <-ctx.Done():
+	}
+	s.mu.Lock()
+	return c.core.Delivered() && !c.isVoid() && !c.sealRefused
+}
+
+func (s *Service) hearReceipt(from coflow.Host, m *wire.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.core.Find(m.Key.Coflow); c != nil {
 		held := c.HoldsSlot()
-		c.Receipt(flow, stage)
+		if c.Hear(from, m, clock.LongestSince(c.Owner.(*Coflow).asked)) {
+			s.agent.TellEntrances(c.Close(), from)
+		}
 		if c.Delivered() {
 			c.Owner.(*Coflow).delivered.raise()
 		}

@@ -149,19 +149,6 @@ func (b *testbed) expectUndelivered(id client.ID, seal client.Seal) {
 	}
 }
 
-// Even with the receivers' word, the leader would wait for an open connection, and fail the coflow for a known loss.
-func TestAHomeCallsNoConnectionDelivered(t *testing.T) {
-	b := newTestbed(t)
-	here, both := []string{"h0"}, []string{"h0", "h1"}
-	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	for _, seal := range []client.Seal{
-		client.FirstFlows(0), {Tunnels: true, Hosts: both, Received: true, Caller: 7},
-		{Tunnels: true, Hosts: here, Received: true, Caller: 7}, {Tunnels: true, Hosts: both, Received: true},
-	} {
-		b.expectUndelivered(must(b.job.Register(b.ctx, client.Registration{Entrances: here, Caller: 7, Provisional: true})).ID, seal)
-	}
-}
-
 func TestDeliveredWaitsForARetryOfADeliveredFlow(t *testing.T) {
 	b := newTestbed(t)
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
@@ -317,6 +304,12 @@ func TestTheHTTPAPISaysWhatItHasAcknowledged(t *testing.T) {
 	}
 	if held := b.post("/v1/seal", map[string]any{"id": first.ID, "hosts": []string{}, "provisional": true}); !held.Provisional {
 		t.Errorf("the seal's answer was %+v", held)
+	}
+	if early := b.post("/v1/wait", map[string]any{"id": first.ID, "until": "delivered"}); early.State != "delivered" {
+		t.Errorf("the wait's answer was %+v", early)
+	}
+	if refusal := b.post("/v1/wait", map[string]any{"id": first.ID, "until": "noon"}); refusal.Error != "bad_request" {
+		t.Errorf("a wait until noon gave %+v", refusal)
 	}
 	b.check(revive())
 	must(b.Leader(b.ctx))

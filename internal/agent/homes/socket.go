@@ -109,5 +109,6 @@ func (s *Service) serveSeal(token string, r *apiv1.SealRequest, reply func(bool,
 	s.Redeem(c) // The seal may have overtaken the call that asks for this.
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.agent.TellEntrances(c.core.Close(), c.core.Await()...)
 	c.delivered.after(func() { reply(c.core.Delivered() || c.complete, new(apiv1.SealResponse)) })
 }

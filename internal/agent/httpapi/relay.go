@@ -161,11 +161,38 @@ func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (an
 }
 
 type waiting struct {
-	ID client.ID `json:"id"`
+	ID    client.ID `json:"id"`
+	Until string    `json:"until"`
 }
 
-// awaitCoflow answers when the coflow has ended, or else with its present state in time for relayTimeout.
+// awaitCoflow is awaitEnd, but for a caller that will take the home's word that the coflow is delivered, if that comes first.
 func (s *Server) awaitCoflow(ctx context.Context, caller *client.Client, r waiting) (any, error) {
+	switch r.Until {
+	case "", "complete":
+		return s.awaitEnd(ctx, caller, r)
+	case "delivered":
+	default:
+		return nil, &tunnel.Error{Code: tunnel.BadRequest, Message: `until must be "complete" or "delivered"`}
+	}
+	ctx, stop := context.WithCancel(ctx)
+	delivered := make(chan bool, 1)
+	go func() {
+		found := s.home.AwaitDelivered(ctx, credentialOf(ctx).Token, r.ID)
+		if found {
+			stop()
+		}
+		delivered <- found
+	}()
+	outcome, err := s.awaitEnd(ctx, caller, r)
+	stop()
+	if <-delivered && (err != nil || outcome["state"] == client.Active) {
+		return object{"state": "delivered"}, nil
+	}
+	return outcome, err
+}
+
+// awaitEnd answers when the coflow has ended, or else with its present state in time for relayTimeout.
+func (s *Server) awaitEnd(ctx context.Context, caller *client.Client, r waiting) (object, error) {
 	brief, stop := context.WithTimeout(ctx, relayTimeout*2/3)
 	defer stop()
 	if err := s.home.AwaitSaved(ctx, credentialOf(ctx), "", r.ID); err != nil {

@@ -25,6 +25,7 @@ func (m *merge) checkEnding(s *coflowRecord, t *tally) {
 	seal := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.Op == record.Seal && c.Result != record.Refused })
 	if seal >= 0 {
 		m.checkNothingDelivers(s, s.calls[seal], t)
+		m.checkDeliveredTunnels(s, s.calls[seal], t)
 		m.checkNothingLost(s, s.calls[seal], t)
 		m.checkEndsPromptly(s, t)
 	}
@@ -55,16 +56,39 @@ func (m *merge) checkNothingDelivers(s *coflowRecord, seal record.Call, t *tally
 	}
 }
 
-// checkNothingLost finds a complete coflow with a tunnel that carried some of its bytes, and never delivered all.
+// firstDelivered is when a job first heard that the coflow is delivered, or coflow.Never.
+func (s *coflowRecord) firstDelivered() coflow.Time {
+	first := coflow.Never
+	for _, c := range s.calls {
+		if c.Delivered {
+			first = min(first, c.End)
+		}
+	}
+	return first
+}
+
+// checkDeliveredTunnels finds a tunnel from before the seal that was still under way when its coflow was shown delivered.
+func (m *merge) checkDeliveredTunnels(s *coflowRecord, seal record.Call, t *tally) {
+	delivered := s.firstDelivered()
+	for i := 0; i < len(s.flows) && delivered != coflow.Never; i++ {
+		f := &s.flows[i]
+		if f.isTunnel() && f.out != nil && f.in != nil && f.out.opened+m.clockError < seal.Start && f.underWay(delivered+m.clockError) {
+			t.breach(delivered, "coflow %d was shown delivered while its tunnel from host %d to host %d was still delivering", s.id, f.src, f.dst)
+			return
+		}
+	}
+}
+
+// checkNothingLost finds a complete or delivered coflow with a tunnel that carried some of its bytes, and never delivered all.
 func (m *merge) checkNothingLost(s *coflowRecord, seal record.Call, t *tally) {
-	complete := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Complete })
+	complete := min(s.firstDelivered(), firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Complete }))
 	for i := range s.flows {
 		f := &s.flows[i]
 		if complete == coflow.Never || !f.isTunnel() || f.out == nil || f.out.opened+m.clockError >= seal.Start {
 			continue
 		}
 		if (f.taken() > 0 || f.out.sent.total > 0) && f.taken() < f.out.ready.total {
-			t.breach(complete, "coflow %d was shown complete, and its tunnel from host %d to host %d delivered only %d of %d bytes",
+			t.breach(complete, "coflow %d was shown complete or delivered, and its tunnel from host %d to host %d delivered only %d of %d bytes",
 				s.id, f.src, f.dst, f.taken(), f.out.ready.total)
 			return
 		}

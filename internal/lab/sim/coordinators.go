@@ -99,7 +99,7 @@ func (c *control) hear(body any) {
 	case writerEnded:
 		body.model.ended(body.err)
 	case receipt:
-		c.hearReceipt(body.flow, body.stage)
+		c.hearReceipt(body)
 	case question:
 		c.answer(body)
 	}

@@ -31,9 +31,12 @@ type tenantHome struct {
 
 // A receipt is on its way to a home.
 type receipt struct {
-	flow  coflow.FlowKey
-	stage wire.Stage
+	from    coflow.Host
+	message wire.Message
 }
+
+// A closing is on its way from a home to an entrance.
+type closing receipt
 
 // arrival is the leaders' clock. Like a real one, it is far above all IDs.
 func (c *control) arrival() coflow.Arrival { return coflow.Arrival(1 << 50).Add(c.now) }
@@ -201,13 +204,28 @@ func (c *control) awaitTurnover(q home.Question, until coflow.Time, answer func(
 func (c *control) sealAtHome(r *run, seal coflow.Seal) {
 	if r.young != nil {
 		r.young.Seal(seal)
+		c.closeEntrances(r, r.young.Await()...)
 		c.noteDelivery(r)
 	}
 }
 
-func (c *control) hearReceipt(flow coflow.FlowKey, stage wire.Stage) {
-	if r := c.runs[flow.Coflow]; r != nil && !c.isDown(r.home.host) && c.homes[r.home.tenant] == r.home {
-		r.young.Receipt(flow, stage)
+func (c *control) homeLives(r *run) bool {
+	return !c.isDown(r.home.host) && c.homes[r.home.tenant] == r.home
+}
+
+func (c *control) closeEntrances(r *run, hosts ...coflow.Host) {
+	for _, h := range hosts {
+		if c.homeLives(r) {
+			c.tell(h, c.hop, closing{r.home.host, r.young.Close()})
+		}
+	}
+}
+
+func (c *control) hearReceipt(got receipt) {
+	if r := c.runs[got.message.Key.Coflow]; r != nil && c.homeLives(r) {
+		if r.young.Hear(got.from, &got.message, c.now-r.start) {
+			c.closeEntrances(r, got.from)
+		}
 		c.noteDelivery(r)
 	}
 }

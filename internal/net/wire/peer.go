@@ -40,7 +40,7 @@ import (
 type Kind uint8
 
 // The kinds. Those before Resume and from Hangup on travel from the end that dialled the link, which is the sender except
-// for Inquire and Taken.
+// for Inquire and those from Taken on.
 const (
 	Open Kind = iota + 1
 	Ask       // For a flow in place, its Text and that of Credit and Ack may be a signal that the agents relay. See package lane.
@@ -58,7 +58,22 @@ const (
 	Reopen
 	Hangup // never shown to the scheduler: the pooled connection whose last forward flow this was has been closed
 	Taken  // never shown to the scheduler: a receipt, from a flow's receiver to its coflow's home
+	// These three pass between a coflow's home and its entrances; see package host. Their Key has only the coflow.
+	Entered
+	Cleared
+	Close
 )
+
+// ConcernsHome reports whether messages of this kind go to or from a coflow's home, and belong to no flow's conversation.
+func (k Kind) ConcernsHome() bool { return k >= Taken }
+
+// ClearedAfter returns the Cleared of an entrance that has lost no evidence for so long.
+func ClearedAfter(t coflow.Tenant, id coflow.ID, memory time.Duration) Message {
+	return Message{Kind: Cleared, Key: coflow.FlowKey{Coflow: id}, Tenant: t, Offset: coflow.Bytes(memory.Microseconds())}
+}
+
+// Memory returns how far back the evidence behind a Cleared goes.
+func (m *Message) Memory() time.Duration { return time.Duration(m.Offset) * time.Microsecond }
 
 // FromSender reports whether messages of this kind travel in the direction of a link's payload.
 func (k Kind) FromSender() bool { return k < Resume || k >= Hangup }

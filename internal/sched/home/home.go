@@ -10,6 +10,7 @@
 //	           <-      Settle frees the slot     <-      News
 //	seal       ->      Seal                      ->      commits the seal
 //	                   Receipt, from each receiver
+//	                   closes each entrance, and hears Cleared
 //	           <-      delivered
 //
 // A coflow is delivered when verdict.Decide would complete it on what the home knows.
@@ -22,6 +23,8 @@
 package home
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -38,6 +41,8 @@ const (
 	maxRanges = 1024
 	// maxRetries bounds those that run at once. A coflow that has reached it is left to the leader.
 	maxRetries = 1024
+	// maxEntrances does the same for the hosts that have yet to answer for their connections.
+	maxEntrances = 1024
 )
 
 // A Home holds the young coflows that one agent has admitted.
@@ -115,6 +120,8 @@ type Coflow struct {
 	seal       coflow.Seal // Its Flows begin at the first range that lacks a receipt.
 	receipts   coflow.FlowSet
 	retries    map[coflow.FlowKey]struct{} // those that are running
+	unanswered map[coflow.Host]struct{}    // the entrances that may have connections open
+	awaited    bool                        // A job waits to hear that it is delivered.
 }
 
 type phase uint8
@@ -156,6 +163,45 @@ func (c *Coflow) freeSlot() {
 func (c *Coflow) Seal(s coflow.Seal) {
 	if c.phase == unsealed {
 		c.phase, c.seal = sealed, verdict.WithEntrances(s, c.entrances)
+		for _, h := range c.seal.Hosts {
+			c.entered(h)
+		}
+		c.judge()
+	}
+}
+
+// Await says that a job waits for a sealed coflow's delivery, and returns the entrances to send a Close. A job that waits
+// only for the leader is spared those.
+func (c *Coflow) Await() []coflow.Host {
+	c.awaited = c.phase == sealed && c.knowsEntrances()
+	if !c.awaited {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(c.unanswered))
+}
+
+// knowsEntrances is false for a seal that stands for all hosts.
+func (c *Coflow) knowsEntrances() bool {
+	return len(c.unanswered) < maxEntrances && (!c.seal.Tunnels || len(c.seal.Hosts) > 0)
+}
+
+// entered takes a host's word that it has a connection, and reports whether to send it a Close.
+func (c *Coflow) entered(h coflow.Host) bool {
+	if c.phase == delivered || !c.knowsEntrances() {
+		return false
+	}
+	if c.unanswered == nil {
+		c.unanswered = map[coflow.Host]struct{}{}
+	}
+	c.unanswered[h] = struct{}{}
+	return c.awaited
+}
+
+// cleared takes an entrance's word that each connection that it remembers was read to its end. That counts only if its
+// memory is longer than the ticket's age, since an earlier agent may have lost one.
+func (c *Coflow) cleared(h coflow.Host, memory, age time.Duration) {
+	if c.knowsEntrances() && coflow.Predates(memory, age) {
+		delete(c.unanswered, h)
 		c.judge()
 	}
 }
@@ -190,12 +236,31 @@ func (c *Coflow) judge() {
 		c.freeSlot()
 	}
 	facts := verdict.Case{Seal: &c.seal, FlowsArrived: len(c.seal.Flows) == 0 && len(c.retries) == 0}
-	if c.seal.Tunnels { // Hosts answer for their connections to the leader alone.
+	if len(c.unanswered) > 0 || !c.knowsEntrances() { // A host with a loss or a doubt answers only the leader.
 		facts.Hosts = []verdict.Host{{Stage: verdict.Pending}}
 	}
 	if verdict.Decide(facts).State == coflow.Complete {
-		c.phase, c.seal, c.receipts, c.retries = delivered, coflow.Seal{}, nil, nil
+		c.phase, c.seal, c.receipts, c.retries, c.unanswered = delivered, coflow.Seal{}, nil, nil, nil
+		c.freeSlot()
 	}
+}
+
+// Close returns the message for its entrances.
+func (c *Coflow) Close() wire.Message {
+	return wire.Message{Kind: wire.Close, Key: coflow.FlowKey{Coflow: c.ticket.Coflow}, Tenant: c.ticket.Tenant}
+}
+
+// Hear takes any message to the home, given the ticket's age. It reports whether to answer with a Close.
+func (c *Coflow) Hear(from coflow.Host, m *wire.Message, age time.Duration) bool {
+	switch m.Kind {
+	case wire.Entered:
+		return c.entered(from)
+	case wire.Cleared:
+		c.cleared(from, m.Memory(), age)
+	case wire.Taken:
+		c.Receipt(m.Key, m.Stage())
+	}
+	return false
 }
 
 // Delivered reports whether the coflow lacks nothing to be complete but commits.

@@ -115,7 +115,7 @@ func TestARecalledQuotaIsGivenBackAtOnce(t *testing.T) {
 	}
 }
 
-func TestASealThatCoversConnectionsIsLeftToTheLeader(t *testing.T) {
+func TestASealThatCoversConnectionsIsNotDeliveredByItself(t *testing.T) {
 	var a Account
 	grant(&a, 0, 1)
 	for _, seal := range []coflow.Seal{{}, {Tunnels: true}, {Tunnels: true, Received: true}} {
@@ -140,5 +140,28 @@ func TestARunningRetryHoldsUpDelivered(t *testing.T) {
 		if early || !c.Delivered() {
 			t.Errorf("delivered was %v during the retry, and %v after its stage %v", early, c.Delivered(), end)
 		}
+	}
+}
+
+func TestEachEntranceMustRememberAllOfTheTicketsLife(t *testing.T) {
+	var a Account
+	grant(&a, 0, 1)
+	c := New().Admit(0, &a, Registration{IsEntrance: true})
+	answer := func(h coflow.Host, memory time.Duration) {
+		c.Hear(h, new(wire.ClearedAfter(0, 0, memory)), time.Second)
+	}
+	c.Hear(3, &wire.Message{Kind: wire.Entered}, 0)
+	c.Seal(coflow.Seal{Tunnels: true, Hosts: []coflow.Host{2}})
+	if asked := c.Await(); !slices.Equal(asked, []coflow.Host{0, 2, 3}) || !c.Hear(4, &wire.Message{Kind: wire.Entered}, 0) {
+		t.Fatalf("it asks %v, and must also ask one that enters later", asked)
+	}
+	answer(0, time.Hour)
+	answer(2, time.Hour)
+	answer(3, time.Hour)
+	answer(4, time.Second)
+	early := c.Delivered()
+	answer(4, time.Hour)
+	if early || !c.Delivered() || c.HoldsSlot() {
+		t.Errorf("delivered was %v on a younger agent's word, and then %v", early, c.Delivered())
 	}
 }

@@ -27,9 +27,7 @@ func (h *Host) sendReceipt(c *hostCoflow, key coflow.FlowKey, stage wire.Stage) 
 	hasRoom := c.receipts < maxReceipts || stage == wire.Begun
 	if origin := c.ticket.Origin; origin.Quota != 0 && key.Flow < coflow.FirstTunnelFlow && !c.state.Ended() && hasRoom {
 		c.receipts++
-		h.message = wire.TakenAt(c.ticket.Tenant, key, stage)
-		h.headers += wire.PeerHeader
-		h.shell.Send(origin.Home, &h.message, nil)
+		h.tellHome(origin.Home, wire.TakenAt(c.ticket.Tenant, key, stage))
 	}
 }
 

@@ -28,6 +28,7 @@ type hostCoflow struct {
 	acks         acklog.Coflow
 	restored     map[uint32]coflow.FlowSet // by attempt: the flows that an earlier agent has received, with proved sizes
 	tally        keptTally
+	closing      closing
 	counts       counts.Coflow
 	burst        *burst.Tracker // nil unless the coflow is inferred, and has its ticket
 	untold       coflow.Bytes   // what a standing coflow has received since the last review
@@ -77,6 +78,7 @@ func (h *Host) coflowOf(now coflow.Time, id coflow.ID) *hostCoflow {
 		c = &hostCoflow{id: id, since: now, progress: progress{readAt: now}}
 		c.counts = counts.NewCoflow(id, &c.ticket)
 		c.state = h.closed.stateOf(id)
+		c.tally.wholeSince = h.talliesWholeSince
 		h.coflowsByID[id] = c
 		h.coflows = append(h.coflows, c)
 		h.nextReview = min(h.nextReview, now+gate.ReviewPeriod)
@@ -202,7 +204,7 @@ func (h *Host) Hold(now coflow.Time, t coflow.Ticket) error {
 	switch {
 	case c.state.Ended():
 		return fmt.Errorf("coflow %d: %w", c.id, c.endError())
-	case c.seal != nil:
+	case c.isClosed():
 		return fmt.Errorf("coflow %d takes no more tunnels: %w", c.id, ErrNotSealed)
 	}
 	c.holds++

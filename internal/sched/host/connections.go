@@ -28,6 +28,9 @@ type tallier struct {
 	pastLosses   []wire.CoflowTally
 	repeatLosses bool
 	refusedMoves map[coflow.Tenant]*refusedMoves
+	// A tally is forgotten after its coflow's end. None that was in doubt belonged to a ticket newer than talliesWholeSince.
+	talliesWholeSince coflow.Time
+	closingsWait      bool // Some answer to a home waits for unread orders.
 }
 
 // A keptTally is one coflow's tally on this host.
@@ -37,6 +40,8 @@ type keptTally struct {
 	used   bool // There is something to tell of its own connections.
 	queued bool // The coflow is in queuedTallies.
 	atExit []exitTally
+
+	wholeSince coflow.Time // The coflow may have had an earlier tally, if its ticket is older than this.
 }
 
 // An exitTally is the worst outcome of the tunnels that have come here from one entrance.
@@ -77,6 +82,9 @@ func (h *Host) BeginConnection(now coflow.Time, conn *Connection) {
 		return
 	}
 	conn.stage = connectionBegun
+	if !c.tally.used {
+		h.announceEntrance(c)
+	}
 	c.tally.used = true
 	c.tally.open++
 	if c.tally.open == 1 {
@@ -211,6 +219,9 @@ func (t *keptTally) report(tallies []wire.CoflowTally, id coflow.ID, turnover ui
 
 // keepLoss follows the end of a coflow.
 func (h *Host) keepLoss(c *hostCoflow) {
+	if c.tally.used && c.state != coflow.Complete {
+		h.talliesWholeSince = max(h.talliesWholeSince, c.since)
+	}
 	keep := func(t wire.CoflowTally) {
 		if t.Outcome == coflow.Lost && !c.state.Finished() {
 			h.pastLosses = append(h.pastLosses[max(len(h.pastLosses)+1-maxPastLosses, 0):], t)

@@ -222,8 +222,8 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	}
 	for _, s := range l.Sealed {
 		if c := h.coflowsByID[s.Coflow]; c != nil && c.seal == nil {
+			h.noteUnreadOrders(c)
 			c.seal = &coflow.Seal{Flows: slices.Clone(s.Seal.Flows), Tunnels: s.Seal.Tunnels, AcceptBroken: s.Seal.AcceptBroken}
-			c.sealedBehind = len(h.sealDelays) > 0
 			h.failFlows(now, c, ErrNotSealed, func(f *flow) bool { return !c.allows(f.Key.Flow) })
 			h.shell.Sealed(c.id, *c.seal)
 		} else if c != nil && s.Seal.AcceptBroken { // The caller on this host has given its word too.

@@ -38,7 +38,7 @@ func (h *Host) EnterLife(now coflow.Time, life coflow.Life) (forgot bool) {
 	h.oldDeliveries = deliveries{}
 	h.closed = closedCoflows{}
 	h.doubter = doubter{}
-	h.pastLosses, h.refusedMoves = nil, nil
+	h.pastLosses, h.refusedMoves, h.talliesWholeSince = nil, nil, now
 	h.formerRetries = formerRetries{}
 	h.ackVersion++
 	h.LeaderChanged(now)

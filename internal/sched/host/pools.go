@@ -25,6 +25,7 @@ func (h *Host) ResumeSeals(now coflow.Time, delay wire.Fence) {
 	h.sealDelays[delay]--
 	if h.sealDelays[delay] <= 0 {
 		delete(h.sealDelays, delay)
+		h.answerHomes(now)
 		h.reportBy(h.pace.Urgent(now))
 	}
 }
@@ -38,8 +39,11 @@ func (h *Host) oldestSealDelay() wire.Fence {
 
 // HoldForOrder is Hold for an order, which may have been given before a seal that the host has heard of since.
 func (h *Host) HoldForOrder(now coflow.Time, t coflow.Ticket) error {
-	c := h.coflowsByID[t.Coflow]
-	if c == nil || c.state.Ended() || c.seal == nil || !h.takesOrders(c) {
+	if h.coflowsByID[t.Coflow] == nil {
+		return h.Hold(now, t)
+	}
+	c := h.coflowFor(now, t)
+	if c.state.Ended() || !c.isClosed() || !h.takesOrders(c) {
 		return h.Hold(now, t)
 	}
 	c.holds++
@@ -68,7 +72,7 @@ func (h *Host) coflowForOrder(now coflow.Time, t coflow.Ticket) *hostCoflow {
 
 // takesOrders reports whether an order that is read now may have been given before the coflow's seal.
 func (h *Host) takesOrders(c *hostCoflow) bool {
-	return c.seal == nil || c.awaitedOrders > 0 || c.sealedBehind && len(h.sealDelays) > 0
+	return !c.isClosed() || c.awaitedOrders > 0 || c.sealedBehind && len(h.sealDelays) > 0
 }
 
 // AwaitOrder does for one coflow what DelaySeals does for all. If it returns true, OrderApplied must follow.

@@ -96,6 +96,7 @@ func (c *hostCoflow) open() int {
 // reportIfOver reports at once that a coflow with tunnels has nothing left here, since its completion may wait for
 // that.
 func (h *Host) reportIfOver(now coflow.Time, c *hostCoflow) {
+	h.answerHome(now, c)
 	if c.holds == 0 && c.open() == 0 {
 		h.reportBy(h.pace.Urgent(now))
 	}

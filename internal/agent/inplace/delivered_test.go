@@ -1,0 +1,44 @@
+package inplace_test
+
+import (
+	"io"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+)
+
+// There are more shuffles than a quota has slots.
+func TestClaimsAreDeliveredWithNoCoordinatorOnceTheyHaveBeenRead(t *testing.T) {
+	movesLittle(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	admit := func() client.Coflow { return must(b.job.Register(b.ctx, client.Registration{Provisional: true})) }
+	for !admit().Provisional { // until its home has a quota
+	}
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	p := b.connect(1, 0)
+	var all []client.Coflow
+	for range 20 {
+		cf := admit()
+		b.claim(p, cf)
+		must(p.client.Write(make([]byte, 100)))
+		delivered := make(chan error, 1)
+		go func() {
+			delivered <- b.job.SealAndWaitDelivered(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}})
+		}()
+		b.check(b.caller(1).Release(b.ctx, p.claimFor(cf)))
+		must(io.ReadFull(p.server, make([]byte, 99)))
+		b.check(b.job.SealAndWaitDelivered(b.ctx, admit().ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}})) // It takes a round trip.
+		if len(delivered) > 0 {
+			t.Fatalf("with a byte unread, the answer was %v", <-delivered)
+		}
+		must(io.ReadFull(p.server, make([]byte, 1)))
+		b.check(<-delivered)
+		all = append(all, cf)
+	}
+	b.check(revive())
+	for _, cf := range all {
+		must(b.job.Wait(b.ctx, cf.ID))
+	}
+}
