@@ -259,6 +259,8 @@ func (t *term) runPlanner(use plannerTask) {
 		n(t.planner, now)
 	}
 	t.planner.Hear(now, reports...)
+	heard := clock.Now()
+	t.planner.Inquire(heard, t.leaseSender(heard))
 	clear(in)
 	t.spare = in[:0]
 	t.proposeStarts()

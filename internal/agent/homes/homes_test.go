@@ -40,12 +40,13 @@ type testbed struct {
 	job, from, to *client.Client
 }
 
+func withAPI(c *config.Cluster) { c.TunnelPorts = []config.PortRange{{First: 9000, Last: 9000}} }
+
 // newTestbed returns once the home has a quota.
 func newTestbed(t *testing.T, tenants ...config.Tenant) *testbed {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	withAPI := func(c *config.Cluster) { c.TunnelPorts = []config.PortRange{{First: 9000, Last: 9000}} }
 	b := &testbed{Cluster: cluster.ForTest(t, cluster.Options{Hosts: 3, Faulty: true, Tenants: tenants, Edit: withAPI}), t: t, ctx: ctx}
 	b.job, b.from, b.to = b.Client(cluster.DefaultTenant, 0), b.Client(cluster.DefaultTenant, 1), b.Client(cluster.DefaultTenant, 2)
 	b.awaitQuota(b.job)

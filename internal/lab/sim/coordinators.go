@@ -92,7 +92,7 @@ func (c *control) hear(body any) {
 		if l := body.leader; !l.gone && !l.paused() && l.hearsThrough(body.via) {
 			l.via[body.report.Host] = body.via
 			l.planner.Hear(c.now, body.report)
-			l.proposeEndings()
+			l.inquire()
 		}
 	case taskNews:
 		c.hearTask(body)
@@ -248,6 +248,13 @@ func (l *leader) send(scratch *wire.Lease) {
 	}
 }
 
+func (l *leader) inquire() {
+	if !l.gone && !l.paused() {
+		l.planner.Inquire(l.c.now, l.send)
+		l.proposeEndings()
+	}
+}
+
 func (l *leader) proposeEndings() {
 	if starts := l.planner.Starts(); len(starts) > 0 {
 		l.propose(registry.Starts(starts), nil)
@@ -276,7 +283,10 @@ func (l *leader) Admit(a plan.Admission) {
 }
 
 // Seal implements registry.Observer.
-func (l *leader) Seal(id coflow.ID, s coflow.Seal) { l.planner.Seal(l.c.now, id, s) }
+func (l *leader) Seal(id coflow.ID, s coflow.Seal) {
+	l.planner.Seal(l.c.now, id, s)
+	l.c.after(time.Nanosecond, l.inquire) // Only a later lease can ask about it.
+}
 
 // End implements registry.Observer.
 func (l *leader) End(id coflow.ID, s coflow.State) {

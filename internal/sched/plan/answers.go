@@ -19,6 +19,7 @@ type inquiry struct {
 	reported  int        // The hosts of so many of the first questions have been seen to report.
 	listed    bool       // The coflow is in its shard's inquiring.
 	due       bool       // News has come that may end the coflow at once.
+	tallied   bool       // A host has told this leader of its connections.
 	sealedAt  coflow.Time
 	turnover  Turnover // See Admission.
 	revived   bool     // See Admission.
@@ -105,6 +106,7 @@ func (c *activeCoflow) questionFor(id coflow.Host) int {
 // applyTally takes what a host says of its connections, which makes it an entrance.
 func (c *activeCoflow) applyTally(t hostTally) {
 	t.Cause = t.Cause[:min(len(t.Cause), coflow.MaxCause)]
+	c.tallied = true
 	t.Outcome = min(t.Outcome, coflow.Lost)
 	c.turnover = max(c.turnover, Turnover(t.Turnover))
 	before, known := c.evidence.Of(t.host)
@@ -133,6 +135,27 @@ func (p *Planner) noteRefusedMoves(r *wire.Report) {
 			c.applyTally(hostTally{wire.CoflowTally{Tally: doubt}, r.Host})
 		}
 	}
+}
+
+// maxBetweenPlans bounds the coflows and leases that Inquire may have to look at.
+const maxBetweenPlans = 256
+
+// Inquire does a Plan's work for the sealed coflows that have connections, which spares each the wait for two plans. Call it
+// after seals and reports. It leaves everything to the next Plan if there is too much to look at.
+func (p *Planner) Inquire(now coflow.Time, emit func(*wire.Lease)) {
+	inquiries, leases := 0, 0
+	for i := range shards {
+		inquiries += len(p.coflowShards[i].inquiring)
+		leases += len(p.hostShards[i].due)
+	}
+	if inquiries == 0 || inquiries+leases > maxBetweenPlans {
+		return
+	}
+	for _, s := range p.coflowShards {
+		s.queueSeals()
+	}
+	p.pursueInquiries(now)
+	p.emitLeases(now, emit)
 }
 
 // pursueInquiries judges the coflows that have news, or that seem to wait for nothing more. Housekeeping judges the rest.
@@ -235,7 +258,7 @@ func (c *activeCoflow) judge(now coflow.Time, timedOut bool) {
 	if c.listed {
 		c.takeAnswers()
 		facts.Hosts = c.hostsToJudge(now)
-		facts.FlowsArrived = facts.FlowsArrived && !(c.inherited && p.isCatchingUp(now))
+		facts.FlowsArrived = facts.FlowsArrived && !(c.inherited && p.isCatchingUp(now, c.tallied && !slices.ContainsFunc(facts.Hosts, isDoubtful)))
 	}
 	switch v := verdict.Decide(facts); v.State {
 	case coflow.Complete:
@@ -284,9 +307,16 @@ func (c *activeCoflow) hostsToJudge(now coflow.Time) (all []verdict.Host) {
 	return all
 }
 
+func isDoubtful(h verdict.Host) bool { return h.Stage != verdict.Answered || h.Outcome != coflow.Clean }
+
 // isCatchingUp reports whether a new leader may still lack a living host's first report. A seal need not name a tunnel's
-// exit, and only the last leader knew which exits had flows open.
-func (p *Planner) isCatchingUp(now coflow.Time) bool {
+// exit, and only the last leader knew which exits had flows open. But a clean entrance has answered for its exits, and then
+// the wait is only for as long as hosts keep finding this leader, one of which the seal may have left out.
+func (p *Planner) isCatchingUp(now coflow.Time, isClean bool) bool {
+	hasNewSession := func(s *hostShard) bool { return now < s.sessionAt+wire.Heartbeat }
+	if isClean && !slices.ContainsFunc(p.hostShards[:], hasNewSession) {
+		return false
+	}
 	return now < p.startedAt+ackGracePeriod && slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
 }
 

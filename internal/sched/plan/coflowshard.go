@@ -118,15 +118,7 @@ func (s *coflowShard) queueUpdates(now coflow.Time) {
 			c.sendTermsToAll(c.urgencyOfTerms(now, oldQueue))
 		}
 	}
-	for _, c := range s.sealed {
-		for hc := range c.hosts.all {
-			u := c.addUpdate(hc)
-			u.seal = c.seal
-			if hc.held { // The coflow cannot complete until this host has stopped taking tunnels.
-				u.urgency = atOnce
-			}
-		}
-	}
+	s.queueSeals()
 	for _, c := range s.ended {
 		s.finalCounts.announce(now, c.ticket.Coflow)
 		for hc := range c.hosts.all {
@@ -139,8 +131,20 @@ func (s *coflowShard) queueUpdates(now coflow.Time) {
 		}
 	}
 	s.toScore = emptied(s.toScore)
-	s.sealed = emptied(s.sealed)
 	s.ended = emptied(s.ended)
+}
+
+func (s *coflowShard) queueSeals() {
+	for _, c := range s.sealed {
+		for hc := range c.hosts.all {
+			u := c.addUpdate(hc)
+			u.seal = c.seal
+			if hc.held { // The coflow cannot complete until this host has stopped taking tunnels.
+				u.urgency = atOnce
+			}
+		}
+	}
+	s.sealed = emptied(s.sealed)
 }
 
 // emptied keeps a list's memory, and lets go of what the list pointed to.

@@ -103,6 +103,7 @@ type hostShard struct {
 	withMoreAcks map[coflow.Tenant]int        // how many of its hosts have each tenant in moreAcks
 	shares       map[coflow.Tenant]wire.Share // what its hosts have gained since TakeShares
 	starts       []Start                      // See Planner.Starts.
+	sessionAt    coflow.Time                  // when the newest session of its hosts began, or else the planner
 
 	withMoreSeals  *host       // the last host whose lease could not take all of its seals
 	nextExtraLease coflow.Time // when such a host may next be given a lease for them

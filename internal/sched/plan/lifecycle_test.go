@@ -209,6 +209,17 @@ func TestTunnelsToAnUnheardExitCountByWhatTheirEntranceSent(t *testing.T) {
 	l.wantComplete(7)
 }
 
+func TestANewLeaderDoesNotWaitOutADeadHostForConnectionsThatEndedWell(t *testing.T) {
+	for outcome, want := range map[coflow.Outcome]coflow.State{coflow.Clean: coflow.Complete, coflow.InDoubt: coflow.Active} {
+		l := newTerm(t, Progress{})
+		l.activeCoflow(1).inherited = true
+		l.report(0, tallied(coflow.Tally{Outcome: outcome}))
+		l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}, Received: true})
+		l.beat(time.Second, 0, 2)
+		l.want(want, "")
+	}
+}
+
 func TestANewLeaderHearsTheExitsBeforeItCompletesTheirCoflow(t *testing.T) {
 	inherited := func() *term {
 		l := newTerm(t, Progress{})

@@ -77,7 +77,7 @@ func New(now coflow.Time, c Config) *Planner {
 	}
 	for i := range shards {
 		p.coflowShards[i] = &coflowShard{planner: p, coflows: map[coflow.ID]*activeCoflow{}}
-		p.hostShards[i] = &hostShard{planner: p}
+		p.hostShards[i] = &hostShard{planner: p, sessionAt: now}
 	}
 	return p
 }

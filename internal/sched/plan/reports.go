@@ -376,7 +376,7 @@ func (s *hostShard) beginSession(now coflow.Time, h *host, incarnation uint64) {
 		h.freshAt, h.markerLease = 0, 0
 	}
 	h.inContact = true
-	h.sessionAt = now
+	h.sessionAt, s.sessionAt = now, now
 	h.incarnation = incarnation
 	h.seq = 0
 	h.synced = false
