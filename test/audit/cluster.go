@@ -154,6 +154,9 @@ func (n *node) inside(args ...string) []string {
 }
 
 func (c *cluster) start(n *node, flags ...string) {
+	if c.Plan.BusyCores && n.role == "agent" {
+		flags = append(flags, "--real-time")
+	}
 	ownMemory := []string{"unshare", "--mount", "sh", "-ec", `mount --bind $0 /dev/shm; exec "$@"`, n.memory()}
 	args := n.inside(slices.Concat(ownMemory, []string{c.bin, n.role, "--config", n.dir + "/shufflefair.toml"}, flags)...)
 	log := must(os.OpenFile(c.state+"/"+n.name+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))

@@ -27,6 +27,7 @@ type plan struct {
 	Calm                      float64       // stretches the time between faults
 	Clocks                    time.Duration // how far a wall clock may be set wrong
 	OldDisks                  bool          // the agents' faults are those of onOldDisks
+	BusyCores                 bool          // a process spins on every core, and the agents run in real time
 }
 
 func (p plan) port() float64 { return float64(p.Mbps) * 1e6 / 8 }
@@ -72,6 +73,11 @@ func main() {
 		Slice: setting("SLICE", []float64{0.1, 0.1, 0.1, 0.2, 0.05}[seed%5]), Encrypt: seed%3 == 0, InPlace: setting("IN_PLACE", false),
 		Faults: os.Getenv("AUDIT_FAULTS"), Calm: setting("CALM", 1.0),
 		Clocks: setting("CLOCK_DAYS", time.Duration(0)) * 24 * time.Hour, OldDisks: setting("OLD_DISKS", false)}
+	// BUSY_CORES shows the agents as deploy/ runs them on a full host. It is off because it needs root, and leaves the applications
+	// less time. Turn it on after a change to when agents wake. See journal/measurements/auditing-on-busy-cores.md.
+	if p.BusyCores = setting("BUSY_CORES", false); p.BusyCores {
+		occupyCores()
+	}
 	if story := os.Getenv("AUDIT_STORY"); story != "" {
 		tell(story, args[0], args[1], p)
 		return
