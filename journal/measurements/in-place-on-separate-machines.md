@@ -75,7 +75,7 @@ The agents' link and the connection do not share a queue, so the offer reached t
 `0c9e57ef` waits for half of the claim's age instead. The p99 of a claim fell from 188 ms to 41, and that of an unclaimed request from 138 to 64.
 
 An unclaimed connection had meanwhile fallen to the floor, where its host shuts its receive window. A capture showed that nothing opens it again when signals begin to pass, so the server waited 0.3 s for its own probe.
-That remains (T331), but now needs a slow agent or a loss.
+That was T331, [since mended](../bugs/in-place/a-late-agent-made-itself-later.md).
 
 **An ask was relayed with no key.** One unclaimed connection, opened under 5% loss, sent nothing for 48 s. For 8 s of those no fault was in force.
 The first checker missed most of it, because it excused a whole stall that ran into a partition.

@@ -42,4 +42,7 @@ The first three were guesses from the stalls' lengths, which were really those o
 ## The evader
 
 It had 22 to 26% of its port on the wire, of which payload was 11%. Handshakes, first signals and the agents' messages need no grant. A tenant's new unclaimed connections are now paced, as if each cost 1,500 bytes of 5% of the port, after a burst of 3 s.
-The evader then had 15 to 17% in 8 runs. No connection waits for over 50 ms, so a tenant that opens far more at a time should still get more (T342). That was not measured.
+The evader then had 15 to 17% in 8 runs.
+
+No connection waited for over 50 ms then, since one that is overdue gets the floor. With 300 at a time and not 20, the evader had 26% again. A connection is now overdue only from its turn, for which it waits up to 0.5 s. That gave 18%, in one run each.
+A longer wait would break `progress`, so the rest is a limit of the design (T342). A connection that merely returns to its source between two claims no longer pays.

@@ -88,7 +88,7 @@ type claim struct {
 	sender        *sender
 	receiver      *receiver
 
-	beganAt   coflow.Time
+	beganAt   coflow.Time // This lies ahead while a new connection waits for its turn.
 	inquireAt coflow.Time
 
 	answered chan struct{} // The channel is closed once the other agent has accepted or refused.

@@ -20,8 +20,8 @@ type lossySwitch struct {
 	table string
 }
 
-func newLossySwitch(t *testing.T) lossySwitch {
-	b := newTestbedOn(t, netns.Config{Congestion: "cubic", MTU: 1500}, cluster.Options{Hosts: 2})
+func newLossySwitch(t *testing.T, o cluster.Options) lossySwitch {
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic", MTU: 1500}, o)
 	b.run(0, "ip", "link", "set", netns.Interface, "gso_max_segs", "1")
 	s := lossySwitch{b, fmt.Sprint("bridge losses", b.network.Hub().As4()[1])}
 	s.nft("add table %s")
@@ -53,7 +53,7 @@ func TestACutIsNotTakenForARoundTrip(t *testing.T) {
 	const short, long = 1000, 1200 // TCP cannot merge them.
 	for name, lostUpTo := range map[string]int{"by its timestamp": 0, "by a selective ACK": long - 1} {
 		t.Run(name, func(t *testing.T) {
-			s := newLossySwitch(t)
+			s := newLossySwitch(t, cluster.Options{Hosts: 2})
 			p := s.claim(s.connect(0, 1), s.register())
 			s.transfer(p.client, p.server, 100*coflow.KB)
 			acknowledged := func() bool { return tcpInfo(p.client).Unacked == 0 }

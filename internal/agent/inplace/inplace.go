@@ -62,7 +62,7 @@ var (
 )
 
 const (
-	// The kernel takes over this long after the last sweep.
+	// The kernel takes over this long after the agent has last run.
 	heartbeat = 100 * time.Millisecond
 	// maxPerTenant keeps one tenant from filling the kernel's table.
 	maxPerTenant = 8192
@@ -94,6 +94,7 @@ type Service struct {
 	lastNote        uint32      // This is the highest key that a claim's note has had.
 	wheel           timingWheel
 	changed         []uint32 // scratch for Collect
+	renewedAt       coflow.Time
 	collectedAt     coflow.Time
 	searchAt        coflow.Time
 	warnAt          coflow.Time
@@ -270,7 +271,8 @@ func (s *Service) listen() {
 	}
 }
 
-// renewHeartbeat keeps the kernel from taking over, and catches up with what it has done if it did.
+// renewHeartbeat keeps the kernel from taking over. If it did, that must cost no work for each connection, or an
+// agent that was late once would be late again. See journal/bugs/in-place/a-late-agent-made-itself-later.md.
 func (s *Service) renewHeartbeat() {
 	settings, _ := s.locked.Core().Terms()
 	floor := s.locked.Core().KernelFloor()
@@ -282,12 +284,10 @@ func (s *Service) renewHeartbeat() {
 		floor = unheldFloor
 	}
 	now := s.locked.Now()
+	s.renewedAt = now
 	expired := s.kernel.Heartbeat(now+heartbeat, floor, len(s.byNumber))
 	if expired < clock.Now() && len(s.byNumber) > 0 {
 		s.locked.Core().WasAbsent(now)
-		for _, c := range s.byNumber {
-			c.resume()
-		}
 	}
 }
 

@@ -168,6 +168,9 @@ func (s *Service) Collect() {
 		return
 	}
 	s.collectedAt = s.locked.Now()
+	if s.collectedAt-s.renewedAt > 2*sweepPeriod { // A busy agent's sweep can be late.
+		s.renewHeartbeat()
+	}
 	s.changed = s.kernel.Changed(s.changed[:0])
 	for _, number := range s.changed {
 		if conn := s.kernel.Find(number); conn != nil {

@@ -51,8 +51,8 @@ const (
 	openingCost  coflow.Bytes = 1500
 	openingShare              = 0.05 // of a port, for each tenant
 	openingBurst              = 3 * time.Second
-	// longestOpeningWait ends before the connection is overdue.
-	longestOpeningWait = overdueAfter / 2
+	// longestOpeningWait leaves half of the second that the promise of progress allows.
+	longestOpeningWait = 500 * time.Millisecond
 )
 
 // payForOpening returns when a tenant's new connection may be taken up.
@@ -105,7 +105,10 @@ func (c *connection) claimForUser() {
 		s.warn("reset a connection that cannot be scheduled", c.Tuple, err)
 		return
 	}
-	cl.sender.reopenAt = s.payForOpening(m.Source.Tenant)
+	if c.interception == awaitingPeer { // Until its turn it is not overdue, and so has no floor either.
+		cl.beganAt = max(cl.beganAt, s.payForOpening(m.Source.Tenant))
+		cl.sender.reopenAt = cl.beganAt
+	}
 	s.stats.Unclaimed++
 }
 

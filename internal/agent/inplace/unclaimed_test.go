@@ -182,7 +182,9 @@ func TestWhatIsNotIntercepted(t *testing.T) {
 type trick func(ctx context.Context, b *testbed, moved *atomic.Int64)
 
 // reconnect moves so many bytes from a client or from its server on each connection, and then resets or closes it.
-func reconnect(size int64, upload, reset bool) trick {
+func reconnect(size int64, upload, reset bool) trick { return reconnectAtOnce(20, size, upload, reset) }
+
+func reconnectAtOnce(connections int, size int64, upload, reset bool) trick {
 	return func(ctx context.Context, b *testbed, moved *atomic.Int64) {
 		end := func(conn net.Conn, sends bool) {
 			defer conn.Close()
@@ -207,7 +209,7 @@ func reconnect(size int64, upload, reset bool) trick {
 			}
 		}()
 		var clients sync.WaitGroup
-		for range 20 {
+		for range connections {
 			clients.Go(func() {
 				for ctx.Err() == nil {
 					conn, err := b.network.Dial(ctx, 0, netip.AddrPortFrom(b.network.Addr(1), serverPort).String())
@@ -243,6 +245,7 @@ func TestGoingAroundGainsNothing(t *testing.T) {
 		"claiming and releasing":    flicker,
 		"short uploads":             reconnect(60_000, true, false),
 		"tiny uploads, then resets": reconnect(1000, true, true),
+		"many tiny uploads at once": reconnectAtOnce(150, 1000, true, true),
 		"downloads, then resets":    reconnect(60_000, false, true),
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -90,7 +90,8 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 			slot->lanes.pinged_at = 0;
 			slot->lanes.in_band = true;
 		}
-		if (heard & ACK_NOW && plausible)
+		bool owes_room = heard != FORGED && slot->held & HELD_ROOM && !limits_receiving(agent, slot, bpf_ktime_get_ns());
+		if ((heard & ACK_NOW || owes_room) && plausible)
 			send_copy(skb, link_header, number, OLD_BYTES, 0);
 		if (heard != FORGED && pump(skb, link_header, number, heard & PING ? PONG : 0, can_copy(skb, link_header, &s)))
 			show_window(skb, link_header, slot, number, false);
@@ -184,8 +185,13 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 
 	if (pump(skb, link_header, number, 0, can_copy(skb, link_header, &s)) && slot->sent == (__u32)slot->ack_and_edge)
 		show_window(skb, link_header, slot, number, false); // No ACK is coming that could.
-	if (is_limited(slot) && (slot->mode == BOTH_WAYS || is_alone(agent, slot, now)))
+	bool limits = limits_receiving(agent, slot, now);
+	if (limits)
 		lower_window(skb, &s, receive_window(slot, ack, now));
+	if (limits && !(slot->held & HELD_ROOM))
+		__sync_fetch_and_or(&slot->held, HELD_ROOM);
+	else if (!limits && slot->held & HELD_ROOM)
+		__sync_fetch_and_and(&slot->held, ~HELD_ROOM);
 	slot->last_ack[INGRESS] = ack;
 	slot->last_window = bpf_ntohs(s.tcp.window);
 	return NEXT_PROGRAM;

@@ -253,8 +253,19 @@ func (c *Conn) Intercept(user uint32) {
 // IsHeld reports whether the kernel has held a segment back since TCP was last told of its window.
 func (c *Conn) IsHeld() bool { return bpfHeld(atomic.LoadUint32(&c.slot.Held))&bpfHeldHELD_BYTES != 0 }
 
-// OwesAck reports whether the peer lacks an ACK, because the segment that had it was held back.
-func (c *Conn) OwesAck() bool { return bpfHeld(atomic.LoadUint32(&c.slot.Held))&bpfHeldHELD_ACK != 0 }
+// OwesAck reports whether the peer lacks an ACK. Either the segment that had it was held back, or the last one had a
+// lowered window that no longer applies.
+func (c *Conn) OwesAck() bool {
+	held := bpfHeld(atomic.LoadUint32(&c.slot.Held))
+	return held&bpfHeldHELD_ACK != 0 || held&bpfHeldHELD_ROOM != 0 && !c.limitsReceiving()
+}
+
+// limitsReceiving is that of window.h, for an agent that is not absent.
+func (c *Conn) limitsReceiving() bool {
+	l := &c.slot.Lanes
+	atFloor := atomic.LoadUint64(&l.FloorFrom) != 0 || clock.Now() < time.Duration(atomic.LoadUint64(&l.AloneUntil))
+	return Mode(atomic.LoadUint32(&c.slot.Mode)) == BothWays || atFloor && !c.InBand()
+}
 
 // SetMode takes effect with the next ACK.
 func (c *Conn) SetMode(m Mode) { atomic.StoreUint32(&c.slot.Mode, uint32(m)) }

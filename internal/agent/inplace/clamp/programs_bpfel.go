@@ -74,6 +74,7 @@ type bpfHeld uint32
 const (
 	bpfHeldHELD_BYTES bpfHeld = 1
 	bpfHeldHELD_ACK   bpfHeld = 2
+	bpfHeldHELD_ROOM  bpfHeld = 4
 )
 
 type bpfInterface struct {

@@ -33,6 +33,7 @@ enum owner_flag { OWNER_ENDS = 1 };
 enum held {
 	HELD_BYTES = 1, // A segment was held back, so TCP's window is wider than the limit.
 	HELD_ACK = 2,   // That segment had a new ACK, and no other has left since.
+	HELD_ROOM = 4,  // The last segment left while this host limited what it receives.
 };
 enum obstacle { NO_OBSTACLE, MULTIPATH, SIGNED, IPSEC, REPAIR, UNLISTED_INTERFACE, BYPASSED, TRANSLATED, NO_SLOT, UNKNOWN_HOST };
 

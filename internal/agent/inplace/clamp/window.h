@@ -97,6 +97,11 @@ static __always_inline bool is_held(struct segment *s, struct slot *slot)
 	return is_limited(slot) && after(end, slot->sent) && after(end, FRESH(slot->lanes.limit[SEND]));
 }
 
+static __always_inline bool limits_receiving(struct agent *agent, struct slot *slot, __u64 now)
+{
+	return is_limited(slot) && (slot->mode == BOTH_WAYS || is_alone(agent, slot, now));
+}
+
 // receive_window is for a host that limits what it receives by itself. At the limit the window stays open by one unit. TCP
 // then sends that much with each probe, whereas behind a closed window it backs off for minutes. A program that writes
 // little at a time could use the unit on every round trip, so what passes the limit is held to a rate.
