@@ -74,7 +74,7 @@ func main() {
 		Faults: os.Getenv("AUDIT_FAULTS"), Calm: setting("CALM", 1.0),
 		Clocks: setting("CLOCK_DAYS", time.Duration(0)) * 24 * time.Hour, OldDisks: setting("OLD_DISKS", false)}
 	// BUSY_CORES shows the agents as deploy/ runs them on a full host. It is off because it needs root, and leaves the applications
-	// less time. Turn it on after a change to when agents wake. See journal/measurements/auditing-on-busy-cores.md.
+	// less time. Turn it on after a change to when agents wake. See journal/measurements/auditing-in-place-again.md.
 	if p.BusyCores = setting("BUSY_CORES", false); p.BusyCores {
 		occupyCores()
 	}
