@@ -54,6 +54,11 @@ Without a coordinator it goes on at the floor.`,
 			return err
 		}
 		runtime.GOMAXPROCS(threadsFor(node.Self, false))
+		if *realTime { // Flows wait for an agent that restarts, so its start needs a core too.
+			if err := priority.RealTime(cmd.Context(), threadsFor(node.Self, true)); err != nil {
+				options.Logger.Warn("the agent must wait its turn for a core, which slows flows on a busy host", "error", err)
+			}
+		}
 		if recordDir != "" {
 			gate, openErr := record.OpenGate(recordDir, node.Self.Number)
 			if openErr != nil {
@@ -82,11 +87,6 @@ Without a coordinator it goes on at the floor.`,
 			options.Logger.Warn("cannot serve profiles", "error", err)
 		} else {
 			defer profiles.Close()
-		}
-		if *realTime {
-			if err := priority.RealTime(cmd.Context(), threadsFor(node.Self, true)); err != nil {
-				options.Logger.Warn("the agent must wait its turn for a core, which slows flows on a busy host", "error", err)
-			}
 		}
 		options.Logger.Info("agent started", "host", a.Name(), "address", node.Self.Listen, "socket", node.Paths.Socket)
 		coordinators := func() []string { return node.Current().APIAddresses() }
