@@ -75,7 +75,8 @@ func main() {
 		Clocks: setting("CLOCK_DAYS", time.Duration(0)) * 24 * time.Hour, OldDisks: setting("OLD_DISKS", false)}
 	// BUSY_CORES shows the agents as deploy/ runs them on a full host. It is off because it needs root, and leaves the applications
 	// less time. Turn it on after a change to when agents wake. See journal/measurements/auditing-in-place-again.md.
-	if p.BusyCores = setting("BUSY_CORES", false); p.BusyCores {
+	p.BusyCores = setting("BUSY_CORES", false)
+	if p.BusyCores {
 		occupyCores()
 	}
 	if story := os.Getenv("AUDIT_STORY"); story != "" {
