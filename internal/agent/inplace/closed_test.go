@@ -112,6 +112,7 @@ func forEachEnding(t *testing.T, test func(b *testbed, cf client.Coflow, reader 
 }
 
 func TestARestartDoesNotCompleteWhatIsUnread(t *testing.T) {
+	t.Parallel()
 	forEachEnding(t, func(b *testbed, cf client.Coflow, reader *net.TCPConn) {
 		for _, hosts := range [][]int{{0}, {1}, {0, 1}} {
 			var restarts []func()
@@ -132,6 +133,7 @@ func TestARestartDoesNotCompleteWhatIsUnread(t *testing.T) {
 }
 
 func TestAReaderMayFinishWhileTheAgentsAreDead(t *testing.T) {
+	t.Parallel()
 	forEachEnding(t, func(b *testbed, cf client.Coflow, reader *net.TCPConn) {
 		restartClients := b.inject(fault.KillAgent, 0)
 		restartServers := b.inject(fault.KillAgent, 1)
@@ -145,6 +147,7 @@ func TestAReaderMayFinishWhileTheAgentsAreDead(t *testing.T) {
 }
 
 func TestAConnectionMayEndWhileItsAgentIsDead(t *testing.T) {
+	t.Parallel()
 	for name, end := range endings {
 		t.Run(name, func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})
@@ -162,6 +165,7 @@ func TestAConnectionMayEndWhileItsAgentIsDead(t *testing.T) {
 }
 
 func TestClosingWithUnreadBytesIsNoAcknowledgement(t *testing.T) {
+	t.Parallel()
 	forEachEnding(t, func(b *testbed, cf client.Coflow, reader *net.TCPConn) {
 		reader.Close()
 		b.expectFailure(cf, "5 bytes unread")

@@ -32,6 +32,7 @@ func (b *testbed) nextSeqs(conn *net.TCPConn) (send, receive uint32) {
 // TCP drops an ACK that was damaged on its way. If the agent repeated it with a good checksum, TCP would discard bytes
 // that never arrived.
 func TestADamagedAckIsNeverRepeated(t *testing.T) {
+	t.Parallel()
 	const lost, size = 1000, 100 * coflow.KB
 	for name, payload := range map[string]int{"bare": 0, "with data": 1001} {
 		t.Run(name, func(t *testing.T) {

@@ -154,6 +154,7 @@ func TestBytesThatWereNeverReadMakeNoCompleteCoflow(t *testing.T) {
 
 // Once both ends have shut down, the kernel may give the same port to the next connection. Here that is forced.
 func TestANewConnectionDoesNotHideTheClosingOfAnOld(t *testing.T) {
+	t.Parallel()
 	for name, ports := range map[string][2]int{"another port": {20000, 20001}, "the same port": {20000, 20000}} {
 		t.Run(name, func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})

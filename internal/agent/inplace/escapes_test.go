@@ -39,6 +39,7 @@ func (b *testbed) expectHeld(p pair) {
 
 func TestASocketThatIsBoundToItsInterfaceIsScheduled(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for name, control := range map[string]func(string, string, syscall.RawConn) error{"plain": nil, "bound": bindToDevice} {
 		t.Run("unclaimed and "+name, func(t *testing.T) {
 			b := newTestbed(t, intercepting(2))

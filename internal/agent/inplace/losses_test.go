@@ -137,6 +137,7 @@ func TestAConnectionThatLosesNothingFailsNothing(t *testing.T) {
 // The other end hears no reset, so its program keeps its socket and would wait for ever.
 func TestAnEndDuringACutFailsTheCoflow(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for host, name := range []string{"the client", "the server"} {
 		t.Run(name, func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})
@@ -165,6 +166,7 @@ func (b *testbed) duringCut(do func()) {
 // The writer cannot know that its peer has gone, and sees no error.
 func TestALateWriteToAPeerThatHasGoneFailsTheCoflow(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for name, leave := range map[string]func(*testbed, pair) (writer *net.TCPConn){
 		"the client has closed": func(b *testbed, p pair) *net.TCPConn {
 			b.transfer(p.client, p.server, 100)
@@ -283,6 +285,7 @@ func TestALossOutlivesItsAgent(t *testing.T) {
 
 // Each host reboots in turn while the other's program has yet to read.
 func TestAWritersRebootLeavesTheCoflowUnverified(t *testing.T) {
+	t.Parallel()
 	for host, name := range []string{"the client's host", "the server's host"} {
 		t.Run(name, func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})
@@ -303,6 +306,7 @@ func TestAWritersRebootLeavesTheCoflowUnverified(t *testing.T) {
 
 func TestAServerThatAnswersAfterItsClientsCloseAndTheSeal(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for _, then := range []string{"answers", "closes", "does not matter"} {
 		t.Run(then, func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})
@@ -378,6 +382,7 @@ func TestASlowReaderInAnotherNamespaceKeepsItsTunnelsCoflow(t *testing.T) {
 
 func TestAnotherCallersWordEndsNoWaitForALateAnswer(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for _, answers := range []bool{false, true} {
 		t.Run(fmt.Sprint("the server answers=", answers), func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})

@@ -191,6 +191,7 @@ func (b *testbed) reroute() (undo func()) {
 }
 
 func TestPacketsOnAnUnlistedInterface(t *testing.T) {
+	t.Parallel()
 	const cause = "not in in_place.interfaces: tun0"
 	t.Run("have a claim refused", func(t *testing.T) {
 		b := newTestbed(t, cluster.Options{Hosts: 2})

@@ -52,6 +52,7 @@ func relayPackets(from io.Reader, to io.Writer) {
 }
 
 func TestAnInterfaceWithNoLinkHeader(t *testing.T) {
+	t.Parallel()
 	for _, mtu := range []int{1420, 60_000} {
 		t.Run(fmt.Sprint("MTU ", mtu), func(t *testing.T) {
 			const size = 3 * coflow.MB

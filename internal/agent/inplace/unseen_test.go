@@ -19,6 +19,7 @@ import (
 
 // This test is of tunnels. It is here because it needs each host to have a network namespace.
 func TestATunnelToAProgramThatCannotBeSeenWorksAndIsNeverAcknowledged(t *testing.T) {
+	t.Parallel()
 	for _, hidden := range []string{"a server in another namespace", "a Multipath client"} {
 		t.Run(hidden, func(t *testing.T) {
 			b := newTestbedOn(t, netns.Config{}, cluster.Options{Hosts: 3})
