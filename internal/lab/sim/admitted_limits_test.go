@@ -26,6 +26,7 @@ func (s *script) admitThousands(t *testing.T) {
 }
 
 func TestHarshSeedsOfFairness(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	for _, seed := range []uint64{1465, 1714} {
 		t.Run(fmt.Sprint("shufflefair torture --scale 250 --seed ", seed), func(t *testing.T) {
@@ -42,6 +43,7 @@ func TestHarshSeedsOfFairness(t *testing.T) {
 
 // A host with over 256 flows probes a coflow only 600 ms after its last byte, which leaves 400 ms for the path.
 func TestProgressOfManyCoflowsBehindASlowPath(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	pauses := []round{{length: 8 * time.Second}}
 	for range 24 {

@@ -15,6 +15,7 @@ import (
 // the older takes all but the slice. Then some long-lived flows begin to send in bursts, so that the victim's share
 // is large between the bursts and small during them. It is owed the integral.
 func TestAShareThatComesAndGoesIsPaid(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	bursts := func(s *script, src, dst coflow.Host, flows int, length time.Duration) []transfer {
 		x := giant(src, dst)

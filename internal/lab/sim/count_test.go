@@ -13,6 +13,7 @@ import (
 // Host 1 receives at full speed while its agent keeps dying. By the failover only a very slow flow is left elsewhere,
 // so that a shortfall of a single frame is more than a second of the coflow's sending.
 func TestCountsSurviveKillsAndReboots(t *testing.T) {
+	t.Parallel()
 	const (
 		link     = 100 * coflow.Mbps
 		kills    = "kill-agent:1@3.1s+50ms,kill-agent:1@3.7s+50ms,kill-agent:1@4.35s+50ms,"

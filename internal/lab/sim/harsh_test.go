@@ -33,6 +33,7 @@ func every(count int, flows ...workload.Flow) (coflows []workload.Coflow) {
 // Each of these once broke a promise or stopped a job. Besides passing the audit, each coflow must end within the time
 // given, which shows that no time-out had to run out and that no job had to start again.
 func TestLongFaultsAndSecondEvents(t *testing.T) {
+	t.Parallel()
 	const s = time.Second
 	bulk := workload.Flow{Src: 0, Dst: 1, Bytes: slowLink.Over(s)}
 	for _, test := range []struct {
@@ -82,6 +83,7 @@ func TestAgentsThatAreBackWithinAWindow(t *testing.T) {
 
 // Each of these seeds broke a promise once, or came near. journal/measurements/the-tail-of-the-torture.md says how.
 func TestHarshRunsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	playHarsh(t, 1465, 1714, 2207, 2245, 3549, 5692, 10101)
 }
@@ -89,6 +91,7 @@ func TestHarshRunsThatOnceFailed(t *testing.T) {
 func TestHarshRuns(t *testing.T) { playHarsh(t, 0, 1, 2) }
 
 func TestHarshRunsWithExtras(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	playHarsh(t, FirstSeedWithExtras, FirstSeedWithExtras+1, FirstSeedWithExtras+2, 800305, 803024, 804811)
 }
@@ -112,6 +115,7 @@ func TestATicketThatIsRedeemedLateHasItsCountAtOnce(t *testing.T) {
 
 // journal/measurements/in-place-in-the-simulator.md says what these seeds once broke.
 func TestHarshRunsInPlace(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	playHarshWith(t, InPlace, 900000, 900001, 900010, 900014, 900018)
 }

@@ -14,6 +14,7 @@ import (
 // neighbour's to host 5, whose agent is then paused for a minute. The promise leaves the flows of a paused agent out
 // when the slice is divided, so the victim's share grows. With a killed agent it does.
 func TestFlowsToAPausedAgentLeaveTheSlice(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	for _, harm := range []string{"kill-agent", "pause-agent"} {
 		t.Run(harm, func(t *testing.T) {

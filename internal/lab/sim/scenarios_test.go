@@ -203,6 +203,7 @@ func TestAllCoordinatorsGoneFor70Seconds(t *testing.T) {
 }
 
 func TestRandomRunsOnSlowPorts(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("shufflefair torture --brief --scale 250 --seed ", seed), func(t *testing.T) {
@@ -219,6 +220,7 @@ func TestRandomRunsOnSlowPorts(t *testing.T) {
 
 // Each of these seeds broke a promise once. The guarantees' list of bugs says how.
 func TestRandomRuns(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	for _, seed := range []uint64{4, 102, 529, 584, 1366, 2015, 2124, 3212, 7208, 7542, 10373} {
 		t.Run(fmt.Sprint("shufflefair torture --brief --seed ", seed), func(t *testing.T) {

@@ -41,6 +41,7 @@ func squeezeEitherPort(t *testing.T, weights func() map[string]float64, load fun
 
 // Some of these flows never meet a review, and some meet each at the same age. Their far ends change.
 func TestTheShareOfFlowsOfAnyLifetime(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	for _, c := range []struct{ lifetime, period time.Duration }{{40 * ms, 50 * ms}, {90 * ms, 100 * ms}, {190 * ms, 200 * ms}, {480 * ms, 500 * ms}} {
 		t.Run(c.lifetime.String(), func(t *testing.T) {
@@ -59,6 +60,7 @@ func TestTheShareOfFlowsOfAnyLifetime(t *testing.T) {
 
 // Some of these readers fall behind, and some have caught up whenever a review comes.
 func TestTheShareBesideNapsOfAnyLength(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	for _, c := range []struct{ nap, chunk time.Duration }{{10 * ms, 2 * ms}, {50 * ms, 6 * ms}, {60 * ms, 20 * ms}, {140 * ms, 20 * ms}, {400 * ms, 20 * ms}} {
 		t.Run(fmt.Sprint(c.nap, " after ", c.chunk), func(t *testing.T) {
@@ -95,6 +97,7 @@ func (h napHabit) of(s *script, x transfer) transfer {
 
 // The victim's reader is awake for most of the time, and its heavy neighbour's hardly ever.
 func TestTheShareOfAReaderThatNapsBesideAnother(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	for _, own := range []napHabit{{8 * ms, 300 * ms}, {20 * ms, time.Second}, {110 * ms, 2 * time.Second}, {10 * ms, 50 * ms}} {
 		t.Run(fmt.Sprint(own.nap, " in ", own.period), func(t *testing.T) {
