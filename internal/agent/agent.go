@@ -93,6 +93,7 @@ type Agent struct {
 	payload  bufchain.Chain // scratch: that frame's payload
 
 	epochs    epochs
+	entrances entrances
 	directory heldDirectory
 	links     linkTable
 	sessions  map[*session]struct{}
@@ -191,6 +192,8 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		Trace:       o.Trace,
 	}, inPlaceShell{(*shell)(a)})
 	a.epochs.overruled = saved.Overruled
+	a.entrances.entered = saved.Entered
+	a.core.RecallEntrances(saved.Entered)
 	a.loadRevocation()
 	a.enterLife(saved.Directory.Life, saved.Directory.Version.Epoch)
 	a.learnSetup(clock.Now())

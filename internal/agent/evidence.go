@@ -6,7 +6,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
@@ -57,30 +56,34 @@ func (a *Agent) DoubtOrder(id coflow.ID, proof coflow.Ticket) {
 
 const refusedMove = "the agent refused to move a pooled connection there: "
 
-var errNoEntrance = &stream.Error{
-	Cause: wire.Denied, Text: "the ticket opens only streams, since this host has require_entrances: register the coflow with its entrances",
-}
-
 func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ticket) error) (coflow.Ticket, error) {
 	t, err := a.checkTicket(ticket)
 	if err != nil {
 		return t, err
 	}
-	if a.node.RequireEntrances && !t.HasEntrance && !t.Coflow.Standing() {
-		return t, errNoEntrance
-	}
 	if err := a.confirmMembership(t); err != nil {
 		return t, err
 	}
+	if err := a.holdInCore(t, take); err != nil {
+		return t, err
+	}
+	if err := a.becomeEntrance(t, ticket); err != nil {
+		a.Release(t.Coflow)
+		return t, err
+	}
+	return t, nil
+}
+
+func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Host, coflow.Time, coflow.Ticket) error) error {
 	a.lock()
 	defer a.stepAndUnlock()
 	if err := a.checkTenant(t); err != nil {
-		return t, err
+		return err
 	}
 	if err := take(a.core, a.now, t); err != nil {
-		return t, &stream.Error{Cause: causeOf(err), Text: err.Error()}
+		return &stream.Error{Cause: causeOf(err), Text: err.Error()}
 	}
-	return t, nil
+	return nil
 }
 
 // Release undoes Hold.

@@ -30,8 +30,9 @@ type state struct {
 	Settings   coflow.Settings
 	Version    wire.SetupVersion // of Capacity and Settings
 	Directory  wire.Directory
-	Overruled  uint64   // see epochs.overruled
-	Secrets    []string // for receipts, the newest first
+	Overruled  uint64      // see epochs.overruled
+	Secrets    []string    // for receipts, the newest first
+	Entered    []coflow.ID // see entrances
 }
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
@@ -97,6 +98,7 @@ func (a *Agent) persistState(saved state) {
 		current.Version = setup.Version
 		current.Directory = a.directory.Directory
 		current.Overruled = a.epochs.overruled
+		current.Entered = a.entrances.entered
 		a.mu.Unlock()
 		if reflect.DeepEqual(current, saved) {
 			continue

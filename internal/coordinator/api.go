@@ -74,7 +74,7 @@ type call struct {
 	term       *term           // nil if a member that does not lead answers
 	token      trust.TokenHash // the caller's. Join checks it itself.
 	secret     string          // the token itself, if it has been accepted
-	pass       string          // in HandOver, what stands in the token's place
+	pass       string          // in an agent's own call, what stands in the token's place
 	generation *uint64         // of an administrator's call, if it carries one
 	id         uint64          // shared by all copies of an administrator's call, or 0
 }
@@ -109,9 +109,11 @@ func newAPIServer(c *Coordinator) *apiServer {
 	a.mux.Handle(path, a.atLeader(coflows, noLeader))
 	// WatchLeader needs no token. It tells nothing secret, and a member that is behind may not know the caller's token.
 	a.mux.Handle(apiv1.CoflowServiceWatchLeaderProcedure, coflows)
-	a.mux.Handle(apiv1.CoflowServiceHandOverProcedure, a.route(func(w http.ResponseWriter, r *http.Request, t *term) {
+	withPass := a.route(func(w http.ResponseWriter, r *http.Request, t *term) {
 		coflows.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, call{from: origin(r), term: t, pass: tokenOf(r)})))
-	}, noLeader))
+	}, noLeader)
+	a.mux.Handle(apiv1.CoflowServiceHandOverProcedure, withPass)
+	a.mux.Handle(apiv1.CoflowServiceAddEntranceProcedure, withPass)
 	path, admin := apiv1.NewAdminServiceHandler(adminService{c}, options...)
 	a.mux.Handle(path, a.atLeader(a.adminsOnly(admin), noLeader))
 	a.mux.Handle(apiv1.AdminServiceGetStatusProcedure, a.atLeader(admin, a.here(admin)))

@@ -118,7 +118,10 @@ type passCheck struct {
 // of the cluster.
 func (a *apiServer) isAgentsOwn(r *http.Request) bool {
 	check, direct := r.Context().Value(passKey{}).(*passCheck)
-	own := [...]string{apiv1.CoflowServiceWatchLeaderProcedure, apiv1.CoflowServiceHandOverProcedure, apiv1.EnrolmentServiceRenewProcedure}
+	own := [...]string{
+		apiv1.CoflowServiceWatchLeaderProcedure, apiv1.CoflowServiceHandOverProcedure, apiv1.CoflowServiceAddEntranceProcedure,
+		apiv1.EnrolmentServiceRenewProcedure,
+	}
 	if !direct || !slices.Contains(own[:], r.URL.Path) {
 		return false
 	}

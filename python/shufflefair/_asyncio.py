@@ -69,6 +69,8 @@ def _watch_finalizers(writers: Any) -> None:
             if transport is None:
                 usual(writer)
             elif not transport.is_closing() and not transport._loop.is_closed():
+                stream = transport.get_extra_info(STREAM)
+                stream.dropped = stream.state is State.OPEN
                 transport.close()
 
         writers.__del__ = finalize

@@ -6,6 +6,7 @@ import os
 import secrets
 import socket
 import threading
+import time
 import uuid
 from collections.abc import Callable, Iterator
 from typing import Any, Literal
@@ -30,7 +31,6 @@ class Client:
         token: str | None = None,
         token_file: str | os.PathLike[str] | None = None,
         agent: str | None = None,
-        explicit_ends: bool = False,
     ) -> None:
         if token is None and token_file is None:
             token_file = os.environ.get("SHUFFLEFAIR_TOKEN_FILE")
@@ -40,9 +40,6 @@ class Client:
         self._token = token or ""
         self._token_file = token_file
         self._agent = Agent(agent)
-        # With this, a socket that a job has given up and left open never passes for whole (T210). It is off because it fails
-        # sound jobs that leave sockets to the block. Turn it on in all others. See journal/decisions/what-only-the-job-knows.md.
-        self._explicit_ends = explicit_ends
 
     @contextlib.contextmanager
     def coflow(
@@ -183,13 +180,13 @@ class Coflow:
         except BrokenAtOnce as error:
             self._note(error)
             raise
-        connection.socket.settimeout(timeout)
+        connection.first_socket().settimeout(timeout)
         with self._lock:
             if self._ended:
                 connection.reset()
             self._check_open()
             self._connections.append(connection)
-        return connection.socket
+        return connection.first_socket()
 
     def accept_broken(self) -> None:
         """Says that the job has its answers, or has retried what broke.
@@ -244,10 +241,8 @@ class Coflow:
     def _finish(self, deadline: Deadline, until: str) -> None:
         connections = self._end()
         self._raise_unless_excused()
-        half_close = functools.partial(Connection.half_close, descriptors=functools.cache(_kernel.descriptors))
+        half_close = functools.partial(Connection.half_close, descriptors=functools.cache(_kernel.descriptors), left_at=time.monotonic())
         steps: list[Callable[[Connection, Deadline], None]] = [half_close, Connection.finish]
-        if self._client._explicit_ends:
-            steps.insert(0, lambda connection, _: connection.reset_if_left_open())
         for step in steps:
             for connection in connections:
                 try:

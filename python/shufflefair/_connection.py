@@ -6,6 +6,7 @@ import collections
 import contextlib
 import select
 import socket
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -23,7 +24,9 @@ LEFT_BEHIND = (
     "it was reset, since its descriptor or its file was handed out, and the block cannot tell whether all was sent: "
     "close what took it within the socket's own `with`, or flush that and call the socket's shutdown(socket.SHUT_WR)"
 )
-LEFT_OPEN = "it was reset, since it was left open and the client has explicit_ends: close each socket that is whole"
+LEFT_OPEN = "it was reset, since it was left open and may have been given up: close each socket that is whole, and its files"
+# A server that has answered gets this long to hang up, before a socket counts as left open.
+HANG_UP_PATIENCE = 1.0
 
 
 class LeftBehind(Error):
@@ -59,8 +62,11 @@ class Connection:
             kept.settimeout(None)
             self._stream = Stream(kept)
             self._sockets: list[Watched] = []
-            self.socket = Socket(self._stream, self._sockets)
+            Socket(self._stream, self._sockets)
             undo.pop_all()
+
+    def first_socket(self) -> socket.socket:
+        return self._sockets[0]
 
     def _why_broken(self, symptom: OSError) -> BrokenAtOnce:
         try:
@@ -93,7 +99,7 @@ class Connection:
         if any(stream.has_descriptor(s.descriptor) or s.in_its_with for s in self._sockets):
             return False
         if self.withheld:
-            if stream.buffers and _kernel.has_answered_and_hung_up(stream.kept):
+            if stream.buffers and _kernel.has_answered(stream.kept, and_hung_up=True):
                 stream.state = State.OPEN  # The server has had its last word, so only other users can still hold the end up.
                 stream.close(drain=False)
         elif any(s.detached for s in self._sockets):
@@ -117,17 +123,23 @@ class Connection:
             stream.reset(LEFT_BEHIND)
             raise LeftBehind("client_failed", self._broke(LEFT_BEHIND))
 
-    def reset_if_left_open(self) -> None:
+    def _reset_if_left_open(self, left_at: float) -> None:
         stream = self._stream
-        held_by_files = any(s.is_open_for_its_files for s in self._sockets)
-        if stream.state is State.OPEN and not held_by_files and _kernel.can_send(stream.kept):
-            stream.reset(LEFT_OPEN)
-            raise LeftBehind("client_failed", self._broke(LEFT_OPEN))
+        unclosed = stream.dropped or any(not file.closed for s in self._sockets for file in s.files)
+        if not (stream.state is State.OPEN or (self.withheld and unclosed)) or not _kernel.can_send(stream.kept):
+            return
+        answered = _kernel.has_answered(stream.kept, and_hung_up=False)
+        while not _kernel.has_answered(stream.kept, and_hung_up=True):
+            if not answered or time.monotonic() > left_at + HANG_UP_PATIENCE:
+                stream.reset(LEFT_OPEN)
+                raise (Error if answered and not unclosed else LeftBehind)("client_failed", self._broke(LEFT_OPEN))
+            time.sleep(0.001)
 
-    def half_close(self, deadline: Deadline, descriptors: Callable[[], collections.Counter[int]]) -> None:
+    def half_close(self, deadline: Deadline, descriptors: Callable[[], collections.Counter[int]], left_at: float) -> None:
         """Sends what the socket's files still hold, and then the end."""
         self._stream.reset_if_cut_short()
         self._reset_if_left_behind(descriptors)
+        self._reset_if_left_open(left_at)
         if self._stream.state is State.RESET:
             return
         waiting_for = f"the connection to {self._target} does not take the last bytes"

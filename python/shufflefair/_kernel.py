@@ -41,14 +41,15 @@ def can_send(s: socket.socket) -> bool:
     return True
 
 
-def has_answered_and_hung_up(s: socket.socket) -> bool:
-    """Reports whether the peer has spoken last, to within a tick of the kernel's clock, and has then ended its stream."""
+def has_answered(s: socket.socket, *, and_hung_up: bool) -> bool:
+    """Reports whether the peer has spoken last, to within a tick of the kernel's clock."""
     try:
         info = s.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
         state, since_sent, since_received, received = TCP_INFO.unpack(info)
     except (OSError, AttributeError, struct.error):
         return False
-    return bool(state == CLOSE_WAIT and received > 1 and since_received <= since_sent)  # The FIN counts as a byte.
+    hung_up = state == CLOSE_WAIT
+    return bool((hung_up or not and_hung_up) and received > hung_up and since_received <= since_sent)  # The FIN counts as a byte.
 
 
 def descriptors() -> collections.Counter[int]:

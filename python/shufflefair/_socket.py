@@ -166,6 +166,14 @@ class Watched(socket.socket):
             os.close(descriptor)
 
 
+class _Unkept:
+    def references(*args: Any) -> int:
+        return sys.getrefcount(args[0])
+
+
+_UNKEPT = _Unkept().references()  # So many references to an object are its method call's own.
+
+
 class Socket(Watched):
     _by_descriptor: ClassVar[weakref.WeakValueDictionary[int, Socket]] = weakref.WeakValueDictionary()
 
@@ -184,6 +192,14 @@ class Socket(Watched):
         self._stream.handed_out -= 1
         self.detached = True
         successor._join(self._stream, self._family, self.descriptor)
+
+    def sendall(*args: Any) -> None:  # type: ignore[override]
+        """In `connect(...).sendall(part)` the program keeps no socket. It can write no more, so the part is its whole stream."""
+        is_kept = sys.getrefcount(args[0]) > _UNKEPT + 1  # The socket's family has one reference.
+        self: Socket = args[0]
+        Watched.sendall(*args)
+        if not is_kept and len(self._family) == 1 and not self._stream.handed_out:
+            self._stream.hold()
 
     def dup(self) -> Socket:
         os.fstat(socket.socket.fileno(self))  # A closed socket has no duplicate.
@@ -235,12 +251,16 @@ class FileEnd:
                 self._stream.unsent.add(UNKNOWN_REST)
             raise
 
+    def _is_closed_by_program(self) -> bool:
+        return any(end is self and not getattr(file, "_finalizing", False) for file, end in self._socket.files.items())
+
     def _decref_socketios(self) -> None:
         """The file calls this once it is closed, whether by the program or by its finalizer."""
         if (error := sys.exc_info()[1]) is not self._earlier_error:
             self._stream.reset_if_failing(error)
         if self._socket._closed:  # Nothing shows a finalizer whether the job has failed.
             self._stream.shared = True
+            self._stream.dropped |= not self._is_closed_by_program()
         self._socket._decref_socketios()  # type: ignore[attr-defined]
 
 

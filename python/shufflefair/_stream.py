@@ -4,7 +4,9 @@ A server must never take part of a stream for the whole. So every socket is set 
 holds also if the process is killed, and the block keeps a descriptor of its own. It ends the stream cleanly only if
 
 - the program shuts the socket down or closes it, in good order; or
-- the block succeeds, and has seen every write to the socket succeed.
+- the block succeeds, and the program could have sent no more, or the server has answered and hung up.
+
+A socket that is merely left open may have been given up. See journal/decisions/no-switch-for-a-right-answer.md.
 """
 
 from __future__ import annotations
@@ -51,6 +53,7 @@ class Stream:
         self.why_reset = ""
         self.handed_out = 0  # how often the descriptor has gone to a user whose writes the block cannot see
         self.shared = False  # A close does not show that its other users have succeeded.
+        self.dropped = False  # A finalizer has closed it, and not the program.
         self.abortive = False  # The program has asked that a close should reset it.
         self.writers: list[int] = []  # the threads that are in a write
         self.unsent: set[object] = set()  # what has been written only in part

@@ -93,27 +93,40 @@ class Endings(unittest.TestCase):
                     s.sendall(piece)
         self.assertEqual(outcomes.get(timeout=10), "reset")
 
-    def test_with_explicit_ends_a_socket_that_is_left_open_is_reset(self):
+    def test_a_socket_that_is_left_open_is_reset(self):
         """T210. The block cannot see a failure that the job has caught."""
         outcomes = self.serve(read_to_the_end)
-        client = shufflefair.Client(explicit_ends=True)
-        with self.assertRaisesRegex(shufflefair.Error, "left open"), client.coflow() as c:
-            c.accept_broken()
-            s = c.connect("h1", PORT)
-            with contextlib.suppress(OSError):
-                s.sendall(bytes(50_000))
-                time.sleep(0.2)
-                raise OSError("the disk has failed")
-        self.assertEqual(outcomes.get(timeout=10), "reset")
-        for end in "close", "shutdown", "file":
-            with client.coflow() as c:
+
+        def upload(write):
+            write(bytes(50_000))
+            time.sleep(0.1)
+            raise OSError("the disk has failed")
+
+        def file_of(s):
+            with s:
+                return s.makefile("wb")
+
+        for writer_of in lambda s: s.sendall, lambda s: s.makefile("wb").write, lambda s: file_of(s).write:
+            for dropped in False, True:
+                with self.assertRaisesRegex(shufflefair.Error, "left open"), self.client.coflow() as c:
+                    c.accept_broken()
+                    write = writer_of(c.connect("h1", PORT))
+                    with contextlib.suppress(OSError):
+                        upload(write)
+                    if dropped:
+                        del write
+                self.assertEqual(outcomes.get(timeout=10), "reset")
+
+    def test_a_socket_that_can_have_no_more_to_send_ends_cleanly(self):
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow() as c:
+            c.connect("h1", PORT).sendall(b"whole")
+        self.assertEqual(outcomes.get(timeout=10), "a clean end after 5 bytes")
+        for end in lambda s: s.close(), lambda s: s.shutdown(socket.SHUT_WR):
+            with self.client.coflow() as c:
                 s = c.connect("h1", PORT)
-                if end == "file":
-                    file = closed_but_for_its_file(s)
-                    file.write("whole")
-                else:
-                    s.sendall(b"whole")
-                    s.close() if end == "close" else s.shutdown(socket.SHUT_WR)
+                s.sendall(b"whole")
+                end(s)
             self.assertEqual(outcomes.get(timeout=10), "a clean end after 5 bytes")
 
     def test_a_job_that_is_terminated_resets_its_sockets(self):

@@ -97,13 +97,11 @@ func (s *site) askForTunnel(ticket string) string {
 // The job has named no entrance, and its seal names only flows.
 func TestARestoreHidesNoLostUploadFromASealOfFlows(t *testing.T) { restoreAfterALoss(t, nil, nil) }
 
+// D121.
 func TestNorDoesOneAfterWhichTheAgentsRestart(t *testing.T) {
-	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "D121", Symptom: "after the restore: .*complete", Parallel: true}) {
-		restoreAfterALoss(t, nil, []string{"h0", "h1"})
-	}
+	restoreAfterALoss(t, nil, []string{"h0", "h1"})
 }
 
-// D121. With require_entrances, every coflow that has connections is such a one.
 func TestACoflowWithAnEntranceIsUnverifiedAfterARestoreAndRestarts(t *testing.T) {
 	restoreAfterALoss(t, []string{"h0"}, []string{"h0", "h1"})
 }
@@ -132,8 +130,8 @@ func restoreAfterALoss(t *testing.T, entrances, restarted []string) {
 		out, _ := s.try("wait", "job", "--tenant", "ads", "--timeout", "30s")
 		return out
 	}
-	if !strings.Contains(outcome(), "failed") {
-		t.Skip("the leader had not heard of the connection, which is K61")
+	if out := outcome(); !strings.Contains(out, "failed") {
+		t.Fatalf("before the restore: %s", out)
 	}
 	time.Sleep(time.Second) // The agents hear of the failure.
 	s.stop("c0")

@@ -437,7 +437,6 @@ func TestASealOfFlowsAloneHidesNoLostBytesInPlace(t *testing.T) {
 		cf := b.register()
 		p := b.claim(b.connect(0, 1), cf)
 		c.use(p)
-		time.Sleep(time.Second) // Such a seal asks no host, so the leader must have heard of the connection.
 		if ended, err := b.job.SealAndWait(b.ctx, cf.ID, client.Seal{}); ended.State != c.want {
 			t.Errorf("%s: the coflow is %v (%v), want %v", name, ended.State, err, c.want)
 		}

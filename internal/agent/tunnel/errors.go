@@ -58,7 +58,7 @@ func WithCode(err error) *Error {
 		return &Error{CoflowClosed, err.Error()}
 	case errors.Is(err, wire.Denied):
 		return &Error{BadToken, err.Error()}
-	case errors.Is(err, agent.ErrMayHaveLeft):
+	case errors.Is(err, agent.ErrMayHaveLeft), errors.Is(err, agent.ErrNoEntrance):
 		return &Error{NoCoordinator, err.Error()}
 	case errors.Is(err, wire.Overloaded):
 		return &Error{AgentFull, err.Error()}

@@ -67,7 +67,7 @@ func startTestbed(t *testing.T, maxTunnels int, metrics bool, edits ...func(*con
 		}
 	}})
 	job := c.Client(cluster.DefaultTenant, 0)
-	return &testbed{t, c, ctx, job, must(job.Register(ctx, client.Registration{}))}
+	return &testbed{t, c, ctx, job, must(job.Register(ctx, client.Registration{Entrances: []string{"h0"}}))}
 }
 
 func must[T any](v T, err error) T {

@@ -68,17 +68,17 @@ print(c.state)
 	}
 }
 
+// T210.
 func TestASocketThatAJobHasGivenUpIsReset(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T210", Symptom: "a clean end after 4 bytes", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
 	go b.runBlocks(`
 import contextlib, shufflefair
 with shufflefair.Client().coflow() as c, contextlib.suppress(OSError):
-    c.connect("h1", 8080).sendall(b"half")
-    raise OSError("the disk has failed")
+    s = c.connect("h1", 8080)
+    s.sendall(b"half")
+    s.sendall(open("/no/such/file", "rb").read())
 `)
 	conn := must(target.Accept())
 	defer conn.Close()

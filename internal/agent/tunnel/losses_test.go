@@ -1,7 +1,6 @@
 package tunnel_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +15,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -327,7 +325,7 @@ func TestARebootWhileARegistrationCommitsHidesNoLostUpload(t *testing.T) {
 	must(b.Inject(b.ctx, fault.SlowDisk, 0))
 	heal := []func() error{must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))}
 	time.Sleep(200 * time.Millisecond) // The processes hear of that.
-	b.coflow = must(b.job.Register(b.ctx, client.Registration{Provisional: true}))
+	b.coflow = must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}, Provisional: true}))
 	b.check(syscall.Kill(b.MemberPID(0), syscall.SIGSTOP))
 	b.abandonUpload()
 	b.suffer(mishap{near: fault.RebootHost, far: fault.RebootHost}, func() {})
@@ -346,7 +344,7 @@ func TestTheFirstLeaderOfANewLifeVouchesForNoHostOfTheLast(t *testing.T) {
 	heal := must(b.Inject(b.ctx, fault.CutAgent, 0))
 	time.Sleep(3 * time.Second) // The lease runs out, and the member leaves its note that it has been part of a cluster.
 	b.check(must(b.Inject(b.ctx, fault.WipeMember, 0))())
-	b.coflow = must(b.Client(cluster.DefaultTenant, 1).Register(b.ctx, client.Registration{}))
+	b.coflow = must(b.Client(cluster.DefaultTenant, 1).Register(b.ctx, client.Registration{Entrances: []string{"h1"}}))
 	entrance, err := tunnel.Open(b.ctx, b.api(), b.request())
 	for ; err != nil && b.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) { // The old lease may last a little longer.
 		entrance, err = tunnel.Open(b.ctx, b.api(), b.request())
@@ -385,8 +383,8 @@ func TestASealOfFlowsAloneHidesNoLostConnection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			b := newTestbed(t)
+			b.coflow = must(b.job.Register(b.ctx, client.Registration{}))
 			c.use(b)
-			time.Sleep(time.Second) // Such a seal asks no host, so the leader must have heard of the connection.
 			if ended, err := b.job.SealAndWait(b.ctx, b.coflow.ID, client.Seal{}); ended.State != c.want {
 				t.Errorf("the coflow is %v (%v), want %v", ended.State, err, c.want)
 			}
@@ -394,71 +392,49 @@ func TestASealOfFlowsAloneHidesNoLostConnection(t *testing.T) {
 	}
 }
 
-// K61. A job that registers no entrance and seals only flows has said that those are the whole coflow. A connection of
-// which no leader has heard is then no part of it, and must not pass for delivered.
-func TestAConnectionThatASealOfFlowsLeavesOutIsResetAndReported(t *testing.T) {
+// K61. No leader hears of the upload itself, and its server reads nothing.
+func TestASealOfFlowsAloneHidesNoConnection(t *testing.T) {
+	t.Parallel()
+	for name, entrances := range map[string][]string{"a plain ticket": nil, "a named entrance": {"h0"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t)
+			b.coflow = must(b.job.Register(b.ctx, client.Registration{Entrances: entrances}))
+			entrance := b.openOnce()
+			mendNear, mendFar := must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))
+			b.check(must(b.Inject(b.ctx, fault.KillCoordinators, 0))()) // The next leader knows only what was committed.
+			near, far := b.connect(entrance, b.listen(allowedPort))
+			must(near.Write(noise(fitsInSocket)))
+			b.check(near.Close())
+			must(io.ReadFull(far, make([]byte, 1)))
+			must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{}))
+			b.expectStaysActive()
+			b.check(errors.Join(far.Close(), mendNear(), mendFar()))
+			if ended, err := b.job.Wait(b.ctx, b.coflow.ID); ended.State != client.Failed {
+				t.Errorf("the coflow is %v (%v)", ended.State, err)
+			}
+		})
+	}
+}
+
+// K61. A seal of flows could complete the coflow meanwhile.
+func TestAPlainTicketOpensNoConnectionOfWhichNoLeaderCanHear(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
-	mendNear, mendFar := must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))
-	entrance := b.openOnce()
-	near, far := b.connect(entrance, b.listen(allowedPort))
-	must(near.Write(noise(fitsInSocket)))
-	b.check(near.CloseWrite())
-	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{}))
-	b.check(errors.Join(mendNear(), mendFar()))
-	b.expect(entrance, tunnel.Broken, tunnel.CoflowClosed)
-	b.expectReset("the client", near)
-	b.awaitReset(far)
-	b.expectReset("the server", far)
-}
-
-// hideUpload seals only flows, after an upload of which no leader can hear and that its server does not read.
-func (b *testbed) hideUpload() (mend func() error) {
-	mendNear, mendFar := must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))
-	b.abandonUpload()
-	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{}))
-	return func() error { return errors.Join(mendNear(), mendFar()) }
-}
-
-func TestASealOfFlowsAloneHidesNoConnectionOfAPlainTicket(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K61", Symptom: "the coflow is complete", Parallel: true}) {
-		return
+	b.coflow = must(b.job.Register(b.ctx, client.Registration{}))
+	b.coflow = must(b.coflow.Durable(b.ctx))
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	pooled := poolbed{testbed: b, pool: b.openPool()}
+	pooled.order(tunnel.OpOpen, 1, b.coflow)
+	if _, err := tunnel.Open(b.ctx, b.api(), b.request()); err == nil || tunnel.WithCode(err).Code != tunnel.NoCoordinator {
+		t.Fatalf("the tunnel gave %v", err)
 	}
-	b := newTestbed(t)
-	b.hideUpload()
-	brief, cancel := context.WithTimeout(b.ctx, time.Minute)
-	defer cancel()
-	if cf, _ := b.job.Wait(brief, b.coflow.ID); cf.State == client.Complete {
-		t.Error("the coflow is complete, and its server has read nothing")
-	}
-}
-
-// K61 and D121 need a connection of a coflow that has no entrance.
-func TestWhereEntrancesAreRequiredNoSealLeavesAConnectionOut(t *testing.T) {
-	t.Parallel()
-	b := startTestbed(t, 0, false, func(c *config.Cluster) { c.RequireEntrances = true })
-	for provisional := false; !provisional; { // The leader's tickets come first, and then a home's.
-		b.coflow = must(b.job.Register(b.ctx, client.Registration{Provisional: true}))
-		provisional = b.coflow.Provisional
-		if _, err := tunnel.Open(b.ctx, b.api(), b.request()); err == nil || !strings.Contains(err.Error(), "require_entrances") {
-			t.Fatalf("a plain ticket's tunnel gave %v", err)
-		}
-		pooled := poolbed{testbed: b, pool: b.openPool()}
-		pooled.order(tunnel.OpOpen, 1, b.coflow)
-		pooled.next(tunnel.Broken, 1, tunnel.BadToken)
-		must(b.job.SealAndWait(b.ctx, b.coflow.ID, client.Seal{}))
-	}
-	for _, ticket := range []string{
-		must(b.job.StandingTicket(b.ctx)), must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}, Provisional: true})).Ticket,
-	} {
-		b.coflow.Ticket = ticket
-		b.openOnce().Close()
-	}
-	b.coflow = must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
-	mend := b.hideUpload()
-	b.expectStaysActive()
-	b.check(mend())
-	b.expectStaysActive()
+	pooled.next(tunnel.Broken, 1, tunnel.NoCoordinator)
+	b.check(revive())
+	must(b.job.Get(b.ctx, b.coflow.ID))
+	b.openOnce().Close()
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	b.connect(b.openOnce(), b.listen(allowedPort))
 }
 
 // K61. The leader hears only the exit, whose server refuses the connection.

@@ -84,7 +84,9 @@ func (b poolbed) park(id uint64, cf client.Coflow) client.Coflow {
 	return must(b.job.Wait(b.ctx, cf.ID))
 }
 
-func (b *testbed) register() client.Coflow { return must(b.job.Register(b.ctx, client.Registration{})) }
+func (b *testbed) register() client.Coflow {
+	return must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
+}
 
 func TestPooledConnectionCountsAgainstEachCoflowInTurn(t *testing.T) {
 	b := newPoolbed(t, 0)

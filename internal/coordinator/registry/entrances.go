@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -25,9 +26,20 @@ var anyone = soleCaller{}
 // adoptedCaller stands for the caller of an adopted ticket, until the redemption tells who that is.
 const adoptedCaller = math.MaxUint64 - 1
 
+// agentCaller stands for an agent that has added its own host, because a program showed it a ticket with no entrance.
+const agentCaller = math.MaxUint64 - 2
+
+// namesEntrance reports whether any of so many entrances was named by a job, and not added by its agent.
+func namesEntrance(entrances int, sole []soleCaller) bool {
+	return entrances > 0 && !slices.ContainsFunc(sole, func(s soleCaller) bool { return s.caller == agentCaller })
+}
+
 // withEntrances leaves a seal of flows as it is only if it repeats one that an earlier build has stored without them.
 func (c *record) withEntrances(s Seal) Seal {
-	if s.Seal.Tunnels || c.Tunnels || !c.Sealed {
+	switch {
+	case !s.Seal.Tunnels && !c.HasEntrance && len(c.entrances) > 0: // It resets their connections, and they must say how those have ended.
+		s.Seal.Hosts = c.entrances
+	case s.Seal.Tunnels || c.Tunnels || !c.Sealed:
 		s.Seal = verdict.WithEntrances(s.Seal, c.entrances)
 	}
 	return s
@@ -92,9 +104,27 @@ func (r *Registry) AddsEntrance(reg Register) bool {
 	return c != nil && !c.State.Ended() && (c.lacksEntrance(reg) || len(c.sharedWith(reg)) > 0 || c.opensToAnyone(reg))
 }
 
+// AddEntrance returns the command that makes a host an entrance of a coflow, or nil if it is one or the seal covers connections.
+func (r *Registry) AddEntrance(by Caller, id coflow.ID, host coflow.Host) (Command, error) {
+	c, err := r.find(by, id)
+	switch {
+	case err != nil || c.Tunnels || has(c.entrances, host):
+		return nil, err
+	case c.State.Ended():
+		return nil, fmt.Errorf("%w: coflow %d is %v", ErrConflict, id, c.State)
+	case c.Sealed:
+		return nil, fmt.Errorf("%w: coflow %d is sealed", ErrConflict, id)
+	}
+	again := Register{Tenant: c.Tenant, Name: c.Name, ID: id, Entrances: []coflow.Host{host}, Caller: agentCaller}
+	if err := r.RoomForHosts(again); err != nil {
+		return nil, err
+	}
+	return again, nil
+}
+
 // opensToAnyone reports whether reg makes this a coflow that has been registered both with entrances and without.
 func (c *record) opensToAnyone(reg Register) bool {
-	return (len(reg.Entrances) == 0) != (len(c.entrances) == 0) && !slices.Contains(c.live.soleCallers, anyone)
+	return reg.Caller != agentCaller && (len(reg.Entrances) > 0) != c.HasEntrance && !slices.Contains(c.live.soleCallers, anyone)
 }
 
 // registerAgain follows AddsEntrance.
@@ -138,7 +168,7 @@ func (c *record) addEntrances(reg Register) {
 	slices.SortFunc(sole, func(a, b soleCaller) int { return cmp.Compare(a.host, b.host) })
 	l.soleCallers = sole
 	c.entrances = union(c.entrances, reg.Entrances)
-	c.HasEntrance = len(c.entrances) > 0
+	c.HasEntrance = namesEntrance(len(c.entrances), sole)
 }
 
 func has(sorted []coflow.Host, h coflow.Host) bool {

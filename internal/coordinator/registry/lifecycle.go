@@ -125,7 +125,7 @@ func (s Seal) digest() uint64 {
 	case s.Seal.Tunnels:
 		text = append(text, 1)
 	default:
-		text = append(text, 0)
+		return crc64.Checksum(append(text, 0), sealTable) // Its hosts are not the job's.
 	}
 	for _, h := range s.Seal.Hosts {
 		text = binary.AppendUvarint(text, uint64(h))

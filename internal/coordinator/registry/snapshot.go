@@ -252,6 +252,7 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}
 		r.live.asked, r.live.revived = each(u.Asked, decodeReading), u.Revived
 		r.Turnover, r.live.soleCallers = plan.Turnover(u.Turnover), each(u.SoleCallers, decodeSoleCaller)
+		r.HasEntrance = namesEntrance(len(r.entrances), r.live.soleCallers)
 	}
 	return r
 }

@@ -69,7 +69,7 @@ func serverAddress(c *cluster.Cluster) netip.AddrPort {
 }
 
 func newTicket(ctx context.Context, c *cluster.Cluster, tenant string) (string, error) {
-	cf, err := c.Client(tenant, 1).Register(ctx, client.Registration{})
+	cf, err := c.Client(tenant, 1).Register(ctx, client.Registration{Entrances: []string{cluster.HostName(1)}})
 	return cf.Ticket, err
 }
 

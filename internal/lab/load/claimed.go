@@ -38,7 +38,7 @@ func NewClaimedTCP(s *Scheduled, connect Connect, agents []tunnel.Caller) (*Clai
 
 // Admit registers.
 func (t *ClaimedTCP) Admit(ctx context.Context, c *workload.Coflow) (Admission, error) {
-	admission, err := t.scheduled.Admit(ctx, c)
+	admission, err := t.scheduled.admitConnections(ctx, c)
 	if err == nil {
 		t.expect(admission.ID, c)
 	}

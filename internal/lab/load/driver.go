@@ -167,7 +167,11 @@ func (d *Driver) runOnce(ctx context.Context, j *job, c *workload.Coflow) error 
 	d.mu.Lock()
 	tunnels := d.tunnelling > 0 && len(c.Flows) <= maxTunnels
 	d.mu.Unlock()
-	admission, err := d.scheduled.Admit(ctx, c)
+	admit := d.scheduled.Admit
+	if tunnels {
+		admit = d.scheduled.admitConnections
+	}
+	admission, err := admit(ctx, c)
 	if err != nil {
 		return err
 	}

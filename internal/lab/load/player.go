@@ -146,7 +146,11 @@ func (p *Player) drive(ctx context.Context, i int) error {
 	c := &p.workload.Coflows[i]
 	j := &p.jobs[i]
 	j.asked = clock.Now()
-	admission, err := p.carrier.Admit(ctx, c)
+	admit := p.carrier.Admit
+	if p.connections.routeFor(i) != nil {
+		admit = p.connections.Scheduled.admitConnections
+	}
+	admission, err := admit(ctx, c)
 	if err != nil {
 		return err
 	}

@@ -118,13 +118,27 @@ func (s *Scheduled) registration(tenant int, name string) client.Registration {
 }
 
 func (s *Scheduled) register(ctx context.Context, r client.Registration, ask func(context.Context, client.Registration) (client.Coflow, error)) (client.Coflow, error) {
-	return s.call(ctx, record.Call{Op: record.Register, Tenant: r.Tenant, Name: r.Name}, func() (client.Coflow, error) { return ask(ctx, r) })
+	note := record.Call{Op: record.Register, Tenant: r.Tenant, Name: r.Name}
+	for _, name := range r.Entrances {
+		note.Entrance = new(coflow.Host(slices.Index(s.Names, name)))
+	}
+	return s.call(ctx, note, func() (client.Coflow, error) { return ask(ctx, r) })
 }
 
 // Admit does what Register does, step by step, so that refusals and queueing are on the record.
 func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Admission, error) {
+	return s.admit(ctx, c, nil)
+}
+
+// admitConnections names the driver's host as an entrance, as a connector's registration does.
+func (s *Scheduled) admitConnections(ctx context.Context, c *workload.Coflow) (Admission, error) {
+	return s.admit(ctx, c, []string{s.Names[s.Workload.Driver(c.Tenant)]})
+}
+
+func (s *Scheduled) admit(ctx context.Context, c *workload.Coflow, entrances []string) (Admission, error) {
 	jobs := s.Tenants[c.Tenant]
 	r := s.registration(c.Tenant, c.ID)
+	r.Entrances = entrances
 	r.Job, r.Provisional = c.Job, true
 	senders, receivers := c.FirstWave()
 	for _, h := range slices.Compact(slices.Sorted(slices.Values(append(senders, receivers...)))) {

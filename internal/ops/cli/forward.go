@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 func init() { register("", newForwardCommand) }
@@ -153,7 +154,7 @@ func (f *forwarder) sealCoflow(cmd *cobra.Command, c *client.Client, id client.I
 func (f *forwarder) forward(cmd *cobra.Command) error {
 	ctx := cmd.Context()
 	notes := cmd.ErrOrStderr()
-	t, err := f.open(ctx)
+	t, err := f.open(ctx, notes)
 	if refusal, is := errors.AsType[*tunnel.Error](err); is && refusal.Code != tunnel.CoflowClosed && refusal.Code != tunnel.AgentFull {
 		return badInput(errors.New(refusal.Message))
 	} else if err != nil {
@@ -173,7 +174,7 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 			return err
 		}
 		fmt.Fprintln(notes, "lost the agent; waiting for it")
-		for t, err = f.open(ctx); err != nil; t, err = f.open(ctx) {
+		for t, err = f.open(ctx, notes); err != nil; t, err = f.open(ctx, notes) {
 			if errors.As(err, new(*tunnel.Error)) || errors.Is(err, compat.ErrIncompatible) {
 				return err
 			}
@@ -188,14 +189,20 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 }
 
 // open returns a tunnel that outlives ctx, since its last events come after the interrupt.
-func (f *forwarder) open(ctx context.Context) (*tunnel.Tunnel, error) {
+func (f *forwarder) open(ctx context.Context, notes io.Writer) (*tunnel.Tunnel, error) {
 	lasting, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, giveUp)()
-	t, err := tunnel.Open(lasting, f.apiAddress(), f.request)
-	if err != nil && !errors.As(err, new(*tunnel.Error)) {
-		err = f.noAgent(err)
+	for {
+		t, err := tunnel.Open(lasting, f.apiAddress(), f.request)
+		refusal, refused := errors.AsType[*tunnel.Error](err)
+		if err != nil && !refused {
+			return nil, f.noAgent(err)
+		}
+		if !refused || refusal.Code != tunnel.NoCoordinator || !clock.Pause(ctx, 200*time.Millisecond) {
+			return t, err
+		}
+		fmt.Fprintln(notes, "waiting:", refusal.Message)
 	}
-	return t, err
 }
 
 func (f *forwarder) apiAddress() string {

@@ -33,13 +33,9 @@ type Cluster struct {
 	// TunnelPorts lets unmodified programs be scheduled: iperf3 got 79.5 of a port's 80 Mbps through a tunnel. It is empty,
 	// which turns tunnels off, because any tenant can reach a listed port on every host. List the ports of the servers whose
 	// traffic is to be scheduled. See journal/decisions/tunnels.md.
-	TunnelPorts Ports `toml:"tunnel_ports" comment:"The local ports that tunnels may reach on a host, such as ['7337', '40000-40100']."`
-	MaxTunnels  int   `toml:"max_tunnels,omitempty"` // of one tenant on one host, each way; 0 for the default
-	// RequireEntrances refuses connections to a coflow whose registrations name no entrance. A seal of streams alone can then
-	// never complete a coflow that had one (K61, D121). It is off because jobs that share the ticket of a plain registration
-	// would fail. Turn it on once those name their entrances. See journal/decisions/what-only-the-job-knows.md.
-	RequireEntrances bool              `toml:"require_entrances,omitempty"`
-	AdminTokens      []trust.TokenHash `toml:"admin_token_hashes"`
+	TunnelPorts Ports             `toml:"tunnel_ports" comment:"The local ports that tunnels may reach on a host, such as ['7337', '40000-40100']."`
+	MaxTunnels  int               `toml:"max_tunnels,omitempty"` // of one tenant on one host, each way; 0 for the default
+	AdminTokens []trust.TokenHash `toml:"admin_token_hashes"`
 
 	Paths        Paths         `toml:"paths" comment:"Relative paths start from this file's directory."`
 	Settings     Settings      `toml:"settings" comment:"Settings, admission, tenants and hosts seed a new cluster. Afterwards, change them live with the CLI."`

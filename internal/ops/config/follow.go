@@ -36,7 +36,6 @@ func (c *Cluster) agentKeys() []agentKey {
 		{"encrypt_payload", &c.EncryptPayload},
 		{"tunnel_ports", &c.TunnelPorts},
 		{"max_tunnels", &c.MaxTunnels},
-		{"require_entrances", &c.RequireEntrances},
 		{"coordinators", &c.Coordinators},
 		{"in_place.interfaces", &c.InPlace.Interfaces},
 		{"in_place.pins", &c.InPlace.Pins},

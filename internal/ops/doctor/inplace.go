@@ -116,7 +116,7 @@ func (e *examination) probe(ctx context.Context, agent tunnel.Caller, peer *apiv
 	conn := dialed.(*net.TCPConn)
 	defer conn.Close()
 	conn.SetLinger(0) // The bytes that are left would never get credit.
-	cf, err := e.client.Register(ctx, client.Registration{Hosts: []string{e.Host, peer.Name}})
+	cf, err := e.client.Register(ctx, client.Registration{Hosts: []string{e.Host, peer.Name}, Entrances: []string{e.Host}})
 	if err != nil {
 		return err
 	}

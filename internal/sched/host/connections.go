@@ -233,6 +233,14 @@ func (h *Host) keepLoss(c *hostCoflow) {
 	}
 }
 
+// RecallEntrances takes the coflows for which earlier agents took connections, and whose registrations do not show that.
+func (h *Host) RecallEntrances(ids []coflow.ID) {
+	doubt := coflow.Tally{Outcome: coflow.InDoubt, Cause: "its agent has restarted since it took a connection"}
+	for _, id := range ids {
+		h.pastLosses = append(h.pastLosses, wire.CoflowTally{Coflow: id, Tally: doubt})
+	}
+}
+
 // repeatLossesAfterRestore takes a lease, before its fence is adopted.
 func (h *Host) repeatLossesAfterRestore(now coflow.Time, l *wire.Lease) {
 	if l.Fence.Epoch != h.fence.Epoch && len(h.pastLosses) > 0 {

@@ -41,7 +41,7 @@ const (
 	farEnd                // It had flows open when its session ended. Their entrances answer for them, so any agent's report will do.
 )
 
-// askHosts follows the seal. One of flows alone asks only the hosts that have told of connections, which it resets.
+// askHosts follows the seal. One of flows alone resets connections, and asks only the hosts that may have taken some.
 func (c *activeCoflow) askHosts(now coflow.Time) {
 	p := c.shard.planner
 	c.sealedAt = now
@@ -50,10 +50,9 @@ func (c *activeCoflow) askHosts(now coflow.Time) {
 			c.ask(question{r.Host, entrance, now})
 		}
 	}
-	if !c.seal.Tunnels {
-		return
+	if c.seal.Tunnels || c.revived { // The hosts' first reports may tell of entrances that a restored log has lost.
+		c.list()
 	}
-	c.list()
 	askNew := func(id coflow.Host, as role) {
 		if _, known := c.evidence.Of(id); !known {
 			c.ask(question{id, as, now})
@@ -62,7 +61,7 @@ func (c *activeCoflow) askHosts(now coflow.Time) {
 	for _, id := range c.seal.Hosts {
 		askNew(id, entrance)
 	}
-	if len(c.seal.Hosts) == 0 {
+	if c.seal.Tunnels && len(c.seal.Hosts) == 0 {
 		p.polledAt = now + 1 // Prompting all hosts would take two messages each, so only their next heartbeats are answered.
 		for _, h := range p.sortedHosts {
 			askNew(h.id, bystander)

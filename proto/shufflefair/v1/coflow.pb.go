@@ -714,6 +714,87 @@ func (*HandOverResponse) Descriptor() ([]byte, []int) {
 	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{6}
 }
 
+type AddEntranceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ticket with which a program wants to open a connection.
+	Ticket        string `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddEntranceRequest) Reset() {
+	*x = AddEntranceRequest{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddEntranceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddEntranceRequest) ProtoMessage() {}
+
+func (x *AddEntranceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddEntranceRequest.ProtoReflect.Descriptor instead.
+func (*AddEntranceRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AddEntranceRequest) GetTicket() string {
+	if x != nil {
+		return x.Ticket
+	}
+	return ""
+}
+
+type AddEntranceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddEntranceResponse) Reset() {
+	*x = AddEntranceResponse{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddEntranceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddEntranceResponse) ProtoMessage() {}
+
+func (x *AddEntranceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddEntranceResponse.ProtoReflect.Descriptor instead.
+func (*AddEntranceResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{8}
+}
+
 // A Stale says that a registration was not in its tenant's generation.
 type Stale struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -724,7 +805,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +817,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +830,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Stale) GetGeneration() uint64 {
@@ -770,7 +851,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +863,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +876,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegisterResponse) GetCoflow() *Coflow {
@@ -823,7 +904,7 @@ type FlowRange struct {
 
 func (x *FlowRange) Reset() {
 	*x = FlowRange{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +916,7 @@ func (x *FlowRange) String() string {
 func (*FlowRange) ProtoMessage() {}
 
 func (x *FlowRange) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +929,7 @@ func (x *FlowRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowRange.ProtoReflect.Descriptor instead.
 func (*FlowRange) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FlowRange) GetFirst() uint64 {
@@ -894,7 +975,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +987,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1000,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SealRequest) GetId() uint64 {
@@ -994,7 +1075,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1087,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1100,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SealResponse) GetCoflow() *Coflow {
@@ -1039,7 +1120,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1132,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1145,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -1090,7 +1171,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1183,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1196,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelResponse) GetCoflow() *Coflow {
@@ -1138,7 +1219,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1231,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1244,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -1196,7 +1277,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1289,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1302,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetResponse) GetCoflow() *Coflow {
@@ -1247,7 +1328,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1340,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1353,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRequest) GetStates() []State {
@@ -1314,7 +1395,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1407,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1420,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListResponse) GetCoflows() []*Coflow {
@@ -1369,7 +1450,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1462,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1475,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WaitRequest) GetId() uint64 {
@@ -1427,7 +1508,7 @@ type WaitResponse struct {
 
 func (x *WaitResponse) Reset() {
 	*x = WaitResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1520,7 @@ func (x *WaitResponse) String() string {
 func (*WaitResponse) ProtoMessage() {}
 
 func (x *WaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1533,7 @@ func (x *WaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitResponse.ProtoReflect.Descriptor instead.
 func (*WaitResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WaitResponse) GetCoflow() *Coflow {
@@ -1472,7 +1553,7 @@ type GetStandingTicketRequest struct {
 
 func (x *GetStandingTicketRequest) Reset() {
 	*x = GetStandingTicketRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1565,7 @@ func (x *GetStandingTicketRequest) String() string {
 func (*GetStandingTicketRequest) ProtoMessage() {}
 
 func (x *GetStandingTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1578,7 @@ func (x *GetStandingTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetStandingTicketRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStandingTicketRequest) GetTenant() string {
@@ -1516,7 +1597,7 @@ type GetStandingTicketResponse struct {
 
 func (x *GetStandingTicketResponse) Reset() {
 	*x = GetStandingTicketResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1609,7 @@ func (x *GetStandingTicketResponse) String() string {
 func (*GetStandingTicketResponse) ProtoMessage() {}
 
 func (x *GetStandingTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1622,7 @@ func (x *GetStandingTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingTicketResponse.ProtoReflect.Descriptor instead.
 func (*GetStandingTicketResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStandingTicketResponse) GetTicket() string {
@@ -1574,7 +1655,7 @@ type LeaseQuotaRequest struct {
 
 func (x *LeaseQuotaRequest) Reset() {
 	*x = LeaseQuotaRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1667,7 @@ func (x *LeaseQuotaRequest) String() string {
 func (*LeaseQuotaRequest) ProtoMessage() {}
 
 func (x *LeaseQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1680,7 @@ func (x *LeaseQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseQuotaRequest.ProtoReflect.Descriptor instead.
 func (*LeaseQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LeaseQuotaRequest) GetPass() string {
@@ -1670,7 +1751,7 @@ type LeaseQuotaResponse struct {
 
 func (x *LeaseQuotaResponse) Reset() {
 	*x = LeaseQuotaResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1763,7 @@ func (x *LeaseQuotaResponse) String() string {
 func (*LeaseQuotaResponse) ProtoMessage() {}
 
 func (x *LeaseQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1776,7 @@ func (x *LeaseQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseQuotaResponse.ProtoReflect.Descriptor instead.
 func (*LeaseQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaseQuotaResponse) GetQuota() *Quota {
@@ -1732,7 +1813,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1825,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1838,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Quota) GetFirstId() uint64 {
@@ -1832,7 +1913,7 @@ type QuotaNews struct {
 
 func (x *QuotaNews) Reset() {
 	*x = QuotaNews{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1925,7 @@ func (x *QuotaNews) String() string {
 func (*QuotaNews) ProtoMessage() {}
 
 func (x *QuotaNews) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1938,7 @@ func (x *QuotaNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaNews.ProtoReflect.Descriptor instead.
 func (*QuotaNews) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *QuotaNews) GetRecalled() bool {
@@ -1904,7 +1985,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1997,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2010,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Leadership) GetLeader() string {
@@ -1971,7 +2052,7 @@ type WatchLeaderRequest struct {
 
 func (x *WatchLeaderRequest) Reset() {
 	*x = WatchLeaderRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2064,7 @@ func (x *WatchLeaderRequest) String() string {
 func (*WatchLeaderRequest) ProtoMessage() {}
 
 func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2077,7 @@ func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchLeaderRequest) GetKnown() *Leadership {
@@ -2017,7 +2098,7 @@ type WatchLeaderResponse struct {
 
 func (x *WatchLeaderResponse) Reset() {
 	*x = WatchLeaderResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2110,7 @@ func (x *WatchLeaderResponse) String() string {
 func (*WatchLeaderResponse) ProtoMessage() {}
 
 func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2123,7 @@ func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchLeaderResponse) GetLeadership() *Leadership {
@@ -2119,7 +2200,10 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x04seal\x18\x02 \x01(\v2\x1b.shufflefair.v1.SealRequestR\x04seal\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\"\x12\n" +
-	"\x10HandOverResponse\"'\n" +
+	"\x10HandOverResponse\",\n" +
+	"\x12AddEntranceRequest\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"\x15\n" +
+	"\x13AddEntranceResponse\"'\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2221,7 +2305,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x0eSTATE_COMPLETE\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\x04\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x05\x12\x14\n" +
-	"\x10STATE_UNVERIFIED\x10\x062\x96\x06\n" +
+	"\x10STATE_UNVERIFIED\x10\x062\xee\x06\n" +
 	"\rCoflowService\x12M\n" +
 	"\bRegister\x12\x1f.shufflefair.v1.RegisterRequest\x1a .shufflefair.v1.RegisterResponse\x12A\n" +
 	"\x04Seal\x12\x1b.shufflefair.v1.SealRequest\x1a\x1c.shufflefair.v1.SealResponse\x12G\n" +
@@ -2233,6 +2317,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\n" +
 	"LeaseQuota\x12!.shufflefair.v1.LeaseQuotaRequest\x1a\".shufflefair.v1.LeaseQuotaResponse\x12M\n" +
 	"\bHandOver\x12\x1f.shufflefair.v1.HandOverRequest\x1a .shufflefair.v1.HandOverResponse\x12V\n" +
+	"\vAddEntrance\x12\".shufflefair.v1.AddEntranceRequest\x1a#.shufflefair.v1.AddEntranceResponse\x12V\n" +
 	"\vWatchLeader\x12\".shufflefair.v1.WatchLeaderRequest\x1a#.shufflefair.v1.WatchLeaderResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
 
 var (
@@ -2248,7 +2333,7 @@ func file_shufflefair_v1_coflow_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_coflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(State)(0),                        // 0: shufflefair.v1.State
 	(*Coflow)(nil),                    // 1: shufflefair.v1.Coflow
@@ -2258,81 +2343,85 @@ var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(*MissedStart)(nil),               // 5: shufflefair.v1.MissedStart
 	(*HandOverRequest)(nil),           // 6: shufflefair.v1.HandOverRequest
 	(*HandOverResponse)(nil),          // 7: shufflefair.v1.HandOverResponse
-	(*Stale)(nil),                     // 8: shufflefair.v1.Stale
-	(*RegisterResponse)(nil),          // 9: shufflefair.v1.RegisterResponse
-	(*FlowRange)(nil),                 // 10: shufflefair.v1.FlowRange
-	(*SealRequest)(nil),               // 11: shufflefair.v1.SealRequest
-	(*SealResponse)(nil),              // 12: shufflefair.v1.SealResponse
-	(*CancelRequest)(nil),             // 13: shufflefair.v1.CancelRequest
-	(*CancelResponse)(nil),            // 14: shufflefair.v1.CancelResponse
-	(*GetRequest)(nil),                // 15: shufflefair.v1.GetRequest
-	(*GetResponse)(nil),               // 16: shufflefair.v1.GetResponse
-	(*ListRequest)(nil),               // 17: shufflefair.v1.ListRequest
-	(*ListResponse)(nil),              // 18: shufflefair.v1.ListResponse
-	(*WaitRequest)(nil),               // 19: shufflefair.v1.WaitRequest
-	(*WaitResponse)(nil),              // 20: shufflefair.v1.WaitResponse
-	(*GetStandingTicketRequest)(nil),  // 21: shufflefair.v1.GetStandingTicketRequest
-	(*GetStandingTicketResponse)(nil), // 22: shufflefair.v1.GetStandingTicketResponse
-	(*LeaseQuotaRequest)(nil),         // 23: shufflefair.v1.LeaseQuotaRequest
-	(*LeaseQuotaResponse)(nil),        // 24: shufflefair.v1.LeaseQuotaResponse
-	(*Quota)(nil),                     // 25: shufflefair.v1.Quota
-	(*QuotaNews)(nil),                 // 26: shufflefair.v1.QuotaNews
-	(*Leadership)(nil),                // 27: shufflefair.v1.Leadership
-	(*WatchLeaderRequest)(nil),        // 28: shufflefair.v1.WatchLeaderRequest
-	(*WatchLeaderResponse)(nil),       // 29: shufflefair.v1.WatchLeaderResponse
-	(*timestamppb.Timestamp)(nil),     // 30: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 31: google.protobuf.Duration
+	(*AddEntranceRequest)(nil),        // 8: shufflefair.v1.AddEntranceRequest
+	(*AddEntranceResponse)(nil),       // 9: shufflefair.v1.AddEntranceResponse
+	(*Stale)(nil),                     // 10: shufflefair.v1.Stale
+	(*RegisterResponse)(nil),          // 11: shufflefair.v1.RegisterResponse
+	(*FlowRange)(nil),                 // 12: shufflefair.v1.FlowRange
+	(*SealRequest)(nil),               // 13: shufflefair.v1.SealRequest
+	(*SealResponse)(nil),              // 14: shufflefair.v1.SealResponse
+	(*CancelRequest)(nil),             // 15: shufflefair.v1.CancelRequest
+	(*CancelResponse)(nil),            // 16: shufflefair.v1.CancelResponse
+	(*GetRequest)(nil),                // 17: shufflefair.v1.GetRequest
+	(*GetResponse)(nil),               // 18: shufflefair.v1.GetResponse
+	(*ListRequest)(nil),               // 19: shufflefair.v1.ListRequest
+	(*ListResponse)(nil),              // 20: shufflefair.v1.ListResponse
+	(*WaitRequest)(nil),               // 21: shufflefair.v1.WaitRequest
+	(*WaitResponse)(nil),              // 22: shufflefair.v1.WaitResponse
+	(*GetStandingTicketRequest)(nil),  // 23: shufflefair.v1.GetStandingTicketRequest
+	(*GetStandingTicketResponse)(nil), // 24: shufflefair.v1.GetStandingTicketResponse
+	(*LeaseQuotaRequest)(nil),         // 25: shufflefair.v1.LeaseQuotaRequest
+	(*LeaseQuotaResponse)(nil),        // 26: shufflefair.v1.LeaseQuotaResponse
+	(*Quota)(nil),                     // 27: shufflefair.v1.Quota
+	(*QuotaNews)(nil),                 // 28: shufflefair.v1.QuotaNews
+	(*Leadership)(nil),                // 29: shufflefair.v1.Leadership
+	(*WatchLeaderRequest)(nil),        // 30: shufflefair.v1.WatchLeaderRequest
+	(*WatchLeaderResponse)(nil),       // 31: shufflefair.v1.WatchLeaderResponse
+	(*timestamppb.Timestamp)(nil),     // 32: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 33: google.protobuf.Duration
 }
 var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	0,  // 0: shufflefair.v1.Coflow.state:type_name -> shufflefair.v1.State
-	30, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
-	30, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
-	30, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
-	31, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
-	31, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
+	32, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
+	32, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
+	32, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
+	33, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
+	33, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
 	5,  // 6: shufflefair.v1.MissedStarts.starts:type_name -> shufflefair.v1.MissedStart
-	31, // 7: shufflefair.v1.MissedStart.uptime:type_name -> google.protobuf.Duration
+	33, // 7: shufflefair.v1.MissedStart.uptime:type_name -> google.protobuf.Duration
 	3,  // 8: shufflefair.v1.HandOverRequest.registration:type_name -> shufflefair.v1.RegisterRequest
-	11, // 9: shufflefair.v1.HandOverRequest.seal:type_name -> shufflefair.v1.SealRequest
+	13, // 9: shufflefair.v1.HandOverRequest.seal:type_name -> shufflefair.v1.SealRequest
 	1,  // 10: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
-	26, // 11: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
-	10, // 12: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
-	31, // 13: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
+	28, // 11: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
+	12, // 12: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
+	33, // 13: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
 	1,  // 14: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
 	1,  // 15: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
 	1,  // 16: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
 	0,  // 17: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
 	1,  // 18: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
-	31, // 19: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	33, // 19: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
 	1,  // 20: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
-	31, // 21: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
-	25, // 22: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
-	26, // 23: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
-	31, // 24: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
-	27, // 25: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	27, // 26: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	33, // 21: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
+	27, // 22: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
+	28, // 23: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
+	33, // 24: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
+	29, // 25: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	29, // 26: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
 	3,  // 27: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	11, // 28: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	13, // 29: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	15, // 30: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	17, // 31: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	19, // 32: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	21, // 33: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
-	23, // 34: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
+	13, // 28: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	15, // 29: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	17, // 30: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	19, // 31: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	21, // 32: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	23, // 33: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	25, // 34: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
 	6,  // 35: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
-	28, // 36: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	9,  // 37: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	12, // 38: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	14, // 39: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	16, // 40: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	18, // 41: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	20, // 42: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	22, // 43: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
-	24, // 44: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
-	7,  // 45: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
-	29, // 46: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	37, // [37:47] is the sub-list for method output_type
-	27, // [27:37] is the sub-list for method input_type
+	8,  // 36: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
+	30, // 37: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	11, // 38: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	14, // 39: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	16, // 40: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	18, // 41: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	20, // 42: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	22, // 43: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	24, // 44: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	26, // 45: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
+	7,  // 46: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
+	9,  // 47: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
+	31, // 48: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	38, // [38:49] is the sub-list for method output_type
+	27, // [27:38] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -2349,7 +2438,7 @@ func file_shufflefair_v1_coflow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_coflow_proto_rawDesc), len(file_shufflefair_v1_coflow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
