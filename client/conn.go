@@ -90,14 +90,6 @@ type tcpMethods interface {
 	CloseRead() error
 }
 
-// resetOnClose makes the kernel reset a socket. Left alone, it would close those of a process that dies cleanly.
-func resetOnClose(_, _ string, raw syscall.RawConn) (err error) {
-	closed := raw.Control(func(fd uintptr) {
-		err = syscall.SetsockoptLinger(int(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
-	})
-	return errors.Join(closed, err)
-}
-
 // control ignores a descriptor that is closed, and a socket that is broken. The agent tells what became of those.
 func control(d descriptor, f func(fd int)) {
 	if raw, err := d.SyscallConn(); err == nil {

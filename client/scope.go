@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"strconv"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -254,11 +256,26 @@ func (c *Client) hostName(ctx context.Context) (string, error) {
 // write fails, or at times Connect itself.
 func (s *Scope) Connect(host string, port uint16) (*Conn, error) { return s.connect(host, port, false) }
 
-func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err error) {
+func (s *Scope) connect(host string, port uint16, library bool) (*Conn, error) {
 	if s.withheld.Load() >= maxWithheld {
 		return nil, fmt.Errorf("%d closed connections wait for the job to return: call CloseWrite on each that is whole", maxWithheld)
 	}
-	answer, err := s.client.callAgent(s.ctx, "/v1/tunnel", map[string]any{"ticket": s.ticket, "host": host, "port": port, "once": true})
+	conn, err := s.request(host, port, library, true)
+	if errors.Is(err, errNotDirect) {
+		return s.request(host, port, library, false)
+	}
+	return conn, err
+}
+
+// directPatience allows for one lost SYN.
+const directPatience = 2 * time.Second
+
+// errNotDirect says that the server has not seen the connection, so that a tunnel may be tried.
+var errNotDirect = errors.New("the server cannot be reached directly")
+
+// request leaves the choice of the way to the agent, if direct is set.
+func (s *Scope) request(host string, port uint16, library, direct bool) (_ *Conn, err error) {
+	answer, err := s.client.callAgent(s.ctx, "/v1/tunnel", map[string]any{"ticket": s.ticket, "host": host, "port": port, "once": true, "direct": direct})
 	if err != nil {
 		return nil, err
 	}
@@ -276,9 +293,16 @@ func (s *Scope) connect(host string, port uint16, library bool) (_ *Conn, err er
 		s.fail(fmt.Errorf("the connection to %s broke: %w", net.JoinHostPort(host, strconv.Itoa(int(port))), why))
 		return why
 	}
-	dialled, err := (&net.Dialer{Control: resetOnClose}).DialContext(s.ctx, "tcp", net.JoinHostPort(listening.Host, strconv.Itoa(listening.Port)))
+	from, _ := netip.ParseAddrPort(listening.From) // A tunnel has none.
+	dialer := sock.DialerFrom(from)
+	if from.IsValid() {
+		dialer.Timeout = directPatience
+	}
+	dialled, err := dialer.DialContext(s.ctx, "tcp", net.JoinHostPort(listening.Host, strconv.Itoa(listening.Port)))
 	if errors.Is(err, syscall.ECONNRESET) { // The connection was made, and broke before the dial had returned.
 		return nil, broke(whyBroken(events, err))
+	} else if err != nil && from.IsValid() {
+		return nil, errNotDirect
 	} else if err != nil {
 		return nil, err
 	}

@@ -176,7 +176,7 @@ class Coflow:
         self._forget_finished()
         request = {"ticket": self._ticket, "host": host, "port": port, "once": True}
         try:
-            connection = persist(lambda: Connection(self._client._agent, request), Deadline(timeout))
+            connection = persist(lambda: Connection.open(self._client._agent, request), Deadline(timeout))
         except BrokenAtOnce as error:
             self._note(error)
             raise

@@ -25,6 +25,8 @@ LEFT_BEHIND = (
     "close what took it within the socket's own `with`, or flush that and call the socket's shutdown(socket.SHUT_WR)"
 )
 LEFT_OPEN = "it was reset, since it was left open and may have been given up: close each socket that is whole, and its files"
+# This allows for one lost SYN.
+DIRECT_PATIENCE = 2.0
 # A server that has answered gets this long to hang up, before a socket counts as left open.
 HANG_UP_PATIENCE = 1.0
 
@@ -33,8 +35,21 @@ class LeftBehind(Error):
     """The block has reset a stream that the program may take for sent, so `accept_broken` does not cover it."""
 
 
+class NotDirect(Exception):
+    """The server has not seen the connection, so a tunnel may be tried."""
+
+
 class Connection:
-    """A socket through a tunnel of its own, and the events with which the agent tells how it ends."""
+    """A socket, in place or through a tunnel of its own, and the events with which the agent tells how it ends."""
+
+    @classmethod
+    def open(cls, agent: Agent, request: dict[str, Any]) -> Connection:
+        """Leaves the choice of the way to the agent."""
+        try:
+            return cls(agent, {**request, "direct": True})
+        except NotDirect:
+            pass
+        return cls(agent, request)
 
     def __init__(self, agent: Agent, request: dict[str, Any]) -> None:
         self._target = f"{request['host']}:{request['port']}"
@@ -45,13 +60,18 @@ class Connection:
             kept = socket.socket(socket.AF_INET6 if ":" in entrance["host"] else socket.AF_INET)
             undo.callback(kept.close)
             kept.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _kernel.RESET)
-            kept.settimeout(ANSWER_TIMEOUT)
+            direct = entrance["event"] == "direct"
+            kept.settimeout(DIRECT_PATIENCE if direct else ANSWER_TIMEOUT)
             try:
+                if direct:
+                    _kernel.bind_to_reserved(kept, entrance["from"])
                 kept.connect((entrance["host"], entrance["port"]))
             except (ConnectionResetError, BrokenPipeError) as error:
                 kept.close()
                 raise self._why_broken(error) from error
             except OSError as error:
+                if direct:
+                    raise NotDirect from error
                 raise Error("no_agent", f"the agent's port for {self._target} is gone ({error})") from error
             # Until it has accepted, the agent could not tell whose a closed socket was.
             ip, port = kept.getsockname()[:2]
@@ -158,6 +178,7 @@ class Connection:
     def finish(self, deadline: Deadline) -> None:
         """Waits until the server has closed too, and raises if the connection broke."""
         waiting_for = f"the connection to {self._target} has not ended"
+        was_reset = self._stream.state is State.RESET  # In place, the agent cannot tell by which end.
         try:
             self._drain(deadline, waiting_for)
             self._events.next(deadline.remaining(waiting_for))
@@ -165,7 +186,8 @@ class Connection:
             self.reset()
             deadline.remaining(waiting_for)
             why = f"{self._stream.why_reset} ({error.message})" if self._stream.why_reset else error.message
-            raise Error(error.code, self._broke(why)) from None
+            code = "client_failed" if was_reset and error.code == "target_failed" else error.code
+            raise Error(code, self._broke(why)) from None
         self._let_go()
 
     def _drain(self, deadline: Deadline, waiting_for: str) -> None:

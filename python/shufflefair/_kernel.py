@@ -17,6 +17,17 @@ CLEAN = struct.pack("ii", 0, 0)
 # Of Linux's struct tcp_info: the state, the milliseconds since data was last sent and received, and the bytes received.
 TCP_INFO = struct.Struct("B43xI4xI72xQ")
 CLOSE_WAIT = 8
+KEEP_ALIVE_SECONDS = 15
+
+
+def bind_to_reserved(s: socket.socket, address: str) -> None:
+    """Binds to a port that the agent keeps. No agent stands between this socket and a host that dies, so TCP must notice."""
+    ip, _, port = address.rpartition(":")
+    s.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    s.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL:
+        s.setsockopt(socket.IPPROTO_TCP, option, KEEP_ALIVE_SECONDS)
+    s.bind((ip.strip("[]"), int(port)))
 
 
 def disconnect(s: socket.socket) -> None:

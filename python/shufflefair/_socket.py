@@ -115,6 +115,7 @@ class Watched(socket.socket):
             end: Any = FileEnd(self, self._stream)
             file = socket.socket.makefile(end, mode, *args, **settings)
         file.seekable = end.note_wrapper
+        file._dealloc_warn = end.note_finalizer
         if isinstance(file, io.RawIOBase):
             setattr(file, "tell", end.note_buffer)  # noqa: B010
         self.files[file] = end
@@ -174,6 +175,20 @@ class _Unkept:
 _UNKEPT = _Unkept().references()  # So many references to an object are its method call's own.
 
 
+def _whole_if_unkept(write: Callable[..., Any]) -> Any:
+    """In `connect(...).sendall(part)` the program keeps no socket. It can write no more, so the part is its whole stream."""
+
+    def write_and_hold(*args: Any, **settings: Any) -> Any:
+        is_kept = sys.getrefcount(args[0]) > _UNKEPT + 1  # The socket's family has one reference.
+        result = write(*args, **settings)
+        s: Watched = args[0]
+        if not is_kept and len(s._family) == 1 and not s._stream.handed_out:
+            s._stream.hold()
+        return result
+
+    return write_and_hold
+
+
 class Socket(Watched):
     _by_descriptor: ClassVar[weakref.WeakValueDictionary[int, Socket]] = weakref.WeakValueDictionary()
 
@@ -193,13 +208,8 @@ class Socket(Watched):
         self.detached = True
         successor._join(self._stream, self._family, self.descriptor)
 
-    def sendall(*args: Any) -> None:  # type: ignore[override]
-        """In `connect(...).sendall(part)` the program keeps no socket. It can write no more, so the part is its whole stream."""
-        is_kept = sys.getrefcount(args[0]) > _UNKEPT + 1  # The socket's family has one reference.
-        self: Socket = args[0]
-        Watched.sendall(*args)
-        if not is_kept and len(self._family) == 1 and not self._stream.handed_out:
-            self._stream.hold()
+    sendall = _whole_if_unkept(Watched.sendall)
+    sendfile = _whole_if_unkept(Watched.sendfile)
 
     def dup(self) -> Socket:
         os.fstat(socket.socket.fileno(self))  # A closed socket has no duplicate.
@@ -237,6 +247,10 @@ class FileEnd:
         """Answers `seekable`, which `io.TextIOWrapper` asks of the file that it is put around."""
         self.wrapped = True
         return False
+
+    def note_finalizer(self, _wrapper: object) -> None:
+        """A wrapper's finalizer calls this before it closes the file."""
+        self._stream.dropped |= self._socket._closed
 
     def note_buffer(self) -> int:
         """Answers `tell`, which `io.BufferedWriter` asks of the file that it is put around."""

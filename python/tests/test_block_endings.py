@@ -8,6 +8,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import faulthandler
 import gc
 import io
@@ -27,6 +28,7 @@ import tempfile
 import threading
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from multiprocessing import reduction
 from unittest import mock
 
@@ -35,6 +37,17 @@ import shufflefair
 SERVER_IP = os.environ["TEST_SERVER_IP"]  # h1's
 PORT = int(os.environ["TEST_SERVER_PORT"])
 TOO_MUCH = 200_000_000  # for a server that does not read
+
+
+def listen():
+    def on_h1():
+        if path := os.environ.get("TEST_SERVER_NAMESPACE"):
+            with open(path) as namespace:
+                assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+        return socket.create_server((SERVER_IP, PORT))
+
+    with ThreadPoolExecutor() as thread:
+        return thread.submit(on_h1).result()
 
 
 def read_to_the_end(connection):
@@ -64,7 +77,7 @@ class Endings(unittest.TestCase):
 
     def serve(self, handle):
         """Serves one connection after another, and returns a queue of what `handle` made of each."""
-        listener = socket.create_server((SERVER_IP, PORT))
+        listener = listen()
         outcomes = queue.Queue()
 
         def run():
@@ -152,9 +165,24 @@ class Endings(unittest.TestCase):
         with self.assertRaises(shufflefair.Error), self.client.coflow(timeout=20) as c:
             c.connect("h1", PORT).sendall(bytes(10_000))
 
+    def test_a_write_to_a_server_that_has_hung_up_fails_beside_idle_connections(self):
+        """In place, those leave it no standing grant."""
+        listener = listen()
+        with self.client.coflow(timeout=20) as c, contextlib.ExitStack() as idle:
+            c.accept_broken()
+            for _ in range(60):
+                idle.enter_context(c.connect("h1", PORT))
+                idle.enter_context(listener.accept()[0])
+            for pause in 0, 0.1:
+                with self.assertRaises(ConnectionError), c.connect("h1", PORT, timeout=20) as s:
+                    listener.accept()[0].close()
+                    s.recv(1)
+                    time.sleep(pause)
+                    s.sendall(bytes(TOO_MUCH))
+
     def test_a_server_that_hangs_up_at_once_is_no_success(self):
         """This is a race, which 0 to 14 blocks in 1,000 have lost. So a run can pass by luck."""
-        listener = socket.create_server((SERVER_IP, PORT))
+        listener = listen()
 
         def turn_away():
             while True:
@@ -202,9 +230,7 @@ class Endings(unittest.TestCase):
         self.assertEqual((outcomes.get(timeout=30), c.state), ("a clean end after 5 bytes", "complete"))
         with tempfile.TemporaryFile() as file, self.client.coflow() as c:
             file.truncate(5)
-            s = c.connect("h1", PORT)
-            repr(s)
-            s.sendfile(file)
+            c.connect("h1", PORT).sendfile(file)
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
     def test_what_was_handed_out_ends_cleanly_only_on_the_programs_word(self):
@@ -570,14 +596,16 @@ class Endings(unittest.TestCase):
         ways = {
             "its own": lambda s: s.makefile("w"),
             "two-way": lambda s: s.makefile("rw"),
-            "of a duplicate": lambda s: s.dup().makefile("w"),
+            "of a duplicate": lambda s: closed_but_for_its_file(s.dup()),
         }
         outcomes = self.serve(read_to_the_end)
         for name, way in ways.items():
             with self.subTest(name):
                 with self.client.coflow() as c:
-                    file = way(c.connect("h1", PORT))
-                    file.write("hello")
+                    with c.connect("h1", PORT) as s:
+                        file = way(s)
+                    with file:
+                        file.write("hello")
                 self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
     def test_a_send_through_tls_that_timed_out_ends_in_a_reset(self):
@@ -751,6 +779,7 @@ class Endings(unittest.TestCase):
             go_on.set()
             s.settimeout(None)
             s.sendfile(file, file.tell())
+            s.close()
         self.assertEqual(outcomes.get(timeout=30), f"a clean end after {size + (1 << 20)} bytes")
 
     def cut_short(self, job):
@@ -959,6 +988,7 @@ class Endings(unittest.TestCase):
         with self.client.coflow() as c:
             send = context.wrap_socket(c.connect("h1", PORT)).sendall
             send(b"hello")
+            send.__self__.close()
         self.assertRegex(outcomes.get(timeout=30), "a clean end after [1-9]")
 
     def test_a_files_write_through_tls_that_timed_out_ends_in_a_reset(self):
@@ -1013,7 +1043,7 @@ class Endings(unittest.TestCase):
                 while s.recv(2):
                     pass
                 child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=s)
-            c.connect("h1", PORT)
+            c.connect("h1", PORT).shutdown(socket.SHUT_WR)
             child.communicate(bytes(5))
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
@@ -1147,6 +1177,7 @@ class Endings(unittest.TestCase):
                 file.write(bytes(5))
                 if fails:
                     raise ValueError
+            s.close()
 
         def in_asyncio(end, size=5):
             async def send(s, fails):
@@ -1178,9 +1209,11 @@ class Endings(unittest.TestCase):
                     raise ValueError
 
         def in_a_file(s, fails):
-            with context.wrap_socket(s).makefile("wb"):
+            s = context.wrap_socket(s)
+            with s.makefile("wb"):
                 if fails:
                     raise ValueError
+            s.close()
 
         for send in in_its_with, in_a_file:
             self.check_a_try(outcomes, send, "a clean end after 0 bytes")
@@ -1233,9 +1266,9 @@ class Endings(unittest.TestCase):
                     time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
                     raise ValueError
                 self.assertEqual(outcomes.get(timeout=30), "reset")
-                with self.client.coflow() as c:
+                with self.assertRaisesRegex(shufflefair.Error, "left open"), self.client.coflow() as c:
                     write_and_drop(opened(c, mode), data)
-                self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+                self.assertEqual(outcomes.get(timeout=30), "reset")
                 with self.client.coflow() as c:
                     with opened(c, mode) as file:
                         file.write(data)

@@ -57,10 +57,12 @@ class WithServer(unittest.TestCase):
         with self.client.coflow("fan-out") as c, ThreadPoolExecutor() as threads:
 
             def send(i):
-                s = c.connect("h1" if i % 2 else SERVER_IP, PORT)
-                s.sendall(parts[i])
-                if i < 4:  # The block closes the others.
-                    s.close()
+                host = "h1" if i % 2 else SERVER_IP
+                if i < 4:
+                    with c.connect(host, PORT) as s:
+                        s.sendall(parts[i])
+                else:  # The block closes these.
+                    c.connect(host, PORT).sendall(parts[i])
 
             list(threads.map(send, range(len(parts))))
         arrived = {Digest.outcomes.get_nowait() for _ in parts}

@@ -116,14 +116,22 @@ func (l *load) job(tenant, kind, fate string, flows ...flow) {
 	if !provisional && rand.IntN(7) == 0 { // a provisional name must not be shared
 		twin.Go(func() { l.ask(l.coords[rand.IntN(len(l.coords))], "Register", tenant, name) })
 	}
+	home := rand.IntN(len(l.agents))
+	var entrances []string
+	if flows[0].connection() {
+		home = flows[0].entrance()
+		entrances = []string{hostName(home)}
+	}
 	cf, err := l.do("try", tenant, name, func(c *client.Client) (client.Coflow, error) {
 		if provisional {
-			c = l.drivers[tenant][rand.IntN(len(l.agents))]
+			c = l.drivers[tenant][home]
 		}
-		return c.TryRegister(ctx, client.Registration{Name: name, Provisional: provisional})
+		return c.TryRegister(ctx, client.Registration{Name: name, Entrances: entrances, Provisional: provisional})
 	})
 	if err != nil || cf.Ticket == "" {
-		if cf, err = l.do("register", tenant, name, func(c *client.Client) (client.Coflow, error) { return c.Register(ctx, client.Registration{Name: name}) }); err != nil {
+		if cf, err = l.do("register", tenant, name, func(c *client.Client) (client.Coflow, error) {
+			return c.Register(ctx, client.Registration{Name: name, Entrances: entrances})
+		}); err != nil {
 			return
 		}
 	}

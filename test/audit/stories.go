@@ -132,6 +132,11 @@ func soon(seconds time.Duration) context.Context {
 	return ctx
 }
 
+// registerAt gives a ticket whose connections need no leader.
+func (c *cluster) registerAt(entrance int, name string) client.Coflow {
+	return must(c.clients["small"].Register(soon(10), client.Registration{Name: name, Entrances: []string{hostName(entrance)}}))
+}
+
 func (c *cluster) register(tenant, name string) client.Coflow {
 	return must(c.clients[tenant].Register(soon(10), client.Registration{Name: name}))
 }
@@ -467,7 +472,7 @@ func unseenTunnel(c *cluster) {
 			return func() { heal(); start() }
 		}, 0},
 	} {
-		cf := c.register("small", try.name)
+		cf := c.registerAt(f.entrance(), try.name)
 		mend := try.before()
 		sleep(try.lead)
 		send, recv := c.move(cf, 0, 0, f)
@@ -496,7 +501,7 @@ func unseenTunnel(c *cluster) {
 func longSilence(begin func(c *cluster) (end func())) func(*cluster) {
 	return func(c *cluster) {
 		jobs, until := c.clients["small"], now()+90*sec
-		stream, tunnel, late := c.register("small", "stream"), c.register("small", "tunnel"), c.register("small", "late tunnel")
+		stream, tunnel, late := c.register("small", "stream"), c.register("small", "tunnel"), c.registerAt(1, "late tunnel")
 		send, recv := c.move(stream, 0, 0, flow{Src: 0, Dst: 1, Until: until})
 		near, far := c.move(tunnel, 0, 0, flow{Src: 0, Dst: 1, Until: until, Via: viaTunnel})
 		must(jobs.Seal(soon(5), stream.ID, client.FirstFlows(1)))

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/netip"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
@@ -50,23 +49,26 @@ func (s *Server) serveTunnel(w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
-	if podOf(r.Context()) != nil {
-		refuse(w, tunnel.ErrInPod)
-		return
-	}
 	// From here on the connection is either refused and closed, or counted against its tenant.
 	w.Header().Set("Connection", "close")
 	connlimit.SlotOf(r).Release()
-	caller, _ := netip.ParseAddrPort(r.RemoteAddr)
-	owner, err := tunnel.UserOf(caller, s.address.AddrPort())
+	owner, err := s.claimantOf(r)
 	if err != nil && !request.AnyUser {
 		refuse(w, &tunnel.Error{Code: tunnel.BadRequest, Message: err.Error()})
 		return
 	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
-	err = s.Tunnels.ServeEntrance(r.Context(), request, owner, func(event tunnel.Event) bool {
+	tell := func(event tunnel.Event) bool {
 		return json.NewEncoder(w).Encode(event) == nil && http.NewResponseController(w).Flush() == nil
-	})
+	}
+	switch {
+	case s.Tunnels.ServeDirect(r.Context(), request, owner, tell):
+		return
+	case owner.Pod != nil:
+		err = tunnel.ErrInPod
+	default:
+		err = s.Tunnels.ServeEntrance(r.Context(), request, owner.User, tell)
+	}
 	if err != nil {
 		refuse(w, err)
 	}

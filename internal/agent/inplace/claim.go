@@ -1,6 +1,7 @@
 package inplace
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type membership struct {
 	Ticket string `json:",omitempty"`
 	coflow.Source
 	Weight float64 `json:",omitempty"`
+	// Reserved says that the claim covers the connection's whole life. Whatever aborts it resets the connection.
+	Reserved bool `json:",omitempty"`
 }
 
 func (m membership) isUnclaimed() bool { return m.Ticket == "" }
@@ -88,11 +91,14 @@ type claim struct {
 	sender        *sender
 	receiver      *receiver
 
-	beganAt   coflow.Time // This lies ahead while a new connection waits for its turn.
-	inquireAt coflow.Time
+	beganAt    coflow.Time // This lies ahead while a new connection waits for its turn.
+	inquireAt  coflow.Time
+	deferredAt coflow.Time // The other host last said then that its server has no socket yet.
 
 	answered chan struct{} // The channel is closed once the other agent has accepted or refused.
 	refusal  error
+	over     chan struct{} // It is closed once the claim has ended.
+	failure  error         // This is why it was first aborted.
 }
 
 // A Request asks for a claim. Its maker has checked that the user owns the socket.
@@ -143,12 +149,16 @@ func (s *Service) awaitAnswer(ctx context.Context, cl *claim) error {
 		return cl.refusal
 	}
 	return s.withLock(func() error {
-		if !cl.isAnswered() {
-			cl.abort(errors.New("the other host's agent does not answer"))
-			cl.conn.update()
-		}
+		cl.giveUp()
 		return cl.refusal
 	})
+}
+
+func (cl *claim) giveUp() {
+	if !cl.isAnswered() {
+		cl.abort(errors.New("the other host's agent does not answer"))
+		cl.conn.update()
+	}
 }
 
 func (cl *claim) isAnsweredWithin(ctx context.Context, patience time.Duration) bool {
@@ -247,7 +257,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 		return nil, fmt.Errorf("%w: the tenant has %d on %s; close some connections", ErrFull, maxPerTenant, s.node.Self.Name)
 	}
 	s.claims[ticket.Tenant]++
-	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{})}
+	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{}), over: make(chan struct{})}
 	cl.Outbound = c.nextRuler()
 	s.index(cl)
 	cl.holding = s.locked.Core().Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
@@ -268,7 +278,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 // begin makes a new claim the current one.
 func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	if c.mustReset {
-		return nil, fmt.Errorf("%w with its coflow", ErrBroken)
+		return nil, ErrCutShort
 	}
 	if !ticket.Coflow.Standing() && c.State().Has(clamp.ReadsHidden) {
 		return nil, obstruction{c.service.node.Self.Name, errReadsHidden}
@@ -390,6 +400,9 @@ func (cl *claim) abort(why error) {
 	c := cl.conn
 	c.hadAbort = true
 	switch inForce := !cl.closed && cl.isAnswered(); {
+	case cl.Reserved:
+		c.mustReset = c.mustReset || cl.Ours && !c.State().Has(clamp.Gone)
+		cl.failure = cmp.Or(cl.failure, why, ErrCutShort)
 	case inForce && !cl.isUnclaimed() && c.service.locked.IsRevoked(cl.ticket): // It would otherwise run free.
 		c.mustReset = true
 	case inForce && why != nil && c.interception == notIntercepted && !errors.Is(why, ErrBroken):
@@ -425,6 +438,7 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 	}
 	s := cl.conn.service
 	cl.answer(ErrBroken)
+	close(cl.over)
 	cl.unsave()
 	s.unindex(cl)
 	s.claims[cl.ticket.Tenant]--

@@ -75,6 +75,7 @@ func (c *connection) reconcile() {
 	c.events = st.Events
 	c.followObstacle()
 	for _, cl := range c.claims {
+		cl.loseIfReset(st)
 		switch {
 		case isBroken(st) && !(cl.isJudged() && cl.Established):
 			cl.abort(ErrBroken)
@@ -147,7 +148,7 @@ func (c *connection) setMode() {
 	if c.isKeptShut() || slices.ContainsFunc(c.claims, (*claim).holdsWindow) {
 		mode = clamp.Sending
 	}
-	if mode != clamp.Watched && c.interception == awaitingPeer {
+	if mode != clamp.Watched && (c.interception == awaitingPeer || c.State().Has(clamp.Reserved)) {
 		mode = clamp.BothWays
 	}
 	if mode == c.mode {
@@ -187,6 +188,7 @@ func (c *connection) check() {
 		}
 		if cl.receiver != nil {
 			cl.receiver.checkReader(now)
+			cl.receiver.checkSocket()
 		}
 	}
 	st := c.State()

@@ -35,6 +35,7 @@ var errNoNetwork = errors.New("scheduling in place needs root")
 
 func TestMain(m *testing.M) {
 	cluster.RunChild()
+	runGoBlock()
 	if os.Geteuid() == 0 {
 		errNoNetwork = netns.Isolate()
 	}

@@ -13,6 +13,7 @@
 // connections run at the floor, so a restart breaks nothing.
 //
 //	claim.go, accept.go, restore.go    a claim's life on its own host, on the other, and across a restart
+//	reservation.go                     a claim that comes before its connection
 //	header.go                          what a flow tells the other host of its claim
 //	keptslots.go                       released connections that may be claimed again
 //	connection.go                      one socket, and its mode
@@ -82,13 +83,14 @@ type Service struct {
 	agent  *agent.Agent
 	locked *agent.Locked
 
-	byTuple   map[clamp.Tuple]*connection // This map holds the newest connection with those addresses.
-	byNumber  map[uint32]*connection
-	kept      keptSlots
-	byCoflow  map[coflow.ID]map[*claim]struct{}
-	byName    map[claimName]*claim
-	claims    map[coflow.Tenant]int
-	lossNotes map[coflow.ID]uint32
+	byTuple      map[clamp.Tuple]*connection // This map holds the newest connection with those addresses.
+	byNumber     map[uint32]*connection
+	kept         keptSlots
+	byCoflow     map[coflow.ID]map[*claim]struct{}
+	byName       map[claimName]*claim
+	claims       map[coflow.Tenant]int
+	lossNotes    map[coflow.ID]uint32
+	reservations map[clamp.Tuple]*Reservation
 	unclaimedState
 	floor           coflow.Rate // Each connection gets this much while either of its agents is absent.
 	lastNote        uint32      // This is the highest key that a claim's note has had.
@@ -134,17 +136,18 @@ func OpenInBackground(n *config.Node[config.Host], log *slog.Logger) *Service {
 
 func newService(n *config.Node[config.Host], log *slog.Logger) *Service {
 	return &Service{
-		node:      n,
-		log:       log,
-		byTuple:   map[clamp.Tuple]*connection{},
-		byNumber:  map[uint32]*connection{},
-		byCoflow:  map[coflow.ID]map[*claim]struct{}{},
-		byName:    map[claimName]*claim{},
-		lossNotes: map[coflow.ID]uint32{},
-		claims:    map[coflow.Tenant]int{},
-		running:   make(chan struct{}),
-		adopted:   make(chan struct{}, 1),
-		loaded:    make(chan struct{}),
+		node:         n,
+		log:          log,
+		byTuple:      map[clamp.Tuple]*connection{},
+		byNumber:     map[uint32]*connection{},
+		byCoflow:     map[coflow.ID]map[*claim]struct{}{},
+		byName:       map[claimName]*claim{},
+		lossNotes:    map[coflow.ID]uint32{},
+		claims:       map[coflow.Tenant]int{},
+		reservations: map[clamp.Tuple]*Reservation{},
+		running:      make(chan struct{}),
+		adopted:      make(chan struct{}, 1),
+		loaded:       make(chan struct{}),
 	}
 }
 
@@ -183,6 +186,16 @@ func (s *Service) load() {
 func (s *Service) Unavailable() error {
 	<-s.loaded
 	return s.unavailable
+}
+
+// IsReady reports whether a claim would be taken up at once.
+func (s *Service) IsReady() bool {
+	select {
+	case <-s.running:
+		return s.unavailable == nil
+	default:
+		return false
+	}
 }
 
 // Close leaves the connections to the kernel's floor. Call it after closing the agent.
@@ -327,7 +340,14 @@ func (s *Service) watch(conn *clamp.Conn) *connection {
 	if s.byTuple[c.Tuple] == nil || !st.Has(clamp.Gone) {
 		s.byTuple[c.Tuple] = c
 	}
+	if st.Has(clamp.Reserved) && s.wheel.sweep > 0 {
+		s.renewHeartbeat()
+		clock.Wake(s.adopted)
+	}
 	s.byNumber[c.Number] = c
+	if st.Has(clamp.Reserved) {
+		c.takeOverReserved()
+	}
 	c.stir()
 	return c
 }

@@ -22,7 +22,7 @@ import (
 func TestARebootLeavesACoflowWithAConnectionOpenUnverified(t *testing.T) {
 	testenv.Long(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})
-	cf := b.register()
+	cf := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
 	endOutage := b.inject(fault.KillCoordinators, 0)
 	p := b.claim(b.connect(0, 1), cf)
 	must(p.client.Write(make([]byte, 20*coflow.KB)))

@@ -69,6 +69,7 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 			_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
 		}
 	}
+	cl.conn.Admit()
 	cl.answer(nil) // The note comes first, since the program may write as soon as it has its answer.
 	if cl.conn.interception == awaitingPeer {
 		cl.conn.interception = intercepted
@@ -170,6 +171,15 @@ func (r *receiver) checkArrival(now coflow.Time) {
 	r.overdueAt = 0
 	if missing := r.end() - r.ruler.offset(next, cl.conn.State().ReceivedTotal); missing > 0 {
 		cl.lose(missing, "missing")
+	}
+}
+
+// checkSocket loses the claim if its sender has bytes for a socket that is gone. They would get no credit, and so no reset.
+func (r *receiver) checkSocket() {
+	cl, st := r.claim, r.claim.conn.State()
+	end, known := cl.conn.OwnedUpTo(clamp.OwnerOf(cl.Serial))
+	if unread := end.Since(st.Received); known && unread > 0 && st.Has(clamp.Gone) && !r.finished {
+		cl.lose(coflow.Bytes(unread), "unread")
 	}
 }
 

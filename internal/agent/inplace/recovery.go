@@ -70,6 +70,9 @@ func (c *connection) recoverFromLoss(st clamp.State) {
 	if st.Acked == c.recovery.acked && st.Acked != st.Sent {
 		c.inject(undoBackoff | prompt) // If this host's own queue dropped the bytes, TCP waits for its window.
 	}
+	if st.Has(clamp.FinSeen) && st.Acked == c.recovery.acked && st.Written.Since(st.Acked) > 0 {
+		c.inject(pingPeer) // If its socket is gone, only a relayed signal can reach it.
+	}
 	if c.WindowReopened() && now >= c.recovery.advertiseAt {
 		c.recovery.advertiseAt = now + advertisePeriod
 		c.inject(advertiseReceiveWindow)

@@ -60,7 +60,7 @@ func TestARepeatedClaimWaitsForBothAgents(t *testing.T) {
 func TestTheServersHostSpeaksForAClaimThatItsMakerForgot(t *testing.T) {
 	testenv.Long(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})
-	cf := b.register()
+	cf := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h1"}}))
 	endOutage := b.inject(fault.KillCoordinators, 0)
 	p := b.claim(b.connect(0, 1), cf)
 	must(p.client.Write([]byte("upload")))

@@ -187,6 +187,7 @@ func (s *sender) failed(err error) {
 	refused := refusalIn(err)
 	isEarly := errors.Is(refused, ErrBroken) && cl.mayPrecedeHandshake()
 	if now := cl.conn.service.locked.Now(); isEarly {
+		cl.deferredAt = now
 		s.reopenAt = min(s.reopenAt, now+handshakePause(now-cl.beganAt))
 	}
 	switch {
@@ -198,7 +199,7 @@ func (s *sender) failed(err error) {
 		cl.abort(refused)
 	case errors.Is(err, host.ErrCoflowEnded) && cl.isAnswered() && !cl.closed:
 		// The claim stays until this host hears how the coflow ended, which decides whether the connection is reset.
-	case !cl.isAnswered(), errors.Is(err, host.ErrNotSealed), errors.Is(err, host.ErrCoflowEnded):
+	case !cl.isAnswered() && !cl.Reserved, errors.Is(err, host.ErrNotSealed), errors.Is(err, host.ErrCoflowEnded):
 		cl.abort(err)
 	case cl.closed && errors.Is(err, host.ErrPeerLost) && (cl.Ours || !cl.isJudged()): // Else the judge may yet come back and ask.
 		cl.abort(err)
@@ -208,7 +209,11 @@ func (s *sender) failed(err error) {
 // mayPrecedeHandshake reports whether the server's host may lack the socket only because the handshake's last ACK has yet
 // to arrive there.
 func (cl *claim) mayPrecedeHandshake() bool {
-	return cl.Ours && !cl.closed && !cl.isAnswered() && cl.conn.service.locked.Now() < cl.beganAt+handshakeTimeout
+	patience := handshakeTimeout
+	if cl.Reserved && !cl.conn.State().Has(clamp.FinSeen) {
+		patience = backlogTimeout
+	}
+	return cl.Ours && !cl.closed && !cl.isAnswered() && cl.conn.service.locked.Now() < cl.beganAt+patience
 }
 
 func (s *sender) abort(why error) {

@@ -4,60 +4,25 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
-	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster/pythontest"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// Each case of python/tests/test_block_endings.py is a subtest, with a port and a tenant of its own on one cluster.
 func TestHowAPythonBlockEnds(t *testing.T) {
-	testenv.Long(t)
-	testenv.Need(t, "python3")
 	t.Parallel()
-	const script = "../../../python/tests/test_block_endings.py"
-	cases := regexp.MustCompile(`(?m)^    def test_(\w+)`).FindAllStringSubmatch(string(must(os.ReadFile(script))), -1)
-	if len(cases) == 0 {
-		t.Fatal("found no case in", script)
-	}
-	var tenants []config.Tenant
-	for i := range cases {
-		tenants = append(tenants, config.Tenant{Name: fmt.Sprint("case", i), Weight: 1, MaxActive: 1})
-	}
-	c := cluster.ForTest(t, cluster.Options{Hosts: 2, Members: 1, Capacity: 4 * capacity, Tenants: tenants, Edit: func(c *config.Cluster) {
-		c.TunnelPorts = config.Ports{{First: allowedPort, Last: uint16(allowedPort + len(cases))}}
-	}})
-	server, _, _ := net.SplitHostPort(c.Config.Hosts[1].Address)
-	for i, found := range cases {
-		t.Run(found[1], func(t *testing.T) {
-			t.Parallel()
-			patience := 2 * time.Minute
-			if found[1] == "a_server_that_hangs_up_at_once_is_no_success" {
-				patience = 6 * time.Minute // It limits each of its 2,000 blocks by itself. Their sum depends on the machine.
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), patience)
-			defer cancel()
-			tests := exec.CommandContext(ctx, "python3", "-B", script, "Endings.test_"+found[1])
-			tests.Env = append(os.Environ(), "PYTHONPATH=../../../python", "TEST_SERVER_IP="+server, fmt.Sprint("TEST_SERVER_PORT=", allowedPort+i),
-				"SHUFFLEFAIR_AGENT="+c.Socket(0), "SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+c.Secrets.TenantTokens[tenants[i].Name])
-			if out, err := tests.CombinedOutput(); err != nil {
-				t.Errorf("%v\n%s", err, out)
-			}
-		})
-	}
+	pythontest.Endings(t, func(o cluster.Options) (*cluster.Cluster, []string) { return cluster.ForTest(t, o), nil })
 }
 
 func TestGosCoflowLeavesNoCoflowWhenItGivesUpInTheQueue(t *testing.T) {

@@ -194,7 +194,8 @@ func TestWhatDiesWithAnAgentLeavesItsCoflowUnverified(t *testing.T) {
 	other := *b.testbed
 	other.job = b.Client(otherTenant, 0)
 	earlier, moved, movedLate, theirs := b.register(), b.register(), b.register(), other.register()
-	idlePort, unusedOpen, lastRead, untouched, elsewhere := b.register(), b.register(), b.register(), b.register(), b.register()
+	idlePort, unusedOpen, lastRead, untouched := b.register(), b.register(), b.register(), b.register()
+	elsewhere := must(b.job.Register(b.ctx, client.Registration{}))
 	var ends []*net.TCPConn
 	for id := range uint64(3) {
 		near, far := b.dial(1+id, earlier)

@@ -30,6 +30,8 @@ type Request struct {
 	// then send at the tenant's expense. Turn it on if the program runs as another user, on a host whose users are all trusted.
 	// See journal/decisions/tunnels.md.
 	AnyUser bool `json:"any_user,omitempty"` // and not only the user who asks
+	// Direct goes with Once, and says that the caller understands the event Direct.
+	Direct bool `json:"direct,omitempty"`
 }
 
 // A Kind is a kind of Event.
@@ -38,6 +40,7 @@ type Kind string
 // The kinds. Listening comes first. Each Accepted is followed by Finished or Broken, which may come after Closed.
 const (
 	Listening Kind = "listening"
+	Direct    Kind = "direct" // in place of Listening: bind to From, and connect to the server itself
 	Refused   Kind = "refused"
 	Accepted  Kind = "accepted"
 	Finished  Kind = "finished"

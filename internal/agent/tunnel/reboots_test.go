@@ -26,18 +26,19 @@ func TestARestartLeavesOnlyOlderCoflowsThatNeedItsHostUnverified(t *testing.T) {
 				t.Parallel()
 				b := newTestbed(t)
 				h0, h1 := []string{"h0"}, []string{"h1"}
+				plain := func() client.Coflow { return must(b.job.Register(b.ctx, client.Registration{})) }
 				cases := []struct {
 					cf       client.Coflow
 					seal     client.Seal
 					want     client.State
 					succeeds bool
 				}{
-					{b.register(), client.Seal{Tunnels: true}, client.Unverified, false},
-					{b.register(), client.Seal{Tunnels: true, Hosts: h0}, client.Unverified, false},
-					{b.register(), client.Seal{Tunnels: true, Hosts: h1}, client.Complete, true},
-					{b.register(), client.Seal{Tunnels: true, AcceptBroken: true}, client.Unverified, true},
-					{b.register(), client.Seal{Tunnels: true, Received: true}, client.Complete, true},
-					{b.register(), client.Seal{}, client.Complete, true},
+					{plain(), client.Seal{Tunnels: true}, client.Unverified, false},
+					{plain(), client.Seal{Tunnels: true, Hosts: h0}, client.Unverified, false},
+					{plain(), client.Seal{Tunnels: true, Hosts: h1}, client.Complete, true},
+					{plain(), client.Seal{Tunnels: true, AcceptBroken: true}, client.Unverified, true},
+					{plain(), client.Seal{Tunnels: true, Received: true}, client.Complete, true},
+					{plain(), client.Seal{}, client.Complete, true},
 				}
 				b.suffer(mishap{near: kind}, func() {})
 				b.check(b.AwaitLeases(b.ctx))

@@ -148,7 +148,7 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 	struct tcp_sock *tp = sk ? bpf_skc_to_tcp_sock(sk) : NULL;
 	if (!sk || !tp || sk->state == BPF_TCP_LISTEN) // A listener answers for a socket that has just ended.
 		return NEXT_PROGRAM;
-	__u32 events = slot->mss ? 0 : INTERCEPTED;
+	__u32 events = slot->mss ? 0 : slot->events & RESERVED && !has_port(agent->ports, s.tuple.peer_port) ? RESERVED : INTERCEPTED;
 	record_unlocked(slot, tp, sk);
 	if (events) // The agent takes a slot for ready once it has been measured.
 		__sync_fetch_and_or(&slot->events, events);

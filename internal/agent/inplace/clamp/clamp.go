@@ -59,7 +59,7 @@ func Open(pins string, interfaces []string, pods string) (*Kernel, error) {
 		err = k.load()
 	}
 	if err == nil {
-		err = k.attach()
+		err = errors.Join(k.unreserveAll(), k.attach())
 	}
 	if err == nil {
 		err = k.trace()

@@ -33,13 +33,14 @@ static __always_inline bool tag_socket(struct bpf_sock *sk, struct slot *slot, _
 	return true;
 }
 
-// intercept gives a slot to a connection that this host is opening to a listed port, before it can move a byte. Its windows
+// intercept gives a slot to a connection that this host is opening to a listed port or from a reserved one, before it can move a byte. Its windows
 // stay shut until the agent has seen it, or a program could do its work in connections that are too short to be seen.
 // check_connected reports those that it leaves alone.
 static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 {
 	struct agent *agent = find_agent();
-	if (!agent || !(has_port(agent->ports, s->tuple.peer_port) || has_port(agent->named_ports, s->tuple.peer_port)))
+	bool is_reserved = bpf_map_lookup_elem(&reserved, &s->tuple);
+	if (!agent || !(is_reserved || has_port(agent->ports, s->tuple.peer_port) || has_port(agent->named_ports, s->tuple.peer_port)))
 		return;
 	struct bpf_sock *sk = find_socket(skb, &s->tuple, true);
 	if (!sk)
@@ -50,7 +51,8 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	bool answers = tp && after(ack, tp->snd_una) && !after(ack, tp->write_seq);
 	if (answers && agent->has_pods)
 		note_server(skb, agent, s, sk);
-	answers = answers && classify_server(agent, &s->tuple, server_of(sk)) == LISTED_SERVER && !obstacle_in_segment(skb, s) && !obstacle_now(tp, &interface);
+	answers = answers && (is_reserved || classify_server(agent, &s->tuple, server_of(sk)) == LISTED_SERVER);
+	answers = answers && !obstacle_in_segment(skb, s) && !obstacle_now(tp, &interface);
 	__u64 namespace = tp ? namespace_of(tp) : 0;
 	__u32 user = tp ? ((struct sock *)tp)->sk_uid.val : 0;
 	__u64 cgroup = tp ? cgroup_of((struct sock *)tp) : 0;
@@ -70,7 +72,7 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	}
 
 	__u64 now = bpf_ktime_get_ns();
-	__u32 room = now > agent->expires ? FIRST_REQUEST : 0;
+	__u32 room = now > agent->expires && !is_reserved ? FIRST_REQUEST : 0;
 	__u32 peer_seq = bpf_ntohl(s->tcp.seq) + 1;
 	begin_lanes(slot, ack, peer_seq);
 	slot->lanes.limit[SEND] += room;
@@ -79,7 +81,8 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	slot->ack_and_edge = (__u64)(ack + bpf_ntohs(s->tcp.window)) << 32 | ack;
 	slot->written = slot->sent = ack;
 	slot->peer_seq = slot->read = peer_seq;
-	slot->events = slot->mss = 0;
+	slot->mss = 0;
+	slot->events = is_reserved ? RESERVED : 0;
 	__builtin_memset(slot->milestones, 0, sizeof slot->milestones);
 	slot->receive_window = slot->obstacle = slot->bypassed = 0;
 	slot->namespace = namespace;

@@ -67,6 +67,7 @@ const (
 	bpfEventABANDONED    bpfEvent = 8
 	bpfEventINTERCEPTED  bpfEvent = 16
 	bpfEventREADS_HIDDEN bpfEvent = 32
+	bpfEventRESERVED     bpfEvent = 64
 )
 
 type bpfHeld uint32
@@ -303,6 +304,7 @@ const (
 	bpfMapInterfaces   = "interfaces"
 	bpfMapMisses       = "misses"
 	bpfMapNotes        = "notes"
+	bpfMapReserved     = "reserved"
 	bpfMapServers      = "servers"
 	bpfMapSlotNumbers  = "slot_numbers"
 	bpfMapSlots        = "slots"
@@ -389,6 +391,7 @@ type bpfMapSpecs struct {
 	Interfaces  *ebpf.MapSpec `ebpf:"interfaces"`
 	Misses      *ebpf.MapSpec `ebpf:"misses"`
 	Notes       *ebpf.MapSpec `ebpf:"notes"`
+	Reserved    *ebpf.MapSpec `ebpf:"reserved"`
 	Servers     *ebpf.MapSpec `ebpf:"servers"`
 	SlotNumbers *ebpf.MapSpec `ebpf:"slot_numbers"`
 	Slots       *ebpf.MapSpec `ebpf:"slots"`
@@ -427,6 +430,7 @@ type bpfMaps struct {
 	Interfaces  *ebpf.Map `ebpf:"interfaces"`
 	Misses      *ebpf.Map `ebpf:"misses"`
 	Notes       *ebpf.Map `ebpf:"notes"`
+	Reserved    *ebpf.Map `ebpf:"reserved"`
 	Servers     *ebpf.Map `ebpf:"servers"`
 	SlotNumbers *ebpf.Map `ebpf:"slot_numbers"`
 	Slots       *ebpf.Map `ebpf:"slots"`
@@ -441,6 +445,7 @@ func (m *bpfMaps) Close() error {
 		m.Interfaces,
 		m.Misses,
 		m.Notes,
+		m.Reserved,
 		m.Servers,
 		m.SlotNumbers,
 		m.Slots,

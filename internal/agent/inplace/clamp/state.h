@@ -26,7 +26,7 @@
 enum side { EGRESS, INGRESS, SIDES };
 enum stage { ASK, CREDIT, SEND, STAGES }; // Package lane describes them.
 enum mode { WATCHED, SENDING, BOTH_WAYS };
-enum event { FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16, READS_HIDDEN = 32 };
+enum event { FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16, READS_HIDDEN = 32, RESERVED = 64 };
 // A window is reopened if the socket has advertised zero and then more, and has received nothing since.
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
 enum owner_flag { OWNER_ENDS = 1 };
@@ -243,6 +243,15 @@ struct {
 	__type(key, struct endpoint);
 	__type(value, __u8);
 } cluster SEC(".maps");
+
+// The agent awaits connections with these addresses.
+struct {
+	__uint(type, BPF_MAP_TYPE_HASH);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__uint(max_entries, MAX_CONNS);
+	__type(key, struct tuple);
+	__type(value, __u8);
+} reserved SEC(".maps");
 
 // Any record wakes the agent.
 struct {

@@ -31,7 +31,7 @@ const (
 	BothWays = Mode(bpfModeBOTH_WAYS) // Both are limited.
 )
 
-// Events are what has happened to a connection. None is ever taken back.
+// Events are what has happened to a connection. Only Reserved is ever taken back.
 type Events uint32
 
 // The events.
@@ -41,6 +41,7 @@ const (
 	Gone        = Events(bpfEventGONE)         // The connection has ended, by a close, a reset or a time-out. Its program may still read what had arrived.
 	Abandoned   = Events(bpfEventABANDONED)    // It is Gone, and its program has closed the socket too.
 	Intercepted = Events(bpfEventINTERCEPTED)  // This host opened it to a listed port, and the kernel has held it both ways from the start.
+	Reserved    = Events(bpfEventRESERVED)     // See Reserve.
 	ReadsHidden = Events(bpfEventREADS_HIDDEN) // A layer above TCP, such as Multipath or the kernel's TLS, takes bytes from the socket before the program does.
 )
 

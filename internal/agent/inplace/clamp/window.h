@@ -107,6 +107,8 @@ static __always_inline bool limits_receiving(struct agent *agent, struct slot *s
 // little at a time could use the unit on every round trip, so what passes the limit is held to a rate.
 static __always_inline __u32 receive_window(struct slot *slot, __u32 ack, __u64 now)
 {
+	if (FRESH(slot->events) & RESERVED) // Not even a FIN may come, or the server's socket could be gone before its agent looks.
+		return 0;
 	__u32 limit = FRESH(slot->lanes.limit[CREDIT]), scale = slot->scale[INGRESS];
 	__s64 passed = since(ack, later(limit, slot->last_ack[INGRESS]));
 	if (passed > 0)
