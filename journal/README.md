@@ -57,7 +57,8 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [What may complete or fail a coflow](decisions/evidence.md)
 - 2027-01-05 [When a tunnel is over, and what it has carried](decisions/the-end-of-a-tunnel.md)
 - 2027-01-08 [One rule for completion](decisions/one-rule-for-completion.md)
-- 2027-01-08 [What only the job knows](decisions/what-only-the-job-knows.md)
+- 2027-01-08 [What only the job knows](decisions/what-only-the-job-knows.md): **superseded**
+- 2027-01-08 [No switch for a right answer](decisions/no-switch-for-a-right-answer.md)
 - 2027-01-08 [How a client tells a clean end from a broken one, and when it gives its word](decisions/when-a-client-gives-its-word.md)
 - 2027-01-08 [A cluster of one grows only on new ports](decisions/growing-from-one.md)
 - 2027-01-08 [Why a coordinator that returns is safe, and when it must wait](decisions/why-recovery-is-safe.md)
@@ -116,6 +117,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [A short manual, and what left it](decisions/a-short-manual.md)
 - 2027-01-08 [Granting in the kernel, so that no byte waits for a process](decisions/in-band.md)
 - 2027-01-08 [What a claim costs](decisions/what-a-claim-costs.md)
+- 2027-01-08 [Blocks in place](decisions/blocks-in-place.md)
 - 2027-01-08 [Scheduling pods from inside their namespaces](decisions/pods.md)
 - 2027-01-08 [Racks: large coflows yield to delay](decisions/racks.md)
 - 2027-01-08 [Coflows that nobody names](decisions/inferred-coflows.md)

@@ -62,7 +62,7 @@ Claims in place outlive their agent in the kernel's notes, so a successor still 
   waits two seconds for its directory, and then refuses. So a cut-off member also refuses tickets that were signed after another host's removal.
 - **D128.** A move with a ticket that cannot be verified may be honest. It raises a doubt, and the leader takes that only if the coflow belongs to a tenant that the pool has proved to be.
 - **K61** stays a limit. A seal of flows alone is the job's list. A connection outside it is reset at both ends and its owner is told, and it fails the coflow if the leader has heard of it in time.
-  Closing that race needs a commit on the connection's path, or a wait for every dead bystander, or tickets that forbid connections, which breaks documented use. [A switch](what-only-the-job-knows.md) now offers the last.
+  Closing that race needs a commit on the connection's path, or a wait for every dead bystander, or tickets that forbid connections, which breaks documented use. It has [since been closed](no-switch-for-a-right-answer.md) by the first, for plain tickets only.
 
 A seal that names no hosts asks all of them. Any restart, join or removal during its coflow's life then leaves it unverified, where a reboot used to fail it. Naming the hosts avoids that.
 

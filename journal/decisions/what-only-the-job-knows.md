@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current
+Status: superseded by [No switch for a right answer](no-switch-for-a-right-answer.md)
 
 [One rule for completion](one-rule-for-completion.md) left four answers that a job can take wrongly: K61, D121, T210 and C113. [A second reader](../measurements/a-second-reader-of-the-endings.md) staged them on real processes.
 They have one root. In each, a faulty run looks to us exactly like a sound run that release 0.2.0 promises to let succeed. Only the job can tell the two apart.

@@ -40,6 +40,8 @@ def _watch(stream: Stream, transport: Any) -> None:
         if stream.state is State.OPEN:
             stream.reset_if_failing(sys.exc_info()[1])
             stream.hold()
+        if stream.state is State.RESET and transport.get_write_buffer_size():
+            transport.abort()  # Sending those bytes would fail, and hide the job's own exception.
 
     def abort(error: BaseException | None) -> None:
         if stream.state is State.OPEN or transport.get_write_buffer_size():

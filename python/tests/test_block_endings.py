@@ -39,12 +39,12 @@ PORT = int(os.environ["TEST_SERVER_PORT"])
 TOO_MUCH = 200_000_000  # for a server that does not read
 
 
-def listen():
+def listen(backlog=None):
     def on_h1():
         if path := os.environ.get("TEST_SERVER_NAMESPACE"):
             with open(path) as namespace:
                 assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
-        return socket.create_server((SERVER_IP, PORT))
+        return socket.create_server((SERVER_IP, PORT), backlog=backlog)
 
     with ThreadPoolExecutor() as thread:
         return thread.submit(on_h1).result()
@@ -75,9 +75,9 @@ class Endings(unittest.TestCase):
     def setUp(self):
         self.client = shufflefair.Client()
 
-    def serve(self, handle):
+    def serve(self, handle, backlog=None):
         """Serves one connection after another, and returns a queue of what `handle` made of each."""
-        listener = listen()
+        listener = listen(backlog)
         outcomes = queue.Queue()
 
         def run():
@@ -179,6 +179,20 @@ class Endings(unittest.TestCase):
                     s.recv(1)
                     time.sleep(pause)
                     s.sendall(bytes(TOO_MUCH))
+
+    def test_a_burst_gets_through_a_short_backlog(self):
+        def answer_slowly(connection):
+            time.sleep(0.01)
+            connection.sendall(connection.recv(1))
+
+        def ask(number):
+            with c.connect("h1", PORT) as s:
+                s.sendall(bytes([number]))
+                return s.recv(1)[0]
+
+        self.serve(answer_slowly, backlog=5)
+        with self.client.coflow() as c, ThreadPoolExecutor(20) as threads:
+            self.assertEqual(list(threads.map(ask, range(20))), list(range(20)))
 
     def test_a_server_that_hangs_up_at_once_is_no_success(self):
         """This is a race, which 0 to 14 blocks in 1,000 have lost. So a run can pass by luck."""

@@ -21,6 +21,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster/pythontest"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // Both programs send their standard input to h1, and print the answer's digest and the coflow's end. They fail half way if
@@ -48,6 +49,10 @@ func runGoBlock() {
 	jobs := must(client.New(client.Config{
 		Coordinators: []string{os.Getenv(goBlockVariable)}, CA: []byte(os.Getenv("TEST_CA")), Token: os.Getenv("SHUFFLEFAIR_TOKEN"), Agent: os.Getenv("SHUFFLEFAIR_AGENT"),
 	}))
+	if len(os.Args) > 1 {
+		goUploads(jobs, os.Args[1])
+		os.Exit(0)
+	}
 	ended := must(jobs.Coflow(context.Background(), "", func(s *client.Scope) error {
 		conn := must(s.Connect("h1", serverPort))
 		defer conn.Close()
@@ -76,6 +81,7 @@ type block struct {
 }
 
 func inEachLanguage(t *testing.T, o cluster.Options, test func(*testbed, func() block)) {
+	testenv.Need(t, "python3")
 	o.Hosts, o.Faulty = 2, true
 	for language, argv := range map[string][]string{"Python": {"python3", "-B", "-c", pythonBlock}, "Go": {must(os.Executable())}} {
 		t.Run(language, func(t *testing.T) {
@@ -93,7 +99,7 @@ func (b *testbed) startBlock(argv []string) block {
 		"SHUFFLEFAIR_AGENT="+b.Socket(0), "SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+b.Secrets.TenantTokens[cluster.DefaultTenant])
 	k := block{b, command, must(command.StdinPipe()), bufio.NewReader(must(command.StdoutPipe()))}
 	command.Stderr = command.Stdout
-	b.check(command.Start())
+	must(0, command.Start())
 	return k
 }
 
@@ -213,6 +219,17 @@ func TestABlockThatFailsInPlaceResetsItsConnections(t *testing.T) {
 	})
 }
 
+func TestABlockInAPodReachesAHost(t *testing.T) {
+	testenv.Need(t, "python3")
+	b := newPodbed(t, false, cluster.Options{Hosts: 2})
+	from := b.start(0, "10.200.0.2")
+	k := b.startBlock([]string{"nsenter", "--net=" + from.Path(), "python3", "-B", "-c", pythonBlock})
+	conn := must(b.servers[1].Accept())
+	must(io.WriteString(conn, "hello"))
+	b.check(conn.Close())
+	k.expectSuccess([]byte("hello"))
+}
+
 func TestHowAPythonBlockEndsInPlace(t *testing.T) {
 	pythontest.Endings(t, func(o cluster.Options) (*cluster.Cluster, []string) {
 		b := newTestbed(t, o)
@@ -222,6 +239,7 @@ func TestHowAPythonBlockEndsInPlace(t *testing.T) {
 }
 
 func TestABlockTakesATunnelWhereTheHostsAllowNothingElse(t *testing.T) {
+	testenv.Long(t)
 	movesLittle(t)
 	drop := func(port int) func(*testbed) {
 		return func(b *testbed) {

@@ -21,6 +21,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // Package agent tests streams against the real agent. These tests script one, for what a real one rarely or never does.
@@ -481,7 +482,7 @@ func readAcrossARestart(t *testing.T, cause wire.Cause) (read, confirmed error) 
 	case <-time.After(20 * time.Millisecond):
 	}
 	a.say(wire.Local{Op: wire.OpClosed, Stream: stream, Cause: cause}, "")
-	return <-ended, r.Confirm()
+	return <-ended, r.Confirm(t.Context())
 }
 
 // A task exits once it has seen the end.
