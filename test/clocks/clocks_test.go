@@ -338,7 +338,7 @@ func TestAnExpiredTicketHoldsUpNoOtherFlow(t *testing.T) {
 // It calls meanwhile when every node is down, and wants the coflow unverified, since nobody is left who knows of the loss.
 func (s *site) loseUpload(meanwhile func()) {
 	s.Helper()
-	cf := s.register()
+	cf := must(s.job.Register(s.ctx, client.Registration{Entrances: []string{"h0"}}))
 	server := must(net.Listen("tcp", fmt.Sprint(s.TunnelTarget(1), ":", serverPort)))
 	defer server.Close()
 	startMembers := s.inject(fault.KillCoordinators, 0)
