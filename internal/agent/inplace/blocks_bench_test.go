@@ -73,7 +73,9 @@ func BenchmarkBlocks(b *testing.B) {
 			bed := newUploadBed(b, way == "in-place")
 			plain := map[string]string{"plain": bed.network.Addr(1).String()}[way]
 			b.Run("Go", func(b *testing.B) { bed.startBlock([]string{must(os.Executable()), plain}).timeUploads(b) })
-			b.Run("Python", func(b *testing.B) { bed.startBlock([]string{"python3", "-B", "-c", pythonUploads, plain}).timeUploads(b) })
+			b.Run("Python", func(b *testing.B) {
+				bed.startBlock([]string{"python3", "-B", "-c", pythonUploads, plain}).timeUploads(b)
+			})
 		})
 	}
 }

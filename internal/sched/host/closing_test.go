@@ -42,7 +42,9 @@ func TestACloseWaitsForOlderOrdersAndRefusesNewerOnes(t *testing.T) {
 		t.Errorf("it answered %v with orders unread, and then %v", early, late)
 	}
 	a.DelaySeals()
-	a.lease(func(l *wire.Lease) { l.Sealed = []wire.Sealed{{Coflow: homeTicket.Coflow, Seal: coflow.Seal{Tunnels: true}}} })
+	a.lease(func(l *wire.Lease) {
+		l.Sealed = []wire.Sealed{{Coflow: homeTicket.Coflow, Seal: coflow.Seal{Tunnels: true}}}
+	})
 	if err := a.HoldForOrder(s.now, homeTicket); !errors.Is(err, ErrNotSealed) {
 		t.Errorf("an order between the answer and the leader's seal gave %v", err)
 	}
