@@ -37,7 +37,7 @@ func Install(ctx context.Context, name string, progress io.Writer, options []str
 	if _, err := os.Stat(dir); err == nil {
 		return dir, nil
 	}
-	fmt.Fprintf(progress, "fetching %s (about 400 MB) into %s\n", name, dir)
+	fmt.Fprintf(progress, "fetching %s (up to 400 MB) into %s\n", name, dir)
 	partial := fmt.Sprint(dir, ".partial-", os.Getpid())
 	defer os.RemoveAll(partial)
 	arguments := slices.Concat([]string{"-m", "pip", "install", "--quiet"}, options, []string{"--target", partial}, packages)

@@ -30,6 +30,7 @@ type Comparison struct {
 	SortBytes     coflow.Bytes `json:"sort_bytes"`
 	SortExecutors int          `json:"sort_executors_per_worker"`
 	QueryBytes    coflow.Bytes `json:"query_bytes"`
+	TPCDS         bool         `json:"tpcds,omitempty"` // The queries are TPC-DS's at scale 1, and QueryBytes does not apply.
 	// QueryEvery is the queries' period, so that both sides are offered the same work. A late query delays the next.
 	QueryEvery time.Duration `json:"query_every_ns"`
 	Secured    bool          `json:"secured"`        // with Spark's authentication and encryption
@@ -66,9 +67,13 @@ const (
 // Run needs netns.Isolate and cluster.RunChild to have been called. It keeps its logs only if it fails.
 func (c Comparison) Run(ctx context.Context, progress io.Writer) (turns []Turn, err error) {
 	err = c.onCluster(ctx, func(s *Standalone) error {
+		queries, err := c.prepareQueries(ctx, s, progress)
+		if err != nil {
+			return err
+		}
 		for i := range 2 * c.Rounds {
 			turn := Turn{Scheduled: i%2 == 1}
-			if err := c.runTurn(ctx, s, &turn); err != nil {
+			if err := c.runTurn(ctx, s, queries, &turn); err != nil {
 				return err
 			}
 			turns = append(turns, turn)
@@ -130,16 +135,15 @@ func (t Turn) String() string {
 	if t.Scheduled {
 		side = "scheduled:"
 	}
-	return fmt.Sprintf("%s alone: sort %.1f s, queries p50 %.2f s; together: sort %.1f s, %d queries p50 %.2f s, p95 %.2f s",
-		side, t.SortAlone, t.QueriesAlone.P50, t.Sort, len(t.Queries), queries.P50, queries.P95)
+	return fmt.Sprintf("%s alone: sort %.1f s, queries p50 %.2f s, p95 %.2f s; together: sort %.1f s, %d queries p50 %.2f s, p95 %.2f s",
+		side, t.SortAlone, t.QueriesAlone.P50, t.QueriesAlone.P95, t.Sort, len(t.Queries), queries.P50, queries.P95)
 }
 
 // runTurn starts both applications afresh, so that no turn inherits a warmer JVM than another.
-func (c Comparison) runTurn(ctx context.Context, s *Standalone, t *Turn) error {
+func (c Comparison) runTurn(ctx context.Context, s *Standalone, queries *querySet, t *Turn) error {
 	// With one map task for each executor, every host has as much to send in every turn. The reducers come in four waves.
 	mappers := c.SortExecutors * c.Workers
 	sort := Job{"large_sort", int(c.SortBytes / coflow.KB), mappers}
-	query := Job{"query", int(c.QueryBytes / coflow.KB), c.Workers}
 	before, err := s.Tunnelled(ctx)
 	if err != nil {
 		return err
@@ -152,8 +156,8 @@ func (c Comparison) runTurn(ctx context.Context, s *Standalone, t *Turn) error {
 			}
 		}
 	}()
-	prepare := func(app **App, tenant string, executors int, warmUp Job, times int) func() error {
-		conf := Conf{"spark.sql.shuffle.partitions": fmt.Sprint(4 * mappers)}
+	prepare := func(app **App, tenant string, executors int, warmUp *querySet, times int) func() error {
+		conf := warmUp.conf.with(Conf{"spark.sql.shuffle.partitions": fmt.Sprint(4 * mappers)})
 		if t.Scheduled && (c.Only == "" || c.Only == tenant) {
 			conf = conf.with(s.Plugin(tenant))
 		} else if t.Scheduled { // In a stock turn the executors take random ports, which no agent schedules.
@@ -162,46 +166,35 @@ func (c Comparison) runTurn(ctx context.Context, s *Standalone, t *Turn) error {
 		return func() (err error) {
 			*app, err = s.Submit(ctx, tenant, executors, conf)
 			if err == nil {
-				_, err = repeat(ctx, *app, warmUp, times)
+				_, err = warmUp.repeat(ctx, *app, times)
 			}
 			return err
 		}
 	}
 	var both errgroup.Group
-	both.Go(prepare(&sorter, Sorters, c.SortExecutors, Job{sort.Name, sort.Rows / 20, mappers}, 2))
-	both.Go(prepare(&asker, Askers, 1, query, 10))
+	both.Go(prepare(&sorter, Sorters, c.SortExecutors, newQuerySet(Job{sort.Name, sort.Rows / 20, mappers}), 2))
+	both.Go(prepare(&asker, Askers, 1, queries, 10))
 	if err := both.Wait(); err != nil {
 		return err
 	}
 
-	alone, err := repeat(ctx, asker, query, 9)
+	alone, err := queries.repeat(ctx, asker, 9)
 	if err != nil {
 		return err
 	}
 	t.QueriesAlone = report.Summarize(alone)
-	if alone, err = repeat(ctx, sorter, sort, 1); err != nil {
+	if alone, err = newQuerySet(sort).repeat(ctx, sorter, 1); err != nil {
 		return err
 	}
 	t.SortAlone = alone[0]
-	if err := c.together(ctx, t, sorter, sort, asker, query); err != nil {
+	if err := c.together(ctx, t, sorter, sort, asker, queries); err != nil {
 		return err
 	}
 	scheduled := map[string][]*App{"": {sorter, asker}, Sorters: {sorter}, Askers: {asker}}
 	return c.checkScheduled(ctx, s, t, before, scheduled[c.Only]...)
 }
 
-func repeat(ctx context.Context, app *App, job Job, times int) (seconds []float64, err error) {
-	for range times {
-		r, err := app.Run(ctx, job)
-		if err != nil {
-			return nil, err
-		}
-		seconds = append(seconds, r.Seconds)
-	}
-	return seconds, nil
-}
-
-func (c Comparison) together(ctx context.Context, t *Turn, sorter *App, sort Job, asker *App, query Job) error {
+func (c Comparison) together(ctx context.Context, t *Turn, sorter *App, sort Job, asker *App, queries *querySet) error {
 	sorted := make(chan error, 1)
 	go func() {
 		r, err := sorter.Run(ctx, sort)
@@ -209,11 +202,11 @@ func (c Comparison) together(ctx context.Context, t *Turn, sorter *App, sort Job
 		sorted <- err
 	}()
 	for due := time.Tick(c.QueryEvery); ; {
-		r, err := asker.Run(ctx, query)
+		seconds, err := queries.time(ctx, asker, len(t.Queries))
 		if err != nil {
 			return errors.Join(err, <-sorted)
 		}
-		t.Queries = append(t.Queries, r.Seconds)
+		t.Queries = append(t.Queries, seconds)
 		select {
 		case err := <-sorted:
 			return err

@@ -102,6 +102,14 @@ def joins(rows, partitions):
         group by 1, 2 order by revenue desc, nation, kind limit 20""").collect())
 
 
+def tpcds(number: int, _: int) -> str:
+    if not spark.catalog.tableExists("item"):
+        for file in os.scandir(spark.conf.get("spark.lab.tables")):
+            spark.read.parquet(file.path).createTempView(file.name.removesuffix(".parquet"))
+    with open(f"{spark.conf.get('spark.lab.queries')}/q{number}.sql") as text:
+        return digest(spark.sql(text.read()).collect())
+
+
 def large_blocks(rows, partitions):
     """One reducer takes one block from each mapper."""
     return digest(table(rows, partitions).repartition(1).selectExpr("sum(crc32(payload))").collect())

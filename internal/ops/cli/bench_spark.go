@@ -41,6 +41,9 @@ and fetches Spark with pip.`,
 	sortMB := flags.Int("sort-mb", 6000, "the size of the sort")
 	flags.IntVar(&c.SortExecutors, "sort-executors", 2, "the sort's executors on each worker; the queries have one")
 	queryMB := flags.Int("query-mb", 30, "the size of a query's shuffle")
+	// This shows the gain of queries that mostly compute. It is off because a turn then takes a minute longer. Turn it on to
+	// judge the gain of SQL. See journal/measurements/a-real-clusters-targets.md.
+	flags.BoolVar(&c.TPCDS, "tpcds", false, "take seven short TPC-DS queries at scale 1, whose tables and text pip fetches")
 	flags.DurationVar(&c.QueryEvery, "query-every", 3*time.Second, "the time from one query's start to the next one's")
 	// This includes the handshakes of a secured Spark in the times; their cost was not measured by itself. It is off as it is
 	// in stock Spark. Turn it on if your Spark is secured. See journal/decisions/warm-connections.md.
@@ -54,6 +57,8 @@ and fetches Spark with pip.`,
 	idle := flags.Bool("idle", false, "time a tiny query, a query with three joins and the sort, each alone on the sort's executors")
 	cmd.MarkFlagsMutuallyExclusive("link", "unshaped")
 	cmd.MarkFlagsMutuallyExclusive("idle", "only")
+	cmd.MarkFlagsMutuallyExclusive("tpcds", "idle")
+	cmd.MarkFlagsMutuallyExclusive("tpcds", "query-mb")
 	jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if c.Workers < 2 || min(c.Rounds, c.SortExecutors, *sortMB, *queryMB) < 1 || c.QueryEvery <= 0 {
@@ -75,6 +80,9 @@ and fetches Spark with pip.`,
 			return err
 		}
 		c.Home, err = spark.Fetch(cmd.Context(), *version, cmd.ErrOrStderr())
+		if err == nil && c.TPCDS {
+			_, err = spark.FetchTPCDS(cmd.Context(), cmd.ErrOrStderr())
+		}
 		if err != nil {
 			return err
 		}
