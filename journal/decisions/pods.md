@@ -46,6 +46,21 @@ Each agent watches only its own node's pods, and maps their addresses to tenants
 An address is published only after its pod has started. Until then the pod is the default tenant's, and its connections then change hands.
 The socket's cgroup would name the pod from its first byte, and also a pod on the host's network. It was not built, because the test's kubelets run on cgroup v1, where sockets do not carry it.
 
+## When a pod loses its interface first
+
+No reset can leave it then. Its agent voided the claims, and the far host let those connections go, as it does after a change of tenant. Each sent a congestion window with no grant.
+[A reader](../measurements/a-reader-of-pods-and-connectors.md) saw ports at 157% (T320). In a test with eight connections, 1.2 to 1.8 MB arrived (emulated).
+
+| the far host | outcome |
+| --- | --- |
+| leaves them to the floor | Not built. The pod's host would keep no room for those bytes. |
+| keeps every void claim's window shut | Not built. That freezes a released host's connections, and those of a namespace that has lost only its file. |
+| **is told that the socket is gone** | Chosen. It keeps the window shut, and resets its own socket once that has bytes to send, as the other kernel would have. |
+
+The pod's agent says so only if it has seen the socket break, or the namespace had no running interface when its file went.
+The fear had been that a reset discards what a slow server has yet to read. Linux keeps those bytes, and the test checks it.
+A pod that goes while its agent is down is let go as before, since nothing shows what became of its interface.
+
 ## What is unscheduled
 
 An escape counts only connections on listed ports, which is why `doctor` had passed. The agent now subtracts what it has scheduled from its interfaces' counters, less 66 bytes for each packet. That needs no work for each packet.
@@ -78,5 +93,13 @@ Following 110 idle pods took 7% of a core when each was looked into every second
 
 ## Not built
 
-Linux 5.15 and 6.1 lack tcx. Classic `tc` filters could stand in, but they need netlink code and another way to keep the first place, and no such kernel was at hand to run the verifier.
-A connection through a Service's cluster address is counted as an escape. The option could carry the server's own address instead of a hash, if it had the room.
+Both were judged by reading, and neither takes little code.
+
+**Linux 5.15 and 6.1** lack tcx, which the agent uses in four ways: to attach, to outlive itself by a pinned link, to replace a program with no gap, and to stay in front of others.
+Classic `tc` filters need netlink code for each, and a search of every interface to remove them. They also cannot get in front of a filter that has the first priority.
+No such kernel was at hand, so nobody knows whether its verifier takes the programs.
+
+**A Service's cluster address.** Such a connection counts as an escape. The four engines' workers dial each other's own addresses, so their shuffles never use one. It would need:
+- a hash of only the client's address in the option, which would no longer show a proxy that keeps that address;
+- a way to find the server's socket from the client's address, such as a table that each SYN-ACK fills. A client may use one port for two Services, so that key is not unique;
+- two pairs of addresses in each claim, and in the note that the next agent reads.

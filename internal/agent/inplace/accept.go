@@ -93,6 +93,16 @@ var errForgotten = errors.New("has lost track of its claim, as after a reboot")
 // refusalMark starts the reason of an abort after which the other host must not open its flow again.
 const refusalMark = "the claim is void: "
 
+// errSocketLost ends a refusal after which the other host must not let the connection run free.
+var errSocketLost = errors.New("its socket is gone")
+
+func (cl *claim) refusalFor(why error) string {
+	if c := cl.conn; cl.Established && c.isLost(c.State()) {
+		why = fmt.Errorf("%w; %w", why, errSocketLost)
+	}
+	return refusalMark + why.Error()
+}
+
 // A refusal is the other host's reason, which it could send only as text.
 type refusal string
 

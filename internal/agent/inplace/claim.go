@@ -399,6 +399,7 @@ func (cl *claim) reportLoss(why error) {
 func (cl *claim) abort(why error) {
 	c := cl.conn
 	c.hadAbort = true
+	c.isHalfOpen = c.isHalfOpen || errors.Is(why, errSocketLost)
 	switch inForce := !cl.closed && cl.isAnswered(); {
 	case cl.Reserved:
 		c.mustReset = c.mustReset || cl.Ours && !c.State().Has(clamp.Gone)

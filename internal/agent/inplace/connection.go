@@ -35,7 +35,8 @@ type connection struct {
 	heldUntil  coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
 	refreshAt  coflow.Time
 	destroyAt  coflow.Time // This is 0 until the first reset.
-	mustReset  bool        // The coflow has ended badly, its ticket is revoked, or the tenant has too many connections.
+	mustReset  bool        // The coflow has ended badly, its ticket is revoked, its peer is lost, or the tenant has too many connections.
+	isHalfOpen bool        // The other agent says that its socket is lost. Nothing more is sent, since no port has room for it.
 	hadAbort   bool        // One of its claims was aborted.
 	escaped    bool        // The connection has been counted as an escape.
 	obstructed bool        // The kernel had let it go at the last update.
@@ -77,13 +78,13 @@ func (c *connection) reconcile() {
 	for _, cl := range c.claims {
 		cl.loseIfReset(st)
 		switch {
-		case isBroken(st) && !(cl.isJudged() && cl.Established):
+		case (isBroken(st) || c.isLost(st)) && !(cl.isJudged() && cl.Established):
 			cl.abort(ErrBroken)
 		case st.Has(clamp.Gone):
 			cl.close()
 		}
 	}
-	running := !c.mustReset && !st.Has(clamp.Gone)
+	running := !c.mustReset && !c.isHalfOpen && !st.Has(clamp.Gone)
 	if running && c.interception != notIntercepted && c.current() == nil {
 		c.claimForUser()
 	}
@@ -113,6 +114,11 @@ func isBroken(st clamp.State) bool {
 	return st.Has(clamp.Gone) && (!st.Has(clamp.FinSent) || st.Acked != st.Sent)
 }
 
+// isLost reports whether the socket has surely ended, and its peer may never hear of that from TCP.
+func (c *connection) isLost(st clamp.State) bool {
+	return isBroken(st) && !c.IsOutOfSight() || st.Has(clamp.Gone) && c.Pod.IsCutOff()
+}
+
 // awaitEnds has the kernel wake the agent at the next step towards the end of the oldest flow each way. It reports whether
 // the connection has made one since it had that state.
 func (c *connection) awaitEnds(st clamp.State) (missed bool) {
@@ -140,7 +146,9 @@ func (c *connection) awaitEnds(st clamp.State) (missed bool) {
 func passed(from, to, mark clamp.Seq) bool { return mark.Since(from) > 0 && to.Since(mark) >= 0 }
 
 // isKeptShut reports whether the connection must not run free although it has no claim.
-func (c *connection) isKeptShut() bool { return c.mustReset || c.service.locked.Now() < c.heldUntil }
+func (c *connection) isKeptShut() bool {
+	return c.mustReset || c.isHalfOpen || c.service.locked.Now() < c.heldUntil
+}
 
 // setMode has the kernel hold the connection for as long as a claim is current or has bytes that wait for grants.
 func (c *connection) setMode() {
@@ -192,6 +200,9 @@ func (c *connection) check() {
 		}
 	}
 	st := c.State()
+	if c.isHalfOpen && st.Written.Since(st.Acked) > 0 { // The other kernel would answer these bytes so, if they could reach it.
+		c.mustReset = true
+	}
 	switch {
 	case c.mustReset:
 		c.destroyAt = cmp.Or(c.destroyAt, now+resetPatience)

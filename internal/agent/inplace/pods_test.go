@@ -2,13 +2,18 @@ package inplace_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
@@ -315,4 +320,79 @@ func TestPodsOnARemovedHostAreLeftAlone(t *testing.T) {
 	must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: cluster.HostName(1)}))
 	b.expectUnscheduled(early)
 	b.expectUnscheduled(b.between(near, far))
+}
+
+// No reset can leave such a pod, so only its agent can tell the far host.
+func TestNothingRunsFreeTowardsAPodThatHasLostItsInterface(t *testing.T) {
+	movesLittle(t)
+	for name, c := range map[string]struct{ isServer, isKilled bool }{
+		"its client is killed": {false, true},
+		"its server is killed": {true, true},
+		"its file is removed":  {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testenv.Long(t)
+			b := newPodbed(t, false, intercepting(2))
+			doomed, far := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
+			var lost, left []*net.TCPConn
+			for range 8 {
+				var p pair
+				if c.isServer {
+					p = b.between(far, doomed)
+					p.client, p.server = p.server, p.client
+				} else {
+					p = b.between(doomed, far)
+				}
+				b.transfer(p.server, p.client, 300*coflow.KB)
+				must(p.client.Write([]byte("unread")))
+				must(p.server.Read(make([]byte, 2)))
+				lost, left = append(lost, p.client), append(left, p.server)
+			}
+
+			b.run(0, "ip", "link", "del", doomed.device)
+			if c.isKilled {
+				for _, conn := range lost {
+					conn.SetLinger(0)
+					conn.Close()
+				}
+			} else {
+				b.check(os.Remove(doomed.file))
+			}
+			b.eventually("the pod's connections end", func() bool { return b.metric(0, "in_place_connections") == "0" })
+			b.run(0, "nft", "add chain inet pods in { type filter hook prerouting priority 0; }; add rule inet pods in ip daddr 172.16.0.1 meta length > 200 quota over 25000 bytes counter")
+			var writers sync.WaitGroup
+			for _, conn := range left {
+				conn.SetWriteDeadline(time.Now().Add(20 * time.Second))
+				writers.Go(func() {
+					if _, err := io.Copy(conn, noise()); errors.Is(err, os.ErrDeadlineExceeded) {
+						t.Error("a writer never heard that its peer is gone")
+					}
+				})
+			}
+			writers.Wait()
+			if rule := b.run(0, "nft", "list chain inet pods in"); !strings.Contains(rule, "counter packets 0 ") {
+				t.Fatalf("more was sent than all standing grants allow:\n%s", rule)
+			}
+			for _, conn := range left {
+				if rest, _ := io.ReadAll(conn); string(rest) != "read" {
+					t.Errorf("%q is left of the bytes that had arrived", rest)
+				}
+			}
+			b.expectNothingLeft()
+		})
+	}
+}
+
+func TestANamespaceThatLosesOnlyItsFileKeepsItsConnections(t *testing.T) {
+	testenv.Long(t)
+	b := newPodbed(t, false, intercepting(2))
+	near, far := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
+	pairs := []pair{b.between(near, far), b.between(far, near)}
+	for _, p := range pairs {
+		b.transfer(p.server, p.client, coflow.MB)
+	}
+	b.check(os.Remove(near.file))
+	for _, p := range pairs {
+		b.expectUnscheduled(p)
+	}
 }

@@ -186,7 +186,7 @@ func (r *receiver) checkSocket() {
 func (r *receiver) abort(why error) {
 	r.claim.receiver = nil
 	locked := r.claim.conn.service.locked
-	locked.Core().AbortReceive(locked.Now(), r.in, refusalMark+why.Error())
+	locked.Core().AbortReceive(locked.Now(), r.in, r.claim.refusalFor(why))
 }
 
 func (r *receiver) Ended(err error) {

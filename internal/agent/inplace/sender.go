@@ -191,7 +191,7 @@ func (s *sender) failed(err error) {
 		s.reopenAt = min(s.reopenAt, now+handshakePause(now-cl.beganAt))
 	}
 	switch {
-	case cl.isUnclaimed() && cl.Ours && !cl.closed:
+	case cl.isUnclaimed() && cl.Ours && !cl.closed && !errors.Is(refused, errSocketLost):
 		cl.failedUnclaimed(err)
 	case isEarly:
 		cl.conn.inject(advertiseReceiveWindow) // The ACK that this causes completes the handshake, if the first was lost.
@@ -217,7 +217,7 @@ func (cl *claim) mayPrecedeHandshake() bool {
 }
 
 func (s *sender) abort(why error) {
-	s.dropFlow(refusalMark + why.Error())
+	s.dropFlow(s.claim.refusalFor(why))
 	s.leave()
 }
 

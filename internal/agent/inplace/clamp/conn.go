@@ -49,7 +49,7 @@ func (k *Kernel) Find(number uint32) *Conn {
 	k.known[number] = true
 	s.Lanes.Terms, s.Lanes.Spent, s.Lanes.Returned = [2]bpfTerms{}, [lane.Stages]uint32{}, 0 // Those were an earlier agent's.
 	c := &Conn{Tuple: s.Tuple.parse(), Number: number, Pod: k.pods.withCookie(s.Namespace), kernel: k, slot: s}
-	if c.Pod == nil && s.Namespace != k.namespace {
+	if c.IsOutOfSight() {
 		c.Abandon()
 	}
 	return c

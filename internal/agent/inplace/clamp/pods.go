@@ -44,6 +44,7 @@ type Pod struct {
 	fault    error // The last look failed for this.
 	latest   atomic.Pointer[podNetwork]
 	attached atomic.Bool
+	cutOff   atomic.Bool
 	gone     chan struct{}
 }
 
@@ -60,6 +61,23 @@ func (p *Pod) IsAttached() bool { return p.attached.Load() }
 
 // Gone is closed once the namespace's file has been removed, or the Kernel closed.
 func (p *Pod) Gone() <-chan struct{} { return p.gone }
+
+// IsCutOff reports whether the pod has gone, and had no working interface by then. Otherwise a namespace may outlive its file.
+func (p *Pod) IsCutOff() bool { return p != nil && p.cutOff.Load() }
+
+func (p *Pod) hasNoLink() bool {
+	var all []net.Interface
+	err := p.Enter(func() (err error) {
+		all, err = net.Interfaces()
+		return err
+	})
+	return err == nil && !slices.ContainsFunc(all, func(d net.Interface) bool { return d.Flags&(net.FlagRunning|net.FlagLoopback) == net.FlagRunning })
+}
+
+// IsOutOfSight reports whether the socket's namespace is no longer followed. It passes for Gone, but may live on.
+func (c *Conn) IsOutOfSight() bool {
+	return c.slot.Namespace != c.kernel.namespace && c.kernel.pods.withCookie(c.slot.Namespace) == nil
+}
 
 // Enter calls f in the pod's namespace, or in the host's if p is nil. The sockets that f opens stay there.
 func (p *Pod) Enter(f func() error) error {
@@ -160,6 +178,7 @@ func (k *Kernel) FollowPods() (gone []*Pod, err error) {
 	k.pods.all.Store(&pods) // A pod must be known before the kernel can intercept its connections.
 	for _, p := range before {
 		if !slices.Contains(pods, p) {
+			p.cutOff.Store(p.hasNoLink())
 			p.close()
 			gone = append(gone, p)
 		}
