@@ -44,9 +44,10 @@ The first worker that sends asks the scheduler for the ticket. So a shuffle with
 
 - A subclass of `NettyShuffleDescriptor` was to carry the ticket. Flink compares the class for equality, and failed every task. The ticket travels in a subclass of the address instead.
 - Turning off Flink's reuse of connections looked like a way to close them after an exchange. From its source, a reader that arrives during the last one's close would then fail. The connector counts readers itself.
+- Flink's TLS checks the name of the address that it dials, which for a tunnel was `localhost` (T321). It now dials the producer's address, and a resolver of Netty's turns that into the tunnel's.
 - The test's job used `rebalance`, and sometimes sent nothing over the network: the adaptive scheduler gives each reader one whole partition, which may be its own host's. It uses `keyBy`.
 
 ## What was checked
 
 `make test-engines` runs each engine on three hosts, in place and through tunnels. Checksums equal the stock engine's with no fault, through a killed leader, agent and worker, and with no coordinator from start to end.
-A job that fails has a cancelled coflow. Neither engine has run with TLS, on IPv6 or in pods.
+A job that fails has a cancelled coflow. Flink also runs with TLS through tunnels. [A reader](../measurements/a-reader-of-pods-and-connectors.md) ran more cases. Neither engine has run on IPv6.

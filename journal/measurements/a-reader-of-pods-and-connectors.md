@@ -11,15 +11,15 @@ No byte was wrong and nothing hung. `port_capacity` broke in one case, which sta
 
 | finding | outcome |
 | --- | --- |
-| A pod loses its interface before its programs end. A far server's unclaimed connection to it is let go, and sends a window with no grant. | Open, as T320. |
+| A pod loses its interface before its programs end. A far server's unclaimed connection to it is let go, and sends a window with no grant. | T320, [since mended](../decisions/pods.md#when-a-pod-loses-its-interface-first). |
 | Unclaimed connections to pods on a removed host stayed at the floor, also after a release: 0.8 Mbps of 60. Its kernel goes on naming it. | Mended: a removed host counts as released. The test ran out of time before that. |
 | Dask's scheduler ran on, unscheduled, with a wrong token or none, although the manual said that it stops. Dask only logs a preload's errors, and those of a worker's plugin. | Mended for both, with a test. Closing the worker inside its set-up, the first try, hung with a nanny. |
-| Flink's TLS checks the name of the address that it dials, which through a tunnel is `localhost`. Both batch jobs failed, with that reason. | Open, as T321. With that name in the certificate they are right. |
+| Flink's TLS checks the name of the address that it dials, which through a tunnel is `localhost`. Both batch jobs failed, with that reason. | T321, [since mended](../decisions/connectors.md#what-failed). With that name in the certificate they are right. |
 | Uninstalling right after the upgrade that turns the programs off, as the guide read, left all 30 to 32 pins on every node. | The guide now waits for the roll-out, which left none. |
 | A server was killed in the middle of an answer. Its client saw a clean end, and the coflow completed: 3 times, each with a count of just the bytes that were written and read. | TCP shows no more. The manual had not said so: T322. |
 | A steady streaming job at a few Mbps adds about two inferred coflows to `list` each second. | Left. |
 
-T320 has no small mend. The server's agent gets the same refusal as for a change of tenant or a release. A reset could discard bytes that a slow server has yet to read, and a window that stays shut would freeze a namespace that has only lost its file.
+T320 seemed to have no small mend. The server's agent gets the same refusal as for a change of tenant or a release. A reset could discard bytes that a slow server has yet to read, and a window that stays shut would freeze a namespace that has only lost its file.
 
 ## Kubernetes
 

@@ -67,7 +67,7 @@ heartbeat.interval: 1s
 restart-strategy.type: fixed-delay
 restart-strategy.fixed-delay.attempts: 8
 restart-strategy.fixed-delay.delay: 1s
-`, r.ip(0), r.ip(host), workerPort, strings.Join(jvm, " "))
+`, r.ip(0), r.ip(host), workerPort, strings.Join(jvm, " ")) + r.flinkSettings
 		if connector {
 			settings += `
 shuffle-service-factory.class: io.shufflefair.flink.Connector

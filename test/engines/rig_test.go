@@ -62,6 +62,8 @@ type rig struct {
 	workers []*cluster.Daemon
 	orders  io.Writer
 	results chan string
+
+	flinkSettings string // more YAML for startFlink
 }
 
 func newRig(t *testing.T, inPlace bool, edit func(*config.Cluster)) *rig {

@@ -114,7 +114,8 @@ final class Connections extends NettyConnectionManager {
             });
     Agent.Answer events = opened.getKey();
     try {
-      Channel channel = dial(new InetSocketAddress(opened.getValue().get("host").asText(), opened.getValue().get("port").asInt()));
+      InetSocketAddress entrance = new InetSocketAddress(opened.getValue().get("host").asText(), opened.getValue().get("port").asInt());
+      Channel channel = dial(new Tunnelled(producer, entrance));
       channel.closeFuture().addListener(closed -> endings.execute(() -> awaitEnd(events)));
       return channel;
     } catch (IOException | InterruptedException e) {
@@ -134,7 +135,7 @@ final class Connections extends NettyConnectionManager {
   }
 
   private Channel dial(InetSocketAddress address) throws IOException, InterruptedException {
-    ChannelFuture connecting = ShufflefairAccess.connect(this, address);
+    ChannelFuture connecting = ShufflefairAccess.connect(this, Tunnelled.RESOLVERS, address);
     try {
       if (!connecting.await().isSuccess()) {
         throw new IOException("connecting to " + address + " has failed", connecting.cause());

@@ -9,12 +9,15 @@ import org.apache.flink.runtime.io.network.partition.consumer.RemoteInputChannel
 import org.apache.flink.shaded.netty4.io.netty.channel.Channel;
 import org.apache.flink.shaded.netty4.io.netty.channel.ChannelFuture;
 import org.apache.flink.shaded.netty4.io.netty.channel.ChannelFutureListener;
+import org.apache.flink.shaded.netty4.io.netty.resolver.AddressResolverGroup;
 
 /** The parts of Flink's network stack that only its own package can reach. */
 public final class ShufflefairAccess {
   private ShufflefairAccess() {}
 
-  public static ChannelFuture connect(NettyConnectionManager manager, InetSocketAddress address) {
+  /** Callers take turns, because Flink keeps the address for TLS in its one bootstrap. */
+  public static synchronized ChannelFuture connect(NettyConnectionManager manager, AddressResolverGroup<?> resolvers, InetSocketAddress address) {
+    manager.getClient().getBootstrap().resolver(resolvers);
     return manager.getClient().connect(address);
   }
 
