@@ -153,6 +153,10 @@ func (b *builder) add(c *apiv1.ObservedCoflow) bool {
 		if c.SealedAt != 0 { // Its job went on then, and did not wait for every host's word.
 			b.Took[played.ID] = min(b.Took[played.ID], max(time.Duration(c.SealedAt-start), b.Busy[played.ID]))
 		}
+		// A report that a full queue has delayed looks like a later wave. Only the time with no backlog is surely the job's.
+		for i := range flows {
+			flows[i].After = min(flows[i].After, max(b.Took[played.ID]-b.Busy[played.ID], 0))
+		}
 	}
 	b.Workload.Coflows = append(b.Workload.Coflows, played)
 	return true

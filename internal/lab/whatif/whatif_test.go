@@ -128,3 +128,14 @@ func TestAFlowThatWasFirstReportedWithAHeartbeatIsInTheFirstWave(t *testing.T) {
 		}
 	}
 }
+
+func TestALateReportOfABackloggedCoflowIsNoWave(t *testing.T) {
+	status, record := observe(&workload.Workload{
+		Hosts: 2, Link: 1000 * coflow.Mbps, Scale: 1, Tenants: []workload.Tenant{{Name: "a", Weight: 1}},
+		Coflows: []workload.Coflow{{Flows: []workload.Flow{{Src: 0, Dst: 1, Bytes: coflow.MB, After: 800 * time.Millisecond}}}},
+	})
+	record.Coflows[0].Receivers[0].Busy = int64(990 * time.Millisecond)
+	if got := must(New(status, record)).Workload.Coflows[0].Flows[0].After; got != 10*time.Millisecond {
+		t.Errorf("a flow that had a backlog for all but 10ms opens after %v", got)
+	}
+}

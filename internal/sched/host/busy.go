@@ -20,12 +20,25 @@ func (k *busyClock) read(now coflow.Time) time.Duration {
 	return k.total
 }
 
+// leadIn is how long a coflow had waited for the network before its receiver heard of a backlog: a round trip for the
+// request, and before the first another for the claim. Those count where hosts observe, since every queue may then be full.
+func (k *busyClock) leadIn(now coflow.Time, f *flow) time.Duration {
+	rtt := f.peer.RTT.Smoothed
+	if k.total == 0 && !f.coflow.ticket.Coflow.Standing() {
+		return 2 * rtt
+	}
+	return min(rtt, now-k.since)
+}
+
 // timeBacklog follows each change to a flow's backlog.
-func (f *flow) timeBacklog(now coflow.Time, backlogged bool) {
+func (h *Host) timeBacklog(now coflow.Time, f *flow, backlogged bool) {
 	if f.side == coflow.Egress || f.isTimed == backlogged {
 		return
 	}
 	k := &f.coflow.busy
+	if k.flows == 0 && h.observing {
+		k.total += k.leadIn(now, f)
+	}
 	k.total, k.since = k.read(now), now
 	f.isTimed = backlogged
 	if backlogged {

@@ -213,7 +213,7 @@ func (h *Host) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
 		h.boundShare(now, f)
 	}
 	f.backlogged = backlogged
-	f.timeBacklog(now, backlogged && !f.ended)
+	h.timeBacklog(now, f, backlogged && !f.ended)
 	if backlogged {
 		f.recentlyBacklogged = true
 		h.setMoving(now, f, true)
@@ -326,7 +326,7 @@ func (c *hostCoflow) addService(side coflow.Side, n coflow.Bytes) {
 // flowClosed takes an ended flow away from its gate and its coflow, and remembers how it ended.
 func (h *Host) flowClosed(now coflow.Time, f *flow, err error) {
 	h.setMoving(now, f, false)
-	f.timeBacklog(now, false)
+	h.timeBacklog(now, f, false)
 	h.setBuffered(now, f, 0)
 	if f.gated.Joined() {
 		h.gates[f.side].Leave(now, &f.gated)

@@ -358,3 +358,23 @@ func TestAnAskThatWasRelayedWithNoKeyIsRelayedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAnObservingHostCountsTheRoundTripsBeforeABacklog(t *testing.T) {
+	const rtt = 20 * ms
+	s := newLaneNet(t, 2)
+	h := s.hosts[1]
+	h.lease(func(l *wire.Lease) { l.Settings.Lease, l.Settings.Mode = time.Minute, coflow.Observe })
+	f := &s.connect(large(1), 0, 1, 0).in.flow
+	s.carry(ms, 1)
+	f.peer.RTT.Smoothed = rtt
+	now := s.now
+	for _, c := range []struct{ pause, want time.Duration }{{0, 2*rtt + ms}, {time.Second, rtt + ms}, {3 * ms, 4 * ms}} {
+		before := f.coflow.busy.read(now)
+		h.timeBacklog(now+c.pause, f, true)
+		now += c.pause + ms
+		h.timeBacklog(now, f, false)
+		if got := f.coflow.busy.read(now) - before; got != c.want {
+			t.Errorf("a backlog of 1ms after a pause of %v counts as %v, want %v", c.pause, got, c.want)
+		}
+	}
+}
