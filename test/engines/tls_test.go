@@ -26,7 +26,7 @@ security.ssl.internal:
   key-password: secret
 `, store)
 	startFlink(r, true)
-	if result := r.run("6", nil); strings.HasPrefix(result, "failed") {
+	if result := r.run(job, nil); strings.HasPrefix(result, "failed") {
 		t.Fatal(result)
 	}
 	(&story{rig: r, prefix: "flink/", seen: map[client.ID]bool{}}).expectEnds(client.Complete)
