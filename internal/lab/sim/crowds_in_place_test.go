@@ -4,6 +4,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,6 +75,38 @@ func TestTheWidestSliceInPlace(t *testing.T) {
 			if play(t, c).Promises["tenant_share"].Checked == 0 {
 				t.Error("no share was checked")
 			}
+		})
+	}
+}
+
+// On these ports a segment is larger than a frame, and on the slowest it is more than a flow may have in 100 ms.
+func TestOneFlowInPlaceKeepsToTheFloorOfASlowPort(t *testing.T) {
+	for _, link := range []coflow.Rate{2.5, 4, 10, 25, 40} {
+		for _, slice := range []float64{0.01, 0.1, 0.23} {
+			t.Run(fmt.Sprint(link*coflow.Mbps, slice), func(t *testing.T) {
+				t.Parallel()
+				c := inPlace(2, link*coflow.Mbps, toHostZero(1, link*coflow.Mbps, 12*time.Second))
+				c.Settings.Slice = slice
+				c.Faults = []fault.Fault{{Kind: fault.KillCoordinators, Start: time.Second, Length: 8 * time.Second}}
+				if play(t, c).Promises["floor"].Checked == 0 {
+					t.Error("the floor was not checked")
+				}
+			})
+		}
+	}
+}
+
+// Each connection's floor is far less than a segment, so they draw lots for whole ones, and several can win together.
+func TestACrowdAtTheKernelsFloorKeepsToAFullPort(t *testing.T) {
+	const link, connections = 4 * coflow.Mbps, 100
+	crowd := workload.Coflow{ID: "crowd", Tenant: 1, Flows: slices.Repeat([]workload.Flow{{Src: 2, Bytes: 100 * coflow.KB}}, connections)}
+	for _, slice := range []float64{0.01, 0.1} {
+		t.Run(fmt.Sprint(slice), func(t *testing.T) {
+			t.Parallel()
+			c := inPlace(3, link, toHostZero(1, link, time.Minute), crowd)
+			c.Settings.Slice = slice
+			c.Faults = []fault.Fault{{Kind: fault.KillAgent, Target: 2, Start: 2 * time.Second, Length: 40 * time.Second}}
+			play(t, c)
 		})
 	}
 }

@@ -26,7 +26,9 @@ type tenant struct {
 	backlog     []*Flow // during a review
 	uplink      uplinkAccount
 
-	largeProbes pifo   // its flows that wait for the grant of one
+	dueThere coflow.Rate // the sum of what its flows' other ports had advertised at the last review
+
+	largeProbes pifo   // one flow of each coflow that waits for the grant of one
 	probeTurn   uint64 // when it last had its turn at those
 
 	// These fields are for the allowance. The arrays are by queue.

@@ -21,7 +21,7 @@ type Coflow struct {
 	rate    coflow.Rate  // as the leader has planned it
 	planned coflow.Bytes // the tokens that are left of that rate
 
-	largeProbes largeProbes
+	probes coflowProbes
 }
 
 // NewCoflow starts a coflow in the top queue, unless it has inherited service.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
 // A host without a lease is at the floor. Its gates then serve half of each port, so that thousands of hosts cannot all
@@ -27,9 +28,25 @@ func (g *Gate) FlowRate() coflow.Rate {
 	return g.terms.Capacity
 }
 
-// pause holds a flow at the floor to its rate, by taking it out of the queues for a while.
+// LargestGrant bounds a lane's grant, which may exceed its Quota. At the floor it is a frame or a segment, and a part of a
+// segment if a whole one is more than a flow may have in a window.
+func (g *Gate) LargestGrant(f *Flow) coflow.Bytes {
+	if !g.terms.Floor {
+		return lane.Unlimited
+	}
+	return max(g.frame, min(f.segment, g.FlowRate().Over(window)+g.frame))
+}
+
+// pause holds a flow at the floor to its rate, by taking it out of the queues for a while. A window holds one grant more
+// than the rate pays for, and the promise allows a frame for that. What a segment has beyond it comes off the rate.
+// So does the kernel's floor, which goes on for a moment after the other agent is back.
 func (g *Gate) pause(now coflow.Time, f *Flow, n coflow.Bytes) {
-	f.pausedUntil = max(f.pausedUntil, now-g.bucket.depth) + g.FlowRate().Time(n)
+	rest, allowed := g.FlowRate().Time(n), g.FlowRate().Over(window)
+	if f.follower != nil {
+		allowed -= g.LargestGrant(f) - g.frame + min(g.floorRoom, allowed-g.sliceRate().Over(window))
+		rest = min(coflow.Time(float64(window)*float64(n)/float64(max(allowed, 1))), window+2*maxDepth)
+	}
+	f.pausedUntil = max(f.pausedUntil, now-g.bucket.depth) + rest
 	if f.pausedUntil > now && !f.paused {
 		f.paused = true
 		g.paused = append(g.paused, f)

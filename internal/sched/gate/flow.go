@@ -121,7 +121,7 @@ func (g *Gate) Probe(f *Flow, peer coflow.Host) { g.ProbeFor(0, f, peer, ProbeSi
 func (g *Gate) ProbeFor(now coflow.Time, f *Flow, peer coflow.Host, n coflow.Bytes) {
 	f.probeBytes = n
 	if n > ProbeSize && !f.AwaitsLargeProbe() {
-		f.state.LargeProbeAt = f.coflow.placeLargeProbe(now)
+		f.state.LargeProbeAt = now
 	}
 	if n <= ProbeSize { // A slow port must have room to probe all its coflows, a few times in a second.
 		f.state.LargeProbeAt = 0
@@ -130,28 +130,6 @@ func (g *Gate) ProbeFor(now coflow.Time, f *Flow, peer coflow.Host, n coflow.Byt
 	f.state.Peer = peer
 	f.state.Probed = true
 	g.refresh(f)
-}
-
-// largeProbes counts a coflow's large probes that wait. The count may be too high for probeCensus.
-type largeProbes struct {
-	waiting   int
-	countedAt coflow.Time
-}
-
-// placeLargeProbe puts a probe back for each of its coflow's that are waiting, since progress is promised to coflows.
-func (c *Coflow) placeLargeProbe(now coflow.Time) coflow.Time {
-	p := &c.largeProbes
-	if now-p.countedAt >= probeCensus {
-		*p = largeProbes{countedAt: now}
-		for _, f := range c.flows {
-			if f.state.Probed && f.state.LargeProbeAt != 0 {
-				p.waiting++
-			}
-		}
-	}
-	place := now + coflow.Time(p.waiting)*ReviewPeriod
-	p.waiting++
-	return place
 }
 
 // Queue returns the queue in which the flow is served.

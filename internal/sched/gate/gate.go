@@ -184,13 +184,14 @@ func (g *Gate) OpensAt(now coflow.Time, f *Flow, n, held coflow.Bytes) coflow.Ti
 		limit = g.terms.Capacity * urgentLimit
 	}
 	kept := g.kept
-	if g.terms.Floor && (kept > 0 || g.hasHadLanes) { // The bucket alone keeps the floor for grants of a frame. The slice must still fit.
-		limit = min(limit/2, g.terms.Capacity*floorLimit)
-		kept = min(kept, g.SpareRoom()+g.floorRoom)
-	} else if kept > 0 {
+	if kept > 0 {
 		kept = min(kept, g.mostKept(f, held))
 	}
-	return g.windows.opensAt(now, n+g.floorRoom, held+kept-g.floorRoom, limit)
+	at = g.windows.opensAt(now, n+g.floorRoom, held+kept-g.floorRoom, limit)
+	if g.terms.Floor && (g.kept > 0 || g.hasHadLanes) { // The bucket alone keeps the floor for grants of a frame.
+		at = max(at, g.windows.credit.fallsTo(now, (g.terms.Capacity*floorLimit).Over(window)-n-g.floorRoom))
+	}
+	return at
 }
 
 // SpareRoom is half of what the slice leaves of the port in 100 ms. So much may be kept for bytes that may never come.
@@ -198,7 +199,7 @@ func (g *Gate) SpareRoom() coflow.Bytes { return (g.bucket.rate - g.sliceRate())
 
 // Grant charges n bytes to a flow. OpensAt must have allowed them.
 func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {
-	g.countForProbes(f, n)
+	g.countForProbes(now, f, n)
 	g.chargeYielding(now, f, n)
 	g.bucket.take(now, n, g.Urgent(f))
 	if g.terms.Floor {
@@ -293,6 +294,7 @@ func (g *Gate) charge(f *Flow, n coflow.Bytes) {
 
 // Tick does what is due, and returns when it next has something to do.
 func (g *Gate) Tick(now coflow.Time) coflow.Time {
+	g.probes.now = now
 	if now >= g.nextPlan {
 		g.payPlans(now)
 	}

@@ -7,24 +7,40 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
-// A connection in place cannot use a few bytes, so its probes are large, and can fill a port. They wait in a queue for each
-// tenant. Every second grant goes to the probe with the earliest place on the whole port, and the others go to the tenants
-// in turn. So neither a tenant's many coflows nor its many connections hold up another tenant's.
+// A connection in place cannot use a few bytes, so its probes are large, and can fill a port. Progress is promised to
+// coflows, so each coflow has one place in its tenant's queue, by how long it has stood still. Every second grant goes to the
+// earliest place on the whole port, and the others go to the tenants in turn. So neither a tenant's many coflows nor its
+// many connections hold up another tenant's.
 //
 // The overdue slice goes first. But it can take all that a crowded port has room for, so its grants earn the probes a part.
+// And while the probes are running out of time, each flow has only its promised share of the slice, and catches up later.
 
 const (
 	// longestProbe is the most of a slow port's time that a large probe takes in one grant.
 	longestProbe = 5 * time.Millisecond
 	// probesPart is how many bytes of large probes may pass the overdue slice for each byte of it.
 	probesPart = 0.25
+	// The probes are running out of time if a coflow could stand still for longestStill.
+	longestStill = 600 * time.Millisecond
+	// A flow's overdue bytes may then lag its share by sliceLoan.
+	sliceLoan = 300 * time.Millisecond
 )
 
 // probeTurns is a gate's account of its large probes.
 type probeTurns struct {
-	waiting  int     // in all tenants' queues
+	waiting  int     // coflows, in all tenants' queues
 	byTenant bool    // the next grant goes to the tenant whose turn it is
 	earned   float64 // they pass the slice while this many bytes are over 0
+
+	now coflow.Time // of the last Tick
+}
+
+// coflowProbes are one coflow's large probes. Invariant: the first flow, and no other, is in its tenant's queue.
+type coflowProbes struct {
+	waiting    []*Flow
+	backlogged int         // flows
+	stillSince coflow.Time // when a lane last moved, or else the backlog began
+	hasMoved   bool        // in this backlog
 }
 
 // AwaitsLargeProbe reports whether the flow waits for the grant of a probe that is larger than ProbeSize.
@@ -43,18 +59,44 @@ func (g *Gate) ranksAsLargeProbe(f *Flow) bool {
 
 // requeueProbe follows each change to a flow's wait for a grant.
 func (g *Gate) requeueProbe(f *Flow, waits bool) {
-	e := &f.probeEntry
 	waits = waits && f.AwaitsLargeProbe() && g.terms.Rules.Promises()
-	switch {
-	case !waits && !e.queued:
+	if waits == f.probeEntry.waits {
 		return
-	case !waits:
-		g.probes.waiting--
-	case !e.queued:
-		g.probes.waiting++
 	}
-	e.flow = f
-	f.coflow.tenant.largeProbes.set(e, policy.Rank{Turn: uint64(f.state.LargeProbeAt)}, waits)
+	f.probeEntry.flow, f.probeEntry.waits = f, waits
+	p := &f.coflow.probes
+	g.probes.waiting -= min(len(p.waiting), 1)
+	if waits {
+		p.waiting = append(p.waiting, f)
+	} else {
+		p.waiting = without(p.waiting, f)
+		f.coflow.tenant.largeProbes.set(&f.probeEntry, policy.Rank{}, false)
+	}
+	g.probes.waiting += min(len(p.waiting), 1)
+	f.coflow.placeProbes(p.stillSince)
+}
+
+func (c *Coflow) placeProbes(stillSince coflow.Time) {
+	p := &c.probes
+	p.stillSince = stillSince
+	if len(p.waiting) > 0 {
+		c.tenant.largeProbes.set(&p.waiting[0].probeEntry, policy.Rank{Turn: uint64(stillSince)}, true)
+	}
+}
+
+// countBacklogged adds one of the coflow's flows to those that are backlogged, or with -1 takes one away.
+func (c *Coflow) countBacklogged(now coflow.Time, change int) {
+	if c.probes.backlogged == 0 {
+		c.probes.hasMoved = false
+		c.placeProbes(now)
+	}
+	c.probes.backlogged += change
+}
+
+// LaneMoved sends the large probes of a lane's coflow behind those of all others.
+func (f *Flow) LaneMoved(now coflow.Time) {
+	f.coflow.probes.hasMoved = true
+	f.coflow.placeProbes(now)
 }
 
 // probesPrecede reports whether the large probes go before the best of the other flows, which may be nil.
@@ -63,18 +105,38 @@ func (g *Gate) probesPrecede(other *Flow) bool {
 		return true
 	}
 	isTinyProbe := other.state.Probed && !other.AwaitsLargeProbe()
-	return !isTinyProbe && (other.state.Yields || g.probes.earned > 0)
+	canWait := other.state.VirtualClock+sliceLoan > g.probes.now
+	return !isTinyProbe && (other.state.Yields || g.probes.earned > 0 || canWait && g.probesArePressed())
 }
 
-// firstLargeProbe must be called only while one waits.
-func (g *Gate) firstLargeProbe() (first *Flow) {
+// probesArePressed reports whether the probes are running out of time, with only their part of the port.
+func (g *Gate) probesArePressed() bool {
+	f := g.earliestProbe()
+	queue := (g.bucket.rate * probesPart).Time(coflow.Bytes(g.probes.waiting) * f.probeBytes)
+	return g.probes.now-f.coflow.probes.stillSince+queue > longestStill
+}
+
+// earliestProbe and firstLargeProbe must be called only while one waits.
+func (g *Gate) earliestProbe() (first *Flow) {
+	for _, t := range g.tenants {
+		if f := t.largeProbes.first(); f != nil && (first == nil || f.coflow.probes.stillSince < first.coflow.probes.stillSince) {
+			first = f
+		}
+	}
+	return first
+}
+
+func (g *Gate) firstLargeProbe() *Flow {
+	first := g.earliestProbe()
+	if !g.probes.byTenant {
+		return first
+	}
 	for _, t := range g.tenants {
 		f := t.largeProbes.first()
-		switch {
-		case f == nil:
-		case first == nil,
-			g.probes.byTenant && t.probeTurn < first.coflow.tenant.probeTurn,
-			!g.probes.byTenant && f.state.LargeProbeAt < first.state.LargeProbeAt:
+		if f == nil || t.probeTurn >= first.coflow.tenant.probeTurn {
+			continue
+		}
+		if p := &f.coflow.probes; !p.hasMoved || g.probes.now-p.stillSince > longestStill {
 			first = f
 		}
 	}
@@ -82,7 +144,7 @@ func (g *Gate) firstLargeProbe() (first *Flow) {
 }
 
 // countForProbes comes before a grant of n bytes.
-func (g *Gate) countForProbes(f *Flow, n coflow.Bytes) {
+func (g *Gate) countForProbes(now coflow.Time, f *Flow, n coflow.Bytes) {
 	p := &g.probes
 	switch {
 	case f.probeEntry.queued && g.probesPrecede(g.firstRanked(NeedGrant)):
@@ -91,6 +153,7 @@ func (g *Gate) countForProbes(f *Flow, n coflow.Bytes) {
 			f.coflow.tenant.probeTurn = g.nextTurn()
 		}
 		p.byTenant = !p.byTenant
+		f.coflow.placeProbes(min(f.coflow.probes.stillSince+ReviewPeriod, now)) // Its other flows wait to see whether this one moves.
 	case f.state.Overdue:
 		part := min(probesPart, float64(g.bucket.rate/g.sliceRate())-1) // At the floor a wide slice leaves less.
 		p.earned = min(p.earned+part*float64(n), probesPart*float64(g.sliceRate().Over(window)))

@@ -60,6 +60,11 @@ func (g *Gate) SetBacklog(now coflow.Time, f *Flow, health Health) {
 	for h := health + 1; h <= f.health; h++ {
 		g.countActive(t, h, -1)
 	}
+	if f.health == Absent {
+		f.coflow.countBacklogged(now, 1)
+	} else if health == Absent {
+		f.coflow.countBacklogged(now, -1)
+	}
 	f.health = health
 	f.perFlow = t.shares[health].perFlow
 	if f.state.Reserved {
@@ -122,6 +127,7 @@ func (g *Gate) advance(now coflow.Time, t *tenant) {
 
 // accrue brings a flow's deficit up to date, and adds what its other port would allow of that to its tenant's.
 // A surplus from the ordinary queues is forgotten, since the promise also holds for a window that begins after it.
+// A lane keeps up to a segment of it, which is its smallest turn. Otherwise each probe would be followed by a turn as well.
 func (g *Gate) accrue(now coflow.Time, f *Flow) {
 	t := f.coflow.tenant
 	elapsed := now - f.accruedAt
@@ -135,7 +141,11 @@ func (g *Gate) accrue(now coflow.Time, f *Flow) {
 		f.deficit = max(f.deficit, 0)
 	}
 	f.deficit += due
-	f.deficit -= min(float64(f.unreserved), max(f.deficit, 0))
+	paid := min(float64(f.unreserved), max(f.deficit+float64(f.segment), 0))
+	f.deficit -= paid
+	if paid > 0 && f.deficit < 0 {
+		f.paidUntil = now + g.share(f).Time(coflow.Bytes(-f.deficit))
+	}
 	f.unreserved = 0
 	decay := 1 - min(elapsed.Seconds()/sliceMemory.Seconds(), 1)
 	dueRate := due / max(elapsed, ReviewPeriod).Seconds()

@@ -149,6 +149,10 @@ func (g *Gate) deal(now coflow.Time, t *tenant, tell []*Flow) []*Flow {
 	slices.SortStableFunc(t.backlog, func(a, b *Flow) int {
 		return cmp.Or(cmp.Compare(b.health, a.health), cmp.Compare(b.deficit, a.deficit))
 	})
+	t.dueThere = 0
+	for _, f := range t.backlog {
+		t.dueThere += f.advertisedThere
+	}
 	share := g.sliceRate()
 	if len(t.backlog) > 0 {
 		share = g.recentTenantShare(t)
@@ -188,8 +192,13 @@ func (g *Gate) usesItsTurns(f *Flow) bool {
 
 // isBehind reports whether the slice must serve a tenant. It goes by the least that the tenant's share can be.
 // An observing port's capacity is made up, and what it reserved by that would go first for seconds once it enforces.
+// A port without a lease may have missed a cut of the slice or of a weight, which the other ports' figures show.
 func (g *Gate) isBehind(t *tenant) bool {
-	return g.terms.Rules.Mode != coflow.Observe && t.deficit > float64(g.tenantShare(t, Faulty).Over(sliceGrace))
+	share := g.tenantShare(t, Faulty)
+	if g.terms.Floor && t.dueThere > 0 {
+		share = min(share, t.dueThere)
+	}
+	return g.terms.Rules.Mode != coflow.Observe && t.deficit > float64(share.Over(sliceGrace))
 }
 
 // matchReservations matches what other ports have reserved for a tenant, and returns how many bytes that took. Flows
@@ -285,7 +294,6 @@ func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Byte
 	if f.deficit <= 0 || to <= from {
 		return 0
 	}
-	to = max(to, min(f.moved+f.segment, limit, f.end)) // A lane would be granted that much anyway.
 	f.ours = to
 	if f.bound > 0 {
 		uplink.spent += float64(to - from)
@@ -293,5 +301,5 @@ func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Byte
 	f.deficit -= float64(to - from)
 	f.paidUntil = now + g.share(f).Time(coflow.Bytes(max(-f.deficit, 0)))
 	g.match(now, f)
-	return float64(to - from)
+	return float64(max(to, min(f.moved+f.segment, f.end)) - from) // A lane is granted a whole segment all the same.
 }

@@ -31,8 +31,6 @@ const (
 	planPeriod = 20 * time.Millisecond
 	// ProbeSize is the most that a probe carries. Thousands of flows may be probed at once.
 	ProbeSize coflow.Bytes = 32
-	// probeCensus is how often a coflow's large probes are counted afresh.
-	probeCensus = ReviewPeriod / 2
 )
 
 // The capacity limit.

@@ -137,6 +137,7 @@ func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
 	}
 	if n := l.Moved - f.offset; n > 0 {
 		g.Arrived(now, n)
+		f.gated.LaneMoved(now)
 		h.owe(f, wire.PeerHeader)
 		h.advance(now, f, n)
 	}
@@ -194,7 +195,8 @@ func (f *flow) usefulLimit(to coflow.Bytes) coflow.Bytes {
 func (h *Host) grantLane(now coflow.Time, f *flow, most coflow.Bytes) (opens coflow.Time) {
 	l, stage := f.lane, lane.Granting(f.side)
 	from := f.offset + f.usable(stage)
-	to := min(f.usefulLimit(from+h.gates[f.side].Quota(&f.gated)), most)
+	g := h.gates[f.side]
+	to := min(f.usefulLimit(from+g.Quota(&f.gated)), most, max(l.Limits[stage], f.offset)+g.LargestGrant(&f.gated))
 	if opens := h.opensAt(now, f, to-from); opens > now {
 		return opens
 	}

@@ -71,6 +71,9 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 		in.peer.withheld = true
 		g.SetWaiting(f, gate.NeedGrant, false)
 		return now
+	case in.peer.late > 0 && silence > gate.ReviewPeriod: // More probes would only take the port's room. Each review tries again.
+		g.SetWaiting(f, gate.NeedGrant, false)
+		return now
 	case probe:
 		most = in.ready
 	case silence > creditTTL+h.expectedRTT(&in.flow) && silence < now-in.askedAt:
