@@ -66,6 +66,7 @@ func (m *machine) sweep() {
 	}
 	if m.running() {
 		m.renewHeartbeat()
+		k.leftToFloor = atFloor
 		m.core.KeepRoomForFloor(m.local, k.floor*coflow.Rate(atFloor))
 	}
 	m.after(sweepPeriod, m.sweep)
@@ -79,7 +80,8 @@ func (m *machine) renewHeartbeat() {
 			m.prompt(s, 0)
 		}
 	}
-	k.floor = m.core.KernelFloor() / coflow.Rate(max(len(k.sockets), 1))
+	k.connections = max(len(k.sockets), 1)
+	k.floor = m.core.KernelFloor() / coflow.Rate(k.connections)
 	k.expires = m.local + heartbeat
 }
 

@@ -98,15 +98,17 @@ func TestOneFlowInPlaceKeepsToTheFloorOfASlowPort(t *testing.T) {
 
 // Each connection's floor is far less than a segment, so they draw lots for whole ones, and several can win together.
 func TestACrowdAtTheKernelsFloorKeepsToAFullPort(t *testing.T) {
-	const link, connections = 4 * coflow.Mbps, 100
-	crowd := workload.Coflow{ID: "crowd", Tenant: 1, Flows: slices.Repeat([]workload.Flow{{Src: 2, Bytes: 100 * coflow.KB}}, connections)}
-	for _, slice := range []float64{0.01, 0.1} {
-		t.Run(fmt.Sprint(slice), func(t *testing.T) {
-			t.Parallel()
-			c := inPlace(3, link, toHostZero(1, link, time.Minute), crowd)
-			c.Settings.Slice = slice
-			c.Faults = []fault.Fault{{Kind: fault.KillAgent, Target: 2, Start: 2 * time.Second, Length: 40 * time.Second}}
-			play(t, c)
-		})
+	const connections = 100
+	crowd := workload.Coflow{ID: "crowd", Tenant: 1, Flows: slices.Repeat([]workload.Flow{{Src: 9, Bytes: 10 * coflow.KB}}, connections)}
+	for _, link := range []coflow.Rate{2 * coflow.Mbps, 4 * coflow.Mbps} {
+		for _, slice := range []float64{0.01, 0.03} {
+			t.Run(fmt.Sprint(link, slice), func(t *testing.T) {
+				t.Parallel()
+				c := inPlace(10, link, toHostZero(8, link, time.Minute), crowd)
+				c.Settings.Slice = slice
+				c.Faults = []fault.Fault{{Kind: fault.KillAgent, Target: 9, Start: 500 * time.Millisecond, Length: 50 * time.Second}}
+				play(t, c)
+			})
+		}
 	}
 }

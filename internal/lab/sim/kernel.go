@@ -30,6 +30,9 @@ type kernel struct {
 	lendsUntil coflow.Time
 	expires    coflow.Time // The agent counts as absent from then on.
 	floor      coflow.Rate // of one connection
+
+	connections, leftToFloor int
+	lotsPaidAt               [lane.Stages]coflow.Time
 }
 
 // A budget is what has been lent for one stage, and what has become of it since.
@@ -127,6 +130,19 @@ func (m *machine) needsNoCredit(s *socket) bool {
 	return s.pingedAt != 0 && m.local > max(s.pingedAt, m.floorBegins(s))+unheardWait
 }
 
+func (m *machine) canPayLot(stage lane.Stage, lot coflow.Bytes) bool {
+	k := &m.kernel
+	rate := k.floor * coflow.Rate(max(k.leftToFloor, 1))
+	if m.local > k.expires {
+		rate = k.floor * coflow.Rate(k.connections)
+	}
+	if k.lotsPaidAt[stage] > m.local {
+		return false
+	}
+	k.lotsPaidAt[stage] = max(k.lotsPaidAt[stage], m.local-floorDepth) + max(rate, coflow.Rate(lot)).Time(lot)
+	return true
+}
+
 func (m *machine) payFloor(s *socket, stage lane.Stage) {
 	deepest := m.kernel.floor.Over(floorDepth)
 	if stage == lane.Credit && s.moved-s.limits[stage] > segment {
@@ -148,10 +164,11 @@ func (m *machine) payFloor(s *socket, stage lane.Stage) {
 	s.floorPaidAt[stage] = m.local
 	paid := m.kernel.floor.Over(min(m.local-paidAt, floorDepth))
 	if deepest < segment {
-		if coflow.Bytes(m.dice.IntN(segment)) >= paid {
+		lot := min(segment, (m.kernel.floor*coflow.Rate(m.kernel.connections)).Over(floorDepth)+1)
+		if coflow.Bytes(m.dice.IntN(int(lot))) >= paid || !m.canPayLot(stage, lot) {
 			return
 		}
-		paid = segment
+		paid = lot
 	}
 	m.raise(s, stage, max(min(to, from+paid, s.moved+segment+deepest), from))
 }

@@ -93,7 +93,7 @@ func (c *Coflow) countBacklogged(now coflow.Time, change int) {
 	c.probes.backlogged += change
 }
 
-// LaneMoved sends the large probes of a lane's coflow behind those of all others.
+// LaneMoved says that a lane has moved bytes that will be read. Its coflow's large probes then go behind all others.
 func (f *Flow) LaneMoved(now coflow.Time) {
 	f.coflow.probes.hasMoved = true
 	f.coflow.placeProbes(now)

@@ -34,13 +34,14 @@ const (
 
 // A laneBook is what a host knows of all its lanes.
 type laneBook struct {
-	kernel        lane.Kernel
-	open          int
-	budgets       [lane.Stages]lane.Budget
-	lentUntil     coflow.Time
-	repeatsPaidAt coflow.Time // a token bucket
-	ports         [2]standingAccount
-	floor         recentFloor
+	kernel         lane.Kernel
+	open           int
+	budgets        [lane.Stages]lane.Budget
+	lentUntil      coflow.Time
+	repeatsPaidAt  coflow.Time // a token bucket
+	ports          [2]standingAccount
+	floor          recentFloor
+	largestSegment coflow.Bytes
 	// The egress port has granted so much that TCP is about to send, and so much that it has failed to.
 	unsent, stuck coflow.Bytes
 	// A review announces the bytes of all lanes at once, so each port keeps room for those messages.
@@ -130,6 +131,7 @@ func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
 	if l.Key != was.Key { // The other end has ignored what was relayed so far.
 		l.relayed = [2]coflow.Bytes{}
 	}
+	h.lanes.largestSegment = max(h.lanes.largestSegment, l.Segment)
 	h.traceLook(now, f)
 	h.chargeSpent(now, f, l.Spent)
 	if l.Returned > 0 {
@@ -137,7 +139,9 @@ func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
 	}
 	if n := l.Moved - f.offset; n > 0 {
 		g.Arrived(now, n)
-		f.gated.LaneMoved(now)
+		if f.readerState == reading {
+			f.gated.LaneMoved(now)
+		}
 		h.owe(f, wire.PeerHeader)
 		h.advance(now, f, n)
 	}

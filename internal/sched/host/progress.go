@@ -125,7 +125,7 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 			h.refreshInbound(now, in)
 		}
 		switch {
-		case in.probeFallsShort(now):
+		case in.probeFallsShort(now) && !h.mayQueueAtSender(in):
 			h.queueProbe(now, in)
 		case in.probing || in.readTo < in.offset: // Its bytes are on their way to its reader.
 		case probeAll || idle:
@@ -152,6 +152,11 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 func (in *Inbound) probeFallsShort(now coflow.Time) bool {
 	return in.probing && in.usesLane() && in.expired > 0 && in.credit < 2*in.least() && !in.gated.AwaitsLargeProbe() &&
 		now-in.creditAt >= gate.ReviewPeriod
+}
+
+// mayQueueAtSender reports whether a lane's late credit is likely to be one of many probes that wait for its sender's port.
+func (h *Host) mayQueueAtSender(in *Inbound) bool {
+	return in.late > 0 && in.peer.late-in.late > h.gates[coflow.Ingress].SpareRoom()/4
 }
 
 // probesBefore reports whether a flow suits its coflow's first probe better than another. That is the one that has waited

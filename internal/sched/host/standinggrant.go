@@ -114,6 +114,11 @@ const (
 	// within twice the slice for a flow, and within half of a port.
 	floorOfSlice = 2.0 / 3
 	widestSlice  = 0.25
+
+	// The floor may be overdrawn by so many segments: one that this kernel pays, and one from a sender that hears no signals.
+	floorSegments = 2
+	// usualSegment is what a new agent assumes before it has seen a lane.
+	usualSegment = 2048
 )
 
 // KernelFloor is the rate that a kernel's connections share while an agent is absent. Without a lease it is no more than the
@@ -160,12 +165,16 @@ func (h *Host) KeepRoomForFloor(now coflow.Time, floor coflow.Rate) {
 	}
 }
 
-// keepRoom allows for the kernel paying 200 ms of the floor at once.
+// keepRoom allows for the kernel paying 200 ms of the floor at once, and for whole segments beyond that.
 func (h *Host) keepRoom(side coflow.Side) {
-	account := &h.lanes.ports[side]
+	g, account := h.gates[side], &h.lanes.ports[side]
 	floor := h.lanes.floor.highest().Over(promisedWindow)
-	h.gates[side].KeepRoom(account.kept+3*floor, account.kept+floor)
-	h.gates[side].KeepFloorRoom(3 * floor)
+	room := 3 * floor
+	if h.lanes.floor.highest() > 0 {
+		room += min(floorSegments*max(h.lanes.largestSegment, usualSegment), g.SpareRoom())
+	}
+	g.KeepRoom(account.kept+room, account.kept+floor)
+	g.KeepFloorRoom(room)
 }
 
 // favourShortMessage lets a short message of a standing coflow go first, as a probe. Such a coflow may rank last, and has

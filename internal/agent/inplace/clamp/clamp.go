@@ -279,6 +279,9 @@ func (k *Kernel) Heartbeat(until coflow.Time, floor coflow.Rate, connections int
 	return coflow.Time(atomic.SwapUint64(&k.agent.Expires, uint64(until)))
 }
 
+// CountAtFloor says how many connections the agent has left to the floor.
+func (k *Kernel) CountAtFloor(n int) { atomic.StoreUint64(&k.agent.LeftToFloor, uint64(n)) }
+
 // Wait blocks until the kernel needs the agent to call Changed. It may run beside other calls, and returns io.EOF after StopWaiting.
 func (k *Kernel) Wait() error {
 	raw, err := k.ringFile.SyscallConn()

@@ -32,6 +32,14 @@ static __always_inline bool needs_no_credit(struct agent *agent, struct slot *sl
 // floor_over is what the floor gives one connection in some time.
 static __always_inline __u64 floor_over(struct agent *agent, __u64 span) { return agent->floor / (agent->connections ?: 1) * span / SECOND; }
 
+// can_pay_lot is a token bucket for all connections that are at the floor, since any number of them may win together.
+static __always_inline bool can_pay_lot(struct agent *agent, __u64 stage, __u64 lot, __u64 now)
+{
+	__u64 rate = now > agent->expires ? agent->floor : floor_over(agent, SECOND) * (agent->left_to_floor ?: 1);
+	__u64 paid_at = FRESH(agent->lots_paid_at[stage]), next = most(paid_at, now - FLOOR_DEPTH) + lot * SECOND / (__u64)most(rate, lot);
+	return paid_at <= now && __sync_bool_compare_and_swap(&agent->lots_paid_at[stage], paid_at, next);
+}
+
 // pay_floor raises a limit towards an offset. A connection that waits sends only a probe every 200 ms, so it is paid for
 // that long at once.
 __noinline int pay_floor(__u32 number, __u64 stage, __u32 moved, __u32 to, __u32 segment)
@@ -47,8 +55,10 @@ __noinline int pay_floor(__u32 number, __u64 stage, __u32 moved, __u32 to, __u32
 	l->floor_paid_at[stage] = now;
 	__u64 deepest = floor_over(agent, FLOOR_DEPTH), paid = floor_over(agent, least(now - paid_at, FLOOR_DEPTH));
 	// Crowded connections would all have saved up for a segment at the same moment. So they draw lots for whole ones.
+	// A lot is smaller only where a segment is more than the whole floor may pay at once.
+	__u64 lot = least(segment, agent->floor * FLOOR_DEPTH / SECOND + 1);
 	if (deepest < segment)
-		paid = bpf_get_prandom_u32() % segment < paid ? segment : 0;
+		paid = bpf_get_prandom_u32() % lot < paid && can_pay_lot(agent, stage, lot, now) ? lot : 0;
 	__u64 unused = later(l->limit[stage], moved) - moved;
 	return advance(&l->limit[stage], earlier(to, moved + least(unused + paid, segment + deepest)));
 }

@@ -19,6 +19,8 @@ type bpfAgent struct {
 	LendsUntil  uint64
 	Expires     uint64
 	Floor       uint64
+	LotsPaidAt  [3]uint64
+	LeftToFloor uint64
 	Unreported  uint64
 	Host        uint32
 	Cluster     uint32

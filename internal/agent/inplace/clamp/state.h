@@ -166,6 +166,8 @@ struct agent {
 	__u64 lends_until; // The budgets are void from this time on the monotonic clock,
 	__u64 expires;     // and from this one the kernel pays the floor.
 	__u64 floor;       // The connections then share so many bytes a second, each way.
+	__u64 lots_paid_at[STAGES];
+	__u64 left_to_floor; // So many connections are at the floor while this agent is present.
 	__u64 unreported;  // So many misses have found their queue full.
 	__u32 host, cluster; // These are the host's number, and a hash of the cluster's name.
 	__u64 has_pods;
