@@ -72,7 +72,7 @@ func TestEachCoflowOfASmallCrowdMovesEachSecond(t *testing.T) {
 // A segment for each is more than the port carries in a second.
 func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
 	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: "coflows stood still for over 1 s", Parallel: true}) {
-		expectCrowdToMove(t, crowd)
+		expectCrowdToMove(t, 2*crowd)
 	}
 }
 

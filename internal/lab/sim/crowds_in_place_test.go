@@ -97,6 +97,7 @@ func TestOneFlowInPlaceKeepsToTheFloorOfASlowPort(t *testing.T) {
 }
 
 // Each connection's floor is far less than a segment, so they draw lots for whole ones, and several can win together.
+// By the time that their sender's agent is back, many hold credit.
 func TestACrowdAtTheKernelsFloorKeepsToAFullPort(t *testing.T) {
 	const connections = 100
 	crowd := workload.Coflow{ID: "crowd", Tenant: 1, Flows: slices.Repeat([]workload.Flow{{Src: 9, Bytes: 10 * coflow.KB}}, connections)}

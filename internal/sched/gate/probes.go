@@ -93,10 +93,12 @@ func (c *Coflow) countBacklogged(now coflow.Time, change int) {
 	c.probes.backlogged += change
 }
 
-// LaneMoved says that a lane has moved bytes that will be read. Its coflow's large probes then go behind all others.
-func (f *Flow) LaneMoved(now coflow.Time) {
-	f.coflow.probes.hasMoved = true
-	f.coflow.placeProbes(now)
+// LaneMoved says when a lane last moved bytes that are being read. Its coflow's large probes go behind those of the others.
+func (f *Flow) LaneMoved(at coflow.Time) {
+	if c := f.coflow; c != nil && at > c.probes.stillSince {
+		c.probes.hasMoved = true
+		c.placeProbes(at)
+	}
 }
 
 // probesPrecede reports whether the large probes go before the best of the other flows, which may be nil.

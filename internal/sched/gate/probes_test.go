@@ -126,3 +126,47 @@ func TestAWideSliceLeavesRoomForBytesThatAreCertainToCome(t *testing.T) {
 		}
 	}
 }
+
+// addFlows gives a flow's coflow more.
+func (b *bench) addFlows(first *Flow, n int) []*Flow {
+	for i := range n {
+		f, key := &Flow{}, first.state.Key
+		key.Flow += coflow.FlowID(1 + i)
+		b.Join(f, first.coflow, coflow.Ticket{}, key, 0)
+		b.SetWaiting(f, NeedGrant, true)
+	}
+	return first.coflow.flows
+}
+
+func TestEachCoflowHasOnePlaceAmongTheLargeProbes(t *testing.T) {
+	b := newBench(slowPort, false)
+	wide, narrow := b.addFlows(b.add(1, 1, coflow.TB), 9), b.add(1, 1, coflow.TB)
+	narrow.LaneMoved(time.Millisecond)
+	for _, f := range wide {
+		b.ProbeFor(time.Second, f, 0, segment)
+	}
+	b.now = 3 * time.Second
+	b.ProbeFor(b.now, narrow, 0, segment)
+	for i, want := range []*Flow{wide[0], narrow, wide[1]} {
+		f := b.First(NeedGrant)
+		if f != want {
+			t.Fatalf("grant %d went to %v, want %v", i, f.state.Key, want.state.Key)
+		}
+		b.Grant(b.now, f, segment)
+		f.LaneMoved(b.now)
+	}
+}
+
+// The other port advertises twice the share that a slice of 1% gives, and this one has not heard of that slice.
+func TestAPortWithoutALeaseIsBehindByWhatTheOtherPortsSay(t *testing.T) {
+	const share = slowPort / 100
+	b := newBench(slowPort, true)
+	f := b.add(1, 1, coflow.TB)
+	b.Hear(0, f, 0, headroom*share)
+	for now := ReviewPeriod; now <= 2*sliceGrace; now += ReviewPeriod {
+		b.Review(now)
+	}
+	if f.ours == 0 {
+		t.Error("the tenant has had nothing for twice its grace, and the port has reserved nothing")
+	}
+}

@@ -208,6 +208,9 @@ func (h *Host) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
 	}
 	h.gates[f.side].SetBuffered(&f.gated, f.ready, f.more && !f.fin)
 	h.gates[f.side].SetBacklog(now, &f.gated, grade)
+	if f.lane != nil && f.readerState == reading {
+		f.gated.LaneMoved(f.movedAt)
+	}
 	if backlogged && !f.backlogged {
 		f.backloggedAt = now
 		h.boundShare(now, f)

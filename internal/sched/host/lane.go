@@ -139,9 +139,6 @@ func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
 	}
 	if n := l.Moved - f.offset; n > 0 {
 		g.Arrived(now, n)
-		if f.readerState == reading {
-			f.gated.LaneMoved(now)
-		}
 		h.owe(f, wire.PeerHeader)
 		h.advance(now, f, n)
 	}

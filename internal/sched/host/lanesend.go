@@ -22,6 +22,10 @@ func (h *Host) LookOut(now coflow.Time, out *Outbound) {
 	l := out.lane
 	wasAwaiting, hadCredit := out.awaiting(), out.credit > 0
 	was := h.look(now, &out.flow)
+	if was == (lane.State{}) && out.credit > 0 && h.lanes.floor.highest() > 0 {
+		// The floor has given each lane this credit over a long time, and its receiver keeps no room for all to use it at once.
+		defer h.returnBeyond(now, out, max(l.Limits[lane.Send], out.offset))
+	}
 	if l.Own > was.Own {
 		out.coflow.addService(coflow.Egress, l.Own-was.Own)
 	}
