@@ -189,6 +189,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		Version:     saved.Version,
 		MaxFrame:    wire.MaxPayload,
 		MaxFlows:    maxFlows,
+		DSCP:        node.CodePoints(),
 		Trace:       o.Trace,
 	}, inPlaceShell{(*shell)(a)})
 	a.epochs.overruled = saved.Overruled

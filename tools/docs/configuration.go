@@ -27,6 +27,7 @@ var meanings = map[string]string{
 	"cluster":            "The cluster's name, which is also in every certificate.",
 	"encrypt_payload":    "Whether to encrypt payload between agents. A link is encrypted if either end asks for it. Links are always authenticated.",
 	"tunnel_ports":       "The TCP ports on a host that [tunnels](../tunnels.md) and connections in place may reach, such as `['7337', '40000-40100']`.",
+	"dscp":               "Two code points, such as `[10, 8]`, that mark the packets of medium and of large coflows for [switches](../operations.md#racks).",
 	"max_tunnels":        "How many tunnel ports, outgoing connections and incoming connections one tenant may have on a host. Each limit is 8,192 if this is unset.",
 	"admin_token_hashes": "The hashes of the administrators' tokens. Only a new cluster reads them.",
 

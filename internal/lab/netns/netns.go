@@ -70,6 +70,7 @@ type Config struct {
 
 	RackHosts int         // how many hosts share an uplink; 0 for no racks
 	Uplink    coflow.Rate // of each rack, as Rate
+	DSCP      coflow.DSCP // Uplinks serve packets with these marks last, from queues of their own.
 }
 
 // maxHosts is how many ports a Linux bridge has.
@@ -158,10 +159,14 @@ func (n *Network) shape(host int) error {
 		run("qdisc add dev eth0 "+bucket, n.Wrap(host, "tc", "-batch", "-")...))
 }
 
+// burst is the depth of a token bucket. A shallower one loses throughput whenever the kernel's timer is late.
+func (n *Network) burst(rate coflow.Rate) coflow.Bytes {
+	return max(rate.Over(2*time.Millisecond), 2*coflow.Bytes(n.config.MTU+ethernetHeader))
+}
+
 // bucket describes a token bucket to tc.
 func (n *Network) bucket(rate coflow.Rate) string {
-	// A shallower bucket loses throughput whenever the kernel's timer is late.
-	burst := max(rate.Over(2*time.Millisecond), 2*coflow.Bytes(n.config.MTU+ethernetHeader))
+	burst := n.burst(rate)
 	return fmt.Sprintf("root tbf rate %.0fbit burst %d limit %d", rate*8, burst, burst+rate.Over(n.config.Queue))
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -27,6 +28,20 @@ func declareRacks(ctx context.Context, c *cluster.Cluster, w *workload.Workload)
 		}
 	}
 	return nil
+}
+
+// markPackets has the agents use the marks that the switches know.
+func markPackets(o *cluster.Options, dscp coflow.DSCP) {
+	if dscp.IsZero() {
+		return
+	}
+	edit := o.Edit
+	o.Edit = func(c *config.Cluster) {
+		c.DSCP = []int{int(dscp[0]), int(dscp[1])}
+		if edit != nil {
+			edit(c)
+		}
+	}
 }
 
 func declareUplink(ctx context.Context, c *cluster.Cluster, rack int, uplink coflow.Rate) error {

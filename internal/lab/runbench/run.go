@@ -70,6 +70,9 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 		carrier.Idle = abandonAfter(bed.Faults)
 		t.Patience += carrier.Idle
 	}
+	if bed.Network != nil {
+		markPackets(&o, bed.Network.DSCP())
+	}
 	if bed.InPlace {
 		if err := o.ScheduleInPlace(config.Ports{{First: serverPort, Last: serverPort}}); err != nil {
 			return nil, err

@@ -25,6 +25,7 @@ type event struct {
 	conn     uint32      // counts the connections that a flow's sender has dialled to its receiver
 	bound    coflow.Host // where an event in the fabric is going
 	kind     eventKind
+	dscp     uint8
 	first    bool // on its connection
 	arrived  bool // it has crossed the ingress link
 	message  wire.Message

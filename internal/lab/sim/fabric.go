@@ -22,8 +22,9 @@ type fabric struct {
 }
 
 type uplink struct {
-	free   [2]coflow.Time // by side
-	halved int            // faults in force
+	free   [2]coflow.Time  // by side
+	queues [2]switchQueues // likewise, if packets are marked
+	halved int             // faults in force
 }
 
 func (f *fabric) deliver(e *event) { f.inbox.add(e) }
@@ -40,23 +41,40 @@ func (f *fabric) run(end coflow.Time) coflow.Time {
 		default:
 			e := new(event)
 			f.inbox.take(e)
-			f.cross(e, coflow.Host(e.from), coflow.Egress)
-			f.agenda.add(e.at, func() { f.descend(e) })
+			f.ascend(e)
 		}
 	}
 }
 
-// descend takes an event that has left its own rack to its host.
+// ascend takes an event that has left its host.
+func (f *fabric) ascend(e *event) {
+	if !f.DSCP.IsZero() {
+		f.enqueue(e, coflow.Egress)
+		return
+	}
+	f.cross(e, coflow.Egress)
+	f.agenda.add(e.at, func() {
+		f.cross(e, coflow.Ingress)
+		f.descend(e)
+	})
+}
+
+// descend takes an event that is through both ports to its host.
 func (f *fabric) descend(e *event) {
-	f.cross(e, e.bound, coflow.Ingress)
 	e.to = int32(e.bound)
 	e.at += f.hop - f.hop/2
 	*f.shard.post(e.to, e.at) = *e
 }
 
-// cross moves an event's time to when it is through a port of a host's rack.
-func (f *fabric) cross(e *event, h coflow.Host, side coflow.Side) {
-	u := &f.uplinks[f.Workload.Racks.Of(h)]
+// uplinkOf returns the uplink by which an event leaves its rack, or that by which it enters the other.
+func (f *fabric) uplinkOf(e *event, side coflow.Side) *uplink {
+	ends := [2]coflow.Host{coflow.Egress: coflow.Host(e.from), coflow.Ingress: e.bound}
+	return &f.uplinks[f.Workload.Racks.Of(ends[side])]
+}
+
+// cross moves an event's time to when it is through one of its two ports.
+func (f *fabric) cross(e *event, side coflow.Side) {
+	u := f.uplinkOf(e, side)
 	u.free[side] = max(u.free[side]+fault.Uplink(f.Workload.Racks.Uplink, u.halved).Time(e.payload()), e.at)
 	e.at = u.free[side]
 }

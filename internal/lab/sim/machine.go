@@ -56,6 +56,7 @@ type link struct {
 	up, serving       bool        // whether that one stands
 	answered          uint32      // the newest that was dialled, and has brought a message
 	sentTill, gotTill coflow.Time // its messages keep their order
+	dscp              uint8       // of the one that was dialled
 }
 
 // stands reports whether either connection has got past its handshake.
@@ -335,7 +336,7 @@ func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbou
 	}
 	e := m.post(peer, l.sentTill, peerMessage, l.dialled)
 	e.message = *message
-	e.first = first
+	e.first, e.dscp = first, l.dscp
 	if first { // a link's handshake compares directories
 		e.body = m.directory
 	}
@@ -367,6 +368,7 @@ func (m *machine) start() {
 	incarnation := m.dice.Uint64()
 	m.core = host.New(m.local, host.Config{
 		Host: m.id, Incarnation: incarnation, Capacity: setup.Capacity, Settings: setup.Settings, Version: setup.Version, Trace: withoutLanes{m.sink},
+		DSCP: m.DSCP,
 	}, inPlaceShell{m})
 	m.learnWeights()
 	m.learnRacks()

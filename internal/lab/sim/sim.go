@@ -60,6 +60,7 @@ type Config struct {
 	Relays     bool          // agents are linked to members as in a large cluster, whatever its size
 	Unstated   bool          // jobs do not state their hosts
 	Undeclared bool          // the operator says nothing of the workload's racks
+	DSCP       coflow.DSCP   // with coflow.UsualDSCP, hosts mark their packets and uplinks serve them by that
 	Outside    []coflow.Host // those that also receive an endless TCP stream which no agent schedules
 	DiskAge    time.Duration // if not 0, rewind-agent goes back by so much, and not to the run's beginning
 	// Bursts has, by a coflow's ID in the workload, how long its flows' producers work on each piece.

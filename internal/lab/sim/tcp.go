@@ -99,7 +99,11 @@ func (m *machine) emit(s *socket, p tcpPacket) {
 		s.sentTill = max(s.sentTill, m.crossEgress(p.bytes))
 	}
 	p.to = s.other
-	m.post(s.peer, s.sentTill, tcpSegment, 0).body = &p
+	e := m.post(s.peer, s.sentTill, tcpSegment, 0)
+	e.body = &p
+	if p.bytes > 0 {
+		e.dscp = s.terms.DSCP
+	}
 }
 
 // dial opens a source's connection. Its program writes once both agents hold that.

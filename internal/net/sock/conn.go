@@ -63,6 +63,7 @@ type Conn struct {
 	output  output
 	lending *bufchain.Arena // nil unless the two ends share memory
 	written atomic.Int64    // bytes, ever, including the written part of an unfinished batch
+	dscp    atomic.Uint32   // as SetDSCP has left it
 
 	mu       sync.Mutex
 	idle     sync.Cond // a batch has been written, or writing has become false

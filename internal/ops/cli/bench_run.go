@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -84,6 +85,7 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	flags.StringSliceVar(&b.outside, "outside", nil, "run an endless, unscheduled CUBIC stream between the hosts `FROM:TO`; needs --links")
 	flags.StringSliceVar(&b.transports, "transports", nil, "streams, or in-place with --links and as root; with --host, a `list` of those and tunnels, which coflows take in turn, to the agent's port plus 100")
 	undeclaredFlag(cmd, &b.bed.Undeclared)
+	dscpFlag(cmd, &b.network.DSCP)
 	busyCoresFlag(cmd, &b.trial.BusyCores)
 	priorityFlag(cmd, &b.bed.Prioritize)
 	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")
@@ -122,6 +124,16 @@ func undeclaredFlag(cmd *cobra.Command, on *bool) {
 	cmd.Flags().BoolVar(on, "undeclared", false, "tell the scheduler nothing of the workload's racks")
 }
 
+// dscpFlag shows what a cluster gets whose switches serve packets by their marks. It is off, as the setting dscp is. Turn it
+// on to see whether configuring switches pays. See journal/decisions/dscp.md.
+func dscpFlag(cmd *cobra.Command, dscp *coflow.DSCP) {
+	cmd.Flags().BoolFunc("dscp", "mark large coflows' packets, and have racks' uplinks serve those last", func(value string) error {
+		on, err := strconv.ParseBool(value)
+		*dscp = map[bool]coflow.DSCP{true: coflow.UsualDSCP}[on]
+		return err
+	})
+}
+
 func priorityFlag(cmd *cobra.Command, on *bool) {
 	cmd.Flags().BoolVar(on, "priority", true, "give the daemons the processor priority that deploy/ does, where that is allowed")
 }
@@ -158,8 +170,8 @@ func (b *benchRun) prepare(path string) (err error) {
 		return errors.New("connections in place need hosts with interfaces of their own: add --links 1")
 	case b.tcp != "" && b.links == 0:
 		return errors.New("plain TCP on loopback has no ports to share: add --links 1")
-	case b.links == 0 && (len(b.outside) > 0 || b.network.Congestion != ""):
-		return errors.New("--outside and --congestion are for shaped links: add --links 1")
+	case b.links == 0 && (len(b.outside) > 0 || b.network.Congestion != "" || !b.network.DSCP.IsZero()):
+		return errors.New("--outside, --dscp and --congestion are for shaped links: add --links 1")
 	case b.network.Queue <= 0 || b.network.Queue > time.Second:
 		return errors.New("--queue must be positive, and at most 1s")
 	}

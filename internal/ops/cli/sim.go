@@ -88,6 +88,7 @@ every promise. One seed gives one result. WORKLOAD is a file, or - for standard 
 	// journal/measurements/guarantees-and-their-evidence.md.
 	flags.BoolVar(&config.Unstated, "unstated", false, "jobs do not state their hosts when they register")
 	undeclaredFlag(cmd, &config.Undeclared)
+	dscpFlag(cmd, &config.DSCP)
 	flags.Float64Var(&config.Settings.Slice, "slice", config.Settings.Slice, "the reserved part of every port")
 	flags.Float64Var(&scale, "scale", 1, "divide sizes, rates and thresholds by this")
 	flags.Float64Var(&faster, "faster", 1, "replay on ports this many times faster, with arrivals as much closer together")

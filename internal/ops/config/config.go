@@ -33,8 +33,11 @@ type Cluster struct {
 	// TunnelPorts lets unmodified programs be scheduled: iperf3 got 79.5 of a port's 80 Mbps through a tunnel. It is empty,
 	// which turns tunnels off, because any tenant can reach a listed port on every host. List the ports of the servers whose
 	// traffic is to be scheduled. See journal/decisions/tunnels.md.
-	TunnelPorts Ports             `toml:"tunnel_ports" comment:"The local ports that tunnels may reach on a host, such as ['7337', '40000-40100']."`
-	MaxTunnels  int               `toml:"max_tunnels,omitempty"` // of one tenant on one host, each way; 0 for the default
+	TunnelPorts Ports `toml:"tunnel_ports" comment:"The local ports that tunnels may reach on a host, such as ['7337', '40000-40100']."`
+	MaxTunnels  int   `toml:"max_tunnels,omitempty"` // of one tenant on one host, each way; 0 for the default
+	// DSCP marks the packets of medium and large coflows, so that switches can serve small ones first. GAIN It is off because it
+	// needs switches that have a queue for each mark. Set it once they do. See journal/decisions/dscp.md.
+	DSCP        []int             `toml:"dscp,omitempty"`
 	AdminTokens []trust.TokenHash `toml:"admin_token_hashes"`
 
 	Paths        Paths         `toml:"paths" comment:"Relative paths start from this file's directory."`
@@ -181,6 +184,12 @@ func (c *Cluster) Write(path string) error {
 		return err
 	}
 	return os.WriteFile(path, text, 0o644)
+}
+
+// CodePoints returns the DSCP of a cluster that is valid.
+func (c *Cluster) CodePoints() coflow.DSCP {
+	dscp, _ := coflow.ParseDSCP(c.DSCP)
+	return dscp
 }
 
 // APIAddresses lists where clients reach the coordinators.

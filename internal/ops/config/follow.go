@@ -35,6 +35,7 @@ func (c *Cluster) agentKeys() []agentKey {
 	return []agentKey{
 		{"encrypt_payload", &c.EncryptPayload},
 		{"tunnel_ports", &c.TunnelPorts},
+		{"dscp", &c.DSCP},
 		{"max_tunnels", &c.MaxTunnels},
 		{"coordinators", &c.Coordinators},
 		{"in_place.interfaces", &c.InPlace.Interfaces},

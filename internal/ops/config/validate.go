@@ -28,6 +28,9 @@ func (c *Cluster) Validate() error {
 	}
 	v.note("admission abandon_after", registry.CheckTimeLimit(time.Duration(c.Admission.AbandonAfter)))
 	v.note("admission keep_ended", registry.CheckTimeLimit(time.Duration(c.Admission.KeepEnded)))
+	if _, err := coflow.ParseDSCP(c.DSCP); err != nil {
+		v.note("dscp", err)
+	}
 	if c.MaxTunnels < 0 {
 		v.note("max_tunnels", errNegative)
 	}

@@ -17,7 +17,7 @@ const (
 	// Clear is for all flows that meet no congestion.
 	Clear Path = 0
 	// Paths bounds their number. Each costs samples and has a least pace, so the racks of a large cluster share them.
-	Paths Path = 9
+	Paths Path = 10
 )
 
 // leastFrame is the least that a slow uplink shortens a frame to, so that headers stay a small part of it.

@@ -34,6 +34,8 @@ type Flow struct {
 	follower Follower     // nil unless the flow is a lane's
 	segment  coflow.Bytes // the least grant that such a flow can use
 
+	firstTierUpTo coflow.Bytes // see Gate.Tier
+
 	paused      bool // by the floor's limit on one flow
 	pausedUntil coflow.Time
 

@@ -21,6 +21,7 @@ import (
 
 const (
 	leastSampleGap = 3 * time.Millisecond
+	mostSampleGap  = 64 * time.Millisecond
 	// longestSample is the most time that one sample stands for.
 	longestSample = 20 * time.Millisecond
 	// The queues from leastTolerantQueue on tolerate leastTolerated, and each one above them toleranceStep more.
@@ -38,7 +39,7 @@ const (
 	// and goes on falling by paceDrift in each millisecond that this lasts, down to slowestPace.
 	paceGain    = 0.3
 	paceDrift   = 0.03
-	slowestPace = -6 * math.Ln2
+	slowestPace = -8 * math.Ln2
 	// paceFairness is how many more milliseconds a port tolerates for each unit by which its pace has fallen. Without that,
 	// the ports of one coflow would keep whatever unequal paces they have.
 	paceFairness = 0.1
@@ -140,7 +141,7 @@ func (g *Gate) SampleGap(f *Flow) time.Duration {
 	if f.follower != nil {
 		gap /= 3
 	}
-	return max(gap, leastSampleGap)
+	return min(max(gap, leastSampleGap), mostSampleGap)
 }
 
 // chargeYielding comes before a grant of n bytes.

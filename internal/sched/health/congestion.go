@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 const (
@@ -26,9 +27,9 @@ const (
 // SetPlace says where the peer is. One outside the rack is suspected of sharing any congestion, until it is seen not to.
 func (p *Peer) SetPlace(place Place) {
 	if place != p.place {
-		p.place, p.lateness = place, 0
+		p.place, p.lateness = place, [policy.Tiers]float64{}
 		if place == OutsideRack {
-			p.lateness = 1
+			p.lateness = [...]float64{1, 1, 1}
 		}
 	}
 }
@@ -36,23 +37,25 @@ func (p *Peer) SetPlace(place Place) {
 // Place is where the peer is.
 func (p *Peer) Place() Place { return p.place }
 
-// isLate reports whether the peer's messages are mostly late when there is congestion.
-func (p *Peer) isLate() bool { return p.lateness >= 0.5 }
-
 // Congestion follows the queue on the congested paths into one host, and learns which peers are behind it.
 type Congestion struct {
+	Tier policy.Tier // of the packets that wait in that queue
+
 	until     coflow.Time
 	delay     time.Duration // a moving average
 	latest    time.Duration
 	sampledAt coflow.Time
 }
 
+// isLate reports whether a peer's messages are mostly late when there is congestion.
+func (c *Congestion) isLate(p *Peer) bool { return p.lateness[c.Tier] >= 0.5 }
+
 // SampledAt is when Hear last had a sample that counts.
 func (c *Congestion) SampledAt() coflow.Time { return c.sampledAt }
 
 // Delays reports whether a peer's path is congested. If outside traffic fills a host's link, the queue is not ours to drain.
 func (c *Congestion) Delays(now coflow.Time, p *Peer) bool {
-	return now < c.until && p.isLate() && !p.Shared
+	return now < c.until && c.isLate(p) && !p.Shared
 }
 
 // Hear follows Peer.Hear, for a message whose own payload takes a port some time. It returns for how long the message has
@@ -62,14 +65,14 @@ func (c *Congestion) Hear(now coflow.Time, p *Peer, own time.Duration) (delay ti
 		return 0, false
 	}
 	delay = max(p.queued-own, 0)
-	late := max(lateAfter, c.delay/2)
+	late, lateness := max(lateAfter, c.delay/2), &p.lateness[c.Tier]
 	switch {
 	case delay > late:
-		p.lateness += (1 - p.lateness) / 2
+		*lateness += (1 - *lateness) / 2
 	case 2*delay+lateAfter < c.latest-(now-c.sampledAt): // The queue cannot have drained so soon, so the peer is not behind it.
-		p.lateness -= p.lateness / 8
+		*lateness -= *lateness / 8
 	}
-	if !p.isLate() {
+	if !c.isLate(p) {
 		return 0, false
 	}
 	c.delay += (delay - c.delay) / 4

@@ -15,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 // These two figures are the promise tenant_share's own.
@@ -46,8 +47,8 @@ type Peer struct {
 
 	place    Place
 	oneWay   oneWay
-	queued   time.Duration // for how long its last message queued on its way here
-	lateness float64       // from 0 to 1; see Congestion
+	queued   time.Duration         // for how long its last message queued on its way here
+	lateness [policy.Tiers]float64 // from 0 to 1; see Congestion
 
 	heardAt coflow.Time
 	skew    wire.Stamp // from our clock to the peer's, as of its last message

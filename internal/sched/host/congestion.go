@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/health"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 // A receiver finds out which of its senders' paths are congested (package health), and tells those senders. Flows on such
@@ -32,15 +33,23 @@ func (h *Host) hearPath(now coflow.Time, p *peer, m *wire.Message) {
 	if m.Kind == wire.Data {
 		own = h.terms.Capacity.Time(m.Bytes)
 	}
-	if delay, counts := h.paths[p.path].Hear(now, &p.Peer, own); counts {
-		h.gates[coflow.Ingress].PathDelayed(now, p.path, delay)
+	path := h.pathOf(p, h.tierOfMessage(m))
+	if delay, counts := h.paths[path].Hear(now, &p.Peer, own); counts {
+		h.gates[coflow.Ingress].PathDelayed(now, path, delay)
 	}
 }
 
 func (h *Host) mindsPaths() bool { return !h.observing && h.terms.Rules.Promises() }
 
 // isDelayed reports whether the path from a peer to this host is congested.
-func (h *Host) isDelayed(now coflow.Time, p *peer) bool { return h.paths[p.path].Delays(now, &p.Peer) }
+func (h *Host) isDelayed(now coflow.Time, p *peer) bool {
+	for path := h.pathOf(p, 0); path <= h.pathOf(p, policy.Tiers-1); path++ {
+		if h.paths[path].Delays(now, &p.Peer) {
+			return true
+		}
+	}
+	return false
+}
 
 // watchPath follows any change to a flow that is at its gate. An uplink that is slower than the port always counts as congested.
 func (h *Host) watchPath(now coflow.Time, f *flow) {
@@ -49,11 +58,12 @@ func (h *Host) watchPath(now coflow.Time, f *flow) {
 		return
 	}
 	g := h.gates[f.side]
+	path := h.pathOf(p, g.Tier(&f.gated, f.offset+f.credit))
 	switch {
 	case p.bottleneck > 0 && p.bottleneck < h.terms.Capacity && h.mindsPaths():
-		g.SetPath(&f.gated, p.path, p.bottleneck)
-	case f.side == coflow.Egress && now < p.toldCongestedUntil, f.side == coflow.Ingress && h.isDelayed(now, p):
-		g.SetPath(&f.gated, p.path, 0)
+		g.SetPath(&f.gated, path, p.bottleneck)
+	case f.side == coflow.Egress && now < p.toldCongestedUntil, f.side == coflow.Ingress && h.paths[path].Delays(now, &p.Peer):
+		g.SetPath(&f.gated, path, 0)
 	default:
 		g.SetPath(&f.gated, gate.Clear, 0)
 	}

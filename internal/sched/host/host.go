@@ -46,6 +46,7 @@ type Config struct {
 	MaxMarks    int               // likewise, how many marks are kept of flows that are open, or that no checkpoint may hold yet
 	MaxFrame    coflow.Bytes      // an optional cap on one Data message
 	PeerTimeout time.Duration     // a flow whose other end is gone for this long fails; 0 for the default
+	DSCP        coflow.DSCP       // optional; see dscp.go
 	Trace       trace.Sink        // optional
 }
 
@@ -159,6 +160,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 	for side := range h.gates {
 		h.gates[side] = gate.New(now, coflow.Side(side), h.terms)
 	}
+	h.tierPaths()
 	h.traceTerms(now, trace.Started, 0)
 	h.configureGates(now)
 	return h

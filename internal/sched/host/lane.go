@@ -158,6 +158,7 @@ func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
 	}
 	h.allotStanding(now, f, l.Moved-was.Moved)
 	h.favourShortMessage(now, f)
+	h.markLane(f)
 	return was
 }
 
@@ -201,6 +202,7 @@ func (h *Host) grantLane(now coflow.Time, f *flow, most coflow.Bytes) (opens cof
 	if opens := h.opensAt(now, f, to-from); opens > now {
 		return opens
 	}
+	h.markLane(f)
 	if l.Raise(stage, l.Limits[stage], to) {
 		n := to - max(l.Limits[stage], f.offset)
 		h.traceGrant(now, f, n)

@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/health"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 // A peer is another host: its health, and the credit that it has from this one.
@@ -16,8 +17,9 @@ type peer struct {
 	path       gate.Path   // on which its flows wait, while that is congested
 	bottleneck coflow.Rate // the slowest uplink between the two hosts, or 0
 
-	toldCongestedUntil coflow.Time // It has said that the path to it is congested.
-	lostAt             coflow.Time // when the link to it was last lost
+	toldCongestedUntil coflow.Time               // It has said that the path to it is congested.
+	tierUntil          [policy.Tiers]coflow.Time // see markLink
+	lostAt             coflow.Time               // when the link to it was last lost
 
 	credit   coflow.Bytes // the sum over its flows to this host
 	expired  coflow.Bytes // the part of credit that has expired

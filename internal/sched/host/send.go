@@ -237,10 +237,12 @@ func (h *Host) sendState(now coflow.Time, out *Outbound, kind wire.Kind, n coflo
 	out.maxWant = max(out.maxWant, out.want)
 	out.askDue = false
 	if kind != wire.Data {
+		h.markLink(now, out, out.offset)
 		h.transmit(now, out.Peer, out.peer, m, nil)
 		return
 	}
 	m.Offset -= n
+	h.markLink(now, out, m.Offset)
 	h.transmit(now, out.Peer, out.peer, m, out)
 }
 

@@ -79,6 +79,7 @@ type Terms struct {
 	// Standing is how far grants may reach beyond Ready, so that the program's next write leaves at once.
 	Standing coflow.Bytes
 	Busiest  coflow.Bytes // as in wire.Message
+	DSCP     uint8        // for the payload that a sender sends, unless it is 0
 }
 
 // A Lane is one host's end. Its methods must not call the core.

@@ -5,6 +5,7 @@
 // The programs that see every packet of an interface. They queue and copy no payload. Each header does one job.
 
 #include "calls.h"
+#include "dscp.h"
 #include "endings.h"
 #include "intercept.h"
 #include "lane.h"
@@ -194,6 +195,8 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 		__sync_fetch_and_and(&slot->held, ~HELD_ROOM);
 	slot->last_ack[INGRESS] = ack;
 	slot->last_window = bpf_ntohs(s.tcp.window);
+	if (slot->lanes.terms[EGRESS].dscp && s.end_seq != bpf_ntohl(s.tcp.seq)) // A bare ACK serves the other direction.
+		set_dscp(skb, link_header, slot->lanes.terms[EGRESS].dscp);
 	return NEXT_PROGRAM;
 }
 

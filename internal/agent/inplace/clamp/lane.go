@@ -109,7 +109,7 @@ func (c *Conn) beginEpoch(want, credit Seq) {
 func (c *Conn) SetTerms(side coflow.Side, t lane.Terms, gossip uint64) {
 	terms := bpfTerms{
 		Rank:   rankOf(t.Rank),
-		Window: uint32(min(t.Window, math.MaxInt32/8)), Standing: uint32(t.Standing),
+		Window: uint32(min(t.Window, math.MaxInt32/8)), Standing: uint32(t.Standing), Dscp: uint32(t.DSCP),
 	}
 	if t.Urgent {
 		terms.Urgent = 1

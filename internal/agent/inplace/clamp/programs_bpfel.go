@@ -285,7 +285,7 @@ type bpfTerms struct {
 	Urgent   uint32
 	Window   uint32
 	Standing uint32
-	Unused   uint32
+	Dscp     uint32
 }
 
 type bpfTuple struct {

@@ -63,7 +63,7 @@ struct rank {
 // These are lane.Terms. The window is 0 while no flow has the lane.
 struct terms {
 	struct rank rank;
-	__u32 urgent, window, standing, unused;
+	__u32 urgent, window, standing, dscp;
 };
 
 // These are the two lanes of a connection. An epoch is the high half of its word, and a sequence number the low half.
