@@ -101,20 +101,21 @@ type Flags uint16
 
 // The flags.
 const (
-	Fin        Flags = 1 << iota // from the sender: Ready is the flow's end
-	More                         // from the sender: its application probably has bytes beyond Ready
-	HadReader                    // in Open: the flow has had a reader. If that reader is absent now, it must return soon, or it is dead.
-	Stalled                      // from the receiver: its reader is absent or has no room
-	Reading                      // from the receiver: its reader has been seen to read
-	Resting                      // from the receiver: its reader has room, and is not reading. The Ack that first says so has its unread Bytes.
-	Probe                        // on Credit: a few bytes that go before all else, so that their coflow makes progress
-	Recall                       // on Ack: the receiver wants the flow's unused credit back, to make way for a small coflow
-	Shared                       // the author's network link also carries traffic that no agent schedules
-	Noisy                        // the author has lately had a short scheduling stall, as healthy machines do
-	CPUStarved                   // the author has lately lost much time to scheduling stalls, as under a CPU quota
-	Ping                         // on Ask or Ack: the author has heard nothing for a while, and wants any message in answer
-	Napping                      // from the receiver: its reader has lately left bytes unread for a while
-	Congested                    // the path to the author from this message's recipient is congested
+	Fin         Flags = 1 << iota // from the sender: Ready is the flow's end
+	More                          // from the sender: its application probably has bytes beyond Ready
+	HadReader                     // in Open: the flow has had a reader. If that reader is absent now, it must return soon, or it is dead.
+	Stalled                       // from the receiver: its reader is absent or has no room
+	Reading                       // from the receiver: its reader has been seen to read
+	Resting                       // from the receiver: its reader has room, and is not reading. The Ack that first says so has its unread Bytes.
+	Probe                         // on Credit: a few bytes that go before all else, so that their coflow makes progress
+	Recall                        // on Ack: the receiver wants the flow's unused credit back, to make way for a small coflow
+	Shared                        // the author's network link also carries traffic that no agent schedules
+	Noisy                         // the author has lately had a short scheduling stall, as healthy machines do
+	CPUStarved                    // the author has lately lost much time to scheduling stalls, as under a CPU quota
+	Ping                          // on Ask or Ack: the author has heard nothing for a while, and wants any message in answer
+	Napping                       // from the receiver: its reader has lately left bytes unread for a while
+	Congested                     // the path to the author from this message's recipient is congested
+	SeesUplinks                   // the author has no declared rack, and has lately seen queues that lie between hosts
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.

@@ -118,8 +118,8 @@ func busyCoresFlag(cmd *cobra.Command, on *bool) {
 	cmd.Flags().BoolVar(on, "busy-cores", false, "keep every core busy with a spinning process, as executors would")
 }
 
-// undeclaredFlag shows what a cluster gets whose operator has declared no racks. It is off because nothing then
-// yields to uplinks. Turn it on to see what declaring them gains. See journal/decisions/racks.md.
+// undeclaredFlag shows what a cluster gets whose operator has declared no racks. It is off because uplinks then
+// have no slice. Turn it on to see what declaring them gains. See journal/decisions/undeclared-racks.md.
 func undeclaredFlag(cmd *cobra.Command, on *bool) {
 	cmd.Flags().BoolVar(on, "undeclared", false, "tell the scheduler nothing of the workload's racks")
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
@@ -60,8 +61,12 @@ func (c *Congestion) Delays(now coflow.Time, p *Peer) bool {
 
 // Hear follows Peer.Hear, for a message whose own payload takes a port some time. It returns for how long the message has
 // queued, and whether that tells of the congestion.
-func (c *Congestion) Hear(now coflow.Time, p *Peer, own time.Duration) (delay time.Duration, counts bool) {
-	if p.place != OutsideRack || p.Shared {
+func (c *Congestion) Hear(now coflow.Time, p *Peer, own time.Duration, uplinks *Uplinks) (delay time.Duration, counts bool) {
+	if p.place == Anywhere && (!uplinks.AreEvident(now, coflow.Ingress) || p.flags&wire.SeesUplinks == 0) {
+		p.lateness[c.Tier] = 0
+		return 0, false
+	}
+	if p.place == InRack || p.Shared {
 		return 0, false
 	}
 	delay = max(p.queued-own, 0)

@@ -47,7 +47,9 @@ type Peer struct {
 
 	place    Place
 	oneWay   oneWay
-	queued   time.Duration         // for how long its last message queued on its way here
+	queued   time.Duration // for how long its last message queued on its way here
+	back     wayBack
+	lateRuns [2]lateRun            // by side; see Uplinks
 	lateness [policy.Tiers]float64 // from 0 to 1; see Congestion
 
 	heardAt coflow.Time
@@ -59,6 +61,12 @@ type Peer struct {
 	troubledUntil coflow.Time               // It has been silent, or a link has broken.
 	slowSince     [gate.Healthy]coflow.Time // by health: since when all RTTs have been over its limit, or 0
 	until         [gate.Healthy]coflow.Time // by health: until when the peer has no better one
+}
+
+// A wayBack is for how long the last message that a peer has echoed queued on its way there.
+type wayBack struct {
+	queued  time.Duration
+	heardAt coflow.Time
 }
 
 // Silence is for how long the peer has owed an answer.
@@ -105,7 +113,7 @@ func (p *Peer) Hear(now coflow.Time, m *wire.Message, queue *QueueDelay) {
 	}
 	p.heardAt = now
 	p.awaitedAt = 0
-	p.flags = m.Flags & (wire.Noisy | wire.CPUStarved | wire.Shared)
+	p.flags = m.Flags & (wire.Noisy | wire.CPUStarved | wire.Shared | wire.SeesUplinks)
 	p.skew = m.Clock - clock
 	p.echoing = m.Clock != 0
 	sample := clock.Since(m.Echo)
@@ -115,6 +123,7 @@ func (p *Peer) Hear(now coflow.Time, m *wire.Message, queue *QueueDelay) {
 	}
 	p.queued = p.oneWay.queued(now, m, sample)
 	p.RTT.update(now, sample, queue.Flooded)
+	p.back = wayBack{max(sample-p.RTT.least-p.queued, 0), now}
 	if p.flags&wire.Shared == 0 { // Otherwise the queue is most likely on the peer's link.
 		queue.update(now, sample-p.RTT.Base())
 	}

@@ -33,8 +33,9 @@ func (h *Host) hearPath(now coflow.Time, p *peer, m *wire.Message) {
 	if m.Kind == wire.Data {
 		own = h.terms.Capacity.Time(m.Bytes)
 	}
+	h.uplinks.Hear(now, &p.Peer, own, h.gates[coflow.Ingress].Stretch())
 	path := h.pathOf(p, h.tierOfMessage(m))
-	if delay, counts := h.paths[path].Hear(now, &p.Peer, own); counts {
+	if delay, counts := h.paths[path].Hear(now, &p.Peer, own, &h.uplinks); counts {
 		h.gates[coflow.Ingress].PathDelayed(now, path, delay)
 	}
 }

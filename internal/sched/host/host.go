@@ -115,6 +115,7 @@ type Host struct {
 	pauses  health.Pauses
 	outside outside
 	paths   [gate.Paths]pathWatch
+	uplinks health.Uplinks
 	rack    rack
 	moved   [2]coflow.Bytes // payload, by side
 	headers coflow.Bytes    // bytes of messages that have been sent since the last step

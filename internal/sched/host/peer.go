@@ -81,6 +81,9 @@ func (h *Host) transmit(now coflow.Time, to coflow.Host, p *peer, m *wire.Messag
 	if h.isDelayed(now, p) {
 		m.Flags |= wire.Congested
 	}
+	if h.uplinks.AreEvident(now, coflow.Egress) || h.uplinks.AreEvident(now, coflow.Ingress) {
+		m.Flags |= wire.SeesUplinks
+	}
 	p.Stamp(now, m)
 	h.headers += coflow.Bytes(m.Size())
 	h.shell.Send(to, m, out)
