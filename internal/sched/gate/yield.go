@@ -28,10 +28,8 @@ const (
 	leastTolerantQueue = 12
 	leastTolerated     = 600 * time.Microsecond
 	toleranceStep      = 400 * time.Microsecond
-	topTolerated       = 8 * time.Millisecond
+	topTolerated       = 16 * time.Millisecond
 	overdueTolerated   = 24 * time.Millisecond
-	// Overdue bytes come in a burst after each review. For peakMemory, small coflows do not take the lull after it for room.
-	peakMemory = ReviewPeriod
 	// mostExcess bounds what one sample counts for, since a lost packet makes a few of them very late.
 	mostExcess = 1500 * time.Microsecond
 
@@ -40,6 +38,8 @@ const (
 	paceGain    = 0.3
 	paceDrift   = 0.03
 	slowestPace = -8 * math.Ln2
+	// mostRise bounds what one sample adds to a pace. All hosts see a lull together, and must not all fill it.
+	mostRise = 0.25
 	// paceFairness is how many more milliseconds a port tolerates for each unit by which its pace has fallen. Without that,
 	// the ports of one coflow would keep whatever unequal paces they have.
 	paceFairness = 0.1
@@ -49,11 +49,17 @@ const (
 	overduePace = 2
 )
 
+// A Sample says for how long a message has queued, and on what kind of path.
+type Sample struct {
+	Delay      time.Duration
+	Undeclared bool // Its uplink has no slice, so the slices of ports may fill it. To those, small coflows must not yield.
+	Marked     bool // Its switches have a queue for each tier, so a pace that overshoots holds up no better tier.
+}
+
 // yielding paces a port's flows on one congested path.
 type yielding struct {
 	paces     [policy.MaxQueues + 1]float64 // by queue, whether or not a coflow is there
-	delay     time.Duration
-	peak      time.Duration // of the delay, lately
+	latest    Sample
 	sampledAt coflow.Time
 
 	due       coflow.Rate // to its flows from the slice, as of the last review
@@ -65,30 +71,32 @@ func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
 
 // excess is by how many milliseconds the delay is more than a queue tolerates. It may be negative.
 func (y *yielding) excess(queue int) float64 {
-	delay := y.delay
 	tolerated := leastTolerated + toleranceStep*time.Duration(max(leastTolerantQueue-queue, 0))
 	if queue < policy.TopQueues {
 		tolerated = topTolerated
-		if y.peak > 2*topTolerated {
-			delay = max(delay, y.peak-topTolerated)
-		}
 	}
-	return milliseconds(min(max(delay-tolerated, -2*mostExcess), mostExcess))
+	return milliseconds(min(max(y.latest.Delay-tolerated, -2*mostExcess), mostExcess))
 }
 
-// PathDelayed tells an ingress gate for how long a message has queued on a congested path.
-func (g *Gate) PathDelayed(now coflow.Time, path Path, delay time.Duration) {
+// PathDelayed gives an ingress gate a sample of a congested path.
+func (g *Gate) PathDelayed(now coflow.Time, path Path, s Sample) {
 	y := &g.aside.paths[path].yielding
 	elapsed := milliseconds(min(now-y.sampledAt, longestSample))
-	y.peak = max(delay, time.Duration(float64(y.peak)*math.Exp(-float64(now-y.sampledAt)/float64(peakMemory))))
-	y.sampledAt, y.delay = now, delay
+	y.sampledAt, y.latest = now, s
 	for queue, pace := range y.paces {
-		y.paces[queue] = min(max(pace-paceDrift*elapsed*(y.excess(queue)+paceFairness*pace), slowestPace), 0)
+		change := -paceDrift * elapsed * (y.excess(queue) + paceFairness*pace)
+		if !s.Marked {
+			change = min(change, mostRise)
+		}
+		y.paces[queue] = min(max(pace+change, slowestPace), 0)
 	}
 }
 
 // part is how much of the pathRate a queue may have.
 func (y *yielding) part(queue int) coflow.Rate {
+	if y.latest.Undeclared && queue < policy.TopQueues {
+		return 1
+	}
 	if pace := y.paces[queue] - paceGain*y.excess(queue); pace < 0 {
 		return coflow.Rate(math.Exp(pace))
 	}
@@ -115,7 +123,7 @@ func (g *Gate) pace(f *Flow) coflow.Rate {
 	case policy.Reserved:
 		return max(rate, most*min(slicePace*g.sliceRate()/g.terms.Capacity, 1)*y.part(0))
 	case policy.Overdue:
-		late := coflow.Rate(max(y.delay, overdueTolerated)) / coflow.Rate(overdueTolerated)
+		late := coflow.Rate(max(y.latest.Delay, overdueTolerated)) / coflow.Rate(overdueTolerated)
 		return max(rate, min(overduePace*y.due/late/late, most))
 	default:
 		return rate
