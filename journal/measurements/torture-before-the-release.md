@@ -38,6 +38,8 @@ The planner now drops a report that the replaced agent had sent before it was re
 
 ## G81: an uplink that is slower than one port
 
+This has since been [mended](../decisions/slow-uplinks.md).
+
 Of the 280 seeds with racks, 148 have such an uplink. Ten of those failed, each with a slice of 25% or more, and none of the other 132. The worst left a tenant 46 s of its share short.
 
 In 2100033 the slice's overdue bytes were nearly all that entered the slow rack, and round trips were 200 to 340 ms. The paces swung between 1% and 100%. Three causes are likely, and none is proved:

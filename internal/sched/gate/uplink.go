@@ -7,6 +7,8 @@ import "github.com/shufflefair/shufflefair/internal/coflow"
 //
 // A gate serves reserved bytes in a fair order, so it does no harm if a port reserves too many. An uplink serves them as they
 // come. So a tenant's reservations across it keep to a budget, whichever end asks for them.
+//
+// The reasons are in journal/decisions/slow-uplinks.md.
 
 // uplinkCatchUp is that budget, as a multiple of the flows' bounds. Those have a margin of their own.
 const uplinkCatchUp = 1.15
