@@ -24,7 +24,7 @@ func occupyCores() {
 	for core, left := 0, cores.Count(); left > 0; core++ {
 		if cores.IsSet(core) {
 			left--
-			check(exec.Command("taskset", "-c", fmt.Sprint(core), "sh", "-c", "while :; do :; done").Start())
+			check(exec.Command("taskset", "-c", fmt.Sprint(core), "nice", "-n", setting("SPINNER_NICE", "0"), "sh", "-c", "while :; do :; done").Start())
 		}
 	}
 }

@@ -159,9 +159,6 @@ func (c *cluster) start(n *node, flags ...string) {
 	}
 	ownMemory := []string{"unshare", "--mount", "sh", "-ec", `mount --bind $0 /dev/shm; exec "$@"`, n.memory()}
 	args := n.inside(slices.Concat(ownMemory, []string{c.bin, n.role, "--config", n.dir + "/shufflefair.toml"}, flags)...)
-	if nice := os.Getenv("AUDIT_COORDINATOR_NICE"); nice != "" && n.role == "coordinator" {
-		args = append([]string{"nice", "-n", nice}, args...)
-	}
 	log := must(os.OpenFile(c.state+"/"+n.name+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
 	cmd, exited, meant := exec.Command(args[0], args[1:]...), make(chan struct{}), new(atomic.Bool)
