@@ -108,7 +108,7 @@ func TestAConnectionThatLosesNothingFailsNothing(t *testing.T) {
 		},
 		"a read after the reset": func(b *testbed, p pair) {
 			must(p.server.Write([]byte("answer")))
-			settle()
+			b.eventually("the answer arrives", func() bool { return tcpInfo(p.client).Bytes_received == 6 })
 			p.server.SetLinger(0)
 			p.server.Close()
 			settle()
