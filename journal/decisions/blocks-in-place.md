@@ -23,7 +23,7 @@ That also holds back the server's FIN, and so keeps its socket. A test pauses th
 
 A claim takes a reset after the last read for no loss. A block resets to say that its stream is cut short, so a reserved claim counts any reset as a loss.
 
-**The way is chosen once for each link between agents,** by an empty reserved connection to the far `probe_port`. That tries the far kernel, the route and the firewall, with no server involved.
+**The way is chosen once for each tenant and link between agents,** by an empty reserved connection to the far `probe_port`. That tries the far kernel, the route and the firewall, with no server involved.
 A client falls back on a tunnel only if its handshake never ended. We meant to fall back after a failed claim too, since no byte has moved. But a server may have written an item and closed, and a second connection would hide that loss.
 
 ## A bug that this found
@@ -33,4 +33,4 @@ The writer's agent now pings, and so falls back on relayed signals. The far agen
 
 ## What is left
 
-Dask keeps its own claims. Its connections are pooled, and its servers never close first. A block in a pod cannot reach a server in a pod, since the agent learns that server's host only from the handshake.
+Dask keeps its own claims. Its connections are pooled, and its servers never close first. It too now takes tunnels under `encrypt_payload`. A block in a pod cannot reach a server in a pod, since the agent learns that server's host only from the handshake.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -101,11 +102,17 @@ func TestNorDoesOneAfterWhichTheAgentsRestart(t *testing.T) {
 	restoreAfterALoss(t, nil, []string{"h0", "h1"})
 }
 
+func TestNorDoesOneAfterWhichTheAgentsStayAway(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "D121", Symptom: "after the restore: .*complete", Parallel: true}) {
+		restoreAfterALoss(t, nil, []string{}, "h0", "h1")
+	}
+}
+
 func TestACoflowWithAnEntranceIsUnverifiedAfterARestoreAndRestarts(t *testing.T) {
 	restoreAfterALoss(t, []string{"h0"}, []string{"h0", "h1"})
 }
 
-func restoreAfterALoss(t *testing.T, entrances, restarted []string) {
+func restoreAfterALoss(t *testing.T, entrances, restarted []string, away ...string) {
 	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.allowTunnels()
@@ -134,11 +141,14 @@ func restoreAfterALoss(t *testing.T, entrances, restarted []string) {
 	}
 	time.Sleep(time.Second) // The agents hear of the failure.
 	s.stop("c0")
+	s.stop(away...)
 	s.stop(restarted...)
 	s.start(restarted...)
 	s.run("restore", backup, "--yes", "--config", s.config("c0"))
 	s.start("c0")
-	s.run("doctor", "--wait", "20s")
+	if away == nil {
+		s.run("doctor", "--wait", "20s")
+	}
 	want := "failed"
 	if restarted != nil { // Nobody knows of the loss any more.
 		want = "unverified"

@@ -25,6 +25,7 @@ func (s *Server) hello(ctx context.Context, caller *client.Client, g greeting) (
 		ports = append(ports, object{"first": r.First, "last": r.Last})
 	}
 	answer := object{"host": s.node.Self.Name, "ports": ports, "in_place": s.Tunnels.InPlace(ctx, g.Diagnose), "pool_offsets": true}
+	answer["encrypt_payload"] = s.node.EncryptPayload
 	if len(ports) > 0 {
 		answer["guard"] = s.Tunnels.Guard()
 	}

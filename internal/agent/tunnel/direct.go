@@ -60,13 +60,19 @@ func (p *directPath) avoid() {
 	p.linkedAt, p.failedAt, p.pause = 0, time.Now(), time.Minute
 }
 
-func (s *Service) pathTo(host string) *directPath {
+// A pathKey has the tenant, so that one whose connections fail sends no other through tunnels.
+type pathKey struct {
+	tenant coflow.Tenant
+	to     string
+}
+
+func (s *Service) pathOf(key pathKey) *directPath {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.directPaths[host] == nil {
-		s.directPaths[host] = new(directPath)
+	if s.directPaths[key] == nil {
+		s.directPaths[key] = new(directPath)
 	}
-	return s.directPaths[host]
+	return s.directPaths[key]
 }
 
 // ServeDirect is ServeEntrance for a connection in place. If it reports false it has told nothing, and a tunnel must serve.
@@ -92,7 +98,7 @@ func (s *Service) ServeDirect(ctx context.Context, r Request, by Claimant, tell 
 
 	claim := inplace.Request{Ticket: r.Ticket, Peer: peer.Host, User: by.User}
 	claim.Tuple.Peer = server
-	path := s.pathTo(peer.Name)
+	path := s.pathOf(pathKey{ticket.Tenant, peer.Name})
 	linkedAt := func() coflow.Time { return s.inPlace.LinkedAt(peer.Host) }
 	// Nobody judges a standing coflow's claims, and a pod has no other way.
 	if ticket.Coflow.Standing() || by.Pod == nil && !path.works(linkedAt, func() error { return s.probe(claim, ticket) }) {

@@ -76,7 +76,7 @@ type Service struct {
 	pooledExits     map[coflow.FlowID]*pooledExit       // pooled connections that leave here, by their last forward flow
 	dialFailedAt    map[string]time.Time                // when a dial of each host's agent last failed
 	incarnations    map[string]uint64                   // of the agent to which each host's last link led
-	directPaths     map[string]*directPath              // by host
+	directPaths     map[pathKey]*directPath
 	quotas          map[account]*quota
 	outcomes        map[Code]uint64
 	unregistered    uint64 // forward flows that were opened with a standing ticket
@@ -96,7 +96,7 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		pooledExits:     map[coflow.FlowID]*pooledExit{},
 		dialFailedAt:    map[string]time.Time{},
 		incarnations:    map[string]uint64{},
-		directPaths:     map[string]*directPath{},
+		directPaths:     map[pathKey]*directPath{},
 		quotas:          map[account]*quota{},
 		outcomes:        map[Code]uint64{},
 	}

@@ -35,13 +35,14 @@ class Senders(WorkerPlugin):
         except Error as error:  # Dask would only log it, and run this worker's shuffles unscheduled.
             worker.loop.add_callback(_stop, worker, f"shufflefair: {error}")
             raise
+        in_place = hello["in_place"]["enabled"] and not hello["encrypt_payload"]
         runs = worker.plugins["shuffle"].shuffle_runs
         refresh = runs._refresh
 
         async def refresh_and_schedule(**which: Any) -> Any:
             run = await refresh(**which)
             if run.rpc is worker.rpc:
-                run.rpc = pool = Pool(worker, agent, {"shuffle_id": run.id, "run_id": run.run_id, "host": hello["host"]})
+                run.rpc = pool = Pool(worker, agent, {"shuffle_id": run.id, "run_id": run.run_id, "host": hello["host"]}, in_place)
                 run.inputs_done = pool.closing_after(run.inputs_done)
                 run.close = pool.closing_after(run.close)
             return run
@@ -57,10 +58,11 @@ async def _stop(worker: Worker, reason: str) -> None:
 class Pool:
     """Stands in for the worker's ConnectionPool in one run."""
 
-    def __init__(self, worker: Worker, agent: Agent, run: dict[str, Any]) -> None:
+    def __init__(self, worker: Worker, agent: Agent, run: dict[str, Any], in_place: bool) -> None:
         self._worker = worker
         self._agent = agent
         self._run = run
+        self._may_claim = in_place
         self._ticket: str | None = None
         self._idle: dict[Comm, str] = {}  # with its peer's address, the oldest first
         self._tunnels: dict[Comm, Answer] = {}
@@ -80,7 +82,7 @@ class Pool:
         self._ticket = self._ticket or await self._worker.scheduler.shufflefair_ticket(**self._run)
         if self._ticket is None:
             raise ShuffleClosedError(f"shuffle {self._run['shuffle_id']} is over")
-        if address not in self._not_in_place:
+        if self._may_claim and address not in self._not_in_place:
             try:
                 return await self._in_place(address)
             except Error as error:
