@@ -121,3 +121,36 @@ func BenchmarkAdversarialFlows(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkAcknowledgement times one in a burst among 20,000 hosts. Both ends tell of each flow, a few flows at a time.
+func BenchmarkAcknowledgement(b *testing.B) {
+	const coflows, senders, receivers = 10_000, 13, 13
+	rng := rand.New(rand.NewPCG(1, 3))
+	var acks []wire.Acked
+	for id := range coflow.ID(coflows) {
+		for flow := range coflow.FlowID(senders * receivers) {
+			ack := wire.Acked{Coflow: id + 1, Flow: flow, Receiver: coflow.Host(flow % receivers), Bytes: coflow.MB}
+			acks = append(acks, ack, ack)
+		}
+	}
+	rng.Shuffle(len(acks), func(i, j int) { acks[i], acks[j] = acks[j], acks[i] })
+	for b.Loop() {
+		p := plannerOfTwoHosts()
+		for id := range coflow.ID(coflows) {
+			p.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: id + 1, Weight: 1}})
+			p.Seal(0, id+1, coflow.Seal{Flows: coflow.FirstFlows(senders * receivers)})
+		}
+		var r wire.Report
+		for r.Acks = range slices.Chunk(acks, 4096) {
+			r.Seq++
+			p.Hear(0, &r)
+			if r.Seq%16 == 0 {
+				p.Checkpoint()
+			}
+		}
+		if len(p.Endings()) != coflows {
+			b.Fatal("some did not complete")
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(acks)), "ns/ack")
+}

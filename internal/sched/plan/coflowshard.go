@@ -36,6 +36,7 @@ type coflowShard struct {
 	urgentSaves []*activeCoflow
 
 	rows       []row            // scratch
+	acks       []wire.Acked     // scratch
 	updates    [shards][]update // by host shard
 	endings    []Ending
 	recentEnds [2]map[coflow.ID]coflow.State // two generations, the newer first

@@ -9,10 +9,14 @@ import (
 // flowsPerBlock is how many consecutive flow IDs share a flowBlock.
 const flowsPerBlock = 16
 
-// receivers remembers which host received each flow. Jobs number their flows densely, so flows are kept in blocks. The
-// first flow of a block is kept alone, since a whole block for each sparse flow would take five times as much.
+// firstBlocks hold all the flows of most coflows, and are kept side by side.
+const firstBlocks = 16
+
+// receivers remembers which host received each flow. Jobs number their flows densely, so flows are kept in blocks. Beyond
+// firstBlocks, the first flow of a block is kept alone, since a whole block for each sparse flow would take five times as much.
 // Both maps are by the block's number, and no number is in both.
 type receivers struct {
+	first        []flowBlock
 	lone         map[coflow.FlowID]loneFlow
 	blocks       map[coflow.FlowID]*flowBlock
 	mostLone     int                         // A map never shrinks.
@@ -43,16 +47,17 @@ type delivery struct {
 	attempt uint32
 }
 
-func (r *receivers) usedBlocks() int { return len(r.lone) + len(r.blocks) }
+func (r *receivers) usedBlocks() int { return len(r.first) + len(r.lone) + len(r.blocks) }
 
+// memory leaves out some hundred bytes of the first blocks, which smallCoflow covers.
 func (r *receivers) memory() int {
-	return (r.mostLone+len(r.later))*loneFlowSize + len(r.blocks)*flowBlockSize + r.withAttempts*attemptsSize
+	return (len(r.first)+r.mostLone+len(r.later))*loneFlowSize + len(r.blocks)*flowBlockSize + r.withAttempts*attemptsSize
 }
 
 // note returns the first delivery that was noted for the flow, and whether that was before this call.
 func (r *receivers) note(flow coflow.FlowID, d delivery) (first delivery, known bool) {
 	number, i := flow/flowsPerBlock, uint8(flow%flowsPerBlock)
-	block := r.blocks[number]
+	block := r.blockOf(number)
 	if block == nil {
 		switch lone, found := r.lone[number]; {
 		case found && lone.index == i:
@@ -76,6 +81,17 @@ func (r *receivers) note(flow coflow.FlowID, d delivery) (first delivery, known 
 		first.attempt = block.attempts[i]
 	}
 	return first, true
+}
+
+// blockOf returns nil for a later block that has no more than one flow.
+func (r *receivers) blockOf(number coflow.FlowID) *flowBlock {
+	if number >= firstBlocks {
+		return r.blocks[number]
+	}
+	if lacking := int(number) + 1 - len(r.first); lacking > 0 {
+		r.first = append(r.first, make([]flowBlock, lacking)...)
+	}
+	return &r.first[number]
 }
 
 // noteLater is like note, for another attempt than the first that was noted. It returns the first receiver of that attempt.

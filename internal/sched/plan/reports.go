@@ -30,9 +30,6 @@ type hostTally struct {
 	host coflow.Host
 }
 
-// prefetchRows is how many rows fit a processor's first cache, together with the state that they touch.
-const prefetchRows = 32
-
 // Hear takes in agents' reports. Each costs less if many come at once.
 func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
 	if len(reports) == 0 {
@@ -198,36 +195,6 @@ func (s *coflowShard) applyMark(c *activeCoflow, mark wire.Mark) {
 	}
 }
 
-// prefetchMarks is like prefetch, for marks and their sinks.
-func (s *coflowShard) prefetchMarks(marks []wire.Mark, coflows []*activeCoflow) {
-	sum := 0
-	for i := range marks {
-		coflows[i] = s.coflows[marks[i].Coflow]
-	}
-	for _, c := range coflows {
-		if c != nil {
-			sum += int(c.marks.total) + c.marks.sinks.count + int(c.marks.tallied) + int(c.formerService)
-		}
-	}
-	for i, c := range coflows {
-		if c != nil && c.marks.sinks.count > 0 {
-			sum += int(c.marks.sinks.slots[c.marks.sinks.home(marks[i].Sink)].id)
-		}
-	}
-	var sinks [prefetchRows]*sink
-	for i, c := range coflows {
-		if c != nil {
-			sinks[i] = c.marks.sinks.find(marks[i].Sink)
-		}
-	}
-	for _, found := range sinks {
-		if found != nil {
-			sum += int(found.Sink) + int(found.marked)
-		}
-	}
-	s.prefetched = sum
-}
-
 func (s *coflowShard) applyTallies(shard int) {
 	for _, hosts := range s.planner.hostShards {
 		b := &hosts.batches[shard]
@@ -247,15 +214,8 @@ func (s *coflowShard) applyAcks(now coflow.Time, shard int) {
 	for _, begun := range [...]bool{true, false} {
 		for _, hosts := range s.planner.hostShards {
 			for _, ack := range hosts.batches[shard].acks {
-				if (ack.Stage == wire.Begun) != begun {
-					continue
-				}
-				if c := s.coflows[ack.Coflow]; c != nil {
-					c.acknowledge(now, ack)
-				} else if count := s.finalCounts.byID[ack.Coflow]; count != nil {
-					count.marks.raise(count.marks.sizeOf(ack))
-				} else {
-					s.keepEarlyAck(ack)
+				if (ack.Stage == wire.Begun) == begun {
+					s.acks = append(s.acks, ack)
 				}
 			}
 		}
@@ -263,40 +223,20 @@ func (s *coflowShard) applyAcks(now coflow.Time, shard int) {
 	for _, hosts := range s.planner.hostShards {
 		hosts.batches[shard].acks = hosts.batches[shard].acks[:0]
 	}
-}
-
-// prefetch finds the rows' coflows, and reads one word from each cache line that applying the rows will touch. The cache
-// misses of one loop can then overlap, which they could not if each row were applied as it came.
-func (s *coflowShard) prefetch(rows []row, coflows []*activeCoflow) {
-	sum := 0
-	for i := range rows {
-		sum += int(rows[i].reported.Coflow) + int(rows[i].reported.Ports[coflow.Ingress].Finished)
-	}
-	for i := range rows {
-		coflows[i] = s.coflows[rows[i].reported.Coflow]
-	}
-	for _, c := range coflows {
-		if c != nil {
-			sum += len(c.hosts.entries) + c.ports + int(c.activeAt)
+	var coflows [prefetchRows]*activeCoflow
+	for acks := range slices.Chunk(s.acks, prefetchRows) {
+		s.prefetchAcks(acks, coflows[:len(acks)])
+		for i, ack := range acks {
+			if c := coflows[i]; c != nil {
+				c.acknowledge(now, ack)
+			} else if count := s.finalCounts.byID[ack.Coflow]; count != nil {
+				count.marks.raise(count.marks.sizeOf(ack))
+			} else {
+				s.keepEarlyAck(ack)
+			}
 		}
 	}
-	for i, c := range coflows {
-		if c != nil && len(c.hosts.slots) > 0 {
-			sum += int(c.hosts.slots[c.hosts.home(rows[i].hostID)].entry)
-		}
-	}
-	var entries [prefetchRows]*hostCoflow
-	for i, c := range coflows {
-		if c != nil {
-			entries[i] = c.hosts.find(rows[i].hostID)
-		}
-	}
-	for _, hc := range entries {
-		if hc != nil {
-			sum += int(hc.id) + int(hc.ports[coflow.Egress].Finished) + int(hc.ports[coflow.Ingress].Finished) + int(hc.heardAt)
-		}
-	}
-	s.prefetched = sum
+	s.acks = s.acks[:0]
 }
 
 // applyRow takes in what a host reports of the coflow, and queues whatever the host must be told in return.
