@@ -121,7 +121,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	epoch := c.Setup().Epoch
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
-	config := plan.Config{Epoch: epoch, Term: number, StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
+	config := plan.Config{Epoch: epoch, Term: number, Hosts: len(c.Setup().Hosts), StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
 	config.SavesAreLate = t.savesAreLate
 	c.state.read(func(r *registry.Registry) {
 		config.ClosedUpTo, t.lastInherited = r.ClosedUpTo(), r.LastArrival()
@@ -319,8 +319,9 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	t.backlogLock.Unlock()
 	bundle.Set(reports...)
 	t.backlogLock.Lock()
+	t.backlog.Hosts = len(t.Setup().Hosts)
 	t.backlog.Add(bundle)
-	backlogFull := t.backlog.Full(len(t.Setup().Hosts))
+	backlogFull := t.backlog.Full()
 	t.backlogLock.Unlock()
 	switch {
 	case t.deferReports.Load():
@@ -339,7 +340,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 func (t *term) backlogFull() bool {
 	t.backlogLock.Lock()
 	defer t.backlogLock.Unlock()
-	return t.backlog.Full(len(t.Setup().Hosts))
+	return t.backlog.Full()
 }
 
 // plan sends leases until the term ends.

@@ -143,7 +143,7 @@ const maxBetweenPlans = 256
 // after seals and reports. It leaves everything to the next Plan if there is too much to look at.
 func (p *Planner) Inquire(now coflow.Time, emit func(*wire.Lease)) {
 	inquiries, leases := 0, 0
-	for i := range shards {
+	for i := range p.hostShards {
 		inquiries += len(p.coflowShards[i].inquiring)
 		leases += len(p.hostShards[i].due)
 	}
@@ -313,7 +313,7 @@ func isDoubtful(h verdict.Host) bool { return h.Stage != verdict.Answered || h.O
 // the wait is only for as long as hosts keep finding this leader, one of which the seal may have left out.
 func (p *Planner) isCatchingUp(now coflow.Time, isClean bool) bool {
 	hasNewSession := func(s *hostShard) bool { return now < s.sessionAt+wire.Heartbeat }
-	if isClean && !slices.ContainsFunc(p.hostShards[:], hasNewSession) {
+	if isClean && !slices.ContainsFunc(p.hostShards, hasNewSession) {
 		return false
 	}
 	return now < p.startedAt+ackGracePeriod && slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })

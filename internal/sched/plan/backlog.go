@@ -14,7 +14,8 @@ const (
 	keptRows       = 4096     // A bundle that has grown beyond this is not used again.
 )
 
-// keptBundles and keptRoom bound the spare bundles, and the rows that they have room for together.
+// keptBundles and keptRoom bound the spare bundles, and the rows that they have room for together. Both grow with the
+// cluster, so that a pause of the planner makes no garbage.
 const keptBundles, keptRoom = 512, 4 * rowsPerTurn
 
 // A Bundle is a copy of some reports, whose rows share a few reusable slices. If each report had slices of its own, a
@@ -68,6 +69,8 @@ func keep[T any](store *[]T, rows []T) []T {
 
 // A Backlog holds the reports that wait for a planner. The zero value is empty. It is not safe for concurrent use.
 type Backlog struct {
+	Hosts int // in the cluster
+
 	queue, inUse, spare []*Bundle
 	rows                int
 	spareRoom           int
@@ -95,8 +98,9 @@ func (b *Backlog) Add(bundle *Bundle) {
 
 // Next returns about rowsPerTurn of the reports that have waited longest. They are valid until the next call.
 func (b *Backlog) Next() (reports []*wire.Report, more bool) {
+	scale := 1 + b.Hosts/(2*hostsPerShard)
 	for _, bundle := range b.inUse {
-		if len(b.spare) < keptBundles && bundle.rows <= keptRows && b.spareRoom+bundle.room() <= keptRoom {
+		if len(b.spare) < scale*keptBundles && bundle.rows <= keptRows && b.spareRoom+bundle.room() <= scale*keptRoom {
 			b.spareRoom += bundle.room()
 			b.spare = append(b.spare, bundle)
 		}
@@ -118,5 +122,5 @@ func (b *Backlog) Next() (reports []*wire.Report, more bool) {
 // FarBehind reports whether so many reports wait that hosts should shed some of their counts.
 func (b *Backlog) FarBehind() bool { return b.rows >= maxBacklog/2 }
 
-// Full reports whether further reports of a cluster of so many hosts should be left where they are.
-func (b *Backlog) Full(hosts int) bool { return b.rows >= max(maxBacklog, hosts*backlogPerHost) }
+// Full reports whether further reports should be left where they are.
+func (b *Backlog) Full() bool { return b.rows >= max(maxBacklog, b.Hosts*backlogPerHost) }

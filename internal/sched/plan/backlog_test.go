@@ -36,10 +36,10 @@ func TestABacklogIsBoundedAndComesInTurns(t *testing.T) {
 	var backlog Backlog
 	acks := make([]wire.Acked, rowsPerTurn/2)
 	added := 0
-	for ; !backlog.Full(1); added++ {
+	for ; !backlog.Full(); added++ {
 		backlog.Add(new(Bundle).Set(&wire.Report{Seq: 1, Acks: slices.Clip(acks)}))
 	}
-	if reports, more := backlog.Next(); added > 2*maxBacklog/rowsPerTurn || len(reports) != 2 || !more || backlog.Full(1) {
+	if reports, more := backlog.Next(); added > 2*maxBacklog/rowsPerTurn || len(reports) != 2 || !more || backlog.Full() {
 		t.Errorf("%d reports fitted, and one turn had %d", added, len(reports))
 	}
 }

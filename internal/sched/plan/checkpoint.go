@@ -144,19 +144,20 @@ func (p *Planner) HasHeardAll() bool {
 
 func (p *Planner) checkpoint(shardsToSave int) []Progress {
 	p.ageEarlyReports()
-	var inTurn [shards]bool
+	var inTurn [shards]bool // Further shards share these turns.
 	for range shardsToSave {
 		p.checkpoints++
 		inTurn[p.checkpoints%shards] = true
 	}
-	var unsaved [shards][]unsavedCoflow
-	p.runShards(len(p.active)*shardsToSave/shards, func(shard int) { unsaved[shard] = p.coflowShards[shard].takeUnsaved(inTurn[shard]) })
-	all := slices.Concat(unsaved[:]...)
+	parts := len(p.coflowShards)
+	unsaved := make([][]unsavedCoflow, parts)
+	p.runShards(len(p.active)*shardsToSave/shards, func(shard int) { unsaved[shard] = p.coflowShards[shard].takeUnsaved(inTurn[shard%shards]) })
+	all := slices.Concat(unsaved...)
 	slices.SortFunc(all, func(a, b unsavedCoflow) int { return cmp.Compare(a.id, b.id) })
 	final := p.saveFinalCounts(inTurn)
 	saved := make([]Progress, len(all), len(all)+len(final))
 	p.runShards(len(all)*rowsPerSave, func(shard int) {
-		for i := len(all) * shard / shards; i < len(all)*(shard+1)/shards; i++ {
+		for i := len(all) * shard / parts; i < len(all)*(shard+1)/parts; i++ {
 			saved[i] = all[i].coflow.save()
 		}
 	})

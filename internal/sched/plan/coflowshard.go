@@ -35,9 +35,9 @@ type coflowShard struct {
 	// urgentSaves go into the next checkpoint, whichever shard's turn that is.
 	urgentSaves []*activeCoflow
 
-	rows       []row            // scratch
-	acks       []wire.Acked     // scratch
-	updates    [shards][]update // by host shard
+	rows       []row        // scratch
+	acks       []wire.Acked // scratch
+	updates    [][]update   // by host shard
 	endings    []Ending
 	recentEnds [2]map[coflow.ID]coflow.State // two generations, the newer first
 	prefetched int                           // the sum of the reads in prefetch, so that the compiler keeps them
@@ -199,7 +199,7 @@ func (c *activeCoflow) score(now coflow.Time) bool {
 // addUpdate queues a blank update about a coflow. The caller must fill it in before the next call.
 // The host's ID is passed too, because reading it from h would be a cache miss.
 func (s *coflowShard) addUpdate(h *host, hostID coflow.Host, id coflow.ID) *update {
-	queue := &s.updates[hostID%shards]
+	queue := shardOf(s.updates, hostID)
 	*queue = append(*queue, update{to: h, terms: terms{CoflowTerms: wire.CoflowTerms{Coflow: id}}})
 	return &(*queue)[len(*queue)-1]
 }

@@ -93,7 +93,7 @@ func (p *Planner) allHeardSince() coflow.Time {
 
 // hasUntoldCounts reports whether any host's last report has left out some of a tenant's acknowledgements, marks or rows.
 func (p *Planner) hasUntoldCounts(tenant coflow.Tenant) bool {
-	return slices.ContainsFunc(p.hostShards[:], func(s *hostShard) bool { return s.withMoreAcks[tenant] > 0 })
+	return slices.ContainsFunc(p.hostShards, func(s *hostShard) bool { return s.withMoreAcks[tenant] > 0 })
 }
 
 // manyFinalCounts in one shard take so long to go through that they wait for the shard's turn, as active coflows do.
@@ -107,7 +107,7 @@ func (p *Planner) saveFinalCounts(inTurn [shards]bool) (changed []*finalCount) {
 		room -= s.finalCounts.memory
 	}
 	for shard, s := range p.coflowShards {
-		if !inTurn[shard] && len(s.finalCounts.all) > manyFinalCounts {
+		if !inTurn[shard%shards] && len(s.finalCounts.all) > manyFinalCounts {
 			continue
 		}
 		room += s.finalCounts.memory

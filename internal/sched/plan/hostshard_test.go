@@ -34,9 +34,14 @@ type randomCluster struct {
 const clusterSize = 40
 
 func runCrowd(t *testing.T, seed uint64, spread func(threads, parts int, do func(int))) *randomCluster {
+	return runCrowdWith(t, seed, Config{Spread: spread})
+}
+
+func runCrowdWith(t *testing.T, seed uint64, config Config) *randomCluster {
 	const coflows = 150
+	config.StateOf = func(coflow.ID) coflow.State { return coflow.Cancelled }
 	dice := rand.New(rand.NewPCG(seed, 0))
-	c := &randomCluster{Planner: New(0, Config{StateOf: func(coflow.ID) coflow.State { return coflow.Cancelled }, Spread: spread})}
+	c := &randomCluster{Planner: New(0, config)}
 	c.t = t
 	c.ended = map[coflow.ID]bool{}
 	cluster := Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
@@ -159,6 +164,23 @@ func TestThreadsChangeNoLease(t *testing.T) {
 	})
 	if alone := runCrowd(t, 1, nil); turns < 40 || !reflect.DeepEqual(spread.leases, alone.leases) {
 		t.Errorf("%d turns were spread; they should be many, and the leases should be the same", turns)
+	}
+}
+
+func TestALargeClustersFurtherShardsChangeNoTerms(t *testing.T) {
+	few, many := runCrowdWith(t, 1, Config{}), runCrowdWith(t, 1, Config{Hosts: 40_000})
+	if len(many.coflowShards) != 4*shards || !reflect.DeepEqual(few.terms, many.terms) {
+		t.Errorf("with %d shards the hosts have other terms", len(many.coflowShards))
+	}
+	saved := 0
+	for _, c := range many.active {
+		c.unsaved = true
+	}
+	for range shards {
+		saved += len(slices.DeleteFunc(many.Checkpoint(), func(p Progress) bool { return many.ended[p.Coflow] }))
+	}
+	if saved != len(many.active) {
+		t.Errorf("a round of checkpoints has saved %d of %d coflows", saved, len(many.active))
 	}
 }
 

@@ -15,8 +15,9 @@ import (
 const (
 	// Period is how often Plan must be called.
 	Period = 2 * time.Millisecond
-	// shards is the number of coflow shards, and also of host shards.
-	shards = 8
+	// shards is the least number of coflow shards, and also of host shards. It is doubled until each has at most hostsPerShard.
+	shards, maxShards = 8, 64
+	hostsPerShard     = 1250
 )
 
 // Work is estimated in rows, to choose a number of threads. A row is the cost of applying one line of a report.
@@ -41,8 +42,9 @@ type Planner struct {
 	startedAt coflow.Time
 	removals  []Removal
 
-	coflowShards [shards]*coflowShard
-	hostShards   [shards]*hostShard
+	coflowShards []*coflowShard
+	hostShards   []*hostShard // as many, which is a power of two
+	dispatched   []*hostShard // those that have had reports in this call of Hear
 
 	hosts       map[coflow.Host]*host
 	sortedHosts []*host // the same hosts, by number
@@ -75,27 +77,36 @@ func New(now coflow.Time, c Config) *Planner {
 		nextHousekeeping: now,
 		nextRates:        now,
 	}
-	for i := range shards {
-		p.coflowShards[i] = &coflowShard{planner: p, coflows: map[coflow.ID]*activeCoflow{}}
-		p.hostShards[i] = &hostShard{planner: p, sessionAt: now}
+	count := shards
+	for count < maxShards && count*hostsPerShard < c.Hosts {
+		count *= 2
+	}
+	for range count {
+		p.coflowShards = append(p.coflowShards, &coflowShard{planner: p, coflows: map[coflow.ID]*activeCoflow{}, updates: make([][]update, count)})
+		p.hostShards = append(p.hostShards, &hostShard{planner: p, sessionAt: now, batches: make([]batch, count)})
 	}
 	return p
 }
 
-func (p *Planner) coflowShardOf(id coflow.ID) *coflowShard { return p.coflowShards[id%shards] }
+// shardOf returns the element that belongs to a coflow or a host, of a list that has one for each shard.
+func shardOf[T any, K coflow.ID | coflow.Host](list []T, key K) *T {
+	return &list[int(key)&(len(list)-1)]
+}
 
-func (p *Planner) hostShardOf(h coflow.Host) *hostShard { return p.hostShards[h%shards] }
+func (p *Planner) coflowShardOf(id coflow.ID) *coflowShard { return *shardOf(p.coflowShards, id) }
+
+func (p *Planner) hostShardOf(h coflow.Host) *hostShard { return *shardOf(p.hostShards, h) }
 
 // activeCoflow returns nil if the coflow is not active.
 func (p *Planner) activeCoflow(id coflow.ID) *activeCoflow { return p.coflowShardOf(id).coflows[id] }
 
 // runShards calls do for each shard, on as many threads as so many rows of work are worth.
 func (p *Planner) runShards(rows int, do func(shard int)) {
-	if threads := min(rows/rowsPerThread, shards); threads > 1 && p.config.Spread != nil {
-		p.config.Spread(threads, shards, do)
+	if threads := min(rows/rowsPerThread, len(p.hostShards)); threads > 1 && p.config.Spread != nil {
+		p.config.Spread(threads, len(p.hostShards), do)
 		return
 	}
-	for shard := range shards {
+	for shard := range p.hostShards {
 		do(shard)
 	}
 }

@@ -46,6 +46,7 @@ func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
 		p.noteRefusedMoves(r)
 		p.noteUncounted(r.Uncounted)
 	}
+	p.dispatched = slices.DeleteFunc(append(p.dispatched[:0], p.hostShards...), func(s *hostShard) bool { return len(s.reports) == 0 })
 	p.runShards(rows/dispatchesPerRow, func(shard int) {
 		s := p.hostShards[shard]
 		for _, r := range s.reports {
@@ -74,15 +75,15 @@ func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 		s.scheduleLease(now, h, atOnce)
 	}
 	for i := range r.Coflows {
-		b := &s.batches[r.Coflows[i].Coflow%shards]
+		b := shardOf(s.batches, r.Coflows[i].Coflow)
 		b.rows = append(b.rows, row{&r.Coflows[i], h, h.session, h.id, r.Full})
 	}
 	for _, mark := range r.Marks {
-		b := &s.batches[mark.Coflow%shards]
+		b := shardOf(s.batches, mark.Coflow)
 		b.marks = append(b.marks, mark)
 	}
 	for _, tally := range r.Tallies {
-		b := &s.batches[tally.Coflow%shards]
+		b := shardOf(s.batches, tally.Coflow)
 		entrance := h.id
 		if tally.AtExit {
 			entrance = tally.Entrance
@@ -90,7 +91,7 @@ func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
 		b.tallies = append(b.tallies, hostTally{tally, entrance})
 	}
 	for _, ack := range r.Acks {
-		b := &s.batches[ack.Coflow%shards]
+		b := shardOf(s.batches, ack.Coflow)
 		b.acks = append(b.acks, ack)
 	}
 }
@@ -133,7 +134,7 @@ func (s *coflowShard) applyReports(now coflow.Time, shard int) {
 }
 
 func (s *coflowShard) applyRows(now coflow.Time, shard int) {
-	for _, hosts := range s.planner.hostShards {
+	for _, hosts := range s.planner.dispatched {
 		b := &hosts.batches[shard]
 		s.rows = append(s.rows, b.rows...)
 		b.rows = b.rows[:0]
@@ -169,7 +170,7 @@ func (s *coflowShard) applyInactiveRow(now coflow.Time, r *row) {
 
 func (s *coflowShard) applyMarks(shard int) {
 	var coflows [prefetchRows]*activeCoflow
-	for _, hosts := range s.planner.hostShards {
+	for _, hosts := range s.planner.dispatched {
 		b := &hosts.batches[shard]
 		for marks := range slices.Chunk(b.marks, prefetchRows) {
 			s.prefetchMarks(marks, coflows[:len(marks)])
@@ -196,7 +197,7 @@ func (s *coflowShard) applyMark(c *activeCoflow, mark wire.Mark) {
 }
 
 func (s *coflowShard) applyTallies(shard int) {
-	for _, hosts := range s.planner.hostShards {
+	for _, hosts := range s.planner.dispatched {
 		b := &hosts.batches[shard]
 		for _, tally := range b.tallies {
 			if c := s.coflows[tally.Coflow]; c != nil {
@@ -212,7 +213,7 @@ func (s *coflowShard) applyTallies(shard int) {
 // applyAcks first takes the retries that have begun, so that no delivery in the same reports completes their coflows.
 func (s *coflowShard) applyAcks(now coflow.Time, shard int) {
 	for _, begun := range [...]bool{true, false} {
-		for _, hosts := range s.planner.hostShards {
+		for _, hosts := range s.planner.dispatched {
 			for _, ack := range hosts.batches[shard].acks {
 				if (ack.Stage == wire.Begun) == begun {
 					s.acks = append(s.acks, ack)
@@ -220,7 +221,7 @@ func (s *coflowShard) applyAcks(now coflow.Time, shard int) {
 			}
 		}
 	}
-	for _, hosts := range s.planner.hostShards {
+	for _, hosts := range s.planner.dispatched {
 		hosts.batches[shard].acks = hosts.batches[shard].acks[:0]
 	}
 	var coflows [prefetchRows]*activeCoflow

@@ -9,6 +9,8 @@ import (
 // Config is fixed for a planner's life, which is one leader's term.
 type Config struct {
 	Epoch, Term uint64
+	// Hosts is about how many the cluster has. It decides on how many threads the planner can run.
+	Hosts int
 	// ClosedUpTo is an Arrival above which no coflow was cancelled or failed before the term.
 	ClosedUpTo coflow.Arrival
 	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.
