@@ -87,7 +87,7 @@ func decodeAll(entries []replica.Entry) []decodedEntry {
 		size += len(e.Data)
 	}
 	all := make([]decodedEntry, len(entries))
-	spread(1+min(size/bytesPerDecoder, 3), len(entries), func(i int) {
+	spread(1+min(size/bytesPerDecoder, 7), len(entries), func(i int) {
 		d := &all[i]
 		d.now, d.command, d.err = registry.Decode(entries[i].Data)
 	})

@@ -127,6 +127,9 @@ func (r *Registry) Check(now coflow.Time, reg Register) error {
 		return nil
 	}
 	for _, id := range reg.Hosts {
+		if int(id) < len(r.setup.takesWork) && r.setup.takesWork[id] {
+			continue
+		}
 		if host, known := r.setup.Host(id); !known { // Its name went with it.
 			return fmt.Errorf("%w hosts: one of them has just left the cluster; `shufflefair status --hosts` lists the rest", ErrInvalid)
 		} else if host.Draining {
@@ -245,7 +248,7 @@ func (r *Registry) countActive(a *tenantState, c *record, change int) {
 // host, counting took a fifth of the time for applying the log.
 type hostCounts map[coflow.Host]*[hostsPerPage]int32
 
-const hostsPerPage = 64
+const hostsPerPage = 512
 
 func (n hostCounts) of(h coflow.Host) int {
 	if page := n[h/hostsPerPage]; page != nil {

@@ -399,3 +399,25 @@ func TestASealNamesOnlySoManyFlows(t *testing.T) {
 		t.Errorf("as many as may be, for no coflow: %v", err)
 	}
 }
+
+// BenchmarkLifeInALargeCluster has 400 tenants, whose coflows each state 20 of 20,000 hosts and are saved five times.
+func BenchmarkLifeInALargeCluster(b *testing.B) {
+	const hosts, tenants = 20_000, 400
+	r := newCluster(b, Limits{Retained: 100}, hosts)
+	more := Configure{Revision: r.Setup().Revision}
+	for i := range coflow.Tenant(tenants) {
+		more.Tenants = append(more.Tenants, Tenant{ID: i, Name: fmt.Sprint("t", i), Weight: 1})
+	}
+	apply(b, r, 0, more)
+	for i := 0; b.Loop(); i++ {
+		stated := make([]coflow.Host, 20)
+		for j := range stated {
+			stated[j] = coflow.Host((i*7919 + i/tenants*613 + j*997) % hosts)
+		}
+		id := apply(b, r, 0, Register{Tenant: coflow.Tenant(i % tenants), Name: fmt.Sprint(i), Hosts: stated, Arrival: 1}).ID
+		for n := range coflow.Bytes(5) {
+			_, _ = r.Apply(0, Checkpoint{{Coflow: id, WithSums: n + 1}})
+		}
+		_, _ = r.Apply(0, End{{Coflow: id, State: coflow.Failed}})
+	}
+}

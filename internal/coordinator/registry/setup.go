@@ -97,6 +97,8 @@ type Setup struct {
 	expiries    map[TokenHash]int64
 	tenantNames map[string]int
 	hostNames   map[string]int
+	// takesWork says by number which hosts exist and are not draining, apart from very high numbers. It stays in the cache, unlike Hosts.
+	takesWork []bool
 }
 
 // Life names this life of the cluster. One that was formed by a release without lives is in life 1.
@@ -303,6 +305,12 @@ func (s *Setup) index() error {
 	s.tenantNames, err = indexNames("tenant", s.Tenants)
 	if err != nil {
 		return err
+	}
+	s.takesWork = make([]bool, 4*len(s.Hosts))
+	for _, h := range s.Hosts {
+		if int(h.ID) < len(s.takesWork) {
+			s.takesWork[h.ID] = !h.Draining
+		}
 	}
 	s.hostNames, err = indexNames("host", s.Hosts)
 	if err != nil {

@@ -115,10 +115,14 @@ func (r *Registry) charge(now coflow.Time, tenant coflow.Tenant, application str
 	owner, _ := r.setup.Tenant(tenant)
 	l, day := &r.ledger, DayOf(now)
 	applications := l.days[day][owner.Name]
-	if _, known := applications[application]; !known && len(applications) >= MaxApplications {
-		application = OtherApplications
+	switch had, known := applications[application]; {
+	case known:
+		applications[application] = had + n
+	case len(applications) >= MaxApplications:
+		l.add(Usage{day, owner.Name, OtherApplications, n})
+	default:
+		l.add(Usage{day, owner.Name, application, n})
 	}
-	l.add(Usage{day, owner.Name, application, n})
 	for len(l.days) > maxDays || l.rows > maxUsageRows && len(l.days) > 1 {
 		l.dropOldestDay()
 	}
