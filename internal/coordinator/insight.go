@@ -66,7 +66,7 @@ func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainRespon
 	err = c.gather(&e, id)
 	if err == nil && e.Coflow.State == coflow.Active {
 		e.Before = e.After
-		if !clock.Pause(ctx, max(watchFor, e.CountedWithin[coflow.Egress]+wire.Heartbeat/2)) {
+		if !clock.Pause(ctx, max(watchFor, e.CountedWithin+wire.Heartbeat/2)) {
 			return nil, ctx.Err()
 		}
 		err = c.gather(&e, id)

@@ -28,7 +28,7 @@ const (
 
 // Evidence is what is known of one coflow.
 type Evidence struct {
-	CountedWithin [2]time.Duration // how old hosts let their counts get, by side
+	CountedWithin time.Duration // how old hosts let their counts get
 	By            registry.Caller
 	Coflow        registry.Coflow
 	Setup         *registry.Setup
@@ -125,7 +125,7 @@ func (e *Evidence) analyse() *analysis {
 		for side, now := range u.Ports {
 			p := &port{PortCoflow: now, view: u, side: coflow.Side(side), name: entry.Name, silent: e.Now-u.At >= plan.MaxSilence}
 			if elapsed := coflow.Rate((u.At - was.At).Seconds()); seen && elapsed > 0 {
-				within := max(e.CountedWithin[side], wire.Heartbeat)
+				within := max(e.CountedWithin, wire.Heartbeat)
 				counted := max(u.At-was.At+min(was.Older, within)-min(u.Older, within), within/2)
 				p.rate = coflow.Rate(max(now.Bytes-was.Ports[side].Bytes, 0)) / coflow.Rate(counted.Seconds())
 				p.load = coflow.Rate(max(u.Totals[side].Moved-was.Totals[side].Moved, 0)) / elapsed

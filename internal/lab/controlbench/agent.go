@@ -34,8 +34,9 @@ type hostCoflow struct {
 	ports   [2]port
 	script  []event // what is still to come, in order
 	acks    []wire.Acked
-	since   coflow.Time // the time of its first event
-	demoted coflow.Time // when it leaves the first queue, or Never
+	since   coflow.Time  // the time of its first event
+	demoted coflow.Time  // when it leaves the first queue, or Never
+	told    coflow.Bytes // through both ports, as of its last row
 	ended   bool
 }
 
@@ -259,7 +260,11 @@ func (a *agent) send() {
 			a.receivers = append(a.receivers, u.tenant)
 		}
 		if u := c.hostCoflow; changed || r.Full && c.started || counts && grown {
-			r.Coflows = append(r.Coflows, wire.HostCoflow{Coflow: c.id, Ports: [2]wire.PortCoflow{u.ports[0].at(now), u.ports[1].at(now)}})
+			ports := [2]wire.PortCoflow{u.ports[0].at(now), u.ports[1].at(now)}
+			if bytes := ports[0].Bytes + ports[1].Bytes; changed || r.Full || a.pace.TellsGrowth(c.id, u.told, bytes) {
+				r.Coflows = append(r.Coflows, wire.HostCoflow{Coflow: c.id, Ports: ports})
+				u.told = bytes
+			}
 		}
 		if in := &c.hostCoflow.ports[coflow.Ingress]; r.Crowded && c.open[coflow.Ingress] && (r.Full || counts || changed) {
 			r.Marks = append(r.Marks, wire.Mark{Coflow: c.id, Bytes: in.sum(now), Sink: wire.HostSink(r.Host), Sum: true})

@@ -182,6 +182,10 @@ const Heartbeat = 200 * time.Millisecond
 // MaxReportGap. Byte counts are most of what the leader reads, and a sender's matter only if its receiver dies.
 const SenderCountHeartbeats = 3
 
+// SlowRowHeartbeats is the same for a coflow's row on a host, while its counts there have grown too little to change its rank.
+// Its marks and sums do not wait for the row.
+const SlowRowHeartbeats = 2 * SenderCountHeartbeats
+
 // MaxReportGap keeps a heartbeat and a round of checkpoints well within the second that a failover may roll back.
 const MaxReportGap = 400 * time.Millisecond
 

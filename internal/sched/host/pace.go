@@ -14,6 +14,8 @@ const (
 	reportGap = 20 * time.Millisecond
 	// drainedPart bounds what Drained adds to a coflow's completion time, to one part in so many.
 	drainedPart = 16
+	// A count that has grown by less than 1/notableGrowth hardly moves its coflow in the order.
+	notableGrowth = 16
 )
 
 // A Pace says when a host reports.
@@ -71,4 +73,10 @@ func (p *Pace) Report(now coflow.Time, jitter float64) (counts bool, next coflow
 // CountsSent reports whether a coflow's count of sent bytes belongs in this round of counts.
 func (p *Pace) CountsSent(id coflow.ID) bool {
 	return p.gap < wire.MaxReportGap || (id+p.rounds)%wire.SenderCountHeartbeats == 0
+}
+
+// TellsGrowth reports whether a coflow's row belongs in this round of counts, if all its news is that the bytes through
+// the host's ports have grown from told to now.
+func (p *Pace) TellsGrowth(id coflow.ID, told, now coflow.Bytes) bool {
+	return p.gap < wire.MaxReportGap || now-told >= told/notableGrowth || (id+p.rounds)%wire.SlowRowHeartbeats == 0
 }

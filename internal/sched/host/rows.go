@@ -17,7 +17,8 @@ import (
 // A toldRow is what the leader was last told of a coflow.
 type toldRow struct {
 	open, held bool
-	waits      bool // The coflow has not had its turn since.
+	bytes      coflow.Bytes // through both ports
+	waits      bool         // The coflow has not had its turn since.
 }
 
 // takeRows adds to a report the rows and the sums of the coflows that have changed, or of all if it is a full one.
@@ -48,17 +49,33 @@ func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 			c.told.waits = true
 			return false
 		default:
-			c.tellRow(now, r, c.isHeld())
-			before := len(r.Marks)
+			before := len(r.Coflows) + len(r.Marks)
+			rowWaits := paced && eventful < 0 && h.growsSlowly(c)
+			if !rowWaits {
+				c.tellRow(now, r, c.isHeld())
+			}
 			r.Marks = h.counts.AppendSums(r.Marks, &c.counts, r.Full, eventful >= 0)
 			if paced {
-				h.quota.SpendRows(tenant, 1+len(r.Marks)-before)
+				h.quota.SpendRows(tenant, len(r.Coflows)+len(r.Marks)-before)
+			}
+			if rowWaits {
+				c.changed = false
+				return true
 			}
 		}
 		c.changed, c.stirred, c.told.waits = false, false, false
 		c.grown = [2]bool{}
 		return true
 	})
+}
+
+// growsSlowly reports whether the row of a coflow that has merely grown may wait. An observing host's rows are recorded, and never do.
+func (h *Host) growsSlowly(c *hostCoflow) bool {
+	return c.told.open && c.open() > 0 && c.told.held == c.isHeld() && !h.observing && !h.pace.TellsGrowth(c.id, c.told.bytes, c.portBytes())
+}
+
+func (c *hostCoflow) portBytes() coflow.Bytes {
+	return c.ports[coflow.Egress].Bytes + c.ports[coflow.Ingress].Bytes
 }
 
 // isHeld reports whether the coflow must not complete, even if it has no flow here.
@@ -79,5 +96,5 @@ func (c *hostCoflow) tellRow(now coflow.Time, r *wire.Report, held bool) {
 		row.StillFor = (now - c.stirredAt).Truncate(time.Second)
 	}
 	r.Coflows = append(r.Coflows, row)
-	c.told = toldRow{open: c.open() > 0, held: held}
+	c.told = toldRow{open: c.open() > 0, held: held, bytes: c.portBytes()}
 }

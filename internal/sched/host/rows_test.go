@@ -191,3 +191,40 @@ func TestEventsKeepToTheRateAndNoCoflowLooksOverTooSoon(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRowOfASlowlyGrowingCoflowWaitsButItsCountDoesNot(t *testing.T) {
+	s := newThrong(t)
+	s.stream(1, 100)
+	id := s.streams[0].Key.Coflow
+	rowLag := func() coflow.Bytes { return s.written - s.last[id].Ports[coflow.Ingress].Bytes }
+	s.written = 1000
+	s.move()
+	s.beat()
+	// A flow that drains has a row for that reason, so these bytes pass as those of a standing backlog do.
+	grow := func(n coflow.Bytes) {
+		s.written += n
+		for _, in := range s.hosts[1].inbound.all {
+			in.offset += n
+			in.coflow.addService(coflow.Ingress, n)
+			s.hosts[1].markPassed(&in.flow, n)
+		}
+		s.beat()
+	}
+	var most coflow.Bytes
+	for range 3 * wire.SlowRowHeartbeats {
+		grow(1)
+		most = max(most, rowLag())
+		if lag := s.lag(1); lag > 0 {
+			t.Fatalf("a count is %d heartbeats behind", lag)
+		}
+	}
+	if most < wire.SlowRowHeartbeats/2 || most >= wire.SlowRowHeartbeats {
+		t.Errorf("the row was up to %d heartbeats behind", most)
+	}
+	for range 2 {
+		grow(s.written / 8)
+		if rowLag() > 0 {
+			t.Error("the row of a quickly growing coflow has waited")
+		}
+	}
+}

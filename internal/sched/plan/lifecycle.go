@@ -50,6 +50,7 @@ type lifecycle struct {
 	marks         marks
 	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without marks
 
+	lastService     coflow.Bytes // as of the last housekeeping
 	savedIdleness   Idleness     // as in the latest checkpoint, or the next if that has yet to be made
 	proposedService coflow.Bytes // the least in any ending that has been found
 	ending          *Ending      // set once the end has been found, though it may not be durable yet

@@ -30,7 +30,7 @@ func (p *Planner) markBudget() uint32 {
 // findMissing lists the missing hosts, and hurries the crowded hosts' leases if any is new.
 func (p *Planner) findMissing(now coflow.Time) {
 	p.nextMissing = now + missingPeriod
-	silentAfter := p.CountedWithin()[coflow.Ingress] + missingAfter
+	silentAfter := p.heartbeat() + missingAfter
 	var missing, longSilent []coflow.Host
 	for _, h := range p.sortedHosts {
 		silence := now - h.heardAt

@@ -153,7 +153,7 @@ func (s *hostShard) setMoreAcks(h *host, tenants []coflow.Tenant) {
 // lower, so that five eighths of every lease are left for a failover.
 func (p *Planner) renewAfter() time.Duration {
 	life := p.rules.Lease
-	return min(life/renewalDivisor, life*3/8-max(wire.Heartbeat, p.ReportGap()))
+	return min(life/renewalDivisor, life*3/8-p.heartbeat())
 }
 
 // urgencyOfTerms is how soon a coflow's hosts should hear that the coflow has moved from one queue to its present one.
@@ -178,16 +178,17 @@ func (p *Planner) firstReportsWithin() time.Duration {
 	if p.rules.IsCentral() {
 		return 0
 	}
-	return p.CountedWithin()[coflow.Ingress]
+	return p.heartbeat()
 }
 
-// CountedWithin is the longest that hosts wait before they report a count that has grown, by side.
-func (p *Planner) CountedWithin() (within [2]time.Duration) {
-	beat := max(wire.Heartbeat, p.ReportGap())
-	within[coflow.Ingress] = beat
-	within[coflow.Egress] = beat
-	if beat == wire.MaxReportGap {
-		within[coflow.Egress] *= wire.SenderCountHeartbeats
+// heartbeat is the longest that hosts wait between reports.
+func (p *Planner) heartbeat() time.Duration { return max(wire.Heartbeat, p.ReportGap()) }
+
+// CountedWithin is the longest that hosts wait before they report a row whose counts have grown.
+func (p *Planner) CountedWithin() time.Duration {
+	within := p.heartbeat()
+	if within == wire.MaxReportGap {
+		within *= wire.SlowRowHeartbeats
 	}
 	return within
 }
