@@ -208,6 +208,7 @@ type routes struct {
 type route struct {
 	via         *relay
 	incarnation uint64
+	heardAt     coflow.Time
 }
 
 func (rs *routes) add(r *relay) {
@@ -232,13 +233,14 @@ func (rs *routes) remove(r *relay) {
 
 // note records the way that some reports have come. via is nil for their agents' own connections.
 func (rs *routes) note(reports []*wire.Report, via *relay) {
+	now := clock.Now()
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for _, r := range reports {
 		if via == nil {
 			delete(rs.hosts, r.Host)
 		} else {
-			rs.hosts[r.Host] = route{via, r.Incarnation}
+			rs.hosts[r.Host] = route{via, r.Incarnation, now}
 		}
 	}
 }
@@ -256,6 +258,18 @@ func (rs *routes) of(host coflow.Host) route {
 	rs.mu.RLock()
 	defer rs.mu.RUnlock()
 	return rs.hosts[host]
+}
+
+// heardSince returns the hosts whose last reports were relayed after a time.
+func (rs *routes) heardSince(since coflow.Time) (hosts []coflow.Host) {
+	rs.mu.RLock()
+	defer rs.mu.RUnlock()
+	for host, route := range rs.hosts {
+		if route.heardAt > since {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
 }
 
 func (rs *routes) wakeAll() {

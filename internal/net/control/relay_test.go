@@ -90,6 +90,9 @@ func TestAFollowerRelaysReportsLeasesAndTheDirectory(t *testing.T) {
 	if !leader.Runs(0, 0) || leader.Connected(0) {
 		t.Error("the leader should know the agent, and only through the relay")
 	}
+	if heard := leader.Heard(); heard != 1 {
+		t.Errorf("the leader counts %d hosts as heard, and might hand over to its relay", heard)
+	}
 
 	c.directory.Version.Revision++
 	c.directory.Hosts = c.directory.Hosts[:50]

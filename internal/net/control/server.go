@@ -240,14 +240,21 @@ func (s *Server) Runs(host coflow.Host, incarnation uint64) bool {
 	})
 }
 
-// Heard counts the hosts that have said something within reach.Window. Counting connections would not do, since a
-// connection that was cut stays open for longer.
+// Heard counts the hosts that have said something within reach.Window, to a leader also through a relay. Counting
+// connections would not do, since a connection that was cut stays open for longer.
 func (s *Server) Heard() (hosts int) {
-	since := int64(max(clock.Now()-reach.Window, 0))
+	since := max(clock.Now()-reach.Window, 0)
+	relayed := s.routes.heardSince(since)
+	hasSpoken := func(a *agentConn) bool { return a.heardAt.Load() > int64(since) }
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, agents := range s.agents {
-		if slices.ContainsFunc(agents, func(a *agentConn) bool { return a.heardAt.Load() > since }) {
+		if slices.ContainsFunc(agents, hasSpoken) {
+			hosts++
+		}
+	}
+	for _, host := range relayed {
+		if !slices.ContainsFunc(s.agents[host], hasSpoken) {
 			hosts++
 		}
 	}
