@@ -151,6 +151,7 @@ func (c *Coordinator) showEffort() (shown *apiv1.Effort) {
 		recent := slices.Concat(e.recent[oldest:], e.recent[:oldest])
 		shown = &apiv1.Effort{
 			Reports: agents.Reports, Leases: agents.Leases, ReportGap: durationpb.New(p.ReportGap()),
+			Planning: durationpb.New(time.Duration(c.counts.plannerBusy.Load()) + e.busy), Applying: durationpb.New(time.Duration(c.state.busy.Load())),
 			Plans: e.plans, RecentPlanMicros: recent[keptPlanTimes-min(e.plans, keptPlanTimes):],
 		}
 		shown.ToMembers, shown.FromMembers = c.replica.Messages()

@@ -19,6 +19,7 @@ type stateMachine struct {
 	halt         func(error)
 	setup        atomic.Pointer[registry.Setup] // the registry's setup, for reading without the lock
 	clockJumps   clockJumps
+	busy         atomic.Int64 // the time spent in Apply
 
 	mu       sync.RWMutex
 	registry *registry.Registry
@@ -48,6 +49,8 @@ func newStateMachine(reconfigured func(), halt func(error)) *stateMachine {
 // Apply takes the lock once for all the entries. Each time that Apply unlocks, every waiting reader goes first, and
 // must have run before the log can go on. Locking for each entry would therefore slow the log as calls pile up.
 func (m *stateMachine) Apply(entries ...replica.Entry) []any {
+	began := clock.Now()
+	defer func() { m.busy.Add(int64(clock.Now() - began)) }()
 	all := decodeAll(entries)
 	outcomes := make([]any, len(entries))
 	m.mu.Lock()

@@ -112,11 +112,11 @@ func (f flow) at(now coflow.Time) coflow.Bytes {
 }
 
 // appendMarks appends a mark for each open flow. A real host has fewer to tell, since not all flows move in each heartbeat.
-func (p *port) appendMarks(marks []wire.Mark, id coflow.ID, now coflow.Time) []wire.Mark {
+func (p *port) appendMarks(marks []wire.Mark, id coflow.ID, now coflow.Time, wanted func(receiver coflow.Host) bool) []wire.Mark {
 	p.flows = slices.DeleteFunc(p.flows, func(f flow) bool {
 		if f.until <= now {
 			p.past += f.size
-		} else if f.from < now {
+		} else if f.from < now && wanted(f.receiver) {
 			marks = append(marks, wire.Mark{Coflow: id, Flow: f.id, Bytes: f.at(now), Sink: wire.HostSink(f.receiver)})
 		}
 		return f.until <= now
@@ -159,6 +159,7 @@ type agent struct {
 	sharedAt                coflow.Time
 	receivers               []coflow.Tenant // those that have received something since then
 	pace                    host.Pace
+	missing                 []coflow.Host
 	markBudget              uint32
 	leaseEnds               coflow.Time // of the last lease that was live when it came, or 0
 	leaseLife               time.Duration
@@ -229,6 +230,10 @@ func (a *agent) send() {
 	defer a.mu.Unlock()
 	r := &a.report
 	now := clock.Now()
+	if a.worker.isDark(r.Host, now) {
+		a.nextReport.Store(int64(coflow.Never))
+		return
+	}
 	due := coflow.Time(a.nextReport.Load())
 	if a.worker.measuring(due) {
 		a.worker.result.Lag.Add(now - due)
@@ -270,8 +275,8 @@ func (a *agent) send() {
 			r.Marks = append(r.Marks, wire.Mark{Coflow: c.id, Bytes: in.sum(now), Sink: wire.HostSink(r.Host), Sum: true})
 		}
 		for side, open := range c.open {
-			if open && !r.Crowded && (r.Full || counts && (coflow.Side(side) == coflow.Ingress || a.pace.CountsSent(c.id))) {
-				r.Marks = c.hostCoflow.ports[side].appendMarks(r.Marks, c.id, now)
+			if open && (!r.Crowded || len(a.missing) > 0) && (r.Full || counts && (coflow.Side(side) == coflow.Ingress || a.pace.CountsSent(c.id))) {
+				r.Marks = c.hostCoflow.ports[side].appendMarks(r.Marks, c.id, now, a.tellsMarksOf)
 			}
 		}
 		if r.Full {
@@ -307,6 +312,11 @@ func (a *agent) send() {
 	r.Shares = r.Shares[:0]
 }
 
+// tellsMarksOf reports whether no sum stands in for the flows to a receiver.
+func (a *agent) tellsMarksOf(receiver coflow.Host) bool {
+	return !a.report.Crowded || slices.Contains(a.missing, receiver)
+}
+
 func (a *agent) leaderChanged() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -339,6 +349,7 @@ func (a *agent) takeLease(l *wire.Lease) {
 	a.report.Lease = l.Fence
 	a.pace.Hear(l)
 	a.markBudget = l.MarkBudget
+	a.missing = append(a.missing[:0], l.Missing...)
 	if l.Prompt {
 		a.reportBy(a.pace.Urgent(now))
 	}
@@ -399,6 +410,9 @@ func (a *agent) endLease(now coflow.Time) {
 // would have waited.
 func (a *agent) finish(now coflow.Time, r *workerResult) {
 	a.mu.Lock()
+	if a.worker.isDark(a.report.Host, now) {
+		return
+	}
 	for i := range a.schedules {
 		a.catchUp(now, &a.schedules[i])
 	}

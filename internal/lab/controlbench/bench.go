@@ -38,17 +38,19 @@ const (
 
 // Options describe the load.
 type Options struct {
-	Agents       int
-	Tenants      int           // 0 for those of peak
-	Coflows      int           // active on average, as peak's come and go; 0 for none
-	Churn        float64       // the part of peak's arrivals, which grow with the hosts, that is played
-	Wide         int           // further long-lived coflows of 1,500 flows among 78 hosts, and 1 in 100 more on 1,500 ports
-	RegisterRate int           // more registrations a second, of coflows that open no flow
-	ReportEvery  time.Duration // forces each agent's reports, whatever the leader asks; 0 for the real agent's pace
-	Failover     bool          // kills the leader just after the window
-	Duration     time.Duration // of the measured window
-	Seed         uint64
-	Dir          string // keeps the coordinators' logs and disks; if empty, they are removed
+	Agents         int
+	Tenants        int           // 0 for those of peak
+	Coflows        int           // active on average, as peak's come and go; 0 for none
+	Churn          float64       // the part of peak's arrivals, which grow with the hosts, that is played
+	Wide           int           // further long-lived coflows of 1,500 flows among 78 hosts, and 1 in 100 more on 1,500 ports
+	RegisterRate   int           // more registrations a second, of coflows that open no flow
+	ReportEvery    time.Duration // forces each agent's reports, whatever the leader asks; 0 for the real agent's pace
+	Failover       bool          // kills the leader just after the window
+	RollingRestart bool          // kills and restarts each member in turn after the window
+	DarkRack       bool          // silences rackSize agents early in the window
+	Duration       time.Duration // of the measured window
+	Seed           uint64
+	Dir            string // keeps the coordinators' logs and disks; if empty, they are removed
 }
 
 // Validate says what is wrong with the options, if anything.
@@ -64,6 +66,10 @@ func (o Options) Validate() error {
 		return fmt.Errorf("a churn of %g: give 0 to 1", o.Churn)
 	case o.ReportEvery != 0 && (o.ReportEvery < time.Millisecond || o.ReportEvery > host.Heartbeat):
 		return fmt.Errorf("a report every %v: give 1ms to %v", o.ReportEvery, host.Heartbeat)
+	case o.RollingRestart && (o.Failover || o.DarkRack):
+		return errors.New("a rolling restart goes with no other fault: give it alone")
+	case o.DarkRack && o.Agents <= rackSize:
+		return fmt.Errorf("a dark rack would leave none of %d agents: give over %d", o.Agents, rackSize)
 	case o.Duration < time.Second || o.Duration > longLife/2:
 		return fmt.Errorf("a duration of %v: give 1s to %v", o.Duration, longLife/2)
 	}
@@ -90,6 +96,9 @@ func (o Options) CheckFiles(withCoordinators bool) error {
 func (o Options) length() time.Duration {
 	if o.Failover {
 		return o.Duration + settle + failoverTail
+	}
+	if o.RollingRestart {
+		return o.Duration + members*(returnWithin+time.Duration(o.Agents)*returnPerAgent)
 	}
 	return o.Duration
 }
@@ -132,6 +141,11 @@ func Run(ctx context.Context, o Options, progress io.Writer) (_ *Result, err err
 		fmt.Fprintln(progress, "killing the leader")
 		part.Window.KilledAt = clock.Now() - origin
 		if _, err := c.Inject(ctx, fault.KillLeader, 0); err != nil {
+			return nil, err
+		}
+	}
+	if o.RollingRestart {
+		if err := restartMembers(ctx, c, origin+o.length(), progress); err != nil {
 			return nil, err
 		}
 	}

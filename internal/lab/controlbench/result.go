@@ -33,6 +33,12 @@ type Result struct {
 	RegistrationsPerS float64 `json:"registrations_per_s"`
 	ReportGapMS       float64 `json:"report_gap_ms"` // the longest that the leader was seen to ask for
 
+	// These are the parts of the time for which the leader's two serial stages were at work, and the same in their busiest seconds.
+	PlannerBusy     float64 `json:"planner_busy"`
+	PlannerPeakBusy float64 `json:"planner_peak_busy"`
+	LogBusy         float64 `json:"log_busy"`
+	LogPeakBusy     float64 `json:"log_peak_busy"`
+
 	// These are left out if the coordinators ran on other machines.
 	CoordinatorCores float64   `json:"coordinator_cores,omitzero"` // of all members together
 	LeaderCores      float64   `json:"leader_cores,omitzero"`
@@ -108,7 +114,7 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 	}
 
 	// A second in which the leader changed has no meaningful differences.
-	var reports, leases, toMembers, fromMembers, leader, followers, load float64
+	var reports, leases, toMembers, fromMembers, leader, followers, load, planning, applying float64
 	steady := time.Nanosecond
 	for i, now := range w.Readings[1:] {
 		was := w.Readings[i]
@@ -129,6 +135,10 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		leader += now.LeaderCPU - was.LeaderCPU
 		followers += now.FollowersCPU - was.FollowersCPU
 		load += now.LoadCPU - was.LoadCPU
+		planned, applied := (now.Planning - was.Planning).Seconds(), (now.Applying - was.Applying).Seconds()
+		planning, applying = planning+planned, applying+applied
+		r.PlannerPeakBusy = max(r.PlannerPeakBusy, per(planned, now.At-was.At))
+		r.LogPeakBusy = max(r.LogPeakBusy, per(applied, now.At-was.At))
 		r.LeaderPeakCores = max(r.LeaderPeakCores, per(now.LeaderCPU-was.LeaderCPU, now.At-was.At))
 		r.PeakReportsPerS = max(r.PeakReportsPerS, per(float64(now.Reports-was.Reports), now.At-was.At))
 	}
@@ -141,6 +151,7 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 	r.CoordinatorCores = per(leader+followers, steady)
 	r.LeaderCores = per(leader, steady)
 	r.FollowerCores = per(followers/2, steady)
+	r.PlannerBusy, r.LogBusy = per(planning, steady), per(applying, steady)
 	r.LoadCores = per(load, steady)
 	return r
 }
@@ -167,6 +178,8 @@ func (r *Result) Print(w io.Writer) {
 		fmt.Fprintf(t, "leader\t%.2f cores (%.2f in its busiest second), %.0f MB\n", r.LeaderCores, r.LeaderPeakCores, r.LeaderRSSMB)
 		fmt.Fprintf(t, "others\t%.2f cores in each follower, %.2f in all members, and %.1f in the load\n", r.FollowerCores, r.CoordinatorCores, r.LoadCores)
 	}
+	fmt.Fprintf(t, "at work\tthe planner for %.0f%% of the time (%.0f%% in its busiest second), applying the log for %.0f%% (%.0f%%)\n",
+		100*r.PlannerBusy, 100*r.PlannerPeakBusy, 100*r.LogBusy, 100*r.LogPeakBusy)
 	fmt.Fprintf(t, "leases\t%.0f/s; %d expired; the closest had %s left\n", r.LeasesPerS, r.LeasesExpired, report.Duration(r.LeaseMarginMS))
 	fmt.Fprintf(t, "start\tevery agent had its connections and a lease after %s; %d expired before the window\n", report.Duration(r.StartMS), r.ExpiredAtStart)
 	fmt.Fprintf(t, "elections\t%d\n", r.Elections)

@@ -22,7 +22,7 @@ type reading struct {
 	Leader                                  string
 	Term                                    uint64
 	Reports, Leases, ToMembers, FromMembers uint64
-	ReportGap                               time.Duration
+	ReportGap, Planning, Applying           time.Duration
 
 	// These are known only if the coordinators run on this machine. Processor times are in seconds.
 	LeaderCPU, FollowersCPU, LoadCPU float64
@@ -49,6 +49,7 @@ func watch(ctx context.Context, admin *client.Client, origin coflow.Time, length
 		r := reading{
 			At: clock.Now(), Leader: status.GetLeader(), Term: status.GetTerm(), Reports: effort.GetReports(), Leases: effort.GetLeases(),
 			ToMembers: effort.GetToMembers(), FromMembers: effort.GetFromMembers(), ReportGap: effort.GetReportGap().AsDuration(),
+			Planning: effort.GetPlanning().AsDuration(), Applying: effort.GetApplying().AsDuration(),
 		}
 		if err := cmp.Or(err, complete(&r)); err != nil {
 			return nil, fmt.Errorf("watching the leader: %w", err)

@@ -31,6 +31,9 @@ const (
 	workerArgument = "control-bench-worker"
 	// agentsPerDriver share a goroutine that looks at each of them about once a millisecond.
 	agentsPerDriver = 334
+	// startGap is about what an agent's handshakes cost. A real agent has a machine to itself, so its first reports do not
+	// wait behind thousands of other agents' handshakes.
+	startGap = time.Millisecond
 	// agentsPerClient sets how many connections the jobs come in on. Real jobs share none.
 	agentsPerClient = 32
 	// finishWithin is how long after the load's end a coflow whose flows have all finished may still complete.
@@ -186,35 +189,24 @@ func (c *worker) warm(members int) bool {
 }
 
 // startAgents lets the first agent fetch the directory, and gives the others its copy as if they had saved one. Those
-// then all dial at once.
+// then dial as fast as the worker can shake hands.
 func (c *worker) startAgents(ctx context.Context, file *config.Cluster) error {
 	var members []string
 	for _, m := range file.Coordinators {
 		members = append(members, m.Agents)
 	}
-	member, err := trust.LoadNode(c.Layout.Coordinator(file.Coordinators[0].Name))
-	if err != nil {
-		return err
-	}
-	authority, err := member.Authority()
+	hosts := file.Hosts[c.First:][:c.Agents]
+	nodes, err := c.enrol(file, hosts)
 	if err != nil {
 		return err
 	}
 	var directory wire.Directory
 	fetched := make(chan wire.Directory, 1)
-	for i, h := range file.Hosts[c.First:][:c.Agents] {
-		credentials, err := authority.Issue(trust.Agent, h.Name, h.Number)
-		if err != nil {
-			return err
-		}
-		node, err := trust.NewNode(credentials)
-		if err != nil {
-			return err
-		}
+	for i, h := range hosts {
 		a := &agent{worker: c, margin: coflow.Never, report: wire.Report{Host: h.Number, Incarnation: rand.Uint64(), Capacity: capacity}}
 		a.sharedAt = clock.Now() - rand.N(time.Second)
 		a.link = control.NewClient(control.ClientConfig{
-			Host: h.Number, Members: members, TLS: node.CoordinatorTLS(""), Address: h.Address, Directory: directory,
+			Host: h.Number, Members: members, TLS: nodes[i].CoordinatorTLS(""), Address: h.Address, Directory: directory,
 			OnLeader: a.leaderChanged, OnLease: a.takeLease,
 			OnDirectory: func(d wire.Directory) {
 				select {
@@ -232,11 +224,36 @@ func (c *worker) startAgents(ctx context.Context, file *config.Cluster) error {
 	c.dialledAt = clock.Now()
 	for _, a := range c.agents[1:] {
 		go a.link.Run(ctx)
+		time.Sleep(startGap)
 	}
 	for from := 0; from < c.Agents; from += agentsPerDriver {
 		go drive(c.agents[from:min(from+agentsPerDriver, c.Agents)])
 	}
 	return nil
+}
+
+// enrol issues the hosts their certificates.
+func (c *worker) enrol(file *config.Cluster, hosts []config.Host) (nodes []*trust.Node, _ error) {
+	member, err := trust.LoadNode(c.Layout.Coordinator(file.Coordinators[0].Name))
+	if err != nil {
+		return nil, err
+	}
+	authority, err := member.Authority()
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range hosts {
+		credentials, err := authority.Issue(trust.Agent, h.Name, h.Number)
+		if err != nil {
+			return nil, err
+		}
+		node, err := trust.NewNode(credentials)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
 }
 
 func drive(agents []*agent) {
@@ -322,7 +339,7 @@ func (c *worker) runJob(ctx context.Context, s shuffle, at, end coflow.Time) err
 	}
 	job := c.client(s.Tenant)
 	seal := client.FirstFlows(len(s.Flows))
-	if done >= end {
+	if done >= end || c.losesAFlow(s) {
 		go job.SealAndWait(ctx, id, seal)
 		return nil
 	}
@@ -344,7 +361,7 @@ func (c *worker) start(ctx context.Context, s shuffle, at coflow.Time) (id coflo
 	}
 	started = clock.Now()
 	onHosts := s.script(c.First, started, started+c.length()+time.Minute, c.rules)
-	if s.longLived {
+	if s.longLived && !c.losesAFlow(s) {
 		c.keepSample(id, s.Tenant, onHosts)
 	}
 	for host, u := range onHosts {

@@ -1159,8 +1159,12 @@ type Effort struct {
 	Plans            uint64   `protobuf:"varint,4,opt,name=plans,proto3" json:"plans,omitempty"`
 	RecentPlanMicros []uint32 `protobuf:"varint,5,rep,packed,name=recent_plan_micros,json=recentPlanMicros,proto3" json:"recent_plan_micros,omitempty"`
 	// Raft's messages, since the member started.
-	ToMembers     uint64 `protobuf:"varint,6,opt,name=to_members,json=toMembers,proto3" json:"to_members,omitempty"`
-	FromMembers   uint64 `protobuf:"varint,7,opt,name=from_members,json=fromMembers,proto3" json:"from_members,omitempty"`
+	ToMembers   uint64 `protobuf:"varint,6,opt,name=to_members,json=toMembers,proto3" json:"to_members,omitempty"`
+	FromMembers uint64 `protobuf:"varint,7,opt,name=from_members,json=fromMembers,proto3" json:"from_members,omitempty"`
+	// For how long the planner has been at work, and the log has been being applied, since the member started.
+	// Each does one thing at a time, so neither can grow faster than the clock.
+	Planning      *durationpb.Duration `protobuf:"bytes,8,opt,name=planning,proto3" json:"planning,omitempty"`
+	Applying      *durationpb.Duration `protobuf:"bytes,9,opt,name=applying,proto3" json:"applying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1246,20 @@ func (x *Effort) GetFromMembers() uint64 {
 		return x.FromMembers
 	}
 	return 0
+}
+
+func (x *Effort) GetPlanning() *durationpb.Duration {
+	if x != nil {
+		return x.Planning
+	}
+	return nil
+}
+
+func (x *Effort) GetApplying() *durationpb.Duration {
+	if x != nil {
+		return x.Applying
+	}
+	return nil
 }
 
 type GetMemberRequest struct {
@@ -3182,7 +3200,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x14FinishUpgradeRequest\"`\n" +
 	"\x15FinishUpgradeResponse\x12+\n" +
 	"\x11previous_protocol\x18\x01 \x01(\rR\x10previousProtocol\x12\x1a\n" +
-	"\bprotocol\x18\x02 \x01(\rR\bprotocol\"\xfa\x01\n" +
+	"\bprotocol\x18\x02 \x01(\rR\bprotocol\"\xe8\x02\n" +
 	"\x06Effort\x12\x18\n" +
 	"\areports\x18\x01 \x01(\x04R\areports\x12\x16\n" +
 	"\x06leases\x18\x02 \x01(\x04R\x06leases\x128\n" +
@@ -3192,7 +3210,9 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x12recent_plan_micros\x18\x05 \x03(\rR\x10recentPlanMicros\x12\x1d\n" +
 	"\n" +
 	"to_members\x18\x06 \x01(\x04R\ttoMembers\x12!\n" +
-	"\ffrom_members\x18\a \x01(\x04R\vfromMembers\"\x12\n" +
+	"\ffrom_members\x18\a \x01(\x04R\vfromMembers\x125\n" +
+	"\bplanning\x18\b \x01(\v2\x19.google.protobuf.DurationR\bplanning\x125\n" +
+	"\bapplying\x18\t \x01(\v2\x19.google.protobuf.DurationR\bapplying\"\x12\n" +
 	"\x10GetMemberRequest\"~\n" +
 	"\x11GetMemberResponse\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.shufflefair.v1.MemberR\x06member\x12\x14\n" +
@@ -3419,62 +3439,64 @@ var file_shufflefair_v1_admin_proto_depIdxs = []int32{
 	46, // 15: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
 	5,  // 16: shufflefair.v1.GetStatusResponse.racks:type_name -> shufflefair.v1.Rack
 	47, // 17: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
-	7,  // 18: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
-	0,  // 19: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
-	1,  // 20: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
-	0,  // 21: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
-	1,  // 22: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
-	3,  // 23: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	22, // 24: shufflefair.v1.PutJobsRequest.jobs:type_name -> shufflefair.v1.JobRuns
-	47, // 25: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
-	29, // 26: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
-	28, // 27: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
-	28, // 28: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
-	28, // 29: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
-	4,  // 30: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
-	4,  // 31: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
-	5,  // 32: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
-	47, // 33: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
-	44, // 34: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
-	45, // 35: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
-	45, // 36: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
-	8,  // 37: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	13, // 38: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
-	15, // 39: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	10, // 40: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
-	17, // 41: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	19, // 42: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	21, // 43: shufflefair.v1.AdminService.PutJobs:input_type -> shufflefair.v1.PutJobsRequest
-	24, // 44: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	26, // 45: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	30, // 46: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
-	32, // 47: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
-	34, // 48: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
-	36, // 49: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	40, // 50: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	38, // 51: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
-	42, // 52: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
-	9,  // 53: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	14, // 54: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	16, // 55: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	11, // 56: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
-	18, // 57: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	20, // 58: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	23, // 59: shufflefair.v1.AdminService.PutJobs:output_type -> shufflefair.v1.PutJobsResponse
-	25, // 60: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	27, // 61: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	31, // 62: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
-	33, // 63: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
-	35, // 64: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
-	37, // 65: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	41, // 66: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	39, // 67: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
-	43, // 68: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
-	53, // [53:69] is the sub-list for method output_type
-	37, // [37:53] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	47, // 18: shufflefair.v1.Effort.planning:type_name -> google.protobuf.Duration
+	47, // 19: shufflefair.v1.Effort.applying:type_name -> google.protobuf.Duration
+	7,  // 20: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
+	0,  // 21: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
+	1,  // 22: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
+	0,  // 23: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
+	1,  // 24: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
+	3,  // 25: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
+	22, // 26: shufflefair.v1.PutJobsRequest.jobs:type_name -> shufflefair.v1.JobRuns
+	47, // 27: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
+	29, // 28: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
+	28, // 29: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
+	28, // 30: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
+	28, // 31: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
+	4,  // 32: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
+	4,  // 33: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
+	5,  // 34: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
+	47, // 35: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
+	44, // 36: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
+	45, // 37: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
+	45, // 38: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
+	8,  // 39: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	13, // 40: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	15, // 41: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	10, // 42: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
+	17, // 43: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	19, // 44: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	21, // 45: shufflefair.v1.AdminService.PutJobs:input_type -> shufflefair.v1.PutJobsRequest
+	24, // 46: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	26, // 47: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	30, // 48: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
+	32, // 49: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
+	34, // 50: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
+	36, // 51: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	40, // 52: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	38, // 53: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
+	42, // 54: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
+	9,  // 55: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	14, // 56: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	16, // 57: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	11, // 58: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
+	18, // 59: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	20, // 60: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	23, // 61: shufflefair.v1.AdminService.PutJobs:output_type -> shufflefair.v1.PutJobsResponse
+	25, // 62: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	27, // 63: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	31, // 64: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
+	33, // 65: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
+	35, // 66: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
+	37, // 67: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	41, // 68: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	39, // 69: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
+	43, // 70: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
+	55, // [55:71] is the sub-list for method output_type
+	39, // [39:55] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }
