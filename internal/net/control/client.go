@@ -165,10 +165,14 @@ func (c *Client) keepConnected(ctx context.Context, address string) {
 		c.heard(address)
 		c.failed[address] = !accepted
 		c.dialMembers()
+		oneOfACrowd := c.directoryCopy.directory.Unlinked > 0 && len(c.sessions) > 0
 		c.mu.Unlock()
 		if accepted && time.Since(began) > lastRedial {
 			wait = firstRedial
 			logged = false
+		}
+		if oneOfACrowd { // The member will take seconds over a large cluster's handshakes anyway, and another can relay.
+			wait = lastRedial
 		}
 		incompatible := errors.Is(err, compat.ErrIncompatible)
 		if !logged || incompatible && !wasIncompatible || errors.Is(err, trust.ErrImpostor) {
