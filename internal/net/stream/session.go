@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"syscall"
@@ -82,6 +83,7 @@ type Session struct {
 	streams     map[uint64]endpoint
 	confirmed   map[coflow.ID][]confirmation // to repeat to a new agent, until their coflow ends
 	aborted     map[coflow.ID][]endpoint     // likewise, since the other end may be yet to come
+	repeating   *repetition                  // nil once conn has been told all confirmations
 }
 
 // An endpoint is a Writer, a Reader or a Listener. Its methods are called with its lock held.
@@ -121,6 +123,7 @@ func (s *Session) Close() {
 		close(s.closed)
 	}
 	conn := s.conn
+	s.repeat(math.MaxInt)
 	s.failAll(fmt.Errorf("the client was closed: %w", net.ErrClosed))
 	s.mu.Unlock()
 	if conn != nil {
@@ -158,6 +161,10 @@ func (s *Session) open(ctx context.Context, e endpoint, flow Flow, how wire.Star
 	b.how = how
 	b.changed.L = &b.mu
 	conn := s.conn
+	if _, writes := e.(*Writer); s.repeating != nil && !writes {
+		s.repeating.held = append(s.repeating.held, e)
+		conn = nil
+	}
 	s.mu.Unlock()
 	b.unwatch = context.AfterFunc(ctx, func() { b.abort(whyEnded(ctx)) })
 	b.startOn(conn, e)
@@ -205,7 +212,7 @@ func (s *Session) run(conn *sock.Conn) {
 		conn.Close()
 		conn.Wait()
 		s.mu.Lock()
-		s.conn = nil
+		s.conn, s.repeating = nil, nil
 		s.lostAt = time.Now()
 		if refusal := new(Error); errors.As(err, &refusal) || errors.Is(err, wire.ErrMalformed) {
 			s.failAll(err)
@@ -248,51 +255,6 @@ func (s *Session) redial(deadline time.Time) (_ *sock.Conn, over bool) {
 	}
 	s.started = false
 	return nil, true
-}
-
-// resume tells a new agent everything. Running flows go first, since their other ends wait for only a few seconds, and a
-// million confirmations take longer. A reader that has met no writer follows those, since it may be the second of a confirmed
-// flow. Listeners go last, so that none is offered a flow that has a reader.
-func (s *Session) resume(conn *sock.Conn) {
-	s.conn = conn
-	for _, ends := range s.aborted {
-		for _, e := range ends {
-			s.streams[e.common().number] = e
-		}
-	}
-	clear(s.aborted)
-	start := func(e endpoint) {
-		b := e.common()
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		if b.how == wire.Offered { // The offer was an earlier agent's.
-			b.how = wire.Resumed
-		}
-		b.startOn(conn, e)
-		b.repeatMissing(s.lostAt)
-	}
-	var unmet, listeners []endpoint
-	for _, e := range s.streams {
-		if _, isListener := e.(*Listener); isListener {
-			listeners = append(listeners, e)
-		} else if r, isReader := e.(*Reader); isReader && !r.hasMet() {
-			unmet = append(unmet, e)
-		} else {
-			start(e)
-		}
-	}
-	for id, flows := range s.confirmed {
-		for _, f := range flows {
-			m := f.request()
-			m.Key.Coflow = id
-			m.Protocol = conn.Protocol
-			conn.Queue(m.AppendFrame(nil, nil), nil)
-		}
-	}
-	for _, e := range append(unmet, listeners...) {
-		start(e)
-	}
-	conn.Flush()
 }
 
 func (s *Session) failAll(err error) {

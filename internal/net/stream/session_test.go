@@ -21,7 +21,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // Package agent tests streams against the real agent. These tests script one, for what a real one rarely or never does.
@@ -391,9 +390,6 @@ func TestARunningFlowResumesAheadOfOldConfirmations(t *testing.T) {
 
 // A flow gets no more room until its agent hears what has been read.
 func TestARunningFlowMovesWhileOldConfirmationsAreRepeated(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C90", Symptom: "waits behind 100000"}) {
-		return
-	}
 	a, running := restartAfterManyFlows(t)
 	a.hear(wire.OpReceive)
 	var task sync.WaitGroup

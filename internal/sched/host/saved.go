@@ -67,12 +67,8 @@ var errGivenUp = fmt.Errorf("%w by its other end, before the agent there restart
 // RestoreAcks takes over what an earlier agent has saved, and reports it to the leader. Stale acknowledgements are
 // still true, and do no harm.
 func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
-	seen := map[acklog.Entry]bool{} // Readers confirm their flows again at each restart, and the copies must not pile up.
-	type attemptAt struct {
-		coflow  *hostCoflow
-		attempt uint32
-	}
-	received := map[attemptAt][]coflow.FlowID{}
+	var coflows []*hostCoflow
+	logs := map[*hostCoflow][][]byte{}
 	for _, s := range saved {
 		if s.Ticket.Life.Differs(h.life) {
 			continue
@@ -80,38 +76,52 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 		c := h.coflowFor(now, s.Ticket)
 		c.counts.BeganElsewhere()
 		c.outlived = c.outlived || s.Complete
-		for _, bytes := range s.Logs {
-			for ack := range acklog.Entries(c.id, bytes) {
-				if seen[ack] {
-					continue
-				}
-				seen[ack] = true
-				h.logAck(now, c, ack)
-				key := coflow.FlowKey{Coflow: c.id, Flow: ack.Flow, Attempt: ack.Attempt}
-				switch {
-				case ack.Stage == wire.Delivered && ack.Receiver == h.config.Host: // Its writer may come back, and must not deliver it again.
-					h.rememberDelivery(key, outcome{anyPeer: true, writer: ack.Writer, size: ack.Bytes})
-					if at := (attemptAt{c, ack.Attempt}); !ack.Unproved {
-						received[at] = append(received[at], ack.Flow)
-					}
-				case ack.Stage == wire.Begun:
-					h.begun = append(h.begun, ack.Acked)
-				case ack.Stage == acklog.GivenUp && ack.Receiver == h.config.Host:
-					c.ports[coflow.Ingress].outcomes.add(key, outcome{err: errGivenUp})
-				case ack.Stage == acklog.GivenUp: // It counts as lost with the last link, and so is sent again.
-					h.keepAbort(&senderAbort{peer: ack.Receiver, key: key, coflow: c, err: errGivenUp, sentAt: h.peer(ack.Receiver).lostAt})
-				}
-			}
+		if logs[c] == nil {
+			coflows = append(coflows, c)
+		}
+		logs[c] = append(logs[c], s.Logs[:]...)
+	}
+	for _, c := range coflows { // Readers confirm their flows again at each restart, and the copies must not pile up.
+		h.restoreAcks(now, c, acklog.Distinct(c.id, logs[c]))
+	}
+	h.TakeNewAcks() // These are saved already.
+}
+
+func (h *Host) restoreAcks(now coflow.Time, c *hostCoflow, acks []acklog.Entry) {
+	isReceived := func(ack acklog.Entry) bool { return ack.Stage == wire.Delivered && ack.Receiver == h.config.Host }
+	toCome := 0
+	for _, ack := range acks {
+		if isReceived(ack) {
+			toCome++
 		}
 	}
-	for at, flows := range received {
-		c := at.coflow
+	received := map[uint32][]coflow.FlowID{} // by attempt
+	for _, ack := range acks {
+		h.logAck(now, c, ack)
+		key := coflow.FlowKey{Coflow: c.id, Flow: ack.Flow, Attempt: ack.Attempt}
+		switch {
+		case isReceived(ack): // Its writer may come back, and must not deliver it again.
+			toCome--
+			if toCome < oldDeliveriesBudget/outcomeSize { // The others would be displaced at once.
+				h.rememberDelivery(key, outcome{anyPeer: true, writer: ack.Writer, size: ack.Bytes})
+			}
+			if !ack.Unproved {
+				received[ack.Attempt] = append(received[ack.Attempt], ack.Flow)
+			}
+		case ack.Stage == wire.Begun:
+			h.begun = append(h.begun, ack.Acked)
+		case ack.Stage == acklog.GivenUp && ack.Receiver == h.config.Host:
+			c.ports[coflow.Ingress].outcomes.add(key, outcome{err: errGivenUp})
+		case ack.Stage == acklog.GivenUp: // It counts as lost with the last link, and so is sent again.
+			h.keepAbort(&senderAbort{peer: ack.Receiver, key: key, coflow: c, err: errGivenUp, sentAt: h.peer(ack.Receiver).lostAt})
+		}
+	}
+	for attempt, flows := range received {
 		if c.restored == nil {
 			c.restored = map[uint32]coflow.FlowSet{}
 		}
-		c.restored[at.attempt] = c.restored[at.attempt].Union(coflow.SetOf(flows))
+		c.restored[attempt] = c.restored[attempt].Union(coflow.SetOf(flows))
 	}
-	h.TakeNewAcks() // These are saved already.
 }
 
 // formerRetries are the retries that readers have asked earlier agents for. Their coflows wait for them, and a reader

@@ -13,3 +13,11 @@
 **Cost.** None.
 
 **Test.** `TestARunningFlowResumesAheadOfOldConfirmations` in `internal/net/stream`. `TestARunningFlowMovesWhileOldConfirmationsAreRepeated` shows what is left.
+
+**Later.** Running flows now move, and that test passes.
+
+- The client repeats 512 confirmations each millisecond. Waiting only for room in the socket was not enough: up to 18,592 were then ahead of the flow's message.
+- Restoring a million acknowledgements took the agent 2.44 s of processor time, and takes 0.22 s (`BenchmarkRestoreAMillionAcks`, one profile of each, real).
+  A table by flow replaces the map that found the repeated ones, and deliveries that later ones would displace are no longer remembered first.
+
+That process's new readers and its listeners still wait for the last confirmation, so C90 stays open for those.
