@@ -53,6 +53,23 @@ The linters moved to `make lint`, also because one stray blank line had kept eve
 We had guessed that sleeps were the cost. But the two cores were busy for over three quarters of both runs. We went through the sleeps of the slowest packages. Most are windows of measurement, the length of a fault, or a deadline
 that the documents give, and waiting for the event would loosen those. Others wait for one agent to hear another, which nothing outside shows. Three had an event, and now wait for it.
 
+## What bounds the time
+
+One run on 32 cores took 853 s: 20 to install, 26 to compile, and 807 for the tests. We had looked for a critical path, but the bound is area. The stages' cores times their seconds, spread over the machine, come to 738 s.
+Most stages of real clusters use 13 to 45% of their cores, and that slack is what their deadlines rely on.
+
+| change | gain |
+| --- | --- |
+| **Nodes no longer sleep as they exit.** The race detector does so for a second, which a cluster paid twice. | Four tests in place, under the detector on two cores: from 36.3 to 27.3 s. |
+| **Fifteen tests in place share the three testbeds,** where each had them to itself. | The same four: from 27.3 to 24.4 s. |
+| **The simulator's long scenarios run side by side.** | Not measured. The stage used 930 of 1,260 core-seconds. |
+| **Each check installs its own tools.** | Compiling starts up to 20 s earlier. |
+| another order of the stages | Under 10 s, in a search over a model of the runner with times that vary by an eighth. Not adopted. |
+| two JVMs for the Spark plugin's unit tests | At most 20 s of one stage. One test timed out in the only try, on crowded cores. Not adopted. |
+
+`make test` at `81cdceb4` took 520 s on two cores, as root, with a partly warm build cache, and passed. It used 851 s of processor time, so no order of packages brings it below 425 s, and the two audited packages must have 103 s to themselves.
+The largest parts are 131 s of processor time in place, 110 for tunnels and 85 for the simulator. Profiles of samples showed no waste, except that loading the BPF programs is 41% of a short test in place.
+
 ## Marks
 
 | bug | what was done | it showed in |
