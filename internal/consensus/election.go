@@ -35,8 +35,9 @@ type election struct {
 	ledTerm    uint64 // the last term that was seen to have a leader
 	resigned   uint64 // the last term whose leader said that it has stepped down
 
-	standAt coflow.Time // when the leader is forgotten and the turns begin
-	retryAt coflow.Time // when a pre-vote may be repeated
+	patience patience
+	standAt  coflow.Time // when the leader is forgotten and the turns begin
+	retryAt  coflow.Time // when a pre-vote may be repeated
 
 	// Until its last vote is on disk and has had time to make a leader, a member neither stands nor grants a
 	// pre-vote. Otherwise each election on slow disks would be cut short by the next.
@@ -140,7 +141,7 @@ func (n *Node) heardFrom(m Message) {
 	switch m.Raft.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.Raft.GetTerm() != n.resigned {
-			n.standAt = n.running + ElectionTimeout
+			n.standAt = n.running + n.patience.hear(n.running)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if n.leading != nil {

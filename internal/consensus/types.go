@@ -3,7 +3,7 @@
 // and the tests all run the same code.
 //
 // The protocol is go.etcd.io/raft's. This package adds what that library leaves to its user: when to stand for
-// election (election.go), what waits for the disk (storage.go), and a guard that keeps a member out of Raft until its
+// election (election.go, patience.go), what waits for the disk (storage.go), and a guard that keeps a member out of Raft until its
 // disk is known to be current (guard.go, inquiry.go, growth.go, origin.go, moves.go, shutdown.go). What only a leader does is in leader.go.
 //
 // The reasons are in journal/decisions/the-raft-library.md, journal/decisions/failover.md,
@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// ElectionTimeout is how long a follower goes without hearing from its leader, or a leader from a majority, before it acts.
+	// ElectionTimeout is the longest that a follower goes without hearing from its leader, or a leader from a majority, before it acts.
 	ElectionTimeout = 250 * time.Millisecond
 	// RetryPeriod paces the requests that are repeated until they are answered.
 	RetryPeriod = 20 * time.Millisecond
