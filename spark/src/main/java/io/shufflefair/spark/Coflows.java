@@ -356,8 +356,13 @@ final class Coflows {
   /** A coflow that was queued, or whose answer was lost, would hold a place until it expired. */
   private long idOf(Coflow coflow) throws Failure {
     synchronized (this) {
+      if (coflow.id == 0) {
+        awaitAnswer(coflow);
+      }
       if (coflow.id != 0) {
         return coflow.id;
+      } else if (coflow.registering) { // A repeat must not overtake the call that says the name is new.
+        throw new Failure(Reason.NOT_ADMITTED, coflow.name + " is being registered");
       }
     }
     JsonNode answer = ask(coflow, false);
