@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
@@ -46,6 +47,7 @@ type commitment struct {
 	askedAt  coflow.Time  // since when it has waited for credit
 	amount   coflow.Bytes // its part of sender.committed
 	class    gate.Class
+	queue    uint8
 	path     gate.Path // as amount was counted
 	timed    bool      // the flow is in sender.timed
 }
@@ -90,11 +92,22 @@ func (h *Host) refreshOutbound(now coflow.Time, out *Outbound) {
 
 // commit replaces a flow's part of the sender's commitments.
 func (h *Host) commit(out *Outbound, amount coflow.Bytes, class gate.Class) {
-	h.committed[out.class][out.path] -= out.amount
+	h.countCommitment(&out.commitment, -out.amount)
 	out.amount = amount
 	out.class = class
 	out.path = out.gated.Path()
-	h.committed[out.class][out.path] += out.amount
+	out.queue = bulkQueueOf(&out.gated)
+	h.countCommitment(&out.commitment, out.amount)
+}
+
+// bulkQueueOf is a flow's index in bulkCommitted. Some baselines have more queues than that.
+func bulkQueueOf(f *gate.Flow) uint8 { return min(f.Queue(), policy.MaxQueues-1) }
+
+func (h *Host) countCommitment(c *commitment, n coflow.Bytes) {
+	h.committed[c.class][c.path] += n
+	if c.class == gate.BulkClass {
+		h.bulkCommitted[c.queue][c.path] += n
+	}
 }
 
 // askWindow is the most that a flow may have asked for and not sent.
@@ -118,7 +131,15 @@ func (h *Host) spanOfFlow(out *Outbound, span time.Duration) coflow.Bytes {
 
 // hasRoom reports whether the port can commit to more for a flow.
 func (h *Host) hasRoom(f *gate.Flow) bool {
-	return h.askRoom(h.gates[coflow.Egress].Class(f), f.Path(), h.isUnbraked(&f.Owner.(*Outbound).flow)) >= 0
+	out, class := f.Owner.(*Outbound), h.gates[coflow.Egress].Class(f)
+	room := h.askRoom(class, f.Path(), h.isUnbraked(&out.flow))
+	// A lane's credit is used in order of rank. So that of lower queues lies idle while this flow sends, and must not shut it out.
+	if class == gate.BulkClass && out.lane != nil {
+		for _, lower := range h.bulkCommitted[bulkQueueOf(f)+1:] {
+			room += lower[f.Path()]
+		}
+	}
+	return room >= 0
 }
 
 // askRoom is what is left of the port's window for a class. Commitments to lower classes do not count.

@@ -247,3 +247,20 @@ func TestFewOfAThousandFlowsWithLittleInHandAskAtOnce(t *testing.T) {
 		t.Errorf("%d flows ask, and the one with a frame in hand asks for %d bytes", asking, stocked.want)
 	}
 }
+
+func TestAGiantsIdleCreditDoesNotKeepABetterLaneFromAsking(t *testing.T) {
+	s := newLaneNet(t, 3)
+	giant := s.connect(coflow.Ticket{Coflow: 1, Weight: 1, Inherited: 100 * coflow.GB}, 0, 1, coflow.GB).out
+	better := s.connect(large(2), 0, 2, coflow.KB).out
+	s.carry(10*ms, 2)
+	h := s.hosts[0]
+	h.commit(giant, port.Over(10*sendWindow), gate.BulkClass)
+	if h.hasRoom(&giant.gated) || !h.hasRoom(&better.gated) {
+		t.Error("the giant's commitments must hold back the giant, and only that")
+	}
+	h.commit(giant, 0, gate.BulkClass)
+	h.commit(better, port.Over(10*sendWindow), gate.BulkClass)
+	if h.hasRoom(&giant.gated) || h.hasRoom(&better.gated) {
+		t.Error("the better lane's commitments must hold back both")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 // A sendPhase says how far an outbound flow is in its conversation with the receiver.
@@ -67,10 +68,11 @@ func (out *Outbound) linked() bool { return out.phase == awaitingResume || out.p
 
 // A sender is the sending half of a host.
 type sender struct {
-	outbound  flows[*Outbound]
-	committed [gate.BulkClass + 1]windowUse // by class, the sum of the flows' commitments
-	timed     []*Outbound                   // those that may have a deadline
-	toAsk     []*Outbound                   // those that may have askDue set
+	outbound      flows[*Outbound]
+	committed     [gate.BulkClass + 1]windowUse // by class, the sum of the flows' commitments
+	bulkCommitted [policy.MaxQueues]windowUse   // that of BulkClass, by queue
+	timed         []*Outbound                   // those that may have a deadline
+	toAsk         []*Outbound                   // those that may have askDue set
 
 	nextTimeout, nextReopen coflow.Time
 
