@@ -18,13 +18,13 @@ var sealOfH0 = client.Seal{Tunnels: true, Hosts: []string{"h0"}}
 // leaveToHome moves the job to a host, and kills the coordinators, so that only that host's agent can answer it.
 func (b *testbed) leaveToHome(host int) (revive func() error) {
 	b.job = b.Client(cluster.DefaultTenant, host)
-	for b.admit(); !b.coflow.Provisional; b.admit() { // until its home has a quota
+	for b.admit(host); !b.coflow.Provisional; b.admit(host) { // until its home has a quota
 	}
 	return must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 }
 
-func (b *testbed) admit() {
-	b.coflow = must(b.job.Register(b.ctx, client.Registration{Provisional: true}))
+func (b *testbed) admit(home int) {
+	b.coflow = must(b.job.Register(b.ctx, client.Registration{Entrances: []string{cluster.HostName(home)}, Provisional: true}))
 }
 
 func (b *testbed) expectUndelivered(seal client.Seal) {
@@ -74,11 +74,11 @@ func TestNoSealMakesAnOpenOrBrokenTunnelDelivered(t *testing.T) {
 		client.FirstFlows(0), {Tunnels: true}, {Tunnels: true, Hosts: []string{"h1"}},
 		{Tunnels: true, Hosts: []string{"h0"}, Received: true, Caller: 7}, {Tunnels: true, Hosts: []string{"h0", "h1"}, Received: true},
 	} {
-		b.admit()
+		b.admit(1)
 		b.connect(b.open(b.request()), target) // Its bytes follow the news of its entrance.
 		b.expectUndelivered(seal)
 	}
-	b.admit()
+	b.admit(1)
 	port := b.open(b.request())
 	near, far := b.connect(port, target)
 	must(near.Write([]byte{1}))
@@ -98,7 +98,7 @@ func TestARestartedEntranceVouchesOnlyForNewerTickets(t *testing.T) {
 	b.restart(0)
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	older := b.coflow
-	b.admit()
+	b.admit(1)
 	b.check(b.job.SealAndWaitDelivered(b.ctx, b.coflow.ID, sealOfH0))
 	b.coflow = older
 	b.expectUndelivered(sealOfH0)
@@ -111,7 +111,7 @@ func TestDeliveredDoesNotOvertakeAPoolsOrder(t *testing.T) {
 	b.park(1, b.coflow)
 	b.leaveToHome(0)
 	for range 50 {
-		b.admit()
+		b.admit(0)
 		b.order(tunnel.OpMove, 1, b.coflow)
 		delivered := make(chan error, 1)
 		go func() { delivered <- b.job.SealAndWaitDelivered(b.ctx, b.coflow.ID, sealOfH0) }()
