@@ -38,8 +38,6 @@ const (
 	paceGain    = 0.3
 	paceDrift   = 0.03
 	slowestPace = -8 * math.Ln2
-	// mostRise bounds what one sample adds to a pace. All hosts see a lull together, and must not all fill it.
-	mostRise = 0.25
 	// paceFairness is how many more milliseconds a port tolerates for each unit by which its pace has fallen. Without that,
 	// the ports of one coflow would keep whatever unequal paces they have.
 	paceFairness = 0.1
@@ -53,7 +51,6 @@ const (
 type Sample struct {
 	Delay      time.Duration
 	Undeclared bool // Its uplink has no slice, so the slices of ports may fill it. To those, small coflows must not yield.
-	Marked     bool // Its switches have a queue for each tier, so a pace that overshoots holds up no better tier.
 }
 
 // yielding paces a port's flows on one congested path.
@@ -84,11 +81,7 @@ func (g *Gate) PathDelayed(now coflow.Time, path Path, s Sample) {
 	elapsed := milliseconds(min(now-y.sampledAt, longestSample))
 	y.sampledAt, y.latest = now, s
 	for queue, pace := range y.paces {
-		change := -paceDrift * elapsed * (y.excess(queue) + paceFairness*pace)
-		if !s.Marked {
-			change = min(change, mostRise)
-		}
-		y.paces[queue] = min(max(pace+change, slowestPace), 0)
+		y.paces[queue] = min(max(pace-paceDrift*elapsed*(y.excess(queue)+paceFairness*pace), slowestPace), 0)
 	}
 }
 

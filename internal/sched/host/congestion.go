@@ -36,7 +36,7 @@ func (h *Host) hearPath(now coflow.Time, p *peer, m *wire.Message) {
 	h.uplinks.Hear(now, &p.Peer, own, h.gates[coflow.Ingress].Stretch())
 	path := h.pathOf(p, h.tierOfMessage(m))
 	if delay, counts := h.paths[path].Hear(now, &p.Peer, own, &h.uplinks); counts {
-		h.gates[coflow.Ingress].PathDelayed(now, path, gate.Sample{Delay: delay, Undeclared: p.Place() == health.Anywhere, Marked: !h.config.DSCP.IsZero()})
+		h.gates[coflow.Ingress].PathDelayed(now, path, gate.Sample{Delay: delay, Undeclared: p.Place() == health.Anywhere})
 	}
 }
 
