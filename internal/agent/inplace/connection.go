@@ -116,7 +116,12 @@ func isBroken(st clamp.State) bool {
 
 // isLost reports whether the socket has surely ended, and its peer may never hear of that from TCP.
 func (c *connection) isLost(st clamp.State) bool {
-	return isBroken(st) && !c.IsOutOfSight() || st.Has(clamp.Gone) && c.Pod.IsCutOff()
+	return (isBroken(st) || c.strandsPeer(st)) && !c.IsOutOfSight() || st.Has(clamp.Gone) && c.Pod.IsCutOff()
+}
+
+// strandsPeer reports whether the peer has bytes for a socket that is gone. They get no credit, and so cause no reset.
+func (c *connection) strandsPeer(st clamp.State) bool {
+	return st.Has(clamp.Gone) && !st.Has(clamp.FinSeen) && c.Lane(coflow.Ingress).Ready.Since(st.Received) > 0
 }
 
 // awaitEnds has the kernel wake the agent at the next step towards the end of the oldest flow each way. It reports whether
