@@ -171,6 +171,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [T153: A recall took back a large probe](in-place/a-recall-took-back-a-large-probe.md)
 - 2027-01-05 [A72: An agent loaded its programs at every start](in-place/an-agent-loaded-its-programs-at-every-start.md)
 - 2027-01-08 [A booting agent waited for the kernel](in-place/a-booting-agent-waited-for-the-kernel.md)
+- 2027-01-08 [Two writers that hung](in-place/two-writers-that-hung.md)
 - 2027-01-08 [T331: A late agent made itself later, and still left windows shut](in-place/a-late-agent-made-itself-later.md)
 - 2027-01-08 [T330: A cut was taken for a round trip](in-place/a-cut-was-taken-for-a-round-trip.md)
 - 2027-01-08 [A flow was confirmed by an old size](in-place/a-flow-was-confirmed-by-an-old-size.md)

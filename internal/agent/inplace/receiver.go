@@ -1,6 +1,7 @@
 package inplace
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
@@ -60,7 +61,7 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		r.in.BeganElsewhere()
 	}
 	r.Announced()
-	if cl.conn.Pair(h.Key) {
+	if !cl.isOvertaken() && cl.conn.Pair(h.Key) {
 		cl.conn.inject(advertiseReceiveWindow | pingPeer) // The kernel addresses its signals like the ACK that this causes.
 	}
 	if !cl.Established && cl.refusal == nil {
@@ -75,6 +76,11 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		cl.conn.interception = intercepted
 	}
 	return nil
+}
+
+// isOvertaken reports whether a later claim was taken up first. The other host may have a new slot since, with another key.
+func (cl *claim) isOvertaken() bool {
+	return cl.closed && slices.ContainsFunc(cl.conn.claims, func(other *claim) bool { return other.Serial > cl.Serial })
 }
 
 func (r *receiver) Announced() {
