@@ -13,7 +13,9 @@ import (
 func TestClaimsAreDeliveredWithNoCoordinatorOnceTheyHaveBeenRead(t *testing.T) {
 	movesLittle(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})
-	admit := func() client.Coflow { return must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}, Provisional: true})) }
+	admit := func() client.Coflow {
+		return must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}, Provisional: true}))
+	}
 	for !admit().Provisional { // until its home has a quota
 	}
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
