@@ -107,7 +107,7 @@ const (
 	Stalled                       // from the receiver: its reader is absent or has no room
 	Reading                       // from the receiver: its reader has been seen to read
 	Resting                       // from the receiver: its reader has room, and is not reading. The Ack that first says so has its unread Bytes.
-	Probe                         // on Credit: a few bytes that go before all else, so that their coflow makes progress
+	Probe                         // on Credit: a few bytes that go before all else, so that their coflow makes progress; on a lane's Ask: it needs those
 	Recall                        // on Ack: the receiver wants the flow's unused credit back, to make way for a small coflow
 	Shared                        // the author's network link also carries traffic that no agent schedules
 	Noisy                         // the author has lately had a short scheduling stall, as healthy machines do

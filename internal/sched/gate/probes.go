@@ -101,6 +101,12 @@ func (f *Flow) LaneMoved(at coflow.Time) {
 	}
 }
 
+// LacksProbe reports whether a flow's coflow has stood still since some time, and only other coflows' large probes wait.
+func (g *Gate) LacksProbe(f *Flow, since coflow.Time) bool {
+	p := &f.coflow.probes
+	return g.probes.waiting > 0 && len(p.waiting) == 0 && p.stillSince < since
+}
+
 // probesPrecede reports whether the large probes go before the best of the other flows, which may be nil.
 func (g *Gate) probesPrecede(other *Flow) bool {
 	if other == nil || other.rank.Level != policy.Overdue {

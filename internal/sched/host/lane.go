@@ -61,6 +61,7 @@ type laneEnd struct {
 	owed      coflow.Bytes // its part of the laneBook's
 
 	relayed  [2]coflow.Bytes // The last signal that was relayed had this Ready, and this limit of its author's.
+	probeDue bool            // The sender is to ask for a probe, or has asked this receiver for one.
 	relayDue bool            // The flow's next message is to carry a signal.
 
 	// These are a sender's.

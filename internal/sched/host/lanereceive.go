@@ -67,7 +67,7 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 	g, f := h.gates[coflow.Ingress], &in.gated
 	most, probe := in.lane.Limits[lane.Ask], f.Probed()
 	switch silence := in.peer.Silence(now); {
-	case h.hoards(in.peer):
+	case h.hoards(in.peer) && !(probe && in.lane.probeDue && h.late < g.SpareRoom()):
 		in.peer.withheld = true
 		g.SetWaiting(f, gate.NeedGrant, false)
 		return now
@@ -90,6 +90,7 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 	if opens > now {
 		return opens
 	}
+	in.lane.probeDue = false
 	probe = probe && in.probing
 	h.LookIn(now, in)
 	if probe {
@@ -99,9 +100,9 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 }
 
 // hoards reports whether a sender holds much of the late credit, of which the port can keep room for little more. A sender
-// keeps a segment for each probe until its own port has time for that.
+// keeps a segment for each probe until its own port has time for that. The rest of the room is for probes that it asks for.
 func (h *Host) hoards(p *peer) bool {
-	most := h.gates[coflow.Ingress].SpareRoom() * 3 / 4
+	most := h.gates[coflow.Ingress].SpareRoom() / 2
 	if p.withheld { // Putting its flows back takes a look at all flows.
 		most -= most / 4
 	}
@@ -138,6 +139,9 @@ func (h *Host) takeLaneState(now coflow.Time, in *Inbound, m *wire.Message) {
 	h.owe(&in.flow, 0)
 	if m.Kind == wire.Ask && m.Text != "" {
 		l.Hear(m.Text)
+	}
+	if m.Flags&wire.Probe != 0 {
+		l.probeDue = true
 	}
 	relayed := l.relayed
 	h.LookIn(now, in)

@@ -144,6 +144,9 @@ func (out *Outbound) describeLane(m *wire.Message) {
 		if out.phase == resumed { // The receiver can then count what arrives, even if this host dies before its next message.
 			m.Ready = max(l.Own, l.Written)
 		}
+		if l.probeDue && m.Kind != wire.Open {
+			m.Flags, l.probeDue = m.Flags|wire.Probe, false
+		}
 		if l.relayDue && m.Kind != wire.Open {
 			m.Text = l.relay(lane.Ask)
 		}
@@ -198,9 +201,20 @@ func (h *Host) reviewOutboundLane(now coflow.Time, out *Outbound) {
 	if h.mustRepeatAsk(now, out) {
 		h.scheduleRelay(out)
 	}
+	if h.mustAskForProbe(now, out) {
+		l.probeDue, out.coflow.probeAskedAt = true, now
+		h.scheduleAsk(out)
+	}
 	if h.reviewStanding(now, &out.flow) {
 		h.returnStanding(now, out)
 	}
+}
+
+// mustAskForProbe reports whether a lane is to say that its whole coflow stands still on this port. No receiver can tell that
+// coflow from those that move towards other hosts, and a crowded port has no time for each receiver's probes of them all.
+func (h *Host) mustAskForProbe(now coflow.Time, out *Outbound) bool {
+	return out.backlogged && out.credit == 0 && out.readerState != resting && now-out.coflow.probeAskedAt >= probeAfter &&
+		h.gates[coflow.Egress].LacksProbe(&out.gated, now-probeAfter-probeAllAfter)
 }
 
 // mustRepeatAsk is sparing, since nearly all lanes that stand still merely wait for their turns. One is in no hurry while

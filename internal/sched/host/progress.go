@@ -31,6 +31,7 @@ type progress struct {
 	unseenUntil   coflow.Time // until then, a reader's word does not show that the coflow moves
 	couldSendAt   coflow.Time // when one of its outbound flows was last open and backlogged, or passed the meter out of turn
 	askRepeatedAt coflow.Time // when one of its lanes' asks was last repeated
+	probeAskedAt  coflow.Time // when one of them last asked for a probe
 	nextToOpen    *Outbound   // during a review, the flow that may pass the meter out of turn
 }
 
