@@ -10,6 +10,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -111,5 +112,86 @@ func TestACrowdAtTheKernelsFloorKeepsToAFullPort(t *testing.T) {
 				play(t, c)
 			})
 		}
+	}
+}
+
+// crowdSize is about as many coflows as a tenant is admitted for one host.
+const crowdSize = 250
+
+// crowdBesideASlice starves crowdSize coflows of a light tenant on host 0's egress port, beside one coflow that is due nearly the whole slice.
+func crowdBesideASlice(link coflow.Rate, width int) Config {
+	const length = 10 * time.Second
+	c := inPlace(4, link, workload.Coflow{ID: "heavy", Class: "heavy", At: time.Second, Flows: []workload.Flow{{Dst: 1, Bytes: link.Over(length)}}})
+	c.Workload.Tenants[0].Weight = 99
+	for i := range crowdSize {
+		crowd := workload.Coflow{ID: fmt.Sprint(i), Tenant: 1, At: time.Second + time.Duration(i)*5*time.Millisecond}
+		for j := range width {
+			crowd.Flows = append(crowd.Flows, workload.Flow{Dst: coflow.Host(1 + (i+j)%3), Bytes: link.Over(3*length) / coflow.Bytes(crowdSize*width)})
+		}
+		c.Workload.Coflows = append(c.Workload.Coflows, crowd)
+	}
+	return c
+}
+
+// A segment a second for each coflow takes 29% of the port.
+func TestEachCoflowOfACrowdMovesBesideASlice(t *testing.T) {
+	outage := []fault.Fault{{Kind: fault.KillCoordinators, Start: 5 * time.Second, Length: 8 * time.Second}}
+	for name, test := range map[string]struct {
+		width  int
+		slice  float64
+		faults []fault.Fault
+	}{
+		"the widest slice":         {1, 0.4, nil},
+		"no lease":                 {1, 0.1, outage},
+		"coflows to each receiver": {4, 0.1, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := crowdBesideASlice(10*coflow.Mbps, test.width)
+			c.Settings.Slice, c.Faults = test.slice, test.faults
+			t.Logf("the longest stall took %.2f s", play(t, c).Promises[report.Progress].Worst)
+		})
+	}
+}
+
+// A segment a second for each coflow would take 145% of the port, so no order can keep the promise (T91). docs/in-place.md
+// says what holds instead.
+func TestACrowdThatNoOrderCanServeTakesTurnsAndHarmsNobodyElse(t *testing.T) {
+	t.Parallel()
+	const link = 2 * coflow.Mbps
+	c := crowdBesideASlice(link, 1)
+	r, err := Run(t.Context(), c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if broken := r.Broken(); !slices.Equal(broken, []string{report.Progress}) {
+		t.Errorf("%v broke, want only progress", broken)
+	}
+	turn := (link * 2 / 3).Time(crowdSize * segment)
+	t.Logf("the longest stall took %.2f s", r.Promises[report.Progress].Worst)
+	if r.Promises[report.Progress].Worst > turn.Seconds() {
+		t.Errorf("that is more than %v, in which two thirds of the port carry a segment for each", turn)
+	}
+	if stall := r.Classes["heavy"].MaxStallMS; stall >= 1000 {
+		t.Errorf("the other tenant stood still for %.0f ms", stall)
+	}
+}
+
+// The kernel goes on paying its floor for a moment after the gate has taken a connection back.
+func TestAFlowInPlaceKeepsToTheFloorWhenAnAgentIsBack(t *testing.T) {
+	for _, connections := range []int{1, 2, 6} {
+		t.Run(fmt.Sprint(connections), func(t *testing.T) {
+			t.Parallel()
+			c := inPlace(2, slowLink, toHostZero(1, slowLink, 8*time.Second))
+			slow := workload.Flow{Src: 1, Bytes: 30 * coflow.KB, Produce: 1000}
+			for i := range connections - 1 {
+				c.Workload.Coflows = append(c.Workload.Coflows, workload.Coflow{ID: fmt.Sprint(i), Flows: []workload.Flow{slow}})
+			}
+			c.Faults = []fault.Fault{{Kind: fault.KillCoordinators, Start: time.Second, Length: 25 * time.Second}}
+			for i := range time.Duration(10) {
+				c.Faults = append(c.Faults, fault.Fault{Kind: fault.KillAgent, Target: int(i % 2), Start: (4 + 2*i) * time.Second, Length: (150 + 37*i) * time.Millisecond})
+			}
+			t.Logf("%.3f of the floor", play(t, c).Promises["floor"].Worst)
+		})
 	}
 }
