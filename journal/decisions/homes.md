@@ -41,6 +41,8 @@ IDs no longer show age. Tickets carry an `Arrival` from a hybrid clock, which ra
 
 ## Results
 
+[The latest figure for each target](../measurements/the-targets-of-homes.md) is listed apart. These came first.
+
 Simulated small p99 slowdown on `peak`, seed 1, 400 hosts. These runs came before the last tuning of quotas.
 
 | | until complete | until delivered | target |
@@ -74,7 +76,7 @@ Simulated at `693ec2fc`, with `sim --faults kill-leader@13s+2s` and its like, on
 | paused | 46.2 | 3.77 | 1.20 |
 | cut off | 46.2 | 3.73 | 1.19 |
 
-Against the earlier 2.80 with no fault, that is 1.35 at most. The paused leader's 3.77 is worse than the earlier 2.99, and we did not find out why. `complete` waits for the next leader, and elections were not changed.
+Against the earlier 2.80 with no fault, that is 1.35 at most. The paused leader's 3.77 is worse than the earlier 2.99, and we did not find out why. `complete` waits for the next leader, whose election was [shortened later](a-punctual-leader.md).
 
 Each of these runs took 9 to 14 minutes on a shared core, so 2,000 hosts were not run again. [The last figure](../../docs/performance.md#at-peak-load), 3.34 until complete, is older than homes and misses 2.7.
 
@@ -113,7 +115,7 @@ This fits the audit's stalls in length and in time, but without their record tha
 The home first had a rule of its own. Now it asks `verdict.Decide`, and shares `verdict.WithEntrances` with the registry. That closed two more gaps, which were found by reading.
 
 - The leader waits for a running retry, and the home did not. Receivers now also tell the home when a retry begins or fails.
-- The home took `received` for delivered, where the leader would wait for an open connection, or fail the coflow for a known loss. Sending every tally to the home too would double that traffic. So the home never answers for connections, and `received` only frees the slot.
+- The home took `received` for delivered, where the leader would wait for an open connection, or fail the coflow for a known loss. Sending every tally to the home too would double that traffic. So `received` only frees the slot, and the home [asks the entrances](#delivered-for-connections).
 
 ## Outlasting a restart
 
@@ -165,8 +167,41 @@ IDs are still handed out in rising order, which tells a forgotten one from one t
 
 ## Delivered for connections
 
-It was not built. The home would need its own tally of the coflow, but also to close its ports and to read its pools' orders ahead of the leader's seal, which is a second path for seals.
-A block knows by itself when its connections have ended well, and Python's `until="delivered"` uses that.
+No seal lists connections, so receipts cannot show that all have ended. The home sends each entrance of the seal a `Close`. That host shuts its ports and reads its pools' orders, as for the leader's seal, and answers `Cleared` once its connections have been read to their ends.
+
+| option | result |
+| --- | --- |
+| Hosts send the home every tally, unasked. | Not built. Nothing would stop a further connection, and Spark, which never waits, would pay too. |
+| The home applies `received` and `accept_broken`. | Not built. It cannot know of other callers, and a job that has that word needs no answer. |
+| The entrance states the number of its start. | Not built. A restore rewinds those, and an agent that starts in an outage has none. |
+| The leader takes a `Cleared` for the answer to its own question. | Not built. It would save one round trip. |
+| **Only a clean answer is sent, with how far back its evidence goes.** | Chosen. The home compares that with the ticket's age, and all else is the leader's. |
+
+An entrance also announces its first connection, so the home waits for one that the seal leaves out, unless that message is lost. A lost `Close` or `Cleared` leaves a Go job to wait for the leader.
+Two cases nearly gave wrong answers. A host forgets an unverified coflow after 5 s, and would then have called it clean. And a `Close` that came before the ticket refused a pool's older order, which the first test showed.
+
+The leader's own ending waited for two plans, one to ask and one to judge. `Inquire` now does both as the seal and the reports come, unless over 256 coflows and leases are waiting.
+These are medians in ms, of three runs each in turn, on real processes and shared cores:
+
+| | until complete, before | until complete | until delivered |
+| --- | --- | --- | --- |
+| a seal of two idle entrances (`BenchmarkEnding` in package homes) | 5.2; 6.0; 5.8 | 2.5; 1.9; 2.6 | 0.7; 0.5; 0.6 |
+| a lone shuffle in place, from two hosts to one, ideally 3.2 ms, all on one core | 17.8; 22.5; 17.0 | 17.2; 15.4; 15.7 | 14.7; 12.9; 12.4 |
+
+The second row compares `974da5bf` with a commit shortly after `b4f75747`, so it has other changes too.
+
+## Who gets a home by default
+
+Every registration with no name does, and so do the connectors, whose names are unique. A chosen name is a lock on the whole cluster: a second host must get the same coflow, and a job that runs again must find the one that has ended.
+
+| for a chosen name | why not |
+| --- | --- |
+| Ask the home, and void the ticket if the name is taken. | A sound job would fail, after it had sent bytes. |
+| Do that only while no leader answers. | An outage would then cost a right answer, and not only time. |
+| Derive the ID from the name. | Two homes would agree, but neither knows that the coflow has ended, or of the other's entrance. |
+
+So it waits for the leader, unless its caller says that it is unshared. The leader signs no provisional ticket any more, and no client falls back on a standing one. Spark uses that only to park its claims.
+Python, Spark and Flink gave up on the home after any failed call, so a restart of the agent in an outage stalled them. A refused connection has reached nobody, and now keeps the call new.
 
 ## What went wrong
 
@@ -177,6 +212,6 @@ A block knows by itself when its connections have ended well, and Python's `unti
 - The change was meant to delete as much as it added. It added about 2,700 lines to the product, and deleted 870.
 - Spark at first kept the standing ticket as a last resort, since a restart of its driver's agent in an outage lost the quota.
 - **A home forgot its coflows' entrances.** It took a seal of flows for delivered while a tunnel was unread, and an adoption registered no entrance, so a seal from another host completed a coflow that had lost an upload. [A second reader](../measurements/a-second-reader-of-the-endings.md) showed both on real processes. The upper half of a quota's IDs now says that the home is the entrance, and a home admits no other entrance. That changes no format, and halves a quota's tickets to 4,096. A bit in the ticket would not do, since the leader adopts by ID.
-- Go's `Register` with no name had become provisional, which broke programs of 0.2.0. It is durable again unless `Provisional` is set. A Python block still starts at once, and waits for the commit only if its ID or name is read.
+- Go's `Register` with no name had become provisional, which broke programs of 0.2.0. It was made durable again, and is now provisional once more, with `Config.WaitForCommits` as the step for such programs. A Python block still starts at once, and waits for the commit only if its ID or name is read.
 - A second caller of an uncommitted name got the first one's ticket unrecorded, so the first one's `received` would have covered its connections. It now waits for the leader.
 - An adopted coflow lost its caller, whose `received` then counted for nothing.
