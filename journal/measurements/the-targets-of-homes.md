@@ -1,0 +1,52 @@
+# The targets of homes, and why five are missed
+
+2027-01-08
+
+These are the targets that [homes](../decisions/homes.md) were built for. Figures are the small p99 slowdown on `peak`, at seed 1 unless three are given.
+
+| | target | figure | cause of a miss |
+| --- | --- | --- | --- |
+| simulated, 400 hosts, until complete | 2.5 | **2.66** | The ending's commit, and the large coflows' bytes that are on the wire already. |
+| the same until delivered | 2.2 | **2.23** | Those bytes. An ideal order with no control plane gives 1.93. |
+| simulated, 2,000 hosts, until complete | 2.7 | **3.06** | Leases wait 400 ms at that size, so shuffles of 200 MB to 1 GB keep a stale rank. |
+| simulated, a round trip of 2.4 ms, until delivered | 4 | 3.67 | |
+| emulated, 100 hosts, until complete, three runs | 3 | **6.71; 6.02; 5.71** | Until delivered it is 4.66, 3.96 and 3.37. The ending takes 2 ms at the median and 16 to 20 at p99, on 32 cores that were up to 80% busy. |
+| simulated arrivals in the 2 s after the leader is paused, until delivered, over the 3.32 with no fault | 1.5 | 0.92 | |
+| a tiny Spark query over stock Spark, real, through tunnels and in place | 1.02 | **1.056 and 1.086** | It takes 152 ms against 144, and 165 against 152. It waits for no commit, and the rest was not profiled. |
+
+- The runs of 400 hosts are of `deaa051b` with the change of `b4f75747`. They were stopped once their small coflows had ended, and so were not audited. That of 2,000 hosts is older, from `0a975b3f`.
+- The emulated runs and Spark's are of `843f91cd`, on 32 virtual cores (AMD EPYC) that ran nothing else. No promise broke in the former. Spark had one round of 40 queries each way.
+- After the pause, the p99 until complete is 24.9. It was 46.2 with [the longer timeout](../decisions/a-punctual-leader.md).
+
+```console
+shufflefair workload peak --hosts 400 | shufflefair sim - --faults pause-leader@13s+2s
+shufflefair workload peak --hosts 100 > w.jsonl && shufflefair bench run w.jsonl --scale 250
+shufflefair bench spark --idle --unshaped --workers 2 --sort-executors 1 --sort-mb 20
+```
+
+## What we tried
+
+Each row is one change to `748d6a7a`, simulated once on the first 24 s of `peak` at 100 hosts and seed 4. Its p99 rests on 13 coflows, so the *tail* is given too: the mean from p98 to p99.5.
+`crowded` has 32 hosts and lasts 12 s. **None was kept.**
+
+| change | p99 | tail | mean CCT of `crowded`, ms |
+| --- | --- | --- | --- |
+| none | 2.76 | 2.68 | 394 |
+| large coflows have 3 ms of credit out, and not 4 | 2.76 | 2.68 | 417 |
+| 2.5 ms | 2.49 | 2.44 | 462 |
+| 2.5 ms, only on a port with at most 8 coflows | 2.66 | 2.61 | 423 |
+| the same with at most 4 | 3.04 | 2.85 | 401 |
+| small coflows have 3 ms more, and not 1 | 2.75 | 2.70 | |
+| credit is recalled from queue 3 on, and not 4 | 2.95 | 2.77 | |
+| frames of 0.25 ms | 2.65 | 2.66 | |
+| small coflows lead the token bucket by 0.9 ms, and not 0.4 | 2.79 | 2.71 | |
+| the first queue ends at 10 MB, and not 20 | 2.83 | 2.80 | |
+| **the pace of reports and leases of 2,000 hosts** | 3.13 | 2.94 | |
+| and hosts ignore the leader's terms for a coflow's first second | 3.21 | 3.13 | |
+| and hosts tell their peers how many of a coflow's flows have finished | 3.70 | 3.71 | |
+| and leases do not wait for that pace | 2.94 | 2.84 | |
+
+Only the narrow window would meet the target at 400 hosts, and it costs busy ports 17% of their mean. We had hoped to narrow it only on quiet ports, but most of the gain goes with the cost.
+
+We had also expected peers' news to stand in for the leader's. It did worse than none, probably because one port that finishes early promotes a whole large coflow.
+Prompt leases win back about half of what the pace costs. They would lift the bound on a large cluster's leases, and still miss the target.
