@@ -42,11 +42,11 @@ Means of seeds 1 to 3:
 
 | | yielding | with marks |
 | --- | --- | --- |
-| streams | 218; 4.6 | 207; 3.3 |
-| in place | 217; 10.8 | 199; 5.0 |
-| streams, one uplink halved | 619; 9.0 | 509; 8.4 |
+| streams | 218; 4.7 | 207; 3.3 |
+| in place | 220; 12.9 | 199; 5.0 |
+| streams, one uplink halved | 635; 12.4 | 509; 8.4 |
 
-With marks, a pace may rise as fast as it likes. The [bound on that](slow-uplinks.md) cost the whole gain in the mean: 219; 3.3.
+A [bound on how fast a pace rises](slow-uplinks.md) cost the whole gain in the mean: 219; 3.3.
 
 Emulated on real TCP, with HTB as the switch, ten hosts on three cores, one run each. Four large flows fill an uplink, and 10 MB crosses it every 50 ms. This shows that the marks work, and is no benchmark.
 

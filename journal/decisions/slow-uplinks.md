@@ -43,7 +43,7 @@ The fourth row looked like a step back. It had halved the queue, and so uncovere
 - **Overdue bytes that go by the recent peak of the delay:** 2.4 in both.
 - **Small coflows that go by that peak** passed these seeds, and we shipped it. Behind a halved uplink it tripled their tail, since they then yield to the slice's bursts. It is gone.
 
-That last case showed that paces rose too fast: one prompt sample could multiply a pace by six, on all hosts at once. This is `racks` on 48 hosts, seed 2, with one uplink halved and so offered 180%:
+In that last case paces also swing: one prompt sample can multiply a pace by six, on all hosts at once. This is `racks` on 48 hosts, seed 2, with one uplink halved and so offered 180%:
 
 | | mean CCT, ms | small p99 |
 | --- | --- | --- |
@@ -53,7 +53,8 @@ That last case showed that paces rose too fast: one prompt sample could multiply
 | the second row, and small coflows yield at 16 ms, not 8 | 580 | 10.5 |
 | both | 580 | 10.3 |
 
-As built, a sample adds at most 28%. Over seeds 1 to 3, the halved uplink gives 619 ms and 9.0, where it gave 720 and 20.1. Whole uplinks give 218 and 4.6, for 226 and 4.7.
+We shipped both, with a bound of 28%, and took the bound out again: eight flows then left a tenth of their uplink idle. Over seeds 1 to 3 it had given 619 ms and 9.0.
+As built, the halved uplink gives 635 and 12.4, where it once gave 720 and 20.1. Whole uplinks give 218 and 4.7, for 226 and 4.7.
 
 ## What is left
 

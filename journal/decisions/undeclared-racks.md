@@ -44,9 +44,9 @@ Means of seeds 1 to 3:
 
 | | before | now | declared |
 | --- | --- | --- | --- |
-| streams | 278; 10.8 | 242; 6.0 | 218; 4.6 |
-| in place | 376; 73.7 | 295; 20.7 | 217; 10.8 |
-| streams, one uplink halved | 1,168; 102 | 1,073; 35.5 | 619; 9.0 |
+| streams | 278; 10.8 | 239; 6.3 | 218; 4.7 |
+| in place | 376; 73.7 | 273; 23.1 | 220; 12.9 |
+| streams, one uplink halved | 1,168; 102 | 1,067; 36.4 | 635; 12.4 |
 
 ## What failed
 

@@ -36,7 +36,7 @@ type Cluster struct {
 	TunnelPorts Ports `toml:"tunnel_ports" comment:"The local ports that tunnels may reach on a host, such as ['7337', '40000-40100']."`
 	MaxTunnels  int   `toml:"max_tunnels,omitempty"` // of one tenant on one host, each way; 0 for the default
 	// DSCP marks the packets of medium and large coflows, so that switches can serve small ones first.
-	// Behind simulated 4:1 uplinks it took 5 to 8% off the mean CCT, and small p99 from 4.6 to 3.3. It is off because it needs
+	// Behind simulated 4:1 uplinks it took 5 to 9% off the mean CCT, and small p99 from 4.7 to 3.3. It is off because it needs
 	// switches that have a queue for each mark. Set it on all hosts once they do. See journal/decisions/dscp.md.
 	DSCP        []int             `toml:"dscp,omitempty"`
 	AdminTokens []trust.TokenHash `toml:"admin_token_hashes"`
