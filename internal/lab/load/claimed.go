@@ -11,7 +11,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
-	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
@@ -26,13 +25,7 @@ type ClaimedTCP struct {
 
 // NewClaimedTCP makes a carrier for a Player of all hosts. Connect must return TCP connections.
 func NewClaimedTCP(s *Scheduled, connect Connect, agents []tunnel.Caller) (*ClaimedTCP, error) {
-	pool, err := newTCPPool(s.Workload, func(src, dst coflow.Host) (net.Conn, net.Conn, error) {
-		sender, receiver, err := connect(src, dst)
-		if err != nil {
-			return nil, nil, err
-		}
-		return sender, newPeekingConn(receiver.(*net.TCPConn)), nil
-	})
+	pool, err := newTCPPool(s.Workload, connect)
 	return &ClaimedTCP{tcpPool: pool, scheduled: s, agents: agents}, err
 }
 

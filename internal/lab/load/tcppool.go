@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -42,7 +41,7 @@ const (
 type tcpPair struct {
 	hosts            [2]coflow.Host // The index is a coflow.Side.
 	sender, receiver net.Conn
-	in               *bufio.Reader
+	buffer           []byte
 	handOvers        atomic.Uint32 // It counts loans and returns, and so is odd while a flow has the connection.
 }
 
@@ -89,7 +88,7 @@ func (t *tcpPool) borrow(src, dst coflow.Host) (*tcpPair, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	pair := &tcpPair{hosts: hosts, sender: sender, receiver: receiver, in: bufio.NewReaderSize(receiver, readSize)}
+	pair := &tcpPair{hosts: hosts, sender: sender, receiver: receiver, buffer: make([]byte, readSize)}
 	pair.handOvers.Add(1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -168,7 +167,7 @@ func (t *tcpPool) Receive(ctx context.Context, s Stream, to io.Writer) (err erro
 	}
 	for err == nil {
 		var length int32
-		if err = binary.Read(pair.in, binary.BigEndian, &length); err != nil {
+		if err = binary.Read(pair.receiver, binary.BigEndian, &length); err != nil {
 			break
 		}
 		if length > 0 {
@@ -187,20 +186,14 @@ func (t *tcpPool) Receive(ctx context.Context, s Stream, to io.Writer) (err erro
 	return err
 }
 
-// pass hands bytes on as they come, from the connection's own buffer.
+// pass hands a chunk's bytes on as they come, and reads none beyond it. An agent watches the socket, so a rightful
+// acknowledgement of the mark comes after the reader's record of the payload, however long the reader is held up in between.
 func (p *tcpPair) pass(n int, to io.Writer) error {
-	for n > 0 {
-		if _, err := p.in.Peek(1); err != nil {
-			return err
-		}
-		got, _ := p.in.Peek(min(n, p.in.Buffered()))
-		if _, err := to.Write(got); err != nil {
-			return err
-		}
-		passed, _ := p.in.Discard(len(got))
-		n -= passed
+	passed, err := io.CopyBuffer(to, io.LimitReader(p.receiver, int64(n)), p.buffer)
+	if err == nil && passed < int64(n) {
+		return io.ErrUnexpectedEOF
 	}
-	return nil
+	return err
 }
 
 func (p *tcpPair) Write(chunk []byte) (int, error) {
