@@ -118,6 +118,16 @@ static __always_inline int hold(struct __sk_buff *skb, __u32 link_header, struct
 	return DROP;
 }
 
+// measure_again has a packet that has shrunk leave anew. The kernel measures a packet for its queues before this hook, so a
+// shaper would charge a signal as much as the data from which it was copied.
+static __always_inline int measure_again(struct __sk_buff *skb, struct agent *agent)
+{
+	if (skb->wire_len <= skb->len)
+		return NEXT_PROGRAM;
+	set_purpose(skb, agent, 0, AS_IT_IS);
+	return bpf_redirect(skb->ifindex, 0);
+}
+
 // egress sees a program's backlog, and holds back what passes the limit on sending.
 static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 {
@@ -127,8 +137,10 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 	if (!agent)
 		return NEXT_PROGRAM;
 	enum purpose purpose = take_purpose(skb, agent, &number, &flags);
+	if (purpose == AS_IT_IS)
+		return NEXT_PROGRAM;
 	if (purpose)
-		return purpose == SIGNAL && become_signal(skb, link_header, number, flags) ? NEXT_PROGRAM : DROP;
+		return purpose == SIGNAL && become_signal(skb, link_header, number, flags) ? measure_again(skb, agent) : DROP;
 	if (!parse(skb, link_header, false, &s))
 		return NEXT_PROGRAM;
 	if ((s.tcp.flags & (SYN | RST | ACK)) == SYN) {
