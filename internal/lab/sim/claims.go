@@ -76,9 +76,6 @@ func (m *machine) renewHeartbeat() {
 	k := &m.kernel
 	if k.expires < m.local && len(k.sockets) > 0 {
 		m.core.WasAbsent(m.local)
-		for _, s := range k.sockets {
-			m.prompt(s, 0)
-		}
 	}
 	k.connections = max(len(k.sockets), 1)
 	k.floor = m.core.KernelFloor() / coflow.Rate(k.connections)

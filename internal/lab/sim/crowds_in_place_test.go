@@ -195,3 +195,28 @@ func TestAFlowInPlaceKeepsToTheFloorWhenAnAgentIsBack(t *testing.T) {
 		})
 	}
 }
+
+// The crowd's late credit once had the receiver withhold all credit from their common sender. Each new flow also lends to the probes.
+func TestATenantOfShortFlowsHasItsShareBesideACrowd(t *testing.T) {
+	t.Parallel()
+	const link, flows, period = 2 * coflow.Mbps, 22, 3 * time.Second
+	c := crowdBesideASlice(link, 1)
+	w := c.Workload
+	w.Coflows = w.Coflows[1:]
+	for i := range w.Coflows {
+		w.Coflows[i].Flows[0].Bytes *= 3
+	}
+	for i := range time.Duration(flows) {
+		flow := workload.Flow{Dst: 1, Bytes: link.Over(period / 20)}
+		w.Coflows = append(w.Coflows, workload.Coflow{ID: fmt.Sprint("short", i), At: (1 + i) * period, Flows: []workload.Flow{flow}})
+	}
+	r, err := Run(t.Context(), c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	share := r.Promises[report.TenantShare]
+	t.Logf("the tenant was %.2f s short", share.Worst)
+	if share.Checked == 0 || slices.Contains(r.Broken(), report.TenantShare) {
+		t.Error("its share was not checked, or not paid")
+	}
+}

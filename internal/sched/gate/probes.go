@@ -13,7 +13,7 @@ import (
 // many connections hold up another tenant's.
 //
 // The overdue slice goes first. But it can take all that a crowded port has room for, so its grants earn the probes a part.
-// And while the probes are running out of time, each flow has only its promised share of the slice, and catches up later.
+// And while the probes are running out of time, they borrow from tenants that are not far behind.
 
 const (
 	// longestProbe is the most of a slow port's time that a large probe takes in one grant.
@@ -22,8 +22,9 @@ const (
 	probesPart = 0.25
 	// The probes are running out of time if a coflow could stand still for longestStill.
 	longestStill = 600 * time.Millisecond
-	// A flow's overdue bytes may then lag its share by sliceLoan.
+	// A flow's overdue bytes may then lag its share by sliceLoan, until its tenant's deficit is mostLent of the tenant's share.
 	sliceLoan = 300 * time.Millisecond
+	mostLent  = 800 * time.Millisecond
 )
 
 // probeTurns is a gate's account of its large probes.
@@ -113,8 +114,13 @@ func (g *Gate) probesPrecede(other *Flow) bool {
 		return true
 	}
 	isTinyProbe := other.state.Probed && !other.AwaitsLargeProbe()
-	canWait := other.state.VirtualClock+sliceLoan > g.probes.now
-	return !isTinyProbe && (other.state.Yields || g.probes.earned > 0 || canWait && g.probesArePressed())
+	return !isTinyProbe && (other.state.Yields || g.probes.earned > 0 || g.canLend(other) && g.probesArePressed())
+}
+
+// canLend reports whether a flow's overdue bytes can wait for probes.
+func (g *Gate) canLend(f *Flow) bool {
+	t := f.coflow.tenant
+	return f.state.VirtualClock+sliceLoan > g.probes.now && t.deficit <= float64(g.tenantShare(t, max(f.health, Faulty)).Over(mostLent))
 }
 
 // probesArePressed reports whether the probes are running out of time, with only their part of the port.

@@ -67,7 +67,7 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 	g, f := h.gates[coflow.Ingress], &in.gated
 	most, probe := in.lane.Limits[lane.Ask], f.Probed()
 	switch silence := in.peer.Silence(now); {
-	case h.hoards(in.peer) && !(probe && in.lane.probeDue && h.late < g.SpareRoom()):
+	case h.hoards(in.peer) && !f.InSlice() && !(probe && in.lane.probeDue && h.late < g.SpareRoom()):
 		in.peer.withheld = true
 		g.SetWaiting(f, gate.NeedGrant, false)
 		return now
@@ -100,7 +100,7 @@ func (h *Host) creditLane(now coflow.Time, in *Inbound) (opens coflow.Time) {
 }
 
 // hoards reports whether a sender holds much of the late credit, of which the port can keep room for little more. A sender
-// keeps a segment for each probe until its own port has time for that. The rest of the room is for probes that it asks for.
+// keeps a segment for each probe until its own port has time for that. The rest of the room is for its slice, and for probes that it asks for.
 func (h *Host) hoards(p *peer) bool {
 	most := h.gates[coflow.Ingress].SpareRoom() / 2
 	if p.withheld { // Putting its flows back takes a look at all flows.
