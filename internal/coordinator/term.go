@@ -320,6 +320,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	bundle.Set(reports...)
 	t.backlogLock.Lock()
 	t.backlog.Hosts = len(t.Setup().Hosts)
+	t.backlog.AwaitsHosts = clock.Now()-t.began < coflow.DefaultSettings().Lease
 	t.backlog.Add(bundle)
 	backlogFull := t.backlog.Full()
 	t.backlogLock.Unlock()

@@ -70,6 +70,8 @@ func keep[T any](store *[]T, rows []T) []T {
 // A Backlog holds the reports that wait for a planner. The zero value is empty. It is not safe for concurrent use.
 type Backlog struct {
 	Hosts int // in the cluster
+	// AwaitsHosts makes more room, for a new leader. It cannot renew the lease of a host whose first report is still in a socket.
+	AwaitsHosts bool
 
 	queue, inUse, spare []*Bundle
 	rows                int
@@ -123,4 +125,10 @@ func (b *Backlog) Next() (reports []*wire.Report, more bool) {
 func (b *Backlog) FarBehind() bool { return b.rows >= maxBacklog/2 }
 
 // Full reports whether further reports should be left where they are.
-func (b *Backlog) Full() bool { return b.rows >= max(maxBacklog, b.Hosts*backlogPerHost) }
+func (b *Backlog) Full() bool {
+	room := b.Hosts * backlogPerHost
+	if b.AwaitsHosts { // The full reports repeat all that a predecessor had in its backlog and its sockets.
+		room *= 3
+	}
+	return b.rows >= max(maxBacklog, room)
+}

@@ -43,3 +43,18 @@ func TestABacklogIsBoundedAndComesInTurns(t *testing.T) {
 		t.Errorf("%d reports fitted, and one turn had %d", added, len(reports))
 	}
 }
+
+func TestANewLeadersBacklogHasRoomForMoreThanAFullOneButIsBounded(t *testing.T) {
+	backlog := Backlog{Hosts: 20_000}
+	fill := func() (added int) {
+		for ; !backlog.Full(); added++ {
+			backlog.Add(&Bundle{rows: rowsPerTurn})
+		}
+		return added
+	}
+	usual := fill()
+	backlog.AwaitsHosts = true
+	if more := fill(); more < usual || more > 2*usual {
+		t.Errorf("after %d bundles there was room for %d more", usual, more)
+	}
+}
