@@ -7,7 +7,7 @@ Status: current
 The aim was 20,000 hosts, 400 tenants and 30,000 open coflows, with `peak`'s arrivals: 13,000 registrations a second, and 34,000 in its burst. That did not start. Each member needed an open file for every agent, and a process may have 20,000 here.
 At 10,000 agents the leader already took 8.4 cores, and leases expired.
 
-**It now starts and fails over, but one leader does not keep up with all of those arrivals.** See [the results](#results).
+**It now starts and fails over, but one leader does not keep up with all of those arrivals.** See [the results](#results), and [later ones](what-a-large-leader-spends.md).
 
 ## Who connects to whom
 

@@ -18,6 +18,8 @@
 //
 // uplinks.go divides the slices of racks.
 //
+// What all this costs at 20,000 hosts is in journal/decisions/what-a-large-leader-spends.md.
+//
 // Counts go on after an ending (finalcounts.go): see journal/decisions/a-count-rises-after-the-end.md.
 //
 // The reasons are in journal/decisions/what-the-coordinator-decides.md, journal/decisions/books-and-desks.md,
