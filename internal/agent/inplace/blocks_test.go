@@ -219,6 +219,25 @@ func TestABlockThatFailsInPlaceResetsItsConnections(t *testing.T) {
 	})
 }
 
+// An agent cannot tell a dead agent from a dead host, whose kernel would send no reset.
+func TestEitherAgentResetsABlockInPlaceIfTheOtherStaysAway(t *testing.T) {
+	if !*long {
+		t.Skip("it takes over a minute: pass -long")
+	}
+	movesLittle(t)
+	for away := range 2 {
+		t.Run(cluster.HostName(away), func(t *testing.T) {
+			inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
+				k := start()
+				conn := k.sendHalf()
+				b.inject(fault.KillAgent, away)
+				k.expectReset(conn)
+				k.expectError("")
+			})
+		})
+	}
+}
+
 func TestABlockInAPodReachesAHost(t *testing.T) {
 	testenv.Need(t, "python3")
 	b := newPodbed(t, false, cluster.Options{Hosts: 2})

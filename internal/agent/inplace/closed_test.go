@@ -17,7 +17,7 @@ import (
 
 // This outlasts the time-outs of a minute. It is off because it is too slow for every run. Turn it on after a change to how
 // connections end. No gain was measured. See journal/decisions/quick-tests.md.
-var long = flag.Bool("long", false, "keep an answer unread for over a minute")
+var long = flag.Bool("long", false, "wait for the time-outs of a minute")
 
 // leaveUnread shuts both ends down for writing, with an answer in the client's socket, and seals the coflow.
 func (b *testbed) leaveUnread(p pair, cf client.Coflow) {

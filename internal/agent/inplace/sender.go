@@ -203,6 +203,10 @@ func (s *sender) failed(err error) {
 		cl.abort(err)
 	case cl.closed && errors.Is(err, host.ErrPeerLost) && (cl.Ours || !cl.isJudged()): // Else the judge may yet come back and ask.
 		cl.abort(err)
+	case cl.Reserved && !cl.closed && errors.Is(err, host.ErrPeerLost): // As in a tunnel. Its program would wait for a dead host for ever.
+		cl.conn.mustReset = true
+		cl.reportLoss(err)
+		cl.abort(err)
 	}
 }
 
