@@ -290,6 +290,9 @@ func (s *Scope) request(host string, port uint16, library, direct bool) (_ *Conn
 		return nil, err
 	}
 	broke := func(why error) error {
+		if refusal, is := errors.AsType[*TunnelError](why); is && refusal.Code == "stale" && listening.Event == "direct" {
+			return errNotDirect
+		}
 		s.fail(fmt.Errorf("the connection to %s broke: %w", net.JoinHostPort(host, strconv.Itoa(int(port))), why))
 		return why
 	}

@@ -25,11 +25,26 @@ A claim takes a reset after the last read for no loss. A block resets to say tha
 
 **The way is chosen once for each tenant and link between agents,** by an empty reserved connection to the far `probe_port`. That tries the far kernel, the route and the firewall, with no server involved.
 A client falls back on a tunnel only if its handshake never ended. We meant to fall back after a failed claim too, since no byte has moved. But a server may have written an item and closed, and a second connection would hide that loss.
+One exception had to be made. With `TCP_DEFER_ACCEPT` or a translated port, the far agent never finds a socket, and such servers work through tunnels. After 250 ms of that the connection is reset, and the client takes a tunnel.
+Behind a translated port, the server has by then accepted it. No byte has crossed, and only the reset tells it that what it wrote there is lost.
 
 ## A bug that this found
 
 A write to a server that had closed hung for ever. The far kernel gives no credit for a socket that is gone, so no byte left, and no reset came. A standing grant usually hid that: 10,000 such blocks passed alone, and beside other connections one hung within seconds.
 The writer's agent now pings, and so falls back on relayed signals. The far agent then fails the claim. Connections that nobody claims have no such rule.
+
+## Measured
+
+Emulated, by `go test ./internal/agent/inplace -run - -bench Blocks`, as root. These are medians in ms of a whole block with one upload, from its registration to `complete`, on ports of 25 Gbps. Nothing limits plain TCP, which also has no coflow.
+**It is one run, in which all processes shared two cores of a busy machine,** so it shows only the order of magnitude.
+
+| Go; Python | 50 KB | 10 MB | 1 GB |
+| --- | --- | --- | --- |
+| plain TCP | 0.3; 0.3 | 2.6; 2.5 | 186; 168 |
+| tunnel | 58; 32 | 65; 34 | 1,435; 1,782 |
+| in place | 15; 21 | 26; 34 | 402; 413 |
+
+The port needs 320 ms for 1 GB. A small block spends most of its time on the seal and its commits, either way. Connecting took about 4.5 ms in place, and 3.5 through a tunnel.
 
 ## What is left
 

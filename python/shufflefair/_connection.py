@@ -49,6 +49,9 @@ class Connection:
             return cls(agent, {**request, "direct": True})
         except NotDirect:
             pass
+        except BrokenAtOnce as error:
+            if error.code != "stale":
+                raise
         return cls(agent, request)
 
     def __init__(self, agent: Agent, request: dict[str, Any]) -> None:

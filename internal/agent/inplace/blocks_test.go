@@ -272,8 +272,14 @@ func TestABlockTakesATunnelWhereTheHostsAllowNothingElse(t *testing.T) {
 	}{
 		"encrypt_payload":         {edit: func(c *config.Cluster) { c.EncryptPayload = true }},
 		"the far host has it off": {prepare: func(b *testbed) { b.reconfigure(1, func(p *config.InPlace) { p.Interfaces = nil }) }},
-		"the probe port is shut":  {prepare: drop(7407)},
-		"the server's is shut":    {prepare: drop(serverPort)},
+		"the server defers its accepts": {prepare: func(b *testbed) {
+			b.check(must(b.servers[1].(syscall.Conn).SyscallConn()).Control(func(fd uintptr) {
+				const deferAccept = 9
+				b.check(syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, deferAccept, 30))
+			}))
+		}},
+		"the probe port is shut": {prepare: drop(7407)},
+		"the server's is shut":   {prepare: drop(serverPort)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -91,9 +91,8 @@ type claim struct {
 	sender        *sender
 	receiver      *receiver
 
-	beganAt    coflow.Time // This lies ahead while a new connection waits for its turn.
-	inquireAt  coflow.Time
-	deferredAt coflow.Time // The other host last said then that its server has no socket yet.
+	beganAt   coflow.Time // This lies ahead while a new connection waits for its turn.
+	inquireAt coflow.Time
 
 	answered chan struct{} // The channel is closed once the other agent has accepted or refused.
 	refusal  error

@@ -320,7 +320,7 @@ func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
 	}
 	switch {
 	case errors.Is(err, clamp.ErrNoSocket):
-		return nil, fmt.Errorf("%w, or its addresses are translated on the way: %s has none from %v", ErrBroken, s.node.Self.Name, t)
+		return nil, fmt.Errorf("%w, or %w: %s has none from %v", ErrBroken, ErrNoServerSocket, s.node.Self.Name, t)
 	case errors.Is(err, clamp.NoSlot):
 		return nil, fmt.Errorf("%w on %s: %w", ErrFull, s.node.Self.Name, err)
 	case err != nil:

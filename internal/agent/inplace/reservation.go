@@ -18,13 +18,15 @@ import (
 // chooses the client's port, and the kernel keeps both windows shut from the handshake until both agents hold the claim.
 // See journal/decisions/blocks-in-place.md.
 
-// backlogTimeout is how long a reserved connection waits for room in its server's backlog.
-const backlogTimeout = time.Minute
+// socketTimeout is how long a reserved connection waits for its server's socket to appear.
+const socketTimeout = 250 * time.Millisecond
 
 // Why a reserved connection did not end well, besides ErrBroken and the refusals of a claim.
 var (
 	ErrNotConnected = errors.New("no connection came from the reserved port")
-	ErrCutShort     = fmt.Errorf("%w with its coflow", ErrBroken)
+	// ErrNoServerSocket comes of a full backlog, of TCP_DEFER_ACCEPT, or of a port that is translated.
+	ErrNoServerSocket = errors.New("its addresses are translated on the way")
+	ErrCutShort       = fmt.Errorf("%w with its coflow", ErrBroken)
 )
 
 // A Reservation is a claim on a connection that has yet to be made.
@@ -99,8 +101,8 @@ func (c *connection) takeOverReserved() {
 	close(v.connected)
 }
 
-// AwaitClaim returns once the program has connected, and both agents hold the claim. Each of the two may take so long, and
-// the server's backlog longer. It must be called, and after an error no connection is left.
+// AwaitClaim returns once the program has connected, and both agents hold the claim. Each of the two may take so long.
+// It must be called, and after an error no connection is left.
 func (v *Reservation) AwaitClaim(ctx context.Context, patience time.Duration) error {
 	select {
 	case <-v.connected:
@@ -117,18 +119,13 @@ func (v *Reservation) AwaitClaim(ctx context.Context, patience time.Duration) er
 	if cl == nil {
 		return v.refusal
 	}
-	for !cl.isAnsweredWithin(ctx, patience) {
-		err := s.withLock(func() error {
-			if ctx.Err() != nil || s.locked.Now() > cl.deferredAt+handshakeTimeout {
-				cl.giveUp()
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+	if cl.isAnsweredWithin(ctx, patience) {
+		return cl.refusal
 	}
-	return cl.refusal
+	return s.withLock(func() error {
+		cl.giveUp()
+		return cl.refusal
+	})
 }
 
 // AwaitEnd follows a good AwaitClaim. It returns nil once both programs have read all their bytes, and closed in good order.

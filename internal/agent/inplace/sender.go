@@ -187,7 +187,6 @@ func (s *sender) failed(err error) {
 	refused := refusalIn(err)
 	isEarly := errors.Is(refused, ErrBroken) && cl.mayPrecedeHandshake()
 	if now := cl.conn.service.locked.Now(); isEarly {
-		cl.deferredAt = now
 		s.reopenAt = min(s.reopenAt, now+handshakePause(now-cl.beganAt))
 	}
 	switch {
@@ -214,8 +213,8 @@ func (s *sender) failed(err error) {
 // to arrive there.
 func (cl *claim) mayPrecedeHandshake() bool {
 	patience := handshakeTimeout
-	if cl.Reserved && !cl.conn.State().Has(clamp.FinSeen) {
-		patience = backlogTimeout
+	if cl.Reserved {
+		patience = socketTimeout
 	}
 	return cl.Ours && !cl.closed && !cl.isAnswered() && cl.conn.service.locked.Now() < cl.beganAt+patience
 }

@@ -112,12 +112,14 @@ func (s *Service) ServeDirect(ctx context.Context, r Request, by Claimant, tell 
 	counted := s.agent.BeginConnection(ticket)
 	tell(Event{Kind: Direct, Host: server.Addr().String(), Port: int(server.Port()), From: from, Entrance: s.node.Self.Name})
 	err = reserved.AwaitClaim(ctx, handshakeTimeout)
-	unused := errors.Is(err, inplace.ErrNotConnected)
-	if by.Pod == nil && (unused && time.Since(began) > probePatience || errors.Is(err, inplace.ErrUnavailable)) {
+	unused, unseen := errors.Is(err, inplace.ErrNotConnected), errors.Is(err, inplace.ErrNoServerSocket)
+	if by.Pod == nil && (unused && time.Since(began) > probePatience || unseen || errors.Is(err, inplace.ErrUnavailable)) {
 		path.avoid()
 	}
-	if unused {
+	if unused || unseen {
 		counted.End(nil)
+		tell(Event{Kind: Broken, From: from, Error: Error{Stale, err.Error()}})
+		return true
 	}
 	counted.End(err) // Its server may have written.
 	release()
@@ -180,7 +182,7 @@ func (s *Service) explainDirect(err error) *Error {
 	switch {
 	case errors.Is(err, inplace.ErrCutShort):
 		return &Error{CoflowClosed, err.Error()}
-	case errors.Is(err, inplace.ErrNotConnected), strings.HasSuffix(err.Error(), "unread on "+s.node.Self.Name):
+	case strings.HasSuffix(err.Error(), "unread on "+s.node.Self.Name):
 		return &Error{ClientFailed, err.Error()}
 	case errors.Is(err, inplace.ErrBroken):
 		return &Error{TargetFailed, err.Error()}
