@@ -76,8 +76,8 @@ Trino's idle times still include some of its warm-up. A registered giant moved 8
 **Trino's first run** was slow because one flow counted as waiting for ever, so that its source's burst lasted for minutes and sank to the giant's queue. `explain` showed that in a second run.
 A flow that has not moved for 1.5 s no longer counts. Why that flow was stuck is not known: it did not happen again in two runs that would have logged it.
 
-**HDFS misses the target.** Its pipeline is one flow on each port. A registered coflow of one flow and 10 MB was as slow, 0.47 s against 0.30 idle, while three flows took 0.30. So the cause was not the inference:
-below the top queues a sender used credit in the order of its arrival. `52b0803c` changed that, which is between the two rows. What remains was not examined.
+**HDFS missed the target.** Its pipeline is one flow on each port. A registered coflow of one flow and 10 MB was as slow, 0.47 s against 0.30 idle, while three flows took 0.30. So the cause was not the inference:
+below the top queues a sender used credit in the order of its arrival. `52b0803c` changed that, which is between the two rows. [A later entry](../measurements/a-real-clusters-targets.md) mends the rest, and `report` too.
 
 **Spark's own traffic.** Stock Spark broadcast 2 MB and collected 3 MB, on three hosts of 300 Mbps and 3 cores, with its block managers' and driver's ports listed. The plugin leaves those connections alone. One run each, medians of 7 to 9:
 
@@ -94,7 +94,7 @@ below the top queues a sender used credit in the order of its arrival. `52b0803c
 | unclaimed | 2.3; 11.2; 2.6 | 4.1; 17.0; 4.4 |
 | registered | 5.4; 6.0; 13.3 | 13.9; 11.9; 29.7 |
 
-So it errs low, and by 2.0 to 2.6 times for registered coflows. About 60 ms of theirs pass for the job's own, probably claims and requests that wait in the same full queues.
+So it erred low, and by 2.0 to 2.6 times for registered coflows. About 60 ms of theirs pass for the job's own, probably claims and requests that wait in the same full queues.
 
 The first comparison found no gain at all, which was an old bug. An observing gate takes its port for 100 Gbps, and reserved a slice of that. After the switch those bytes went first for over 10 s, and the fetch took 0.5 s and not 0.04.
 
