@@ -50,7 +50,6 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Provisional tickets, which let flows start before the commit](decisions/starting-before-the-commit.md): **superseded**
 - 2027-01-08 [The job's own agent admits its coflows](decisions/homes.md)
 - 2027-01-08 [A punctual leader is given up sooner](decisions/a-punctual-leader.md)
-- 2027-01-08 [The targets of homes, and why five are missed](measurements/the-targets-of-homes.md)
 - 2027-01-05 [Sending the leader fewer messages](decisions/sending-less.md)
 - 2027-01-05 [Requests that arrive after their retry](decisions/late-requests.md)
 - 2027-01-05 [Recovering from restarts without an operator](decisions/coming-back.md)
@@ -162,3 +161,4 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [The targets for a real cluster](measurements/a-real-clusters-targets.md)
 - 2027-01-08 [Against release 0.2.0](measurements/against-release-0.2.0.md)
 - 2027-01-08 [Two tests that pass only on crowded cores](measurements/two-tests-that-pass-only-when-crowded.md)
+- 2027-01-08 [The targets of homes, and why five are missed](measurements/the-targets-of-homes.md)

@@ -2,19 +2,20 @@
 
 2027-01-08
 
-These are the targets that [homes](../decisions/homes.md) were built for. Figures are the small p99 slowdown on `peak`, at seed 1 unless three are given.
+These are the targets that [homes](../decisions/homes.md) were built for. Figures are the small p99 slowdown on `peak`, at seed 1. Three simulated ones are of seeds 1 to 3.
 
 | | target | figure | cause of a miss |
 | --- | --- | --- | --- |
-| simulated, 400 hosts, until complete | 2.5 | **2.66** | The ending's commit, and the large coflows' bytes that are on the wire already. |
-| the same until delivered | 2.2 | **2.23** | Those bytes. An ideal order with no control plane gives 1.93. |
+| simulated, 400 hosts, until complete | 2.5 | **2.66; 2.59; 2.68** | The ending's commit, and the large coflows' bytes that are on the wire already. |
+| the same until delivered | 2.2 | **2.226**; 2.139; **2.203** | Those bytes. An ideal order with no control plane gives 1.93. |
 | simulated, 2,000 hosts, until complete | 2.7 | **3.06** | Leases wait 400 ms at that size, so shuffles of 200 MB to 1 GB keep a stale rank. |
 | simulated, a round trip of 2.4 ms, until delivered | 4 | 3.67 | |
 | emulated, 100 hosts, until complete, three runs | 3 | **6.71; 6.02; 5.71** | Until delivered it is 4.66, 3.96 and 3.37. The ending takes 2 ms at the median and 16 to 20 at p99, on 32 cores that were up to 80% busy. |
-| simulated arrivals in the 2 s after the leader is paused, until delivered, over the 3.32 with no fault | 1.5 | 0.92 | |
+| simulated arrivals in the 2 s after the leader is killed, paused or cut off, until delivered, over the 3.32 with no fault | 1.5 | 0.92, 0.92 and 0.90 | |
+| simulated, no coordinator for 10 s, until delivered | 7 | 5.71 | |
 | a tiny Spark query over stock Spark, real, through tunnels and in place | 1.02 | **1.056 and 1.086** | It takes 152 ms against 144, and 165 against 152. It waits for no commit, and the rest was not profiled. |
 
-- The runs of 400 hosts are of `deaa051b` with the change of `b4f75747`. They were stopped once their small coflows had ended, and so were not audited. That of 2,000 hosts is older, from `0a975b3f`.
+- The runs of 400 hosts are of `deaa051b` with the change of `b4f75747`. They were stopped at 32 s, or at 16.5 s after the loss of a leader, and so were not audited. That of 2,000 hosts is older, from `0a975b3f`.
 - The emulated runs and Spark's are of `843f91cd`, on 32 virtual cores (AMD EPYC) that ran nothing else. No promise broke in the former. Spark had one round of 40 queries each way.
 - After the pause, the p99 until complete is 24.9. It was 46.2 with [the longer timeout](../decisions/a-punctual-leader.md).
 
