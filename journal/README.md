@@ -154,6 +154,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [The outside audit of the new endings](measurements/auditing-the-new-endings.md)
 - 2027-01-08 [Auditing connections in place again, and on busy cores](measurements/auditing-in-place-again.md)
 - 2027-01-08 [Connections in place, in the simulator](measurements/in-place-in-the-simulator.md)
+- 2027-01-08 [Probes by coflow, and the bound that whole segments set](decisions/probes-by-coflow.md)
 - 2027-01-08 [Torture on fresh seeds, before release 0.3.0](measurements/torture-before-the-release.md)
 - 2027-01-08 [A second reader of the endings](measurements/a-second-reader-of-the-endings.md)
 - 2027-01-08 [The tests that changed since 0.2.0](measurements/the-tests-that-changed-since-0.2.0.md)

@@ -42,6 +42,8 @@ It was not built: a sender asks only for what that window allows, so credit coul
 
 ## What still breaks
 
+[Probes by coflow](../decisions/probes-by-coflow.md) has since mended most of this.
+
 Of the 80 fresh seeds from 910000, 14 failed, on `721d4c26` with [the mends for late agents](../bugs/in-place/late-sweeps-stretched-every-rest.md). None broke `port_capacity`, `exactly_once` or `service_rollback`.
 
 | seeds | promise | cause |

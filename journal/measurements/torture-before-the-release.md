@@ -64,6 +64,8 @@ The last kept `port_capacity` in those seeds, but not in 2000026 with both trans
 
 ## Not mended
 
+[Probes by coflow](../decisions/probes-by-coflow.md) has since traced the first three.
+
 - **In place, `progress`,** by up to 2.8 s. These runs were not traced. They resemble [T91](in-place-in-the-simulator.md#what-still-breaks), though 940028 and 940037 have no port below 100 Mbps. Seeds 800107 and 800119 still fail with both transports.
 - **In place, the limits (G82).** In 940011 a port of 10 Mbps granted 105.8%, which is less than a segment too much, while all coordinators and a peer's agent were killed. In 940034 one flow got 8.6% more than the floor allows, 0.8 s after its agent's restart. Neither was traced.
 - **840011** is probably the audit's strictness. A host that was cut off for 64 s missed changes of the slice from 10% to 1% and then 25%. The audit held it to 1%, and so also forgave only a second of that. The tenant was a few kilobytes short, which is far less than a second of either other slice. The audit was left as it is.

@@ -14,6 +14,8 @@ import (
 //
 // The overdue slice goes first. But it can take all that a crowded port has room for, so its grants earn the probes a part.
 // And while the probes are running out of time, they borrow from tenants that are not far behind.
+//
+// See journal/decisions/probes-by-coflow.md.
 
 const (
 	// longestProbe is the most of a slow port's time that a large probe takes in one grant.
