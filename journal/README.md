@@ -156,6 +156,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Connections in place, in the simulator](measurements/in-place-in-the-simulator.md)
 - 2027-01-08 [Probes by coflow, and the bound that whole segments set](decisions/probes-by-coflow.md)
 - 2027-01-08 [Torture on fresh seeds, before release 0.3.0](measurements/torture-before-the-release.md)
+- 2027-01-08 [The targets for racks and for the order](measurements/targets-for-racks-and-the-order.md)
 - 2027-01-08 [A second reader of the endings](measurements/a-second-reader-of-the-endings.md)
 - 2027-01-08 [The tests that changed since 0.2.0](measurements/the-tests-that-changed-since-0.2.0.md)
 - 2027-01-08 [A reader of pods, inferred coflows and connectors](measurements/a-reader-of-pods-and-connectors.md)
