@@ -70,6 +70,9 @@ The difference at 2,000 agents is within the noise. The leases owe most to [rene
 - **A dark rack.** The second run at `12e00316` also had `--dark-rack`, which silences 40 agents before the burst. No other lease expired, and every coflow completed that had no flow within that rack.
 - **A rolling restart.** A third run measured 4 s before the burst, with a registration p99 of 106 ms and saved counts 531 ms old. It then killed and restarted each member, which had its agents back after 7 to 8 s.
   Its burst lasted 3.7 s and fell among the restarts. 9,594 leases expired, and 32,516 coflows had not completed 10 s after the load's end.
+  We suspect that the full reports filled the new leader's backlog before it had heard every host, whose leases it then could not renew. The backlog now has three times the room in a term's first 2 s. That has not been run at this size.
+
+The storm and the memory after 15 minutes were not measured again.
 
 ## 100,000 hosts
 
