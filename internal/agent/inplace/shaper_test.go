@@ -11,13 +11,10 @@ import (
 
 func TestAShaperChargesASignalOnlyItsOwnLength(t *testing.T) {
 	b := newTestbedOn(t, netns.Config{Rate: netns.RateFor(capacity), Congestion: "cubic"}, cluster.Options{Hosts: 2})
-	cf := b.register()
-	var streams []*stream
-	for range 20 {
-		p := b.claim(b.connect(0, 1), cf)
-		streams = append(streams, flood(p.client, p.server))
+	p := b.claim(b.connect(0, 1), b.register())
+	for range 200 { // A message's signals are copies of its own segments.
+		b.transfer(p.client, p.server, 12*coflow.KB)
 	}
-	b.await(500*coflow.KB, streams...)
 	var queues []struct{ Bytes float64 }
 	var links []struct {
 		Stats64 struct{ Tx struct{ Bytes float64 } }
@@ -28,5 +25,4 @@ func TestAShaperChargesASignalOnlyItsOwnLength(t *testing.T) {
 	if charged, sent := queues[0].Bytes, links[0].Stats64.Tx.Bytes; charged == 0 || charged > headers*sent {
 		t.Errorf("the shaper has charged %.0f bytes for %.0f", charged, sent)
 	}
-	b.finish(streams...)
 }
