@@ -58,6 +58,16 @@ In single runs on the busy machine the worst wait was 0.85 s with the paced walk
 **In place,** in single runs on that machine with 325 MB/s offered: after the outage the cluster carried 410 to 450 MB/s, but for 15 s at 280 to 350 with its cores up to 87% busy, and was back to normal after 50 s. After 10 s of double
 arrivals it carried 426 to 446, and was back after 20 s. No coflow stalled for a second or missed its deadline.
 
+**Again, since [the kernel grants](in-band.md),** in one run each on seven cores. No byte was wrong, no job failed, and no coflow stalled for a second.
+
+| | commit | offered, MB/s | carried while the backlog drained | the median job is back to normal |
+| --- | --- | --- | --- | --- |
+| in place, no coordinator for 10 s; watched for 40 s more | `fa2d3fc0` | 325 | 400 to 461 | after 30 s |
+| in place, double arrivals for 10 s | `1aa0e418` | 325 | 453 to 469 | after 10 s |
+| tunnels, no coordinator for 10 s | `1aa0e418` | 19 | 35 to 42 | after 10 s |
+
+The soak of 15 minutes on three cores was not repeated. [Other runs on too few cores](../measurements/auditing-in-place-again.md) broke `progress`.
+
 ## Wrong guesses
 
 - **That the client spreads its retries too little after an outage.** The burst is real, but an agent must bear it from any client.
