@@ -81,9 +81,9 @@ func manners(c *cluster) {
 	expect("an altered ticket opens nothing", failed(send), send.Err)
 
 	cf = c.register("small", "shared")
-	must(jobs.Register(soon(5), client.Registration{Name: cf.Name, Entrances: []string{"h2"}}))
+	at2 := must(jobs.Register(soon(5), client.Registration{Name: cf.Name, Entrances: []string{"h2"}})) // Only this ticket needs no leader.
 	heal := filter("drop", true, ips(c.agents[2:4]...), ips(c.coords...))
-	send, recv := c.move(cf, 0, 0, flow{Src: 2, Dst: 3, Until: now() + 8*sec, Via: viaTunnel})
+	send, recv := c.move(at2, 0, 0, flow{Src: 2, Dst: 3, Until: now() + 8*sec, Via: viaTunnel})
 	recv.await(1)
 	_, err = jobs.SealAndWait(soon(5), cf.ID, connectionSeal(small))
 	heal()
