@@ -53,6 +53,16 @@ Each queue tolerates 0.4 ms more than the next. Smaller steps trade the mean for
 
 These runs had a bound on how fast paces rise. We kept 0.4 ms: half of it only just meets the target, costs 5% of the mean, and is near what a real host's wake-ups add to a sample.
 
+## Switch queues of 2 ms
+
+Emulated on `51379363`, with ten hosts on three cores, one run each. Four large flows fill an uplink, a fifth stays within a rack, and 10 MB crosses every 50 ms. Marks, undeclared racks and short queues have not run on 48 emulated hosts.
+
+| | the large flows, ms | within the rack, ms | 10 MB: mean; p99, ms |
+| --- | --- | --- | --- |
+| plain CUBIC | 4,192 | 2,021 | 70; 682 |
+| streams | 4,318 | 2,279 | 23; 64 |
+| in place | 4,351 | 2,504 | 29; 56 |
+
 ## Torture
 
 These are whole runs of `torture --scale 250`, on `9fe4f439`. The first two rows had [passed 153 of 160](torture-before-the-release.md), and their failures guided [the changes](../decisions/slow-uplinks.md).
@@ -62,5 +72,6 @@ These are whole runs of `torture --scale 250`, on `9fe4f439`. The first two rows
 | 2300000 on | streams | 80 of 80 |
 | 5300000 on | streams | 80 of 80 |
 | 2000024 on | both | 12 of 12 |
+| 5400000 on, never run before, on `51379363` | streams | 30 of 30 |
 
 The nearest miss was 2300074, with a slice of 40%, where a tenant was 0.94 s short. It was not traced. `torture` draws neither marks nor undeclared racks.
