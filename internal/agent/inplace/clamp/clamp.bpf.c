@@ -119,7 +119,7 @@ static __always_inline int hold(struct __sk_buff *skb, __u32 link_header, struct
 }
 
 // measure_again has a packet that has shrunk leave anew. The kernel measures a packet for its queues before this hook, so a
-// shaper would charge a signal as much as the data from which it was copied.
+// shaper would charge a signal as much as the data from which it was copied. See journal/decisions/signals-charged-as-data.md.
 static __always_inline int measure_again(struct __sk_buff *skb, struct agent *agent)
 {
 	if (skb->wire_len <= skb->len)
