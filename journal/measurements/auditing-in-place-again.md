@@ -16,6 +16,7 @@ All runs are emulated, with `AUDIT_IN_PLACE=1` on seven cores of a machine whose
 | 889 | `1aa0e418` | passed |
 | all stories | `2fb64af1` | 35 of 36 passed. **`manners` failed:** a host with no leader opened a tunnel with a ticket that names no entrance, which `31ec027d` refuses on purpose. The story now uses the ticket of that host's own registration. |
 | 890 | `6878ebc0` | passed |
+| 891 | `f18d60f0` | passed |
 
 ## On busy cores the audit does not pass (T343)
 
