@@ -7,7 +7,8 @@ from pyspark.sql import SparkSession  # type: ignore[import-not-found]
 
 ROWS = 2_000_000
 
-spark = SparkSession.builder.getOrCreate()
+# Otherwise Spark may run every reducer where most of the input is, and little crosses the network.
+spark = SparkSession.builder.config("spark.shuffle.reduceLocality.enabled", "false").getOrCreate()
 digests = spark.range(0, ROWS, 1, 12).selectExpr("md5(string(id)) digest")
 got = digests.repartition(12, "digest").selectExpr("sum(crc32(digest))").first()[0]
 spark.stop()
