@@ -21,9 +21,9 @@ overtakes the queues below it, so a small coflow never waits behind a large one'
 | streaming | up to 1.5 ms and an RTT | trying once it has sent all that it asked for; blocked if credit stops |
 | blocked | nothing more. Its ask stays with the receiver, and no longer counts towards the sender's limit. | trying when credit comes |
 
-A coflow in the top queue asks for a whole window at once. Credit that a sender cannot use for 8 ms goes back.
+A coflow in the first three queues asks for a whole window at once. Credit that a sender cannot use for 8 ms goes back.
 
-**The receiver** gives credit to the best flow that asks, at the port's rate, and has at most 4 ms of it out. When a new coflow arrives, the receiver
+**The receiver** gives credit to the best flow that asks, at the port's rate, and has at most 4 ms of it out. When such a coflow arrives, the receiver
 recalls the credit that large coflows have not used yet. Credit that is 20 ms late **expires**: it no longer counts against the window, and its sender
 gets no more until it has used or returned it.
 
@@ -46,6 +46,15 @@ Above 30 ms the port is **flooded**, and for 1.4 s it distrusts its RTTs: a base
 A TCP stream that no agent schedules keeps a link's queue full whatever we do. So an agent reads its interface's counters, and subtracts what
 it has moved itself. While the rest is over 15% of the port, windows do not shrink, and cover half of the queue, as a TCP flow's would.
 The kernel then shares the link, and the order decides within our part. `shufflefair explain` names the outside traffic.
+
+## Racks
+
+Each declared far rack is a path, up to nine. Without racks, peers whose messages are steadily overtaken form one.
+The queues of large coflows tolerate delays from 3.4 ms down to 0.6. Small coflows yield at 16 ms on a declared uplink, which keeps its queue short enough for probes.
+
+## Inferred coflows
+
+A new burst starts afresh for as many bytes as the pause before it had room for. Then it takes on what its source has lately moved beyond what it left unused. So a giant gains little by pausing: an eighth in the worst case that we found.
 
 ## The slice
 
@@ -83,6 +92,7 @@ A reader that does not answer within 150 ms is **resting**: its flow leaves the 
 When no reader of a coflow has read for 300 ms, the receiver **probes** one flow with 32 bytes of credit (fewer on a slow, crowded port) that go before all else at both ends.
 If those are not read either, it probes all the coflow's flows. A coflow may have been waiting at another receiver already, so a flow is probed at the next review
 when its backlog begins, when it opens again after a fault, and when its reader ends a rest.
+In place a probe is a segment. Where those queue, the coflow that has stood still longest goes first.
 
 ## The constants
 

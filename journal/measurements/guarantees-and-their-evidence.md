@@ -177,7 +177,7 @@ A coflow that was cancelled or failed is checked too, except for what arrived in
 
 A request to register is admitted, queued, or refused with a reason and a time to try again; or it fails visibly, and can
 safely be repeated. A queued coflow is admitted later or ends with a reason. A tenant that floods gets only itself refused.
-A refusal is final: a copy of the request that [arrives late](../../docs/api.md#requests-that-arrive-late) has no effect.
+A refusal is final: a copy of the request that [arrives late](../../docs/reference/coordinator-api.md#requests-that-arrive-late) has no effect.
 
 *The check.* Every attempt is on the record with its answer. The audit knows none of the limits, so it blames a refusal on
 a flood when no fair limit could explain it: the tenant held under half of its share of all coflows, and another held more
