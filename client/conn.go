@@ -24,7 +24,8 @@ const writePatience = time.Second
 // process dies first, the server gets a reset. So call CloseWrite if the job goes on to wait for what the server does at
 // the end of the stream, or makes thousands of connections. If its last write has failed, only CloseWrite ends it cleanly.
 // The same goes for Close and CloseWrite of a tls.Conn on top of it. A job that gives up an upload and goes on must say so,
-// with SetLinger(0).
+// with SetLinger(0). A connection whose write outlasts the job by a second is reset. An io.Copy counts as one write, so a proxy
+// that stops its copy must call CloseWrite.
 type Conn struct {
 	// TCPConn is not embedded, or net.Buffers would write to it unseen.
 	TCPConn *net.TCPConn

@@ -162,6 +162,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [The tests that changed since 0.2.0](measurements/the-tests-that-changed-since-0.2.0.md)
 - 2027-01-08 [A reader of pods, inferred coflows and connectors](measurements/a-reader-of-pods-and-connectors.md)
 - 2027-01-08 [A reader of blocks and homes](measurements/a-reader-of-blocks-and-homes.md)
+- 2027-01-08 [A newcomer reads the manual](measurements/a-newcomer-reads-the-manual.md)
 - 2027-01-08 [The targets for a real cluster](measurements/a-real-clusters-targets.md)
 - 2027-01-08 [Against release 0.2.0](measurements/against-release-0.2.0.md)
 - 2027-01-08 [Two tests that pass only on crowded cores](measurements/two-tests-that-pass-only-when-crowded.md)

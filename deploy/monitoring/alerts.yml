@@ -1,4 +1,4 @@
-# For a Prometheus that scrapes one cluster. The section "Alerts" of docs/operations.md says what to do about each.
+# For a Prometheus that scrapes one cluster. The section "Alerts" of docs/reference/monitoring.md says what to do about each.
 groups:
   - name: shufflefair
     rules:

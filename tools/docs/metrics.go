@@ -20,7 +20,7 @@ const metricsIntroduction = `# Metrics
 
 A node that has ` + "`--listen-metrics`" + ` serves these at ` + "`/metrics`" + `, together with Go's own. Each name starts with ` + "`shufflefair_`" + `.
 No label names a coflow, a flow or a peer, so an agent's series do not grow with the cluster.
-[Operations](../operations.md#metrics-health-and-profiles) says which metrics watch the promises.
+[Monitoring](monitoring.md) says which metrics watch the promises.
 `
 
 var (

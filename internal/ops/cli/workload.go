@@ -19,7 +19,7 @@ func newWorkloadCommand() *cobra.Command {
 		Short:   "Write a workload for sim and bench run",
 		Long: `Write a workload to standard output, as JSON Lines, for ports of 25 Gbps. With no kind, list the kinds.
 
-The same kind, hosts, length and seed always give the same file. docs/benchmarks.md describes the format.`,
+The same kind, hosts, length and seed always give the same file. docs/reference/files.md describes the format.`,
 		Example: "  shufflefair workload peak --hosts 100 --seed 2 > peak.jsonl",
 		Args:    cobra.MaximumNArgs(1),
 	}

@@ -117,7 +117,7 @@ func TestTheMetricsOfARunningCluster(t *testing.T) {
 	})
 	t.Run("every one that we name exists", func(t *testing.T) {
 		names := regexp.MustCompile(`shufflefair_[a-z_]+(\{[a-z]+="[a-z]+")?`)
-		for _, file := range []string{monitoring + "alerts.yml", monitoring + "grafana.json", "../../../docs/operations.md"} {
+		for _, file := range []string{monitoring + "alerts.yml", monitoring + "grafana.json", "../../../docs/reference/monitoring.md"} {
 			found := names.FindAllString(strings.ReplaceAll(read(t, file), `\"`, `"`), -1)
 			for _, series := range found {
 				name, label, _ := strings.Cut(series, "{")
@@ -176,7 +176,7 @@ func TestReadinessFollowsTheLease(t *testing.T) {
 }
 
 func TestTheAlerts(t *testing.T) {
-	guide := read(t, "../../../docs/operations.md")
+	guide := read(t, "../../../docs/reference/monitoring.md")
 	cases := read(t, monitoring+"alerts_test.yml")
 	for _, alert := range regexp.MustCompile(`alert: Shufflefair(\w+)`).FindAllStringSubmatch(read(t, monitoring+"alerts.yml"), -1) {
 		if !strings.Contains(guide, "| `"+alert[1]+"` |") || !strings.Contains(cases, "Shufflefair"+alert[1]) {
