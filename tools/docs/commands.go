@@ -54,7 +54,7 @@ func appendTree(commands []*cobra.Command, cmd *cobra.Command) []*cobra.Command 
 func writeCommand(page *strings.Builder, cmd, model *cobra.Command) {
 	description := strings.ReplaceAll(cmp.Or(cmd.Long, cmd.Short+"."), "<", "&lt;")
 	fmt.Fprintf(page, "\n## %s\n\n%s\n", strings.TrimPrefix(cmd.CommandPath(), "shufflefair "), description)
-	if cmd.HasSubCommands() {
+	if cmd.HasSubCommands() && cmd.Example == "" {
 		return
 	}
 	fmt.Fprintf(page, "\n```text\nUsage: %s\n", cmd.UseLine())
