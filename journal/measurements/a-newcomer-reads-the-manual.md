@@ -12,7 +12,7 @@ Finding their callers took a search. The architecture now links those too, under
 ## What was checked
 
 These pages were read in full: `README.md` but for its figures, `CHANGELOG.md`, `CONTRIBUTING.md`, `python/README.md`, `deploy/README.md`, and every page in `docs/` but `performance.md`.
-**No example was run, and not every sentence was traced through the code.** The depth differed:
+**Only the examples of the API and of operations were run, by their tests, and not every sentence was traced through the code.** The depth differed:
 
 | kind of sentence | compared with |
 | --- | --- |
@@ -44,10 +44,10 @@ There were 26 false or outdated statements, which are corrected.
 | README | 1 | Pacing in the kernel must be turned on. |
 | Python | 1 | `delivered_bytes` can be a lower bound. |
 
-The upgrade gained four steps: TCP option 253, the new systemd unit, `delivered_is_lower_bound`, and `host drain --wait`.
+The upgrade gained four steps: TCP option 253, the new systemd unit, `delivered_is_lower_bound`, and `host drain --wait`. The reference lacked the flags of `bench control`, and now has them.
 
 ## What was cut
 
-The pages in `docs/` and the changelog had 26,084 words, and lost about 2,500. Most of those **moved and were not deleted**:
+The pages in `docs/` and the changelog had 26,084 words, and lost about 2,600. Most of those **moved and were not deleted**:
 to three new pages in `docs/reference`, to its bounds and its agent's API, and to [the scheduler's details](../decisions/the-scheduler-in-detail.md).
 The alerts' advice moved too, so the two tests that read it now read `docs/reference/monitoring.md`. Their checks are the same.
