@@ -25,8 +25,8 @@ A claim takes a reset after the last read for no loss. A block resets to say tha
 
 **The way is chosen once for each tenant and link between agents,** by an empty reserved connection to the far `probe_port`. That tries the far kernel, the route and the firewall, with no server involved.
 A client falls back on a tunnel only if its handshake never ended. We meant to fall back after a failed claim too, since no byte has moved. But a server may have written an item and closed, and a second connection would hide that loss.
-One exception had to be made. With `TCP_DEFER_ACCEPT` or a translated port, the far agent never finds a socket, and such servers work through tunnels. After 250 ms of that the connection is reset, and the client takes a tunnel.
-Behind a translated port, the server has by then accepted it. No byte has crossed, and only the reset tells it that what it wrote there is lost.
+One exception had to be made. With `TCP_DEFER_ACCEPT`, the far agent finds only a pending handshake, and such servers work through tunnels. After 250 ms of that the connection is reset, and the client takes a tunnel.
+Behind a translated port, the server has by then accepted it, so the block fails. Falling back there [gave a false `complete`](../measurements/a-reader-of-blocks-and-homes.md).
 
 ## A bug that this found
 

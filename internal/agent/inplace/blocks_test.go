@@ -238,6 +238,21 @@ func TestEitherAgentResetsABlockInPlaceIfTheOtherStaysAway(t *testing.T) {
 	}
 }
 
+// A second connection would hide the loss of what the server wrote on the first.
+func TestABlockFailsIfAServerBehindATranslatedPortHasAcceptedIt(t *testing.T) {
+	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
+		b.run(1, "nft", fmt.Sprintf("add table ip t; add chain ip t in { type nat hook prerouting priority -100; }; "+
+			"add rule ip t in tcp dport %d dnat to %v:%d", serverPort, b.network.Addr(1), serverPort+1))
+		b.check(b.servers[1].Close())
+		b.servers[1] = b.listen(1, serverPort+1)
+		k := start()
+		conn := k.accept(true)
+		io.WriteString(conn, "the only copy") // The reset may come first.
+		conn.Close()
+		k.expectError("translated")
+	})
+}
+
 func TestABlockInAPodReachesAHost(t *testing.T) {
 	testenv.Need(t, "python3")
 	b := newPodbed(t, false, cluster.Options{Hosts: 2})

@@ -319,6 +319,8 @@ func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
 		conn, err = s.kernel.Adopt(t)
 	}
 	switch {
+	case errors.Is(err, clamp.ErrHandshaking):
+		return nil, fmt.Errorf("%w, or %w: %s has none from %v", ErrBroken, ErrNotAccepted, s.node.Self.Name, t)
 	case errors.Is(err, clamp.ErrNoSocket):
 		return nil, fmt.Errorf("%w, or %w: %s has none from %v", ErrBroken, ErrNoServerSocket, s.node.Self.Name, t)
 	case errors.Is(err, clamp.NoSlot):

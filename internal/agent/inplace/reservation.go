@@ -24,7 +24,9 @@ const socketTimeout = 250 * time.Millisecond
 // Why a reserved connection did not end well, besides ErrBroken and the refusals of a claim.
 var (
 	ErrNotConnected = errors.New("no connection came from the reserved port")
-	// ErrNoServerSocket comes of a full backlog, of TCP_DEFER_ACCEPT, or of a port that is translated.
+	// ErrNotAccepted comes of a full backlog or of TCP_DEFER_ACCEPT. The server has not seen the connection.
+	ErrNotAccepted = errors.New("its server has yet to accept it")
+	// ErrNoServerSocket comes of a port that is translated. The server may have written, and closed.
 	ErrNoServerSocket = errors.New("its addresses are translated on the way")
 	ErrCutShort       = fmt.Errorf("%w with its coflow", ErrBroken)
 )

@@ -112,8 +112,9 @@ func (s *Service) ServeDirect(ctx context.Context, r Request, by Claimant, tell 
 	counted := s.agent.BeginConnection(ticket)
 	tell(Event{Kind: Direct, Host: server.Addr().String(), Port: int(server.Port()), From: from, Entrance: s.node.Self.Name})
 	err = reserved.AwaitClaim(ctx, handshakeTimeout)
-	unused, unseen := errors.Is(err, inplace.ErrNotConnected), errors.Is(err, inplace.ErrNoServerSocket)
-	if by.Pod == nil && (unused && time.Since(began) > probePatience || unseen || errors.Is(err, inplace.ErrUnavailable)) {
+	unused, unseen := errors.Is(err, inplace.ErrNotConnected), errors.Is(err, inplace.ErrNotAccepted)
+	obstructed := unseen || errors.Is(err, inplace.ErrNoServerSocket) || errors.Is(err, inplace.ErrUnavailable)
+	if by.Pod == nil && (unused && time.Since(began) > probePatience || obstructed) {
 		path.avoid()
 	}
 	if unused || unseen {

@@ -30,6 +30,8 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 	if (!sk) {
 		if (!slot->mss) // Its handshake has never ended.
 			__sync_fetch_and_or(&slot->events, GONE | ABANDONED);
+		info.handshaking = is_handshaking(skb, &info.tuple);
+		bpf_skb_store_bytes(skb, ETH_HLEN, &info, sizeof info, 0);
 		return 0;
 	}
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);

@@ -18,6 +18,9 @@ import (
 // ErrNoSocket says that the host has no socket with a connection's addresses.
 var ErrNoSocket = errors.New("no such connection")
 
+// ErrHandshaking is ErrNoSocket for a connection that its server cannot have accepted yet.
+var ErrHandshaking = fmt.Errorf("%w yet", ErrNoSocket)
+
 // stride is that of intercept.h.
 const stride = 12289
 
@@ -149,7 +152,7 @@ func (c *Conn) search() (info bpfSocketInfo, err error) {
 	for _, device := range c.kernel.candidates(c.Pod) {
 		atomic.StoreUint32(&c.slot.Interface, uint32(device.Index))
 		info, err = c.inspect()
-		if err == nil {
+		if err == nil || errors.Is(err, ErrHandshaking) {
 			break
 		}
 	}
@@ -165,6 +168,9 @@ func (c *Conn) inspect() (info bpfSocketInfo, err error) {
 	err = c.run("inspect", packet, c.Number)
 	if err == nil {
 		_, err = binary.Decode(packet[ethernetHeader:], binary.NativeEndian, &info)
+	}
+	if err == nil && info.Handshaking != 0 {
+		err = ErrHandshaking
 	}
 	if err == nil && info.Found == 0 {
 		err = fmt.Errorf("%w from %v", ErrNoSocket, c.Tuple)

@@ -265,12 +265,13 @@ type bpfSlot struct {
 }
 
 type bpfSocketInfo struct {
-	_       structs.HostLayout
-	Tuple   bpfTuple
-	Found   uint32
-	RcvNxt  uint32
-	SndUna  uint32
-	Backoff uint32
+	_           structs.HostLayout
+	Tuple       bpfTuple
+	Found       uint32
+	Handshaking uint32
+	RcvNxt      uint32
+	SndUna      uint32
+	Backoff     uint32
 }
 
 type bpfTag struct {

@@ -101,10 +101,10 @@ struct tcp_sock {
 #define IS_SET(field) (bpf_core_field_exists(field) && (field))
 #define HAS_BIT(s, field) __builtin_preserve_field_info((s)->field, BPF_FIELD_EXISTS)
 
-// find_socket returns a socket with just those addresses, which the caller must release.
-static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struct tuple *t, bool connecting)
+static __always_inline struct bpf_sock *look_up_socket(struct __sk_buff *skb, struct tuple *t, bool also_partial)
 {
 	struct bpf_sock_tuple key = {};
+	typeof(bpf_sk_lookup_tcp) look_up = also_partial ? bpf_skc_lookup_tcp : bpf_sk_lookup_tcp;
 	struct bpf_sock *sk;
 
 	if (!t->local[0] && !t->local[1] && t->local[2] == bpf_htonl(0xffff)) {
@@ -112,14 +112,32 @@ static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struc
 		key.ipv4.daddr = t->local[3];
 		key.ipv4.sport = t->peer_port;
 		key.ipv4.dport = t->local_port;
-		sk = bpf_sk_lookup_tcp(skb, &key, sizeof key.ipv4, BPF_F_CURRENT_NETNS, 0);
+		sk = look_up(skb, &key, sizeof key.ipv4, BPF_F_CURRENT_NETNS, 0);
 	} else {
 		__builtin_memcpy(key.ipv6.saddr, t->peer, 16);
 		__builtin_memcpy(key.ipv6.daddr, t->local, 16);
 		key.ipv6.sport = t->peer_port;
 		key.ipv6.dport = t->local_port;
-		sk = bpf_sk_lookup_tcp(skb, &key, sizeof key.ipv6, BPF_F_CURRENT_NETNS, 0);
+		sk = look_up(skb, &key, sizeof key.ipv6, BPF_F_CURRENT_NETNS, 0);
 	}
+	return sk;
+}
+
+// is_handshaking reports whether a listener has answered the connection's SYN, and has yet to make its socket.
+static __always_inline bool is_handshaking(struct __sk_buff *skb, struct tuple *t)
+{
+	struct bpf_sock *sk = look_up_socket(skb, t, true);
+	if (!sk)
+		return false;
+	__u32 state = sk->state;
+	bpf_sk_release(sk);
+	return state == BPF_TCP_NEW_SYN_RECV;
+}
+
+// find_socket returns a socket with just those addresses, which the caller must release.
+static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struct tuple *t, bool connecting)
+{
+	struct bpf_sock *sk = look_up_socket(skb, t, false);
 	if (sk && (sk->state == BPF_TCP_LISTEN || (sk->state == BPF_TCP_SYN_SENT) != connecting)) {
 		bpf_sk_release(sk);
 		return NULL;
