@@ -19,7 +19,7 @@ All figures are emulated: real processes in network namespaces, on two cores. Th
 | `8a00573e` took a tunnel for a translated port too. A server there wrote an item and closed. The block got the next item, and was `complete`. | Mended, with a test: it falls back only if the far kernel shows that the handshake is pending. A server could still accept between that look and the reset. That was not seen. |
 | In place, a coflow completed although its server had skipped an urgent byte. A tunnel breaks instead. | That is TCP's own rule. The manual now says so. |
 | `c.connect(...).send(x)` and `c.connect(...).makefile("wb").write(x)` now raise. The upgrade step covered only sockets that are kept. | The step is reworded. |
-| A coflow that was rightly `delivered` can end `unverified`, if its seal lacks `received` and either agent of a connection restarts first. | The manual now says so. |
+| A coflow that was rightly `delivered` can end `unverified`, if its seal lacks `received` and either agent of a connection restarts first. | Left. |
 
 ## Under faults
 
