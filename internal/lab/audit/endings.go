@@ -230,8 +230,9 @@ func (m *merge) checkDoubtHasCause(s *coflowRecord, t *tally) {
 	unheard := func(f flow) bool {
 		return f.isTunnel() && f.out != nil && (m.restartedDuring(f.src, home, life) || m.silentUntilIdle(f.src, life) || m.exitFellSilent(&f, life))
 	}
+	hasConnection := slices.ContainsFunc(s.flows, func(f flow) bool { return f.isTunnel() })
 	namedUnheard := func(c record.Call) bool {
-		return c.Entrance != nil && (m.restartedDuring(*c.Entrance, home, life) || m.silentUntilIdle(*c.Entrance, life))
+		return hasConnection && c.Entrance != nil && (m.restartedDuring(*c.Entrance, home, life) || m.silentUntilIdle(*c.Entrance, life))
 	}
 	if !m.brokeConnection(s, shown.End) && !slices.ContainsFunc(s.flows, unheard) && !slices.ContainsFunc(s.calls, namedUnheard) {
 		t.breach(shown.End, "coflow %d is unverified, though no fault had touched a connection of it or an entrance: %s", s.id, shown.Reason)

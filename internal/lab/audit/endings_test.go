@@ -389,3 +389,48 @@ func TestADeafHomeIsACauseOfDoubtOnlyIfItHasMissedAnEntrancesRestart(t *testing.
 		plant{"another host has restarted", "is unverified", ended(3, 2, sec, 9*sec)},
 	)
 }
+
+// The registration names host 2, which has no connection.
+func TestANamedEntranceIsACauseOfDoubtOnlyIfItRestartsOrStaysSilent(t *testing.T) {
+	during := func(effect record.Effect, host coflow.Host, from, to coflow.Time, flow coflow.FlowID) func(*scene) {
+		return func(s *scene) {
+			s.run.Idle = 20 * sec
+			j := s.job("ads")
+			s.history.Calls[len(s.history.Calls)-1].Entrance = new(coflow.Host(2))
+			f := j.unnamed(sec, coflow.FlowKey{Flow: flow}, 0, 1)
+			f.serve(sec, 2*sec, 1)
+			f.end(2*sec+ms, true, true)
+			s.fault(effect, from, to, host)
+			j.call(25*sec, record.Call{Op: record.Get, Coflow: j.id, State: coflow.Unverified, Reason: "no word"})
+		}
+	}
+	const tunnel = coflow.FirstTunnelFlow
+	catches(t, report.CompleteAfterAck, 30*sec,
+		plant{"it restarts", "", during(record.AgentKilled, 2, 4*sec, 5*sec, tunnel)},
+		plant{"it is silent for the idle time-out", "", during(record.AgentCut, 2, 4*sec, 26*sec, tunnel)},
+		plant{"for less", "is unverified", during(record.AgentCut, 2, 15*sec, 26*sec, tunnel)},
+		plant{"it restarts later", "is unverified", during(record.AgentKilled, 2, 26*sec, 27*sec, tunnel)},
+		plant{"another host restarts", "is unverified", during(record.AgentKilled, 3, 4*sec, 5*sec, tunnel)},
+		plant{"the coflow has only a stream", "is unverified", during(record.AgentKilled, 2, 4*sec, 5*sec, 0)},
+	)
+}
+
+// The job seals at 1 s, and hears at 5 s that its coflow is delivered.
+func TestDeliveredWhileATunnelIsNot(t *testing.T) {
+	tunnel := func(opened, read coflow.Time, arrived coflow.Bytes) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			f := j.unnamed(opened, coflow.FlowKey{Flow: coflow.FirstTunnelFlow}, 0, 1)
+			f.atSender(opened, record.Closed, 1e9, 0)
+			f.frame(read, arrived)
+			f.end(read+ms, arrived == 1e9, arrived == 1e9)
+			j.call(sec, record.Call{Op: record.Seal, Coflow: j.id, End: 5 * sec, State: coflow.Active, Sealed: true, Delivered: true})
+		}
+	}
+	catches(t, report.CompleteAfterAck, 10*sec,
+		plant{"it has been read", "", tunnel(500*ms, 4*sec, 1e9)},
+		plant{"it is read just afterwards", "shown delivered while its tunnel", tunnel(500*ms, 5010*ms, 1e9)},
+		plant{"it has broken", "delivered only", tunnel(500*ms, 4*sec, 100)},
+		plant{"it came after the seal", "", tunnel(2*sec, 8*sec, 1e9)},
+	)
+}
