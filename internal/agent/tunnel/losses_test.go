@@ -417,6 +417,27 @@ func TestASealOfFlowsAloneHidesNoConnection(t *testing.T) {
 	}
 }
 
+// K61. A job that registers no entrance and seals only flows has said that those are the whole coflow.
+func TestAConnectionThatASealOfFlowsLeavesOutIsResetAndReported(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	b.coflow = must(b.job.Register(b.ctx, client.Registration{}))
+	entrance := b.openOnce()
+	mendNear, mendFar := must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))
+	near, far := b.connect(entrance, b.listen(allowedPort))
+	must(near.Write(noise(fitsInSocket)))
+	b.check(near.CloseWrite())
+	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{}))
+	b.check(errors.Join(mendNear(), mendFar()))
+	b.expect(entrance, tunnel.Broken, tunnel.CoflowClosed)
+	b.expectReset("the client", near)
+	b.awaitReset(far)
+	b.expectReset("the server", far)
+	if ended, err := b.job.Wait(b.ctx, b.coflow.ID); ended.State != client.Failed {
+		t.Errorf("the coflow is %v (%v)", ended.State, err)
+	}
+}
+
 // K61. A seal of flows could complete the coflow meanwhile.
 func TestAPlainTicketOpensNoConnectionOfWhichNoLeaderCanHear(t *testing.T) {
 	t.Parallel()
