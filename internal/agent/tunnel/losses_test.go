@@ -1,6 +1,7 @@
 package tunnel_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -435,6 +437,27 @@ func TestAConnectionThatASealOfFlowsLeavesOutIsResetAndReported(t *testing.T) {
 	b.expectReset("the server", far)
 	if ended, err := b.job.Wait(b.ctx, b.coflow.ID); ended.State != client.Failed {
 		t.Errorf("the coflow is %v (%v)", ended.State, err)
+	}
+}
+
+// The registration names only h2, and the upload is from h0.
+func TestASealOfFlowsAloneHidesNoConnectionOfAnUnlistedEntrance(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K61", Symptom: "the coflow is complete", Parallel: true}) {
+		return
+	}
+	c := cluster.ForTest(t, cluster.Options{Hosts: 3, Members: 1, Capacity: capacity, Faulty: true, Edit: func(c *config.Cluster) {
+		c.TunnelPorts = config.Ports{{First: allowedPort, Last: allowedPort}}
+	}})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	job := c.Client(cluster.DefaultTenant, 2)
+	b := &testbed{t, c, ctx, job, must(job.Register(ctx, client.Registration{Entrances: []string{"h2"}}))}
+	must(b.Inject(ctx, fault.CutAgent, 0))
+	must(b.Inject(ctx, fault.CutAgent, 1))
+	time.Sleep(200 * time.Millisecond) // The processes hear of that.
+	b.abandonUpload()
+	if cf, _ := job.SealAndWait(ctx, b.coflow.ID, client.Seal{}); cf.State == client.Complete {
+		t.Error("the coflow is complete, and its server has read nothing")
 	}
 }
 
