@@ -88,6 +88,37 @@ Nothing had to be restored. But `make test` failed in a fresh clone, on two test
 - `TestTokens` tries every call, and met three new ones. `ListInferred` and `GetUsage` are for tenants, and show each only its own rows. `HandOver` takes an agent's pass, and must now refuse both a stranger and a tenant.
 - `TestImpostors` waited for a line of the log that had been reworded. It names the host by number alone now, and the refusal is checked as before.
 
+## The third reading
+
+A third reader, who wrote none of them, read the changes to tests, audits and benchmarks from `974da5bf` to `6a638fb3`. The runs were real processes on one machine, unless they are called simulated. What this reader added lacks a second reader.
+
+| change | as strict? |
+| --- | --- |
+| The built-in audit excuses `unverified` after a fault of a registration's entrance. | **No: it gained an excuse, with no test.** That host is the coflow's own, so the promise allows it. But it also excused a coflow of streams. **It no longer does,** and has six plants. The new check of `delivered` for tunnels got four. |
+| K61's marked test went, and so did its entry. | **No.** A ticket that names h2 still opens a tunnel on h0 with no commit. If h0 and the exit are cut off, a seal of streams completes with the upload unread. **The entry is back, and that case has a marked test.** |
+| `AConnectionThatASealOfFlowsLeavesOutIsResetAndReported` went. | **No.** Its successor closes the server itself, and checks no reset. **It is back,** now also demands `failed`, and passed eight runs. |
+| T210's test keeps its socket. Eight Python cases close what they left open, or expect a reset. | **Narrower.** The old program, which fails after `connect().sendall()`, still ends cleanly. Accepted, since it cannot write more. The changelog has a step for the rest. |
+| T220's test demands `io.EOF`, and the error from `Confirm`. | **Reversed, but the test was wrong.** The reader has every byte, and `exactly_once` lets only the writer see an error. |
+| D121's test lost its mark and its skip. | Stricter. What is left has a marked test for silent hosts, and none for a lost disk. |
+| `fa2d3fc0` waits for the answer to arrive, and not for 100 ms. | **A fault test's timing changed, but the test was wrong.** P110 promises no floor for 200 ms, so the reset could destroy the answer. The assertions are the same. |
+| `AJobOutlastsItsHome` waits for a new quota. | **Its wait changed after a failure.** Accepted: it kept its assertion, and checks each ID on the way. |
+| The outside audit's jobs with connections name an entrance, which is also their home. | **Narrower, with the same checks.** Its load no longer opens connections with plain tickets, so the agents' new commit of an entrance meets no faults under load. Nor does it in the benchmarks. Not restored. |
+| Three of its stories, the tunnels' testbed and some tests of outages name an entrance too. | **Narrower, like P13.** Their assertions are the same. `manners` still seals without h2, and demands the wait for it. |
+| `AUDIT_SPINNER_NICE` | **An easier condition, added after failures.** It is off by default, and the failures are listed as T343. |
+| T91's marked test has 400 coflows, and not 200. | **Its load changed,** since 200 sometimes passed. The passing test has 160. The manual's bound is about 180, which passed three runs with gaps of up to 0.92 s. |
+| `GoingAroundGainsNothing` has a new case with 150 connections. | Stricter. It lies within T342's bound, so no test shows that limit. |
+| `bench control` starts one agent a millisecond on each worker. | **Easier.** They dialled at once, so figures of the start cannot be compared with older ones. |
+| Three tests of renewals went with `Planner.Renew`. | Yes, but for one case: **a first lease now waits until its report is read.** |
+| `AHomeCallsNoConnectionDelivered` went. | Yes. Homes now do that, and its successor has such seals with an open tunnel. |
+| `87e5b056`: the benchmark's reader no longer peeks. | Yes. An agent that was made to confirm on arrival, and not on reading, broke `complete_after_ack` in `AWorkloadPlaysInPlace`. |
+| C90 and G81 lost their marks. | Stricter. What is left of C90 has no test. |
+| Parents run in parallel, and nodes skip the race detector's sleep at exit. | Yes. No timed test is among them, and the bound on testbeds is the same. Under `-race`, an orderly restart is a second shorter. |
+| The lab's clients set `WaitForCommits`. | Yes, that keeps the old meaning. Few tests use the new default. |
+| The simulator follows the product's changes. Tests moved, formats were pinned, and Kubernetes' job spreads its reducers. | Yes. One sample of an unreleased lease went with its field. |
+
+With a part of its mend undone, the tests of each of K61, T210, T320 and T331 failed. Those of T321 and T330 were only read.
+**G82's simulated `ACrowdAtTheKernelsFloorKeepsToAFullPort` passes without the lots' token bucket,** and no test keeps seed 940011 or 940034.
+
 ## A fresh clone on two cores
 
 That reader ran the README's commands as an ordinary user, with an empty build cache, on a machine whose load was 50 to 180. These are real processes, one run each.

@@ -60,7 +60,7 @@ type Result struct {
 	Elections uint64 `json:"elections"`
 
 	// These cover the whole run, the failover included.
-	StartMS        float64 `json:"start_ms"`             // from when the agents dialled, all at once, until all had their connections and a lease
+	StartMS        float64 `json:"start_ms"`             // from when the agents began to dial, until all had their connections and a lease
 	StartLagMS     float64 `json:"load_lag_at_start_ms"` // the p99 of how late the synthetic agents were before the window
 	LeasesExpired  int64   `json:"leases_expired"`
 	ExpiredAtStart int64   `json:"leases_expired_at_start"` // those of them that did before the window, when the load is busiest
