@@ -28,6 +28,9 @@ func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
 			if err == nil && s.locked.IsOffered(key) {
 				err = s.accept(key, from, h, ticket, badTicket)
 			}
+			if err != nil && s.cutOff[claimName{h.Tuple.Mirror(), h.Serial, from}] {
+				err = fmt.Errorf("%w; %w", err, errSocketLost)
+			}
 			if err != nil {
 				s.locked.Refuse(key, refusalMark+err.Error())
 			}

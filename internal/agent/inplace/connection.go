@@ -116,7 +116,7 @@ func isBroken(st clamp.State) bool {
 
 // isLost reports whether the socket has surely ended, and its peer may never hear of that from TCP.
 func (c *connection) isLost(st clamp.State) bool {
-	return (isBroken(st) || c.strandsPeer(st)) && !c.IsOutOfSight() || st.Has(clamp.Gone) && c.Pod.IsCutOff()
+	return (isBroken(st) || c.strandsPeer(st)) && !c.IsOutOfSight() || st.Has(clamp.Gone) && c.IsCutOff()
 }
 
 // strandsPeer reports whether the peer has bytes for a socket that is gone. They get no credit, and so cause no reset.

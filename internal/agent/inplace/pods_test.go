@@ -325,10 +325,11 @@ func TestPodsOnARemovedHostAreLeftAlone(t *testing.T) {
 // No reset can leave such a pod, so only its agent can tell the far host.
 func TestNothingRunsFreeTowardsAPodThatHasLostItsInterface(t *testing.T) {
 	movesLittle(t)
-	for name, c := range map[string]struct{ isServer, isKilled bool }{
-		"its client is killed": {false, true},
-		"its server is killed": {true, true},
-		"its file is removed":  {false, false},
+	for name, c := range map[string]struct{ isServer, isKilled, hasNoAgent bool }{
+		"its client is killed":            {isKilled: true},
+		"its server is killed":            {isServer: true, isKilled: true},
+		"its file is removed":             {},
+		"it goes while its agent is dead": {hasNoAgent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testenv.Long(t)
@@ -349,6 +350,10 @@ func TestNothingRunsFreeTowardsAPodThatHasLostItsInterface(t *testing.T) {
 				lost, left = append(lost, p.client), append(left, p.server)
 			}
 
+			restart := func() {}
+			if c.hasNoAgent {
+				restart = b.inject(fault.KillAgent, 0)
+			}
 			b.run(0, "ip", "link", "del", doomed.device)
 			if c.isKilled {
 				for _, conn := range lost {
@@ -358,6 +363,7 @@ func TestNothingRunsFreeTowardsAPodThatHasLostItsInterface(t *testing.T) {
 			} else {
 				b.check(os.Remove(doomed.file))
 			}
+			restart()
 			b.eventually("the pod's connections end", func() bool { return b.metric(0, "in_place_connections") == "0" })
 			b.run(0, "nft", "add chain inet pods in { type filter hook prerouting priority 0; }; add rule inet pods in ip daddr 172.16.0.1 meta length > 200 quota over 25000 bytes counter")
 			var writers sync.WaitGroup

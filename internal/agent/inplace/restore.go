@@ -78,6 +78,7 @@ func (cl *claim) unsave() {
 
 // restoreClaims takes over an earlier agent's claims, each with its note.
 func (s *Service) restoreClaims() {
+	s.cutOff = map[claimName]bool{}
 	saved := map[uint32]savedClaim{}
 	for key, text := range s.kernel.Notes() {
 		s.lastNote = max(s.lastNote, key)
@@ -124,6 +125,9 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 	cl.noteKey = key
 	cl.claimProgress = saved.claimProgress
 	cl.answer(nil)
+	if c.State().Has(clamp.Gone) && c.IsCutOff() {
+		c.service.cutOff[cl.name()] = true
+	}
 	if saved.Closed {
 		cl.sender = &sender{claim: cl, awaits: true, stage: draining}
 	} else {

@@ -68,6 +68,7 @@ func Open(pins string, interfaces []string, pods string) (*Kernel, error) {
 		k.Close()
 		return nil, explain(err)
 	}
+	k.pods.findCutOff(k.pins)
 	_, _ = k.FollowPods() // The next call meets the same failure, and reports it.
 	return k, nil
 }

@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cilium/ebpf/link"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
@@ -62,8 +64,13 @@ func (p *Pod) IsAttached() bool { return p.attached.Load() }
 // Gone is closed once the namespace's file has been removed, or the Kernel closed.
 func (p *Pod) Gone() <-chan struct{} { return p.gone }
 
-// IsCutOff reports whether the pod has gone, and had no working interface by then. Otherwise a namespace may outlive its file.
-func (p *Pod) IsCutOff() bool { return p != nil && p.cutOff.Load() }
+// IsCutOff reports whether the socket's pod has gone, and had no working interface by then. Otherwise a namespace may outlive its file.
+func (c *Conn) IsCutOff() bool {
+	if c.Pod == nil {
+		return c.kernel.pods.cutOffUnseen[c.slot.Namespace]
+	}
+	return c.Pod.cutOff.Load()
+}
 
 func (p *Pod) hasNoLink() bool {
 	var all []net.Interface
@@ -119,6 +126,30 @@ type podSet struct {
 	pattern string
 	all     atomic.Pointer[[]*Pod]
 	tidy    bool // Nothing is left of the pods that have gone.
+
+	cutOffUnseen map[uint64]bool // These cookies' namespaces had lost all their interfaces when this agent started.
+}
+
+// findCutOff goes by the pinned links, which outlive their interfaces.
+func (s *podSet) findCutOff(pins string) {
+	s.cutOffUnseen = map[uint64]bool{}
+	paths, _ := filepath.Glob(filepath.Join(pins, podPrefix+"*")) // tidyUpAfter reports that error.
+	for _, path := range paths {
+		var cookie uint64
+		_, _ = fmt.Sscanf(filepath.Base(path), podPrefix+"%d", &cookie) // No namespace has the cookie 0.
+		others, hasOthers := s.cutOffUnseen[cookie]
+		s.cutOffUnseen[cookie] = (others || !hasOthers) && isDetached(path)
+	}
+}
+
+func isDetached(pin string) bool {
+	pinned, err := link.LoadPinnedLink(pin, nil)
+	if err != nil {
+		return false
+	}
+	defer pinned.Close()
+	info, err := pinned.Info()
+	return err == nil && info.TCX() != nil && info.TCX().Ifindex == 0
 }
 
 // ownNamespace is never closed, since a thread that is in a pod must be able to return.
