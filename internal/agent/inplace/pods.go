@@ -41,11 +41,15 @@ func (s *Service) followPods(ctx context.Context) {
 			s.podFault = fault
 			for _, c := range s.byNumber {
 				if slices.Contains(gone, c.Pod) {
+					c.Refresh() // With no interface, no packet has shown its program's last write.
 					c.Abandon()
 					c.update()
 				}
 			}
 		})
+		for _, pod := range gone {
+			pod.Close()
+		}
 	}
 }
 

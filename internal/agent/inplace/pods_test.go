@@ -402,3 +402,41 @@ func TestANamespaceThatLosesOnlyItsFileKeepsItsConnections(t *testing.T) {
 		b.expectUnscheduled(p)
 	}
 }
+
+// With no interface, no packet shows that a program has written.
+func TestAnAnswerThatNeverLeavesAPodFailsItsCoflow(t *testing.T) {
+	movesLittle(t)
+	for name, c := range map[string]struct{ isKilled, hasNoAgent bool }{
+		"its server is killed":               {true, false},
+		"its server is killed with no agent": {true, true},
+		"its server outlives the file":       {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testenv.Long(t)
+			b := newPodbed(t, false, cluster.Options{Hosts: 2})
+			near, doomed := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
+			p, cf := b.between(near, doomed), b.register()
+			b.check(near.api.Claim(b.ctx, byAddresses(p, cf)))
+			b.transfer(p.client, p.server, 24)
+			restart := func() {}
+			if c.hasNoAgent {
+				restart = b.inject(fault.KillAgent, 1)
+			}
+			b.run(1, "ip", "link", "del", doomed.device)
+			must(p.server.Write([]byte("answer")))
+			if c.isKilled {
+				p.server.Close()
+			}
+			b.check(os.Remove(doomed.file))
+			restart()
+			b.check(b.AwaitLeases(b.ctx))
+			b.eventually("the agent leaves the pod", func() bool {
+				_, err := doomed.api.InPlace(b.ctx)
+				return err != nil
+			})
+			p.client.SetLinger(0)
+			p.client.Close()
+			b.expectFailure(cf, "6 bytes unsent")
+		})
+	}
+}

@@ -15,7 +15,8 @@ SEC("tp_btf/inet_sock_set_state") int on_state(__u64 *arguments)
 		check_connected(sk);
 		return 0;
 	}
-	struct slot *slot = from == BPF_TCP_CLOSE || to == BPF_TCP_CLOSE ? slot_of(sk, &number) : NULL;
+	bool shuts = is_shut_for_writing(to) && !is_shut_for_writing(from);
+	struct slot *slot = from == BPF_TCP_CLOSE || to == BPF_TCP_CLOSE || shuts ? slot_of(sk, &number) : NULL;
 	struct tcp_sock *tp = slot ? bpf_skc_to_tcp_sock(sk) : NULL;
 	if (!slot || !tp)
 		return 0;
@@ -24,6 +25,8 @@ SEC("tp_btf/inet_sock_set_state") int on_state(__u64 *arguments)
 		return 0;
 	}
 	record_program(slot, tp, tp->write_seq, from);
+	if (shuts) // In a pod that has lost its interface, no packet will show what the program has written.
+		return 0;
 	review_obstacle(slot, tp);
 	wake_agent(number, is_shut_for_writing(from) && tp->snd_nxt == tp->write_seq ? GONE | FIN_SENT : GONE);
 	return 0;

@@ -114,7 +114,8 @@ func (p *Pod) restAt(now time.Time) time.Duration {
 	return min(age, longestLookRest)
 }
 
-func (p *Pod) close() {
+// Close lets go of the namespace of a pod that has gone. Nothing can look at its sockets afterwards.
+func (p *Pod) Close() {
 	p.file.Close()
 	close(p.gone)
 }
@@ -173,7 +174,7 @@ func (s *podSet) open(pattern string) error {
 
 func (s *podSet) close() {
 	for _, p := range *s.all.Swap(new([]*Pod)) {
-		p.close()
+		p.Close()
 	}
 }
 
@@ -199,8 +200,8 @@ func (k *Kernel) PodAt(address netip.Addr) *Pod {
 	return nil
 }
 
-// FollowPods attaches the programs in new pods, and returns those that have gone. One pod's failure does not hold up the
-// others. It may run beside other calls.
+// FollowPods attaches the programs in new pods, and returns those that have gone, which the caller must close. One pod's
+// failure does not hold up the others. It may run beside other calls.
 func (k *Kernel) FollowPods() (gone []*Pod, err error) {
 	k.attaching.Lock()
 	defer k.attaching.Unlock()
@@ -210,7 +211,6 @@ func (k *Kernel) FollowPods() (gone []*Pod, err error) {
 	for _, p := range before {
 		if !slices.Contains(pods, p) {
 			p.cutOff.Store(p.hasNoLink())
-			p.close()
 			gone = append(gone, p)
 		}
 	}
@@ -252,7 +252,7 @@ func (k *Kernel) findPods(known []*Pod) (pods []*Pod, err error) {
 		p, failure := openPod(path)
 		err = errors.Join(err, failure)
 		if p != nil && p.cookie == k.namespace {
-			p.close()
+			p.Close()
 		} else if p != nil {
 			pods = append(pods, p)
 		}
@@ -281,7 +281,7 @@ func openPod(path string) (*Pod, error) {
 	if err == nil {
 		return p, nil
 	}
-	p.close()
+	p.Close()
 	if errors.Is(err, syscall.EINVAL) {
 		return nil, nil
 	}
