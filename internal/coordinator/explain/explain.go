@@ -154,11 +154,9 @@ func (q *analysis) limit() (apiv1.Limit, *port) {
 		return apiv1.Limit_LIMIT_FLOOR, p
 	}
 	busy := q.contended((*port).full)
-	if busy == nil {
-		q.uplink = q.fullUplink()
-		if q.uplink != nil {
-			return apiv1.Limit_LIMIT_UPLINK, nil
-		}
+	if u := q.fullUplink(); u != nil && (busy == nil || u.limitsMoreThan(busy)) {
+		q.uplink = u
+		return apiv1.Limit_LIMIT_UPLINK, nil
 	}
 	// Hosts that are short of CPU never fill their ports, and the order still decides who gets what they do carry.
 	// Only a flow's receiving end knows that both of its programs are ready.

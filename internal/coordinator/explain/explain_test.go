@@ -99,6 +99,20 @@ func TestWhatIsBlamed(t *testing.T) {
 		"behind ones that have gone":  {func(s *scene) { s.moves(0.1, 1) }, "NETWORK", "have since finished"},
 		"under fair sharing":          {func(s *scene) { s.meets(9, 1, 0); s.Setup.Settings.Policy = coflow.Fair }, "NETWORK", "shares that with 1 other"},
 		"over its allowance":          {func(s *scene) { s.meets(11, 1, 9); s.receiver().ThrottledTo = 10 }, "ALLOWANCE", "as if it were in queue 10"},
+		"behind an uplink that is nearly as fast as its port": {func(s *scene) {
+			s.inRacks("a", "b", 0.85)
+			s.Setup.Uplinks[0].Capacity = 0.85 * capacity
+			s.moves(0.85, 0.85)
+		}, "UPLINK", "850 Mbps of its 850 Mbps"},
+		"on a port that is fuller than its uplink": {func(s *scene) {
+			s.inRacks("a", "b", 1)
+			s.Setup.Uplinks[0].Capacity = 1.2 * capacity
+			s.moves(1, 1)
+		}, "NETWORK", "it fills the egress port of h0"},
+		"behind an uplink that has halved": {func(s *scene) {
+			s.inRacks("a", "b", 0.125)
+			s.waits()
+		}, "NETWORK", "has lost a link"},
 		"overtaken by a planned giant": {func(s *scene) {
 			s.meets(11, 1, 12)
 			s.rivals[0].Rates[coflow.Ingress] = 1

@@ -32,6 +32,11 @@ func (q *analysis) fullUplink() (fullest *uplink) {
 
 func (u *uplink) part() coflow.Rate { return u.load / u.Uplink }
 
+// limitsMoreThan reports whether the uplink is fuller than a full port on which the coflow waits for no other.
+func (u *uplink) limitsMoreThan(p *port) bool {
+	return len(p.ahead)+p.beside == 0 && min(u.part(), 1) > p.load/p.view.Capacity
+}
+
 // crosses reports whether some of the coflow's backlogged flows must pass an uplink. Reports do not say which flows join
 // which hosts, so it takes ends on both sides of the uplink for a sign of that.
 func (q *analysis) crosses(u *uplink) bool {

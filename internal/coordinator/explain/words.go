@@ -88,7 +88,8 @@ func (q *analysis) verdict(limit apiv1.Limit, p *port) string {
 				"They compete with that traffic as one TCP stream would.", p, speed(outside), speed(p.load), speed(p.view.Capacity))
 		case !p.full():
 			return fmt.Sprintf("The limit is the network: its senders and receivers are ready, but %v carries only %s of its %s. "+
-				"The hosts are short of processor, or their path is too slow or too long for that capacity, which `shufflefair doctor` tests.",
+				"The hosts are short of processor, or their path is too slow or too long for that capacity, which `shufflefair doctor` tests. "+
+				"A rack's uplink that is undeclared or has lost a link looks the same.",
 				p, speed(p.load), speed(p.view.Capacity))
 		case p.rate >= full*p.load:
 			return fmt.Sprintf("The limit is the network: it fills %v, and others take little of that. Only a faster link, or spreading the work over more hosts, would help.", p)
