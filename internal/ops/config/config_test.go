@@ -70,6 +70,8 @@ func TestMistakesSayHowToMendThem(t *testing.T) {
 		{`number = 1`, `number = -1`, "hosts.number must be a whole number"},
 		{`number = 1`, `number = 1.5`, "hosts.number must be a whole number"},
 		{`"h1"`, `1`, "hosts.name must be text in quotes"},
+		{`[settings]`, "dscp = 10\n[settings]", "dscp must be a list of whole numbers"},
+		{`[settings]`, "dscp = [10, 64]\n[settings]", "give two code points from 1 to 63"},
 		{`[settings]`, `[[settings]]`, "settings must be a table"},
 		{`[[tenants]]`, "[in_place]\ninterfaces = 'eth0'\n[[tenants]]", "in_place.interfaces must be a list"},
 		{`10.0.1.2:7403`, `10.0.1.2 :7403`, "look for a space"},

@@ -107,6 +107,8 @@ func describeType(goType string) string {
 		return "a whole number from 0 to 2147483647, with no quotes"
 	case "[]string", "[]trust.TokenHash", "config.Ports", "config.PortRange":
 		return "a list of quoted values, in square brackets"
+	case "[]int":
+		return "a list of whole numbers, in square brackets"
 	case "[]config.Coordinator", "[]config.Tenant", "[]config.Host":
 		return "a list of tables, each under its name in double square brackets"
 	}
