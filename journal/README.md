@@ -168,3 +168,4 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Against release 0.2.0](measurements/against-release-0.2.0.md)
 - 2027-01-08 [Two tests that pass only on crowded cores](measurements/two-tests-that-pass-only-when-crowded.md)
 - 2027-01-08 [The targets of homes, and why five are missed](measurements/the-targets-of-homes.md)
+- 2027-01-08 [The targets of the kernel's path](measurements/targets-of-the-kernel-path.md)

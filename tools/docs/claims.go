@@ -140,7 +140,6 @@ func longPaths(t *table) {
 
 func plainTCP(t *table) {
 	againstTCP(t, shapedRuns...)
-	t.claim("`crowded` with 8% of headroom, not 3%: mean CCT, ms", t.find(results.Emulated, "roomy-crowded", "in-place").figure("cct_ms"), noTarget, "", "")
 	beside := t.emulated("outside").over(t.find(results.Emulated, "outside", "tcp"), "cct_ms")
 	t.row("A lone flow beside unscheduled TCP: CCT over TCP's", "", beside, "", "")
 }

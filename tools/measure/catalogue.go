@@ -86,7 +86,6 @@ func emulations() []results.Run {
 		add(name, "default", workload, shaped+" --headroom 0.03")
 		add(name, "tcp", workload, shaped+" --plain-tcp cubic")
 	}
-	add("roomy-crowded", "in-place", crowded, shaped+" --headroom 0.08 --transports in-place --congestion cubic")
 	add("busy-crowded", "in-place", crowded, inPlace+" --busy-cores")
 	add("busy-crowded", "default", crowded, shaped+" --headroom 0.03 --busy-cores")
 	add("busy-crowded", "tcp", crowded, shaped+" --plain-tcp cubic --busy-cores")
