@@ -8,7 +8,7 @@ All figures are emulated, on 32 virtual cores (AMD EPYC), by `go run ./tools/mea
 
 ## The targets
 
-Only the last two rows were measured after [signals were charged their own length](../decisions/signals-charged-as-data.md). Rows marked † are from [the design's first runs](../decisions/in-band.md#measured), some on fewer cores.
+Only the last two rows date from after [signals were charged their own length](../decisions/signals-charged-as-data.md). Rows marked † are from [the design's first runs](../decisions/in-band.md#measured), some on fewer cores.
 
 | | target | figure | commit | verdict, and the cause of a miss |
 | --- | --- | --- | --- | --- |
@@ -23,7 +23,7 @@ Only the last two rows were measured after [signals were charged their own lengt
 | 100 Gbps with 8 connections, Gbps | ≥ 0.95 of plain TCP's best | 52 to 57, against 63 to 91 | † | **Missed.** TCP waited for its window. Another machine gave 99.1. |
 | the same with 200 | the same | 92 to 98 | † | Met against that 91. |
 | busy cores: one link, Gbps | ≥ 24 | 20.6 to 24.5 in one run; two were stopped | † | **Missed.** Not traced. |
-| busy cores: `crowded`'s mean CCT over plain TCP's | ≤ 0.7 | 3.64; 3.17; 3.80 | `0a975b3f` | **Missed.** The one process that plays all jobs [gets 3 cores and needs 5](../decisions/what-a-claim-costs.md#where-that-leaves-it). Signals were still overcharged. |
+| busy cores: `crowded`'s mean CCT over plain TCP's | ≤ 0.7 | 3.64; 3.17; 3.80 | `0a975b3f` | **Missed.** The one process that plays all jobs [gets 3 cores and needs 5](../decisions/what-a-claim-costs.md#where-that-leaves-it). |
 | `peak` on 50 hosts: small p99 | ≤ 3.5 | 17.9; 16.6; 27.7 | `558c7803` | **Missed.** It was 81, and streams have 8. A small coflow's ending alone takes 6 ms, and TCP takes a held segment for congestion. Their shares were not measured. |
 | its makespan over plain TCP's | ≤ 1.02 | 1.11; 1.10; 1.11 | `558c7803` | **Missed.** It was 1.21, and streams have 1.07. Headroom explains 0.03. The rest was not traced. |
 
@@ -55,9 +55,21 @@ An earlier machine lost 19 to 46% of its processor time to its host, and its cor
 | --- | --- | --- | --- |
 | `crowded` | 7,156; 19,460; 9,448 | 8,579; 11,460; 3,783 | 2,418; 1,473; 1,216 |
 | `habits` | | 5 unfinished; 21,870; 9,691 | 1,554; 957; 931 |
-| `crowded`, busy cores, not repeated | | stopped after 70 s | |
+| `crowded`, busy cores | | stopped after 70 s | |
 
 They do show that a lack of cores costs this path far more than plain TCP. All nine runs in place that ended ran out of open files, and `progress` broke in eight.
 **`complete_after_ack` broke in the first run of `habits`.** Only the verdict was kept, so we do not know whether the product or the benchmark's record was wrong.
 
 On that machine `TestAShaperChargesASignalOnlyItsOwnLength` passed at `a8b12b5c`. Copied into `974da5bf` it failed, with 3,201,182 bytes charged for 2,460,220.
+
+## Racks and busy cores
+
+These rounds ran at `c27a6e29` on a third machine. Only the second is trusted, and is in `docs/results`. There was no time to repeat the others.
+
+| the cores' wait over the round's length | `racks` in place: mean CCT, ms; small p99 | plain TCP | `crowded` in place on busy cores |
+| --- | --- | --- | --- |
+| 11 | stopped after 70 s | stopped after 50 s | |
+| 0.04 | 265; 17.9 | 428; 60.8 | |
+| 1.2 | 298; 35.1 | 433; 59.4 | 4,194; 2,189, and out of open files |
+
+So `racks` fell from 1.13 of plain TCP's mean to 0.62, and just misses its target of 0.6. Nothing suggests that the mend helps on busy cores.
