@@ -60,3 +60,4 @@ Both ways went on at the new rate when the uplink halved, and `explain` named th
 
 `workload racks --hosts 6 --rack-hosts 3 --oversubscription 2 --load 0.7 --length 65s --seed 31` then ran with `--scale 250 --links 1 --headroom 0.03 --congestion cubic`,
 and `--faults halve-uplink@10s+15s,kill-leader@15s+3s,kill-coordinators@35s+5s,kill-agent@48s+2s`. These runs say nothing of speed.
+All nine promises were checked and held in each of five: `--dscp` and `--undeclared`, each by streams and in place, and in place with neither. The longest pause was 0.42 s, and no tenant was over 0.03 s short.

@@ -18,7 +18,21 @@ All runs are emulated, with `AUDIT_IN_PLACE=1` on seven cores of a machine whose
 | 890 | `6878ebc0` | passed |
 | 891 | `f18d60f0` | passed |
 
-## On busy cores the audit does not pass (T343)
+These came later. Every run is listed, and those marked *plain* had no connections in place.
+
+| seed | commit | verdict |
+| --- | --- | --- |
+| 893, plain | `a8b12b5c` | passed |
+| all 29 stories, plain | `a8b12b5c` | passed |
+| 894, plain; 895 | `6a638fb3` | passed |
+| all 36 stories | `19a3566e` | passed |
+| 901, 903, 905, 907, 909; 902 and 906, plain | `abd320c1` | passed |
+| 911; 904, 908 and 910, plain | `dd8be58d` | passed |
+| 913, 915 | `c27a6e29` | passed |
+
+## On busy cores the audit passes only if there are enough of them (T343)
+
+**On 15 cores, each with a spinning process, seed 892 passed** at `ddacd463`. Applications waited for a core for 3.1% of the run, no coflow stood still for over 0.43 s, and no count was over 0.51 s behind. That is one run. The rest of this section is of seven cores.
 
 `AUDIT_BUSY_CORES=1` adds a spinning process on each core, and gives the agents `--real-time`. No run had a wrong byte, a false `complete` or a lost registration, or broke `floor`, `tenant_share` or `no_silent_drop`.
 
@@ -39,7 +53,19 @@ The nice values were tried after the first failures, in order to find who was st
 - **`service_rollback` is real.** Starved coordinators changed their leader with no fault, and showed counts up to 2.2 s old. They have no real-time class.
 - **`progress`:** each violation that was printed was a stream's, whose reader had waited for a core for 0.4 s or more of it. The promise excuses only single stalls of over 100 ms.
 
-Seven cores are too few for this. In a sample of 888 the cluster and the audit took 97% of them, and the spinning processes 3%. So these runs show an overloaded machine, and leave open whether the promises hold on one that is merely full. No run had more cores.
+Seven cores are too few for this. In a sample of 888 the cluster and the audit took 97% of them, and the spinning processes 3%. So these runs show an overloaded machine, and not one that is merely full.
+
+## Torture in place
+
+These are simulated at `a8b12b5c`, at full scale. No promise broke, but `torture` failed four of the 60 seeds.
+
+| seeds | transports | passed | the others |
+| --- | --- | --- | --- |
+| 11 to 30 | in place | 18 | In 14 and 19, eight jobs gave up after their fourth coflow. Each of those ended, failed or unverified, while hosts rebooted or agents restarted. |
+| 990000 on | in place | 19 | 990013 lasts 25 simulated hours, and is void for `registration_durable`. |
+| 2400000 on, with racks | in place and streams | 19 | 2400007 lasts 18, and is void in the same way. |
+
+Seed 4 with both transports fails as 14 and 19 do. Why those two runs are void was not traced.
 
 ## Other results
 
