@@ -24,6 +24,7 @@ The entry is an ordinary repeat of the registration, so the log has no new comma
 
 We first let such a host count as a named entrance. A seal of streams then waited for its open connections, where 0.2.0 resets them and fails. So that seal now keeps its meaning, and also asks those hosts.
 A list of entrances remains the job's word. If it uses that ticket on another host, its seal must name that one.
+Otherwise the coflow can complete without that host's connections, if the host is cut off. The leader then knows just what it would if the host were a bystander. Only a commit before each host's first connection could tell them apart, and every executor of every Spark stage would wait for that, also through an outage.
 
 ## D121: a restore forgets that commit
 

@@ -5,14 +5,14 @@
 Status: current
 
 A reader who wrote none of the code repeated [the check of pods under faults](a-reader-of-pods-and-connectors.md#pods-under-faults), and tried racks as an operator.
-`complete_after_ack` broke in one case, which is mended. `port_capacity` breaks in one, which stays. All figures are emulated, on three cores.
+`complete_after_ack` broke in one case, which is mended. `port_capacity` broke in one, whose later mend has a test but has not been through this check. All figures are emulated, on three cores.
 
 ## What was found
 
 | finding | outcome |
 | --- | --- |
 | A pod loses its interface, its server writes an answer, and the pod goes. No packet shows that write, so the coflow **completed** without it. One coflow of seed 3102 looked so, and a test then showed it. | Mended. The kernel notes what was written when a socket is shut, and the agent looks once more before it leaves a pod. |
-| A pod loses its interface and goes while its agent is dead. Half a second after that agent returns, its port takes **233 to 276%** of its capacity: 4 times of 4. | Open, as T320. [Its mend](../decisions/pods.md#when-a-pod-loses-its-interface-first) leaves this case out. The pod's pinned links might show that its interface is gone; that was not tried. |
+| A pod loses its interface and goes while its agent is dead. Half a second after that agent returns, its port takes **233 to 276%** of its capacity: 4 times of 4. | This was the rest of T320. `dd8be58d` [mends it](../decisions/pods.md#when-a-pod-loses-its-interface-first), and these runs were not repeated. |
 | `explain` blamed a port that carried 74 of 92 Mbps, and not the uplink with 74 of 74. | Mended: the fuller one is named, unless the coflow has rivals on the port. |
 | An uplink halves and nobody says so, or none is declared. `explain` names a host's port. | Left. For a port with room, it now says that an uplink looks the same. |
 | Over VXLAN only the inner header was marked. With `tos inherit` the outer one was too. | The manual says so. |
