@@ -471,6 +471,11 @@ func (cl *claim) holdsWindow() bool {
 	return !cl.closed || cl.sender != nil && cl.sender.stage != finished
 }
 
+// awaitsLastRead is like awaitsReader, but holds as soon as the end is known, while bytes are still on their way.
+func (cl *claim) awaitsLastRead() bool {
+	return cl.awaitsReader() || cl.receiver != nil && cl.receiver.released && !cl.receiver.finished
+}
+
 func (cl *claim) awaitsReader() bool {
 	return cl.receiver != nil && cl.receiver.finished && !cl.receiver.taken
 }

@@ -138,7 +138,7 @@ func (c *connection) awaitEnds(st clamp.State) (missed bool) {
 			}
 			missed = missed || passed(st.Acked, c.State().Acked, end) || passed(st.Sent, c.State().Sent, end)
 		}
-		if r := cl.receiver; cl.awaitsReader() && !reads {
+		if r := cl.receiver; cl.awaitsLastRead() && !reads {
 			reads = true
 			end := r.ruler.Start + clamp.Seq(r.end())
 			c.Await(clamp.Read, end)

@@ -23,6 +23,7 @@ type receiver struct {
 	markNumber coflow.FlowID
 	from       coflow.Bytes // The flow begins at this offset in the claim.
 	announced  coflow.Bytes // So many have been counted as the coflow's service.
+	released   bool         // The sender has said where the flow will end.
 	finished   bool         // The sender has announced its last byte.
 	taken      bool         // The program has read that byte.
 	gone       bool         // See header.
@@ -35,8 +36,8 @@ type receiver struct {
 	askedAt    coflow.Time
 }
 
-// end is the offset in the claim up to which the sender has announced bytes.
-func (r *receiver) end() coflow.Bytes { return r.from + r.in.Announced() }
+// end is the offset in the claim at which a flow ends that is released or finished.
+func (r *receiver) end() coflow.Bytes { return r.from + r.in.Foretold() }
 
 // receive replaces the claim's inbound flow, which its sender must have given up.
 func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
@@ -89,6 +90,11 @@ func (r *receiver) Announced() {
 		r.claim.conn.service.locked.Core().Count(r.in, n)
 		r.mark(r.claim.conn.State())
 	}
+	if cl := r.claim; r.in.Released() && !r.released && !r.finished && !cl.Ours {
+		r.released = true
+		cl.close()
+		cl.conn.update()
+	}
 }
 
 func (r *receiver) Asked() {
@@ -132,10 +138,14 @@ func (r *receiver) Finished() {
 func (r *receiver) confirm(st clamp.State) {
 	cl := r.claim
 	r.mark(st)
+	locked := cl.conn.service.locked
+	unread := r.end() - r.ruler.offset(st.Read, st.ReceivedTotal)
 	if !r.finished {
+		if r.released && unread <= 0 {
+			locked.Core().FinishReleased(locked.Now(), r.in)
+		}
 		return
 	}
-	unread := r.end() - r.ruler.offset(st.Read, st.ReceivedTotal)
 	missing := r.end() - r.ruler.offset(st.Received, st.ReceivedTotal)
 	r.taken = r.taken || unread <= 0 || !cl.isJudged()
 	switch {
@@ -149,7 +159,6 @@ func (r *receiver) confirm(st clamp.State) {
 		if cl.isJudged() && cl.Ours { // The other host may forget the claim now, so no later agent must ask about it.
 			cl.unsave()
 		}
-		locked := cl.conn.service.locked
 		locked.Core().Confirm(locked.Now(), r.in)
 	}
 }

@@ -61,7 +61,7 @@ func (s *sender) drain() {
 }
 
 // follow brings the sender up to date. Its flow ends only when the peer's TCP has all its bytes, and any FIN, or when the
-// connection has ended.
+// connection has ended. A release is told at once, so that the other host can see that end for itself.
 func (s *sender) follow(st clamp.State) {
 	cl := s.claim
 	if st.Has(clamp.FinSent) {
@@ -88,8 +88,12 @@ func (s *sender) follow(st clamp.State) {
 	if s.flow == nil {
 		s.open(st)
 	}
-	if f, locked := s.flow, cl.conn.service.locked; f != nil && s.stage == finished {
+	switch f, locked := s.flow, cl.conn.service.locked; {
+	case f == nil:
+	case s.stage == finished:
 		locked.Core().FinishLane(locked.Now(), f.out, cl.Size-f.from)
+	case cl.closed && cl.Ours && cl.isJudged() && !st.Has(clamp.FinSent) && cl.conn.InBand(): // Without signals, the floor needs both ends held.
+		locked.Core().ReleaseLane(locked.Now(), f.out)
 	}
 }
 

@@ -116,6 +116,7 @@ const (
 	Napping                       // from the receiver: its reader has lately left bytes unread for a while
 	Congested                     // the path to the author from this message's recipient is congested
 	SeesUplinks                   // the author has no declared rack, and has lately seen queues that lie between hosts
+	Released                      // on a lane's Ask: the program has given the connection up, and Ready will be the flow's end
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.

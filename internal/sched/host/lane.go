@@ -58,6 +58,7 @@ type laneEnd struct {
 	over      bool         // the flow no longer uses it
 	announced coflow.Bytes // The sender has said that so many bytes were the flow's own.
 	foretold  coflow.Bytes // The sender has said that so many are written.
+	released  bool         // It has said, or is to say, that no more will be.
 	owed      coflow.Bytes // its part of the laneBook's
 
 	relayed  [2]coflow.Bytes // The last signal that was relayed had this Ready, and this limit of its author's.

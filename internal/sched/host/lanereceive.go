@@ -26,6 +26,16 @@ func (in *Inbound) Announced() coflow.Bytes { return in.lane.announced }
 // Foretold is how many bytes are known to be the flow's own, including those that have yet to be sent.
 func (in *Inbound) Foretold() coflow.Bytes { return in.lane.foretold }
 
+// Released reports whether Foretold is the flow's size.
+func (in *Inbound) Released() bool { return in.lane.released }
+
+// FinishReleased says that all bytes of a released flow have come, so that it need not wait for its sender to hear of that.
+func (h *Host) FinishReleased(now coflow.Time, in *Inbound) {
+	if in.usesLane() && in.lane.released {
+		h.finishInboundLane(now, in, in.lane.foretold)
+	}
+}
+
 // Arrived is the offset up to which the flow's bytes have come.
 func (in *Inbound) Arrived() coflow.Bytes { return in.offset }
 
@@ -136,6 +146,7 @@ func (h *Host) takeLaneState(now coflow.Time, in *Inbound, m *wire.Message) {
 	}
 	l.announced = max(l.announced, m.Offset)
 	l.foretold = max(l.foretold, m.Ready)
+	l.released = l.released || m.Flags&wire.Released != 0
 	h.owe(&in.flow, 0)
 	if m.Kind == wire.Ask && m.Text != "" {
 		l.Hear(m.Text)

@@ -143,6 +143,9 @@ func (out *Outbound) describeLane(m *wire.Message) {
 		m.Offset, m.Ready, m.Want = l.Own, l.Own, l.Own
 		if out.phase == resumed { // The receiver can then count what arrives, even if this host dies before its next message.
 			m.Ready = max(l.Own, l.Written)
+			if l.released {
+				m.Flags |= wire.Released
+			}
 		}
 		if l.probeDue && m.Kind != wire.Open {
 			m.Flags, l.probeDue = m.Flags|wire.Probe, false
@@ -163,7 +166,7 @@ func (h *Host) resumeLane(now coflow.Time, out *Outbound, receiver uint64) {
 	}
 	l.receiver = receiver
 	l.relayed = [2]coflow.Bytes{}
-	if l.announced > 0 || out.fin {
+	if l.announced > 0 || l.released || out.fin {
 		h.scheduleAsk(out)
 	}
 	h.LookOut(now, out)
@@ -240,6 +243,15 @@ func (h *Host) mustRepeatAsk(now coflow.Time, out *Outbound) bool {
 func (h *Host) returnStanding(now coflow.Time, out *Outbound) {
 	if l := out.lane; max(l.Limits[lane.Credit], l.Limits[lane.Send]) > out.ready {
 		h.returnBeyond(now, out, out.ready)
+	}
+}
+
+// ReleaseLane says that the flow will end with the bytes that are written now. Its receiver may then confirm it before FinishLane.
+func (h *Host) ReleaseLane(now coflow.Time, out *Outbound) {
+	if out.usesLane() && !out.lane.released {
+		out.lane.released = true
+		h.LookOut(now, out)
+		h.scheduleAsk(out)
 	}
 }
 
