@@ -7,28 +7,26 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 )
 
 // callsAtOnce is how many connections a program keeps to its agent's API.
 const callsAtOnce = 32
 
-// WarmCallers returns a Caller for each host of a cluster that is in a Network. They keep their connections until ctx ends, as
-// a program that makes many calls does, and follow an agent through its restarts.
-func (c *Cluster) WarmCallers(ctx context.Context) (callers []tunnel.Caller) {
-	for host := range c.options.Hosts {
-		transport := &http.Transport{MaxConnsPerHost: callsAtOnce, MaxIdleConnsPerHost: callsAtOnce}
-		transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
-			address, err := c.TunnelAPI(host)
-			if err != nil {
-				return nil, err
-			}
-			return c.options.Network.Dial(ctx, host, address)
+// WarmCaller is for a program on the host of the agent with that socket. It keeps its connections, as a program that makes many
+// calls does, and follows the agent through its restarts.
+func WarmCaller(socket string) tunnel.Caller {
+	transport := &http.Transport{MaxConnsPerHost: callsAtOnce, MaxIdleConnsPerHost: callsAtOnce}
+	transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		address, err := apiBeside(socket)
+		if err != nil {
+			return nil, err
 		}
-		context.AfterFunc(ctx, transport.CloseIdleConnections)
-		callers = append(callers, tunnel.Caller{API: tunnel.DefaultAPI, HTTP: &http.Client{Transport: transport}})
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return sock.Direct(conn), err
 	}
-	return callers
+	return tunnel.Caller{API: tunnel.DefaultAPI, HTTP: &http.Client{Transport: transport}}
 }
 
 // IsRealTime reports whether the first host's agent says that it runs in real time.

@@ -248,8 +248,10 @@ func (c *Cluster) Socket(host int) string {
 }
 
 // TunnelAPI returns the address at which a host's agent takes requests for tunnels. It changes at each restart.
-func (c *Cluster) TunnelAPI(host int) (string, error) {
-	address, err := os.ReadFile(tunnel.AddressFile(c.Socket(host)))
+func (c *Cluster) TunnelAPI(host int) (string, error) { return apiBeside(c.Socket(host)) }
+
+func apiBeside(socket string) (string, error) {
+	address, err := os.ReadFile(tunnel.AddressFile(socket))
 	return strings.TrimSpace(string(address)), err
 }
 

@@ -265,7 +265,7 @@ func (r *run) attempt(ctx context.Context, t transfer, opened func()) error {
 	var sendErr error
 	var writer sync.WaitGroup
 	writer.Go(func() {
-		sendErr = r.player.send(sending, []transfer{t}, opened)
+		sendErr = r.player.send(sending, []transfer{t}, func(error) { opened() })
 		if sendErr != nil {
 			stopReceiving()
 		}

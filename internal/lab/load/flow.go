@@ -28,7 +28,7 @@ type transfer struct {
 	produce coflow.Rate
 	doomed  bool // it is to be aborted at size
 
-	route Route // If set, it replaces the carrier.
+	route Route // If set, it replaces the worker's.
 
 	// Only a Driver sets these.
 	diesAt coflow.Bytes // if not 0, the reader dies once it has taken so many
@@ -48,22 +48,22 @@ func transfers(admission Admission, id int, f workload.Flow) []transfer {
 	return []transfer{first, whole}
 }
 
-func (p *Player) routeOf(t transfer) Route {
+func (p *worker) routeOf(t transfer) Route {
 	if t.route != nil {
 		return t.route
 	}
-	return p.carrier
+	return p.route
 }
 
 // send calls opened once the flow's first attempt is open, or could not be.
-func (p *Player) send(ctx context.Context, attempts []transfer, opened func()) error {
+func (p *worker) send(ctx context.Context, attempts []transfer, opened func(error)) error {
 	from := clock.Now()
 	for _, t := range attempts {
 		app := p.hosts[t.Src].app
 		app.Opened(t.Key, t.Dst)
 		w, err := p.routeOf(t).Send(ctx, t.Stream)
 		if t.Key.Attempt == 0 {
-			opened()
+			opened(err)
 		}
 		if err == nil {
 			if err = p.fill(ctx, w, t, from); err != nil || t.doomed {
@@ -80,7 +80,7 @@ func (p *Player) send(ctx context.Context, attempts []transfer, opened func()) e
 }
 
 // fill writes a transfer's bytes as they are produced, and waits until they have arrived.
-func (p *Player) fill(ctx context.Context, w Sender, t transfer, from coflow.Time) error {
+func (p *worker) fill(ctx context.Context, w Sender, t transfer, from coflow.Time) error {
 	app := p.hosts[t.Src].app
 	for written := coflow.Bytes(0); ; {
 		ready := t.size
@@ -113,7 +113,7 @@ func (p *Player) fill(ctx context.Context, w Sender, t transfer, from coflow.Tim
 
 // awaitOutput waits for a slow producer's next batch, and returns how much there is in all. Batches shrink towards the
 // end, so that a long flow costs few wake-ups and still little is left to send when its last byte appears.
-func (p *Player) awaitOutput(ctx context.Context, t transfer, from coflow.Time) coflow.Bytes {
+func (p *worker) awaitOutput(ctx context.Context, t transfer, from coflow.Time) coflow.Bytes {
 	const shortest, longest = 500 * time.Microsecond, 20 * time.Millisecond
 	now := clock.Now()
 	end := from + t.produce.Time(t.size)
@@ -125,7 +125,7 @@ func (p *Player) awaitOutput(ctx context.Context, t transfer, from coflow.Time) 
 	return min(t.size, t.produce.Over(now-from))
 }
 
-func (p *Player) receive(ctx context.Context, attempts []transfer) error {
+func (p *worker) receive(ctx context.Context, attempts []transfer) error {
 	here := p.hosts[attempts[0].Dst]
 	intake, end := here.inbound.begin(attempts[0].Key.Coflow, attempts[0].Src)
 	defer end()

@@ -37,11 +37,55 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func pipes() *PlainTCP {
-	return must(NewPlainTCP(sample, func(_, _ coflow.Host) (net.Conn, net.Conn, error) {
-		sender, receiver := net.Pipe()
-		return sender, receiver, nil
-	}))
+// pipedHosts is a Carrier with a pool on loopback for each of the sample's hosts.
+type pipedHosts struct {
+	Unscheduled
+	pools [3]*TCPPool
+	Close context.CancelFunc
+	ended sync.Map // By coflow, a channel on which each flow's receiver sends once.
+}
+
+func pipes() *pipedHosts {
+	ctx, stop := context.WithCancel(context.Background())
+	p := &pipedHosts{Close: stop}
+	for h := range p.pools {
+		p.pools[h] = NewTCPPool(ctx, func(dst coflow.Host) (*net.TCPConn, error) {
+			sender, receiver := tcpPair()
+			p.pools[dst].take(receiver)
+			return sender, nil
+		})
+	}
+	return p
+}
+
+func (p *pipedHosts) endings(id coflow.ID) chan error {
+	endings, _ := p.ended.LoadOrStore(id, make(chan error, 10))
+	return endings.(chan error)
+}
+
+func (p *pipedHosts) Send(ctx context.Context, s Stream) (Sender, error) {
+	return p.pools[s.Src].Send(ctx, s)
+}
+
+func (p *pipedHosts) Receive(ctx context.Context, s Stream, to io.Writer) error {
+	err := p.pools[s.Dst].Receive(ctx, s, to)
+	if err == nil {
+		p.endings(s.Key.Coflow) <- nil
+	}
+	return err
+}
+
+func (p *pipedHosts) Abandon(_ context.Context, _ *workload.Coflow, a Admission) {
+	p.endings(a.ID) <- errFlowFailed
+}
+
+func (p *pipedHosts) Finish(_ context.Context, c *workload.Coflow, a Admission) error {
+	for range c.Flows {
+		if err := <-p.endings(a.ID); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func checkTimes(t *testing.T, timings []Timing) {
@@ -53,7 +97,7 @@ func checkTimes(t *testing.T, timings []Timing) {
 	}
 }
 
-func playAll(t *testing.T, carrier Carrier, tcp *PlainTCP) (*Player, []error) {
+func playAll(t *testing.T, carrier Carrier, tcp *pipedHosts) (*Player, []error) {
 	p := must(NewPlayer(sample, carrier, map[coflow.Host]*record.App{0: nil, 1: nil, 2: nil}))
 	p.Play(t.Context(), clock.Now())
 	p.AwaitSenders(100 * ms)
@@ -72,16 +116,16 @@ func TestPlayKeepsWavesPaceAndRetries(t *testing.T) {
 
 // A meddler changes the first flow's bytes on their way to the application.
 type meddler struct {
-	*PlainTCP
+	*pipedHosts
 	change func([]byte) []byte
 }
 
 func (m meddler) Receive(ctx context.Context, s Stream, to io.Writer) error {
 	if s.Src != 0 {
-		return m.PlainTCP.Receive(ctx, s, to)
+		return m.pipedHosts.Receive(ctx, s, to)
 	}
 	var whole bytes.Buffer
-	err := m.PlainTCP.Receive(ctx, s, &whole)
+	err := m.pipedHosts.Receive(ctx, s, &whole)
 	_, wrong := to.Write(m.change(whole.Bytes()))
 	return errors.Join(err, wrong)
 }

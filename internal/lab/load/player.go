@@ -2,6 +2,7 @@
 //
 // A Player acts for some of the hosts: all of them on one machine, or one on each of many. A coflow belongs to the
 // host of its driver, whose player registers it, hands the ticket to the players of its other hosts, and times it.
+// On one machine, a Player may instead drive every job and leave the tasks to an Executor for each host.
 package load
 
 import (
@@ -9,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,14 +24,18 @@ import (
 
 // A Carrier is what moves the jobs' bytes: the scheduler, or something to compare it with.
 type Carrier interface {
+	Registry
+	Route
+}
+
+// A Registry is what a job's driver talks to.
+type Registry interface {
 	// Admit returns once the coflow may send.
 	Admit(ctx context.Context, c *workload.Coflow) (Admission, error)
 	// Finish says that the last flow is open, and returns nil once the coflow is complete.
 	Finish(ctx context.Context, c *workload.Coflow, admission Admission) error
 	// Abandon ends a coflow that can no longer complete.
 	Abandon(ctx context.Context, c *workload.Coflow, admission Admission)
-
-	Route
 }
 
 // A Route carries single streams.
@@ -66,23 +72,18 @@ type Player struct {
 	// Completed, if set before Play, is told of each coflow's completion time. It is called concurrently.
 	Completed func(c *workload.Coflow, cct time.Duration)
 
+	*worker
 	workload *workload.Workload
-	carrier  Carrier
-	hosts    []*hostApps                            // by host; nil for another player's
+	registry Registry
 	handOver func(handOver) (heard <-chan struct{}) // tells the other players
-	alarms   *alarms
-	driver   *Driver // if set, it runs the jobs
+	driver   *Driver                                // if set, it runs the jobs
 
+	executors   *Executors   // If set, they run the tasks.
 	connections *Connections // If set, they carry some of the coflows.
 
 	jobs     []job // beside the workload's coflows
-	flows    sync.WaitGroup
-	sending  atomic.Int64
 	started  atomic.Int64
 	finished atomic.Int64
-
-	mu       sync.Mutex
-	problems []error
 }
 
 // A job is the life of one coflow. Its times are 0 until they have come.
@@ -103,22 +104,23 @@ type handOver struct {
 
 // NewPlayer makes a player for the hosts in apps. A nil App plays its host and records nothing.
 func NewPlayer(w *workload.Workload, carrier Carrier, apps map[coflow.Host]*record.App) (*Player, error) {
-	alarms, err := newAlarms()
+	return newPlayer(w, carrier, carrier, apps)
+}
+
+func newPlayer(w *workload.Workload, registry Registry, route Route, apps map[coflow.Host]*record.App) (*Player, error) {
+	worker, err := newWorker(route, w.Hosts, apps)
 	if err != nil {
 		return nil, err
 	}
-	p := &Player{
-		workload: w, carrier: carrier, handOver: func(handOver) <-chan struct{} { return nil }, alarms: alarms,
-		hosts: make([]*hostApps, w.Hosts), jobs: make([]job, len(w.Coflows)),
-	}
-	for h, app := range apps {
-		p.hosts[h] = &hostApps{app: app, inbound: inboundCoflows{all: map[coflow.ID]*inboundCoflow{}}}
-	}
-	noise()
-	return p, nil
+	return &Player{
+		worker: worker, workload: w, registry: registry, jobs: make([]job, len(w.Coflows)),
+		handOver: func(handOver) <-chan struct{} { return nil },
+	}, nil
 }
 
-func (p *Player) owns(c *workload.Coflow) bool { return p.hosts[p.workload.Driver(c.Tenant)] != nil }
+func (p *Player) owns(c *workload.Coflow) bool {
+	return p.executors != nil || p.hosts[p.workload.Driver(c.Tenant)] != nil
+}
 
 // Play starts this player's coflows at their times, counted from origin, and returns when each has ended or ctx has.
 // Flows may outlive it until Close.
@@ -130,7 +132,7 @@ func (p *Player) Play(ctx context.Context, origin coflow.Time) {
 			p.started.Add(1)
 			jobs.Go(func() {
 				defer p.finished.Add(1)
-				if err := p.drive(ctx, i); err != nil {
+				if err := p.drive(ctx, i); err != nil && !errors.Is(err, errFlowFailed) { // The executor says why.
 					p.noteProblem(ctx, fmt.Errorf("%s: %w", c.ID, err))
 				}
 			})
@@ -146,7 +148,7 @@ func (p *Player) drive(ctx context.Context, i int) error {
 	c := &p.workload.Coflows[i]
 	j := &p.jobs[i]
 	j.asked = clock.Now()
-	admit := p.carrier.Admit
+	admit := p.registry.Admit
 	if p.connections.routeFor(i) != nil {
 		admit = p.connections.Scheduled.admitConnections
 	}
@@ -156,20 +158,7 @@ func (p *Player) drive(ctx context.Context, i int) error {
 	}
 	j.id, admission.delivered = admission.ID, &j.delivered
 	j.admitted = clock.Now()
-	heard := p.handOver(handOver{i, admission, j.due})
-	p.open(ctx, handOver{i, admission, j.due})
-	if p.connections.routeFor(i) == nil {
-		err = p.carrier.Finish(ctx, c, admission)
-	} else {
-		// The seal would turn away a connection that another host has yet to open.
-		select {
-		case <-heard:
-		case <-time.After(absence):
-			p.carrier.Abandon(ctx, c, admission)
-		}
-		scheduled := p.connections.Scheduled
-		err = scheduled.sealAndWait(ctx, c, admission, scheduled.tunnelsSeal(c))
-	}
+	err = p.runTasks(ctx, c, handOver{i, admission, j.due})
 	if err != nil {
 		return err
 	}
@@ -180,81 +169,55 @@ func (p *Player) drive(ctx context.Context, i int) error {
 	return nil
 }
 
-// senderGrace is how long a coflow has to complete after one of its senders has failed.
-const senderGrace = 10 * time.Second
-
-// open starts the ends of a coflow's flows that are here, each wave at its time, and returns once the last is open.
-func (p *Player) open(ctx context.Context, q handOver) {
-	c := &p.workload.Coflows[q.Index]
-	p.jobs[q.Index].ticketAt = clock.Now()
-	route := p.connections.routeFor(q.Index)
-	var opening sync.WaitGroup
-	defer opening.Wait()
-	for id, f := range c.Flows {
-		if f.After > 0 && !p.alarms.await(ctx, q.Due+f.After) {
-			return
-		}
-		if p.hosts[f.Src] == nil && p.hosts[f.Dst] == nil {
-			continue
-		}
-		attempts := transfers(q.Admission, id, f)
-		if _, claimed := p.carrier.(*ClaimedTCP); claimed || route != nil { // The audit knows a connection by its flow's ID.
-			for i := range attempts {
-				attempts[i].route = route
-				attempts[i].Key.Flow += coflow.FirstTunnelFlow
-			}
-		}
-		if p.hosts[f.Dst] != nil {
-			p.flows.Go(func() {
-				if err := p.receive(ctx, attempts); err != nil {
-					p.noteProblem(ctx, fmt.Errorf("%s: %w", c.ID, err))
-					p.carrier.Abandon(ctx, c, q.Admission)
-				}
-				p.jobs[q.Index].lastByte.Store(int64(clock.Now()))
-			})
-		}
-		if p.hosts[f.Src] != nil {
-			opening.Add(1)
-			p.sending.Add(1)
-			p.flows.Go(func() {
-				defer p.sending.Add(-1)
-				err := p.send(ctx, attempts, opening.Done)
-				if err == nil {
-					return
-				}
-				p.noteProblem(ctx, fmt.Errorf("%s: %w", c.ID, err))
-				// The flow may have arrived whole all the same, so it is for the receiver to give up. A receiver on
-				// another machine may never have heard of the flow, and would wait for ever.
-				if p.hosts[f.Dst] == nil && sleep(ctx, senderGrace) {
-					p.carrier.Abandon(ctx, c, q.Admission)
-				}
-			})
-		}
+// runTasks returns nil once an admitted coflow is complete.
+func (p *Player) runTasks(ctx context.Context, c *workload.Coflow, q handOver) error {
+	if p.executors != nil {
+		return p.executors.run(ctx, p.registry, c, &p.jobs[q.Index], q)
 	}
+	heard := p.handOver(q)
+	p.open(ctx, q)
+	if p.connections.routeFor(q.Index) == nil {
+		return p.registry.Finish(ctx, c, q.Admission)
+	}
+	// The seal would turn away a connection that another host has yet to open.
+	select {
+	case <-heard:
+	case <-time.After(absence):
+		p.registry.Abandon(ctx, c, q.Admission)
+	}
+	scheduled := p.connections.Scheduled
+	return scheduled.sealAndWait(ctx, c, q.Admission, scheduled.tunnelsSeal(c))
 }
 
-// noteProblem keeps the first few errors, and any about wrong bytes. Those that come of stopping the run are no news.
-func (p *Player) noteProblem(ctx context.Context, err error) {
-	const few = 5
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if ctx.Err() == nil && len(p.problems) < few || errors.Is(err, ErrWrongBytes) && len(p.problems) < 2*few {
-		p.problems = append(p.problems, err)
-	}
+// open returns once the coflow's flows that have an end here are open.
+func (p *Player) open(ctx context.Context, q handOver) {
+	c, j := &p.workload.Coflows[q.Index], &p.jobs[q.Index]
+	j.ticketAt = clock.Now()
+	p.openStage(ctx, stage{
+		handOver: q, name: c.ID, flows: slices.All(c.Flows), route: p.connections.routeFor(q.Index),
+		received: func() { j.lastByte.Store(int64(clock.Now())) },
+		abandon:  func() { p.registry.Abandon(ctx, c, q.Admission) },
+	})
+}
+
+func (p *Player) isSending() bool {
+	_, elsewhere := p.executors.sum()
+	return p.sending.Load()+elsewhere > 0
 }
 
 // AwaitSenders gives the senders a while to learn what the coordinators have told their jobs already.
 func (p *Player) AwaitSenders(patience time.Duration) {
-	for end := clock.Now() + patience; p.sending.Load() > 0 && clock.Now() < end; {
+	for end := clock.Now() + patience; p.isSending() && clock.Now() < end; {
 		time.Sleep(time.Millisecond)
 	}
 }
 
 // Close waits for the flows that are left, which cancelling the context of Play hastens, and returns what went wrong.
 func (p *Player) Close() []error {
-	p.flows.Wait()
-	p.alarms.timer.Close()
-	return p.problems
+	for _, problem := range p.executors.dismiss() {
+		p.noteProblem(context.Background(), problem)
+	}
+	return p.close()
 }
 
 // Progress is how far a player has come.
@@ -265,13 +228,8 @@ type Progress struct {
 
 // Progress may be called at any time.
 func (p *Player) Progress() Progress {
-	now := Progress{Finished: int(p.finished.Load()), Started: int(p.started.Load())}
-	for _, s := range p.hosts {
-		if s != nil {
-			now.Verified += coflow.Bytes(s.verified.Load())
-		}
-	}
-	return now
+	elsewhere, _ := p.executors.sum()
+	return Progress{Finished: int(p.finished.Load()), Started: int(p.started.Load()), Verified: p.verified() + elsewhere}
 }
 
 // A Timing is what one job saw, in spans from the moment at which it was due. One that never came is 0.

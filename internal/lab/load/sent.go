@@ -2,66 +2,119 @@ package load
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// Each port's connections are read every sentPeriod, unless that would take over a third of a core.
-const sentPeriod = 10 * time.Millisecond
+// Every executor reads, at the same ticks of the machine's clock, how many new bytes its TCP has put out. No link has yet
+// shaped or dropped those. The drivers' process sums the readings by port.
 
-// WatchSent calls see with the rate of each port over sliding windows, until ctx ends. It counts the new bytes that the
-// senders' TCP has put out, which no link has yet shaped or dropped. On an ingress port, those are summed over the senders.
-func (t *ClaimedTCP) WatchSent(ctx context.Context, window time.Duration, see func(coflow.Host, coflow.Side, coflow.Rate)) {
-	ports := make([][2]sentPort, t.scheduled.Workload.Hosts)
-	known := 0
-	for took := time.Duration(0); sleep(ctx, max(sentPeriod, 2*took)); {
-		began := time.Now()
-		for _, pair := range t.madeSince(known) {
-			for side, host := range pair.hosts {
-				ports[host][side].add(pair)
-			}
-			known++
-		}
-		for host := range ports {
-			for side := range ports[host] {
-				if rate, full := ports[host][side].read(window); full {
-					see(coflow.Host(host), coflow.Side(side), rate)
-				}
-			}
-		}
-		took = time.Since(began)
-	}
+// SentWindow is the span over which those sums are taken.
+const SentWindow = 100 * time.Millisecond
+
+// ticksPerWindow is less among many hosts, since their readings take the cores that are being measured.
+func ticksPerWindow(hosts int) int { return min(max(80/hosts, 2), 10) }
+
+// A sentReading is what one host had sent at some moment between two times.
+type sentReading struct {
+	Tick         int64
+	Began, Ended coflow.Time
+	Totals       []coflow.Bytes // by destination
 }
 
-// A sentPort sums the connections that pass one port.
-type sentPort struct {
+// watchSent calls tell with a reading for every tick, until ctx ends. A late one stands for all the ticks that it has missed.
+func watchSent(ctx context.Context, pool *TCPPool, hosts int, alarms *alarms, tell func([]sentReading)) {
+	period := SentWindow / time.Duration(ticksPerWindow(hosts))
+	counter := sentCounter{pool: pool, totals: make([]coflow.Bytes, hosts)}
+	var untold []sentReading
+	for tick := clock.Now() / period; alarms.await(ctx, tick*period); {
+		for reading := counter.read(); tick*period <= reading.Began; tick++ {
+			reading.Tick = int64(tick)
+			untold = append(untold, reading)
+		}
+		if len(untold) >= int(updatePeriod/period) {
+			tell(untold)
+			untold = nil
+		}
+	}
+	tell(untold)
+}
+
+// A sentCounter sums a pool's connections by destination.
+type sentCounter struct {
+	pool        *TCPPool
 	connections []sentCount
-	total       coflow.Bytes
-	meter       netns.Meter
+	totals      []coflow.Bytes
 }
 
 type sentCount struct {
-	pair      *tcpPair
-	handOvers uint32 // This was the pair's count before the last reading.
+	conn      *pooledConn
+	handOvers uint32 // This was the connection's count before the last reading.
 	bytes     coflow.Bytes
 }
 
-// add leaves out what a new connection has sent already, since that may belong to an earlier window.
-func (p *sentPort) add(pair *tcpPair) {
-	p.connections = append(p.connections, sentCount{pair: pair, bytes: netns.Sent(pair.sender)})
-}
-
-func (p *sentPort) read(window time.Duration) (_ coflow.Rate, full bool) {
-	began := time.Now()
-	for i := range p.connections {
-		c := &p.connections[i]
-		if handOvers := c.pair.handOvers.Load(); handOvers != c.handOvers || handOvers%2 == 1 {
-			sent := max(netns.Sent(c.pair.sender), c.bytes)
-			p.total += sent - c.bytes
+func (s *sentCounter) read() sentReading {
+	began := clock.Now()
+	for _, conn := range s.pool.dialledSince(len(s.connections)) {
+		s.connections = append(s.connections, sentCount{conn: conn})
+	}
+	for i := range s.connections {
+		c := &s.connections[i]
+		if handOvers := c.conn.handOvers.Load(); handOvers != c.handOvers || handOvers%2 == 1 {
+			sent := max(netns.Sent(c.conn.socket.TCPConn), c.bytes)
+			s.totals[c.conn.dst] += sent - c.bytes
 			c.handOvers, c.bytes = handOvers, sent
 		}
 	}
-	return p.meter.Add(began, p.total, window)
+	return sentReading{Began: began, Ended: clock.Now(), Totals: slices.Clone(s.totals)}
+}
+
+// A sentLedger holds each host's readings until those of all others have come.
+type sentLedger [][]sentReading
+
+func (l sentLedger) add(host int, readings []sentReading, see func(coflow.Time, coflow.Host, coflow.Side, coflow.Rate)) {
+	l[host] = append(l[host], readings...)
+	ticks := ticksPerWindow(len(l))
+	for !slices.ContainsFunc(l, func(readings []sentReading) bool { return len(readings) <= ticks }) {
+		oldest, newest := l[0][0].Tick, l[0][0].Tick
+		for _, readings := range l {
+			oldest, newest = min(oldest, readings[0].Tick), max(newest, readings[0].Tick)
+		}
+		if oldest == newest {
+			l.sumWindow(ticks, see)
+		}
+		for h, readings := range l {
+			if readings[0].Tick == oldest {
+				l[h] = readings[1:]
+			}
+		}
+	}
+}
+
+// sumWindow times each port's bytes from outside all the readings that counted them, so a late reading makes it err low.
+func (l sentLedger) sumWindow(ticks int, see func(coflow.Time, coflow.Host, coflow.Side, coflow.Rate)) {
+	type port struct {
+		bytes    coflow.Bytes
+		from, to coflow.Time
+	}
+	ports := slices.Repeat([][2]port{{{from: coflow.Never}, {from: coflow.Never}}}, len(l))
+	for src, readings := range l {
+		first, last := readings[0], readings[ticks]
+		for dst, total := range last.Totals {
+			if n := total - first.Totals[dst]; n > 0 {
+				for _, p := range [...]*port{&ports[src][coflow.Egress], &ports[dst][coflow.Ingress]} {
+					*p = port{p.bytes + n, min(p.from, first.Began), max(p.to, last.Ended)}
+				}
+			}
+		}
+	}
+	for host, sides := range ports {
+		for side, p := range sides {
+			see(l[host][ticks].Ended, coflow.Host(host), coflow.Side(side), coflow.Rate(float64(p.bytes)/max(p.to-p.from, SentWindow).Seconds()))
+		}
+	}
 }

@@ -10,26 +10,25 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 )
 
-// Connect makes both ends of a connection between two hosts.
-type Connect func(src, dst coflow.Host) (sender, receiver net.Conn, err error)
-
-// A tcpPool lends each flow a connection to itself, and keeps that warm for the next, as an engine's shuffle does.
+// A TCPPool is one host's Route with no scheduler. It lends each flow a connection to itself, and keeps that warm for the
+// next, as an engine's shuffle does.
 //
-// On a connection, chunks follow one another, each behind its length. A length of 0 or less is a mark, which the
-// receiver answers with a byte.
-type tcpPool struct {
-	connect Connect
+// On a connection, a flow begins with its key. Chunks follow, each behind its length. A length of 0 or less is a mark,
+// which the receiver answers with a byte.
+type TCPPool struct {
+	life context.Context // Its end breaks every connection.
+	dial func(dst coflow.Host) (*net.TCPConn, error)
 
 	mu      sync.Mutex
-	idle    map[[2]coflow.Host][]*tcpPair
-	all     []*tcpPair // It only grows.
-	meeting map[coflow.FlowKey]chan *tcpPair
-	jobs    map[coflow.ID]chan error // Each flow's receiver sends once.
+	idle    map[coflow.Host][]*pooledConn
+	dialled []*pooledConn // It only grows.
+	meeting map[coflow.FlowKey]chan net.Conn
 }
 
 const (
@@ -38,181 +37,199 @@ const (
 	markFlush = -2
 )
 
-type tcpPair struct {
-	hosts            [2]coflow.Host // The index is a coflow.Side.
-	sender, receiver net.Conn
-	buffer           []byte
-	handOvers        atomic.Uint32 // It counts loans and returns, and so is odd while a flow has the connection.
+// shortageGap is how often a task tries again what has failed for want of a file or of an agent.
+const shortageGap = 50 * time.Millisecond
+
+// NewTCPPool makes a pool that lasts until ctx ends.
+func NewTCPPool(ctx context.Context, dial func(dst coflow.Host) (*net.TCPConn, error)) *TCPPool {
+	return &TCPPool{life: ctx, dial: dial, idle: map[coflow.Host][]*pooledConn{}, meeting: map[coflow.FlowKey]chan net.Conn{}}
 }
 
-// newTCPPool makes a first connection between each pair of hosts that the workload uses.
-func newTCPPool(w *workload.Workload, connect Connect) (*tcpPool, error) {
-	t := &tcpPool{connect: connect, idle: map[[2]coflow.Host][]*tcpPair{}, meeting: map[coflow.FlowKey]chan *tcpPair{}, jobs: map[coflow.ID]chan error{}}
-	for _, c := range w.Coflows {
-		for _, f := range c.Flows {
-			pair, err := t.borrow(f.Src, f.Dst)
-			if err != nil {
-				t.Close()
-				return nil, err
-			}
-			t.giveBack(pair)
+// Warm makes a first connection to each of the hosts.
+func (t *TCPPool) Warm(hosts []coflow.Host) error {
+	for _, dst := range hosts {
+		conn, err := t.borrow(dst)
+		if err != nil {
+			return err
+		}
+		conn.giveBack()
+	}
+	return nil
+}
+
+// Serve takes the other hosts' connections until the pool ends.
+func (t *TCPPool) Serve(listener net.Listener) {
+	context.AfterFunc(t.life, func() { listener.Close() })
+	for {
+		if conn, err := listener.Accept(); err == nil {
+			t.take(sock.Direct(conn))
+		} else if !sleep(t.life, shortageGap) {
+			return
 		}
 	}
-	return t, nil
 }
 
-// Close breaks every connection, which is also how streams that are under way are stopped.
-func (t *tcpPool) Close() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, pair := range t.all {
-		pair.sender.Close()
-		pair.receiver.Close()
+func (t *TCPPool) take(conn net.Conn) {
+	context.AfterFunc(t.life, func() { conn.Close() })
+	go t.awaitFlow(conn)
+}
+
+func (t *TCPPool) awaitFlow(conn net.Conn) {
+	var key coflow.FlowKey
+	if binary.Read(conn, binary.BigEndian, &key) == nil {
+		t.meet(key) <- conn
 	}
 }
 
-func (t *tcpPool) borrow(src, dst coflow.Host) (*tcpPair, error) {
-	hosts := [2]coflow.Host{coflow.Egress: src, coflow.Ingress: dst}
-	t.mu.Lock()
-	if idle := t.idle[hosts]; len(idle) > 0 {
-		defer t.mu.Unlock()
-		pair := idle[len(idle)-1]
-		t.idle[hosts] = idle[:len(idle)-1]
-		pair.handOvers.Add(1)
-		return pair, nil
-	}
-	t.mu.Unlock()
-	sender, receiver, err := t.connect(src, dst)
-	if errors.Is(err, syscall.EMFILE) {
-		return nil, fmt.Errorf("%w: each flow under way takes two, so raise ulimit -n or use a lighter workload", err)
-	} else if err != nil {
-		return nil, err
-	}
-	pair := &tcpPair{hosts: hosts, sender: sender, receiver: receiver, buffer: make([]byte, readSize)}
-	pair.handOvers.Add(1)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.all = append(t.all, pair)
-	return pair, nil
-}
-
-func (t *tcpPool) giveBack(pair *tcpPair) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	pair.handOvers.Add(1)
-	t.idle[pair.hosts] = append(t.idle[pair.hosts], pair)
-}
-
-// madeSince returns the connections that follow the first n.
-func (t *tcpPool) madeSince(n int) []*tcpPair {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.all[n:]
-}
-
-// meet gives both ends of a stream the same channel, whichever comes first.
-func (t *tcpPool) meet(key coflow.FlowKey) chan *tcpPair {
+// meet gives a flow's connection and its reader the same channel, whichever comes first.
+func (t *TCPPool) meet(key coflow.FlowKey) chan net.Conn {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if place, ok := t.meeting[key]; ok {
 		delete(t.meeting, key)
 		return place
 	}
-	t.meeting[key] = make(chan *tcpPair, 1)
+	t.meeting[key] = make(chan net.Conn, 1)
 	return t.meeting[key]
 }
 
-func (t *tcpPool) job(id coflow.ID) chan error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.jobs[id]
-}
+var readBuffers = sync.Pool{New: func() any { return new([readSize]byte) }}
 
-// expect comes before a coflow's flows.
-func (t *tcpPool) expect(id coflow.ID, c *workload.Coflow) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.jobs[id] = make(chan error, len(c.Flows))
-}
-
-func (t *tcpPool) awaitReceivers(ctx context.Context, id coflow.ID, c *workload.Coflow) error {
-	for range c.Flows {
-		select {
-		case err := <-t.job(id):
-			if err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-// fail stands in for the receiver of a flow that failed.
-func (t *tcpPool) fail(id coflow.ID) {
+// Receive hands each chunk's bytes on as they come, and reads none beyond it. An agent watches the socket, so a rightful
+// acknowledgement of the last mark comes after the reader's record of the payload, however long the reader is held up in between.
+func (t *TCPPool) Receive(ctx context.Context, s Stream, to io.Writer) error {
+	var conn net.Conn
 	select {
-	case t.job(id) <- errors.New("one of its flows failed"):
-	default:
-	}
-}
-
-// Receive reads chunks up to a mark that ends the stream.
-func (t *tcpPool) Receive(ctx context.Context, s Stream, to io.Writer) (err error) {
-	var pair *tcpPair
-	select {
-	case pair = <-t.meet(s.Key):
+	case conn = <-t.meet(s.Key):
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for err == nil {
+	buffer := readBuffers.Get().(*[readSize]byte)
+	defer readBuffers.Put(buffer)
+	for {
 		var length int32
-		if err = binary.Read(pair.receiver, binary.BigEndian, &length); err != nil {
-			break
+		if err := binary.Read(conn, binary.BigEndian, &length); err != nil {
+			return err
 		}
 		if length > 0 {
-			err = pair.pass(int(length), to)
+			if _, err := io.CopyBuffer(to, io.LimitReader(conn, int64(length)), buffer[:]); err != nil {
+				return err
+			}
 			continue
 		}
-		if length == markEnd {
-			t.job(s.Key.Coflow) <- nil
+		if _, err := conn.Write([]byte{0}); err != nil {
+			return err
 		}
-		if _, err = pair.receiver.Write([]byte{0}); length == markAbort {
+		if length == markFlush {
+			continue
+		}
+		go t.awaitFlow(conn)
+		if length == markAbort {
 			return errors.New("the sender aborted")
-		} else if length == markEnd {
-			break
 		}
+		return nil
+	}
+}
+
+// Send takes a connection.
+func (t *TCPPool) Send(_ context.Context, s Stream) (Sender, error) {
+	conn, err := t.borrow(s.Dst)
+	if err != nil {
+		return nil, err
+	}
+	conn.begin(s.Key)
+	return conn, nil
+}
+
+func (t *TCPPool) borrow(dst coflow.Host) (*pooledConn, error) {
+	t.mu.Lock()
+	if idle := t.idle[dst]; len(idle) > 0 {
+		defer t.mu.Unlock()
+		conn := idle[len(idle)-1]
+		t.idle[dst] = idle[:len(idle)-1]
+		conn.handOvers.Add(1)
+		return conn, nil
+	}
+	t.mu.Unlock()
+	socket, err := t.dial(dst)
+	if errors.Is(err, syscall.EMFILE) {
+		return nil, fmt.Errorf("%w: each flow under way takes one at each end, so raise ulimit -n or use a lighter workload", err)
+	} else if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(t.life, func() { socket.Close() })
+	conn := &pooledConn{pool: t, socket: sock.Direct(socket).(*sock.DirectConn), dst: dst}
+	conn.handOvers.Add(1)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.dialled = append(t.dialled, conn)
+	return conn, nil
+}
+
+// dialledSince returns the connections that follow the first n.
+func (t *TCPPool) dialledSince(n int) []*pooledConn {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.dialled[n:]
+}
+
+// A pooledConn is the sending end of a connection, and the Sender of the flow that has it.
+type pooledConn struct {
+	pool      *TCPPool
+	socket    *sock.DirectConn // An ordinary system call could hand the process to another thread, which waits for a busy core.
+	dst       coflow.Host
+	handOvers atomic.Uint32 // It counts loans and returns, and so is odd while a flow has the connection.
+	// The key waits for the first chunk. The scheduler would rightly take one that came alone for progress, and the audit would not.
+	unsentKey []byte
+}
+
+func (c *pooledConn) begin(key coflow.FlowKey) {
+	c.unsentKey, _ = binary.Append(nil, binary.BigEndian, key) // Its size is fixed.
+}
+
+func (c *pooledConn) giveBack() {
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	c.handOvers.Add(1)
+	c.pool.idle[c.dst] = append(c.pool.idle[c.dst], c)
+}
+
+// header returns what must precede a chunk, or else the whole of a mark.
+func (c *pooledConn) header(length int32) []byte {
+	header := binary.BigEndian.AppendUint32(c.unsentKey, uint32(length))
+	c.unsentKey = nil
+	return header
+}
+
+func (c *pooledConn) Write(chunk []byte) (int, error) {
+	return len(chunk), c.socket.WriteBoth(c.header(int32(len(chunk))), chunk)
+}
+
+func (c *pooledConn) send(mark int32) error {
+	_, err := c.socket.Write(c.header(mark))
+	return err
+}
+
+func (c *pooledConn) Flush() error { return c.exchange(markFlush) }
+func (c *pooledConn) Close() error { return c.end(markEnd) }
+func (c *pooledConn) Abort(string) { _ = c.end(markAbort) }
+
+func (c *pooledConn) end(mark int32) error {
+	err := c.exchange(mark)
+	if err == nil {
+		c.giveBack()
 	}
 	return err
 }
 
-// pass hands a chunk's bytes on as they come, and reads none beyond it. An agent watches the socket, so a rightful
-// acknowledgement of the mark comes after the reader's record of the payload, however long the reader is held up in between.
-func (p *tcpPair) pass(n int, to io.Writer) error {
-	passed, err := io.CopyBuffer(to, io.LimitReader(p.receiver, int64(n)), p.buffer)
-	if err == nil && passed < int64(n) {
-		return io.ErrUnexpectedEOF
-	}
-	return err
-}
-
-func (p *tcpPair) Write(chunk []byte) (int, error) {
-	_, err := (&net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(len(chunk))), chunk}).WriteTo(p.sender)
-	return len(chunk), err
-}
-
-func (p *tcpPair) Flush() error { return p.exchange(markFlush) }
-
-func (p *tcpPair) exchange(mark int32) error {
-	if err := p.sendMark(mark); err != nil {
+func (c *pooledConn) exchange(mark int32) error {
+	if err := c.send(mark); err != nil {
 		return err
 	}
-	return p.awaitAnswer()
+	return c.awaitAnswer()
 }
 
-func (p *tcpPair) sendMark(mark int32) error { return binary.Write(p.sender, binary.BigEndian, mark) }
-
-func (p *tcpPair) awaitAnswer() error {
-	_, err := p.sender.Read(make([]byte, 1))
+func (c *pooledConn) awaitAnswer() error {
+	_, err := c.socket.Read(make([]byte, 1))
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -80,10 +81,11 @@ func Sent(conn net.Conn) (n coflow.Bytes) {
 	socket, _ := conn.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
 	_ = socket.Control(func(fd uintptr) {
 		// These calls cannot fail on an open socket. Nothing may be acknowledged or written between them.
-		before, _ := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		before := tcpInfo(fd)
 		for {
-			queued, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
-			after, _ := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			var queued int32
+			_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCOUTQ, uintptr(unsafe.Pointer(&queued)))
+			after := tcpInfo(fd)
 			if after.Bytes_acked == before.Bytes_acked && after.Notsent_bytes == before.Notsent_bytes {
 				n = coflow.Bytes(after.Bytes_acked) + coflow.Bytes(queued) - coflow.Bytes(after.Notsent_bytes)
 				return
@@ -92,4 +94,11 @@ func Sent(conn net.Conn) (n coflow.Bytes) {
 		}
 	})
 	return n
+}
+
+// tcpInfo bypasses the runtime, whose monitor thread would slow the program that is being measured.
+func tcpInfo(fd uintptr) (info unix.TCPInfo) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info
 }

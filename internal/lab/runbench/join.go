@@ -159,9 +159,9 @@ func Join(ctx context.Context, t Trial, site Site, seat Participant) (*Part, err
 			}
 		})
 	}
-	spent := cpuOf(nil)
+	spent := s.cpuOf(nil)
 	part.Machine = s.play(origin, func() { exchange.Leave(s.ctx) })
-	part.Machine.attribute(spent, cpuOf(nil), clock.Now()-origin)
+	part.Machine.attribute(spent, s.cpuOf(nil), clock.Now()-origin)
 	part.Problems, part.Wrong = describeProblems(s.close())
 	part.Timings = s.player.Timings()
 	part.Verified = s.player.Progress().Verified

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"runtime"
 	"sync"
@@ -124,7 +125,7 @@ func warmProgram() {
 type cpu struct{ agents, members, generator map[int]time.Duration }
 
 // cpuOf takes nil for a cluster that is not this process's.
-func cpuOf(c *cluster.Cluster) cpu {
+func (s *session) cpuOf(c *cluster.Cluster) cpu {
 	read := func(count int, pid func(int) int) map[int]time.Duration {
 		times := map[int]time.Duration{}
 		for i := range count {
@@ -136,6 +137,7 @@ func cpuOf(c *cluster.Cluster) cpu {
 		return times
 	}
 	used := cpu{generator: read(1, func(int) int { return os.Getpid() })}
+	maps.Copy(used.generator, read(len(s.executors.daemons), func(h int) int { return s.executors.daemons[h].PID() }))
 	if c != nil {
 		used.agents = read(len(c.Config.Hosts), c.AgentPID)
 		used.members = read(len(c.Config.Coordinators), c.MemberPID)

@@ -46,13 +46,8 @@ func startOutsideStreams(network *netns.Network, hosts int, routes []Route) (*ou
 	if network == nil {
 		return nil, errors.New("outside streams need shaped links")
 	}
-	board, err := newConnector(network, hosts, 0, "cubic")
-	defer board.close()
-	if err != nil {
-		return nil, err
-	}
 	for _, route := range routes {
-		sender, receiver, err := board.connect(route.From, route.To)
+		sender, receiver, err := route.connect(network)
 		if err != nil {
 			o.close()
 			return nil, fmt.Errorf("opening an outside stream: %w", err)
@@ -62,6 +57,27 @@ func startOutsideStreams(network *netns.Network, hosts int, routes []Route) (*ou
 		o.running.Go(func() { keepUsing(receiver.Read, &o.received) })
 	}
 	return o, nil
+}
+
+// connect makes both ends of a connection.
+func (r Route) connect(network *netns.Network) (sender, receiver net.Conn, err error) {
+	listener, err := network.Listen(int(r.To), net.JoinHostPort(network.Addr(int(r.To)).String(), "0"))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer listener.Close()
+	err = network.On(int(r.From), func() (err error) {
+		sender, err = dialerWith("cubic").Dial("tcp", listener.Addr().String())
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	receiver, err = listener.Accept()
+	if err != nil {
+		return nil, nil, errors.Join(err, sender.Close())
+	}
+	return sender, receiver, nil
 }
 
 // keepUsing reads or writes until the connection is closed, and counts the bytes.

@@ -63,8 +63,8 @@ const (
 type session struct {
 	Trial
 	player    *load.Player
-	scheduled *load.Scheduled  // nil with no scheduler
-	claimed   *load.ClaimedTCP // nil unless all flows are carried in place
+	scheduled *load.Scheduled   // nil with no scheduler
+	executors executorProcesses // none if the player runs the tasks itself
 	history   record.History
 	hosts     []coflow.Host // the player's, or none for all
 	writers   []*record.Writer
@@ -83,51 +83,62 @@ func newSession(ctx context.Context, t Trial, hosts ...coflow.Host) *session {
 	return s
 }
 
-// makePlayer makes the player, whose applications keep records if a scheduler is to be audited.
-func (s *session) makePlayer(carrier load.Carrier, scheduled *load.Scheduled) (err error) {
-	apps := map[coflow.Host]*record.App{}
-	s.apps = apps
+// makePlayer makes a player that runs the tasks itself.
+func (s *session) makePlayer(scheduled *load.Scheduled) error {
+	if err := s.startRecords(scheduled); err != nil {
+		return err
+	}
+	s.warmUp(len(s.apps))
+	return s.adopt(load.NewPlayer(s.Workload, scheduled, s.apps))
+}
+
+func (s *session) adopt(player *load.Player, err error) error {
+	if err == nil {
+		s.player = player
+		player.Completed = s.Completed
+	}
+	return err
+}
+
+// startRecords connects to the cluster, and opens what its audit needs.
+func (s *session) startRecords(scheduled *load.Scheduled) error {
+	s.scheduled = scheduled
+	scheduled.History = &s.history
+	s.apps = map[coflow.Host]*record.App{}
 	for h := range coflow.Host(s.Workload.Hosts) {
 		if len(s.hosts) == 0 || s.hosts[0] == h {
-			apps[h] = nil
-		}
-	}
-	s.scheduled = scheduled
-	if s.scheduled != nil {
-		s.scheduled.History = &s.history
-		if err := s.scheduled.Connect(s.ctx); err != nil {
-			return err
-		}
-		for h := range apps {
 			w, err := record.OpenApp(s.Record, h)
 			if err != nil {
 				return err
 			}
 			s.writers = append(s.writers, w)
-			apps[h] = record.NewApp(w, clock.Now)
+			s.apps[h] = record.NewApp(w, clock.Now)
 		}
 	}
-	s.warmHeap(len(apps))
-	warmProgram()
-	s.player, err = load.NewPlayer(s.Workload, carrier, apps)
-	if err == nil {
-		s.player.Completed = s.Completed
-	}
-	return err
+	return scheduled.Connect(s.ctx)
 }
 
-// warmHeap makes room for the buffers of so many hosts' jobs. Here they all share a heap, so that otherwise the page
+const heapPerHost = 12 << 20
+
+// warmUp prepares this process for so many hosts' tasks. They all share a heap, so that otherwise the page
 // faults and collections of one wide coflow's start would hold up every other host's jobs, and be timed as the scheduler's.
-func (s *session) warmHeap(hosts int) {
-	const perHost, least, most, page = 12 << 20, 64 << 20, 1200 << 20, 4 << 10
-	size := min(max(hosts*perHost, least), most)
-	s.ballast = make([]byte, 3*size) // never touched, it only puts collections off
+func (s *session) warmUp(hosts int) {
+	const least, most = 64 << 20, 1200 << 20
+	s.ballast = warmHeap(min(max(hosts*heapPerHost, least), most))
+	warmProgram()
+}
+
+// warmHeap makes room for buffers. The ballast is never touched, and puts collections off for as long as it is kept.
+func warmHeap(size int) (ballast []byte) {
+	const page = 4 << 10
+	ballast = make([]byte, 3*size)
 	room := make([]byte, size)
 	for i := 0; i < size; i += page {
 		room[i] = 1
 	}
 	runtime.KeepAlive(room)
 	runtime.GC()
+	return ballast
 }
 
 // play returns when the player's own coflows have ended, and then any others that it has to serve. What goes on beside
@@ -215,6 +226,7 @@ func (s *session) close() (problems []error) {
 	if s.player != nil {
 		problems = append(problems, s.player.Close()...)
 	}
+	s.executors.close()
 	s.ended = clock.Now()
 	s.ballast = nil
 	for _, w := range s.writers {

@@ -124,12 +124,9 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	}
 	defer outside.close()
 	s := newSession(ctx, t)
-	if bed.InPlace {
-		err = s.makeInPlacePlayer(c, bed.Network, carrier)
-	} else {
-		err = s.makePlayer(carrier, carrier)
-	}
-	if err != nil {
+	sent := newSentJudge(o.Capacity)
+	s.executors.SeeSent = sent.see
+	if err := s.makePlayerFor(c, bed, carrier); err != nil {
 		s.close()
 		return nil, err
 	}
@@ -153,19 +150,19 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	if bed.Network != nil {
 		s.background.Go(func() { r.Kernel = watchLinks(s.ctx, bed.Network, o.Capacity) })
 	}
-	if s.claimed != nil {
-		s.background.Go(func() { r.TCPSent = judgeSent(s.ctx, s.claimed, o.Capacity, run.Start) })
-	}
 	s.background.Go(func() { r.Leader = watchLeader(s.ctx, c.Admin.Admin(), run.Start, run.Start+w.Span()) })
 	time.Sleep(warmUp - leadIn)
-	spent := cpuOf(c)
+	spent := s.cpuOf(c)
 	outsideMbps := outside.measure(run.Start)
 	r.Machine = s.play(run.Start)
 	r.Machine.RealTime = realTime
 	r.OutsideMbps = outsideMbps()
-	r.Machine.attribute(spent, cpuOf(c), clock.Now()-run.Start)
+	r.Machine.attribute(spent, s.cpuOf(c), clock.Now()-run.Start)
 	problems := s.close()
 	carrier.AwaitRecord()
+	if bed.InPlace {
+		r.TCPSent = sent.verdict(run.Start)
+	}
 	if r.Leader != nil {
 		r.Leader.countCalls(s.callsDuringArrivals(run.Start))
 	}
@@ -177,6 +174,23 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	}
 	r.fatal = c.Close()
 	return r, s.conclude(r, run, problems)
+}
+
+// makePlayerFor gives each host that has a namespace an executor. Only one process can run tasks again, as harsh faults require.
+func (s *session) makePlayerFor(c *cluster.Cluster, bed Testbed, scheduled *load.Scheduled) error {
+	if bed.Network == nil || fault.Harsh(bed.Faults) {
+		return s.makePlayer(scheduled)
+	}
+	if err := s.startRecords(scheduled); err != nil {
+		return err
+	}
+	if !bed.InPlace {
+		return s.startExecutors(bed.Network, c, scheduled, executorConfig{Transport: load.Streams})
+	}
+	if err := checkInPlace(s.ctx, c); err != nil {
+		return err
+	}
+	return s.startExecutors(bed.Network, c, load.ScheduledConnections{Scheduled: scheduled}, executorConfig{Transport: load.InPlace})
 }
 
 // inject plays the faults beside the workload. The map is complete once the session is closed.

@@ -25,6 +25,7 @@ import (
 
 func TestMain(m *testing.M) {
 	cluster.RunChild()
+	RunChild()
 	os.Exit(m.Run())
 }
 

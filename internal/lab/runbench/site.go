@@ -61,7 +61,7 @@ func (site Site) attach(ctx context.Context, t Trial, hosts []config.Host, own .
 	for i := range t.Workload.Tenants {
 		carrier.Tenants = append(carrier.Tenants, cmp.Or(carrier.Agents[t.Workload.Driver(i)], site.Admin))
 	}
-	if err := s.makePlayer(carrier, carrier); err != nil {
+	if err := s.makePlayer(carrier); err != nil {
 		s.close()
 		return nil, err
 	}

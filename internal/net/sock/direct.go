@@ -72,3 +72,25 @@ func (c *DirectConn) Write(p []byte) (n int, err error) {
 	rest, err := c.TCPConn.Write(p[n:])
 	return n + rest, err
 }
+
+// WriteBoth writes two pieces as one. It leaves it to an ordinary write to explain a failure.
+func (c *DirectConn) WriteBoth(head, body []byte) error {
+	var calls rawIO
+	syncForRaceDetector()
+	_ = c.raw.Write(func(fd uintptr) (done bool) {
+		for len(head)+len(body) > 0 {
+			n, err := calls.sendBoth(fd, head, body)
+			if err != nil {
+				return err != syscall.EAGAIN
+			}
+			ofHead := min(n, len(head))
+			head, body = head[ofHead:], body[n-ofHead:]
+		}
+		return true
+	})
+	if len(head)+len(body) == 0 {
+		return nil
+	}
+	_, err := (&net.Buffers{head, body}).WriteTo(c.TCPConn)
+	return err
+}

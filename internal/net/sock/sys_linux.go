@@ -32,6 +32,13 @@ func (*rawIO) send(fd uintptr, p []byte) (int, error) {
 	return result(syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0))
 }
 
+func (*rawIO) sendBoth(fd uintptr, head, body []byte) (int, error) {
+	vectors := [...]unix.Iovec{{Base: unsafe.SliceData(head)}, {Base: unsafe.SliceData(body)}}
+	vectors[0].SetLen(len(head))
+	vectors[1].SetLen(len(body))
+	return result(syscall.RawSyscall(unix.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&vectors)), uintptr(len(vectors))))
+}
+
 func (k *rawIO) write(fd uintptr, r *bufchain.Chain) (int, error) {
 	k.vectors = k.vectors[:0]
 	for p := range r.Pieces() {

@@ -20,6 +20,8 @@ func (rawIO) read(fd uintptr, p []byte) (int, error) { return syscall.Read(int(f
 
 func (rawIO) send(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
 
+func (rawIO) sendBoth(uintptr, []byte, []byte) (int, error) { return 0, errors.ErrUnsupported }
+
 func (rawIO) write(fd uintptr, r *bufchain.Chain) (int, error) {
 	for p := range r.Pieces() {
 		return syscall.Write(int(fd), p)

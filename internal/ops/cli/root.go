@@ -16,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/controlbench"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
+	"github.com/shufflefair/shufflefair/internal/lab/runbench"
 )
 
 // The exit codes.
@@ -68,6 +69,7 @@ func badInputf(format string, args ...any) error { return usageError{fmt.Errorf(
 func Main() int {
 	cluster.RunChild()
 	controlbench.RunChild()
+	runbench.RunChild()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)

@@ -1,0 +1,224 @@
+package runbench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/load"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// executorArgument, as the first argument, makes this program one host's executor. It reads an executorConfig from
+// standard input, and inherits two sockets.
+const executorArgument = "lab-executor"
+
+const (
+	driversFile  = 3 + iota // This is the link to the drivers.
+	listenerFile            // This listens for the other hosts' connections.
+)
+
+// serverPort is where each host of a network takes the jobs' connections.
+const serverPort = 7337
+
+type executorConfig struct {
+	Host       coflow.Host
+	Servers    []netip.AddrPort // by host
+	Peers      []coflow.Host    // The workload has flows to these.
+	Transport  load.Transport   // It is empty for plain TCP.
+	Congestion string           // This is for plain TCP.
+	Socket     string           // of the host's agent
+	Record     string
+}
+
+// executorProcesses run the tasks of a network's hosts, each inside its host's namespace.
+type executorProcesses struct {
+	load.Executors
+	daemons []*cluster.Daemon
+	links   []net.Conn
+}
+
+// startExecutors makes the session's player. c is nil for plain TCP.
+func (s *session) startExecutors(network *netns.Network, c *cluster.Cluster, registry load.Registry, config executorConfig) (err error) {
+	w := s.Workload
+	peers := make([]map[coflow.Host]bool, w.Hosts)
+	listeners := make([]*os.File, w.Hosts)
+	for h := range w.Hosts { // All listen before any dials.
+		peers[h] = map[coflow.Host]bool{}
+		config.Servers = append(config.Servers, netip.AddrPortFrom(network.Addr(h), serverPort))
+		listeners[h], err = listenerOn(network, h, config.Servers[h])
+		if err != nil {
+			return err
+		}
+		defer listeners[h].Close()
+	}
+	for _, cf := range w.Coflows {
+		for _, f := range cf.Flows {
+			peers[f.Src][f.Dst] = true
+		}
+	}
+	for h := range w.Hosts {
+		config.Host, config.Peers = coflow.Host(h), slices.Collect(maps.Keys(peers[h]))
+		if c != nil {
+			config.Socket, config.Record = c.Socket(h), s.Record
+		}
+		if err := s.executors.start(network, config, listeners[h]); err != nil {
+			return err
+		}
+	}
+	s.executors.Lost = s.stop
+	s.warmUp(0)
+	return s.adopt(s.executors.NewPlayer(w, registry))
+}
+
+func listenerOn(network *netns.Network, host int, address netip.AddrPort) (file *os.File, err error) {
+	err = network.On(host, func() error {
+		listener, err := netns.ListenTCP(address.String())
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		file, err = listener.(*net.TCPListener).File()
+		return err
+	})
+	return file, err
+}
+
+func (e *executorProcesses) start(network *netns.Network, config executorConfig, listener *os.File) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	link, far, err := socketPair()
+	if err != nil {
+		return err
+	}
+	defer far.Close()
+	daemon := &cluster.Daemon{Name: fmt.Sprint("the executor of host ", config.Host), LogFile: os.DevNull}
+	e.Links, e.links, e.daemons = append(e.Links, link), append(e.links, link), append(e.daemons, daemon)
+	argv := network.Wrap(int(config.Host), self, executorArgument)
+	text, _ := json.Marshal(config) // Strings, numbers and addresses cannot fail.
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Stdin, cmd.Stderr, cmd.ExtraFiles = bytes.NewReader(text), os.Stderr, []*os.File{far, listener}
+	ownCores := (runtime.NumCPU() + len(config.Servers) - 1) / len(config.Servers)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(ownCores), "GORACE=atexit_sleep_ms=0 halt_on_error=1")
+	return daemon.Start(cmd)
+}
+
+func socketPair() (near *net.UnixConn, far *os.File, err error) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	syscall.CloseOnExec(ends[1])
+	own, far := os.NewFile(uintptr(ends[0]), "link"), os.NewFile(uintptr(ends[1]), "link")
+	defer own.Close()
+	conn, err := net.FileConn(own)
+	if err != nil {
+		return nil, nil, errors.Join(err, far.Close())
+	}
+	return conn.(*net.UnixConn), far, nil
+}
+
+// close returns once the executors have finished their records.
+func (e *executorProcesses) close() {
+	for _, link := range e.links {
+		link.Close()
+	}
+	for _, daemon := range e.daemons {
+		daemon.Wait()
+	}
+}
+
+// RunChild runs an executor and never returns, if this process was started as one. Otherwise it does nothing.
+func RunChild() {
+	if len(os.Args) < 2 || os.Args[1] != executorArgument {
+		return
+	}
+	if err := runExecutor(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func runExecutor() (err error) {
+	var config executorConfig
+	if err := json.NewDecoder(os.Stdin).Decode(&config); err != nil {
+		return fmt.Errorf("%s is only for the benchmarks to start: %w", executorArgument, err)
+	}
+	drivers, err := net.FileConn(os.NewFile(driversFile, "drivers"))
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	executor := &load.Executor{Host: config.Host, Hosts: len(config.Servers)}
+	executor.Route, err = config.route(ctx)
+	if err != nil {
+		return err
+	}
+	if config.Record != "" {
+		writer, openErr := record.OpenApp(config.Record, config.Host)
+		if openErr != nil {
+			return openErr
+		}
+		defer func() { err = errors.Join(err, writer.Close()) }()
+		executor.App = record.NewApp(writer, clock.Now)
+	}
+	defer runtime.KeepAlive(warmHeap(heapPerHost))
+	warmProgram()
+	return executor.Serve(ctx, stop, drivers)
+}
+
+// route opens the connections that a running job would have, which last until ctx ends.
+func (config executorConfig) route(ctx context.Context) (load.Route, error) {
+	if config.Transport == load.Streams {
+		return config.streams(ctx)
+	}
+	listener, err := net.FileListener(os.NewFile(listenerFile, "listener"))
+	if err != nil {
+		return nil, err
+	}
+	dialer := dialerWith(config.Congestion)
+	pool := load.NewTCPPool(ctx, func(dst coflow.Host) (*net.TCPConn, error) {
+		return dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, config.Servers[dst])
+	})
+	go pool.Serve(listener)
+	if config.Transport == load.InPlace {
+		return &load.ClaimedTCP{TCPPool: pool, Agent: cluster.WarmCaller(config.Socket)}, pool.Warm(config.Peers)
+	}
+	return pool, pool.Warm(config.Peers)
+}
+
+func (config executorConfig) streams(ctx context.Context) (load.Route, error) {
+	agent, err := client.New(client.Config{Agent: config.Socket})
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { agent.Close() })
+	route := &load.Scheduled{Agents: make([]*client.Client, len(config.Servers))}
+	route.Agents[config.Host] = agent
+	for h := range config.Servers {
+		route.Names = append(route.Names, cluster.HostName(h))
+	}
+	return route, agent.ConnectAgent()
+}
