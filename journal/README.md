@@ -126,6 +126,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Racks: large coflows yield to delay](decisions/racks.md)
 - 2027-01-08 [Keeping the slice on an uplink that is slower than a port](decisions/slow-uplinks.md)
 - 2027-01-08 [Finding uplinks that nobody has declared](decisions/undeclared-racks.md)
+- 2027-01-08 [Naming an uplink that does not look full](decisions/naming-the-bottleneck.md)
 - 2027-01-08 [Three queues in the switches](decisions/dscp.md)
 - 2027-01-08 [Coflows that nobody names](decisions/inferred-coflows.md)
 

@@ -66,6 +66,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'A tenant gets less than its guaranteed share of the ingress port of {{ $labels.instance }}.'
+      - alert: ShufflefairUplinkCongested
+        expr: max by (rack) (avg_over_time(shufflefair_uplink_congested[10m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Bytes queue at the uplink of {{ $labels.rack }}, below its declared capacity.'
       - alert: ShufflefairBadFrames
         expr: increase(shufflefair_agent_bad_frames_total[10m]) > 0
         labels: {severity: warning}

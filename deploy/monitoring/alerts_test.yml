@@ -164,3 +164,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: h1}
             exp_annotations: {summary: 'The certificate of h1 ends within 30 days, and should have been renewed months ago.'}
+  - interval: 1m
+    input_series:
+      - {series: 'shufflefair_uplink_congested{instance="c1",rack="r3",side="up"}', values: 0 0 1 0 0 0 0 0 0 0 1x20}
+    alert_rule_test:
+      - {alertname: ShufflefairUplinkCongested, eval_time: 9m}
+      - alertname: ShufflefairUplinkCongested
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: {severity: warning, rack: r3}
+            exp_annotations: {summary: 'Bytes queue at the uplink of r3, below its declared capacity.'}

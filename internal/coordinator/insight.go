@@ -161,6 +161,7 @@ func (s insightService) GetOverview(ctx context.Context, _ *apiv1.GetOverviewReq
 	summary := call.term.monitoring.summary.Load()
 	o.Leader = s.node.Self.Name
 	o.Racks = s.showRacks(setup)
+	o.CongestedPaths = explain.ShowPaths(setup, summary.CongestedPaths)
 	o.Term = call.term.number
 	o.WindowSeconds = uint32(summary.Window.Seconds())
 	for _, h := range setup.Hosts {
@@ -204,6 +205,9 @@ func (c call) showActive(o *apiv1.GetOverviewResponse, rules *policy.Rules) {
 	var largest []coflow.ID
 	for _, view := range active {
 		o.Queues[min(view.Queue, rules.Lowest())].Coflows++
+		if view.ID.Inferred() {
+			o.InferredCoflows++
+		}
 		if len(largest) < maxLargest {
 			largest = append(largest, view.ID)
 		}

@@ -83,7 +83,7 @@ func (t *term) survey() {
 	var history survey.History
 	for clock.Pause(t.ctx, survey.Period) {
 		setup := t.Setup()
-		round := survey.Round{Scale: setup.Settings.Scale, Hosts: make([]plan.HostView, 0, len(setup.Hosts))}
+		round := survey.Round{Scale: setup.Settings.Scale, Racks: setup.Racks(), Hosts: make([]plan.HostView, 0, len(setup.Hosts))}
 		for hosts := range slices.Chunk(setup.Hosts, viewsPerLock) {
 			t.inspectPlanner(func(p *plan.Planner, now coflow.Time) {
 				for _, h := range hosts {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -29,12 +30,14 @@ func (c *Coordinator) showRacks(setup *registry.Setup) (shown []*apiv1.Rack) {
 	summary := c.Summary()
 	for _, r := range setup.Racks() {
 		var crossed [2]coflow.Rate
+		var states [2]survey.UplinkState
 		if summary != nil {
-			crossed = summary.Crossed(r)
+			crossed, states = summary.Crossed(r), summary.UplinkStates(r)
 		}
 		shown = append(shown, &apiv1.Rack{
 			Name: r.Name, Hosts: uint32(len(r.Hosts)), UplinkMbps: float64(r.Uplink / coflow.Mbps),
 			UpMbps: float64(crossed[coflow.Egress] / coflow.Mbps), DownMbps: float64(crossed[coflow.Ingress] / coflow.Mbps),
+			Up: apiv1.UplinkState(states[coflow.Egress]), Down: apiv1.UplinkState(states[coflow.Ingress]),
 		})
 	}
 	return shown

@@ -14,12 +14,13 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const metricsIntroduction = `# Metrics
 
 A node that has ` + "`--listen-metrics`" + ` serves these at ` + "`/metrics`" + `, together with Go's own. Each name starts with ` + "`shufflefair_`" + `.
-No label names a coflow, a flow or a peer, so an agent's series do not grow with the cluster.
+No label of an agent names a coflow, a flow or a peer, so its series do not grow with the cluster.
 [Monitoring](monitoring.md) says which metrics watch the promises.
 `
 
@@ -27,7 +28,7 @@ var (
 	metricFamily = regexp.MustCompile(`(?m)^# HELP shufflefair_(\w+) (.*)\n# TYPE \w+ (\w+)\n((?:shufflefair_.*\n)*)`)
 	metricLabel  = regexp.MustCompile(`(\w+)="([^"]*)"`)
 	// openLabels have values that depend on the cluster or the build, or too many to list.
-	openLabels = []string{"tenant", "version", "queue"}
+	openLabels = []string{"tenant", "version", "queue", "rack"}
 )
 
 // metricsPage starts a small cluster and scrapes it, so that the page lists exactly what nodes serve.
@@ -39,6 +40,9 @@ func metricsPage(ctx context.Context) (page string, err error) {
 		return "", err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
+	if _, err := c.Admin.Admin().PutRack(ctx, &apiv1.PutRackRequest{Name: "r0", UplinkMbps: 1}); err != nil {
+		return "", err
+	}
 	// The leader's metrics about the cluster appear with its first survey of the hosts.
 	leader, err := scrape(ctx, c.Config.Coordinators[0].Metrics, "shufflefair_hosts{")
 	if err != nil {

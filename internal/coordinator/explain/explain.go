@@ -17,9 +17,7 @@ import (
 )
 
 const (
-	// full is the part of a port's capacity from which the port counts as a bottleneck. Flows that wait for their other
-	// ends leave gaps in even the busiest port.
-	full = 0.8
+	full = survey.FullPart
 	// maxCandidates bounds the ports at which competing coflows are looked up.
 	maxCandidates = 8
 	maxAhead      = 5
@@ -64,10 +62,11 @@ type port struct {
 // An analysis holds what has been worked out about one active coflow.
 type analysis struct {
 	*Evidence
-	rules  *policy.Rules
-	ports  []*port // with open flows, those with the most first
-	rate   coflow.Rate
-	uplink *uplink // if that is the limit
+	rules   *policy.Rules
+	ports   []*port // with open flows, those with the most first
+	rate    coflow.Rate
+	uplinks []*uplink     // if those are the limit, the fullest first
+	paths   []survey.Path // likewise
 }
 
 // Explain returns the answer, complete but for its Coflow field.
@@ -93,8 +92,10 @@ func (e *Evidence) Explain() *apiv1.ExplainResponse {
 		BusiestPortBytes: float64(shape.Busiest), Ports: uint32(shape.Ports), WidthFactor: factor, Wide: factor > 1,
 	}}
 	answer.DeliveredBytes = float64(e.View.Service)
-	if q.uplink != nil {
-		answer.Bottleneck = q.uplink.show()
+	if limit == apiv1.Limit_LIMIT_UPLINK {
+		answer.Bottleneck = q.uplinks[0].show()
+	} else if limit == apiv1.Limit_LIMIT_PATH {
+		answer.CongestedPaths = ShowPaths(e.Setup, q.paths)
 	} else if at != nil {
 		answer.Bottleneck = at.show()
 		answer.AheadCount = uint32(len(at.ahead))
@@ -154,9 +155,12 @@ func (q *analysis) limit() (apiv1.Limit, *port) {
 		return apiv1.Limit_LIMIT_FLOOR, p
 	}
 	busy := q.contended((*port).full)
-	if u := q.fullUplink(); u != nil && (busy == nil || u.limitsMoreThan(busy)) {
-		q.uplink = u
+	q.uplinks, q.paths = q.limitingUplinks(), q.congestedPaths()
+	if len(q.uplinks) > 0 && (busy == nil || q.uplinks[0].limitsMoreThan(busy)) {
 		return apiv1.Limit_LIMIT_UPLINK, nil
+	}
+	if len(q.paths) > 0 && (busy == nil || !busy.hasRivals()) {
+		return apiv1.Limit_LIMIT_PATH, nil
 	}
 	// Hosts that are short of CPU never fill their ports, and the order still decides who gets what they do carry.
 	// Only a flow's receiving end knows that both of its programs are ready.
@@ -186,6 +190,8 @@ func (q *analysis) first(wanted func(*port) bool) *port {
 
 func (p *port) full() bool { return p.load >= full*p.view.Capacity }
 
+func (p *port) hasRivals() bool { return len(p.ahead)+p.beside > 0 }
+
 // contended returns the candidate port on which the coflow's flows get least, if any such port keeps them waiting.
 func (q *analysis) contended(isCandidate func(*port) bool) *port {
 	candidates := slices.DeleteFunc(slices.Clone(q.ports), func(p *port) bool { return p.Backlogged == 0 || !isCandidate(p) })
@@ -196,7 +202,7 @@ func (q *analysis) contended(isCandidate func(*port) bool) *port {
 	for _, p := range candidates[:min(len(candidates), maxCandidates)] {
 		// If the coflows that fill the port all rank below this one, they are taking only what it leaves.
 		q.findCompetitors(p)
-		if len(p.ahead)+p.beside > 0 {
+		if p.hasRivals() {
 			return p
 		} else if filled == nil && (p.behind == 0 || p.rate >= p.load/2) {
 			filled = p

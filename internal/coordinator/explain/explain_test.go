@@ -113,6 +113,18 @@ func TestWhatIsBlamed(t *testing.T) {
 			s.inRacks("a", "b", 0.125)
 			s.waits()
 		}, "NETWORK", "has lost a link"},
+		"between two racks of which either may have lost a link": {func(s *scene) {
+			s.inRacks("a", "b", 0.125)
+			s.Summary.CongestedPorts = []survey.RackPort{{Rack: "a", Side: coflow.Egress}, {Rack: "b", Side: coflow.Ingress}}
+		}, "UPLINK", "as much to the uplink of rack b"},
+		"on a congested path": {func(s *scene) {
+			s.waits()
+			s.Summary.CongestedPaths = []survey.Path{{From: 0, To: 1, Delay: 3 * time.Millisecond}}
+		}, "PATH", "from h0 queue for up to 3ms on their way to h1"},
+		"against a congested path": {func(s *scene) {
+			s.waits()
+			s.Summary.CongestedPaths = []survey.Path{{From: 1, To: 0, Delay: 3 * time.Millisecond}}
+		}, "NETWORK", "carries only"},
 		"overtaken by a planned giant": {func(s *scene) {
 			s.meets(11, 1, 12)
 			s.rivals[0].Rates[coflow.Ingress] = 1

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,28 +14,36 @@ import (
 // An uplink is one of a rack's two ports.
 type uplink struct {
 	registry.Rack
-	side coflow.Side
-	load coflow.Rate
+	side  coflow.Side
+	load  coflow.Rate
+	state survey.UplinkState
 }
 
-// fullUplink returns the fullest of the full uplinks that the coflow seems to wait for, or nil.
-func (q *analysis) fullUplink() (fullest *uplink) {
+// limitingUplinks returns the full or congested uplinks that the coflow seems to wait for, the fullest first.
+func (q *analysis) limitingUplinks() (all []*uplink) {
 	for _, r := range q.Setup.Racks() {
-		for side, load := range q.Summary.Crossed(r) {
-			u := &uplink{r, coflow.Side(side), load}
-			if r.Uplink > 0 && u.part() >= full && (fullest == nil || u.part() > fullest.part()) && q.crosses(u) {
-				fullest = u
+		loads := q.Summary.Crossed(r)
+		for side, state := range q.Summary.UplinkStates(r) {
+			if u := (&uplink{r, coflow.Side(side), loads[side], state}); state != survey.Clear && q.crosses(u) {
+				all = append(all, u)
 			}
 		}
 	}
-	return fullest
+	slices.SortStableFunc(all, func(a, b *uplink) int { return cmp.Compare(b.part(), a.part()) })
+	return all
 }
 
-func (u *uplink) part() coflow.Rate { return u.load / u.Uplink }
+// part is how much is taken of what the uplink can carry.
+func (u *uplink) part() coflow.Rate {
+	if u.state == survey.Congested {
+		return 1
+	}
+	return u.load / u.Uplink
+}
 
 // limitsMoreThan reports whether the uplink is fuller than a full port on which the coflow waits for no other.
 func (u *uplink) limitsMoreThan(p *port) bool {
-	return len(p.ahead)+p.beside == 0 && min(u.part(), 1) > p.load/p.view.Capacity
+	return !p.hasRivals() && (u.state == survey.Congested || min(u.part(), 1) > p.load/p.view.Capacity)
 }
 
 // crosses reports whether some of the coflow's backlogged flows must pass an uplink. Reports do not say which flows join
@@ -48,7 +57,25 @@ func (q *analysis) crosses(u *uplink) bool {
 	return hasEnds(u.side, true) && hasEnds(1-u.side, false)
 }
 
-func (u *uplink) verdict() string {
+func (q *analysis) uplinkVerdict() string {
+	u := q.uplinks[0]
+	if u.state == survey.Full {
+		return u.fullVerdict()
+	}
+	text := fmt.Sprintf("The limit is the uplink of rack %s: bytes queue there going %s, ", u.Name, survey.UplinkSides[u.side])
+	if u.Uplink > 0 {
+		text += fmt.Sprintf("although coflows take only %s of its %s. It has lost a link, or carries traffic that no agent schedules. ", speed(u.load), speed(u.Uplink))
+	} else {
+		text += fmt.Sprintf("while coflows take %s of it. ", speed(u.load))
+	}
+	text += "Give its present capacity with `shufflefair rack set`."
+	if i := slices.IndexFunc(q.uplinks, func(other *uplink) bool { return other.state == survey.Congested && other.Name != u.Name }); i >= 0 {
+		text += fmt.Sprintf(" The signs point as much to the uplink of rack %s, so look at both.", q.uplinks[i].Name)
+	}
+	return text
+}
+
+func (u *uplink) fullVerdict() string {
 	return fmt.Sprintf("The limit is the uplink of rack %s: coflows take %s of its %s going %s. Those that have moved less go first there. "+
 		"Only a faster uplink, or keeping more of the work within racks, would help.", u.Name, speed(u.load), speed(u.Uplink), survey.UplinkSides[u.side])
 }

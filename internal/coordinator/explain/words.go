@@ -77,7 +77,9 @@ func (q *analysis) verdict(limit apiv1.Limit, p *port) string {
 	case apiv1.Limit_LIMIT_FLOOR:
 		return q.floor(p)
 	case apiv1.Limit_LIMIT_UPLINK:
-		return q.uplink.verdict()
+		return q.uplinkVerdict()
+	case apiv1.Limit_LIMIT_PATH:
+		return q.pathVerdict()
 	case apiv1.Limit_LIMIT_ALLOWANCE:
 		return fmt.Sprintf("The limit is its tenant's allowance. The tenant has lately had more than its part of %v, so its coflows there "+
 			"rank below their queues and other tenants go first. That wears off once it lets up, and splitting the work into more coflows does not help.", p)

@@ -17,6 +17,10 @@ const (
 	// Period is how often a round is due.
 	Period = time.Second
 
+	// FullPart is the part of a port's capacity from which the port counts as a bottleneck. Flows that wait for their other
+	// ends leave gaps in even the busiest port.
+	FullPart = 0.8
+
 	// A coflow is small up to the size small, and is never expected to take less time than the size unit does. Both
 	// sizes shrink with Settings.Scale.
 	small = coflow.GB
@@ -31,6 +35,9 @@ type Summary struct {
 	Capacity coflow.Rate // the median of the live hosts'
 	Shares   Shares      // on all ingress ports together
 	Totals   Shares      // the same, since the first round
+
+	CongestedPorts []RackPort // Bytes queue at these, although they are not full.
+	CongestedPaths []Path     // Bytes queue on these, and no port explains that. The slowest comes first.
 
 	completions [][]Completion // by round
 }
@@ -74,6 +81,7 @@ type Round struct {
 	Now, Wall coflow.Time // the planner's clock and the registry's
 	Scale     float64
 	Hosts     []plan.HostView
+	Racks     []registry.Rack
 	Shares    []wire.Share // gained since the last round
 	Ended     []Ended
 }
@@ -99,6 +107,7 @@ func (s *Survey) Summarize(r Round) (*Summary, []Completion) {
 			capacities = append(capacities, view.Capacity)
 		}
 	}
+	p.locateCongestion(r.Hosts, r.Racks)
 	slices.Sort(capacities)
 	if len(capacities) > 0 {
 		p.Capacity = capacities[len(capacities)/2]

@@ -219,6 +219,13 @@ func (largeCluster) GetOverview(context.Context, *apiv1.GetOverviewRequest) (*ap
 		o.Hosts = append(o.Hosts, host)
 	}
 	o.Hosts[1999].Ingress = 100
+	o.Coflows, o.InferredCoflows = &apiv1.Counts{Active: 300}, 21
+	o.Racks = []*apiv1.Rack{
+		{Name: "r0", UplinkMbps: 100, UpMbps: 70, Up: apiv1.UplinkState_UPLINK_STATE_CLEAR},
+		{Name: "r1", UplinkMbps: 100, DownMbps: 50, Down: apiv1.UplinkState_UPLINK_STATE_CONGESTED},
+		{Name: "r2", UplinkMbps: 100, UpMbps: 90, Up: apiv1.UplinkState_UPLINK_STATE_FULL},
+	}
+	o.CongestedPaths = []*apiv1.CongestedPath{{From: "h1", To: "h2", DelaySeconds: 0.004}}
 	for t := range 40 {
 		o.Shares = append(o.Shares, &apiv1.TenantShare{Tenant: fmt.Sprint("team-", t), Weight: 1, ReceivedBytes: 1e12 * float64(40-t), GuaranteedBytes: 2e12})
 	}
@@ -258,6 +265,9 @@ func TestTwoThousandHostsStayReadable(t *testing.T) {
 	at := evaluate[[]float64](b, `(box => [box.x + 3, box.y + 3])(document.querySelector('#ingress').lastChild.getBoundingClientRect())`)
 	b.do(chromedp.MouseClickXY(at[0], at[1]))
 	b.awaitText("h1999 ingress: 100% of 25 Gbps")
+	b.await(`/r2 is full.*r1 is congested.*r0/s.test(document.querySelector('#racks').innerText)`)
+	b.await(`/h1\s+h2\s+4 ms/.test(document.querySelector('#paths').innerText)`)
+	b.await(`/321\s+21 inferred/.test(document.querySelector('#figures').innerText)`)
 	b.screenshot("large")
 	b.fitsAPhone("large")
 	b.do(chromedp.Click(`#tabs a[href="#history"]`))

@@ -36,6 +36,7 @@ type Report struct {
 	Crossings []Crossing    // all of them, in every report
 	Shares    []Share       // about once a second, what they have gained since they were last told
 	Used      []Used        // about once a second, if there is any
+	Delays    []PathDelay   // likewise
 	Bursts    []Burst       // those that have ended, and with the counts those that run
 	Marks     []Mark        // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
 

@@ -17,7 +17,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
 	r.MoreAcks, r.Uncounted, r.RefusedMoves, r.Bursts = nil, nil, nil, nil // Each report may keep its own, which are nearly always empty.
-	r.Used = nil
+	r.Used, r.Delays = nil, nil
 	return decode(src, r, (*Report).walk)
 }
 
@@ -49,6 +49,7 @@ func (r *Report) walk(f *fields) {
 	list(f, 61, &r.Uncounted, func(id *coflow.ID, f *fields) { integer(f, 1, id) })
 	list(f, 90, &r.Bursts, (*Burst).walk)
 	list(f, 91, &r.Used, (*Used).walk)
+	list(f, 95, &r.Delays, (*PathDelay).walk)
 }
 
 func (m *RefusedMove) walk(f *fields) {

@@ -1,6 +1,19 @@
 package wire
 
-import "github.com/shufflefair/shufflefair/internal/coflow"
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// A PathDelay says for how long one sender's messages typically queue on their way to the reporting host.
+type PathDelay struct {
+	From  coflow.Host
+	Delay time.Duration
+}
+
+// CongestedDelay is the least PathDelay that shows a bottleneck. It is less than the lowest queue tolerates when it yields.
+const CongestedDelay = 400 * time.Microsecond
 
 // A Crossing says that a tenant has backlogged flows between a host and others outside its rack.
 type Crossing struct {
@@ -23,6 +36,11 @@ func (c Crossing) Shares(slice coflow.Rate, weight float64, weights [2]float64) 
 		perFlow[side] = slice * coflow.Rate(weight/weights[side]/float64(flows))
 	}
 	return perFlow
+}
+
+func (d *PathDelay) walk(f *fields) {
+	integer(f, 1, &d.From)
+	integer(f, 2, &d.Delay)
 }
 
 func (c *Crossing) walk(f *fields) {

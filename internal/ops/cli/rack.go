@@ -55,14 +55,18 @@ func putRackCommand(cmd *cobra.Command, uplink *config.Rate) *cobra.Command {
 	})
 }
 
+var uplinkStates = map[apiv1.UplinkState]string{
+	apiv1.UplinkState_UPLINK_STATE_CLEAR: "clear", apiv1.UplinkState_UPLINK_STATE_FULL: "full", apiv1.UplinkState_UPLINK_STATE_CONGESTED: "congested",
+}
+
 func showRacks(w io.Writer, racks ...*apiv1.Rack) {
-	t := newTable(w, "rack", "hosts", "uplink", "up", "down")
+	t := newTable(w, "rack", "hosts", "uplink", "up", "down", "state")
 	for _, r := range racks {
 		uplink := "unknown"
 		if r.UplinkMbps > 0 {
 			uplink = config.Mbps(r.UplinkMbps).String()
 		}
-		t.row(r.Name, r.Hosts, uplink, config.Mbps(math.Round(r.UpMbps)), config.Mbps(math.Round(r.DownMbps)))
+		t.row(r.Name, r.Hosts, uplink, config.Mbps(math.Round(r.UpMbps)), config.Mbps(math.Round(r.DownMbps)), uplinkStates[max(r.Up, r.Down)])
 	}
 	t.flush()
 }

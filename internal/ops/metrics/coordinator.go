@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
+	"github.com/shufflefair/shufflefair/internal/coordinator/explain"
 	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
@@ -134,6 +135,16 @@ func (s scrape) racks(c *coordinator.Coordinator, p *survey.Summary) {
 			s.gauge("uplink_moved_bytes_per_second", "What coflows have moved out of a rack (up) or into it (down) in the last second.",
 				float64(rate), "rack", r.Name, "side", survey.UplinkSides[side])
 		}
+		for side, state := range p.UplinkStates(r) {
+			s.gauge("uplink_full", "Whether coflows take an uplink's declared capacity.", flag(state == survey.Full), "rack", r.Name, "side", survey.UplinkSides[side])
+			s.gauge("uplink_congested", "Whether bytes queue at an uplink that is not full, as when it has lost a link.",
+				flag(state == survey.Congested), "rack", r.Name, "side", survey.UplinkSides[side])
+		}
+	}
+	s.gauge("paths_congested", "Pairs of hosts between which bytes queue, at no port that the cluster knows of. "+
+		"The slowest 32 each have a path_delay_seconds, with the labels from and to.", float64(len(p.CongestedPaths)))
+	for _, path := range explain.ShowPaths(c.Setup(), p.CongestedPaths) {
+		s.gauge("path_delay_seconds", "For how long bytes queue on the slowest 32 of the congested paths.", path.DelaySeconds, "from", path.From, "to", path.To)
 	}
 }
 

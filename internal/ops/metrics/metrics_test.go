@@ -23,6 +23,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/sample"
 	"github.com/shufflefair/shufflefair/internal/ops/metrics"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const monitoring = "../../../deploy/monitoring/"
@@ -86,6 +87,8 @@ func TestTheMetricsOfARunningCluster(t *testing.T) {
 	defer playing.Wait()
 	defer stop()
 	playing.Go(func() { sample.Play(ctx, c) })
+	_, err := c.Admin.Admin().PutRack(ctx, &apiv1.PutRackRequest{Name: "r0", UplinkMbps: 1})
+	check(t, err)
 	agent := c.Config.Hosts[0].Metrics
 	leader := func() string {
 		m, err := c.Leader(ctx)

@@ -38,6 +38,8 @@ const (
 	paceGain    = 0.3
 	paceDrift   = 0.03
 	slowestPace = -8 * math.Ln2
+	// slowedPace is lower than a hiccup takes a pace.
+	slowedPace = -0.3
 	// paceFairness is how many more milliseconds a port tolerates for each unit by which its pace has fallen. Without that,
 	// the ports of one coflow would keep whatever unequal paces they have.
 	paceFairness = 0.1
@@ -106,6 +108,11 @@ func (f *Flow) yieldsAs() int {
 // Yields reports whether a flow's grants keep to a pace. On a congested path a large coflow's always do.
 func (g *Gate) Yields(f *Flow) bool {
 	return f.Congested() && (!g.Urgent(f) || g.pace(f) < g.bucket.rate)
+}
+
+// IsSlowedByPath reports whether a flow has had to give up a good part of its rate, to keep its path's queue short.
+func (g *Gate) IsSlowedByPath(f *Flow) bool {
+	return f.OnCongestedPath() && g.aside.paths[f.path].paces[f.yieldsAs()] < slowedPace
 }
 
 // pace is the rate of a congested path's grants while a flow is the first there.

@@ -38,6 +38,17 @@ func (p *Peer) SetPlace(place Place) {
 // Place is where the peer is.
 func (p *Peer) Place() Place { return p.place }
 
+// HearPath follows Hear, for a message whose own payload takes a port some time.
+func (p *Peer) HearPath(now coflow.Time, own time.Duration) {
+	p.typical.update(now, max(p.queued-own, 0))
+}
+
+// PathDelay is the median time for which the peer's messages have lately queued. It is not known if the peer is silent or short
+// of processor, or if outside traffic shares the link of either host.
+func (p *Peer) PathDelay(now coflow.Time) (delay time.Duration, known bool) {
+	return p.typical.Median, now-p.heardAt < CongestionMemory && p.flags&wire.CPUStarved == 0 && !p.Shared
+}
+
 // Congestion follows the queue on the congested paths into one host, and learns which peers are behind it.
 type Congestion struct {
 	Tier policy.Tier // of the packets that wait in that queue

@@ -48,6 +48,7 @@ type Peer struct {
 	place    Place
 	oneWay   oneWay
 	queued   time.Duration // for how long its last message queued on its way here
+	typical  QueueDelay    // of that, without the time of the message's own payload
 	back     wayBack
 	lateRuns [2]lateRun            // by side; see Uplinks
 	lateness [policy.Tiers]float64 // from 0 to 1; see Congestion

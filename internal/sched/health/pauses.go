@@ -24,6 +24,7 @@ const (
 type Pauses struct {
 	ranAt coflow.Time
 	lag   time.Duration // a leaky bucket, which pauses fill and which drains at tolerableLoss
+	late QueueDelay // of its timers
 
 	suspectUntil, faultyUntil coflow.Time
 }
@@ -35,6 +36,9 @@ func NewPauses(now coflow.Time) Pauses { return Pauses{ranAt: now} }
 func (p *Pauses) Ran(now coflow.Time, late time.Duration) {
 	gap := now - p.ranAt
 	p.ranAt = now
+	if late > 0 {
+		p.late.update(now, late)
+	}
 	var pause time.Duration
 	if late > routineDelay {
 		pause = min(gap, late+MaxSleep) // The pause may have begun while the host slept.
@@ -49,6 +53,12 @@ func (p *Pauses) Ran(now coflow.Time, late time.Duration) {
 		p.lag = faultyLag
 		p.faultyUntil = now + FaultMemory
 	}
+}
+
+// MayExplain reports whether this host's lack of processor could be what delays messages for so long. Those need several
+// wake-ups, and a timer one.
+func (p *Pauses) MayExplain(now coflow.Time, delay time.Duration) bool {
+	return now < p.faultyUntil || delay < 4*p.late.Median || now < p.suspectUntil && delay < routineDelay
 }
 
 // Flags returns what the host's messages should say of its pauses.

@@ -26,12 +26,13 @@ func (h *Host) hearPath(now coflow.Time, p *peer, m *wire.Message) {
 	if m.Flags&wire.Congested != 0 {
 		p.toldCongestedUntil = now + health.CongestionMemory
 	}
-	if !h.mindsPaths() {
-		return
-	}
 	var own time.Duration
 	if m.Kind == wire.Data {
 		own = h.terms.Capacity.Time(m.Bytes)
+	}
+	p.HearPath(now, own)
+	if !h.mindsPaths() {
+		return
 	}
 	h.uplinks.Hear(now, &p.Peer, own, h.gates[coflow.Ingress].Stretch())
 	path := h.pathOf(p, h.tierOfMessage(m))

@@ -182,6 +182,7 @@ func (h *Host) report(now coflow.Time) {
 	if now-h.sharedAt >= sharePeriod {
 		r.Shares = h.takeShares()
 		r.Used = h.takeUsage()
+		r.Delays = h.pathDelays(now)
 		h.sharedAt = now
 	}
 	h.full = false

@@ -70,6 +70,8 @@ type host struct {
 	mode       coflow.Mode // the host's own, or 0
 	load       [2]float64  // scratch for planning rates, by side
 	totals     [2]wire.PortTotals
+	delays     []wire.PathDelay
+	delaysAt   coflow.Time
 	rack       *rack // or nil
 	crossings  []wire.Crossing
 }

@@ -115,6 +115,9 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	}
 	h.configured = r.Capacity
 	h.totals = r.Ports
+	if len(r.Delays) > 0 {
+		h.delays, h.delaysAt = r.Delays, now
+	}
 	h.crossings = append(h.crossings[:0], r.Crossings...)
 	s.addShares(r.Shares)
 	marker := s.planner.fence(h.markerLease)

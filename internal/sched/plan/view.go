@@ -53,7 +53,11 @@ type HostView struct {
 	Busy        int  // how many coflows have a flow open on it, standing ones too
 	Draining    bool // Its agent has heard that it is drained.
 	Totals      [2]wire.PortTotals
+	Delays      []wire.PathDelay // on the paths into it. The caller must not change them.
 }
+
+// delaysLast outlasts the time between two reports that have Delays.
+const delaysLast = 2 * time.Second
 
 // MaxSilence is how long a host may be silent and still count as live. It spans several heartbeats.
 const MaxSilence = time.Second
@@ -123,11 +127,15 @@ func (p *Planner) Host(now coflow.Time, id coflow.Host) HostView {
 	if h == nil {
 		return HostView{Host: id}
 	}
-	return HostView{
+	view := HostView{
 		Host: h.id, Contact: h.inContact, HeardAt: h.heardAt, Silent: now - h.heardAt, Incarnation: h.incarnation, Floor: h.floor,
 		Capacity: h.portRate(), Coflows: int(h.coflows), Totals: h.totals,
 		Busy: int(h.busy), Draining: h.draining,
 	}
+	if now-h.delaysAt < delaysLast {
+		view.Delays = h.delays
+	}
+	return view
 }
 
 // Hosts returns the pictures of all known hosts, by number.

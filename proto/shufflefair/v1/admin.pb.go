@@ -22,6 +22,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// An UplinkState says whether one direction of an uplink is a bottleneck.
+type UplinkState int32
+
+const (
+	UplinkState_UPLINK_STATE_UNSPECIFIED UplinkState = 0
+	UplinkState_UPLINK_STATE_CLEAR       UplinkState = 1
+	// Coflows take its declared capacity.
+	UplinkState_UPLINK_STATE_FULL UplinkState = 2
+	// They take less, or none is declared, and yet their bytes queue there.
+	UplinkState_UPLINK_STATE_CONGESTED UplinkState = 3
+)
+
+// Enum value maps for UplinkState.
+var (
+	UplinkState_name = map[int32]string{
+		0: "UPLINK_STATE_UNSPECIFIED",
+		1: "UPLINK_STATE_CLEAR",
+		2: "UPLINK_STATE_FULL",
+		3: "UPLINK_STATE_CONGESTED",
+	}
+	UplinkState_value = map[string]int32{
+		"UPLINK_STATE_UNSPECIFIED": 0,
+		"UPLINK_STATE_CLEAR":       1,
+		"UPLINK_STATE_FULL":        2,
+		"UPLINK_STATE_CONGESTED":   3,
+	}
+)
+
+func (x UplinkState) Enum() *UplinkState {
+	p := new(UplinkState)
+	*p = x
+	return p
+}
+
+func (x UplinkState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UplinkState) Descriptor() protoreflect.EnumDescriptor {
+	return file_shufflefair_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (UplinkState) Type() protoreflect.EnumType {
+	return &file_shufflefair_v1_admin_proto_enumTypes[0]
+}
+
+func (x UplinkState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UplinkState.Descriptor instead.
+func (UplinkState) EnumDescriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// default, fair, aalo, aalo-strict or ncdrf.
@@ -554,8 +609,10 @@ type Rack struct {
 	// The payload that can leave it, and enter it, or 0 if that is unknown.
 	UplinkMbps float64 `protobuf:"fixed64,3,opt,name=uplink_mbps,json=uplinkMbps,proto3" json:"uplink_mbps,omitempty"`
 	// What coflows took of that in the last second. Only the leader knows.
-	UpMbps        float64 `protobuf:"fixed64,4,opt,name=up_mbps,json=upMbps,proto3" json:"up_mbps,omitempty"`
-	DownMbps      float64 `protobuf:"fixed64,5,opt,name=down_mbps,json=downMbps,proto3" json:"down_mbps,omitempty"`
+	UpMbps        float64     `protobuf:"fixed64,4,opt,name=up_mbps,json=upMbps,proto3" json:"up_mbps,omitempty"`
+	DownMbps      float64     `protobuf:"fixed64,5,opt,name=down_mbps,json=downMbps,proto3" json:"down_mbps,omitempty"`
+	Up            UplinkState `protobuf:"varint,6,opt,name=up,proto3,enum=shufflefair.v1.UplinkState" json:"up,omitempty"`
+	Down          UplinkState `protobuf:"varint,7,opt,name=down,proto3,enum=shufflefair.v1.UplinkState" json:"down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +680,20 @@ func (x *Rack) GetDownMbps() float64 {
 		return x.DownMbps
 	}
 	return 0
+}
+
+func (x *Rack) GetUp() UplinkState {
+	if x != nil {
+		return x.Up
+	}
+	return UplinkState_UPLINK_STATE_UNSPECIFIED
+}
+
+func (x *Rack) GetDown() UplinkState {
+	if x != nil {
+		return x.Down
+	}
+	return UplinkState_UPLINK_STATE_UNSPECIFIED
 }
 
 type HostList struct {
@@ -3142,14 +3213,16 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\tprotocols\x18\r \x01(\tR\tprotocols\x12\x18\n" +
 	"\adrained\x18\x0e \x01(\bR\adrained\x12\x12\n" +
 	"\x04rack\x18\x0f \x01(\tR\x04rack\x12\x1a\n" +
-	"\breleased\x18\x1e \x01(\bR\breleased\"\x87\x01\n" +
+	"\breleased\x18\x1e \x01(\bR\breleased\"\xe5\x01\n" +
 	"\x04Rack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x1f\n" +
 	"\vuplink_mbps\x18\x03 \x01(\x01R\n" +
 	"uplinkMbps\x12\x17\n" +
 	"\aup_mbps\x18\x04 \x01(\x01R\x06upMbps\x12\x1b\n" +
-	"\tdown_mbps\x18\x05 \x01(\x01R\bdownMbps\"6\n" +
+	"\tdown_mbps\x18\x05 \x01(\x01R\bdownMbps\x12+\n" +
+	"\x02up\x18\x06 \x01(\x0e2\x1b.shufflefair.v1.UplinkStateR\x02up\x12/\n" +
+	"\x04down\x18\a \x01(\x0e2\x1b.shufflefair.v1.UplinkStateR\x04down\"6\n" +
 	"\bHostList\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.shufflefair.v1.HostR\x05hosts\"\xdf\x02\n" +
 	"\x06Member\x12\x12\n" +
@@ -3336,7 +3409,12 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\bfirst_at\x18\x04 \x01(\x03R\afirstAt\x12\x1d\n" +
 	"\n" +
 	"open_flows\x18\x05 \x01(\rR\topenFlows\x12\x12\n" +
-	"\x04busy\x18\x06 \x01(\x03R\x04busy2\xe4\n" +
+	"\x04busy\x18\x06 \x01(\x03R\x04busy*v\n" +
+	"\vUplinkState\x12\x1c\n" +
+	"\x18UPLINK_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12UPLINK_STATE_CLEAR\x10\x01\x12\x15\n" +
+	"\x11UPLINK_STATE_FULL\x10\x02\x12\x1a\n" +
+	"\x16UPLINK_STATE_CONGESTED\x10\x032\xe4\n" +
 	"\n" +
 	"\fAdminService\x12P\n" +
 	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12P\n" +
@@ -3369,134 +3447,138 @@ func file_shufflefair_v1_admin_proto_rawDescGZIP() []byte {
 	return file_shufflefair_v1_admin_proto_rawDescData
 }
 
+var file_shufflefair_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_shufflefair_v1_admin_proto_goTypes = []any{
-	(*Settings)(nil),               // 0: shufflefair.v1.Settings
-	(*Limits)(nil),                 // 1: shufflefair.v1.Limits
-	(*Counts)(nil),                 // 2: shufflefair.v1.Counts
-	(*Tenant)(nil),                 // 3: shufflefair.v1.Tenant
-	(*Host)(nil),                   // 4: shufflefair.v1.Host
-	(*Rack)(nil),                   // 5: shufflefair.v1.Rack
-	(*HostList)(nil),               // 6: shufflefair.v1.HostList
-	(*Member)(nil),                 // 7: shufflefair.v1.Member
-	(*GetStatusRequest)(nil),       // 8: shufflefair.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 9: shufflefair.v1.GetStatusResponse
-	(*FinishUpgradeRequest)(nil),   // 10: shufflefair.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),  // 11: shufflefair.v1.FinishUpgradeResponse
-	(*Effort)(nil),                 // 12: shufflefair.v1.Effort
-	(*GetMemberRequest)(nil),       // 13: shufflefair.v1.GetMemberRequest
-	(*GetMemberResponse)(nil),      // 14: shufflefair.v1.GetMemberResponse
-	(*UpdateSettingsRequest)(nil),  // 15: shufflefair.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 16: shufflefair.v1.UpdateSettingsResponse
-	(*PutTenantRequest)(nil),       // 17: shufflefair.v1.PutTenantRequest
-	(*PutTenantResponse)(nil),      // 18: shufflefair.v1.PutTenantResponse
-	(*RemoveTenantRequest)(nil),    // 19: shufflefair.v1.RemoveTenantRequest
-	(*RemoveTenantResponse)(nil),   // 20: shufflefair.v1.RemoveTenantResponse
-	(*PutJobsRequest)(nil),         // 21: shufflefair.v1.PutJobsRequest
-	(*JobRuns)(nil),                // 22: shufflefair.v1.JobRuns
-	(*PutJobsResponse)(nil),        // 23: shufflefair.v1.PutJobsResponse
-	(*CreateTokenRequest)(nil),     // 24: shufflefair.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 25: shufflefair.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),     // 26: shufflefair.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),    // 27: shufflefair.v1.RevokeTokenResponse
-	(*Issuer)(nil),                 // 28: shufflefair.v1.Issuer
-	(*Rule)(nil),                   // 29: shufflefair.v1.Rule
-	(*PutIssuerRequest)(nil),       // 30: shufflefair.v1.PutIssuerRequest
-	(*PutIssuerResponse)(nil),      // 31: shufflefair.v1.PutIssuerResponse
-	(*RemoveIssuerRequest)(nil),    // 32: shufflefair.v1.RemoveIssuerRequest
-	(*RemoveIssuerResponse)(nil),   // 33: shufflefair.v1.RemoveIssuerResponse
-	(*ListIssuersRequest)(nil),     // 34: shufflefair.v1.ListIssuersRequest
-	(*ListIssuersResponse)(nil),    // 35: shufflefair.v1.ListIssuersResponse
-	(*PutHostRequest)(nil),         // 36: shufflefair.v1.PutHostRequest
-	(*PutHostResponse)(nil),        // 37: shufflefair.v1.PutHostResponse
-	(*PutRackRequest)(nil),         // 38: shufflefair.v1.PutRackRequest
-	(*PutRackResponse)(nil),        // 39: shufflefair.v1.PutRackResponse
-	(*RemoveHostRequest)(nil),      // 40: shufflefair.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),     // 41: shufflefair.v1.RemoveHostResponse
-	(*ListTrafficRequest)(nil),     // 42: shufflefair.v1.ListTrafficRequest
-	(*ListTrafficResponse)(nil),    // 43: shufflefair.v1.ListTrafficResponse
-	(*ObservedCoflow)(nil),         // 44: shufflefair.v1.ObservedCoflow
-	(*ObservedPort)(nil),           // 45: shufflefair.v1.ObservedPort
-	nil,                            // 46: shufflefair.v1.GetStatusResponse.HostVersionsEntry
-	(*durationpb.Duration)(nil),    // 47: google.protobuf.Duration
+	(UplinkState)(0),               // 0: shufflefair.v1.UplinkState
+	(*Settings)(nil),               // 1: shufflefair.v1.Settings
+	(*Limits)(nil),                 // 2: shufflefair.v1.Limits
+	(*Counts)(nil),                 // 3: shufflefair.v1.Counts
+	(*Tenant)(nil),                 // 4: shufflefair.v1.Tenant
+	(*Host)(nil),                   // 5: shufflefair.v1.Host
+	(*Rack)(nil),                   // 6: shufflefair.v1.Rack
+	(*HostList)(nil),               // 7: shufflefair.v1.HostList
+	(*Member)(nil),                 // 8: shufflefair.v1.Member
+	(*GetStatusRequest)(nil),       // 9: shufflefair.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 10: shufflefair.v1.GetStatusResponse
+	(*FinishUpgradeRequest)(nil),   // 11: shufflefair.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),  // 12: shufflefair.v1.FinishUpgradeResponse
+	(*Effort)(nil),                 // 13: shufflefair.v1.Effort
+	(*GetMemberRequest)(nil),       // 14: shufflefair.v1.GetMemberRequest
+	(*GetMemberResponse)(nil),      // 15: shufflefair.v1.GetMemberResponse
+	(*UpdateSettingsRequest)(nil),  // 16: shufflefair.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 17: shufflefair.v1.UpdateSettingsResponse
+	(*PutTenantRequest)(nil),       // 18: shufflefair.v1.PutTenantRequest
+	(*PutTenantResponse)(nil),      // 19: shufflefair.v1.PutTenantResponse
+	(*RemoveTenantRequest)(nil),    // 20: shufflefair.v1.RemoveTenantRequest
+	(*RemoveTenantResponse)(nil),   // 21: shufflefair.v1.RemoveTenantResponse
+	(*PutJobsRequest)(nil),         // 22: shufflefair.v1.PutJobsRequest
+	(*JobRuns)(nil),                // 23: shufflefair.v1.JobRuns
+	(*PutJobsResponse)(nil),        // 24: shufflefair.v1.PutJobsResponse
+	(*CreateTokenRequest)(nil),     // 25: shufflefair.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 26: shufflefair.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),     // 27: shufflefair.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),    // 28: shufflefair.v1.RevokeTokenResponse
+	(*Issuer)(nil),                 // 29: shufflefair.v1.Issuer
+	(*Rule)(nil),                   // 30: shufflefair.v1.Rule
+	(*PutIssuerRequest)(nil),       // 31: shufflefair.v1.PutIssuerRequest
+	(*PutIssuerResponse)(nil),      // 32: shufflefair.v1.PutIssuerResponse
+	(*RemoveIssuerRequest)(nil),    // 33: shufflefair.v1.RemoveIssuerRequest
+	(*RemoveIssuerResponse)(nil),   // 34: shufflefair.v1.RemoveIssuerResponse
+	(*ListIssuersRequest)(nil),     // 35: shufflefair.v1.ListIssuersRequest
+	(*ListIssuersResponse)(nil),    // 36: shufflefair.v1.ListIssuersResponse
+	(*PutHostRequest)(nil),         // 37: shufflefair.v1.PutHostRequest
+	(*PutHostResponse)(nil),        // 38: shufflefair.v1.PutHostResponse
+	(*PutRackRequest)(nil),         // 39: shufflefair.v1.PutRackRequest
+	(*PutRackResponse)(nil),        // 40: shufflefair.v1.PutRackResponse
+	(*RemoveHostRequest)(nil),      // 41: shufflefair.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),     // 42: shufflefair.v1.RemoveHostResponse
+	(*ListTrafficRequest)(nil),     // 43: shufflefair.v1.ListTrafficRequest
+	(*ListTrafficResponse)(nil),    // 44: shufflefair.v1.ListTrafficResponse
+	(*ObservedCoflow)(nil),         // 45: shufflefair.v1.ObservedCoflow
+	(*ObservedPort)(nil),           // 46: shufflefair.v1.ObservedPort
+	nil,                            // 47: shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	(*durationpb.Duration)(nil),    // 48: google.protobuf.Duration
 }
 var file_shufflefair_v1_admin_proto_depIdxs = []int32{
-	47, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
-	47, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
-	47, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
-	47, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
-	47, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
-	47, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
-	2,  // 6: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
-	4,  // 7: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
-	7,  // 8: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
-	0,  // 9: shufflefair.v1.GetStatusResponse.settings:type_name -> shufflefair.v1.Settings
-	1,  // 10: shufflefair.v1.GetStatusResponse.limits:type_name -> shufflefair.v1.Limits
-	2,  // 11: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
-	3,  // 12: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
-	4,  // 13: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
-	12, // 14: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
-	46, // 15: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
-	5,  // 16: shufflefair.v1.GetStatusResponse.racks:type_name -> shufflefair.v1.Rack
-	47, // 17: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
-	47, // 18: shufflefair.v1.Effort.planning:type_name -> google.protobuf.Duration
-	47, // 19: shufflefair.v1.Effort.applying:type_name -> google.protobuf.Duration
-	7,  // 20: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
-	0,  // 21: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
-	1,  // 22: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
-	0,  // 23: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
-	1,  // 24: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
-	3,  // 25: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	22, // 26: shufflefair.v1.PutJobsRequest.jobs:type_name -> shufflefair.v1.JobRuns
-	47, // 27: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
-	29, // 28: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
-	28, // 29: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
-	28, // 30: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
-	28, // 31: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
-	4,  // 32: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
-	4,  // 33: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
-	5,  // 34: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
-	47, // 35: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
-	44, // 36: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
-	45, // 37: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
-	45, // 38: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
-	8,  // 39: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	13, // 40: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
-	15, // 41: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	10, // 42: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
-	17, // 43: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	19, // 44: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	21, // 45: shufflefair.v1.AdminService.PutJobs:input_type -> shufflefair.v1.PutJobsRequest
-	24, // 46: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	26, // 47: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	30, // 48: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
-	32, // 49: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
-	34, // 50: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
-	36, // 51: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	40, // 52: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	38, // 53: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
-	42, // 54: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
-	9,  // 55: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	14, // 56: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	16, // 57: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	11, // 58: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
-	18, // 59: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	20, // 60: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	23, // 61: shufflefair.v1.AdminService.PutJobs:output_type -> shufflefair.v1.PutJobsResponse
-	25, // 62: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	27, // 63: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	31, // 64: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
-	33, // 65: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
-	35, // 66: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
-	37, // 67: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	41, // 68: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	39, // 69: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
-	43, // 70: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
-	55, // [55:71] is the sub-list for method output_type
-	39, // [39:55] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	48, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
+	48, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
+	48, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
+	48, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
+	48, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
+	48, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
+	3,  // 6: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
+	0,  // 7: shufflefair.v1.Rack.up:type_name -> shufflefair.v1.UplinkState
+	0,  // 8: shufflefair.v1.Rack.down:type_name -> shufflefair.v1.UplinkState
+	5,  // 9: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
+	8,  // 10: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
+	1,  // 11: shufflefair.v1.GetStatusResponse.settings:type_name -> shufflefair.v1.Settings
+	2,  // 12: shufflefair.v1.GetStatusResponse.limits:type_name -> shufflefair.v1.Limits
+	3,  // 13: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
+	4,  // 14: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
+	5,  // 15: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
+	13, // 16: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
+	47, // 17: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	6,  // 18: shufflefair.v1.GetStatusResponse.racks:type_name -> shufflefair.v1.Rack
+	48, // 19: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
+	48, // 20: shufflefair.v1.Effort.planning:type_name -> google.protobuf.Duration
+	48, // 21: shufflefair.v1.Effort.applying:type_name -> google.protobuf.Duration
+	8,  // 22: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
+	1,  // 23: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
+	2,  // 24: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
+	1,  // 25: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
+	2,  // 26: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
+	4,  // 27: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
+	23, // 28: shufflefair.v1.PutJobsRequest.jobs:type_name -> shufflefair.v1.JobRuns
+	48, // 29: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
+	30, // 30: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
+	29, // 31: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
+	29, // 32: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
+	29, // 33: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
+	5,  // 34: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
+	5,  // 35: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
+	6,  // 36: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
+	48, // 37: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
+	45, // 38: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
+	46, // 39: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
+	46, // 40: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
+	9,  // 41: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	14, // 42: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	16, // 43: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	11, // 44: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
+	18, // 45: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	20, // 46: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	22, // 47: shufflefair.v1.AdminService.PutJobs:input_type -> shufflefair.v1.PutJobsRequest
+	25, // 48: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	27, // 49: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	31, // 50: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
+	33, // 51: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
+	35, // 52: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
+	37, // 53: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	41, // 54: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	39, // 55: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
+	43, // 56: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
+	10, // 57: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	15, // 58: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	17, // 59: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	12, // 60: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
+	19, // 61: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	21, // 62: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	24, // 63: shufflefair.v1.AdminService.PutJobs:output_type -> shufflefair.v1.PutJobsResponse
+	26, // 64: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	28, // 65: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	32, // 66: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
+	34, // 67: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
+	36, // 68: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
+	38, // 69: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	42, // 70: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	40, // 71: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
+	44, // 72: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
+	57, // [57:73] is the sub-list for method output_type
+	41, // [41:57] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }
@@ -3513,13 +3595,14 @@ func file_shufflefair_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_admin_proto_rawDesc), len(file_shufflefair_v1_admin_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_shufflefair_v1_admin_proto_goTypes,
 		DependencyIndexes: file_shufflefair_v1_admin_proto_depIdxs,
+		EnumInfos:         file_shufflefair_v1_admin_proto_enumTypes,
 		MessageInfos:      file_shufflefair_v1_admin_proto_msgTypes,
 	}.Build()
 	File_shufflefair_v1_admin_proto = out.File

@@ -40,23 +40,26 @@ const (
 	Limit_LIMIT_ALLOWANCE Limit = 7
 	// One of its hosts has no lease, or is down.
 	Limit_LIMIT_FLOOR Limit = 8
-	// A rack's uplink is full.
+	// A rack's uplink is full or congested.
 	Limit_LIMIT_UPLINK Limit = 9
+	// Its bytes queue between its hosts, at no port that the cluster knows of.
+	Limit_LIMIT_PATH Limit = 10
 )
 
 // Enum value maps for Limit.
 var (
 	Limit_name = map[int32]string{
-		0: "LIMIT_UNSPECIFIED",
-		1: "LIMIT_NONE",
-		2: "LIMIT_ADMISSION",
-		3: "LIMIT_JOB",
-		4: "LIMIT_SENDER",
-		5: "LIMIT_RECEIVER",
-		6: "LIMIT_NETWORK",
-		7: "LIMIT_ALLOWANCE",
-		8: "LIMIT_FLOOR",
-		9: "LIMIT_UPLINK",
+		0:  "LIMIT_UNSPECIFIED",
+		1:  "LIMIT_NONE",
+		2:  "LIMIT_ADMISSION",
+		3:  "LIMIT_JOB",
+		4:  "LIMIT_SENDER",
+		5:  "LIMIT_RECEIVER",
+		6:  "LIMIT_NETWORK",
+		7:  "LIMIT_ALLOWANCE",
+		8:  "LIMIT_FLOOR",
+		9:  "LIMIT_UPLINK",
+		10: "LIMIT_PATH",
 	}
 	Limit_value = map[string]int32{
 		"LIMIT_UNSPECIFIED": 0,
@@ -69,6 +72,7 @@ var (
 		"LIMIT_ALLOWANCE":   7,
 		"LIMIT_FLOOR":       8,
 		"LIMIT_UPLINK":      9,
+		"LIMIT_PATH":        10,
 	}
 )
 
@@ -162,6 +166,8 @@ type ExplainResponse struct {
 	Ports []*CoflowPort `protobuf:"bytes,10,rep,name=ports,proto3" json:"ports,omitempty"`
 	// As last reported, which is a little ahead of the durable count in the coflow.
 	DeliveredBytes float64 `protobuf:"fixed64,11,opt,name=delivered_bytes,json=deliveredBytes,proto3" json:"delivered_bytes,omitempty"`
+	// With LIMIT_PATH, the slowest 32.
+	CongestedPaths []*CongestedPath `protobuf:"bytes,13,rep,name=congested_paths,json=congestedPaths,proto3" json:"congested_paths,omitempty"`
 	// This is set once it has ended, if this leader saw that.
 	NetworkTime   *NetworkTime `protobuf:"bytes,12,opt,name=network_time,json=networkTime,proto3" json:"network_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -275,6 +281,13 @@ func (x *ExplainResponse) GetDeliveredBytes() float64 {
 	return 0
 }
 
+func (x *ExplainResponse) GetCongestedPaths() []*CongestedPath {
+	if x != nil {
+		return x.CongestedPaths
+	}
+	return nil
+}
+
 func (x *ExplainResponse) GetNetworkTime() *NetworkTime {
 	if x != nil {
 		return x.NetworkTime
@@ -346,6 +359,67 @@ func (x *NetworkTime) GetHost() string {
 	return ""
 }
 
+// A CongestedPath is the way from one host to another, on which bytes queue although no port is known to be the cause.
+type CongestedPath struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	DelaySeconds  float64                `protobuf:"fixed64,3,opt,name=delay_seconds,json=delaySeconds,proto3" json:"delay_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CongestedPath) Reset() {
+	*x = CongestedPath{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CongestedPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CongestedPath) ProtoMessage() {}
+
+func (x *CongestedPath) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CongestedPath.ProtoReflect.Descriptor instead.
+func (*CongestedPath) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CongestedPath) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *CongestedPath) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *CongestedPath) GetDelaySeconds() float64 {
+	if x != nil {
+		return x.DelaySeconds
+	}
+	return 0
+}
+
 type Finding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
@@ -356,7 +430,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +442,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +455,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{3}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Finding) GetTopic() string {
@@ -416,7 +490,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +502,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +515,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{4}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Placement) GetQueue() uint32 {
@@ -517,7 +591,7 @@ type CoflowPort struct {
 
 func (x *CoflowPort) Reset() {
 	*x = CoflowPort{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +603,7 @@ func (x *CoflowPort) String() string {
 func (*CoflowPort) ProtoMessage() {}
 
 func (x *CoflowPort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +616,7 @@ func (x *CoflowPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoflowPort.ProtoReflect.Descriptor instead.
 func (*CoflowPort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CoflowPort) GetHost() string {
@@ -639,7 +713,7 @@ type ActiveCoflow struct {
 
 func (x *ActiveCoflow) Reset() {
 	*x = ActiveCoflow{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +725,7 @@ func (x *ActiveCoflow) String() string {
 func (*ActiveCoflow) ProtoMessage() {}
 
 func (x *ActiveCoflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +738,7 @@ func (x *ActiveCoflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveCoflow.ProtoReflect.Descriptor instead.
 func (*ActiveCoflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ActiveCoflow) GetId() uint64 {
@@ -731,7 +805,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +817,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +830,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{8}
 }
 
 type GetOverviewResponse struct {
@@ -780,17 +854,21 @@ type GetOverviewResponse struct {
 	// Those of the window, oldest first, and thinned evenly to at most 600.
 	Completions []*Completion `protobuf:"bytes,13,rep,name=completions,proto3" json:"completions,omitempty"`
 	// Of all the small ones in the window.
-	SmallCount    uint32  `protobuf:"varint,14,opt,name=small_count,json=smallCount,proto3" json:"small_count,omitempty"`
-	SmallP50      float64 `protobuf:"fixed64,15,opt,name=small_p50,json=smallP50,proto3" json:"small_p50,omitempty"`
-	SmallP99      float64 `protobuf:"fixed64,16,opt,name=small_p99,json=smallP99,proto3" json:"small_p99,omitempty"`
-	Racks         []*Rack `protobuf:"bytes,20,rep,name=racks,proto3" json:"racks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SmallCount uint32  `protobuf:"varint,14,opt,name=small_count,json=smallCount,proto3" json:"small_count,omitempty"`
+	SmallP50   float64 `protobuf:"fixed64,15,opt,name=small_p50,json=smallP50,proto3" json:"small_p50,omitempty"`
+	SmallP99   float64 `protobuf:"fixed64,16,opt,name=small_p99,json=smallP99,proto3" json:"small_p99,omitempty"`
+	Racks      []*Rack `protobuf:"bytes,20,rep,name=racks,proto3" json:"racks,omitempty"`
+	// The slowest 32.
+	CongestedPaths []*CongestedPath `protobuf:"bytes,21,rep,name=congested_paths,json=congestedPaths,proto3" json:"congested_paths,omitempty"`
+	// Those that are active. The counts in coflows leave them out.
+	InferredCoflows uint32 `protobuf:"varint,22,opt,name=inferred_coflows,json=inferredCoflows,proto3" json:"inferred_coflows,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +880,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +893,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetOverviewResponse) GetCluster() string {
@@ -937,6 +1015,20 @@ func (x *GetOverviewResponse) GetRacks() []*Rack {
 	return nil
 }
 
+func (x *GetOverviewResponse) GetCongestedPaths() []*CongestedPath {
+	if x != nil {
+		return x.CongestedPaths
+	}
+	return nil
+}
+
+func (x *GetOverviewResponse) GetInferredCoflows() uint32 {
+	if x != nil {
+		return x.InferredCoflows
+	}
+	return 0
+}
+
 type HostLoad struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -956,7 +1048,7 @@ type HostLoad struct {
 
 func (x *HostLoad) Reset() {
 	*x = HostLoad{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1060,7 @@ func (x *HostLoad) String() string {
 func (*HostLoad) ProtoMessage() {}
 
 func (x *HostLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1073,7 @@ func (x *HostLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostLoad.ProtoReflect.Descriptor instead.
 func (*HostLoad) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostLoad) GetName() string {
@@ -1058,7 +1150,7 @@ type QueueLoad struct {
 
 func (x *QueueLoad) Reset() {
 	*x = QueueLoad{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1162,7 @@ func (x *QueueLoad) String() string {
 func (*QueueLoad) ProtoMessage() {}
 
 func (x *QueueLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1175,7 @@ func (x *QueueLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueLoad.ProtoReflect.Descriptor instead.
 func (*QueueLoad) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QueueLoad) GetCoflows() uint32 {
@@ -1116,7 +1208,7 @@ type TenantShare struct {
 
 func (x *TenantShare) Reset() {
 	*x = TenantShare{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1220,7 @@ func (x *TenantShare) String() string {
 func (*TenantShare) ProtoMessage() {}
 
 func (x *TenantShare) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1233,7 @@ func (x *TenantShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantShare.ProtoReflect.Descriptor instead.
 func (*TenantShare) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TenantShare) GetTenant() string {
@@ -1201,7 +1293,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1305,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1318,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Completion) GetId() uint64 {
@@ -1279,7 +1371,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1383,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1396,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SearchRequest) GetText() string {
@@ -1352,7 +1444,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1456,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1469,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SearchResponse) GetCoflows() []*Coflow {
@@ -1429,7 +1521,7 @@ type ListInferredRequest struct {
 
 func (x *ListInferredRequest) Reset() {
 	*x = ListInferredRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1533,7 @@ func (x *ListInferredRequest) String() string {
 func (*ListInferredRequest) ProtoMessage() {}
 
 func (x *ListInferredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1546,7 @@ func (x *ListInferredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInferredRequest.ProtoReflect.Descriptor instead.
 func (*ListInferredRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListInferredRequest) GetStates() []State {
@@ -1487,7 +1579,7 @@ type ListInferredResponse struct {
 
 func (x *ListInferredResponse) Reset() {
 	*x = ListInferredResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1591,7 @@ func (x *ListInferredResponse) String() string {
 func (*ListInferredResponse) ProtoMessage() {}
 
 func (x *ListInferredResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1604,7 @@ func (x *ListInferredResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInferredResponse.ProtoReflect.Descriptor instead.
 func (*ListInferredResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListInferredResponse) GetCoflows() []*Coflow {
@@ -1533,7 +1625,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1637,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1650,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetUsageRequest) GetFirstDay() string {
@@ -1587,7 +1679,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1691,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1704,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetUsageResponse) GetRows() []*UsageRow {
@@ -1642,7 +1734,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1746,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1759,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UsageRow) GetDay() string {
@@ -1707,7 +1799,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1811,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1824,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -1757,7 +1849,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1861,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1874,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -1825,7 +1917,7 @@ type HostSample struct {
 
 func (x *HostSample) Reset() {
 	*x = HostSample{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1929,7 @@ func (x *HostSample) String() string {
 func (*HostSample) ProtoMessage() {}
 
 func (x *HostSample) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1942,7 @@ func (x *HostSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostSample.ProtoReflect.Descriptor instead.
 func (*HostSample) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HostSample) GetSecondsAgo() uint32 {
@@ -1882,7 +1974,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1986,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1999,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{24}
 }
 
 type GetHistoryResponse struct {
@@ -1919,7 +2011,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2023,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2036,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetHistoryResponse) GetSamples() []*Sample {
@@ -1972,7 +2064,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2076,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2089,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Sample) GetSecondsAgo() uint32 {
@@ -2055,7 +2147,7 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\n" +
 	"\x1cshufflefair/v1/insight.proto\x12\x0eshufflefair.v1\x1a\x1ashufflefair/v1/admin.proto\x1a\x1bshufflefair/v1/coflow.proto\" \n" +
 	"\x0eExplainRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xb6\x04\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xfe\x04\n" +
 	"\x0fExplainResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\x12+\n" +
 	"\x05limit\x18\x02 \x01(\x0e2\x15.shufflefair.v1.LimitR\x05limit\x12\x18\n" +
@@ -2071,12 +2163,17 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"aheadCount\x120\n" +
 	"\x05ports\x18\n" +
 	" \x03(\v2\x1a.shufflefair.v1.CoflowPortR\x05ports\x12'\n" +
-	"\x0fdelivered_bytes\x18\v \x01(\x01R\x0edeliveredBytes\x12>\n" +
+	"\x0fdelivered_bytes\x18\v \x01(\x01R\x0edeliveredBytes\x12F\n" +
+	"\x0fcongested_paths\x18\r \x03(\v2\x1d.shufflefair.v1.CongestedPathR\x0econgestedPaths\x12>\n" +
 	"\fnetwork_time\x18\f \x01(\v2\x1b.shufflefair.v1.NetworkTimeR\vnetworkTime\"m\n" +
 	"\vNetworkTime\x12#\n" +
 	"\ralone_seconds\x18\x01 \x01(\x01R\faloneSeconds\x12%\n" +
 	"\x0ewaited_seconds\x18\x02 \x01(\x01R\rwaitedSeconds\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"3\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"X\n" +
+	"\rCongestedPath\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12#\n" +
+	"\rdelay_seconds\x18\x03 \x01(\x01R\fdelaySeconds\"3\n" +
 	"\aFinding\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\"\xe0\x01\n" +
@@ -2114,7 +2211,7 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\vage_seconds\x18\a \x01(\x01R\n" +
 	"ageSeconds\x12\x1a\n" +
 	"\binferred\x18\b \x01(\bR\binferred\"\x14\n" +
-	"\x12GetOverviewRequest\"\xc9\x05\n" +
+	"\x12GetOverviewRequest\"\xbc\x06\n" +
 	"\x13GetOverviewResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -2134,7 +2231,9 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"smallCount\x12\x1b\n" +
 	"\tsmall_p50\x18\x0f \x01(\x01R\bsmallP50\x12\x1b\n" +
 	"\tsmall_p99\x18\x10 \x01(\x01R\bsmallP99\x12*\n" +
-	"\x05racks\x18\x14 \x03(\v2\x14.shufflefair.v1.RackR\x05racks\"\x92\x02\n" +
+	"\x05racks\x18\x14 \x03(\v2\x14.shufflefair.v1.RackR\x05racks\x12F\n" +
+	"\x0fcongested_paths\x18\x15 \x03(\v2\x1d.shufflefair.v1.CongestedPathR\x0econgestedPaths\x12)\n" +
+	"\x10inferred_coflows\x18\x16 \x01(\rR\x0finferredCoflows\"\x92\x02\n" +
 	"\bHostLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x19\n" +
@@ -2215,7 +2314,7 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x0ehosts_at_floor\x18\x04 \x01(\rR\fhostsAtFloor\x12\x16\n" +
 	"\x06active\x18\x05 \x01(\rR\x06active\x12\x1b\n" +
 	"\tsmall_p50\x18\x06 \x01(\x01R\bsmallP50\x12\x1b\n" +
-	"\tsmall_p99\x18\a \x01(\x01R\bsmallP99*\xc3\x01\n" +
+	"\tsmall_p99\x18\a \x01(\x01R\bsmallP99*\xd3\x01\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2227,7 +2326,10 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\rLIMIT_NETWORK\x10\x06\x12\x13\n" +
 	"\x0fLIMIT_ALLOWANCE\x10\a\x12\x0f\n" +
 	"\vLIMIT_FLOOR\x10\b\x12\x10\n" +
-	"\fLIMIT_UPLINK\x10\t2\xc8\x04\n" +
+	"\fLIMIT_UPLINK\x10\t\x12\x0e\n" +
+	"\n" +
+	"LIMIT_PATH\x10\n" +
+	"2\xc8\x04\n" +
 	"\x0eInsightService\x12J\n" +
 	"\aExplain\x12\x1e.shufflefair.v1.ExplainRequest\x1a\x1f.shufflefair.v1.ExplainResponse\x12V\n" +
 	"\vGetOverview\x12\".shufflefair.v1.GetOverviewRequest\x1a#.shufflefair.v1.GetOverviewResponse\x12G\n" +
@@ -2251,91 +2353,94 @@ func file_shufflefair_v1_insight_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_insight_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_shufflefair_v1_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_shufflefair_v1_insight_proto_goTypes = []any{
 	(Limit)(0),                   // 0: shufflefair.v1.Limit
 	(*ExplainRequest)(nil),       // 1: shufflefair.v1.ExplainRequest
 	(*ExplainResponse)(nil),      // 2: shufflefair.v1.ExplainResponse
 	(*NetworkTime)(nil),          // 3: shufflefair.v1.NetworkTime
-	(*Finding)(nil),              // 4: shufflefair.v1.Finding
-	(*Placement)(nil),            // 5: shufflefair.v1.Placement
-	(*CoflowPort)(nil),           // 6: shufflefair.v1.CoflowPort
-	(*ActiveCoflow)(nil),         // 7: shufflefair.v1.ActiveCoflow
-	(*GetOverviewRequest)(nil),   // 8: shufflefair.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),  // 9: shufflefair.v1.GetOverviewResponse
-	(*HostLoad)(nil),             // 10: shufflefair.v1.HostLoad
-	(*QueueLoad)(nil),            // 11: shufflefair.v1.QueueLoad
-	(*TenantShare)(nil),          // 12: shufflefair.v1.TenantShare
-	(*Completion)(nil),           // 13: shufflefair.v1.Completion
-	(*SearchRequest)(nil),        // 14: shufflefair.v1.SearchRequest
-	(*SearchResponse)(nil),       // 15: shufflefair.v1.SearchResponse
-	(*ListInferredRequest)(nil),  // 16: shufflefair.v1.ListInferredRequest
-	(*ListInferredResponse)(nil), // 17: shufflefair.v1.ListInferredResponse
-	(*GetUsageRequest)(nil),      // 18: shufflefair.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),     // 19: shufflefair.v1.GetUsageResponse
-	(*UsageRow)(nil),             // 20: shufflefair.v1.UsageRow
-	(*GetHostRequest)(nil),       // 21: shufflefair.v1.GetHostRequest
-	(*GetHostResponse)(nil),      // 22: shufflefair.v1.GetHostResponse
-	(*HostSample)(nil),           // 23: shufflefair.v1.HostSample
-	(*GetHistoryRequest)(nil),    // 24: shufflefair.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),   // 25: shufflefair.v1.GetHistoryResponse
-	(*Sample)(nil),               // 26: shufflefair.v1.Sample
-	(*Coflow)(nil),               // 27: shufflefair.v1.Coflow
-	(*Member)(nil),               // 28: shufflefair.v1.Member
-	(*Settings)(nil),             // 29: shufflefair.v1.Settings
-	(*Counts)(nil),               // 30: shufflefair.v1.Counts
-	(*Rack)(nil),                 // 31: shufflefair.v1.Rack
-	(State)(0),                   // 32: shufflefair.v1.State
-	(*Host)(nil),                 // 33: shufflefair.v1.Host
+	(*CongestedPath)(nil),        // 4: shufflefair.v1.CongestedPath
+	(*Finding)(nil),              // 5: shufflefair.v1.Finding
+	(*Placement)(nil),            // 6: shufflefair.v1.Placement
+	(*CoflowPort)(nil),           // 7: shufflefair.v1.CoflowPort
+	(*ActiveCoflow)(nil),         // 8: shufflefair.v1.ActiveCoflow
+	(*GetOverviewRequest)(nil),   // 9: shufflefair.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),  // 10: shufflefair.v1.GetOverviewResponse
+	(*HostLoad)(nil),             // 11: shufflefair.v1.HostLoad
+	(*QueueLoad)(nil),            // 12: shufflefair.v1.QueueLoad
+	(*TenantShare)(nil),          // 13: shufflefair.v1.TenantShare
+	(*Completion)(nil),           // 14: shufflefair.v1.Completion
+	(*SearchRequest)(nil),        // 15: shufflefair.v1.SearchRequest
+	(*SearchResponse)(nil),       // 16: shufflefair.v1.SearchResponse
+	(*ListInferredRequest)(nil),  // 17: shufflefair.v1.ListInferredRequest
+	(*ListInferredResponse)(nil), // 18: shufflefair.v1.ListInferredResponse
+	(*GetUsageRequest)(nil),      // 19: shufflefair.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),     // 20: shufflefair.v1.GetUsageResponse
+	(*UsageRow)(nil),             // 21: shufflefair.v1.UsageRow
+	(*GetHostRequest)(nil),       // 22: shufflefair.v1.GetHostRequest
+	(*GetHostResponse)(nil),      // 23: shufflefair.v1.GetHostResponse
+	(*HostSample)(nil),           // 24: shufflefair.v1.HostSample
+	(*GetHistoryRequest)(nil),    // 25: shufflefair.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),   // 26: shufflefair.v1.GetHistoryResponse
+	(*Sample)(nil),               // 27: shufflefair.v1.Sample
+	(*Coflow)(nil),               // 28: shufflefair.v1.Coflow
+	(*Member)(nil),               // 29: shufflefair.v1.Member
+	(*Settings)(nil),             // 30: shufflefair.v1.Settings
+	(*Counts)(nil),               // 31: shufflefair.v1.Counts
+	(*Rack)(nil),                 // 32: shufflefair.v1.Rack
+	(State)(0),                   // 33: shufflefair.v1.State
+	(*Host)(nil),                 // 34: shufflefair.v1.Host
 }
 var file_shufflefair_v1_insight_proto_depIdxs = []int32{
-	27, // 0: shufflefair.v1.ExplainResponse.coflow:type_name -> shufflefair.v1.Coflow
+	28, // 0: shufflefair.v1.ExplainResponse.coflow:type_name -> shufflefair.v1.Coflow
 	0,  // 1: shufflefair.v1.ExplainResponse.limit:type_name -> shufflefair.v1.Limit
-	4,  // 2: shufflefair.v1.ExplainResponse.findings:type_name -> shufflefair.v1.Finding
-	5,  // 3: shufflefair.v1.ExplainResponse.placement:type_name -> shufflefair.v1.Placement
-	6,  // 4: shufflefair.v1.ExplainResponse.bottleneck:type_name -> shufflefair.v1.CoflowPort
-	7,  // 5: shufflefair.v1.ExplainResponse.ahead:type_name -> shufflefair.v1.ActiveCoflow
-	6,  // 6: shufflefair.v1.ExplainResponse.ports:type_name -> shufflefair.v1.CoflowPort
-	3,  // 7: shufflefair.v1.ExplainResponse.network_time:type_name -> shufflefair.v1.NetworkTime
-	28, // 8: shufflefair.v1.GetOverviewResponse.members:type_name -> shufflefair.v1.Member
-	29, // 9: shufflefair.v1.GetOverviewResponse.settings:type_name -> shufflefair.v1.Settings
-	30, // 10: shufflefair.v1.GetOverviewResponse.coflows:type_name -> shufflefair.v1.Counts
-	10, // 11: shufflefair.v1.GetOverviewResponse.hosts:type_name -> shufflefair.v1.HostLoad
-	11, // 12: shufflefair.v1.GetOverviewResponse.queues:type_name -> shufflefair.v1.QueueLoad
-	7,  // 13: shufflefair.v1.GetOverviewResponse.largest:type_name -> shufflefair.v1.ActiveCoflow
-	12, // 14: shufflefair.v1.GetOverviewResponse.shares:type_name -> shufflefair.v1.TenantShare
-	13, // 15: shufflefair.v1.GetOverviewResponse.completions:type_name -> shufflefair.v1.Completion
-	31, // 16: shufflefair.v1.GetOverviewResponse.racks:type_name -> shufflefair.v1.Rack
-	32, // 17: shufflefair.v1.SearchRequest.state:type_name -> shufflefair.v1.State
-	27, // 18: shufflefair.v1.SearchResponse.coflows:type_name -> shufflefair.v1.Coflow
-	27, // 19: shufflefair.v1.SearchResponse.inferred:type_name -> shufflefair.v1.Coflow
-	32, // 20: shufflefair.v1.ListInferredRequest.states:type_name -> shufflefair.v1.State
-	27, // 21: shufflefair.v1.ListInferredResponse.coflows:type_name -> shufflefair.v1.Coflow
-	20, // 22: shufflefair.v1.GetUsageResponse.rows:type_name -> shufflefair.v1.UsageRow
-	33, // 23: shufflefair.v1.GetHostResponse.host:type_name -> shufflefair.v1.Host
-	10, // 24: shufflefair.v1.GetHostResponse.load:type_name -> shufflefair.v1.HostLoad
-	7,  // 25: shufflefair.v1.GetHostResponse.coflows:type_name -> shufflefair.v1.ActiveCoflow
-	23, // 26: shufflefair.v1.GetHostResponse.history:type_name -> shufflefair.v1.HostSample
-	26, // 27: shufflefair.v1.GetHistoryResponse.samples:type_name -> shufflefair.v1.Sample
-	1,  // 28: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
-	8,  // 29: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
-	14, // 30: shufflefair.v1.InsightService.Search:input_type -> shufflefair.v1.SearchRequest
-	16, // 31: shufflefair.v1.InsightService.ListInferred:input_type -> shufflefair.v1.ListInferredRequest
-	18, // 32: shufflefair.v1.InsightService.GetUsage:input_type -> shufflefair.v1.GetUsageRequest
-	21, // 33: shufflefair.v1.InsightService.GetHost:input_type -> shufflefair.v1.GetHostRequest
-	24, // 34: shufflefair.v1.InsightService.GetHistory:input_type -> shufflefair.v1.GetHistoryRequest
-	2,  // 35: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
-	9,  // 36: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
-	15, // 37: shufflefair.v1.InsightService.Search:output_type -> shufflefair.v1.SearchResponse
-	17, // 38: shufflefair.v1.InsightService.ListInferred:output_type -> shufflefair.v1.ListInferredResponse
-	19, // 39: shufflefair.v1.InsightService.GetUsage:output_type -> shufflefair.v1.GetUsageResponse
-	22, // 40: shufflefair.v1.InsightService.GetHost:output_type -> shufflefair.v1.GetHostResponse
-	25, // 41: shufflefair.v1.InsightService.GetHistory:output_type -> shufflefair.v1.GetHistoryResponse
-	35, // [35:42] is the sub-list for method output_type
-	28, // [28:35] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 2: shufflefair.v1.ExplainResponse.findings:type_name -> shufflefair.v1.Finding
+	6,  // 3: shufflefair.v1.ExplainResponse.placement:type_name -> shufflefair.v1.Placement
+	7,  // 4: shufflefair.v1.ExplainResponse.bottleneck:type_name -> shufflefair.v1.CoflowPort
+	8,  // 5: shufflefair.v1.ExplainResponse.ahead:type_name -> shufflefair.v1.ActiveCoflow
+	7,  // 6: shufflefair.v1.ExplainResponse.ports:type_name -> shufflefair.v1.CoflowPort
+	4,  // 7: shufflefair.v1.ExplainResponse.congested_paths:type_name -> shufflefair.v1.CongestedPath
+	3,  // 8: shufflefair.v1.ExplainResponse.network_time:type_name -> shufflefair.v1.NetworkTime
+	29, // 9: shufflefair.v1.GetOverviewResponse.members:type_name -> shufflefair.v1.Member
+	30, // 10: shufflefair.v1.GetOverviewResponse.settings:type_name -> shufflefair.v1.Settings
+	31, // 11: shufflefair.v1.GetOverviewResponse.coflows:type_name -> shufflefair.v1.Counts
+	11, // 12: shufflefair.v1.GetOverviewResponse.hosts:type_name -> shufflefair.v1.HostLoad
+	12, // 13: shufflefair.v1.GetOverviewResponse.queues:type_name -> shufflefair.v1.QueueLoad
+	8,  // 14: shufflefair.v1.GetOverviewResponse.largest:type_name -> shufflefair.v1.ActiveCoflow
+	13, // 15: shufflefair.v1.GetOverviewResponse.shares:type_name -> shufflefair.v1.TenantShare
+	14, // 16: shufflefair.v1.GetOverviewResponse.completions:type_name -> shufflefair.v1.Completion
+	32, // 17: shufflefair.v1.GetOverviewResponse.racks:type_name -> shufflefair.v1.Rack
+	4,  // 18: shufflefair.v1.GetOverviewResponse.congested_paths:type_name -> shufflefair.v1.CongestedPath
+	33, // 19: shufflefair.v1.SearchRequest.state:type_name -> shufflefair.v1.State
+	28, // 20: shufflefair.v1.SearchResponse.coflows:type_name -> shufflefair.v1.Coflow
+	28, // 21: shufflefair.v1.SearchResponse.inferred:type_name -> shufflefair.v1.Coflow
+	33, // 22: shufflefair.v1.ListInferredRequest.states:type_name -> shufflefair.v1.State
+	28, // 23: shufflefair.v1.ListInferredResponse.coflows:type_name -> shufflefair.v1.Coflow
+	21, // 24: shufflefair.v1.GetUsageResponse.rows:type_name -> shufflefair.v1.UsageRow
+	34, // 25: shufflefair.v1.GetHostResponse.host:type_name -> shufflefair.v1.Host
+	11, // 26: shufflefair.v1.GetHostResponse.load:type_name -> shufflefair.v1.HostLoad
+	8,  // 27: shufflefair.v1.GetHostResponse.coflows:type_name -> shufflefair.v1.ActiveCoflow
+	24, // 28: shufflefair.v1.GetHostResponse.history:type_name -> shufflefair.v1.HostSample
+	27, // 29: shufflefair.v1.GetHistoryResponse.samples:type_name -> shufflefair.v1.Sample
+	1,  // 30: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
+	9,  // 31: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
+	15, // 32: shufflefair.v1.InsightService.Search:input_type -> shufflefair.v1.SearchRequest
+	17, // 33: shufflefair.v1.InsightService.ListInferred:input_type -> shufflefair.v1.ListInferredRequest
+	19, // 34: shufflefair.v1.InsightService.GetUsage:input_type -> shufflefair.v1.GetUsageRequest
+	22, // 35: shufflefair.v1.InsightService.GetHost:input_type -> shufflefair.v1.GetHostRequest
+	25, // 36: shufflefair.v1.InsightService.GetHistory:input_type -> shufflefair.v1.GetHistoryRequest
+	2,  // 37: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
+	10, // 38: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
+	16, // 39: shufflefair.v1.InsightService.Search:output_type -> shufflefair.v1.SearchResponse
+	18, // 40: shufflefair.v1.InsightService.ListInferred:output_type -> shufflefair.v1.ListInferredResponse
+	20, // 41: shufflefair.v1.InsightService.GetUsage:output_type -> shufflefair.v1.GetUsageResponse
+	23, // 42: shufflefair.v1.InsightService.GetHost:output_type -> shufflefair.v1.GetHostResponse
+	26, // 43: shufflefair.v1.InsightService.GetHistory:output_type -> shufflefair.v1.GetHistoryResponse
+	37, // [37:44] is the sub-list for method output_type
+	30, // [30:37] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_insight_proto_init() }
@@ -2351,7 +2456,7 @@ func file_shufflefair_v1_insight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_insight_proto_rawDesc), len(file_shufflefair_v1_insight_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

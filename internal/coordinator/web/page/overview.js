@@ -1,10 +1,10 @@
-import { $, activeTable, bar, bytes, duration, html, note, percent, rounded, speed, stretch, svg, table, tile, whole } from './draw.js';
+import { $, activeTable, bar, bytes, duration, hostLink, html, note, percent, rounded, speed, stretch, svg, table, tile, whole } from './draw.js';
 import { drawPorts } from './ports.js';
 
 const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 
 export function drawOverview(o) {
-  const { hosts = [], members = [], queues = [], completions = [], shares = [], largest = [], racks = [] } = o;
+  const { hosts = [], members = [], queues = [], completions = [], shares = [], largest = [], racks = [], congestedPaths = [], inferredCoflows = 0 } = o;
   const live = hosts.filter(host => host.live), floor = hosts.filter(host => host.atFloor), ill = members.filter(member => member.problem);
   const observing = hosts.filter(host => host.observing).length;
   const capacity = sum(live, host => host.capacityMbps), moved = sum(live, host => host.capacityMbps * (host.ingress ?? 0) / 100);
@@ -27,7 +27,8 @@ export function drawOverview(o) {
       members.map(m => html('span', { class: m.problem ? 'bad' : 'good', title: m.problem ?? m.role }, `${m.problem ? '✕' : '●'} ${m.name}`))),
     tile('Hosts live', whole(live.length), `${whole(hosts.length - live.length)} silent, ${whole(floor.length)} at the floor`),
     tile('Throughput', speed(moved), `${Math.round(100 * moved / (capacity || 1))}% of ${speed(capacity)}`),
-    tile('Active coflows', whole(o.coflows?.active), `${whole(o.coflows?.queued)} waiting for admission`),
+    tile('Active coflows', whole(Number(o.coflows?.active ?? 0) + inferredCoflows),
+      `${inferredCoflows ? `${whole(inferredCoflows)} inferred, ` : ''}${whole(o.coflows?.queued)} waiting for admission`),
     tile('Waiting for the network', took ? `${Math.round(100 * waited / took)}%` : '–', took ? `of the ${duration(took)} that coflows lately took` : 'no coflow has ended lately'),
     observing ? tile('Only observing', `${whole(observing)} of ${whole(hosts.length)} hosts`, 'Suspended there: port capacity, floor, progress, tenant share') :
     tile('Policy', o.settings.policy, `${rounded(100 * o.settings.slice)}% of each port reserved`));
@@ -35,6 +36,8 @@ export function drawOverview(o) {
   drawPorts(hosts);
   $('racks-card').hidden = !racks.length;
   $('racks').replaceChildren(rackTable(racks));
+  $('paths-card').hidden = !congestedPaths.length;
+  $('paths').replaceChildren(table(['From', 'To', 'Queue'], congestedPaths.map(p => [hostLink(p.from), hostLink(p.to), `${rounded(1000 * p.delaySeconds)} ms`])));
   $('queues').replaceChildren(queueChart(queues, $('queues').clientWidth));
   $('slowdowns').replaceChildren(slowdownChart(completions, $('slowdowns').clientWidth));
   $('window').textContent = `over the last ${o.windowSeconds ?? 0} s`;
@@ -72,9 +75,11 @@ function slowdownChart(completions, width) {
 
 function rackTable(racks) {
   const part = (rack, mbps = 0) => rack.uplinkMbps ? mbps / rack.uplinkMbps : 0;
-  const rows = racks.map(rack => ({ ...rack, load: Math.max(part(rack, rack.upMbps), part(rack, rack.downMbps)) })).sort((a, b) => b.load - a.load);
+  const trouble = rack => ['congested', 'full'].find(state => [rack.up, rack.down].includes(`UPLINK_STATE_${state.toUpperCase()}`));
+  const rows = racks.map(rack => ({ ...rack, trouble: trouble(rack), load: Math.max(part(rack, rack.upMbps), part(rack, rack.downMbps)) }));
+  rows.sort((a, b) => !a.trouble - !b.trouble || b.load - a.load);
   return table(['Rack', 'Hosts', '', 'Up', 'Down', 'Uplink'], rows.map(r => [
-    r.load >= 0.8 ? html('b', { class: 'warn' }, `${r.name} is full`) : r.name, whole(r.hosts), bar(stretch('small', r.load)),
+    r.trouble ? html('b', { class: 'warn' }, `${r.name} is ${r.trouble}`) : r.name, whole(r.hosts), bar(stretch('small', r.load)),
     speed(r.upMbps), speed(r.downMbps), r.uplinkMbps ? speed(r.uplinkMbps) : 'unknown']));
 }
 

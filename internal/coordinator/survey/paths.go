@@ -1,0 +1,155 @@
+package survey
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+)
+
+// An uplink that has lost a link, or that nobody has declared, never looks full. But bytes queue there, and receivers report
+// from which senders. The fewest uplinks that explain those paths get the blame, as in Boolean network tomography.
+//
+// The reasons are in journal/decisions/naming-the-bottleneck.md.
+
+const (
+	// fullPortDelay is how long a full port may itself keep one peer's bytes.
+	fullPortDelay = 2 * time.Millisecond
+	// maxPasses bounds the work of a round, if a great many uplinks are congested to different degrees.
+	maxPasses = 16
+)
+
+// A Path is the way from one host to another, on which flows wait.
+type Path struct {
+	From, To coflow.Host
+	Delay    time.Duration // for how long bytes queue there, beyond what the two hosts' ports explain
+}
+
+func (p Path) isCongested() bool { return p.Delay >= wire.CongestedDelay }
+
+// pathsInto leaves out those of which a full port leaves any doubt.
+func (p *Summary) pathsInto(receiver plan.HostView) (paths []Path) {
+	to := p.Hosts[receiver.Host]
+	for _, d := range receiver.Delays {
+		from, path := p.Hosts[d.From], Path{d.From, receiver.Host, d.Delay}
+		if to.isFull(coflow.Ingress) {
+			path.Delay -= slices.MinFunc(receiver.Delays, func(a, b wire.PathDelay) int { return cmp.Compare(a.Delay, b.Delay) }).Delay
+		}
+		if to.isFull(coflow.Ingress) || from.isFull(coflow.Egress) {
+			path.Delay -= fullPortDelay
+		}
+		if from.Live && to.Live && (path.isCongested() || d.Delay < wire.CongestedDelay) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func (h Host) isFull(side coflow.Side) bool { return h.Moved[side] >= FullPart*h.Capacity }
+
+// locateCongestion sets the Congested fields.
+func (p *Summary) locateCongestion(hosts []plan.HostView, racks []registry.Rack) {
+	rackOf := map[coflow.Host]string{}
+	full := map[RackPort]bool{}
+	for _, r := range racks {
+		for _, h := range r.Hosts {
+			rackOf[h] = r.Name
+		}
+		for side, state := range p.UplinkStates(r) {
+			full[RackPort{r.Name, coflow.Side(side)}] = state == Full
+		}
+	}
+	all := evidence{clear: map[RackPort]int{}, involved: map[string]int{}}
+	for _, receiver := range hosts {
+		paths := p.pathsInto(receiver)
+		isNear := func(path Path) bool { return rackOf[path.From] == rackOf[path.To] }
+		// If bytes from its own rack queue too, the cause is on this side of the uplinks.
+		isLocal := slices.ContainsFunc(paths, func(path Path) bool { return isNear(path) && path.isCongested() })
+		for _, path := range paths {
+			up, down := RackPort{rackOf[path.From], coflow.Egress}, RackPort{rackOf[path.To], coflow.Ingress}
+			if isLocal || isNear(path) {
+				all.add(path)
+			} else if !full[up] && !full[down] {
+				all.add(path, up, down)
+			}
+		}
+	}
+	for range maxPasses {
+		ports := all.likeliest()
+		if len(ports) == 0 {
+			break
+		}
+		p.CongestedPorts = append(p.CongestedPorts, ports...)
+		all.explainBy(ports)
+	}
+	p.CongestedPaths = all.unexplained()
+}
+
+// evidence is the congested paths that nothing explains yet, and what is known of the racks' ports that they pass.
+type evidence struct {
+	congested []route
+	clear     map[RackPort]int // how many clear paths pass a port
+	involved  map[string]int   // how many congested ones pass a rack's uplink, either way
+}
+
+type route struct {
+	Path
+	ports []RackPort
+}
+
+func (e *evidence) add(path Path, ports ...RackPort) {
+	ports = slices.DeleteFunc(ports, func(port RackPort) bool { return port.Rack == "" })
+	if path.isCongested() {
+		e.congested = append(e.congested, route{path, ports})
+	}
+	for _, port := range ports {
+		if path.isCongested() {
+			e.involved[port.Rack]++
+		} else {
+			e.clear[port]++
+		}
+	}
+}
+
+// likeliest returns the ports whose congested paths outnumber their clear ones by most. A lost link slows both directions, which
+// breaks some ties. Both ends of the way between two racks stay equally likely, unless one of them has other traffic.
+func (e *evidence) likeliest() (ports []RackPort) {
+	counts := map[RackPort]int{}
+	for _, r := range e.congested {
+		for _, port := range r.ports {
+			counts[port]++
+		}
+	}
+	best := []int{1, 0}
+	for port, count := range counts {
+		score := []int{count - e.clear[port], e.involved[port.Rack]}
+		if order := slices.Compare(score, best); order > 0 {
+			best, ports = score, []RackPort{port}
+		} else if order == 0 {
+			ports = append(ports, port)
+		}
+	}
+	return ports
+}
+
+func (e *evidence) explainBy(ports []RackPort) {
+	blamed := map[RackPort]bool{}
+	for _, port := range ports {
+		blamed[port] = true
+	}
+	e.congested = slices.DeleteFunc(e.congested, func(r route) bool {
+		return slices.ContainsFunc(r.ports, func(port RackPort) bool { return blamed[port] })
+	})
+}
+
+func (e *evidence) unexplained() (paths []Path) {
+	for _, r := range e.congested {
+		paths = append(paths, r.Path)
+	}
+	slices.SortStableFunc(paths, func(a, b Path) int { return cmp.Compare(b.Delay, a.Delay) })
+	return paths
+}

@@ -1,0 +1,65 @@
+package survey
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+)
+
+// Hosts 0 and 1 are in rack a, 2 and 3 in b, 4 and 5 in c, and 6 and 7 in none. "02" is the path from 0 to 2.
+func TestWhereCongestionIsFound(t *testing.T) {
+	const capacity = 1000 * coflow.Mbps
+	for name, test := range map[string]struct {
+		slow, quick, want string
+		third             Host
+	}{
+		"one rack sends to two":          {slow: "02 14", want: "a up"},
+		"two racks send to one":          {slow: "02 43", want: "b down"},
+		"only two racks talk":            {slow: "02 13", want: "a up, b down"},
+		"a clear path tells them apart":  {slow: "02", quick: "14", want: "b down"},
+		"a ring":                         {slow: "02 40", quick: "24", want: "a down, a up"},
+		"all to all":                     {slow: "02 04 13 20 40 51", quick: "01 23 24 42 35", want: "a down, a up"},
+		"a slow link within a rack":      {slow: "02 32", want: "02, 32"},
+		"no racks":                       {slow: "67", quick: "76", want: "67"},
+		"a full port":                    {slow: "02 42", third: Host{Moved: [2]coflow.Rate{coflow.Ingress: capacity}}},
+		"one slow peer of a full port":   {slow: "02", quick: "42", third: Host{Moved: [2]coflow.Rate{coflow.Ingress: capacity}}, want: "a up"},
+		"an uplink that is plainly full": {slow: "02", third: Host{Crossed: [2]coflow.Rate{coflow.Ingress: capacity / 2}}},
+	} {
+		p := &Summary{Hosts: map[coflow.Host]Host{2: test.third}}
+		views := make([]plan.HostView, 8)
+		for id := range coflow.Host(len(views)) {
+			h := p.Hosts[id]
+			h.Live, h.Capacity = true, capacity
+			p.Hosts[id], views[id].Host = h, id
+		}
+		for i, paths := range []string{test.quick, test.slow} {
+			for path := range strings.FieldsSeq(paths) {
+				to := &views[path[1]-'0']
+				to.Delays = append(to.Delays, wire.PathDelay{From: coflow.Host(path[0] - '0'), Delay: time.Duration(i) * 3 * time.Millisecond})
+			}
+		}
+		var racks []registry.Rack
+		for i, name := range []string{"a", "b", "c"} {
+			racks = append(racks, registry.Rack{Name: name, Rack: plan.Rack{Uplink: capacity / 2, Hosts: []coflow.Host{coflow.Host(2 * i), coflow.Host(2*i + 1)}}})
+		}
+		p.locateCongestion(views, racks)
+		var found []string
+		for _, port := range p.CongestedPorts {
+			found = append(found, port.Rack+" "+UplinkSides[port.Side])
+		}
+		for _, path := range p.CongestedPaths {
+			found = append(found, fmt.Sprintf("%d%d", path.From, path.To))
+		}
+		slices.Sort(found)
+		if got := strings.Join(found, ", "); got != test.want {
+			t.Errorf("%s: found %q, want %q", name, got, test.want)
+		}
+	}
+}
