@@ -115,6 +115,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Generating the documents' figures and reference](decisions/generated-documents.md)
 - 2027-01-08 [One launcher, stages side by side, and marks that always show their bugs](decisions/stages-of-ci.md)
 - 2027-01-08 [The agent's jobs get types of their own, and it keeps one lock](decisions/dividing-the-agent.md)
+- 2027-01-08 [The host's parts form a stack, and none points back](decisions/dividing-the-host.md)
 - 2027-01-08 [Measuring the path that programs use](decisions/measuring-in-place.md)
 - 2027-01-08 [A short manual, and what left it](decisions/a-short-manual.md)
 - 2027-01-08 [Granting in the kernel, so that no byte waits for a process](decisions/in-band.md)

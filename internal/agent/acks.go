@@ -86,7 +86,7 @@ func (a *Agent) restoreAcks(inMemory string) {
 	for _, m := range saved.Marks {
 		_ = a.checkLife(coflow.Ticket{Life: m.Life})
 	}
-	a.core.RestoreMarks(clock.Now(), saved.Marks)
+	a.core.Counts.Restore(clock.Now(), saved.Marks)
 	a.core.RestoreAcks(clock.Now(), saved.Acks)
 	f.copy.Rewrite()
 }
@@ -94,14 +94,14 @@ func (a *Agent) restoreAcks(inMemory string) {
 func (a *Agent) allAcks() acks.Contents {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	saved, _ := a.core.SaveAcks()
-	return acks.Contents{Acks: saved, Marks: a.core.AllMarks()}
+	saved, _ := a.core.Acks.Save()
+	return acks.Contents{Acks: saved, Marks: a.core.Counts.All()}
 }
 
 func (a *Agent) acksVersion() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	_, version := a.core.SaveAcks()
+	_, version := a.core.Acks.Save()
 	return version
 }
 
@@ -162,21 +162,21 @@ func tellEach(messages []func()) (emptied []func()) {
 // onceMarksAreSaved calls tell, under the agent's lock, once the marks so far are in the file. Calls keep their order.
 func (a *Agent) onceMarksAreSaved(tell func()) {
 	f := &a.acks
-	f.payload.add(tell, f.appendTime < slowAppends && (f.writing || a.core.HasUnsavedMarks()))
+	f.payload.add(tell, f.appendTime < slowAppends && (f.writing || a.core.Counts.HasUnsaved()))
 }
 
 // onceAcksAreSaved is the same for acknowledgements. Its calls also follow the earlier ones of onceMarksAreSaved.
 func (a *Agent) onceAcksAreSaved(tell func()) {
 	f := &a.acks
-	f.successes.add(tell, f.writing || !f.payload.isEmpty() || a.core.HasNewAcks())
+	f.successes.add(tell, f.writing || !f.payload.isEmpty() || a.core.Acks.HasNew())
 }
 
 // wakeAcksFile follows each step, so that one append takes a whole batch of frames. It returns when to call it again.
 func (a *Agent) wakeAcksFile() coflow.Time {
 	f := &a.acks
-	isAwaited := len(f.payload.held)+len(f.successes.held) > 0 || a.core.HasNewAcks()
+	isAwaited := len(f.payload.held)+len(f.successes.held) > 0 || a.core.Acks.HasNew()
 	switch {
-	case !isAwaited && !a.core.HasUnsavedMarks():
+	case !isAwaited && !a.core.Counts.HasUnsaved():
 	case !isAwaited && a.now < f.wokenAt+marksPeriod:
 		return f.wokenAt + marksPeriod
 	default:
@@ -202,8 +202,8 @@ func (a *Agent) persistAcks() {
 func (a *Agent) appendAcks() {
 	f := &a.acks
 	a.mu.Lock()
-	news := a.core.TakeNewAcks()
-	f.marks = a.core.SaveMarks(f.marks[:0])
+	news := a.core.Acks.TakeNew()
+	f.marks = a.core.Counts.AppendUnsaved(f.marks[:0])
 	f.payload.beginAppend()
 	f.successes.beginAppend()
 	f.writing = true

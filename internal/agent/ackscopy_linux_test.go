@@ -13,7 +13,7 @@ import (
 func loggedAcks(a *Agent) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	saved, _ := a.core.SaveAcks()
+	saved, _ := a.core.Acks.Save()
 	varints := 0
 	for _, s := range saved {
 		for _, b := range slices.Concat(s.Logs[0], s.Logs[1]) {

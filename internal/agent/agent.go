@@ -194,7 +194,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	}, inPlaceShell{(*shell)(a)})
 	a.epochs.overruled = saved.Overruled
 	a.entrances.entered = saved.Entered
-	a.core.RecallEntrances(saved.Entered)
+	a.core.Connections.RecallEntrances(saved.Entered)
 	a.loadRevocation()
 	a.enterLife(saved.Directory.Life, saved.Directory.Version.Epoch)
 	a.learnSetup(clock.Now())

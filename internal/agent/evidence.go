@@ -14,24 +14,26 @@ import (
 // See journal/decisions/one-rule-for-completion.md.
 
 // Hold checks a ticket and keeps its coflow from completing until Release, since this host may yet open tunnels for it.
-func (a *Agent) Hold(ticket string) (coflow.Ticket, error) { return a.hold(ticket, (*host.Host).Hold) }
+func (a *Agent) Hold(ticket string) (coflow.Ticket, error) {
+	return a.hold(ticket, (*host.Connections).Hold)
+}
 
 // HoldForOrder is Hold for a pool's order. A seal that has overtaken the order does not refuse it.
 func (a *Agent) HoldForOrder(ticket string) (coflow.Ticket, error) {
-	return a.hold(ticket, (*host.Host).HoldForOrder)
+	return a.hold(ticket, (*host.Connections).HoldForOrder)
 }
 
 // AwaitOrder holds a coflow that an unread order names, until the result is called. The ticket is as for LoseOrder.
 func (a *Agent) AwaitOrder(t coflow.Ticket) (applied func()) {
 	a.lock()
 	defer a.stepAndUnlock()
-	if a.checkTenant(t) != nil || !a.core.AwaitOrder(a.now, t) {
+	if a.checkTenant(t) != nil || !a.core.Connections.AwaitOrder(a.now, t) {
 		return func() {}
 	}
 	return func() {
 		a.lock()
 		defer a.stepAndUnlock()
-		a.core.OrderApplied(a.now, t.Coflow)
+		a.core.Connections.OrderApplied(a.now, t.Coflow)
 	}
 }
 
@@ -41,7 +43,7 @@ func (a *Agent) LoseOrder(t coflow.Ticket, why error) {
 	a.lock()
 	defer a.stepAndUnlock()
 	if a.checkTenant(t) == nil {
-		a.core.LoseOrder(a.now, t, refusedMove+why.Error())
+		a.core.Connections.LoseOrder(a.now, t, refusedMove+why.Error())
 	}
 }
 
@@ -50,13 +52,13 @@ func (a *Agent) DoubtOrder(id coflow.ID, proof coflow.Ticket) {
 	a.lock()
 	defer a.stepAndUnlock()
 	if a.checkTenant(proof) == nil {
-		a.core.DoubtOrder(a.now, id, proof.Tenant)
+		a.core.Connections.DoubtOrder(a.now, id, proof.Tenant)
 	}
 }
 
 const refusedMove = "the agent refused to move a pooled connection there: "
 
-func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ticket) error) (coflow.Ticket, error) {
+func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, coflow.Ticket) error) (coflow.Ticket, error) {
 	t, err := a.checkTicket(ticket)
 	if err != nil {
 		return t, err
@@ -74,13 +76,13 @@ func (a *Agent) hold(ticket string, take func(*host.Host, coflow.Time, coflow.Ti
 	return t, nil
 }
 
-func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Host, coflow.Time, coflow.Ticket) error) error {
+func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Connections, coflow.Time, coflow.Ticket) error) error {
 	a.lock()
 	defer a.stepAndUnlock()
 	if err := a.checkTenant(t); err != nil {
 		return err
 	}
-	if err := take(a.core, a.now, t); err != nil {
+	if err := take(a.core.Connections, a.now, t); err != nil {
 		return &stream.Error{Cause: causeOf(err), Text: err.Error()}
 	}
 	return nil
@@ -90,18 +92,18 @@ func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Host, coflow.Time, c
 func (a *Agent) Release(id coflow.ID) {
 	a.lock()
 	defer a.stepAndUnlock()
-	a.core.Release(a.now, id)
+	a.core.Connections.Release(a.now, id)
 }
 
 // DelaySeals keeps this host from answering any seal with a lease that it has yet to take, until the result is called.
 func (a *Agent) DelaySeals() (release func()) {
 	a.lock()
 	defer a.unlock()
-	delay := a.core.DelaySeals()
+	delay := a.core.Connections.DelaySeals()
 	return func() {
 		a.lock()
 		defer a.stepAndUnlock()
-		a.core.ResumeSeals(a.now, delay)
+		a.core.Connections.ResumeSeals(a.now, delay)
 	}
 }
 
@@ -124,8 +126,8 @@ type Connection struct {
 func (a *Agent) BeginConnection(t coflow.Ticket) *Connection {
 	a.lock()
 	defer a.stepAndUnlock()
-	counted := a.core.OpenConnection(a.now, t)
-	a.core.BeginConnection(a.now, counted)
+	counted := a.core.Connections.Open(a.now, t)
+	a.core.Connections.Begin(a.now, counted)
 	return &Connection{agent: a, ticket: t, counted: counted}
 }
 
@@ -141,11 +143,11 @@ func (c *Connection) End(err error) {
 	switch _, inDoubt := errors.AsType[Doubt](err); {
 	case err == nil || !c.counted.AtStake():
 	case inDoubt:
-		a.core.Doubt(a.now, c.ticket, err.Error())
+		a.core.Connections.Doubt(a.now, c.ticket, err.Error())
 	default:
-		a.core.Lose(a.now, c.ticket, err.Error())
+		a.core.Connections.Lose(a.now, c.ticket, err.Error())
 	}
-	a.core.EndConnection(a.now, c.counted)
+	a.core.Connections.End(a.now, c.counted)
 }
 
 // BreakAtExit takes the error that has ended a tunnel from another host: a Doubt, or any other for a loss.
@@ -160,7 +162,7 @@ func (a *Agent) BreakAtExit(t coflow.Ticket, entrance string, err error) {
 	if !known { // It has left the cluster.
 		from.Host = a.Host()
 	}
-	a.core.BreakAtExit(a.now, t, from.Host, outcome, err.Error())
+	a.core.Connections.BreakAtExit(a.now, t, from.Host, outcome, err.Error())
 }
 
 func isForward(header string) bool {
@@ -171,7 +173,7 @@ func isForward(header string) bool {
 // loseUnsent follows the failure of a flow from this host. Bytes of a tunnel's client that have not left are lost.
 func (a *Agent) loseUnsent(s *source, err error) {
 	if s.entered != nil && s.bytes.Len() > 0 {
-		a.later(func() { a.core.Lose(a.now, *s.entered, err.Error()) })
+		a.later(func() { a.core.Connections.Lose(a.now, *s.entered, err.Error()) })
 	}
 }
 
@@ -179,6 +181,6 @@ func (a *Agent) loseUnsent(s *source, err error) {
 // waits only for hosts that the leader has heard of. Their entrance may not be one.
 func (a *Agent) loseUnsealed(in *host.Inbound, err error) {
 	if errors.Is(err, host.ErrNotSealed) && isForward(in.Header) {
-		a.later(func() { a.core.LoseInbound(a.now, in, err) })
+		a.later(func() { a.core.Connections.LoseInbound(a.now, in, err) })
 	}
 }

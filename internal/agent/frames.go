@@ -39,7 +39,7 @@ func (r *frameReader) NextChain(dst *bufchain.Chain, n int) error {
 	var arena *bufchain.Arena
 	if a := r.agent; n >= minDirectPayload {
 		a.mu.Lock()
-		if in := a.core.Reading(r.peer, r.Key); in != nil {
+		if in := a.core.Receiver.Reading(r.peer, r.Key); in != nil {
 			if k, hasPayload := in.Owner.(*sink); hasPayload {
 				arena = k.session.conn.Arena()
 			}

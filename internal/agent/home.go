@@ -43,7 +43,7 @@ func (a *Agent) hearHomeMessage(from coflow.Host, m *wire.Message) {
 		a.letObserverCatchUp()
 		a.lock()
 		defer a.stepAndUnlock()
-		a.core.Close(a.now, from, m)
+		a.core.Connections.HearClose(a.now, from, m)
 	} else if hear := a.onReceipt.Load(); hear != nil {
 		(*hear)(from, m)
 	}

@@ -67,7 +67,7 @@ func (a *Agent) WithLock(f func()) bool {
 func (a *Agent) BeginInPlace(counted *host.Connection) {
 	a.lock()
 	defer a.stepAndUnlock()
-	a.core.BeginConnection(a.now, counted)
+	a.core.Connections.Begin(a.now, counted)
 }
 
 // Core is the agent's core.
@@ -116,12 +116,12 @@ func (l *Locked) Accept(t coflow.Ticket, key coflow.FlowKey, limit coflow.Bytes,
 	if err != nil {
 		return nil, err
 	}
-	in, err := l.core.Attach(l.now, t, key, 0, limit)
+	in, err := l.core.Receiver.Attach(l.now, t, key, 0, limit)
 	if err != nil {
 		return nil, err
 	}
 	in.Owner = m
-	l.core.ReceiveOn(l.now, in, m)
+	l.core.Receiver.ReceiveOn(l.now, in, m)
 	(*Agent)(l).releaseInboundClaim(in) // It is no longer an offer, and flows in place have a bound of their own.
 	l.offers.remove(key)
 	return in, nil

@@ -153,7 +153,7 @@ func (a *Agent) dial(l *link) {
 	case err != nil:
 		a.counts.DialsFailed++
 		if errors.Is(err, compat.ErrIncompatible) && l.ctx.Err() == nil {
-			a.core.GiveUpOn(l.peer, err)
+			a.core.Sender.GiveUpOn(l.peer, err)
 		}
 		a.dropLink(l, err)
 	case l.ctx.Err() != nil:
@@ -222,7 +222,7 @@ func (a *Agent) readLink(l *link) error {
 		if f.damaged {
 			a.counts.BadFrames++
 			a.peerLimiter.Refuse("asked again for payload that failed its checksum", a.directory.Host(l.peer).Name, fmt.Errorf("%v", f.Key))
-			a.core.Damaged(a.now, l.peer, f.Key)
+			a.core.Receiver.Damaged(a.now, l.peer, f.Key)
 			return nil
 		}
 		if f.Kind == wire.Hangup {

@@ -48,13 +48,13 @@ func (a *Agent) openListener(at streamAddress, ticket coflow.Ticket) error {
 	l := &listener{streamAddress: at}
 	a.listeners[id] = l
 	at.session.ends[at.number] = l
-	for in := range a.core.Readers(id) {
+	for in := range a.core.Receiver.Readers(id) {
 		l.tellClaimed(in)
 	}
 	for _, in := range a.offers[id] {
 		l.offer(in)
 	}
-	if state := a.core.Watch(a.now, ticket); state.Ended() {
+	if state := a.core.Coflows.Watch(a.now, ticket); state.Ended() {
 		l.coflowEnded(state)
 	}
 	return nil

@@ -33,7 +33,7 @@ const (
 	readerKnown                  // or the writer need not know
 )
 
-// Met implements host.Witness.
+// Met implements host.MeetListener.
 func (s *source) Met() {
 	if s.introduction == readerUnknown {
 		s.introduction = readerQueued
@@ -96,7 +96,7 @@ func (s *session) awaitIntroductions(next int64) {
 	}
 }
 
-// Met implements host.Witness.
+// Met implements host.MeetListener.
 func (k *sink) Met() {
 	if !k.senderKnown {
 		k.senderKnown = true

@@ -234,8 +234,8 @@ func (s *session) open(m *wire.Local) error {
 		case wire.OpListen:
 			err = a.openListener(at, ticket)
 		case wire.OpReconfirm:
-			a.core.ExpectReader(a.now, at.key, readerOf(m))
-			refusal := a.core.Reconfirm(a.now, ticket, at.key, a.receipts.Proven(at.key, m), m.Writer())
+			a.core.Receiver.ExpectReader(a.now, at.key, readerOf(m))
+			refusal := a.core.Receiver.Reconfirm(a.now, ticket, at.key, a.receipts.Proven(at.key, m), m.Writer())
 			s.remembered[ticket.Coflow] = true
 			if m.Stream != 0 { // This waits until the acknowledgement is saved.
 				at.close(refusal)
@@ -302,7 +302,7 @@ func (s *session) authorize(t coflow.Ticket, m *wire.Local) error {
 	if err := s.agent.checkTenant(t); err != nil {
 		return err
 	}
-	return s.agent.core.AdmitCoflow(t.Coflow, t.Tenant)
+	return s.agent.core.Coflows.Admit(t.Coflow, t.Tenant)
 }
 
 // forget tells the client that it need not remember a coflow's flows any longer.

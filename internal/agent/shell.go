@@ -23,7 +23,7 @@ func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 
 func (s *shell) Report(r *wire.Report) {
 	self := s.directory.Host(r.Host)
-	r.Draining = self.Drained && !s.core.MayInheritFlows(r.SentAt) && !(self.Released && s.core.HasInferredFlows())
+	r.Draining = self.Drained && !s.core.MayInheritFlows(r.SentAt) && !(self.Released && s.core.Coflows.HasInferredFlows())
 	s.control.Report(r)
 }
 

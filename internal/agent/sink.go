@@ -74,18 +74,18 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 	proven := a.receipts.Proven(at.key, m)
 	k := &sink{streamAddress: at, ticket: ticket, delivered: m.Offset, unproven: proven != m.Offset}
 	k.advance(m)
-	in, err := a.core.AttachAs(a.now, ticket, at.key, readerOf(m), k.held, k.allowed())
+	in, err := a.core.Receiver.AttachAs(a.now, ticket, at.key, readerOf(m), k.held, k.allowed())
 	if err != nil {
 		k.setUnread(0)
 		claim.Release()
 		return err
 	}
 	if !k.unproven {
-		a.core.Proven(in)
+		a.core.Counts.Proven(in)
 	}
 	a.setInboundClaim(in, claim)
 	if sender, known := a.directory.Named(m.Peer); known {
-		a.core.ExpectSender(in, sender.Host)
+		a.core.Receiver.ExpectSender(in, sender.Host)
 	}
 	a.offers.remove(at.key)
 	k.in = in
@@ -98,7 +98,7 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 	if in.HasSender() && !in.Writer.Differs(m.Writer()) {
 		k.Met()
 	}
-	a.core.ExpectWriter(a.now, in, m.Writer())
+	a.core.Receiver.ExpectWriter(a.now, in, m.Writer())
 	return nil
 }
 
@@ -160,7 +160,7 @@ func (k *sink) allowed() coflow.Bytes {
 
 func (k *sink) update() {
 	a := k.session.agent
-	a.core.Taken(a.now, k.in, k.held, k.allowed())
+	a.core.Receiver.Taken(a.now, k.in, k.held, k.allowed())
 }
 
 func (k *sink) handle(m *wire.Local, _ *bufchain.Chain) error {
@@ -174,18 +174,18 @@ func (k *sink) handle(m *wire.Local, _ *bufchain.Chain) error {
 			k.in.ReaderIsUnseen(a.now)
 		}
 		if m.Op == wire.OpTaken {
-			a.core.StillReading(a.now, k.in)
+			a.core.Receiver.StillReading(a.now, k.in)
 		} else {
-			a.core.Answered(a.now, k.in, k.read)
+			a.core.Receiver.Answered(a.now, k.in, k.read)
 		}
 	case m.Op == wire.OpMissing:
 		a.core.MissedBefore(a.now, k.in, missingFor(m))
 	case m.Op == wire.OpConfirm && k.unproven:
-		a.core.Reconfirm(a.now, k.ticket, k.key, host.Unproved, k.in.Writer)
+		a.core.Receiver.Reconfirm(a.now, k.ticket, k.key, host.Unproved, k.in.Writer)
 	case m.Op == wire.OpConfirm && k.finished:
-		a.core.Confirm(a.now, k.in)
+		a.core.Receiver.Confirm(a.now, k.in)
 	case m.Op == wire.OpConfirm: // The client had the flow's end from an earlier agent.
-		a.core.Reconfirm(a.now, k.ticket, k.key, k.held, k.in.Writer)
+		a.core.Receiver.Reconfirm(a.now, k.ticket, k.key, k.held, k.in.Writer)
 	default:
 		return errUnexpected(m)
 	}
@@ -271,7 +271,7 @@ func (k *sink) finish(size coflow.Bytes) {
 
 func (k *sink) abort(reason string) {
 	a := k.session.agent
-	a.core.AbortReceive(a.now, k.in, reason)
+	a.core.Receiver.Abort(a.now, k.in, reason)
 }
 
 func (k *sink) ended(err error) {

@@ -55,9 +55,9 @@ func (a *Agent) openSource(at streamAddress, ticket coflow.Ticket, m *wire.Local
 	if err != nil {
 		return err
 	}
-	open := a.core.Open
+	open := a.core.Sender.Open
 	if m.Start == wire.Resumed {
-		open = a.core.TakeOver
+		open = a.core.Sender.TakeOver
 	}
 	out, err := open(a.now, ticket, at.key, to.Host, m.Offset, m.Text)
 	if err != nil {
@@ -154,7 +154,7 @@ func (s *source) supply() {
 		fin = false
 	}
 	s.out.HasMore(s.filled || s.size > upTo)
-	a.core.Supply(a.now, s.out, upTo, fin)
+	a.core.Sender.Supply(a.now, s.out, upTo, fin)
 }
 
 // release moves the next n bytes to payload.
@@ -243,7 +243,7 @@ func (s *source) passAcks() {
 
 func (s *source) abort(reason string) {
 	a := s.session.agent
-	a.core.AbortSend(a.now, s.out, reason)
+	a.core.Sender.Abort(a.now, s.out, reason)
 }
 
 func (s *source) ended(err error) {

@@ -70,7 +70,7 @@ func (a *Agent) preventSecondDial(l *link, open *wire.Message) {
 	if verb != DialHeader && verb != KeepHeader {
 		return
 	}
-	out := a.core.Sending(open.Key)
+	out := a.core.Sender.Sending(open.Key)
 	if out == nil {
 		return
 	}
@@ -92,7 +92,7 @@ func (a *Agent) Refuse(key coflow.FlowKey, reason string) {
 
 func (a *Agent) refuse(key coflow.FlowKey, reason string) {
 	if in := a.offers[key.Coflow][key]; in != nil {
-		a.core.AbortReceive(a.now, in, reason)
+		a.core.Receiver.Abort(a.now, in, reason)
 	}
 }
 

@@ -139,7 +139,7 @@ func (s *source) displaces(other *source) bool {
 	case other.stale():
 		return true
 	}
-	return s.running() && (!other.running() || s.session.agent.core.Outranks(s.out, other.out))
+	return s.running() && (!other.running() || s.session.agent.core.Sender.Outranks(s.out, other.out))
 }
 
 // reserve sets the window's size. It may overdraw the pool, and then has other windows evicted.

@@ -59,7 +59,7 @@ func TestOnlyItsOwnUndamagedAcknowledgementsAreRecalled(t *testing.T) {
 		defer a.Close()
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		saved, _ := a.core.SaveAcks()
+		saved, _ := a.core.Acks.Save()
 		return len(saved) > 0
 	}
 	for host, a := range b.agents {

@@ -259,11 +259,11 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{}), over: make(chan struct{})}
 	cl.Outbound = c.nextRuler()
 	s.index(cl)
-	cl.holding = s.locked.Core().Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
+	cl.holding = s.locked.Core().Connections.Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
 	if t.isUnclaimed() {
-		s.locked.Core().NameSource(s.locked.Now(), ticket, t.Source)
+		s.locked.Core().Coflows.NameSource(s.locked.Now(), ticket, t.Source)
 	}
-	cl.counted = s.locked.Core().OpenConnection(s.locked.Now(), ticket)
+	cl.counted = s.locked.Core().Connections.Open(s.locked.Now(), ticket)
 	cl.beganAt = s.locked.Now()
 	cl.inquireAt = cl.beganAt + inquiryPeriod
 	at := len(c.claims)
@@ -283,7 +283,7 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 		return nil, obstruction{c.service.node.Self.Name, errReadsHidden}
 	}
 	core := c.service.locked.Core()
-	if !ticket.Coflow.Standing() && !core.HasRoomForMarks(ticket.Tenant) {
+	if !ticket.Coflow.Standing() && !core.Counts.HasRoom(ticket.Tenant) {
 		return nil, fmt.Errorf("%w: %s has too many of the tenant's to report; try again in a moment", ErrFull, c.service.node.Self.Name)
 	}
 	// A claim's bytes must not wait behind those of a lower queue, so it takes those along.
@@ -298,7 +298,7 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	}
 	cl.closed = false
 	cl.Established = !t.Ours
-	cl.Mark = core.NewMark(c.service.locked.Now(), ticket)
+	cl.Mark = core.Counts.NewNumber(c.service.locked.Now(), ticket)
 	err = cl.save()
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
@@ -380,7 +380,7 @@ func (cl *claim) lose(n coflow.Bytes, fate string) {
 func (cl *claim) reportAbort(why error) {
 	_, refused := errors.AsType[refusal](why)
 	if s := cl.conn.service; refused && !errors.Is(why, errLoss) && !errors.Is(why, host.ErrNotSealed) || errors.Is(why, host.ErrPeerLost) {
-		s.locked.Core().Doubt(s.locked.Now(), cl.ticket, fmt.Sprintf("in place from %v: %v", cl.conn.Tuple, why))
+		s.locked.Core().Connections.Doubt(s.locked.Now(), cl.ticket, fmt.Sprintf("in place from %v: %v", cl.conn.Tuple, why))
 	} else {
 		cl.reportLoss(why)
 	}
@@ -389,7 +389,7 @@ func (cl *claim) reportAbort(why error) {
 func (cl *claim) reportLoss(why error) {
 	s := cl.conn.service
 	reason := fmt.Sprintf("in place from %v: %v", cl.conn.Tuple, why)
-	s.locked.Core().Lose(s.locked.Now(), cl.ticket, reason)
+	s.locked.Core().Connections.Lose(s.locked.Now(), cl.ticket, reason)
 	cl.saveLoss(reason)
 }
 
@@ -442,9 +442,9 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 	cl.unsave()
 	s.unindex(cl)
 	s.claims[cl.ticket.Tenant]--
-	s.locked.Core().EndConnection(s.locked.Now(), cl.counted)
+	s.locked.Core().Connections.End(s.locked.Now(), cl.counted)
 	if cl.holding {
-		s.locked.Core().Release(s.locked.Now(), cl.ticket.Coflow)
+		s.locked.Core().Connections.Release(s.locked.Now(), cl.ticket.Coflow)
 	}
 	return true
 }
@@ -464,7 +464,7 @@ func (cl *claim) inquire(now coflow.Time) {
 // that this one has closed its socket, and may still write bytes that would be lost. Only a seal can say that they do not matter.
 func (cl *claim) awaitsLateAnswer() bool {
 	locked := cl.conn.service.locked
-	return cl.Ours && cl.Established && cl.isJudged() && cl.conn.State().Has(clamp.Gone) && !locked.Core().ForgivesLosses(locked.Now(), cl.ticket)
+	return cl.Ours && cl.Established && cl.isJudged() && cl.conn.State().Has(clamp.Gone) && !locked.Core().Connections.ForgivesLosses(locked.Now(), cl.ticket)
 }
 
 func (cl *claim) holdsWindow() bool {

@@ -47,7 +47,7 @@ func (s *sender) mark(st clamp.State, final bool) {
 	if sent > s.marked || final {
 		s.marked = max(s.marked, sent)
 		locked := cl.conn.service.locked
-		locked.Core().MarkSent(locked.Now(), cl.ticket, cl.Mark, cl.Peer, s.marked, final)
+		locked.Core().Counts.SentInPlace(locked.Now(), cl.ticket, cl.Mark, cl.Peer, s.marked, final)
 	}
 }
 
@@ -71,7 +71,7 @@ func (r *receiver) mark(st clamp.State) {
 	}
 	arrived := min(r.ruler.offset(st.Received, st.ReceivedTotal), own)
 	if cl := r.claim; r.markNumber != 0 && arrived > cl.arrived {
-		cl.conn.service.locked.Core().MarkArrived(r.in, r.markNumber, arrived, max(arrived-max(cl.arrived, cl.countedFrom), 0))
+		cl.conn.service.locked.Core().Counts.ArrivedInPlace(r.in, r.markNumber, arrived, max(arrived-max(cl.arrived, cl.countedFrom), 0))
 		cl.arrived = arrived
 	}
 }

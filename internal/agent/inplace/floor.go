@@ -45,7 +45,7 @@ func (c *connection) keepFloor(st clamp.State) {
 	f, in := c.floor, c.Lane(coflow.Ingress)
 	if st.Sent != f.sent || st.Received != f.received {
 		f.sent, f.received = st.Sent, st.Received
-		locked.Core().MovedAtFloor(locked.Now(), cl.ticket)
+		locked.Core().Coflows.MovedAtFloor(locked.Now(), cl.ticket)
 	}
 	c.inject(prompt)
 	if in.Ready.Since(st.Received) > 0 || st.Written.Since(st.Sent) > 0 {

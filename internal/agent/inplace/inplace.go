@@ -220,7 +220,7 @@ func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
 }
 
 func (s *Service) takeOverKernel() {
-	s.locked.Core().UseKernel(s.kernel)
+	s.locked.Core().Kernel.Use(s.kernel)
 	for _, conn := range s.kernel.FindAll() {
 		s.watch(conn)
 	}
@@ -289,7 +289,7 @@ func (s *Service) listen() {
 // agent that was late once would be late again. See journal/bugs/in-place/a-late-agent-made-itself-later.md.
 func (s *Service) renewHeartbeat() {
 	settings, _ := s.locked.Core().Terms()
-	floor := s.locked.Core().KernelFloor()
+	floor := s.locked.Core().Kernel.Floor()
 	if settings.Mode == coflow.Observe { // Then the floor may not hold a connection back.
 		floor = unheldFloor
 	}
@@ -301,7 +301,7 @@ func (s *Service) renewHeartbeat() {
 	s.renewedAt = now
 	expired := s.kernel.Heartbeat(now+heartbeat, floor, len(s.byNumber))
 	if expired < clock.Now() && len(s.byNumber) > 0 {
-		s.locked.Core().WasAbsent(now)
+		s.locked.Core().Kernel.WasAbsent(now)
 	}
 }
 

@@ -43,7 +43,7 @@ func (r *receiver) end() coflow.Bytes { return r.from + r.in.Foretold() }
 func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	s := cl.conn.service
 	r := &receiver{ruler: h.Ruler, markNumber: h.Mark, from: h.From, gone: h.Gone}
-	r.tenure = tenure{claim: cl, side: coflow.Ingress, notify: func(now coflow.Time) { s.locked.Core().LookIn(now, r.in) }}
+	r.tenure = tenure{claim: cl, side: coflow.Ingress, notify: func(now coflow.Time) { s.locked.Core().Receiver.LookIn(now, r.in) }}
 	limit := lane.Unlimited // The reader's own window tells the sender how much room it has.
 	if !cl.Ours && cl.conn.Local.Port() == s.node.InPlace.Probe() {
 		limit = ProbeCredit
@@ -54,7 +54,7 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		return err
 	}
 	if old := cl.receiver; old != nil {
-		s.locked.Core().AbortReceive(s.locked.Now(), old.in, "a newer flow has replaced it")
+		s.locked.Core().Receiver.Abort(s.locked.Now(), old.in, "a newer flow has replaced it")
 	}
 	cl.receiver = r
 	if cl.arrived == 0 && r.from > 0 {
@@ -87,7 +87,7 @@ func (cl *claim) isOvertaken() bool {
 func (r *receiver) Announced() {
 	if n := r.in.Announced() - r.announced; n > 0 {
 		r.announced += n
-		r.claim.conn.service.locked.Core().Count(r.in, n)
+		r.claim.conn.service.locked.Core().Counts.AddReceived(r.in, n)
 		r.mark(r.claim.conn.State())
 	}
 	if cl := r.claim; r.in.Released() && !r.released && !r.finished && !cl.Ours {
@@ -113,7 +113,7 @@ func (r *receiver) checkReader(now coflow.Time) {
 		c.visitAt(now + min(now-r.askedAt, gate.ReviewPeriod)) // A reader that answers late counts as napping.
 	} else if r.asked {
 		r.asked = false
-		c.service.locked.Core().Answered(now, r.in, r.askedAbout)
+		c.service.locked.Core().Receiver.Answered(now, r.in, r.askedAbout)
 	}
 }
 
@@ -142,7 +142,7 @@ func (r *receiver) confirm(st clamp.State) {
 	unread := r.end() - r.ruler.offset(st.Read, st.ReceivedTotal)
 	if !r.finished {
 		if r.released && unread <= 0 {
-			locked.Core().FinishReleased(locked.Now(), r.in)
+			locked.Core().Receiver.FinishReleased(locked.Now(), r.in)
 		}
 		return
 	}
@@ -159,7 +159,7 @@ func (r *receiver) confirm(st clamp.State) {
 		if cl.isJudged() && cl.Ours { // The other host may forget the claim now, so no later agent must ask about it.
 			cl.unsave()
 		}
-		locked.Core().Confirm(locked.Now(), r.in)
+		locked.Core().Receiver.Confirm(locked.Now(), r.in)
 	}
 }
 
@@ -168,7 +168,7 @@ func (r *receiver) noteReads(now coflow.Time) {
 	c := r.claim.conn
 	if read := c.State().Read; read != r.read {
 		r.read = read
-		c.service.locked.Core().StillReading(now, r.in)
+		c.service.locked.Core().Receiver.StillReading(now, r.in)
 	}
 }
 
@@ -201,7 +201,7 @@ func (r *receiver) checkSocket() {
 func (r *receiver) abort(why error) {
 	r.claim.receiver = nil
 	locked := r.claim.conn.service.locked
-	locked.Core().AbortReceive(locked.Now(), r.in, r.claim.refusalFor(why))
+	locked.Core().Receiver.Abort(locked.Now(), r.in, r.claim.refusalFor(why))
 }
 
 func (r *receiver) Ended(err error) {

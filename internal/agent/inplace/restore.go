@@ -44,7 +44,7 @@ func (cl *claim) saveLoss(reason string) {
 	const longest = 200
 	s := cl.conn.service
 	id := cl.ticket.Coflow
-	if !cl.isJudged() || s.lossNotes[id] != 0 || s.locked.Core().Watch(s.locked.Now(), cl.ticket).Ended() {
+	if !cl.isJudged() || s.lossNotes[id] != 0 || s.locked.Core().Coflows.Watch(s.locked.Now(), cl.ticket).Ended() {
 		return
 	}
 	s.lossNotes[id] = s.newNoteKey()
@@ -59,7 +59,7 @@ func (s *Service) restoreLoss(key uint32, saved savedClaim) {
 		return
 	}
 	s.lossNotes[ticket.Coflow] = key
-	s.locked.Core().Lose(s.locked.Now(), ticket, saved.Loss)
+	s.locked.Core().Connections.Lose(s.locked.Now(), ticket, saved.Loss)
 }
 
 func (s *Service) unsaveLoss(id coflow.ID) {
@@ -120,7 +120,7 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		return
 	}
 	if cl.Ours {
-		c.service.locked.Core().BeginConnection(c.service.locked.Now(), cl.counted)
+		c.service.locked.Core().Connections.Begin(c.service.locked.Now(), cl.counted)
 	}
 	cl.noteKey = key
 	cl.claimProgress = saved.claimProgress

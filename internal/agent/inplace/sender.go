@@ -91,9 +91,9 @@ func (s *sender) follow(st clamp.State) {
 	switch f, locked := s.flow, cl.conn.service.locked; {
 	case f == nil:
 	case s.stage == finished:
-		locked.Core().FinishLane(locked.Now(), f.out, cl.Size-f.from)
+		locked.Core().Sender.FinishLane(locked.Now(), f.out, cl.Size-f.from)
 	case cl.closed && cl.Ours && cl.isJudged() && !st.Has(clamp.FinSent) && cl.conn.InBand(): // Without signals, the floor needs both ends held.
-		locked.Core().ReleaseLane(locked.Now(), f.out)
+		locked.Core().Sender.ReleaseLane(locked.Now(), f.out)
 	}
 }
 
@@ -142,16 +142,16 @@ func (s *sender) open(st clamp.State) {
 	if !s.isNew {
 		h.From = s.sent(st)
 	}
-	out, err := locked.Core().Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(h.encode()))
+	out, err := locked.Core().Sender.Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(h.encode()))
 	if err != nil {
 		s.failed(err)
 		return
 	}
 	s.isNew = false
 	s.flow = &outflow{sender: s, out: out, from: h.From, gone: h.Gone}
-	s.flow.tenure = tenure{claim: cl, side: coflow.Egress, notify: func(now coflow.Time) { locked.Core().LookOut(now, out) }}
+	s.flow.tenure = tenure{claim: cl, side: coflow.Egress, notify: func(now coflow.Time) { locked.Core().Sender.LookOut(now, out) }}
 	out.Owner = s.flow
-	locked.Core().SendOn(out, s.flow)
+	locked.Core().Sender.SendOn(out, s.flow)
 }
 
 // newKey draws from the IDs of tunnels, so that a coflow counts a claim as it does a tunnel.
@@ -232,7 +232,7 @@ func (s *sender) dropFlow(reason string) {
 	if f := s.flow; f != nil {
 		s.flow = nil
 		locked := s.claim.conn.service.locked
-		locked.Core().AbortSend(locked.Now(), f.out, reason)
+		locked.Core().Sender.Abort(locked.Now(), f.out, reason)
 	}
 }
 

@@ -83,7 +83,7 @@ func (s *Service) sweep() {
 		c.visit()
 	}
 	s.kernel.CountAtFloor(s.stats.AtFloor)
-	s.locked.Core().KeepRoomForFloor(s.locked.Now(), s.floor*coflow.Rate(s.stats.AtFloor))
+	s.locked.Core().Kernel.KeepRoomForFloor(s.locked.Now(), s.floor*coflow.Rate(s.stats.AtFloor))
 }
 
 func (c *connection) visit() {

@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
+	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -158,7 +159,7 @@ type agent struct {
 	fullAt                  coflow.Time
 	sharedAt                coflow.Time
 	receivers               []coflow.Tenant // those that have received something since then
-	pace                    host.Pace
+	pace                    pace.Pace
 	missing                 []coflow.Host
 	markBudget              uint32
 	leaseEnds               coflow.Time // of the last lease that was live when it came, or 0

@@ -40,7 +40,7 @@ func (m *machine) writeByModel(s *source) {
 		m.after(h.lifetime, func() {
 			m.later(func() {
 				if !s.over && s.out != nil {
-					m.core.AbortSend(m.local, s.out, "the task gave up")
+					m.core.Sender.Abort(m.local, s.out, "the task gave up")
 				}
 			})
 		})
@@ -108,7 +108,7 @@ func (m *machine) quit(s *sink) {
 	}
 	m.later(func() {
 		if s.in != nil {
-			m.core.AbortReceive(m.local, s.in, "the task gave up")
+			m.core.Receiver.Abort(m.local, s.in, "the task gave up")
 		}
 	})
 	m.after(100*time.Millisecond, func() { m.quit(s) })

@@ -56,7 +56,7 @@ type source struct {
 	socket     *socket // only in place
 }
 
-// Met implements host.Witness.
+// Met implements host.MeetListener.
 func (s *source) Met() { s.met = true }
 
 // A sink is a receiving task.
@@ -143,9 +143,9 @@ func (m *machine) connect(s *source) {
 	if m.core == nil {
 		return
 	}
-	open := m.core.Open
+	open := m.core.Sender.Open
 	if s.begun {
-		open = m.core.TakeOver
+		open = m.core.Sender.TakeOver
 	}
 	out, err := open(m.local, s.ticket, s.key, s.spec.Dst, s.acked, "")
 	if err != nil {
@@ -200,7 +200,7 @@ func (m *machine) supply(s *source) {
 	if s.out != nil && !s.over {
 		s.supplied = min(s.written, s.sent+m.buffer())
 		s.out.HasMore(s.supplied < s.written)
-		m.core.Supply(m.local, s.out, s.supplied, s.supplied == s.size && !s.doomed)
+		m.core.Sender.Supply(m.local, s.out, s.supplied, s.supplied == s.size && !s.doomed)
 	}
 }
 
@@ -208,7 +208,7 @@ func (m *machine) supply(s *source) {
 func (m *machine) sent(s *source, upTo coflow.Bytes) {
 	s.sent = upTo
 	if out := s.out; s.doomed && upTo == s.size {
-		m.later(func() { m.core.AbortSend(m.local, out, "the task failed") })
+		m.later(func() { m.core.Sender.Abort(m.local, out, "the task failed") })
 	} else if s.supplied < s.written && s.supplied-upTo < m.buffer()*3/4 {
 		m.needSupply = append(m.needSupply, s)
 	}
@@ -260,7 +260,7 @@ func (m *machine) Offered(in *host.Inbound) {
 	}
 	if m.deadReaders[in.Key] {
 		if isTunnel(in.Key) {
-			m.later(func() { m.core.AbortReceive(m.local, in, "the agent has restarted") })
+			m.later(func() { m.core.Receiver.Abort(m.local, in, "the agent has restarted") })
 		}
 		return
 	}
@@ -284,14 +284,14 @@ func (m *machine) Offered(in *host.Inbound) {
 
 // attach makes a sink the reader of its flow.
 func (m *machine) attach(s *sink) {
-	in, err := m.core.Attach(m.local, m.tickets.of(s.key.Coflow), s.key, s.held, m.readLimit(s))
+	in, err := m.core.Receiver.Attach(m.local, m.tickets.of(s.key.Coflow), s.key, s.held, m.readLimit(s))
 	if err != nil {
 		m.endSink(s, err)
 		return
 	}
-	m.core.Proven(in)
+	m.core.Counts.Proven(in)
 	if s.held > 0 {
-		m.core.ExpectSender(in, s.sender)
+		m.core.Receiver.ExpectSender(in, s.sender)
 	}
 	s.in = in
 	in.Owner = s
@@ -353,16 +353,16 @@ func (m *machine) catchUp(s *sink) {
 	if s.in == nil {
 		return
 	}
-	m.core.Taken(m.local, s.in, s.held, m.readLimit(s))
+	m.core.Receiver.Taken(m.local, s.in, s.held, m.readLimit(s))
 	if s.asked && !s.resting {
 		s.asked = false
-		m.core.Answered(m.local, s.in, s.taken)
+		m.core.Receiver.Answered(m.local, s.in, s.taken)
 	}
 	finished := s.whole && !s.resting && s.stuck == 0
 	if s.fate.dies(s.taken, finished) {
 		m.killReader(s)
 	} else if finished {
-		m.core.Confirm(m.local, s.in)
+		m.core.Receiver.Confirm(m.local, s.in)
 	}
 }
 
@@ -438,7 +438,7 @@ func (m *machine) reattach() {
 	}
 	for _, id := range sortedKeys(m.confirmed) {
 		for _, s := range m.confirmed[id] {
-			m.core.Reconfirm(m.local, m.tickets.of(id), s.key, s.held, 0)
+			m.core.Receiver.Reconfirm(m.local, m.tickets.of(id), s.key, s.held, 0)
 		}
 	}
 }

@@ -67,7 +67,7 @@ func (m *machine) sweep() {
 	if m.running() {
 		m.renewHeartbeat()
 		k.leftToFloor = atFloor
-		m.core.KeepRoomForFloor(m.local, k.floor*coflow.Rate(atFloor))
+		m.core.Kernel.KeepRoomForFloor(m.local, k.floor*coflow.Rate(atFloor))
 	}
 	m.after(sweepPeriod, m.sweep)
 }
@@ -75,10 +75,10 @@ func (m *machine) sweep() {
 func (m *machine) renewHeartbeat() {
 	k := &m.kernel
 	if k.expires < m.local && len(k.sockets) > 0 {
-		m.core.WasAbsent(m.local)
+		m.core.Kernel.WasAbsent(m.local)
 	}
 	k.connections = max(len(k.sockets), 1)
-	k.floor = m.core.KernelFloor() / coflow.Rate(k.connections)
+	k.floor = m.core.Kernel.Floor() / coflow.Rate(k.connections)
 	k.expires = m.local + heartbeat
 }
 
@@ -98,7 +98,7 @@ func (m *machine) visit(s *socket) {
 		s.visitAt = m.now + unsettledRest
 		if hasMoved {
 			s.visitAt = m.now + sweepPeriod
-			m.core.MovedAtFloor(m.local, m.ticketOf(s))
+			m.core.Coflows.MovedAtFloor(m.local, m.ticketOf(s))
 		}
 		m.prompt(s, 0)
 		if max(s.ready, s.written) > s.moved {
@@ -164,8 +164,8 @@ func (m *machine) reconcile(s *socket) {
 
 func (m *machine) takeUp(s *socket) {
 	if s.counted == nil {
-		s.holding = m.core.Hold(m.local, m.ticketOf(s)) == nil
-		s.counted = m.core.OpenConnection(m.local, m.ticketOf(s))
+		s.holding = m.core.Connections.Hold(m.local, m.ticketOf(s)) == nil
+		s.counted = m.core.Connections.Open(m.local, m.ticketOf(s))
 	}
 }
 
@@ -178,17 +178,17 @@ func (m *machine) openLane(s *socket) {
 	s.reopenAt = m.now + reopenPeriod
 	m.takeUp(s)
 	if s.mark == 0 {
-		s.mark = m.core.NewMark(m.local, m.ticketOf(s))
+		s.mark = m.core.Counts.NewNumber(m.local, m.ticketOf(s))
 	}
 	key := coflow.FlowKey{Coflow: s.key.Coflow, Flow: firstLaneFlow | coflow.FlowID(m.dice.Uint64())}
-	out, err := m.core.Open(m.local, m.ticketOf(s), key, s.peer, 0, fmt.Sprintf("%d %d %d", s.key.Flow, s.mark, s.moved))
+	out, err := m.core.Sender.Open(m.local, m.ticketOf(s), key, s.peer, 0, fmt.Sprintf("%d %d %d", s.key.Flow, s.mark, s.moved))
 	if err != nil {
 		m.laneFailed(s, err)
 		return
 	}
 	s.flow = &tenure{machine: m, socket: s, out: out, from: s.moved, origin: s.moved}
 	out.Owner = s.flow
-	m.core.SendOn(out, s.flow)
+	m.core.Sender.SendOn(out, s.flow)
 	m.prompt(s, 0)
 }
 
@@ -207,7 +207,7 @@ func (m *machine) answerClaim(s *socket) {
 	}
 	s.program, s.paired = transferring, true
 	m.prompt(s, ping)
-	m.core.BeginConnection(m.local, s.counted)
+	m.core.Connections.Begin(m.local, s.counted)
 	m.tellDriver(s.key, tunnelOpened)
 	m.app.Opened(s.key, s.peer)
 	s.writer.size, s.writer.socket = s.size, s
@@ -221,10 +221,10 @@ func (m *machine) acceptLane(in *host.Inbound) {
 	_, err := fmt.Sscanf(in.Header, "%d %d %d", &key.Flow, &mark, &t.from)
 	s := m.kernel.accepted[key]
 	if s != nil && err == nil {
-		_, err = m.core.Attach(m.local, m.ticketOf(s), in.Key, 0, lane.Unlimited)
+		_, err = m.core.Receiver.Attach(m.local, m.ticketOf(s), in.Key, 0, lane.Unlimited)
 	}
 	if s == nil || err != nil {
-		m.core.AbortReceive(m.local, in, "it has no socket")
+		m.core.Receiver.Abort(m.local, in, "it has no socket")
 		return
 	}
 	m.takeUp(s)
@@ -234,7 +234,7 @@ func (m *machine) acceptLane(in *host.Inbound) {
 		s.countedFrom = t.from
 		in.BeganElsewhere()
 	}
-	m.core.ReceiveOn(m.local, in, t)
+	m.core.Receiver.ReceiveOn(m.local, in, t)
 	t.countAnnounced()
 	m.prompt(s, 0)
 	if s.program == awaitingClaim {
@@ -246,9 +246,9 @@ func (m *machine) acceptLane(in *host.Inbound) {
 
 func (m *machine) dropFlow(s *socket) {
 	if t := s.flow; t != nil && t.out != nil {
-		m.core.AbortSend(m.local, t.out, "its connection has ended")
+		m.core.Sender.Abort(m.local, t.out, "its connection has ended")
 	} else if t != nil {
-		m.core.AbortReceive(m.local, t.in, "its connection has ended, or has a newer flow")
+		m.core.Receiver.Abort(m.local, t.in, "its connection has ended, or has a newer flow")
 	}
 	s.flow = nil
 }
@@ -267,32 +267,32 @@ func (m *machine) endClaim(s *socket) {
 	}
 	m.dropFlow(s)
 	if s.side == coflow.Egress {
-		m.core.MarkSent(m.local, m.ticketOf(s), s.mark, s.peer, s.moved, true)
+		m.core.Counts.SentInPlace(m.local, m.ticketOf(s), s.mark, s.peer, s.moved, true)
 	}
 	switch {
 	case !s.counted.AtStake() || s.confirmed:
 	case s.program == succeeded:
-		m.core.Doubt(m.local, m.ticketOf(s), "the other host is gone")
+		m.core.Connections.Doubt(m.local, m.ticketOf(s), "the other host is gone")
 	default:
-		m.core.Lose(m.local, m.ticketOf(s), "a connection was reset")
+		m.core.Connections.Lose(m.local, m.ticketOf(s), "a connection was reset")
 	}
-	m.core.EndConnection(m.local, s.counted)
+	m.core.Connections.End(m.local, s.counted)
 	if s.holding {
-		m.core.Release(m.local, s.key.Coflow)
+		m.core.Connections.Release(m.local, s.key.Coflow)
 	}
 }
 
 // restoreClaims has a new agent take over the kernel's sockets.
 func (m *machine) restoreClaims() {
 	m.kernel.Lend(0, 0, &[lane.Stages]lane.Budget{})
-	m.core.UseKernel(&m.kernel)
+	m.core.Kernel.Use(&m.kernel)
 	m.renewHeartbeat()
 	for _, s := range m.kernel.sockets {
 		s.claim, s.terms = claim{mark: s.mark, ended: s.ended}, lane.Terms{}
 		if s.paired && !s.ended {
 			m.takeUp(s)
 			if s.side == coflow.Egress {
-				m.core.BeginConnection(m.local, s.counted)
+				m.core.Connections.Begin(m.local, s.counted)
 			}
 		}
 	}

@@ -27,10 +27,10 @@ type savedAcks struct {
 
 // keepAcks syncs the acknowledgements and marks again and again, also those that a killed agent had only appended.
 func (m *machine) keepAcks() {
-	if m.running() && (m.core.HasNewAcks() || m.core.HasUnsavedMarks() || len(m.disk.appended.acks)+len(m.disk.appended.marks) > 0) {
+	if m.running() && (m.core.Acks.HasNew() || m.core.Counts.HasUnsaved() || len(m.disk.appended.acks)+len(m.disk.appended.marks) > 0) {
 		m.saveAcks()
-		m.core.TakeNewAcks() // diskAfterKill makes up for these.
-		m.core.SaveMarks(nil)
+		m.core.Acks.TakeNew() // diskAfterKill makes up for these.
+		m.core.Counts.AppendUnsaved(nil)
 	}
 	m.after(acksPeriod, m.keepAcks)
 }
@@ -45,7 +45,7 @@ func (m *machine) diskAfterKill() disk {
 	if m.core == nil {
 		return d
 	}
-	d.appended.acks, _ = m.core.SaveAcks()
-	d.appended.marks = m.core.AllMarks()
+	d.appended.acks, _ = m.core.Acks.Save()
+	d.appended.marks = m.core.Counts.All()
 	return d
 }

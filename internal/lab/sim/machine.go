@@ -220,7 +220,7 @@ func (m *machine) handle(e *event) {
 
 func (m *machine) receive(peer coflow.Host, message *wire.Message) {
 	if m.damages(peer, message) {
-		m.core.Damaged(m.local, peer, message.Key)
+		m.core.Receiver.Damaged(m.local, peer, message.Key)
 		return
 	}
 	in := m.core.Receive(m.local, peer, message)
@@ -254,7 +254,7 @@ func (m *machine) hear(body any) {
 		}
 	case closing:
 		if m.core != nil {
-			m.core.Close(m.local, body.from, &body.message)
+			m.core.Connections.HearClose(m.local, body.from, &body.message)
 		}
 	case question:
 		m.answer(body)
@@ -372,7 +372,7 @@ func (m *machine) start() {
 	}, inPlaceShell{m})
 	m.learnWeights()
 	m.learnRacks()
-	m.core.RestoreMarks(m.local, slices.Concat(m.disk.synced.marks, m.disk.appended.marks))
+	m.core.Counts.Restore(m.local, slices.Concat(m.disk.synced.marks, m.disk.appended.marks))
 	m.core.RestoreAcks(m.local, slices.Concat(m.disk.synced.acks, m.disk.appended.acks))
 	m.reattach()
 	m.restoreClaims()

@@ -144,7 +144,7 @@ func TestAWideGiantLeavesTheTopQueueEarly(t *testing.T) {
 			for _, m := range s.machines {
 				if now >= arrives {
 					moved, latest = inTopQueue(m.core, moved, latest, now-arrives)
-					_, known := m.core.Queue(1, coflow.Egress)
+					_, known := m.core.Coflows.Queue(1, coflow.Egress)
 					seen = seen || known
 				}
 			}
@@ -159,7 +159,7 @@ func TestAWideGiantLeavesTheTopQueueEarly(t *testing.T) {
 
 func inTopQueue(h *host.Host, moved coflow.Bytes, latest, now time.Duration) (coflow.Bytes, time.Duration) {
 	for side, flows := range h.Stats(now).Flows {
-		if queue, known := h.Queue(1, coflow.Side(side)); flows > 0 && known && queue == 0 {
+		if queue, known := h.Coflows.Queue(1, coflow.Side(side)); flows > 0 && known && queue == 0 {
 			moved = max(moved, h.Stats(now).Moved[side])
 			latest = now
 		}

@@ -14,12 +14,12 @@ func isTunnel(key coflow.FlowKey) bool { return key.Flow >= coflow.FirstTunnelFl
 // openTunnel does what an entrance does before it carries a connection, and reports whether the agent took it. Only the
 // way out is simulated, since to the cores the way back is one more flow of the same kind.
 func (m *machine) openTunnel(s *source) bool {
-	if m.core == nil || m.core.Hold(m.local, s.ticket) != nil {
+	if m.core == nil || m.core.Connections.Hold(m.local, s.ticket) != nil {
 		m.tellDriver(s.key, neverStarted)
 		return false
 	}
-	s.connection = m.core.OpenConnection(m.local, s.ticket)
-	m.core.BeginConnection(m.local, s.connection)
+	s.connection = m.core.Connections.Open(m.local, s.ticket)
+	m.core.Connections.Begin(m.local, s.connection)
 	m.tellDriver(s.key, tunnelOpened)
 	return true
 }
@@ -27,16 +27,16 @@ func (m *machine) openTunnel(s *source) bool {
 // closeTunnel does what an entrance does once a connection is over.
 func (m *machine) closeTunnel(s *source, err error) {
 	if err != nil {
-		m.core.Lose(m.local, s.ticket, err.Error())
+		m.core.Connections.Lose(m.local, s.ticket, err.Error())
 	}
-	m.core.EndConnection(m.local, s.connection)
-	m.core.Release(m.local, s.key.Coflow)
+	m.core.Connections.End(m.local, s.connection)
+	m.core.Connections.Release(m.local, s.key.Coflow)
 }
 
 // leaveTunnel does what an exit does once a connection is over.
 func (m *machine) leaveTunnel(in *host.Inbound, err error) {
 	if err != nil {
-		m.core.LoseInbound(m.local, in, err)
+		m.core.Connections.LoseInbound(m.local, in, err)
 	}
 }
 
@@ -76,8 +76,8 @@ func (m *machine) killReader(s *sink) {
 	m.tellDriver(s.key, s.fate.retry)
 	m.deadReaders[s.key] = true
 	if s.fate.when == afterConfirmation {
-		m.core.Confirm(m.local, s.in)
+		m.core.Receiver.Confirm(m.local, s.in)
 	} else {
-		m.core.AbortReceive(m.local, s.in, "its process died")
+		m.core.Receiver.Abort(m.local, s.in, "its process died")
 	}
 }

@@ -79,16 +79,16 @@ func (t *tenure) Hear(text string) {
 	}
 }
 
-// Met implements host.Witness.
+// Met implements host.MeetListener.
 func (t *tenure) Met() { t.machine.later(func() { t.machine.answerClaim(t.socket) }) }
 
 func (t *tenure) lookIfChanged() {
 	switch m := t.machine; {
 	case t.seen == t.sight():
 	case t.out != nil:
-		m.core.LookOut(m.local, t.out)
+		m.core.Sender.LookOut(m.local, t.out)
 	default:
-		m.core.LookIn(m.local, t.in)
+		m.core.Receiver.LookIn(m.local, t.in)
 	}
 }
 
@@ -99,29 +99,29 @@ func (t *tenure) follow() {
 	if t.out != nil {
 		if s.moved > s.marked {
 			s.marked = s.moved
-			m.core.MarkSent(m.local, m.ticketOf(s), s.mark, s.peer, s.moved, false)
+			m.core.Counts.SentInPlace(m.local, m.ticketOf(s), s.mark, s.peer, s.moved, false)
 		}
 		if s.program == succeeded {
-			m.core.FinishLane(m.local, t.out, s.size-t.from)
+			m.core.Sender.FinishLane(m.local, t.out, s.size-t.from)
 		}
 		return
 	}
 	t.markArrived()
 	if t.asked && s.taken == s.moved {
 		t.asked = false
-		m.core.Answered(m.local, t.in, t.askedAbout)
+		m.core.Receiver.Answered(m.local, t.in, t.askedAbout)
 	} else if t.asked {
 		s.visitAt = min(s.visitAt, m.now+unsettledRest)
 	}
 	if t.finished && s.program == succeeded {
-		m.core.Confirm(m.local, t.in)
+		m.core.Receiver.Confirm(m.local, t.in)
 	}
 }
 
 func (t *tenure) countAnnounced() {
 	if n := t.in.Announced() - t.announced; n > 0 {
 		t.announced += n
-		t.machine.core.Count(t.in, n)
+		t.machine.core.Counts.AddReceived(t.in, n)
 		t.markArrived()
 	}
 }
@@ -129,7 +129,7 @@ func (t *tenure) countAnnounced() {
 func (t *tenure) markArrived() {
 	s := t.socket
 	if arrived := min(s.moved, max(t.from+t.announced, s.ready)); arrived > s.marked {
-		t.machine.core.MarkArrived(t.in, s.mark, arrived, max(arrived-max(s.marked, s.countedFrom), 0))
+		t.machine.core.Counts.ArrivedInPlace(t.in, s.mark, arrived, max(arrived-max(s.marked, s.countedFrom), 0))
 		s.marked = arrived
 	}
 }

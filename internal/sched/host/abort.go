@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/meter"
 )
 
 // causes numbers the errors on the wire, so that both ends of a flow fail alike, whichever learns first. Only append.
@@ -36,17 +37,16 @@ func brief(err error) error {
 }
 
 // sendAbort sends an abort at once. Its reason is cut short unless the meter has room to spare.
-func (h *Host) sendAbort(now coflow.Time, to coflow.Host, kind wire.Kind, key coflow.FlowKey, err error) {
-	if !h.spendSpare(now, wire.PeerHeader+len(err.Error())) {
+func (n *network) sendAbort(now coflow.Time, to coflow.Host, kind wire.Kind, key coflow.FlowKey, err error) {
+	if !n.meter.SpendSpare(now, wire.PeerHeader+len(err.Error())) {
 		err = brief(err)
 	}
-	h.transmitAbort(now, to, kind, key, 0, err)
+	n.transmitAbort(now, to, kind, key, 0, err)
 }
 
 // transmitAbort needs the tenant only if the peer may never have heard of the flow.
-func (h *Host) transmitAbort(now coflow.Time, to coflow.Host, kind wire.Kind, key coflow.FlowKey, tenant coflow.Tenant, err error) {
-	h.message = wire.Message{Key: key, Kind: kind, Tenant: tenant, Bytes: coflow.Bytes(causeNumber(err)), Text: err.Error()}
-	h.transmit(now, to, h.peer(to), &h.message, nil)
+func (n *network) transmitAbort(now coflow.Time, to coflow.Host, kind wire.Kind, key coflow.FlowKey, tenant coflow.Tenant, err error) {
+	n.tell(now, to, wire.Message{Key: key, Kind: kind, Tenant: tenant, Bytes: coflow.Bytes(causeNumber(err)), Text: err.Error()})
 }
 
 func abortError(m *wire.Message) error {
@@ -67,67 +67,96 @@ type senderAbort struct {
 	repeat bool        // it has been sent before
 }
 
-// pastAborts are each tenant's latest aborts, oldest first, until their coflows end.
-type pastAborts struct {
-	abortsOf   map[coflow.Tenant][]*senderAbort
+// aborts tells receivers of the flows that their senders have given up.
+type aborts struct {
+	kept       map[coflow.Tenant][]*senderAbort // each tenant's latest, oldest first, until their coflows end
 	allKept    int
 	nextRepeat coflow.Time
+	waiting    map[coflow.Tenant]int // at the meter, not counting repeats
+	allWaiting int
+
+	notices *meter.Queue[notice]
+	net     *network
 }
 
-// tellAbort tells a flow's receiver that its sender has given up.
-func (h *Host) tellAbort(now coflow.Time, out *Outbound, err error) {
+// tell tells a flow's receiver that its sender has given up.
+func (as *aborts) tell(now coflow.Time, out *Outbound, err error) *senderAbort {
 	a := &senderAbort{peer: out.Peer, key: out.Key, coflow: out.coflow, err: brief(err), sentAt: now}
-	if h.spendSpare(now, wire.PeerHeader+len(err.Error())) {
-		h.transmitAbort(now, out.Peer, wire.AbortSend, out.Key, out.Tenant(), err)
+	if as.net.meter.SpendSpare(now, wire.PeerHeader+len(err.Error())) {
+		as.net.transmitAbort(now, out.Peer, wire.AbortSend, out.Key, out.Tenant(), err)
 	} else {
-		h.queueAbort(a)
+		as.queue(a)
 	}
-	// A reader that has had bytes has met its writer, and will inquire. A tunnel's reader comes only after its writer.
-	if out.acked == 0 && out.Key.Flow < coflow.FirstTunnelFlow {
-		h.keepAbort(a)
-		h.noteGivenUp(now, &out.flow, out.Peer)
-	}
+	return a
 }
 
-func (h *Host) keepAbort(a *senderAbort) {
-	if h.abortsOf == nil {
-		h.abortsOf = map[coflow.Tenant][]*senderAbort{}
+func (as *aborts) keep(a *senderAbort) {
+	if as.kept == nil {
+		as.kept = map[coflow.Tenant][]*senderAbort{}
 	}
 	tenant := a.coflow.ticket.Tenant
-	kept := append(h.abortsOf[tenant], a)
-	excess := max(len(kept)-max(abortsPool-h.allKept, pastAbortsReserve), 0)
+	kept := append(as.kept[tenant], a)
+	excess := max(len(kept)-max(abortsPool-as.allKept, pastAbortsReserve), 0)
 	clear(kept[:excess])
-	h.abortsOf[tenant] = kept[excess:]
-	h.allKept += 1 - excess
+	as.kept[tenant] = kept[excess:]
+	as.allKept += 1 - excess
 }
 
-// repeatAborts sends those aborts again whose link has since been lost, and forgets those of ended coflows.
-func (h *Host) repeatAborts(now coflow.Time) {
-	if now < h.nextRepeat || len(h.abortsOf) == 0 {
+// repeat sends those aborts again whose link has since been lost, and forgets those of ended coflows.
+func (as *aborts) repeat(now coflow.Time) {
+	if now < as.nextRepeat || len(as.kept) == 0 {
 		return
 	}
-	h.nextRepeat = now + inquiryPeriod
-	for _, tenant := range slices.Sorted(maps.Keys(h.abortsOf)) {
-		kept := slices.DeleteFunc(h.abortsOf[tenant], func(a *senderAbort) bool { return a.coflow.state.Ended() })
+	as.nextRepeat = now + inquiryPeriod
+	for _, tenant := range slices.Sorted(maps.Keys(as.kept)) {
+		kept := slices.DeleteFunc(as.kept[tenant], func(a *senderAbort) bool { return a.coflow.state.Ended() })
 		for _, a := range kept {
-			if h.peer(a.peer).lostAt >= a.sentAt {
+			if as.net.peer(a.peer).lostAt >= a.sentAt {
 				a.repeat = true
-				h.queueAbort(a)
+				as.queue(a)
 			}
 		}
-		h.allKept -= len(h.abortsOf[tenant]) - len(kept)
-		h.abortsOf[tenant] = kept
+		as.allKept -= len(as.kept[tenant]) - len(kept)
+		as.kept[tenant] = kept
 		if len(kept) == 0 {
-			delete(h.abortsOf, tenant)
+			delete(as.kept, tenant)
 		}
 	}
 }
 
-// Withdraw fails the flow that a message was about, because the shell could not send that message.
-func (h *Host) Withdraw(now coflow.Time, kind wire.Kind, key coflow.FlowKey, err error) {
-	if out := h.outbound.byKey[key]; out != nil && kind.FromSender() {
-		h.failOutbound(now, out, err)
-	} else if in := h.inbound.byKey[key]; in != nil && !kind.FromSender() {
-		h.failInbound(now, in, err)
+func (as *aborts) queue(a *senderAbort) {
+	a.sentAt = coflow.Never
+	as.countWaiting(a, 1)
+	as.notices.Add(a.coflow.ticket.Tenant, a.coflow.id, a.peer, notice{abort: a})
+}
+
+// sendInTurn sends an abort that has waited at the meter.
+func (as *aborts) sendInTurn(now coflow.Time, a *senderAbort) {
+	a.sentAt = now
+	as.countWaiting(a, -1)
+	if a.coflow.state == coflow.Forgotten { // Another life of the cluster may use its ID.
+		return
 	}
+	as.net.meter.Spend(now, wire.PeerHeader+len(a.err.Error()))
+	as.net.transmitAbort(now, a.peer, wire.AbortSend, a.key, a.coflow.ticket.Tenant, a.err)
+}
+
+// restore takes over an earlier agent's abort. It counts as lost with the last link, and so is sent again.
+func (as *aborts) restore(c *hostCoflow, key coflow.FlowKey, receiver coflow.Host) {
+	as.keep(&senderAbort{peer: receiver, key: key, coflow: c, err: errGivenUp, sentAt: as.net.peer(receiver).lostAt})
+}
+
+func (as *aborts) countWaiting(a *senderAbort, n int) {
+	if as.waiting == nil {
+		as.waiting = map[coflow.Tenant]int{}
+	}
+	if !a.repeat {
+		as.waiting[a.coflow.ticket.Tenant] += n
+		as.allWaiting += n
+	}
+}
+
+// tooMany reports whether a tenant may open no flow until more of its aborts have left. That bounds their queue.
+func (as *aborts) tooMany(tenant coflow.Tenant) bool {
+	return as.waiting[tenant] >= max(abortsPool-as.allWaiting, abortsReserve)
 }

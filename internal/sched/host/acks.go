@@ -4,17 +4,33 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
+	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
 )
 
 // Unproved stands for the size of a delivered flow that no receipt proves.
 const Unproved coflow.Bytes = -1
 
+// Acks are a host's acknowledgements, which say that flows have been delivered or are being retried. They go to the
+// leader (package acklog), to a coflow's home, and to this host's next agent (saved.go).
+type Acks struct {
+	self    coflow.Host
+	logs    *acklog.Keeper
+	version uint64        // grows whenever Save has more to save
+	withNew []*hostCoflow // those that have entries for TakeNew
+	former  formerRetries
+
+	counts  *Counts
+	coflows *Coflows
+	net     *network
+	timer   *pace.Timer
+}
+
 // acknowledge notes that a flow of that size, which may be Unproved, has been delivered.
-func (h *Host) acknowledge(now coflow.Time, c *hostCoflow, key coflow.FlowKey, receiver coflow.Host, size coflow.Bytes, writer coflow.Writer) {
+func (a *Acks) acknowledge(now coflow.Time, c *hostCoflow, key coflow.FlowKey, receiver coflow.Host, size coflow.Bytes, writer coflow.Writer) {
 	ack := wire.Acked{Coflow: c.id, Flow: key.Flow, Attempt: key.Attempt, Receiver: receiver, Bytes: max(size, 0), Unproved: size == Unproved}
-	h.logAck(now, c, acklog.Entry{Acked: ack, Writer: writer})
-	if receiver == h.config.Host {
-		h.sendReceipt(c, key, wire.Delivered)
+	a.log(now, c, acklog.Entry{Acked: ack, Writer: writer})
+	if receiver == a.self {
+		a.sendReceipt(c, key, wire.Delivered)
 	}
 }
 
@@ -23,52 +39,52 @@ func (h *Host) acknowledge(now coflow.Time, c *hostCoflow, key coflow.FlowKey, r
 const maxReceipts = 1024
 
 // sendReceipt tells a coflow's home what the leader is told of an attempt that is received here. None is repeated.
-func (h *Host) sendReceipt(c *hostCoflow, key coflow.FlowKey, stage wire.Stage) {
+func (a *Acks) sendReceipt(c *hostCoflow, key coflow.FlowKey, stage wire.Stage) {
 	hasRoom := c.receipts < maxReceipts || stage == wire.Begun
 	if origin := c.ticket.Origin; origin.Quota != 0 && key.Flow < coflow.FirstTunnelFlow && !c.state.Ended() && hasRoom {
 		c.receipts++
-		h.tellHome(origin.Home, wire.TakenAt(c.ticket.Tenant, key, stage))
+		a.net.tellHome(origin.Home, wire.TakenAt(c.ticket.Tenant, key, stage))
 	}
 }
 
 // noteRetry tells the leader that a later attempt has begun or failed, since its coflow waits for it meanwhile.
-func (h *Host) noteRetry(now coflow.Time, f *flow, stage wire.Stage) {
+func (a *Acks) noteRetry(now coflow.Time, f *flow, stage wire.Stage) {
 	if f.Key.Attempt == 0 || !f.coflow.ticketed {
 		return
 	}
 	ack := wire.Acked{Coflow: f.Key.Coflow, Flow: f.Key.Flow, Attempt: f.Key.Attempt, Stage: stage, Receiver: f.Peer}
 	if f.side == coflow.Ingress {
-		ack.Receiver = h.config.Host
-		h.reportBy(h.pace.Urgent(now))
-		h.sendReceipt(f.coflow, f.Key, stage)
+		ack.Receiver = a.self
+		a.timer.ReportUrgently(now)
+		a.sendReceipt(f.coflow, f.Key, stage)
 	}
-	h.logAck(now, f.coflow, acklog.Entry{Acked: ack})
+	a.log(now, f.coflow, acklog.Entry{Acked: ack})
 }
 
-func (h *Host) noteGivenUp(now coflow.Time, f *flow, receiver coflow.Host) {
+func (a *Acks) noteGivenUp(now coflow.Time, f *flow, receiver coflow.Host) {
 	ack := wire.Acked{Coflow: f.Key.Coflow, Flow: f.Key.Flow, Attempt: f.Key.Attempt, Stage: acklog.GivenUp, Receiver: receiver}
-	h.logAck(now, f.coflow, acklog.Entry{Acked: ack})
+	a.log(now, f.coflow, acklog.Entry{Acked: ack})
 }
 
-// logAck keeps an acknowledgement, and schedules its report. It ignores a tunnel's flow, which no seal names.
-func (h *Host) logAck(now coflow.Time, c *hostCoflow, ack acklog.Entry) {
+// log keeps an acknowledgement, and schedules its report. It ignores a tunnel's flow, which no seal names.
+func (a *Acks) log(now coflow.Time, c *hostCoflow, ack acklog.Entry) {
 	if ack.Flow >= coflow.FirstTunnelFlow || c.state.Ended() {
 		return
 	}
 	if ack.Stage == wire.Delivered {
-		h.counts.Supersede(&c.counts, ack.Acked)
+		a.counts.keeper.Supersede(&c.counts, ack.Acked)
 	}
-	h.ackVersion++
+	a.version++
 	if !c.acks.HasNew() {
-		h.withNewAcks = append(h.withNewAcks, c)
+		a.withNew = append(a.withNew, c)
 	}
-	h.ackLogs.Add(&c.acks, c.ticket.Tenant, ack)
-	if ack.Receiver == h.config.Host {
-		h.markRankChanged(now, c)
+	a.logs.Add(&c.acks, c.ticket.Tenant, ack)
+	if ack.Receiver == a.self {
+		a.coflows.noteRankChanged(now, c)
 	}
 }
 
-// tooManyAcks reports whether a coflow's tenant may have no more flows remembered.
-func (h *Host) tooManyAcks(c *hostCoflow) bool {
-	return c.ticketed && !h.ackLogs.HasRoom(c.ticket.Tenant)
+// tooMany reports whether a coflow's tenant may have no more flows remembered.
+func (a *Acks) tooMany(c *hostCoflow) bool {
+	return c.ticketed && !a.logs.HasRoom(c.ticket.Tenant)
 }

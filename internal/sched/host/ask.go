@@ -16,6 +16,20 @@ import (
 // if better flows have come meanwhile. Small coflows do not wait behind those commitments, since each gate.Class counts
 // only the commitments of its own and higher classes.
 
+// A sendScheduler decides who gets the next byte of the egress port. See askForCredit and sendFrames.
+type sendScheduler struct {
+	*hostPort
+	lanes lanePort
+	net   *network
+
+	timed         []*Outbound // the flows that may have a deadline
+	toAsk         []*Outbound // those that may have askDue set
+	nextTimeout   coflow.Time
+	repeatsPaidAt coflow.Time                   // a token bucket; see mustRepeatAsk
+	committed     [gate.BulkClass + 1]windowUse // by class, the sum of the flows' commitments
+	bulkCommitted [policy.MaxQueues]windowUse   // that of BulkClass, by queue
+}
+
 // An askState says how a flow's asks for credit have fared.
 //
 //	trying    -> streaming  when credit comes in time
@@ -45,11 +59,11 @@ func (s askState) credited() askState {
 type commitment struct {
 	askState askState
 	askedAt  coflow.Time  // since when it has waited for credit
-	amount   coflow.Bytes // its part of sender.committed
+	amount   coflow.Bytes // its part of sendScheduler.committed
 	class    gate.Class
 	queue    uint8
 	path     gate.Path // as amount was counted
-	timed    bool      // the flow is in sender.timed
+	timed    bool      // the flow is in sendScheduler.timed
 }
 
 // asked is the offset up to which a flow has credit or has asked for it.
@@ -60,13 +74,13 @@ func (out *Outbound) awaiting() bool {
 	return out.askState != blocked && out.want > out.offset+out.credit
 }
 
-// refreshOutbound follows any change to a flow. It brings the flow's commitment and its places at the gate up to date.
-func (h *Host) refreshOutbound(now coflow.Time, out *Outbound) {
-	g := h.gates[coflow.Egress]
+// refresh follows any change to a flow. It brings the flow's commitment and its places at the gate up to date.
+func (s *sendScheduler) refresh(now coflow.Time, out *Outbound) {
+	g := s.gate
 	f := &out.gated
-	h.setBuffered(now, &out.flow, out.unsent())
-	h.setBacklogged(now, &out.flow, out.ready > out.offset && !out.stalled && out.lostAt == coflow.Never)
-	h.watchPath(now, &out.flow)
+	s.setBuffered(now, &out.flow, out.unsent())
+	s.setBacklogged(now, &out.flow, out.ready > out.offset && !out.stalled && out.lostAt == coflow.Never)
+	s.watchPath(now, &out.flow)
 	pending := out.credit
 	if out.awaiting() {
 		pending = out.asked() - out.offset
@@ -77,65 +91,65 @@ func (h *Host) refreshOutbound(now coflow.Time, out *Outbound) {
 	if pending > 0 && f.Short() && !f.InSlice() && !f.Probed() {
 		pending = g.Frame(f) // Its agent will fetch that much once it is served, and has no memory to do so for thousands.
 	}
-	h.commit(out, h.windowCharge(&out.flow, pending, sendWindow), g.Class(f))
+	s.commit(out, s.window.charge(&out.flow, pending, sendWindow), g.Class(f))
 	if pending > 0 {
-		h.nextTimeout = min(h.nextTimeout, h.deadline(out))
+		s.nextTimeout = min(s.nextTimeout, s.deadline(out))
 		if !out.timed {
 			out.timed = true
-			h.timed = append(h.timed, out)
+			s.timed = append(s.timed, out)
 		}
 	}
 	g.SetWaiting(f, gate.NeedGrant, out.hasUngrantedCredit())
 	mayAsk := out.askState != blocked && out.phase != backingOff && !out.isStuck()
-	g.SetWaiting(f, gate.NeedAsk, mayAsk && out.asked() < min(out.ready, out.offset+h.askWindow(out), f.RankEnds()))
+	g.SetWaiting(f, gate.NeedAsk, mayAsk && out.asked() < min(out.ready, out.offset+s.askWindow(out), f.RankEnds()))
 }
 
 // commit replaces a flow's part of the sender's commitments.
-func (h *Host) commit(out *Outbound, amount coflow.Bytes, class gate.Class) {
-	h.countCommitment(&out.commitment, -out.amount)
+func (s *sendScheduler) commit(out *Outbound, amount coflow.Bytes, class gate.Class) {
+	s.countCommitment(&out.commitment, -out.amount)
 	out.amount = amount
 	out.class = class
 	out.path = out.gated.Path()
 	out.queue = bulkQueueOf(&out.gated)
-	h.countCommitment(&out.commitment, out.amount)
+	s.countCommitment(&out.commitment, out.amount)
 }
 
 // bulkQueueOf is a flow's index in bulkCommitted. Some baselines have more queues than that.
 func bulkQueueOf(f *gate.Flow) uint8 { return min(f.Queue(), policy.MaxQueues-1) }
 
-func (h *Host) countCommitment(c *commitment, n coflow.Bytes) {
-	h.committed[c.class][c.path] += n
+func (s *sendScheduler) countCommitment(c *commitment, n coflow.Bytes) {
+	s.committed[c.class][c.path] += n
 	if c.class == gate.BulkClass {
-		h.bulkCommitted[c.queue][c.path] += n
+		s.bulkCommitted[c.queue][c.path] += n
 	}
 }
 
 // askWindow is the most that a flow may have asked for and not sent.
-func (h *Host) askWindow(out *Outbound) coflow.Bytes {
-	g := h.gates[coflow.Egress]
+func (s *sendScheduler) askWindow(out *Outbound) coflow.Bytes {
+	g := s.gate
 	f := &out.gated
 	span := time.Duration(0)
-	if g.Class(f) < gate.TopClass+quickQueues || h.observing { // The flow cannot spare a round trip to try its receiver.
+	if g.Class(f) < gate.TopClass+quickQueues || s.terms.Observing() { // The flow cannot spare a round trip to try its receiver.
 		span = sendWindow + out.RTT()
 	} else if out.askState == streaming || f.InSlice() {
 		span = flowWindow + out.RTT()
 	}
-	return h.spanOfFlow(out, span)
+	return s.spanOfFlow(out, span)
 }
 
 // spanOfFlow is what a flow can send in some time, and at least a frame.
-func (h *Host) spanOfFlow(out *Outbound, span time.Duration) coflow.Bytes {
-	g := h.gates[coflow.Egress]
+func (s *sendScheduler) spanOfFlow(out *Outbound, span time.Duration) coflow.Bytes {
+	g := s.gate
 	return max(g.Frame(&out.gated), g.ScaleToPath(&out.gated, g.FlowRate().Over(span+g.Stretch())))
 }
 
 // hasRoom reports whether the port can commit to more for a flow.
-func (h *Host) hasRoom(f *gate.Flow) bool {
-	out, class := f.Owner.(*Outbound), h.gates[coflow.Egress].Class(f)
-	room := h.askRoom(class, f.Path(), h.isUnbraked(&out.flow))
+func (s *sendScheduler) hasRoom(f *gate.Flow) bool {
+	out, class := f.Owner.(*Outbound), s.gate.Class(f)
+	room := s.askRoom(class, f.Path(), s.window.isUnbraked(&out.flow))
 	// A lane's credit is used in order of rank. So that of lower queues lies idle while this flow sends, and must not shut it out.
 	if class == gate.BulkClass && out.lane != nil {
-		for _, lower := range h.bulkCommitted[bulkQueueOf(f)+1:] {
+		for _, lower := range s.bulkCommitted[bulkQueueOf(f)+1:] {
 			room += lower[f.Path()]
 		}
 	}
@@ -143,23 +157,34 @@ func (h *Host) hasRoom(f *gate.Flow) bool {
 }
 
 // askRoom is what is left of the port's window for a class. Commitments to lower classes do not count.
-func (h *Host) askRoom(class gate.Class, path gate.Path, unbraked bool) coflow.Bytes {
-	g := h.gates[coflow.Egress]
-	room := g.Rate().Over(h.windowFor(coflow.Egress, class, unbraked, sendWindow+g.Stretch()))
+func (s *sendScheduler) askRoom(class gate.Class, path gate.Path, unbraked bool) coflow.Bytes {
+	g := s.gate
+	room := g.Rate().Over(s.window.allowedFor(class, unbraked, sendWindow+g.Stretch()))
 	for above := range class + 1 {
-		room -= h.committed[above][path]
+		room -= s.committed[above][path]
+	}
+	return room
+}
+
+// leastAskRoom is what a kernel may commit to a class of lanes, whose paths it does not know.
+func (s *sendScheduler) leastAskRoom(class gate.Class) coflow.Bytes {
+	room := s.askRoom(class, gate.Clear, true)
+	if s.gate.CongestedFlows() > 0 {
+		for path := range gate.Paths {
+			room = min(room, s.askRoom(class, path, true))
+		}
 	}
 	return room
 }
 
 // askForCredit has the best flows ask for more, for as long as the port has room to commit.
-func (h *Host) askForCredit(now coflow.Time) {
-	g := h.gates[coflow.Egress]
+func (s *sendScheduler) askForCredit(now coflow.Time) {
+	g := s.gate
 	g.PassOverNone()
 	for f := g.First(gate.NeedAsk); f != nil; f = g.First(gate.NeedAsk) {
 		switch {
-		case h.hasRoom(f):
-			h.askFrame(now, f.Owner.(*Outbound))
+		case s.hasRoom(f):
+			s.askFrame(now, f.Owner.(*Outbound))
 		case f.Congested():
 			g.PassOver(f.Path())
 		default:
@@ -169,8 +194,8 @@ func (h *Host) askForCredit(now coflow.Time) {
 }
 
 // askFrame has a flow ask for one more frame.
-func (h *Host) askFrame(now coflow.Time, out *Outbound) {
-	g := h.gates[coflow.Egress]
+func (s *sendScheduler) askFrame(now coflow.Time, out *Outbound) {
+	g := s.gate
 	f := &out.gated
 	if !out.awaiting() {
 		out.askedAt = now
@@ -178,20 +203,20 @@ func (h *Host) askFrame(now coflow.Time, out *Outbound) {
 	want := min(out.asked()+g.Frame(f), out.ready, f.RankEnds())
 	g.Asked(f)
 	if out.lane != nil {
-		h.askOnLane(now, out, want)
+		s.askOnLane(now, out, want)
 		return
 	}
 	out.want = want
 	if out.credit == 0 { // Otherwise the ask travels with the flow's next frame.
-		h.scheduleAsk(out)
+		s.scheduleAsk(out)
 	}
-	h.refreshOutbound(now, out)
+	s.refresh(now, out)
 }
 
 // advertise tells a receiver what this port has reserved. A flow that has asked for nothing leaves an ask for those
 // bytes too, so that credit can be the answer.
-func (h *Host) advertise(now coflow.Time, out *Outbound) {
-	reserved, _ := h.gates[coflow.Egress].Advertise(&out.gated)
+func (s *sendScheduler) advertise(now coflow.Time, out *Outbound) {
+	reserved, _ := s.gate.Advertise(&out.gated)
 	if out.gated.Unmatched() {
 		out.peer.Await(now)
 		out.pingDue = out.pingDue || out.lane != nil // No message with credit will answer.
@@ -199,22 +224,22 @@ func (h *Host) advertise(now coflow.Time, out *Outbound) {
 	if want := min(out.ready, reserved); out.asked() == out.offset && reserved > out.offset {
 		out.want = want
 		if out.usesLane() {
-			h.askOnLane(now, out, want)
+			s.askOnLane(now, out, want)
 		}
 		out.askState = blocked
 	}
-	h.scheduleAsk(out)
-	h.refreshOutbound(now, out)
+	s.scheduleAsk(out)
+	s.refresh(now, out)
 }
 
 // takeCredit takes a Credit message. A probe's credit says nothing of how the flow's ask fares.
-func (h *Host) takeCredit(now coflow.Time, out *Outbound, m *wire.Message) {
+func (s *sendScheduler) takeCredit(now coflow.Time, out *Outbound, m *wire.Message) {
 	if out.credit == 0 {
 		out.creditAt = now
 	}
 	out.credit += m.Bytes
 	if m.Flags&wire.Probe != 0 {
-		h.gates[coflow.Egress].Probe(&out.gated, out.Peer)
+		s.gate.Probe(&out.gated, out.Peer)
 		if out.want > out.offset+out.credit {
 			return
 		}
@@ -227,95 +252,150 @@ func (h *Host) takeCredit(now coflow.Time, out *Outbound, m *wire.Message) {
 }
 
 // sendFrames asks and sends for as long as the port has room, and returns when it will have room again.
-func (h *Host) sendFrames(now coflow.Time) coflow.Time {
-	g := h.gates[coflow.Egress]
-	h.askForCredit(now)
+func (s *sendScheduler) sendFrames(now coflow.Time) coflow.Time {
+	g := s.gate
+	s.askForCredit(now)
 	for f := g.First(gate.NeedGrant); f != nil; f = g.First(gate.NeedGrant) {
 		out := f.Owner.(*Outbound)
 		if out.lane != nil {
-			if opens := h.sendOnLane(now, out); opens > now {
+			if opens := s.sendOnLane(now, out); opens > now {
 				return opens
 			}
 			continue
 		}
 		n := min(out.credit, out.ready-out.offset, g.Quota(f))
-		if opens := h.opensAt(now, &out.flow, n); opens > now {
+		if opens := s.lanes.opensAt(now, &out.flow, n); opens > now {
 			return opens
 		}
-		h.sendFrame(now, out, n)
+		s.sendFrame(now, out, n)
 	}
 	return coflow.Never
 }
 
 // sendFrame sends n bytes of a flow, for which both ports have room.
-func (h *Host) sendFrame(now coflow.Time, out *Outbound, n coflow.Bytes) {
-	h.traceBytes(now, trace.Granted, coflow.Egress, &out.flow, 0, n)
-	h.traceBytes(now, trace.Sent, coflow.Egress, &out.flow, out.offset, n)
-	h.grant(now, &out.flow, n)
-	h.advance(now, &out.flow, n)
+func (s *sendScheduler) sendFrame(now coflow.Time, out *Outbound, n coflow.Bytes) {
+	s.traceBytes(now, trace.Granted, &out.flow, 0, n)
+	s.traceBytes(now, trace.Sent, &out.flow, out.offset, n)
+	s.grant(now, &out.flow, n)
+	s.advance(now, &out.flow, n)
 	if out.offset > out.furthest {
 		out.coflow.addService(coflow.Egress, min(n, out.offset-out.furthest))
 		out.furthest = out.offset
 	}
-	h.refreshOutbound(now, out)
+	s.refresh(now, out)
 	// The frame has made room for another ask. If its own flow gets that, the ask travels with it.
-	if h.gates[coflow.Egress].KeepsTurn(&out.gated) && h.hasRoom(&out.gated) {
-		h.askFrame(now, out)
+	if s.gate.KeepsTurn(&out.gated) && s.hasRoom(&out.gated) {
+		s.askFrame(now, out)
 	}
-	h.askForCredit(now)
-	h.sendState(now, out, wire.Data, n)
+	s.askForCredit(now)
+	s.sendState(now, out, wire.Data, n)
 	if out.asked() == out.offset && out.askState == streaming {
 		out.askState = trying
-		h.refreshOutbound(now, out)
+		s.refresh(now, out)
 	}
+}
+
+// scheduleAsk makes sure that a flow's receiver gets a message in this step. If the flow sends no frame, that is a bare
+// Ask.
+func (s *sendScheduler) scheduleAsk(out *Outbound) {
+	if !out.askDue {
+		out.askDue = true
+		s.toAsk = append(s.toAsk, out)
+	}
+}
+
+// sendState sends the receiver a message with the flow's present state, and so many bytes of payload or returned credit.
+func (s *sendScheduler) sendState(now coflow.Time, out *Outbound, kind wire.Kind, n coflow.Bytes) {
+	m := &s.net.message
+	*m = wire.Message{Key: out.Key, Kind: kind, Offset: out.offset, Bytes: n, Ready: out.ready, Want: out.want}
+	m.Reserved, m.Share = s.gate.Advertise(&out.gated)
+	m.Busiest = out.coflow.busiest()
+	if out.fin {
+		m.Flags = wire.Fin
+	} else if out.more {
+		m.Flags = wire.More
+	}
+	if out.pingDue {
+		m.Flags |= wire.Ping
+		out.pingDue = false
+	}
+	if out.phase == needsOpen {
+		m.Kind = wire.Open
+		m.Text = out.header
+		m.Bytes = coflow.Bytes(out.Writer)
+		m.Reader = out.Reader
+		m.Tenant = out.Tenant()
+		m.Incarnation = s.config.Incarnation
+		m.Mark = out.count.Reached()
+		if out.hadReader || out.Reader != 0 || out.offset > 0 {
+			m.Flags |= wire.HadReader
+		}
+		out.phase = awaitingResume
+	}
+	if out.lane != nil {
+		out.describeLane(m)
+		s.lanes.owe(&out.flow, 0)
+	}
+	out.toldReady = out.ready
+	out.finSent = out.fin
+	out.maxWant = max(out.maxWant, out.want)
+	out.askDue = false
+	if kind != wire.Data {
+		s.markLink(now, out, out.offset)
+		s.net.transmit(now, out.Peer, out.peer, m, nil)
+		return
+	}
+	m.Offset -= n
+	s.markLink(now, out, m.Offset)
+	s.net.transmit(now, out.Peer, out.peer, m, out)
 }
 
 // deadline is when a flow's ask is blocked or its credit goes back, whichever comes first.
-func (h *Host) deadline(out *Outbound) coflow.Time {
-	return min(h.askDeadline(out), h.creditDeadline(out))
+func (s *sendScheduler) deadline(out *Outbound) coflow.Time {
+	return min(s.askDeadline(out), s.creditDeadline(out))
 }
 
-func (h *Host) askDeadline(out *Outbound) coflow.Time {
+func (s *sendScheduler) askDeadline(out *Outbound) coflow.Time {
 	if !out.awaiting() {
 		return coflow.Never
 	}
-	return out.askedAt + h.expectedRTT(&out.flow) + askTimeout + h.gates[coflow.Egress].Stretch()
+	return out.askedAt + s.window.expectedRTT(&out.flow) + askTimeout + s.gate.Stretch()
 }
 
-func (h *Host) creditDeadline(out *Outbound) coflow.Time {
+func (s *sendScheduler) creditDeadline(out *Outbound) coflow.Time {
 	if out.credit == 0 || out.isStuck() {
 		return coflow.Never
 	}
 	if out.lane != nil && out.lane.unsent > 0 { // Its TCP may be waiting for ACKs.
-		return out.creditAt + creditHold + h.expectedRTT(&out.flow) + 2*h.gates[coflow.Egress].Stretch()
+		return out.creditAt + creditHold + s.window.expectedRTT(&out.flow) + 2*s.gate.Stretch()
 	}
-	return out.creditAt + creditHold + 2*h.gates[coflow.Egress].Stretch()
+	return out.creditAt + creditHold + 2*s.gate.Stretch()
 }
 
 // expireDeadlines acts on the deadlines that have passed.
-func (h *Host) expireDeadlines(now coflow.Time) {
-	h.nextTimeout = coflow.Never
-	h.timed = slices.DeleteFunc(h.timed, func(out *Outbound) bool {
-		if now >= h.creditDeadline(out) {
-			h.returnCredit(now, out)
-		} else if now >= h.askDeadline(out) {
+func (s *sendScheduler) expireDeadlines(now coflow.Time) {
+	s.nextTimeout = coflow.Never
+	s.timed = slices.DeleteFunc(s.timed, func(out *Outbound) bool {
+		if now >= s.creditDeadline(out) {
+			s.returnCredit(now, out)
+		} else if now >= s.askDeadline(out) {
 			out.askState = blocked
-			h.refreshOutbound(now, out)
+			s.refresh(now, out)
 		}
-		h.nextTimeout = min(h.nextTimeout, h.deadline(out))
-		out.timed = h.deadline(out) != coflow.Never
+		s.nextTimeout = min(s.nextTimeout, s.deadline(out))
+		out.timed = s.deadline(out) != coflow.Never
 		return !out.timed
 	})
 }
 
 // returnCredit hands a flow's credit back. A flow that has not moved for a while keeps enough for a probe, because its
 // receiver cannot send one while the flow has credit for all its bytes.
-func (h *Host) returnCredit(now coflow.Time, out *Outbound) {
+func (s *sendScheduler) returnCredit(now coflow.Time, out *Outbound) {
 	if out.lane != nil {
-		h.returnLaneCredit(now, out)
+		s.returnLaneCredit(now, out)
 		return
 	}
-	g := h.gates[coflow.Egress]
+	g := s.gate
 	n := out.credit
 	out.dropCredit()
 	if out.gated.Probed() || now-out.movedAt >= probeAllAfter {
@@ -324,9 +404,9 @@ func (h *Host) returnCredit(now coflow.Time, out *Outbound) {
 		out.creditAt = now
 	}
 	if n > out.credit {
-		h.sendState(now, out, wire.Return, n-out.credit)
+		s.sendState(now, out, wire.Return, n-out.credit)
 	}
-	h.refreshOutbound(now, out)
+	s.refresh(now, out)
 }
 
 // dropCredit voids a flow's credit and its ask.
@@ -340,8 +420,8 @@ func (out *Outbound) dropCredit() {
 func (out *Outbound) Reserved() coflow.Bytes { return max(out.gated.Reserved()-out.offset, 0) }
 
 // Outranks reports whether this host would send from a before b by more than a turn, as things stand.
-func (h *Host) Outranks(a, b *Outbound) bool {
-	return h.gates[coflow.Egress].Outranks(&a.gated, &b.gated)
+func (s *Sender) Outranks(a, b *Outbound) bool {
+	return s.sched.gate.Outranks(&a.gated, &b.gated)
 }
 
 // IsNarrowAndNew reports whether a flow's coflow is in the quickQueues, and has at most so many flows from this host.

@@ -37,8 +37,8 @@ func TestAFlowTriesAFrameStreamsAWindowAndIsBlockedBySilence(t *testing.T) {
 	s.run(10 * ms)
 	sent := sender.sent
 	s.run(50 * ms)
-	if out.askState != blocked || sender.sent != sent || sender.committed != [len(sender.committed)]windowUse{} {
-		t.Fatalf("without credit it is in state %d, has sent %d more messages and commits %v", out.askState, sender.sent-sent, sender.committed)
+	if out.askState != blocked || sender.sent != sent || sender.Sender.sched.committed != [len(sender.Sender.sched.committed)]windowUse{} {
+		t.Fatalf("without credit it is in state %d, has sent %d more messages and commits %v", out.askState, sender.sent-sent, sender.Sender.sched.committed)
 	}
 	receiver.paused = false
 	s.runUntil(func() bool { return out.askState != blocked })
@@ -101,7 +101,7 @@ func TestANewCoflowRecallsAGiantsUnusedCredit(t *testing.T) {
 	s.run(20 * ms)
 	s.hosts[1].paused = true
 	s.run(2 * ms)
-	in := s.hosts[0].inbound.byKey[giant.Key]
+	in := s.hosts[0].Receiver.flows.byKey[giant.Key]
 	held := in.credit
 	offset := in.offset
 	s.flow(first, 2, 0, coflow.MB, coflow.MB)
@@ -118,11 +118,11 @@ func TestAStaleAskIsGivenOneFrame(t *testing.T) {
 	receiver := s.hosts[1]
 	out := s.giantFlow(first, 0, 1)
 	s.run(20 * ms)
-	in := receiver.inbound.byKey[first]
-	receiver.Taken(s.now, in, in.offset, in.offset)
+	in := receiver.Receiver.flows.byKey[first]
+	receiver.Receiver.Taken(s.now, in, in.offset, in.offset)
 	s.run(10 * ms)
 	s.hosts[0].paused = true
-	receiver.Taken(s.now, in, in.offset, coflow.TB)
+	receiver.Receiver.Taken(s.now, in, in.offset, coflow.TB)
 	s.run(5 * ms)
 	if frame := receiver.gates[coflow.Ingress].Frame(&in.gated); in.credit != frame || out.pending() <= frame {
 		t.Errorf("it asked for %d bytes long ago, and is given %d", out.pending(), in.credit)
@@ -153,13 +153,13 @@ func TestExpiredCreditCountsAgainstItsSenderAndNotThePort(t *testing.T) {
 	s.run(20 * ms)
 	s.hosts[0].paused = true
 	s.run(creditTTL / 2)
-	held := receiver.inbound.byKey[first].credit
-	if held == 0 || receiver.live != held {
-		t.Fatalf("of %d bytes of credit, %d count against the port", held, receiver.live)
+	held := receiver.Receiver.flows.byKey[first].credit
+	if held == 0 || receiver.Receiver.sched.live != held {
+		t.Fatalf("of %d bytes of credit, %d count against the port", held, receiver.Receiver.sched.live)
 	}
 	s.run(creditTTL)
-	if receiver.live != 0 || receiver.inWindow != (windowUse{}) || receiver.peer(0).expired != held {
-		t.Errorf("later %d count against the port, and %d against the sender", receiver.live, receiver.peer(0).expired)
+	if receiver.Receiver.sched.live != 0 || receiver.Receiver.sched.inWindow != (windowUse{}) || receiver.Host.net.peer(0).expired != held {
+		t.Errorf("later %d count against the port, and %d against the sender", receiver.Receiver.sched.live, receiver.Host.net.peer(0).expired)
 	}
 }
 
@@ -174,9 +174,9 @@ func TestAWindowShrinksByTheQueueThatItsClassDoesNotTolerate(t *testing.T) {
 		{urgentQueue + ms, 0, creditWindow - ms, creditWindow},
 		{time.Second, 0, 0, creditWindow},
 	} {
-		h.queues[coflow.Ingress].Median = c.queue
+		h.Receiver.sched.window.queue.Median = c.queue
 		for class, want := range map[gate.Class]time.Duration{gate.BulkClass: c.bulk, gate.TopClass: c.small, gate.OverdueClass: c.overdue} {
-			if got := h.portWindow(coflow.Ingress, class, creditWindow); got != want {
+			if got := h.Receiver.sched.window.allowed(class, creditWindow); got != want {
 				t.Errorf("behind a queue of %v, class %d has a window of %v, want %v", c.queue, class, got, want)
 			}
 		}
@@ -215,8 +215,8 @@ func TestABlockedFlowWhoseBytesAreTakenBackAsksAgainForTheNext(t *testing.T) {
 	s.hosts[1].paused = true
 	out := s.flow(first, 0, 1, coflow.MB, coflow.GB)
 	s.run(20 * time.Millisecond)
-	s.hosts[0].Supply(s.now, out, 0, false)
-	s.hosts[0].Supply(s.now, out, coflow.MB, true)
+	s.hosts[0].Sender.Supply(s.now, out, 0, false)
+	s.hosts[0].Sender.Supply(s.now, out, coflow.MB, true)
 	s.run(time.Millisecond)
 	if out.want == 0 {
 		t.Error("it asks for nothing")
@@ -231,11 +231,11 @@ func TestFewOfAThousandFlowsWithLittleInHandAskAtOnce(t *testing.T) {
 	for id := range coflow.FlowID(1000) {
 		out := s.flow(coflow.FlowKey{Coflow: 1, Flow: id}, 0, 1, coflow.GB, coflow.GB)
 		out.HasMore(true)
-		s.hosts[0].Supply(s.now, out, coflow.KB, false)
+		s.hosts[0].Sender.Supply(s.now, out, coflow.KB, false)
 		flows = append(flows, out)
 	}
 	stocked := flows[len(flows)-1]
-	s.hosts[0].Supply(s.now, stocked, port.Over(500*time.Microsecond), false)
+	s.hosts[0].Sender.Supply(s.now, stocked, port.Over(500*time.Microsecond), false)
 	s.run(100 * time.Microsecond)
 	asking := 0
 	for _, out := range flows {
@@ -254,13 +254,13 @@ func TestAGiantsIdleCreditDoesNotKeepABetterLaneFromAsking(t *testing.T) {
 	better := s.connect(large(2), 0, 2, coflow.KB).out
 	s.carry(10*ms, 2)
 	h := s.hosts[0]
-	h.commit(giant, port.Over(10*sendWindow), gate.BulkClass)
-	if h.hasRoom(&giant.gated) || !h.hasRoom(&better.gated) {
+	h.Sender.sched.commit(giant, port.Over(10*sendWindow), gate.BulkClass)
+	if h.Sender.sched.hasRoom(&giant.gated) || !h.Sender.sched.hasRoom(&better.gated) {
 		t.Error("the giant's commitments must hold back the giant, and only that")
 	}
-	h.commit(giant, 0, gate.BulkClass)
-	h.commit(better, port.Over(10*sendWindow), gate.BulkClass)
-	if h.hasRoom(&giant.gated) || h.hasRoom(&better.gated) {
+	h.Sender.sched.commit(giant, 0, gate.BulkClass)
+	h.Sender.sched.commit(better, port.Over(10*sendWindow), gate.BulkClass)
+	if h.Sender.sched.hasRoom(&giant.gated) || h.Sender.sched.hasRoom(&better.gated) {
 		t.Error("the better lane's commitments must hold back both")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
 	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
 )
 
@@ -14,13 +15,13 @@ import (
 func TestTheCoflowsOfOneTenantOnAHostAreBounded(t *testing.T) {
 	s := newTestNet(t, 2)
 	held := coflow.ID(0)
-	for s.hosts[1].Hold(s.now, coflow.Ticket{Coflow: 100 + held, Tenant: 1, Weight: 1}) == nil {
+	for s.hosts[1].Connections.Hold(s.now, coflow.Ticket{Coflow: 100 + held, Tenant: 1, Weight: 1}) == nil {
 		held++
 		if held > coflowsPool/2 {
 			t.Fatalf("the host has taken %d coflows", held)
 		}
 	}
-	if _, err := s.hosts[0].Open(s.now, coflow.Ticket{Coflow: 1, Tenant: 1, Weight: 1}, coflow.FlowKey{Coflow: 1}, 1, 0, ""); err != nil {
+	if _, err := s.hosts[0].Sender.Open(s.now, coflow.Ticket{Coflow: 1, Tenant: 1, Weight: 1}, coflow.FlowKey{Coflow: 1}, 1, 0, ""); err != nil {
 		t.Fatal(err)
 	}
 	s.flow(first, 0, 1, 100, coflow.GB)
@@ -28,23 +29,8 @@ func TestTheCoflowsOfOneTenantOnAHostAreBounded(t *testing.T) {
 	if err := s.hosts[0].ends[coflow.FlowKey{Coflow: 1}]; !errors.Is(err, ErrTooManyFlows) {
 		t.Errorf("one more coflow from a peer ended with %v", err)
 	}
-	if err := s.hosts[1].AdmitCoflow(100, 1); err != nil || s.hosts[1].got != 100 {
+	if err := s.hosts[1].Coflows.Admit(100, 1); err != nil || s.hosts[1].got != 100 {
 		t.Errorf("a known coflow gets %v, and the other tenant's has moved %d bytes", err, s.hosts[1].got)
-	}
-}
-
-// X54. Once a delivery is forgotten, its attempt could be delivered again.
-func TestATenantsDeliveriesDisplaceNoOtherTenants(t *testing.T) {
-	a := newTestNet(t, 1).hosts[0]
-	a.Watch(0, ticket)
-	a.rememberDelivery(first, outcome{})
-	a.Watch(0, coflow.Ticket{Coflow: 8, Tenant: 1, Weight: 1})
-	const room = oldDeliveriesBudget / outcomeSize
-	for flow := range coflow.FlowID(3 * room) {
-		a.rememberDelivery(coflow.FlowKey{Coflow: 8, Flow: flow}, outcome{})
-	}
-	if _, known := a.oldDeliveries.find(first); !known || len(a.oldDeliveries.byKey) > room {
-		t.Errorf("of %d deliveries that are remembered, the other tenant's is one: %v", len(a.oldDeliveries.byKey), known)
 	}
 }
 
@@ -56,16 +42,16 @@ func TestAFloodOfAcknowledgementsKeepsToTheLeadersRate(t *testing.T) {
 	a.lease(func(l *wire.Lease) { l.AckRate = 500 })
 	const flood = 50_000
 	for flow := range coflow.FlowID(flood) {
-		a.Reconfirm(s.now, coflow.Ticket{Coflow: 8, Tenant: 1, Weight: 1}, coflow.FlowKey{Coflow: 8, Flow: flow}, 0, 0)
+		a.Receiver.Reconfirm(s.now, coflow.Ticket{Coflow: 8, Tenant: 1, Weight: 1}, coflow.FlowKey{Coflow: 8, Flow: flow}, 0, 0)
 	}
 	s.run(time.Second)
-	a.Reconfirm(s.now, ticket, first, 0, 0)
-	s.run(reportGap + ms)
+	a.Receiver.Reconfirm(s.now, ticket, first, 0, 0)
+	s.run(pace.Gap + ms)
 	if his, hers := reported(8), reported(7); his < quota.MinBurst || his > quota.MinBurst+520 || hers != 1 || len(a.reports[len(a.reports)-1].MoreAcks) != 1 {
 		t.Fatalf("the leader was sent %d of the flood, and %d of the other tenant's", his, hers)
 	}
 	a.lease(func(l *wire.Lease) { l.AckRate = 1_000_000 })
-	s.run(5 * reportGap)
+	s.run(5 * pace.Gap)
 	if his := reported(8); his != flood || len(a.reports[len(a.reports)-1].MoreAcks) != 0 {
 		t.Errorf("at a higher rate the leader was sent %d", his)
 	}
@@ -93,7 +79,7 @@ func TestAFloodOfAcknowledgementsAddsNoReportsAndHoldsUpNoOtherTenant(t *testing
 	const flows = 20_000
 	confirm := func(t coflow.Ticket) {
 		for flow := range coflow.FlowID(flows) {
-			a.Reconfirm(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: flow}, 0, 0)
+			a.Receiver.Reconfirm(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: flow}, 0, 0)
 		}
 	}
 	lease()
@@ -108,7 +94,7 @@ func TestAFloodOfAcknowledgementsAddsNoReportsAndHoldsUpNoOtherTenant(t *testing
 		t.Fatalf("the leader was told of the tenants %v", waiting)
 	}
 	lease(wire.AckRate{Tenant: 1, Rate: 500}, wire.AckRate{Tenant: 0, Rate: 1_000_000})
-	s.run(5 * reportGap)
+	s.run(5 * pace.Gap)
 	if his, hers := a.reportedAcks(8), a.reportedAcks(7); his > quota.MinBurst+800 || hers != flows {
 		t.Errorf("the leader was sent %d of the flood, and %d of the other tenant's", his, hers)
 	}

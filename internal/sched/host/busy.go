@@ -30,18 +30,13 @@ func (k *busyClock) leadIn(now coflow.Time, f *flow) time.Duration {
 	return min(rtt, now-k.since)
 }
 
-// timeBacklog follows each change to a flow's backlog.
-func (h *Host) timeBacklog(now coflow.Time, f *flow, backlogged bool) {
-	if f.side == coflow.Egress || f.isTimed == backlogged {
-		return
-	}
-	k := &f.coflow.busy
-	if k.flows == 0 && h.observing {
+// follow is called when a flow's backlog has begun or ended.
+func (k *busyClock) follow(now coflow.Time, f *flow, observing bool) {
+	if k.flows == 0 && observing {
 		k.total += k.leadIn(now, f)
 	}
 	k.total, k.since = k.read(now), now
-	f.isTimed = backlogged
-	if backlogged {
+	if f.backlogged() {
 		k.flows++
 	} else {
 		k.flows--

@@ -1,8 +1,6 @@
 package host
 
 import (
-	"slices"
-
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
@@ -39,64 +37,57 @@ func (c *hostCoflow) hasHome(h coflow.Host) bool {
 	return c.ticket.Origin.Quota != 0 && c.ticket.Origin.Home == h
 }
 
-// Close takes a home's message of that kind. As before a lease, DelaySeals must have been called for any unread orders.
-func (h *Host) Close(now coflow.Time, home coflow.Host, m *wire.Message) {
+// HearClose takes a home's message of that kind. As before a lease, DelaySeals must have been called for any unread orders.
+func (cn *Connections) HearClose(now coflow.Time, home coflow.Host, m *wire.Message) {
 	id := m.Key.Coflow
-	if id.Standing() || h.AdmitCoflow(id, m.Tenant) != nil {
+	if id.Standing() || cn.coflows.Admit(id, m.Tenant) != nil {
 		return
 	}
-	c := h.coflowOf(now, id)
+	c := cn.coflows.of(now, id)
 	c.hearTenant(m.Tenant)
 	if c.ticketed && !c.hasHome(home) || c.closing.stage != closeUnasked && c.closing.by != home {
 		return
 	}
-	h.noteUnreadOrders(c)
+	cn.noteUnreadOrders(c)
 	c.closing = closing{closeAsked, home}
-	h.shell.Sealed(id, coflow.Seal{Tunnels: true})
-	h.answerHome(now, c)
+	cn.sealed(id, coflow.Seal{Tunnels: true})
+	cn.answerHome(now, c)
 }
 
 // noteUnreadOrders comes before a seal or a Close. Only the first of those sets the time by which an order must have been given.
-func (h *Host) noteUnreadOrders(c *hostCoflow) {
+func (cn *Connections) noteUnreadOrders(c *hostCoflow) {
 	if !c.isClosed() {
-		c.sealedBehind = len(h.sealDelays) > 0
+		c.sealedBehind = cn.unread.Any()
 	}
 }
 
-func (h *Host) answerHome(now coflow.Time, c *hostCoflow) {
-	if c.closing.stage != closeAsked || c.holds > 0 || c.tally.open > 0 {
+func (cn *Connections) answerHome(now coflow.Time, c *hostCoflow) {
+	if c.closing.stage != closeAsked || c.holds > 0 || c.tally.Open() > 0 {
 		return
 	}
-	if c.sealedBehind && len(h.sealDelays) > 0 {
-		h.closingsWait = true
+	if c.sealedBehind && cn.unread.Any() {
+		cn.closingsWait = true
 		return
 	}
 	c.closing.stage, c.sealedBehind = closeAnswered, false
-	refused := h.refusedMoves[c.ticket.Tenant]
-	if c.keepsTally() && c.tally.Outcome == coflow.Clean && (refused == nil || !slices.Contains(refused.coflows, c.id)) {
-		h.tellHome(c.closing.by, wire.ClearedAfter(c.ticket.Tenant, c.id, now-max(h.startedAt, c.tally.wholeSince)))
+	if c.keepsTally() && c.tally.IsClean() && !cn.refused.Has(c.ticket.Tenant, c.id) {
+		cn.net.tellHome(c.closing.by, wire.ClearedAfter(c.ticket.Tenant, c.id, now-max(cn.startedAt, c.tally.WholeSince())))
 	}
 }
 
 // answerHomes follows the reading of the last unread order.
-func (h *Host) answerHomes(now coflow.Time) {
-	if h.closingsWait && len(h.sealDelays) == 0 {
-		h.closingsWait = false
-		for _, c := range h.coflows {
-			h.answerHome(now, c)
+func (cn *Connections) answerHomes(now coflow.Time) {
+	if cn.closingsWait && !cn.unread.Any() {
+		cn.closingsWait = false
+		for _, c := range cn.coflows.all {
+			cn.answerHome(now, c)
 		}
 	}
 }
 
 // announceEntrance lets the home wait for a host that the seal leaves out, as the leader does.
-func (h *Host) announceEntrance(c *hostCoflow) {
+func (cn *Connections) announceEntrance(c *hostCoflow) {
 	if origin := c.ticket.Origin; origin.Quota != 0 {
-		h.tellHome(origin.Home, wire.Message{Kind: wire.Entered, Key: coflow.FlowKey{Coflow: c.id}, Tenant: c.ticket.Tenant})
+		cn.net.tellHome(origin.Home, wire.Message{Kind: wire.Entered, Key: coflow.FlowKey{Coflow: c.id}, Tenant: c.ticket.Tenant})
 	}
-}
-
-func (h *Host) tellHome(home coflow.Host, m wire.Message) {
-	h.message = m
-	h.headers += wire.PeerHeader
-	h.shell.Send(home, &h.message, nil)
 }

@@ -30,22 +30,22 @@ func (s *testNet) takeCleared() time.Duration {
 func TestACloseWaitsForOlderOrdersAndRefusesNewerOnes(t *testing.T) {
 	s := newTestNet(t, 2)
 	a := s.hosts[0]
-	delay := a.DelaySeals()
-	a.Close(s.now, 1, closeIt)
-	if err := a.HoldForOrder(s.now, homeTicket); err != nil {
+	delay := a.Connections.DelaySeals()
+	a.Connections.HearClose(s.now, 1, closeIt)
+	if err := a.Connections.HoldForOrder(s.now, homeTicket); err != nil {
 		t.Fatal(err)
 	}
-	a.Release(s.now, homeTicket.Coflow)
+	a.Connections.Release(s.now, homeTicket.Coflow)
 	early := s.takeCleared()
-	a.ResumeSeals(s.now, delay)
+	a.Connections.ResumeSeals(s.now, delay)
 	if late := s.takeCleared(); early >= 0 || late < 0 {
 		t.Errorf("it answered %v with orders unread, and then %v", early, late)
 	}
-	a.DelaySeals()
+	a.Connections.DelaySeals()
 	a.lease(func(l *wire.Lease) {
 		l.Sealed = []wire.Sealed{{Coflow: homeTicket.Coflow, Seal: coflow.Seal{Tunnels: true}}}
 	})
-	if err := a.HoldForOrder(s.now, homeTicket); !errors.Is(err, ErrNotSealed) {
+	if err := a.Connections.HoldForOrder(s.now, homeTicket); !errors.Is(err, ErrNotSealed) {
 		t.Errorf("an order between the answer and the leader's seal gave %v", err)
 	}
 }
@@ -53,8 +53,8 @@ func TestACloseWaitsForOlderOrdersAndRefusesNewerOnes(t *testing.T) {
 func TestOnlyItsHomeClosesACoflow(t *testing.T) {
 	s := newTestNet(t, 3)
 	for range 2 { // before the host has seen the ticket, and after
-		s.hosts[0].Close(s.now, 2, closeIt)
-		if err := s.hosts[0].Hold(s.now, homeTicket); err != nil {
+		s.hosts[0].Connections.HearClose(s.now, 2, closeIt)
+		if err := s.hosts[0].Connections.Hold(s.now, homeTicket); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -65,10 +65,10 @@ func TestALossThatIsForgottenClearsNothing(t *testing.T) {
 	a := s.hosts[0]
 	s.run(time.Second)
 	signed := s.now
-	a.Lose(s.now, homeTicket, "a reset")
+	a.Connections.Lose(s.now, homeTicket, "a reset")
 	a.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: homeTicket.Coflow, State: coflow.Unverified}} })
 	s.run(linger + time.Second)
-	a.Close(s.now, 1, closeIt)
+	a.Connections.HearClose(s.now, 1, closeIt)
 	if memory := s.takeCleared(); coflow.Predates(memory, s.now-signed) {
 		t.Errorf("it claims to remember %v of a ticket that is %v old", memory, s.now-signed)
 	}

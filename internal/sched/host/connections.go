@@ -1,53 +1,91 @@
 package host
 
 import (
-	"cmp"
-	"regexp"
+	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
+	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
+	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
+	"github.com/shufflefair/shufflefair/internal/sched/host/tally"
 )
 
-// No seal names a coflow's connections, and a program that has written and closed hears nothing more of its bytes. So an
-// agent keeps a tally for each coflow, of the connections that it answers for: tunnels at their entrance, and connections
-// in place where they were claimed. The tally is only in memory. Package verdict says what the leader makes of it.
+// talliesPerReport keeps a report far below what the leader will read, also when all links have broken at once.
+const talliesPerReport = 1 << 14
 
-const (
-	// talliesPerReport keeps a report far below what the leader will read, also when all links have broken at once.
-	talliesPerReport = 1 << 14
-	// maxPastLosses bounds the losses that are remembered of coflows which have failed.
-	maxPastLosses = 1 << 10
-)
+// Connections keeps a coflow from completing while this host may still take, or still has, connections for it. How they
+// ended goes into the coflow's tally (package tally), and from there to the leader.
+type Connections struct {
+	queued       []*hostCoflow // those whose tallies belong in the next reports
+	unread       tally.Unread  // see DelaySeals
+	refused      tally.Refused
+	closingsWait bool              // Some answer to a home waits for unread orders.
+	formerHolds  map[coflow.ID]int // holds on coflows of earlier lives that have not been released
+	startedAt    coflow.Time
 
-// A tallier is what a host keeps of tallies, apart from each coflow's own.
-type tallier struct {
-	queuedTallies []*hostCoflow // those whose tallies belong in the next reports
-	// A restored backup may make a failed coflow active again, so its loss is repeated in each new epoch.
-	pastLosses   []wire.CoflowTally
-	repeatLosses bool
-	refusedMoves map[coflow.Tenant]*refusedMoves
-	// A tally is forgotten after its coflow's end. None that was in doubt belonged to a ticket newer than talliesWholeSince.
-	talliesWholeSince coflow.Time
-	closingsWait      bool // Some answer to a home waits for unread orders.
+	sealed  func(coflow.ID, coflow.Seal) // Shell.Sealed
+	coflows *Coflows
+	net     *network
+	terms   *lease.Terms
+	timer   *pace.Timer
 }
 
-// A keptTally is one coflow's tally on this host.
-type keptTally struct {
-	coflow.Tally
-	open   int  // connections that have begun, and not ended
-	used   bool // There is something to tell of its own connections.
-	queued bool // The coflow is in queuedTallies.
-	atExit []exitTally
-
-	wholeSince coflow.Time // The coflow may have had an earlier tally, if its ticket is older than this.
+// Hold says that this host takes tunnels for a coflow, which then cannot complete until Release.
+func (cn *Connections) Hold(now coflow.Time, t coflow.Ticket) error {
+	if err := cn.coflows.Admit(t.Coflow, t.Tenant); err != nil {
+		return err
+	}
+	c := cn.coflows.forTicket(now, t)
+	switch {
+	case c.state.Ended():
+		return fmt.Errorf("coflow %d: %w", c.id, c.endError())
+	case c.isClosed():
+		return fmt.Errorf("coflow %d takes no more tunnels: %w", c.id, ErrNotSealed)
+	}
+	c.holds++
+	cn.coflows.noteRankChanged(now, c)
+	return nil
 }
 
-// An exitTally is the worst outcome of the tunnels that have come here from one entrance.
-type exitTally struct {
-	wire.CoflowTally
-	reported bool
+// Release undoes one Hold.
+func (cn *Connections) Release(now coflow.Time, id coflow.ID) {
+	if cn.releaseFormer(id) {
+		return
+	}
+	if c := cn.coflows.byID[id]; c != nil && c.holds > 0 {
+		c.holds--
+		cn.coflows.noteChanged(c)
+		cn.reportIfOver(now, c)
+	}
+}
+
+// releaseFormer reports whether a Release may be that of a hold from an earlier life, and if so counts it as that.
+func (cn *Connections) releaseFormer(id coflow.ID) bool {
+	if cn.formerHolds[id] == 0 {
+		return false
+	}
+	cn.formerHolds[id]--
+	if cn.formerHolds[id] == 0 {
+		delete(cn.formerHolds, id)
+	}
+	return true
+}
+
+// ForgivesLosses reports whether this host has heard that no lost connection can fail a coflow any more.
+func (cn *Connections) ForgivesLosses(now coflow.Time, t coflow.Ticket) bool {
+	c := cn.coflows.forTicket(now, t)
+	return c.seal != nil && c.seal.AcceptBroken || c.state.Ended()
+}
+
+// reportIfOver reports at once that a coflow with tunnels has nothing left here, since its completion may wait for
+// that.
+func (cn *Connections) reportIfOver(now coflow.Time, c *hostCoflow) {
+	cn.answerHome(now, c)
+	if c.holds == 0 && c.open() == 0 {
+		cn.timer.ReportUrgently(now)
+	}
 }
 
 // A Connection is something that may take a program's bytes for a coflow: a tunnel, one binding of a pooled connection,
@@ -70,181 +108,152 @@ func (c *Connection) AtStake() bool { return c.stage == connectionBegun }
 
 func (c *hostCoflow) keepsTally() bool { return !c.state.Ended() && !c.id.Standing() }
 
-// OpenConnection returns a connection to which no program can write yet.
-func (h *Host) OpenConnection(now coflow.Time, t coflow.Ticket) *Connection {
-	return &Connection{coflow: h.coflowFor(now, t)}
+// Open returns a connection to which no program can write yet.
+func (cn *Connections) Open(now coflow.Time, t coflow.Ticket) *Connection {
+	return &Connection{coflow: cn.coflows.forTicket(now, t)}
 }
 
-// BeginConnection says that a program may write to a connection from now on. Its coflow waits for EndConnection.
-func (h *Host) BeginConnection(now coflow.Time, conn *Connection) {
+// Begin says that a program may write to a connection from now on. Its coflow waits for End.
+func (cn *Connections) Begin(now coflow.Time, conn *Connection) {
 	c := conn.coflow
 	if conn.stage != connectionOpened || !c.keepsTally() {
 		return
 	}
 	conn.stage = connectionBegun
-	if !c.tally.used {
-		h.announceEntrance(c)
+	first := c.tally.Begin()
+	if first {
+		cn.announceEntrance(c)
 	}
-	c.tally.used = true
-	c.tally.open++
-	if c.tally.open == 1 {
-		h.queueTally(c)
-		h.reportBy(h.pace.Urgent(now))
+	if c.tally.Open() == 1 {
+		cn.queueTally(c)
+		cn.timer.ReportUrgently(now)
 	}
 }
 
-// EndConnection says that a connection is over. Unless it was read to its end, Lose or Doubt must come first. Only the
+// End says that a connection is over. Unless it was read to its end, Lose or Doubt must come first. Only the
 // first call counts.
-func (h *Host) EndConnection(now coflow.Time, conn *Connection) {
+func (cn *Connections) End(now coflow.Time, conn *Connection) {
 	if c := conn.coflow; conn.AtStake() {
-		c.tally.open--
-		c.tally.Bytes = c.counts.Entered()
-		h.queueTally(c)
-		h.reportIfOver(now, c)
+		c.tally.End(c.counts.Entered())
+		cn.queueTally(c)
+		cn.reportIfOver(now, c)
 	}
 	conn.stage = connectionEnded
 }
 
 // Lose says that one of a coflow's connections has ended with bytes unread.
-func (h *Host) Lose(now coflow.Time, t coflow.Ticket, cause string) {
-	h.worsen(now, h.coflowFor(now, t), coflow.Lost, cause)
+func (cn *Connections) Lose(now coflow.Time, t coflow.Ticket, cause string) {
+	cn.worsen(now, cn.coflows.forTicket(now, t), coflow.Lost, cause)
 }
 
 // Doubt says that one of a coflow's connections may have ended with bytes unread, and that this agent cannot tell.
-func (h *Host) Doubt(now coflow.Time, t coflow.Ticket, cause string) {
-	h.worsen(now, h.coflowFor(now, t), coflow.InDoubt, cause)
+func (cn *Connections) Doubt(now coflow.Time, t coflow.Ticket, cause string) {
+	cn.worsen(now, cn.coflows.forTicket(now, t), coflow.InDoubt, cause)
 }
 
 // BreakAtExit says how a tunnel from another host has ended here, since its entrance may not live to tell.
-func (h *Host) BreakAtExit(now coflow.Time, t coflow.Ticket, entrance coflow.Host, outcome coflow.Outcome, cause string) {
-	c := h.coflowFor(now, t)
+func (cn *Connections) BreakAtExit(now coflow.Time, t coflow.Ticket, entrance coflow.Host, outcome coflow.Outcome, cause string) {
+	c := cn.coflows.forTicket(now, t)
 	if !c.keepsTally() {
 		return
 	}
-	i := slices.IndexFunc(c.tally.atExit, func(e exitTally) bool { return e.Entrance == entrance })
-	if i < 0 {
-		i = len(c.tally.atExit)
-		c.tally.atExit = append(c.tally.atExit, exitTally{CoflowTally: wire.CoflowTally{Coflow: c.id, AtExit: true, Entrance: entrance}})
-	}
-	if e := &c.tally.atExit[i]; outcome > e.Outcome {
-		e.Outcome, e.Cause, e.reported = outcome, causeForJob(cause), false
-		h.queueTally(c)
-		h.reportBy(h.pace.Urgent(now))
+	news := c.tally.WorsenAtExit(c.id, entrance, outcome, cause)
+	if news {
+		cn.queueTally(c)
+		cn.timer.ReportUrgently(now)
 	}
 }
 
 // LoseInbound follows the failure of a tunnel's flow to this host. Bytes that have arrived prove a loss, even if the
 // entrance has died without a word.
-func (h *Host) LoseInbound(now coflow.Time, in *Inbound, err error) {
+func (cn *Connections) LoseInbound(now coflow.Time, in *Inbound, err error) {
 	if in.Key.Flow >= coflow.FirstTunnelFlow && in.offset > 0 {
-		h.worsen(now, in.coflow, coflow.Lost, err.Error())
+		cn.worsen(now, in.coflow, coflow.Lost, err.Error())
 	}
 }
 
-// flowNames matches what errors say of a connection's flows, whose numbers mean nothing to a job.
-var flowNames = regexp.MustCompile(`coflow \d+ flow \d+ attempt \d+: (the flow was aborted by its \w+: )?`)
-
-func causeForJob(cause string) string {
-	cause = flowNames.ReplaceAllString(cause, "")
-	return cmp.Or(strings.ToValidUTF8(cause[:min(len(cause), coflow.MaxCause)], ""), "no reason was given")
-}
-
-// worsen keeps the first cause of the worst outcome.
-func (h *Host) worsen(now coflow.Time, c *hostCoflow, to coflow.Outcome, cause string) {
-	if to <= c.tally.Outcome || !c.keepsTally() {
+func (cn *Connections) worsen(now coflow.Time, c *hostCoflow, to coflow.Outcome, cause string) {
+	if !c.keepsTally() {
 		return
 	}
-	c.tally.Outcome, c.tally.Cause, c.tally.used = to, causeForJob(cause), true
-	h.queueTally(c)
-	h.reportBy(h.pace.Urgent(now))
+	news := c.tally.Worsen(to, cause)
+	if news {
+		cn.queueTally(c)
+		cn.timer.ReportUrgently(now)
+	}
 }
 
-func (h *Host) queueTally(c *hostCoflow) {
-	if !c.tally.queued {
-		c.tally.queued = true
-		h.queuedTallies = append(h.queuedTallies, c)
+func (cn *Connections) queueTally(c *hostCoflow) {
+	if !c.tallyQueued {
+		c.tallyQueued = true
+		cn.queued = append(cn.queued, c)
 	}
+}
+
+// fill puts into a report what is due, and returns whether some tallies did not fit.
+func (cn *Connections) fill(r *wire.Report, rates *quota.Buckets) (more bool) {
+	r.RefusedMoves = cn.refused.Take(r.Full)
+	r.Unread = cn.unread.Oldest()
+	r.Tallies, more = cn.takeTallies(r.Full, rates)
+	return more
 }
 
 // takeTallies returns the tallies that are due, and whether some did not fit one report. For a full report all are due.
-func (h *Host) takeTallies(full bool) (tallies []wire.CoflowTally, more bool) {
+func (cn *Connections) takeTallies(full bool, rates *quota.Buckets) (tallies []wire.CoflowTally, more bool) {
 	if full {
-		for _, c := range h.coflows {
-			for i := range c.tally.atExit {
-				c.tally.atExit[i].reported = false
-			}
-			if c.tally.used || len(c.tally.atExit) > 0 {
-				h.queueTally(c)
+		for _, c := range cn.coflows.all {
+			due := c.tally.Repeat()
+			if due {
+				cn.queueTally(c)
 			}
 		}
 	}
-	if h.repeatLosses {
-		tallies, h.repeatLosses = slices.Clone(h.pastLosses), false
-	}
-	h.queuedTallies = slices.DeleteFunc(h.queuedTallies, func(c *hostCoflow) bool {
-		routine := !full && c.tally.Outcome == coflow.Clean && !slices.ContainsFunc(c.tally.atExit, func(e exitTally) bool { return !e.reported })
+	tallies = cn.coflows.pastTallies.Take()
+	cn.queued = slices.DeleteFunc(cn.queued, func(c *hostCoflow) bool {
+		routine := !full && c.tally.IsRoutine()
 		switch {
 		case c.state.Ended():
 		case routine && c.told.waits: // The row says Held meanwhile.
 			return false
 		case len(tallies) >= talliesPerReport:
 			more = true
-			h.markChanged(c)
+			cn.coflows.noteChanged(c)
 			return false
 		default:
-			tallies = c.tally.report(tallies, c.id, c.ticket.Turnover)
-			h.markChanged(c)
+			tallies = c.tally.Report(tallies, c.id, c.ticket.Turnover)
+			cn.coflows.noteChanged(c)
 			if routine {
-				h.quota.SpendRows(c.ticket.Tenant, 1)
+				rates.SpendRows(c.ticket.Tenant, 1)
 			}
 		}
-		c.tally.queued = false
+		c.tallyQueued = false
 		return true
 	})
 	return tallies, more
 }
 
-// report appends what the leader has yet to hear.
-func (t *keptTally) report(tallies []wire.CoflowTally, id coflow.ID, turnover uint32) []wire.CoflowTally {
-	if t.used {
-		tallies = append(tallies, wire.CoflowTally{Coflow: id, Tally: t.Tally, Open: t.open > 0, Turnover: turnover})
-	}
-	for i := range t.atExit {
-		if e := &t.atExit[i]; !e.reported {
-			tallies, e.reported = append(tallies, e.CoflowTally), true
-		}
-	}
-	return tallies
-}
-
-// keepLoss follows the end of a coflow.
-func (h *Host) keepLoss(c *hostCoflow) {
-	if c.tally.used && c.state != coflow.Complete {
-		h.talliesWholeSince = max(h.talliesWholeSince, c.since)
-	}
-	keep := func(t wire.CoflowTally) {
-		if t.Outcome == coflow.Lost && !c.state.Finished() {
-			h.pastLosses = append(h.pastLosses[max(len(h.pastLosses)+1-maxPastLosses, 0):], t)
-		}
-	}
-	keep(wire.CoflowTally{Coflow: c.id, Tally: c.tally.Tally})
-	for _, e := range c.tally.atExit {
-		keep(e.CoflowTally)
-	}
-}
-
 // RecallEntrances takes the coflows for which earlier agents took connections, and whose registrations do not show that.
-func (h *Host) RecallEntrances(ids []coflow.ID) {
-	doubt := coflow.Tally{Outcome: coflow.InDoubt, Cause: "its agent has restarted since it took a connection"}
-	for _, id := range ids {
-		h.pastLosses = append(h.pastLosses, wire.CoflowTally{Coflow: id, Tally: doubt})
+func (cn *Connections) RecallEntrances(ids []coflow.ID) { cn.coflows.pastTallies.Recall(ids) }
+
+// hear takes a lease, and the fence of the one before it.
+func (cn *Connections) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {
+	if l.Fence.Epoch != previous.Epoch {
+		due := cn.coflows.pastTallies.Repeat()
+		if due {
+			cn.timer.ReportBy(now)
+		}
+	}
+	if l.Prompt && !cn.unread.Any() { // A delay's end brings a report, and an earlier one would only bring another prompt.
+		cn.timer.ReportUrgently(now)
 	}
 }
 
-// repeatLossesAfterRestore takes a lease, before its fence is adopted.
-func (h *Host) repeatLossesAfterRestore(now coflow.Time, l *wire.Lease) {
-	if l.Fence.Epoch != h.fence.Epoch && len(h.pastLosses) > 0 {
-		h.repeatLosses = true
-		h.reportBy(now)
+// forgetLife comes before the coflows of that life are forgotten.
+func (cn *Connections) forgetLife() {
+	cn.refused = tally.Refused{}
+	for _, c := range cn.coflows.all {
+		if c.holds > 0 {
+			cn.formerHolds[c.id] += c.holds
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
 )
 
 // A sender with many flows is stopped just after each of them has asked for credit.
@@ -21,7 +22,7 @@ func stoppedSender(t *testing.T) (s *testNet, credit func() coflow.Bytes) {
 	s.hosts[1].paused = true
 	s.run(200 * time.Millisecond)
 	return s, func() (sum coflow.Bytes) {
-		for _, in := range s.hosts[0].inbound.all {
+		for _, in := range s.hosts[0].Receiver.flows.all {
 			sum += in.credit
 		}
 		return sum
@@ -45,9 +46,9 @@ func TestFlowsThatWaitedForExpiredCreditAllGoOn(t *testing.T) {
 		"the sender runs again": func(*testNet) {},
 		"the link breaks":       func(s *testNet) { s.breakLink(1, 0) },
 		"those with credit are aborted": func(s *testNet) {
-			s.hosts[0].inbound.each(func(in *Inbound) {
+			s.hosts[0].Receiver.flows.each(func(in *Inbound) {
 				if in.credit > coflow.KB || in.Key.Flow%2 == 0 {
-					s.hosts[0].AbortReceive(s.now, in, "")
+					s.hosts[0].Receiver.Abort(s.now, in, "")
 				}
 			})
 		},
@@ -57,10 +58,10 @@ func TestFlowsThatWaitedForExpiredCreditAllGoOn(t *testing.T) {
 		s.hosts[1].paused = false
 		s.run(20 * time.Millisecond)
 		receiver := s.hosts[0]
-		if receiver.got < port.Over(10*time.Millisecond) || receiver.peer(1).expired > 0 {
-			t.Errorf("when %s, %d bytes come in 20 ms, and %d bytes of credit are expired", name, receiver.got, receiver.peer(1).expired)
+		if receiver.got < port.Over(10*time.Millisecond) || receiver.Host.net.peer(1).expired > 0 {
+			t.Errorf("when %s, %d bytes come in 20 ms, and %d bytes of credit are expired", name, receiver.got, receiver.Host.net.peer(1).expired)
 		}
-		for _, in := range receiver.inbound.all {
+		for _, in := range receiver.Receiver.flows.all {
 			if in.peer.withheld || in.want > in.offset+in.credit && receiver.gates[coflow.Ingress].First(gate.NeedGrant) == nil {
 				t.Fatalf("when %s, %v is forgotten", name, in.Key)
 			}
@@ -73,7 +74,7 @@ func TestExpiredCreditHoldsBackAllButAProbe(t *testing.T) {
 	receiver := s.hosts[0]
 	key := coflow.FlowKey{Coflow: 2}
 	s.flow(key, 1, 0, coflow.GB, coflow.GB)
-	in := receiver.inbound.byKey[key]
+	in := receiver.Receiver.flows.byKey[key]
 	receiver.Receive(s.now, 1, &wire.Message{Key: key, Kind: wire.Open, Ready: coflow.GB, Want: coflow.MB, Reserved: coflow.MB, Share: port})
 	s.run(probeAfter - ms)
 	if in.credit > 32 {
@@ -109,7 +110,7 @@ func TestAFirstByteDoesNotWaitOnAPathThatHasJustGrownLong(t *testing.T) {
 	s.tenant = 1
 	s.flow(first, 1, 0, coflow.MB, coflow.GB)
 	s.run(3*oneWay + 20*time.Millisecond)
-	if s.hosts[0].inbound.byKey[first].offset == 0 {
+	if s.hosts[0].Receiver.flows.byKey[first].offset == 0 {
 		t.Error("it has not come after a round trip and a half")
 	}
 }
@@ -136,12 +137,12 @@ func shareOneWindow(t *testing.T, senders int, gap time.Duration) {
 	for range 500 {
 		s.run(time.Millisecond)
 		var held coflow.Bytes
-		for _, p := range s.hosts[0].peers {
+		for _, p := range s.hosts[0].Host.net.peers {
 			held += p.credit
 		}
 		most = max(most, held)
 	}
-	if most > 80*coflow.MB || most < maxPeerWindow/2 {
+	if most > 80*coflow.MB || most < lease.MaxPeerWindow/2 {
 		t.Errorf("the senders held %d bytes of credit at once", most)
 	}
 }

@@ -21,8 +21,8 @@ type damage struct {
 
 // Damaged is called in place of Receive when a Data message's payload has failed its checksum. The flow resumes where
 // it stands.
-func (h *Host) Damaged(now coflow.Time, peer coflow.Host, key coflow.FlowKey) {
-	in := h.inbound.byKey[key]
+func (r *Receiver) Damaged(now coflow.Time, peer coflow.Host, key coflow.FlowKey) {
+	in := r.flows.byKey[key]
 	if in == nil || in.Peer != peer || !in.linked() {
 		return
 	}
@@ -31,10 +31,10 @@ func (h *Host) Damaged(now coflow.Time, peer coflow.Host, key coflow.FlowKey) {
 	}
 	in.damage.times++
 	if in.damage.times == maxDamage {
-		h.failInbound(now, in, fmt.Errorf("%w: the bytes from offset %d on failed their checksum %d times; one of its programs may be writing "+
+		r.fail(now, in, fmt.Errorf("%w: the bytes from offset %d on failed their checksum %d times; one of its programs may be writing "+
 			"to memory that it shares with its agent", ErrAborted, in.offset, maxDamage))
 		return
 	}
-	h.reply(now, in, wire.Reopen)
-	h.unlinkInbound(now, in)
+	r.sched.reply(now, in, wire.Reopen)
+	r.unlink(now, in)
 }

@@ -15,17 +15,17 @@ func TestSpoiltFramesAreChargedToTheirOwnCoflow(t *testing.T) {
 		receiver := s.hosts[0]
 		out := s.flow(first, 1, 0, 100*coflow.GB, 100*coflow.GB)
 		honest := s.flow(coflow.FlowKey{Coflow: first.Coflow + 1}, 2, 0, 100*coflow.GB, 100*coflow.GB)
-		in := receiver.Reading(1, first)
+		in := receiver.Receiver.Reading(1, first)
 		for in == nil {
 			s.run(time.Microsecond)
-			in = receiver.Reading(1, first)
+			in = receiver.Receiver.Reading(1, first)
 		}
 		for s.now < 10*time.Second {
-			s.hosts[1].Supply(s.now, out, 100*coflow.GB, true) // again after each resume
+			s.hosts[1].Sender.Supply(s.now, out, 100*coflow.GB, true) // again after each resume
 			s.run(time.Microsecond)
 			frame := slices.ContainsFunc(s.inFlight, func(l packet) bool { return l.from == 1 && l.message.Kind == wire.Data })
 			if lastChance := in.damage == (damage{in.offset, maxDamage - 1}); spoils && frame && !lastChance {
-				receiver.Damaged(s.now, 1, first)
+				receiver.Receiver.Damaged(s.now, 1, first)
 			}
 		}
 		if in.ended {

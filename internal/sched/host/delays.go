@@ -14,17 +14,17 @@ const toldDelays = 8
 
 // pathDelays covers the senders for which flows have long been waiting. Of many it takes the slowest, which show a congested
 // path, and the quickest, which show where that is not. Nothing is scheduled by them.
-func (h *Host) pathDelays(now coflow.Time) (delays []wire.PathDelay) {
+func (r *Receiver) pathDelays(now coflow.Time) (delays []wire.PathDelay) {
 	bySender := map[coflow.Host]time.Duration{}
-	for _, in := range h.inbound.all {
-		if in.peer == nil || !in.backlogged || now-in.backloggedAt < longWait {
+	for _, in := range r.flows.all {
+		if in.peer == nil || !in.backlogged() || now-in.backloggedAt < longWait {
 			continue
 		}
 		switch delay, known := in.peer.PathDelay(now); {
 		case !known:
-		case h.gates[coflow.Ingress].IsSlowedByPath(&in.gated) && h.pauses.Flags(now) == 0: // Yielding hides the queue.
+		case r.sched.gate.IsSlowedByPath(&in.gated) && r.net.pauses.Flags(now) == 0: // Yielding hides the queue.
 			bySender[in.Peer] = max(delay, wire.CongestedDelay)
-		case delay < wire.CongestedDelay || !h.pauses.MayExplain(now, delay):
+		case delay < wire.CongestedDelay || !r.net.pauses.MayExplain(now, delay):
 			bySender[in.Peer] = max(delay, bySender[in.Peer])
 		}
 	}
@@ -38,7 +38,7 @@ func (h *Host) pathDelays(now coflow.Time) (delays []wire.PathDelay) {
 		return cmp.Or(cmp.Compare(b.Delay, a.Delay), cmp.Compare(a.From, b.From))
 	})
 	switch {
-	case delays[0].Delay < wire.CongestedDelay && h.rack.locations == nil:
+	case delays[0].Delay < wire.CongestedDelay && !r.net.paths.HasRacks():
 		return nil
 	case len(delays) > toldDelays:
 		return slices.Delete(delays, toldDelays/2, len(delays)-toldDelays/2)

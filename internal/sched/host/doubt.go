@@ -6,6 +6,8 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
+	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
 )
 
 // A ticket outlasts its coflow, and the leader tells a host of an ending only if that host has reported the coflow.
@@ -31,31 +33,35 @@ type doubter struct {
 	withheld     []*Outbound
 	unasked      bool // A doubt has arisen since the last report.
 	leaderIsSlow bool
+
+	terms *lease.Terms
+	timer *pace.Timer
 }
 
-func (h *Host) isInDoubt(c *hostCoflow) bool {
-	return c.since >= h.answered && c.ticket.Order() <= max(h.closedUpTo, h.closedOf[c.ticket.Tenant]) && !c.id.Standing() && !c.state.Ended()
+func (d *doubter) forgetLife() { *d = doubter{terms: d.terms, timer: d.timer} }
+
+func (d *doubter) isInDoubt(c *hostCoflow) bool {
+	return c.since >= d.answered && c.ticket.Order() <= max(d.closedUpTo, d.closedOf[c.ticket.Tenant]) && !c.id.Standing() && !c.state.Ended()
 }
 
 // withhold reports whether a flow must wait before it opens, and if so asks the leader about its coflow.
-func (h *Host) withhold(now coflow.Time, out *Outbound) bool {
+func (d *doubter) withhold(now coflow.Time, out *Outbound) bool {
 	c := out.coflow
-	if h.terms.Floor || h.leaderIsSlow || !h.isInDoubt(c) {
+	if d.terms.AtFloor() || d.leaderIsSlow || !d.isInDoubt(c) {
 		return false
 	}
 	if c.doubtedUntil == 0 {
 		c.doubtedUntil = now + doubtPatience
-		h.unasked = true
-		h.reportBy(h.pace.Urgent(now + 1)) // Only a report from after this moment is sure to name the coflow.
+		d.unasked = true
+		d.timer.ReportUrgently(now + 1) // Only a report from after this moment is sure to name the coflow.
 	}
 	if now >= c.doubtedUntil {
-		h.leaderIsSlow = true
+		d.leaderIsSlow = true
 		return false
 	}
 	out.phase = backingOff
 	out.reopenAt = c.doubtedUntil
-	h.nextReopen = min(h.nextReopen, out.reopenAt)
-	h.withheld = append(h.withheld, out)
+	d.withheld = append(d.withheld, out)
 	return true
 }
 
@@ -63,39 +69,41 @@ func (out *Outbound) isWithheld() bool {
 	return !out.ended && out.phase == backingOff && out.reopenAt == out.coflow.doubtedUntil
 }
 
-// hasDoubts reports whether the next report must be answered at once. It must even if the flows that waited are gone,
+// needsAnswer reports whether the next report must be answered at once. It must even if the flows that waited are gone,
 // or their coflow's patience would run out, and the leader would pass for slow.
-func (h *Host) hasDoubts() bool {
-	unasked := h.unasked
-	h.unasked = false
-	h.withheld = slices.DeleteFunc(h.withheld, func(out *Outbound) bool { return !out.isWithheld() })
-	return unasked || len(h.withheld) > 0
+func (d *doubter) needsAnswer() bool {
+	unasked := d.unasked
+	d.unasked = false
+	d.withheld = slices.DeleteFunc(d.withheld, func(out *Outbound) bool { return !out.isWithheld() })
+	return unasked || len(d.withheld) > 0
 }
 
-// settleDoubts follows a lease's news, which has failed the flows of the coflows that have ended. The others may open.
-func (h *Host) settleDoubts(now coflow.Time, l *wire.Lease) {
-	h.closedUpTo = max(h.closedUpTo, l.ClosedUpTo)
+// settle follows a lease's news, which has failed the flows of the coflows that have ended. The others may open,
+// and it reports whether any that waited now does.
+func (d *doubter) settle(now coflow.Time, l *wire.Lease, answersAll bool) (released bool) {
+	d.closedUpTo = max(d.closedUpTo, l.ClosedUpTo)
 	for _, closed := range l.Closed {
-		if h.closedOf == nil {
-			h.closedOf = map[coflow.Tenant]coflow.Arrival{}
+		if d.closedOf == nil {
+			d.closedOf = map[coflow.Tenant]coflow.Arrival{}
 		}
-		h.closedOf[closed.Tenant] = max(h.closedOf[closed.Tenant], closed.UpTo)
+		d.closedOf[closed.Tenant] = max(d.closedOf[closed.Tenant], closed.UpTo)
 	}
-	if l.Resync || h.full || l.Answers < h.fullAt { // A report or a lease has been lost.
-		return
+	if !answersAll { // A report or a lease has been lost.
+		return false
 	}
-	h.answered = max(h.answered, l.Answers)
+	d.answered = max(d.answered, l.Answers)
 	late := now-l.Answers > promptAnswer
-	h.leaderIsSlow = h.leaderIsSlow && late
-	h.withheld = slices.DeleteFunc(h.withheld, func(out *Outbound) bool {
-		if out.coflow.since >= h.answered {
+	d.leaderIsSlow = d.leaderIsSlow && late
+	d.withheld = slices.DeleteFunc(d.withheld, func(out *Outbound) bool {
+		if out.coflow.since >= d.answered {
 			return false
 		}
 		if out.isWithheld() {
-			h.leaderIsSlow = late
+			d.leaderIsSlow = late
 			out.reopenAt = now
-			h.nextReopen = now
+			released = true
 		}
 		return true
 	})
+	return released
 }

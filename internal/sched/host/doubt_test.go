@@ -105,7 +105,7 @@ func TestADoubtIsAskedAboutEvenIfItsFlowIsGone(t *testing.T) {
 	a.lease(func(l *wire.Lease) { l.ClosedUpTo, l.Backoff = 100, 10*ms })
 	out := s.flow(first, 0, 1, coflow.MB, coflow.GB)
 	s.run(ms)
-	a.AbortSend(s.now, out, "given up")
+	a.Sender.Abort(s.now, out, "given up")
 	s.run(10 * ms)
 	if last := a.reports[len(a.reports)-1]; !last.Prompt {
 		t.Errorf("the leader was not asked: %+v", last)

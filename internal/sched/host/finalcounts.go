@@ -11,7 +11,7 @@ import (
 // A coflow may end before this host has told all of its counts. The next reports then have the rest, and the host keeps
 // them until the leader has read those reports. See finalcounts.go in package plan.
 
-// A finalCount is an ended coflow whose marks and acknowledgements the leader may still need.
+// A finalCount is an ended coflow whose watermarks and acknowledgements the leader may still need.
 type finalCount struct {
 	coflow    *hostCoflow
 	toldAt    coflow.Time // of the first report that left none of them untold, or Never
@@ -19,22 +19,22 @@ type finalCount struct {
 }
 
 // beginFinalCount follows the news of a coflow's end, and the failure of its flows.
-func (h *Host) beginFinalCount(c *hostCoflow, wasOpen bool) {
-	h.ackLogs.Release(&c.acks)
+func (rp *reporter) beginFinalCount(c *hostCoflow, wasOpen bool) {
+	rp.acks.logs.Release(&c.acks)
 	c.restored = nil
 	c.counts.Hurry()
-	h.markChanged(c)
-	cutShort := c.counts.InPlace() && wasOpen && c.state != coflow.Complete // The kernel may be ahead of the marks.
-	h.finalCounts = append(h.finalCounts, finalCount{c, coflow.Never, c.outlived || cutShort})
+	rp.coflows.noteChanged(c)
+	cutShort := c.counts.InPlace() && wasOpen && c.state != coflow.Complete // The kernel may be ahead of the watermarks.
+	rp.finalCounts = append(rp.finalCounts, finalCount{c, coflow.Never, c.outlived || cutShort})
 }
 
 // tellFinalCounts comes last in the making of a report.
-func (h *Host) tellFinalCounts(r *wire.Report) {
-	for i := range h.finalCounts {
-		f := &h.finalCounts[i]
+func (rp *reporter) tellFinalCounts(r *wire.Report) {
+	for i := range rp.finalCounts {
+		f := &rp.finalCounts[i]
 		if r.Full {
 			f.toldAt = coflow.Never
-			f.uncounted = f.uncounted || h.coflowsByID[f.coflow.id] != f.coflow // It is forgotten, so the report repeats nothing of it.
+			f.uncounted = f.uncounted || rp.coflows.byID[f.coflow.id] != f.coflow // It is forgotten, so the report repeats nothing of it.
 		}
 		if f.toldAt == coflow.Never && !slices.Contains(r.MoreAcks, f.coflow.ticket.Tenant) {
 			f.toldAt = r.SentAt
@@ -46,14 +46,13 @@ func (h *Host) tellFinalCounts(r *wire.Report) {
 }
 
 // dropFinalCounts forgets those that the leader has read, or has stopped waiting for.
-func (h *Host) dropFinalCounts(now coflow.Time) {
-	h.finalCounts = slices.DeleteFunc(h.finalCounts, func(f finalCount) bool {
+func (rp *reporter) dropFinalCounts(now coflow.Time) {
+	rp.finalCounts = slices.DeleteFunc(rp.finalCounts, func(f finalCount) bool {
 		c := f.coflow
-		if h.answeredAt < f.toldAt && now < c.endedAt+counts.KeptFor {
+		if rp.answeredAt < f.toldAt && now < c.endedAt+counts.KeptFor {
 			return false
 		}
-		h.ackLogs.Drop(&c.acks)
-		h.counts.Drop(&c.counts)
+		rp.drop(c)
 		return true
 	})
 }

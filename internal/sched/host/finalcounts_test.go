@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
+	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -115,9 +116,9 @@ func TestAHostTellsItsLastCountsAfterACancellation(t *testing.T) {
 				c := newLedCrowd(t, firstFlow)
 				c.lead(Heartbeat, story.budget, 0)
 				for _, out := range c.flows {
-					c.hosts[0].Supply(c.now, out, crowdBytes, false)
+					c.hosts[0].Sender.Supply(c.now, out, crowdBytes, false)
 				}
-				c.run(reportGap / 5) // No report is made so soon.
+				c.run(pace.Gap / 5) // No report is made so soon.
 				c.leader.End(ticket.Coflow, coflow.Cancelled)
 				c.lead(10*ms, story.budget, 0)
 				c.wantFinalCount(0, false)
@@ -126,7 +127,7 @@ func TestAHostTellsItsLastCountsAfterACancellation(t *testing.T) {
 				c.lead(2*time.Second, story.budget, 0)
 				c.wantFinalCount(story.rounds, story.exact)
 				for _, a := range c.hosts {
-					if a.counts.Len() > 0 || len(a.finalCounts) > 0 {
+					if a.Counts.keeper.Len() > 0 || len(a.reporter.finalCounts) > 0 {
 						c.t.Errorf("host %d has kept the count", a.id)
 					}
 				}

@@ -19,10 +19,10 @@ func (c *hostCoflow) busiest() coflow.Bytes {
 }
 
 // hearBusiest takes a figure for a coflow's busiest port.
-func (h *Host) hearBusiest(c *hostCoflow, n coflow.Bytes) {
+func (cs *Coflows) hearBusiest(c *hostCoflow, n coflow.Bytes) {
 	if c.burst != nil {
 		if c.burst.Hear(n) {
-			h.demoteInferred(c)
+			cs.demoteInferred(c)
 		}
 		return
 	}
@@ -30,32 +30,32 @@ func (h *Host) hearBusiest(c *hostCoflow, n coflow.Bytes) {
 		return
 	}
 	c.busiestKnown = n
-	for side, g := range h.gates {
+	for side, g := range cs.gates {
 		g.HearBusiest(&c.ports[side].gated, c.ticket.Inherited+n)
 	}
 }
 
 // setBuffered says how many of a flow's bytes wait at its sender. So a large coflow leaves the top queues before it has
 // used them. A connection whose reader has stopped must not weigh on its source's later bursts.
-func (h *Host) setBuffered(now coflow.Time, f *flow, n coflow.Bytes) {
+func (p *hostPort) setBuffered(now coflow.Time, f *flow, n coflow.Bytes) {
 	n = min(max(n, 0), maxBuffered)
-	if !h.terms.Rules.TakesHints() || f.ended || f.coflow.burst != nil && f.ready == f.offset {
+	if !p.terms.Rules().TakesHints() || f.ended || f.coflow.burst != nil && f.ready == f.offset {
 		n = 0
 	}
-	p := &f.coflow.ports[f.side]
+	pc := f.portCoflow()
 	growth := n - f.buffered
 	f.buffered = n
-	p.Buffered += growth
+	pc.Buffered += growth
 	if growth <= 0 {
 		return
 	}
 	if f.coflow.burst != nil {
-		h.demoteInferred(f.coflow)
+		p.coflows.demoteInferred(f.coflow)
 		return
 	}
-	queue := p.gated.Queue()
-	h.hearBusiest(f.coflow, p.Bytes+p.Buffered)
-	if p.gated.Queue() != queue {
-		h.markRankChanged(now, f.coflow)
+	queue := pc.gated.Queue()
+	p.coflows.hearBusiest(f.coflow, pc.Bytes+pc.Buffered)
+	if pc.gated.Queue() != queue {
+		p.coflows.noteRankChanged(now, f.coflow)
 	}
 }

@@ -17,8 +17,8 @@ func TestPeersTellEachOtherOfACoflowsBusiestPort(t *testing.T) {
 		s.flow(coflow.FlowKey{Coflow: first.Coflow, Flow: coflow.FlowID(1 + id)}, from, 2, coflow.KB, coflow.GB)
 		s.run(10 * time.Millisecond)
 	}
-	want, _ := s.hosts[0].Queue(first.Coflow, coflow.Egress)
-	if got, _ := s.hosts[3].Queue(first.Coflow, coflow.Egress); want == 0 || got != want {
+	want, _ := s.hosts[0].Coflows.Queue(first.Coflow, coflow.Egress)
+	if got, _ := s.hosts[3].Coflows.Queue(first.Coflow, coflow.Egress); want == 0 || got != want {
 		t.Errorf("two hops from the busiest port the coflow is in queue %d, and there in %d", got, want)
 	}
 }
@@ -45,7 +45,7 @@ func TestBufferedBytesDemoteACoflowBeforeItHasSentThem(t *testing.T) {
 		}
 		s.run(350 * ms)
 		for id, side := range []coflow.Side{coflow.Egress, coflow.Egress, coflow.Ingress} {
-			if got, _ := s.hosts[id].Queue(first.Coflow, side); got != c.queue && (id == 2 || c.offered > c.size) {
+			if got, _ := s.hosts[id].Coflows.Queue(first.Coflow, side); got != c.queue && (id == 2 || c.offered > c.size) {
 				t.Errorf("%s: host %d has the coflow in queue %d, want %d", c.name, id, got, c.queue)
 			}
 		}
@@ -58,12 +58,12 @@ func TestAnEndedFlowHasNothingBuffered(t *testing.T) {
 	s.run(10 * ms)
 	buffered := func() (n coflow.Bytes) {
 		for side, a := range s.hosts {
-			n += a.coflowsByID[first.Coflow].ports[side].Buffered
+			n += a.Coflows.byID[first.Coflow].ports[side].Buffered
 		}
 		return n
 	}
 	before := buffered()
-	s.hosts[0].AbortSend(s.now, out, "its task has failed")
+	s.hosts[0].Sender.Abort(s.now, out, "its task has failed")
 	s.run(10 * ms)
 	if before != 100*coflow.MB || buffered() != 0 {
 		t.Errorf("the two ports had %v buffered, and then %v", before, buffered())

@@ -13,7 +13,7 @@ func TestAPeerIsFaultyWhileItOwesAnAnswer(t *testing.T) {
 	s := newTestNet(t, 2)
 	out := s.giantFlow(first, 1, 0)
 	s.run(time.Second)
-	p := s.hosts[0].peer(1)
+	p := s.hosts[0].Host.net.peer(1)
 	for _, c := range []struct {
 		paused bool
 		span   time.Duration
@@ -25,7 +25,7 @@ func TestAPeerIsFaultyWhileItOwesAnAnswer(t *testing.T) {
 			t.Fatalf("at %v its health is %d, want %d", s.now, got, c.health)
 		}
 	}
-	s.hosts[1].Supply(s.now, out, out.offset+coflow.MB, false)
+	s.hosts[1].Sender.Supply(s.now, out, out.offset+coflow.MB, false)
 	s.run(5 * time.Second)
 	if got := p.Health(s.now); got != gate.Healthy {
 		t.Errorf("with nothing to send, its health is %d", got)
@@ -36,7 +36,7 @@ func TestAPeerIsFaultyForASecondAfterItsLinkBreaks(t *testing.T) {
 	s := newTestNet(t, 2)
 	s.run(time.Second)
 	s.breakLink(0, 1)
-	if p := s.hosts[0].peer(1); p.Health(s.now+health.FaultMemory-ms) != gate.Faulty || p.Health(s.now+health.FaultMemory) != gate.Healthy {
+	if p := s.hosts[0].Host.net.peer(1); p.Health(s.now+health.FaultMemory-ms) != gate.Faulty || p.Health(s.now+health.FaultMemory) != gate.Healthy {
 		t.Error("it is not")
 	}
 }

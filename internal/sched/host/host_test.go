@@ -93,8 +93,8 @@ func (a *testHost) lease(edit func(*wire.Lease)) {
 	a.Lease(a.net.now, &l)
 }
 
-// expireLease leaves a host at the floor from its next step on.
-func (a *testHost) expireLease() { a.leaseEnds = a.net.now }
+// expireLease leaves a host at the floor.
+func (a *testHost) expireLease() { a.terms.Expire(a.net.now) }
 
 func (a *testHost) Send(peer coflow.Host, m *wire.Message, _ *Outbound) {
 	a.sent++
@@ -137,7 +137,7 @@ func (s *testNet) run(span time.Duration) {
 func (a *testHost) answer() {
 	a.asked = slices.DeleteFunc(a.asked, func(in *Inbound) bool {
 		if !a.resting[in.Key] {
-			a.Answered(a.net.now, in, in.held)
+			a.Receiver.Answered(a.net.now, in, in.held)
 		}
 		return !a.resting[in.Key]
 	})
@@ -147,7 +147,7 @@ func (a *testHost) hand(in *Inbound, n coflow.Bytes) {
 	if a.onFrame != nil {
 		a.onFrame(in, n)
 	} else if !a.clogged {
-		a.Taken(a.net.now, in, in.offset, in.limit)
+		a.Receiver.Taken(a.net.now, in, in.offset, in.limit)
 	}
 }
 
@@ -159,10 +159,10 @@ func (s *testNet) flow(key coflow.FlowKey, from, to coflow.Host, size, room cofl
 	t.Tenant = s.tenant
 	t.Weight = s.weight
 	t.Inherited = s.attained
-	out, err := s.hosts[from].Open(s.now, t, key, to, 0, "")
+	out, err := s.hosts[from].Sender.Open(s.now, t, key, to, 0, "")
 	if err == nil {
-		s.hosts[from].Supply(s.now, out, size, true)
-		_, err = s.hosts[to].Attach(s.now, t, key, 0, room)
+		s.hosts[from].Sender.Supply(s.now, out, size, true)
+		_, err = s.hosts[to].Receiver.Attach(s.now, t, key, 0, room)
 	}
 	if err != nil {
 		s.t.Fatal(err)
@@ -204,7 +204,7 @@ func TestNoOneHearsOfAFlowsEndBeforeItsApplicationConfirms(t *testing.T) {
 		if receiver.got != size || len(receiver.finished) != 1 || len(s.hosts[0].ends) > 0 || receiver.acknowledged() {
 			t.Fatalf("of %d bytes %d came; ends %v, acknowledged %v", size, receiver.got, s.hosts[0].ends, receiver.acknowledged())
 		}
-		receiver.Confirm(s.now, receiver.finished[0])
+		receiver.Receiver.Confirm(s.now, receiver.finished[0])
 		s.run(time.Millisecond)
 		s.wantEnd(0, first, nil)
 		if !receiver.acknowledged() {
@@ -224,9 +224,9 @@ func TestAFlowResumesWhereItsReceiverStands(t *testing.T) {
 	if sought, got := s.hosts[0].sought, s.hosts[1].got; sought != got {
 		t.Fatalf("the sender went back to %d, and the receiver has %d", sought, got)
 	}
-	s.hosts[0].Supply(s.now, out, 10*coflow.MB, true)
+	s.hosts[0].Sender.Supply(s.now, out, 10*coflow.MB, true)
 	s.run(100 * time.Millisecond)
-	s.hosts[1].Confirm(s.now, s.hosts[1].finished[0])
+	s.hosts[1].Receiver.Confirm(s.now, s.hosts[1].finished[0])
 	s.breakLink(0, 1) // and with Done
 	s.run(10 * time.Millisecond)
 	s.wantEnd(0, first, nil)
@@ -287,7 +287,7 @@ func TestFlowsOverALongPathLeaveTheSliceToTheOthers(t *testing.T) {
 		s.hosts[2].delay = c.roundTrip / 2
 		s.run(1500 * time.Millisecond)
 		egress := s.hosts[0].due(&near.flow)
-		ingress := s.hosts[1].due(&s.hosts[1].inbound.byKey[near.Key].flow)
+		ingress := s.hosts[1].due(&s.hosts[1].Receiver.flows.byKey[near.Key].flow)
 		if egress != c.part*port || ingress != c.part*port {
 			t.Errorf("beside paths of %v the near flow is due %g and %g of its ports, want %g", c.roundTrip, egress/port, ingress/port, c.part)
 		}
@@ -319,17 +319,17 @@ func TestAReservationThatCameBeforeTheReaderIsToldAgain(t *testing.T) {
 	s.hosts[1].paused = true // So the tenant falls behind.
 	s.run(time.Second)
 	key := coflow.FlowKey{Coflow: first.Coflow, Flow: 1}
-	tk := s.hosts[0].coflowsByID[key.Coflow].ticket
-	out, err := s.hosts[0].Open(s.now, tk, key, 2, 0, "")
+	tk := s.hosts[0].Coflows.byID[key.Coflow].ticket
+	out, err := s.hosts[0].Sender.Open(s.now, tk, key, 2, 0, "")
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.hosts[0].Supply(s.now, out, size, true)
+	s.hosts[0].Sender.Supply(s.now, out, size, true)
 	s.run(400 * ms)
 	if !out.gated.Unmatched() {
 		t.Fatal("the sender has reserved nothing")
 	}
-	in, err := s.hosts[2].Attach(s.now, tk, key, 0, coflow.GB)
+	in, err := s.hosts[2].Receiver.Attach(s.now, tk, key, 0, coflow.GB)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -351,10 +351,10 @@ func TestFlowsThatMayNotBe(t *testing.T) {
 	stray := coflow.FlowKey{Coflow: 7, Flow: 5}
 	s.flow(stray, 0, 1, coflow.GB, coflow.GB)
 	s.run(time.Millisecond)
-	if _, err := s.hosts[0].Open(s.now, ticket, first, 2, 0, ""); !errors.Is(err, ErrDuplicateFlow) {
+	if _, err := s.hosts[0].Sender.Open(s.now, ticket, first, 2, 0, ""); !errors.Is(err, ErrDuplicateFlow) {
 		t.Errorf("a second flow with one ID: %v", err)
 	}
-	if _, err := s.hosts[2].Open(s.now, ticket, first, 1, 0, ""); err != nil {
+	if _, err := s.hosts[2].Sender.Open(s.now, ticket, first, 1, 0, ""); err != nil {
 		t.Fatal(err)
 	}
 	s.hosts[1].lease(func(l *wire.Lease) {
@@ -442,7 +442,7 @@ func TestAMillionAcknowledgementsReachANewLeader(t *testing.T) {
 	s := newTestNet(t, 1)
 	a := s.hosts[0]
 	for id := range coflow.FlowID(flows) {
-		a.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}, 1, 0)
+		a.Receiver.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}, 1, 0)
 	}
 	s.run(time.Millisecond)
 	a.reports = nil
@@ -467,10 +467,10 @@ func TestAskGrowsWithItsSupply(t *testing.T) {
 	s := newTestNet(t, 2)
 	sender := s.hosts[0]
 	receiver := s.hosts[1]
-	out, _ := sender.Open(s.now, ticket, first, 1, 0, "")
-	in, _ := receiver.Attach(s.now, ticket, first, 0, coflow.GB)
+	out, _ := sender.Sender.Open(s.now, ticket, first, 1, 0, "")
+	in, _ := receiver.Receiver.Attach(s.now, ticket, first, 0, coflow.GB)
 	for _, ready := range []coflow.Bytes{1000, 100 * coflow.KB, 200 * coflow.KB} {
-		sender.Supply(s.now, out, ready, false)
+		sender.Sender.Supply(s.now, out, ready, false)
 		sender.Step(s.now)
 	}
 	sender.paused = true
@@ -489,12 +489,12 @@ func TestDamagedFlowResumesUnlessTheSameBytesKeepFailing(t *testing.T) {
 		var in *Inbound
 		for range times {
 			s.run(10 * time.Millisecond)
-			in = receiver.Reading(0, first)
-			receiver.Damaged(s.now, 0, first)
+			in = receiver.Receiver.Reading(0, first)
+			receiver.Receiver.Damaged(s.now, 0, first)
 		}
-		receiver.Taken(s.now, in, room, size)
+		receiver.Receiver.Taken(s.now, in, room, size)
 		s.run(100 * time.Millisecond)
-		receiver.Confirm(s.now, in)
+		receiver.Receiver.Confirm(s.now, in)
 		s.run(time.Millisecond)
 		s.wantEnd(0, first, want)
 		if want == nil && (receiver.got != size || out.offset != size) {

@@ -19,7 +19,7 @@ const stuckAfter = 1500 * time.Millisecond
 // isStarved reports whether a flow has long waited for its turn. One that no longer moves at all is stuck for some other
 // reason, and must not keep its source's burst going for ever.
 func (f *flow) isStarved(now coflow.Time) bool {
-	return f.backlogged && now-f.backloggedAt >= gate.ReviewPeriod/2 && now-max(f.movedAt, f.backloggedAt) < stuckAfter
+	return f.backlogged() && now-f.backloggedAt >= gate.ReviewPeriod/2 && now-max(f.movedAt, f.backloggedAt) < stuckAfter
 }
 
 // attained is a coflow's service by side. A grant may come back after its burst has ended.
@@ -38,31 +38,31 @@ func (c *hostCoflow) ownScore() coflow.Bytes {
 }
 
 // demoteInferred follows a rise in what a coflow has waiting, or in what has been heard of it.
-func (h *Host) demoteInferred(c *hostCoflow) {
+func (cs *Coflows) demoteInferred(c *hostCoflow) {
 	score := max(c.ownScore(), c.burst.Heard())
-	for side, g := range h.gates {
+	for side, g := range cs.gates {
 		gated := &c.ports[side].gated
 		g.HearBusiest(gated, coflow.Bytes(float64(score)/gated.Factor()))
 	}
 }
 
 // placeInferred ranks a coflow anew, with so much attained service.
-func (h *Host) placeInferred(now coflow.Time, c *hostCoflow, attained [2]coflow.Bytes) {
+func (cs *Coflows) placeInferred(now coflow.Time, c *hostCoflow, attained [2]coflow.Bytes) {
 	c.ticket.Arrival = c.burst.Arrival(c.id)
-	factor := h.terms.Rules.Factor(policy.Shape{Ports: c.burst.Ports()})
+	factor := cs.terms.Rules().Factor(policy.Shape{Ports: c.burst.Ports()})
 	busiest := max(c.ownBusiest(attained), coflow.Bytes(float64(c.burst.Heard())/factor))
-	for side, g := range h.gates {
+	for side, g := range cs.gates {
 		g.Recount(now, &c.ports[side].gated, gate.Count{Attained: attained[side], Busiest: busiest, Factor: factor, Arrival: c.ticket.Arrival})
 	}
 }
 
-func (h *Host) reviewInferred(now coflow.Time, c *hostCoflow) {
-	told, capacity := c.ownScore(), h.terms.Capacity.Over(gate.ReviewPeriod)
+func (cs *Coflows) reviewInferred(now coflow.Time, c *hostCoflow) {
+	told, capacity := c.ownScore(), cs.terms.Capacity().Over(gate.ReviewPeriod)
 	if ended, ok := c.burst.Record(now, capacity, c.reportedPorts(now)); ok {
-		h.keepBurst(c, ended)
+		cs.usage.AddBurst(c.source, ended)
 	}
 	c.burst.Ranked(max(c.ports[coflow.Egress].gated.Queue(), c.ports[coflow.Ingress].gated.Queue()), max(told, c.burst.Heard()))
-	h.placeInferred(now, c, c.burst.Review(now, capacity, c.attained()))
+	cs.placeInferred(now, c, c.burst.Review(now, capacity, c.attained()))
 	if c.ownScore() >= told {
 		return
 	}
@@ -76,33 +76,25 @@ func (h *Host) reviewInferred(now coflow.Time, c *hostCoflow) {
 }
 
 // NameSource says whose an inferred coflow's ticket is, so that the leader can show its bursts.
-func (h *Host) NameSource(now coflow.Time, t coflow.Ticket, s coflow.Source) {
-	h.coflowFor(now, t).source = s
+func (cs *Coflows) NameSource(now coflow.Time, t coflow.Ticket, s coflow.Source) {
+	cs.forTicket(now, t).source = s
 }
 
-func (h *Host) keepBurst(c *hostCoflow, b wire.Burst) {
-	b.Source = c.source
-	if len(h.bursts) < wire.MaxBursts {
-		h.bursts = append(h.bursts, b)
-	}
-}
-
-func (h *Host) takeBursts(running bool) (bursts []wire.Burst) {
+func (cs *Coflows) takeBursts(running bool) []wire.Burst {
 	if running {
-		for _, c := range h.coflows {
+		for _, c := range cs.all {
 			if c.burst == nil {
 				continue
 			}
 			if b, ok := c.burst.Running(); ok {
-				h.keepBurst(c, b)
+				cs.usage.AddBurst(c.source, b)
 			}
 		}
 	}
-	bursts, h.bursts = h.bursts, nil
-	return bursts
+	return cs.usage.TakeBursts()
 }
 
 // HasInferredFlows reports whether any connection that nobody claims is scheduled here.
-func (h *Host) HasInferredFlows() bool {
-	return slices.ContainsFunc(h.coflows, func(c *hostCoflow) bool { return c.burst != nil && c.open() > 0 })
+func (cs *Coflows) HasInferredFlows() bool {
+	return slices.ContainsFunc(cs.all, func(c *hostCoflow) bool { return c.burst != nil && c.open() > 0 })
 }

@@ -14,7 +14,7 @@ func inferred(tenant coflow.Tenant) coflow.Ticket {
 }
 
 func (s *laneNet) queue(t coflow.Ticket, host int) uint8 {
-	queue, _ := s.hosts[host].Queue(t.Coflow, coflow.Egress)
+	queue, _ := s.hosts[host].Coflows.Queue(t.Coflow, coflow.Egress)
 	return queue
 }
 

@@ -32,16 +32,16 @@ func TestASenderThatDiedWithAFlowsDoneLearnsOfItAfterTheCoflowCompletes(t *testi
 			complete := func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: coflow.Complete}} }
 			s.flow(first, 0, 1, 1000, coflow.GB)
 			s.run(time.Second)
-			receiver.Confirm(s.now, receiver.finished[0])
+			receiver.Receiver.Confirm(s.now, receiver.finished[0])
 			receiver.lease(complete)
 			s.breakLink(0, 1)
 			sender.start()
-			sender.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 1, 0)
+			sender.Receiver.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 1, 0)
 			receiver.paused = c.silent
 			if c.heardFirst {
 				sender.lease(complete)
 			}
-			if _, err := sender.TakeOver(s.now, ticket, c.key, 1, 0, ""); err != nil {
+			if _, err := sender.Sender.TakeOver(s.now, ticket, c.key, 1, 0, ""); err != nil {
 				t.Fatal(err)
 			}
 			sender.lease(complete)
@@ -55,12 +55,12 @@ func TestAnEndedCoflowTakesOnlyFlowsThatMayLackTheirDone(t *testing.T) {
 	for _, state := range []coflow.State{coflow.Complete, coflow.Cancelled} {
 		s := newTestNet(t, 2)
 		sender := s.hosts[0]
-		sender.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 1, 0)
+		sender.Receiver.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 1, 0)
 		sender.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: state}} })
-		if _, err := sender.Open(s.now, ticket, first, 1, 0, ""); !errors.Is(err, ErrCoflowEnded) {
+		if _, err := sender.Sender.Open(s.now, ticket, first, 1, 0, ""); !errors.Is(err, ErrCoflowEnded) {
 			t.Errorf("a new flow of a %v coflow: %v", state, err)
 		}
-		if _, err := sender.TakeOver(s.now, ticket, first, 1, 0, ""); (err == nil) != (state == coflow.Complete) {
+		if _, err := sender.Sender.TakeOver(s.now, ticket, first, 1, 0, ""); (err == nil) != (state == coflow.Complete) {
 			t.Errorf("an earlier agent's flow of a %v coflow: %v", state, err)
 		}
 		s.run(linger + time.Second)

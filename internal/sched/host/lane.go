@@ -2,7 +2,6 @@ package host
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -32,20 +31,26 @@ const (
 	lateStep = 200 * time.Microsecond
 )
 
-// A laneBook is what a host knows of all its lanes.
+// A laneBook is what both ports know of the kernel and its lanes.
 type laneBook struct {
 	kernel         lane.Kernel
 	open           int
-	budgets        [lane.Stages]lane.Budget
 	lentUntil      coflow.Time
-	repeatsPaidAt  coflow.Time // a token bucket
-	ports          [2]standingAccount
 	floor          recentFloor
 	largestSegment coflow.Bytes
-	// The egress port has granted so much that TCP is about to send, and so much that it has failed to.
-	unsent, stuck coflow.Bytes
-	// A review announces the bytes of all lanes at once, so each port keeps room for those messages.
-	owed [2]coflow.Bytes
+}
+
+// A lanePort keeps one port's gate in step with its lanes, and with what the kernel grants them.
+type lanePort struct {
+	*hostPort
+	book     *laneBook
+	reverse  *gate.Gate // that of the host's other port
+	standing standingAccount
+	owed     coflow.Bytes // A review announces the bytes of all lanes at once, so the port keeps room for those messages.
+}
+
+func newLanePort(p *hostPort, book *laneBook) lanePort {
+	return lanePort{hostPort: p, book: book, reverse: p.terms.Gates()[1-p.side], standing: standingAccount{gate: p.gate, terms: p.terms, book: book}}
 }
 
 // A laneEnd is a flow's lane.
@@ -59,14 +64,14 @@ type laneEnd struct {
 	announced coflow.Bytes // The sender has said that so many bytes were the flow's own.
 	foretold  coflow.Bytes // The sender has said that so many are written.
 	released  bool         // It has said, or is to say, that no more will be.
-	owed      coflow.Bytes // its part of the laneBook's
+	owed      coflow.Bytes // its part of the lanePort's
 
 	relayed  [2]coflow.Bytes // The last signal that was relayed had this Ready, and this limit of its author's.
 	probeDue bool            // The sender is to ask for a probe, or has asked this receiver for one.
 	relayDue bool            // The flow's next message is to carry a signal.
 
 	// These are a sender's.
-	unsent, stuck coflow.Bytes // its parts of the laneBook's
+	unsent, stuck coflow.Bytes // its parts of the port's live and late
 	isStuck       bool         // TCP has not used its grants, and keeps only a segment of them.
 	receiver      uint64       // the incarnation that has heard its announcements
 }
@@ -85,70 +90,67 @@ func (l *laneEnd) setTerms(terms lane.Terms) {
 	}
 }
 
-// UseKernel names the kernel that holds the host's lanes.
-func (h *Host) UseKernel(k lane.Kernel) { h.lanes.kernel = k }
-
 // usesLane reports whether the flow has a lane, and has not ended there.
 func (f *flow) usesLane() bool { return f.lane != nil && !f.lane.over }
 
 // mustNoticePause reports whether a lane needs to know that its other agent has stopped. That host's kernel then gives
 // credit only when it is pinged, and where no signals pass it soon sends without credit.
 func (f *flow) mustNoticePause() bool {
-	return f.usesLane() && f.peer != nil && f.lostAt == coflow.Never && (!f.lane.InBand || f.side == coflow.Egress && f.backlogged)
+	return f.usesLane() && f.peer != nil && f.lostAt == coflow.Never && (!f.lane.InBand || f.side == coflow.Egress && f.backlogged())
 }
 
-func (h *Host) openLane(f *flow, l lane.Lane) {
+func (p *lanePort) open(f *flow, l lane.Lane) {
 	f.Metered = true
 	f.lane = &laneEnd{Lane: l}
-	h.lanes.open++
-	h.gates[f.side].Follow(&f.gated, f.lane)
+	p.book.open++
+	p.gate.Follow(&f.gated, f.lane)
 }
 
-func (h *Host) closeLane(now coflow.Time, f *flow) {
-	h.lanes.open--
-	h.dropStanding(f)
-	h.owe(f, 0)
+func (p *lanePort) close(now coflow.Time, f *flow) {
+	p.book.open--
+	p.standing.drop(f)
+	p.owe(f, 0)
 	f.lane.setTerms(lane.Terms{})
 	f.lane.over = true
 	spent := f.lane.Look().Spent // The kernel could spend until just now.
-	h.traceGrant(h.whileLent(now), f, spent)
-	h.chargeSpent(now, f, spent)
+	p.traceGrant(p.whileLent(now), f, spent)
+	p.chargeSpent(now, f, spent)
 }
 
-func (h *Host) chargeSpent(now coflow.Time, f *flow, n coflow.Bytes) {
+func (p *lanePort) chargeSpent(now coflow.Time, f *flow, n coflow.Bytes) {
 	if n > 0 {
-		h.charge(now, f, n, (*gate.Gate).Spent)
+		p.charge(now, f, n, (*gate.Gate).Spent)
 	}
 }
 
-func (h *Host) owe(f *flow, announcement coflow.Bytes) {
-	h.lanes.owed[f.side] += announcement - f.lane.owed
+func (p *lanePort) owe(f *flow, announcement coflow.Bytes) {
+	p.owed += announcement - f.lane.owed
 	f.lane.owed = announcement
 }
 
 // look takes in what the kernel and TCP have done, on either side. It returns the state before that.
-func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
-	l, g := f.lane, h.gates[f.side]
+func (p *lanePort) look(now coflow.Time, f *flow) (was lane.State) {
+	l, g := f.lane, p.gate
 	was, l.State = l.State, l.Look()
 	if l.Key != was.Key { // The other end has ignored what was relayed so far.
 		l.relayed = [2]coflow.Bytes{}
 	}
-	h.lanes.largestSegment = max(h.lanes.largestSegment, l.Segment)
-	h.traceLook(now, f)
-	h.chargeSpent(now, f, l.Spent)
+	p.book.largestSegment = max(p.book.largestSegment, l.Segment)
+	p.traceLook(now, f)
+	p.chargeSpent(now, f, l.Spent)
 	if l.Returned > 0 {
 		g.Refund(&f.gated, l.Returned)
 	}
 	if n := l.Moved - f.offset; n > 0 {
 		g.Arrived(now, n)
-		h.owe(f, wire.PeerHeader)
-		h.advance(now, f, n)
+		p.owe(f, wire.PeerHeader)
+		p.advance(now, f, n)
 	}
 	if l.Limits[lane.Ask] != was.Limits[lane.Ask] || l.Ready != was.Ready {
 		g.Overhead(now, signalSize)
 	}
 	if l.Limits[lane.Credit] != was.Limits[lane.Credit] {
-		h.gates[1-f.side].Overhead(now, signalSize)
+		p.reverse.Overhead(now, signalSize)
 	}
 	f.ready = max(l.Ready, f.offset)
 	f.more = f.ready-f.offset >= l.Segment
@@ -156,11 +158,11 @@ func (h *Host) look(now coflow.Time, f *flow) (was lane.State) {
 	f.credit = f.usable(lane.Credit)
 	g.Align(&f.gated, f.offset+f.usable(lane.Granting(f.side)), l.Segment)
 	if l.Busiest > was.Busiest { // A lane keeps the last figure, which may be an earlier burst's.
-		h.hearBusiest(f.coflow, l.Busiest)
+		p.coflows.hearBusiest(f.coflow, l.Busiest)
 	}
-	h.allotStanding(now, f, l.Moved-was.Moved)
-	h.favourShortMessage(now, f)
-	h.markLane(f)
+	p.standing.allot(now, f, l.Moved-was.Moved)
+	p.standing.favourShortMessage(now, f)
+	p.markLane(f)
 	return was
 }
 
@@ -196,20 +198,20 @@ func (f *flow) usefulLimit(to coflow.Bytes) coflow.Bytes {
 }
 
 // grantLane gives a lane its next grant of this host's port, up to an offset. If the port has no room, it returns when it will.
-func (h *Host) grantLane(now coflow.Time, f *flow, most coflow.Bytes) (opens coflow.Time) {
+func (p *lanePort) grantLane(now coflow.Time, f *flow, most coflow.Bytes) (opens coflow.Time) {
 	l, stage := f.lane, lane.Granting(f.side)
 	from := f.offset + f.usable(stage)
-	g := h.gates[f.side]
+	g := p.gate
 	to := min(f.usefulLimit(from+g.Quota(&f.gated)), most, max(l.Limits[stage], f.offset)+g.LargestGrant(&f.gated))
-	if opens := h.opensAt(now, f, to-from); opens > now {
+	if opens := p.opensAt(now, f, to-from); opens > now {
 		return opens
 	}
-	h.markLane(f)
+	p.markLane(f)
 	if l.Raise(stage, l.Limits[stage], to) {
 		n := to - max(l.Limits[stage], f.offset)
-		h.traceGrant(now, f, n)
+		p.traceGrant(now, f, n)
 		l.short = max(l.short-n, 0)
-		h.grant(now, f, n)
+		p.grant(now, f, n)
 	}
 	return now
 }
@@ -230,94 +232,26 @@ func (l *laneEnd) relay(told lane.Stage) string {
 	return l.Signal()
 }
 
-// held is what a port has granted, and may yet have to carry.
-func (h *Host) held(side coflow.Side) coflow.Bytes {
-	soon, late := h.live, h.late
-	if side == coflow.Egress {
-		soon, late = h.lanes.unsent, h.lanes.stuck
+// held is what the port has granted, and may yet have to carry.
+func (p *lanePort) held() coflow.Bytes {
+	soon := p.live
+	if p.owed > 0 {
+		soon += min(p.owed, p.gate.Rate().Over(mostOwed))
 	}
-	if owed := h.lanes.owed[side]; owed > 0 {
-		soon += min(owed, h.gates[side].Rate().Over(mostOwed))
-	}
-	if late == 0 {
+	if p.late == 0 {
 		return soon
 	}
-	return soon + min(late, h.gates[side].SpareRoom())
+	return soon + min(p.late, p.gate.SpareRoom())
 }
 
 // opensAt returns when a port has room for n bytes of a flow. The kernel cannot then spend the same room.
-func (h *Host) opensAt(now coflow.Time, f *flow, n coflow.Bytes) coflow.Time {
-	g, held := h.gates[f.side], h.held(f.side)
+func (p *lanePort) opensAt(now coflow.Time, f *flow, n coflow.Bytes) coflow.Time {
+	g, held := p.gate, p.held()
 	opens := g.OpensAt(now, &f.gated, n, held)
-	if opens <= now && h.lanes.open > 0 {
-		if unseen := h.lanes.kernel.Withdraw(f.side, n); unseen > 0 {
+	if opens <= now && p.book.open > 0 {
+		if unseen := p.book.kernel.Withdraw(f.side, n); unseen > 0 {
 			return g.OpensAt(now, &f.gated, n+unseen, held)
 		}
 	}
 	return opens
-}
-
-// collectTokens begins a step.
-func (h *Host) collectTokens(now coflow.Time) {
-	if h.lanes.kernel != nil {
-		h.KeepRoomForFloor(now, 0)
-		for side, g := range h.gates {
-			g.Taken(h.lanes.kernel.Taken(coflow.Side(side)))
-		}
-	}
-}
-
-// lend ends a step whose successor is due at some time, and returns when that is needed. No packet wakes the core for a
-// lane that ranks behind a waiting flow, or for a window that it has freed. So the core then looks once in each frame.
-func (h *Host) lend(now, next coflow.Time) coflow.Time {
-	book := &h.lanes
-	if book.open == 0 {
-		return next
-	}
-	for stage := range lane.Stages {
-		b := &book.budgets[stage]
-		hadBar := b.Bar != lane.Last // The kernel may have gone by that until just now.
-		*b = h.budget(now, stage)
-		if hadBar || b.Bar != lane.Last {
-			next = min(next, now+h.gateTerms.Capacity.Time(b.Frame[0])+lateStep)
-		}
-	}
-	for stage := range book.budgets {
-		book.budgets[stage].Due = min(next, now+lendFor) + lateStep
-	}
-	book.lentUntil = min(now+lendFor, h.leaseEnds)
-	until := book.lentUntil
-	if h.gateTerms.Floor { // The kernel knows no limit on one flow's rate.
-		until = 0
-	}
-	book.kernel.Lend(now, until, &book.budgets)
-	return next
-}
-
-func (h *Host) budget(now coflow.Time, stage lane.Stage) (b lane.Budget) {
-	var first *gate.Flow
-	switch stage {
-	case lane.Ask:
-		b, first = h.gates[coflow.Egress].Lend(now, gate.NeedAsk, 0)
-		b.Window = [2]coflow.Bytes{h.askRoom(gate.BulkClass, gate.Clear, true), h.leastAskRoom(gate.BulkClass - 1)}
-	case lane.Credit:
-		b, first = h.gates[coflow.Ingress].Lend(now, gate.NeedGrant, h.held(coflow.Ingress))
-		used := [2]coflow.Bytes{h.inWindow[gate.Clear], slices.Max(h.inWindow[:])} // No kernel gives credit to a flow that yields.
-		for urgency, class := range [2]gate.Class{gate.BulkClass, gate.BulkClass - 1} {
-			b.Window[urgency] = max(h.creditLimit(class, true)-b.Frame[urgency], 0) - used[urgency]
-		}
-	default:
-		b, first = h.gates[coflow.Egress].Lend(now, gate.NeedGrant, h.held(coflow.Egress))
-	}
-	if first != nil {
-		if l := first.Owner.(end).common().lane; l != nil {
-			b.First = l.Lane
-		}
-	}
-	return b
-}
-
-// MovedAtFloor keeps a coflow from passing for abandoned, although only the kernels move its bytes.
-func (h *Host) MovedAtFloor(now coflow.Time, t coflow.Ticket) {
-	h.markStirred(now, h.coflowFor(now, t))
 }

@@ -94,12 +94,12 @@ type laneNet struct {
 func newLaneNet(t *testing.T, hosts int) *laneNet {
 	s := &laneNet{testNet: newTestNet(t, hosts)}
 	for _, h := range s.hosts {
-		h.UseKernel(&testKernel{})
+		h.Kernel.Use(&testKernel{})
 	}
 	return s
 }
 
-func (s *laneNet) kernel(host int) *testKernel { return s.hosts[host].lanes.kernel.(*testKernel) }
+func (s *laneNet) kernel(host int) *testKernel { return s.hosts[host].Kernel.book.kernel.(*testKernel) }
 
 // large is the ticket of a coflow that is past the top queues. A lower ID ranks first.
 func large(id coflow.ID) coflow.Ticket {
@@ -111,15 +111,15 @@ func (s *laneNet) connect(t coflow.Ticket, from, to coflow.Host, written coflow.
 	l := &testLane{State: lane.State{Ready: written}}
 	key := coflow.FlowKey{Coflow: t.Coflow, Flow: coflow.FirstTunnelFlow + coflow.FlowID(len(s.lanes))}
 	var err error
-	l.out, err = s.hosts[from].Open(s.now, t, key, to, 0, "")
+	l.out, err = s.hosts[from].Sender.Open(s.now, t, key, to, 0, "")
 	if err == nil {
-		l.in, err = s.hosts[to].Attach(s.now, t, key, 0, lane.Unlimited)
+		l.in, err = s.hosts[to].Receiver.Attach(s.now, t, key, 0, lane.Unlimited)
 	}
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	s.hosts[from].SendOn(l.out, testLaneEnd{l, coflow.Egress})
-	s.hosts[to].ReceiveOn(s.now, l.in, testLaneEnd{l, coflow.Ingress})
+	s.hosts[from].Sender.SendOn(l.out, testLaneEnd{l, coflow.Egress})
+	s.hosts[to].Receiver.ReceiveOn(s.now, l.in, testLaneEnd{l, coflow.Ingress})
 	s.lanes = append(s.lanes, l)
 	return l
 }
@@ -135,8 +135,8 @@ func (s *laneNet) carry(span time.Duration, at coflow.Host) (arrived coflow.Byte
 			}
 			if l.in.HasSender() && (l.State != l.seen || l.in.lane.Segment == 0) {
 				l.seen = l.State
-				s.hosts[l.in.Peer].LookOut(s.now, l.out)
-				s.hosts[l.out.Peer].LookIn(s.now, l.in)
+				s.hosts[l.in.Peer].Sender.LookOut(s.now, l.out)
+				s.hosts[l.out.Peer].Receiver.LookIn(s.now, l.in)
 				l.in.held = l.in.offset // The test's readers answer with this.
 				l.in.acked = l.in.held
 			}
@@ -175,7 +175,8 @@ func TestWaitingAndIdleLanesKeepLittleOfAPort(t *testing.T) {
 	}
 	s.carry(50*ms, 1)
 	for host, h := range s.hosts {
-		if kept := h.lanes.ports[host].kept + h.lanes.stuck + h.late; kept > port.Over(100*ms)/50 {
+		lanes := []*lanePort{&h.Sender.sched.lanes, &h.Receiver.sched.lanes}[host]
+		if kept := lanes.standing.kept + h.Sender.sched.late + h.Receiver.sched.late; kept > port.Over(100*ms)/50 {
 			t.Errorf("host %d keeps room for %v", host, kept)
 		}
 	}
@@ -222,7 +223,7 @@ func TestAProbeThatFindsNoRoomStaysWholeAndOutlastsRecalls(t *testing.T) {
 	l := s.connect(large(2), 0, 1, coflow.GB)
 	for range 10 {
 		s.hosts[0].gates[coflow.Egress].Arrived(s.now, port.Over(time.Second))
-		s.hosts[1].recallCredit(s.now)
+		s.hosts[1].Receiver.sched.recallCredit(s.now)
 		s.carry(50*ms, 1)
 	}
 	if l.Moved != 0 || l.out.credit < segment || !l.out.gated.AwaitsLargeProbe() {
@@ -281,9 +282,10 @@ func TestWhatTheKernelIsLent(t *testing.T) {
 		t.Errorf("the core has granted %v that the kernel had spent", arrived)
 	}
 
-	s.hosts[1].leaseEnds = s.now + gate.ReviewPeriod/2
+	s.hosts[1].lease(func(*wire.Lease) {})
+	s.carry(coflow.DefaultSettings().Lease-gate.ReviewPeriod/2, 1)
 	s.carry(ms, 1)
-	if s.kernel(1).until != s.hosts[1].leaseEnds {
+	if s.kernel(1).until != s.hosts[1].terms.Ends() {
 		t.Error("a budget outlasts the lease")
 	}
 	s.carry(gate.ReviewPeriod, 1)
@@ -296,13 +298,13 @@ func TestWhatTheKernelIsLent(t *testing.T) {
 func TestALaneMayEndBeforeItsFlowHasAReader(t *testing.T) {
 	s := newLaneNet(t, 2)
 	l := &testLane{}
-	out, _ := s.hosts[0].Open(s.now, ticket, first, 1, 0, "")
-	s.hosts[0].SendOn(out, testLaneEnd{l, coflow.Egress})
+	out, _ := s.hosts[0].Sender.Open(s.now, ticket, first, 1, 0, "")
+	s.hosts[0].Sender.SendOn(out, testLaneEnd{l, coflow.Egress})
 	s.run(ms)
-	s.hosts[0].FinishLane(s.now, out, 100)
+	s.hosts[0].Sender.FinishLane(s.now, out, 100)
 	s.run(ms)
-	in, _ := s.hosts[1].Attach(s.now, ticket, first, 0, lane.Unlimited)
-	s.hosts[1].ReceiveOn(s.now, in, testLaneEnd{l, coflow.Ingress})
+	in, _ := s.hosts[1].Receiver.Attach(s.now, ticket, first, 0, lane.Unlimited)
+	s.hosts[1].Receiver.ReceiveOn(s.now, in, testLaneEnd{l, coflow.Ingress})
 	if waiting := s.hosts[1].gates[coflow.Ingress].First(gate.NeedGrant); waiting != nil || !in.finished || in.Announced() != 100 {
 		t.Errorf("it waits: %v, is finished: %v, and has %d bytes", waiting != nil, in.finished, in.Announced())
 	}
@@ -311,8 +313,8 @@ func TestALaneMayEndBeforeItsFlowHasAReader(t *testing.T) {
 func TestAPortKeepsRoomForAFloorThatHasJustEnded(t *testing.T) {
 	s := newLaneNet(t, 2)
 	s.connect(large(1), 0, 1, coflow.GB)
-	s.hosts[1].KeepRoomForFloor(s.now, port/10)
-	s.hosts[1].KeepRoomForFloor(s.now, 0)
+	s.hosts[1].Kernel.KeepRoomForFloor(s.now, port/10)
+	s.hosts[1].Kernel.KeepRoomForFloor(s.now, 0)
 	if arrived := s.carry(100*ms, 1); arrived > port.Over(75*ms) {
 		t.Errorf("%v have arrived, although the floor may have paid for 30 ms", arrived)
 	}
@@ -370,9 +372,9 @@ func TestAnObservingHostCountsTheRoundTripsBeforeABacklog(t *testing.T) {
 	now := s.now
 	for _, c := range []struct{ pause, want time.Duration }{{0, 2*rtt + ms}, {time.Second, rtt + ms}, {3 * ms, 4 * ms}} {
 		before := f.coflow.busy.read(now)
-		h.timeBacklog(now+c.pause, f, true)
+		h.Receiver.sched.setActivity(now+c.pause, f, backloggedNow)
 		now += c.pause + ms
-		h.timeBacklog(now, f, false)
+		h.Receiver.sched.setActivity(now, f, backloggedLately)
 		if got := f.coflow.busy.read(now) - before; got != c.want {
 			t.Errorf("a backlog of 1ms after a pause of %v counts as %v, want %v", c.pause, got, c.want)
 		}

@@ -12,19 +12,21 @@ import (
 // This file is to a lane what ask.go is to a stream.
 
 // SendOn gives a flow that has just been opened its lane. The shell then calls LookOut and FinishLane instead of Supply.
-func (h *Host) SendOn(out *Outbound, l lane.Lane) { h.openLane(&out.flow, l) }
+func (s *Sender) SendOn(out *Outbound, l lane.Lane) { s.sched.lanes.open(&out.flow, l) }
 
 // LookOut must follow any change to an outbound flow's lane, before the next step.
-func (h *Host) LookOut(now coflow.Time, out *Outbound) {
+func (s *Sender) LookOut(now coflow.Time, out *Outbound) { s.sched.lookOut(now, out) }
+
+func (s *sendScheduler) lookOut(now coflow.Time, out *Outbound) {
 	if !out.usesLane() {
 		return
 	}
 	l := out.lane
 	wasAwaiting, hadCredit := out.awaiting(), out.credit > 0
-	was := h.look(now, &out.flow)
-	if was == (lane.State{}) && out.credit > 0 && h.lanes.floor.highest() > 0 {
+	was := s.lanes.look(now, &out.flow)
+	if was == (lane.State{}) && out.credit > 0 && s.lanes.book.floor.highest() > 0 {
 		// The floor has given each lane this credit over a long time, and its receiver keeps no room for all to use it at once.
-		defer h.returnBeyond(now, out, max(l.Limits[lane.Send], out.offset))
+		defer s.returnBeyond(now, out, max(l.Limits[lane.Send], out.offset))
 	}
 	if l.Own > was.Own {
 		out.coflow.addService(coflow.Egress, l.Own-was.Own)
@@ -43,11 +45,11 @@ func (h *Host) LookOut(now coflow.Time, out *Outbound) {
 		out.creditAt = now
 	}
 	l.isStuck = l.isStuck && l.Moved == was.Moved && l.Limits[lane.Send] <= was.Limits[lane.Send] && out.usable(lane.Send) > 0
-	h.countUnsent(l, out.usable(lane.Send), l.isStuck || out.credit == 0) // The floor needs no credit, and sets no deadline.
+	s.countUnsent(l, out.usable(lane.Send), l.isStuck || out.credit == 0) // The floor needs no credit, and sets no deadline.
 	if !l.InBand && l.mustRelay(lane.Ask) {
-		h.scheduleRelay(out)
+		s.scheduleRelay(out)
 	}
-	h.refreshOutbound(now, out)
+	s.refresh(now, out)
 	if l.isStuck {
 		return
 	}
@@ -55,18 +57,18 @@ func (h *Host) LookOut(now coflow.Time, out *Outbound) {
 	if l.terms.Urgent {
 		span = sendWindow
 	}
-	out.publishTerms(max(h.spanOfFlow(out, span+out.RTT()), 2*l.Segment))
+	out.publishTerms(max(s.spanOfFlow(out, span+out.RTT()), 2*l.Segment))
 }
 
-func (h *Host) countUnsent(l *laneEnd, n coflow.Bytes, stuck bool) {
-	h.lanes.unsent -= l.unsent
-	h.lanes.stuck -= l.stuck
+func (s *sendScheduler) countUnsent(l *laneEnd, n coflow.Bytes, stuck bool) {
+	s.live -= l.unsent
+	s.late -= l.stuck
 	l.unsent, l.stuck = n, 0
 	if stuck {
 		l.unsent, l.stuck = 0, n
 	}
-	h.lanes.unsent += l.unsent
-	h.lanes.stuck += l.stuck
+	s.live += l.unsent
+	s.late += l.stuck
 }
 
 // isStuck reports whether the flow's lane waits for its own TCP, and so needs nothing of its port.
@@ -80,23 +82,23 @@ func (out *Outbound) hasUngrantedCredit() bool {
 	return out.credit > 0 && out.ready > out.offset
 }
 
-func (h *Host) askOnLane(now coflow.Time, out *Outbound, want coflow.Bytes) {
+func (s *sendScheduler) askOnLane(now coflow.Time, out *Outbound, want coflow.Bytes) {
 	l := out.lane
 	l.Raise(lane.Ask, l.Limits[lane.Ask], max(out.usefulLimit(want), l.Limits[lane.Ask]))
-	h.LookOut(now, out)
+	s.lookOut(now, out)
 }
 
-func (h *Host) sendOnLane(now coflow.Time, out *Outbound) (opens coflow.Time) {
-	opens = h.grantLane(now, &out.flow, out.lane.Limits[lane.Credit])
+func (s *sendScheduler) sendOnLane(now coflow.Time, out *Outbound) (opens coflow.Time) {
+	opens = s.lanes.grantLane(now, &out.flow, out.lane.Limits[lane.Credit])
 	if opens <= now {
-		h.LookOut(now, out)
+		s.lookOut(now, out)
 	}
 	return opens
 }
 
 // returnLaneCredit is returnCredit for a lane. It also takes back the grants that TCP has not used, as after a loss, or
 // they would all leave together when the path heals. Such a lane keeps a segment, by which it shows when it can go on.
-func (h *Host) returnLaneCredit(now coflow.Time, out *Outbound) {
+func (s *sendScheduler) returnLaneCredit(now coflow.Time, out *Outbound) {
 	l := out.lane
 	stuck := l.unsent > 0
 	kept := max(l.Limits[lane.Send], out.offset)
@@ -106,34 +108,34 @@ func (h *Host) returnLaneCredit(now coflow.Time, out *Outbound) {
 		out.publishTerms(kept - out.offset) // The kernel would ask again at once.
 	case out.gated.Probed() || now-out.movedAt >= probeAllAfter:
 		kept = out.offset + out.least()
-		h.gates[coflow.Egress].ProbeFor(now, &out.gated, out.Peer, out.least())
+		s.gate.ProbeFor(now, &out.gated, out.Peer, out.least())
 	}
 	l.isStuck = stuck
-	h.returnBeyond(now, out, kept)
+	s.returnBeyond(now, out, kept)
 	out.creditAt = now
-	h.LookOut(now, out)
+	s.lookOut(now, out)
 }
 
 // returnBeyond gives up a lane's asks, credit and grants beyond an offset.
-func (h *Host) returnBeyond(now coflow.Time, out *Outbound, kept coflow.Bytes) {
+func (s *sendScheduler) returnBeyond(now coflow.Time, out *Outbound, kept coflow.Bytes) {
 	l := out.lane
 	if max(l.Limits[lane.Ask], l.Limits[lane.Credit], l.Limits[lane.Send]) <= kept {
 		return
 	}
 	if n := l.Return(kept); n > 0 {
-		h.gates[coflow.Egress].Refund(&out.gated, n)
+		s.gate.Refund(&out.gated, n)
 	}
 	l.relayed[1] = 0 // The same ask is news in another epoch.
 	if !l.InBand {
-		h.scheduleRelay(out)
+		s.scheduleRelay(out)
 	}
 	out.askState = trying
-	h.LookOut(now, out)
+	s.lookOut(now, out)
 }
 
-func (h *Host) scheduleRelay(out *Outbound) {
+func (s *sendScheduler) scheduleRelay(out *Outbound) {
 	out.lane.relayDue = true
-	h.scheduleAsk(out)
+	s.scheduleAsk(out)
 }
 
 // describeLane completes a sender's message.
@@ -158,25 +160,25 @@ func (out *Outbound) describeLane(m *wire.Message) {
 }
 
 // resumeLane has the flow say again what its receiver may have missed.
-func (h *Host) resumeLane(now coflow.Time, out *Outbound, receiver uint64) {
+func (s *Sender) resumeLane(now coflow.Time, out *Outbound, receiver uint64) {
 	l := out.lane
 	if l.receiver != 0 && l.receiver != receiver { // It would count the flow's bytes again.
-		h.failOutbound(now, out, fmt.Errorf("%w: its receiver has restarted", ErrAborted))
+		s.fail(now, out, fmt.Errorf("%w: its receiver has restarted", ErrAborted))
 		return
 	}
 	l.receiver = receiver
 	l.relayed = [2]coflow.Bytes{}
 	if l.announced > 0 || l.released || out.fin {
-		h.scheduleAsk(out)
+		s.sched.scheduleAsk(out)
 	}
-	h.LookOut(now, out)
+	s.sched.lookOut(now, out)
 }
 
 // hearLaneReceiver takes a Credit or an Ack.
-func (h *Host) hearLaneReceiver(now coflow.Time, out *Outbound, m *wire.Message) {
+func (s *sendScheduler) hearLaneReceiver(now coflow.Time, out *Outbound, m *wire.Message) {
 	if m.Flags&wire.Ping != 0 {
 		out.lane.relayDue = out.lane.relayDue || m.Text != ""
-		h.scheduleAsk(out)
+		s.scheduleAsk(out)
 	}
 	if !out.usesLane() {
 		return
@@ -184,46 +186,46 @@ func (h *Host) hearLaneReceiver(now coflow.Time, out *Outbound, m *wire.Message)
 	if m.Text != "" {
 		out.lane.Hear(m.Text)
 	}
-	h.LookOut(now, out)
+	s.lookOut(now, out)
 	if m.Flags&wire.Recall != 0 {
-		h.returnStanding(now, out)
+		s.returnStanding(now, out)
 	}
 	if m.Flags&wire.Probe != 0 && out.hasUngrantedCredit() {
-		h.gates[coflow.Egress].ProbeFor(now, &out.gated, out.Peer, out.least())
+		s.gate.ProbeFor(now, &out.gated, out.Peer, out.least())
 	}
 }
 
-// reviewOutboundLane announces the flow's bytes, and repeats the signal of a lane that stands still, which may have been lost.
-func (h *Host) reviewOutboundLane(now coflow.Time, out *Outbound) {
+// reviewLane announces the flow's bytes, and repeats the signal of a lane that stands still, which may have been lost.
+func (s *sendScheduler) reviewLane(now coflow.Time, out *Outbound) {
 	l := out.lane
 	if l.Own != l.announced {
-		h.scheduleAsk(out)
+		s.scheduleAsk(out)
 	} else {
-		h.owe(&out.flow, 0)
+		s.lanes.owe(&out.flow, 0)
 	}
-	if h.mustRepeatAsk(now, out) {
-		h.scheduleRelay(out)
+	if s.mustRepeatAsk(now, out) {
+		s.scheduleRelay(out)
 	}
-	if h.mustAskForProbe(now, out) {
+	if s.mustAskForProbe(now, out) {
 		l.probeDue, out.coflow.probeAskedAt = true, now
-		h.scheduleAsk(out)
+		s.scheduleAsk(out)
 	}
-	if h.reviewStanding(now, &out.flow) {
-		h.returnStanding(now, out)
+	if s.lanes.standing.review(now, &out.flow) {
+		s.returnStanding(now, out)
 	}
 }
 
 // mustAskForProbe reports whether a lane is to say that its whole coflow stands still on this port. No receiver can tell that
 // coflow from those that move towards other hosts, and a crowded port has no time for each receiver's probes of them all.
-func (h *Host) mustAskForProbe(now coflow.Time, out *Outbound) bool {
-	return out.backlogged && out.credit == 0 && out.readerState != resting && now-out.coflow.probeAskedAt >= probeAfter &&
-		h.gates[coflow.Egress].LacksProbe(&out.gated, now-probeAfter-probeAllAfter)
+func (s *sendScheduler) mustAskForProbe(now coflow.Time, out *Outbound) bool {
+	return out.backlogged() && out.credit == 0 && out.readerState != resting && now-out.coflow.probeAskedAt >= probeAfter &&
+		s.gate.LacksProbe(&out.gated, now-probeAfter-probeAllAfter)
 }
 
 // mustRepeatAsk is sparing, since nearly all lanes that stand still merely wait for their turns. One is in no hurry while
 // others of its coflow move.
-func (h *Host) mustRepeatAsk(now coflow.Time, out *Outbound) bool {
-	c, book := out.coflow, &h.lanes
+func (s *sendScheduler) mustRepeatAsk(now coflow.Time, out *Outbound) bool {
+	c := out.coflow
 	waited := now - max(out.movedAt, out.backloggedAt)
 	stalls := min(waited, now-c.stirredAt) >= gate.ReviewPeriod/2 && c.askRepeatedAt != now
 	room := gate.ReviewPeriod
@@ -232,43 +234,43 @@ func (h *Host) mustRepeatAsk(now coflow.Time, out *Outbound) bool {
 	} else if out.lane.relayed[0] <= out.offset { // Its receiver may know of no bytes, and then would never probe it.
 		room += min(waited, inquiryPeriod)
 	}
-	if !out.backlogged || !stalls && waited < inquiryPeriod || !out.lane.mustRelay(lane.Ask) || book.repeatsPaidAt-now > room {
+	if !out.backlogged() || !stalls && waited < inquiryPeriod || !out.lane.mustRelay(lane.Ask) || s.repeatsPaidAt-now > room {
 		return false
 	}
 	c.askRepeatedAt = now
-	book.repeatsPaidAt = max(book.repeatsPaidAt, now) + (h.gateTerms.Capacity * repeatsShare).Time(wire.PeerHeader)
+	s.repeatsPaidAt = max(s.repeatsPaidAt, now) + (s.terms.GateCapacity() * repeatsShare).Time(wire.PeerHeader)
 	return true
 }
 
-func (h *Host) returnStanding(now coflow.Time, out *Outbound) {
+func (s *sendScheduler) returnStanding(now coflow.Time, out *Outbound) {
 	if l := out.lane; max(l.Limits[lane.Credit], l.Limits[lane.Send]) > out.ready {
-		h.returnBeyond(now, out, out.ready)
+		s.returnBeyond(now, out, out.ready)
 	}
 }
 
 // ReleaseLane says that the flow will end with the bytes that are written now. Its receiver may then confirm it before FinishLane.
-func (h *Host) ReleaseLane(now coflow.Time, out *Outbound) {
+func (s *Sender) ReleaseLane(now coflow.Time, out *Outbound) {
 	if out.usesLane() && !out.lane.released {
 		out.lane.released = true
-		h.LookOut(now, out)
-		h.scheduleAsk(out)
+		s.sched.lookOut(now, out)
+		s.sched.scheduleAsk(out)
 	}
 }
 
 // FinishLane says that a flow has sent all its bytes, and how many those were.
-func (h *Host) FinishLane(now coflow.Time, out *Outbound, size coflow.Bytes) {
+func (s *Sender) FinishLane(now coflow.Time, out *Outbound, size coflow.Bytes) {
 	if out.usesLane() {
-		h.closeOutboundLane(now, out)
+		s.sched.closeLane(now, out)
 		out.offset = size
 		out.dropCredit()
-		h.supply(now, out, size, true)
+		s.supply(now, out, size, true)
 	}
 }
 
-func (h *Host) closeOutboundLane(now coflow.Time, out *Outbound) {
+func (s *sendScheduler) closeLane(now coflow.Time, out *Outbound) {
 	if out.usesLane() {
-		h.LookOut(now, out)
-		h.countUnsent(out.lane, 0, false)
-		h.closeLane(now, &out.flow)
+		s.lookOut(now, out)
+		s.countUnsent(out.lane, 0, false)
+		s.lanes.close(now, &out.flow)
 	}
 }

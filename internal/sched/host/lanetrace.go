@@ -18,42 +18,42 @@ type laneTrace struct {
 }
 
 // traceLook tells of the lane's newest State, before the flow has taken that in.
-func (h *Host) traceLook(now coflow.Time, f *flow) {
-	if h.config.Trace == nil {
+func (p *lanePort) traceLook(now coflow.Time, f *flow) {
+	if p.config.Trace == nil {
 		return
 	}
-	l, at := f.lane, h.whileLent(now)
+	l, at := f.lane, p.whileLent(now)
 	offset, spent := f.offset, l.Spent
 	end := min(l.Moved, offset+l.traced.granted+spent) // The rest was the floor's, or granted to the lane's last flow.
 	if timed, is := l.Lane.(lane.Timed); is && end > offset {
 		for _, d := range timed.Departures(now) {
 			n := max(min(d.Moved, end)-offset, 0)
 			lacking := max(n-l.traced.granted, 0)
-			h.traceGrant(min(d.At, at), f, lacking)
-			h.traceMove(h.whileLent(d.At), f, offset, n) // After a long pause the kernel remembers only the floor's bytes.
+			p.traceGrant(min(d.At, at), f, lacking)
+			p.traceMove(p.whileLent(d.At), f, offset, n) // After a long pause the kernel remembers only the floor's bytes.
 			offset, spent = offset+n, spent-lacking
 		}
 	}
-	h.traceGrant(at, f, spent)
+	p.traceGrant(at, f, spent)
 	if l.Returned > 0 {
-		h.traceBytes(max(at, l.traced.latest), trace.Returned, f.side, f, 0, l.Returned)
+		p.traceBytes(max(at, l.traced.latest), trace.Returned, f, 0, l.Returned)
 	}
-	h.traceMove(at, f, offset, end-offset)
+	p.traceMove(at, f, offset, end-offset)
 }
 
 // whileLent is the latest time, up to some other, at which the kernel could grant. This agent may have been paused since.
-func (h *Host) whileLent(at coflow.Time) coflow.Time { return min(at, h.lanes.lentUntil) }
+func (p *lanePort) whileLent(at coflow.Time) coflow.Time { return min(at, p.book.lentUntil) }
 
-func (h *Host) traceGrant(at coflow.Time, f *flow, n coflow.Bytes) {
+func (p *lanePort) traceGrant(at coflow.Time, f *flow, n coflow.Bytes) {
 	if t := &f.lane.traced; n > 0 {
 		t.granted, t.latest = t.granted+n, max(t.latest, at)
-		h.traceBytes(at, trace.Granted, f.side, f, 0, n)
+		p.traceBytes(at, trace.Granted, f, 0, n)
 	}
 }
 
-func (h *Host) traceMove(at coflow.Time, f *flow, offset, n coflow.Bytes) {
+func (p *lanePort) traceMove(at coflow.Time, f *flow, offset, n coflow.Bytes) {
 	if t := &f.lane.traced; n > 0 {
 		t.granted, t.latest = t.granted-n, max(t.latest, at)
-		h.traceBytes(t.latest, [2]trace.Kind{coflow.Egress: trace.Sent, coflow.Ingress: trace.Received}[f.side], f.side, f, offset, n)
+		p.traceBytes(t.latest, [2]trace.Kind{coflow.Egress: trace.Sent, coflow.Ingress: trace.Received}[f.side], f, offset, n)
 	}
 }

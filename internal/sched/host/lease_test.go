@@ -13,7 +13,7 @@ func TestTheFloorFollowsTheNewestSetup(t *testing.T) {
 	s := newTestNet(t, 1)
 	a := s.hosts[0]
 	learn := func(v wire.SetupVersion, capacity coflow.Rate) {
-		a.Learn(s.now, Setup{v, coflow.DefaultSettings(), capacity})
+		a.Learn(s.now, Setup{Version: v, Settings: coflow.DefaultSettings(), Capacity: capacity})
 	}
 	want := func(when string, capacity coflow.Rate) {
 		t.Helper()

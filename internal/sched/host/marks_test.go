@@ -56,7 +56,7 @@ func (c *incast) openFlows() {
 	for range 5 {
 		f := &incastFlow{key: numbered(coflow.FlowID(len(c.flows))), sender: c.hosts[1+c.dice.IntN(3)]}
 		var err error
-		f.out, err = f.sender.Open(c.now, ticket, f.key, 0, 0, "")
+		f.out, err = f.sender.Sender.Open(c.now, ticket, f.key, 0, 0, "")
 		if err != nil {
 			c.t.Fatal(err)
 		}
@@ -67,11 +67,11 @@ func (c *incast) openFlows() {
 
 func (c *incast) attach(f *incastFlow) {
 	var err error
-	f.in, err = c.hosts[0].Attach(c.now, ticket, f.key, f.held, coflow.GB)
+	f.in, err = c.hosts[0].Receiver.Attach(c.now, ticket, f.key, f.held, coflow.GB)
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	c.hosts[0].Proven(f.in)
+	c.hosts[0].Counts.Proven(f.in)
 }
 
 // move has the writers write, in bursts of up to so many bytes.
@@ -81,7 +81,7 @@ func (c *incast) move(span time.Duration, burst int) {
 			if burst > 0 && c.dice.IntN(20) == 0 {
 				f.written += coflow.Bytes(c.dice.IntN(burst))
 			}
-			f.sender.Supply(c.now, f.out, f.written, false)
+			f.sender.Sender.Supply(c.now, f.out, f.written, false)
 			if len(f.transit) > 0 && c.dice.IntN(3) == 0 {
 				c.handOver(f)
 			}
@@ -211,18 +211,18 @@ func TestSavedMarksAreHandedOnAndToldToEachLeader(t *testing.T) {
 		var saved []counts.Saved
 		var want coflow.Bytes
 		for life := range coflow.FlowID(20) {
-			_, before := h.SaveAcks()
+			_, before := h.Acks.Save()
 			size := coflow.Bytes(1000 + life)
 			s.flow(numbered(life), 0, 1, size, coflow.GB)
 			s.flow(numbered(coflow.FirstTunnelFlow+life), 0, 1, size, coflow.GB)
 			want += 2 * size
 			s.run(10 * ms)
-			if _, version := h.SaveAcks(); version <= before {
+			if _, version := h.Acks.Save(); version <= before {
 				t.Fatalf("the version stayed at %d, so a new mark would not be written", version)
 			}
-			saved = h.SaveMarks(saved)
+			saved = h.Counts.AppendUnsaved(saved)
 			if life%5 == 0 {
-				saved = h.AllMarks()
+				saved = h.Counts.All()
 			}
 
 			s.breakLink(0, 1)
@@ -230,7 +230,7 @@ func TestSavedMarksAreHandedOnAndToldToEachLeader(t *testing.T) {
 				a.incarnation++
 				a.start()
 			}
-			h.RestoreMarks(s.now, saved)
+			h.Counts.Restore(s.now, saved)
 			for range 2 {
 				h.reports = nil
 				h.LeaderChanged(s.now)
@@ -255,18 +255,18 @@ func TestTunnelsBetweenTwoAgentsShareOneMark(t *testing.T) {
 		s.run(2 * ms)
 	}
 	s.run(2 * Heartbeat)
-	if both, one := markedIn(s.hosts...), s.hosts[1].marked(); both != 3*tunnels*size || one != 2*tunnels*size || s.hosts[0].counts.Len() != 3 {
-		t.Errorf("both hosts count %d bytes, and one %d; the other keeps %d marks", both, one, s.hosts[0].counts.Len())
+	if both, one := markedIn(s.hosts...), s.hosts[1].marked(); both != 3*tunnels*size || one != 2*tunnels*size || s.hosts[0].Counts.keeper.Len() != 3 {
+		t.Errorf("both hosts count %d bytes, and one %d; the other keeps %d marks", both, one, s.hosts[0].Counts.keeper.Len())
 	}
 }
 
 func TestAnInventedOffsetRaisesNoMark(t *testing.T) {
 	const invented, size = coflow.GB, 1000
 	s := newTestNet(t, 2)
-	out, err := s.hosts[0].TakeOver(s.now, ticket, first, 1, invented, "")
+	out, err := s.hosts[0].Sender.TakeOver(s.now, ticket, first, 1, invented, "")
 	if err == nil {
-		s.hosts[0].Supply(s.now, out, invented+size, false)
-		_, err = s.hosts[1].Attach(s.now, ticket, first, invented, 2*invented)
+		s.hosts[0].Sender.Supply(s.now, out, invented+size, false)
+		_, err = s.hosts[1].Receiver.Attach(s.now, ticket, first, invented, 2*invented)
 	}
 	s.run(2 * Heartbeat)
 	if got := markedIn(s.hosts...); err != nil || got != size {
@@ -277,14 +277,14 @@ func TestAnInventedOffsetRaisesNoMark(t *testing.T) {
 func TestMarksAreBoundedForEachTenantUntilALeaderHasSavedThem(t *testing.T) {
 	s := newTestNet(t, 2)
 	sender := s.hosts[0]
-	sender.counts = counts.New(sender.id, sender.incarnation, 10)
+	sender.Counts.keeper = counts.New(sender.id, sender.incarnation, 10)
 	for id := range coflow.FlowID(10) {
 		out := s.flow(numbered(id), 0, 1, 1000, coflow.GB)
 		s.run(ms)
-		sender.AbortSend(s.now, out, "")
+		sender.Sender.Abort(s.now, out, "")
 	}
 	s.run(counts.KeptFor + time.Second)
-	if _, err := sender.Open(s.now, ticket, numbered(10), 1, 0, ""); !errors.Is(err, ErrTooManyFlows) {
+	if _, err := sender.Sender.Open(s.now, ticket, numbered(10), 1, 0, ""); !errors.Is(err, ErrTooManyFlows) {
 		t.Errorf("with no leader, one more flow got %v", err)
 	}
 	s.tenant++
@@ -294,14 +294,14 @@ func TestMarksAreBoundedForEachTenantUntilALeaderHasSavedThem(t *testing.T) {
 	s.run(time.Second)
 	sender.lease(func(*wire.Lease) {})
 	s.run(Heartbeat)
-	if sender.counts.Len() != 10 {
-		t.Errorf("%d marks are left just after a leader has asked for all", sender.counts.Len())
+	if sender.Counts.keeper.Len() != 10 {
+		t.Errorf("%d marks are left just after a leader has asked for all", sender.Counts.keeper.Len())
 	}
 	s.run(counts.KeptFor)
 	sender.lease(func(*wire.Lease) {})
 	s.run(Heartbeat)
-	if _, err := sender.Open(s.now, ticket, numbered(10), 1, 0, ""); err != nil || sender.counts.Len() != 0 {
-		t.Errorf("%d marks are left, and one more flow got %v", sender.counts.Len(), err)
+	if _, err := sender.Sender.Open(s.now, ticket, numbered(10), 1, 0, ""); err != nil || sender.Counts.keeper.Len() != 0 {
+		t.Errorf("%d marks are left, and one more flow got %v", sender.Counts.keeper.Len(), err)
 	}
 }
 
@@ -310,7 +310,7 @@ func TestABacklogOfMarksIsSpreadOverReportsThatSaySo(t *testing.T) {
 	s := newTestNet(t, 1)
 	h := s.hosts[0]
 	for range marks {
-		h.MarkSent(s.now, ticket, h.NewMark(s.now, ticket), 0, 1, true)
+		h.Counts.SentInPlace(s.now, ticket, h.Counts.NewNumber(s.now, ticket), 0, 1, true)
 	}
 	for range 2 {
 		h.reports = nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/meter"
 )
 
 func TestAFloodOfOpensAndAbortsKeepsToItsShareAndDelaysNoOtherTenant(t *testing.T) {
@@ -23,13 +24,13 @@ func TestAFloodOfOpensAndAbortsKeepsToItsShareAndDelaysNoOtherTenant(t *testing.
 	for end := s.now + span; s.now < end; s.run(1) {
 		for range 3 {
 			flows++
-			out, err := a.Open(s.now, flooder, coflow.FlowKey{Coflow: 8, Flow: flows}, 1, 0, "")
+			out, err := a.Sender.Open(s.now, flooder, coflow.FlowKey{Coflow: 8, Flow: flows}, 1, 0, "")
 			if err != nil {
 				refused = errors.Is(err, ErrTooManyFlows)
 				continue
 			}
 			a.Step(s.now)
-			a.AbortSend(s.now, out, reason)
+			a.Sender.Abort(s.now, out, reason)
 		}
 		for _, p := range s.inFlight {
 			if p.from == 0 {
@@ -37,7 +38,7 @@ func TestAFloodOfOpensAndAbortsKeepsToItsShareAndDelaysNoOtherTenant(t *testing.
 			}
 		}
 	}
-	if most := (capacity * meteredShare).Over(span + meteredBurst); sent > most*11/10 || !refused {
+	if most := (capacity * meter.Share).Over(span + meter.Burst); sent > most*11/10 || !refused {
 		t.Errorf("%d bytes were sent, where %d are allowed; the flood was refused in the end: %v", sent, most, refused)
 	}
 	s.flow(first, 0, 1, 0, coflow.MB)
@@ -50,11 +51,11 @@ func TestAFloodOfOpensAndAbortsKeepsToItsShareAndDelaysNoOtherTenant(t *testing.
 func TestAnAbortIsRepeatedAfterEachLostLinkUntilItsCoflowEnds(t *testing.T) {
 	s := newTestNet(t, 2)
 	a := s.hosts[0]
-	a.AbortSend(s.now, s.flow(first, 0, 1, 10, coflow.MB), "the task failed")
+	a.Sender.Abort(s.now, s.flow(first, 0, 1, 10, coflow.MB), "the task failed")
 	for range 2 {
 		s.breakLink(0, 1)
 		s.hosts[1].start()
-		if _, err := s.hosts[1].Attach(s.now, ticket, first, 0, coflow.MB); err != nil {
+		if _, err := s.hosts[1].Receiver.Attach(s.now, ticket, first, 0, coflow.MB); err != nil {
 			t.Fatal(err)
 		}
 		s.run(2 * inquiryPeriod)
@@ -62,7 +63,7 @@ func TestAnAbortIsRepeatedAfterEachLostLinkUntilItsCoflowEnds(t *testing.T) {
 	}
 	a.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: coflow.Cancelled}} })
 	s.run(2 * inquiryPeriod)
-	if len(a.abortsOf) > 0 {
+	if len(a.Sender.aborts.kept) > 0 {
 		t.Error("the abort outlives its coflow")
 	}
 }
@@ -73,13 +74,13 @@ func TestAFlowThatWasLongMissedGoesOnIfItsOtherEndIsBack(t *testing.T) {
 		a.config.PeerTimeout = lastChance + time.Second
 	}
 	out := s.flow(first, 0, 1, 10, coflow.MB)
-	in := s.hosts[1].inbound.byKey[first]
+	in := s.hosts[1].Receiver.flows.byKey[first]
 	for range 2 { // before the two have heard of each other, and after
 		s.hosts[0].MissedBefore(s.now, out, time.Hour)
 		s.hosts[1].MissedBefore(s.now, in, time.Hour)
 		s.run(lastChance + time.Second)
 	}
-	s.hosts[1].Confirm(s.now, in)
+	s.hosts[1].Receiver.Confirm(s.now, in)
 	s.run(ms)
 	s.wantEnd(0, first, nil)
 }
@@ -96,7 +97,7 @@ func TestNoFlowTimesOutWhileItsCoflowIsBeingOpenedAgain(t *testing.T) {
 			key := func(id int) coflow.FlowKey { return coflow.FlowKey{Coflow: first.Coflow, Flow: coflow.FlowID(id)} }
 			for id := range flows {
 				out := s.flow(key(id), 0, 1, 0, coflow.MB)
-				s.hosts[0].Supply(s.now, out, 0, false)
+				s.hosts[0].Sender.Supply(s.now, out, 0, false)
 			}
 			s.run(10 * ms)
 			s.breakLink(0, 1)
@@ -108,12 +109,12 @@ func TestNoFlowTimesOutWhileItsCoflowIsBeingOpenedAgain(t *testing.T) {
 				var err error
 				switch restarted {
 				case 0:
-					_, err = s.hosts[0].TakeOver(s.now, ticket, key(id), 1, 0, "")
+					_, err = s.hosts[0].Sender.TakeOver(s.now, ticket, key(id), 1, 0, "")
 				case 1:
 					var in *Inbound
-					in, err = s.hosts[1].Attach(s.now, ticket, key(id), 0, coflow.MB)
-					s.hosts[1].ExpectSender(in, 0)
-					s.hosts[1].ExpectWriter(s.now, in, 1)
+					in, err = s.hosts[1].Receiver.Attach(s.now, ticket, key(id), 0, coflow.MB)
+					s.hosts[1].Receiver.ExpectSender(in, 0)
+					s.hosts[1].Receiver.ExpectWriter(s.now, in, 1)
 				}
 				if err != nil {
 					t.Fatal(err)
@@ -140,11 +141,11 @@ func TestOneTenantsAbortsMakeNobodyForgetAnothers(t *testing.T) {
 	s := newTestNet(t, 2)
 	a := s.hosts[0]
 	abort := func(t coflow.Ticket, id coflow.FlowID) {
-		out, err := a.Open(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: id}, 1, 0, "")
+		out, err := a.Sender.Open(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: id}, 1, 0, "")
 		if err != nil {
 			s.t.Fatal(err)
 		}
-		a.AbortSend(s.now, out, strings.Repeat("x", 2000))
+		a.Sender.Abort(s.now, out, strings.Repeat("x", 2000))
 	}
 	abort(ticket, first.Flow)
 	s.run(ms)
@@ -154,7 +155,7 @@ func TestOneTenantsAbortsMakeNobodyForgetAnothers(t *testing.T) {
 			s.run(100 * ms)
 		}
 	}
-	if _, err := s.hosts[1].Attach(s.now, ticket, first, 0, coflow.MB); !errors.Is(err, ErrAborted) {
+	if _, err := s.hosts[1].Receiver.Attach(s.now, ticket, first, 0, coflow.MB); !errors.Is(err, ErrAborted) {
 		t.Errorf("the reader of a flow that was aborted got %v", err)
 	}
 }
@@ -167,17 +168,17 @@ func TestTheAbortsOfAWideTaskAreAllRepeated(t *testing.T) {
 			s := newTestNet(t, 3)
 			a := s.hosts[0]
 			for id := range c.flood {
-				out, err := a.Open(s.now, coflow.Ticket{Coflow: 8, Tenant: 2, Weight: 1}, coflow.FlowKey{Coflow: 8, Flow: id}, 2, 0, "")
+				out, err := a.Sender.Open(s.now, coflow.Ticket{Coflow: 8, Tenant: 2, Weight: 1}, coflow.FlowKey{Coflow: 8, Flow: id}, 2, 0, "")
 				if err != nil {
 					t.Fatal(err)
 				}
-				a.AbortSend(s.now, out, "")
+				a.Sender.Abort(s.now, out, "")
 			}
 			s.run(time.Second)
 			for id := range c.flows {
-				a.AbortSend(s.now, s.flow(coflow.FlowKey{Coflow: first.Coflow, Flow: id}, 0, 1, 10, coflow.MB), "the task failed")
+				a.Sender.Abort(s.now, s.flow(coflow.FlowKey{Coflow: first.Coflow, Flow: id}, 0, 1, 10, coflow.MB), "the task failed")
 			}
-			if kept := len(a.abortsOf[2]); kept > abortsPool {
+			if kept := len(a.Sender.aborts.kept[2]); kept > abortsPool {
 				t.Errorf("%d of the flood's aborts are kept", kept)
 			}
 			s.breakLink(0, 1)
@@ -197,7 +198,7 @@ func TestACoflowThatHasStalledAtTheMeterOpensOneFlowAtATime(t *testing.T) {
 	var all [coflows][]*Outbound
 	for c := range coflow.ID(coflows) {
 		for f := range coflow.FlowID(flows) {
-			out, err := a.Open(s.now, coflow.Ticket{Coflow: 100 + c, Tenant: 2, Weight: 1}, coflow.FlowKey{Coflow: 100 + c, Flow: f}, 1, 0, "")
+			out, err := a.Sender.Open(s.now, coflow.Ticket{Coflow: 100 + c, Tenant: 2, Weight: 1}, coflow.FlowKey{Coflow: 100 + c, Flow: f}, 1, 0, "")
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -218,7 +219,7 @@ func TestACoflowThatHasStalledAtTheMeterOpensOneFlowAtATime(t *testing.T) {
 			t.Fatalf("coflow %d has opened no flow", c)
 		}
 	}
-	if most := coflows + 1 + int((capacity*meteredShare).Over(span+meteredBurst)/wire.PeerHeader); opened > most {
+	if most := coflows + 1 + int((capacity*meter.Share).Over(span+meter.Burst)/wire.PeerHeader); opened > most {
 		t.Errorf("%d flows have opened, where %d may", opened, most)
 	}
 }

@@ -28,14 +28,14 @@ func (in *Inbound) isWatchedForNaps(now coflow.Time, n coflow.Bytes) bool {
 	return inTurn && reserved <= in.offset+n || (inTurn || napped) && now >= in.naps.askAt
 }
 
-func (h *Host) askServedReaders(now coflow.Time) {
-	for _, in := range h.served {
+func (pr *prober) askServedReaders(now coflow.Time) {
+	for _, in := range pr.served {
 		if !in.ended && in.mayHaveUnread() && in.readerAskedAt == 0 {
-			h.askReader(now, in)
+			pr.askReader(now, in)
 		}
 	}
-	clear(h.served)
-	h.served = h.served[:0]
+	clear(pr.served)
+	pr.served = pr.served[:0]
 }
 
 // countNap adds the time for which the reader has owed an answer.

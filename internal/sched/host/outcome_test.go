@@ -9,6 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
+	"github.com/shufflefair/shufflefair/internal/sched/host/outcome"
 )
 
 func liveHeap() int64 {
@@ -26,9 +27,9 @@ func TestAFloodOfAbortsTakesBoundedMemoryAndSparesOtherTenants(t *testing.T) {
 		t := ticket
 		t.Tenant = tenant
 		t.Coflow = key.Coflow
-		in, err := h.Attach(s.now, t, key, 0, 1)
+		in, err := h.Receiver.Attach(s.now, t, key, 0, 1)
 		if err == nil {
-			h.AbortReceive(s.now, in, reason)
+			h.Receiver.Abort(s.now, in, reason)
 		}
 		return err
 	}
@@ -45,7 +46,7 @@ func TestAFloodOfAbortsTakesBoundedMemoryAndSparesOtherTenants(t *testing.T) {
 		h.reports = nil
 		s.run(gate.ReviewPeriod / 10)
 	}
-	if grown := liveHeap() - before; grown > outcomeBudget*3/2 {
+	if grown := liveHeap() - before; grown > outcome.Budget*3/2 {
 		t.Errorf("the host has grown by %d MB", grown>>20)
 	}
 	if oldest, newest := abort(honest, first), abort(flooder, last); !errors.Is(oldest, ErrAborted) || !errors.Is(newest, ErrAborted) {
@@ -57,13 +58,13 @@ func TestTenantsTogetherCannotMakeAHostRememberFlowsWithoutEnd(t *testing.T) {
 	const most = 64
 	s := newTestNet(t, 1)
 	h := s.hosts[0]
-	h.ackLogs = acklog.New(h.id, most)
+	h.Acks.logs = acklog.New(h.id, most)
 	for tenant := range coflow.Tenant(5) {
 		t := ticket
 		t.Tenant = tenant
 		t.Coflow = coflow.ID(1 + tenant)
 		for id := range coflow.FlowID(most) {
-			h.Reconfirm(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: id}, 1, 0)
+			h.Receiver.Reconfirm(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: id}, 1, 0)
 		}
 	}
 	s.run(Heartbeat)

@@ -67,9 +67,9 @@ func TestAnImpairedPeerIsGradedAndRecovers(t *testing.T) {
 			h := s.hosts[0]
 			want := func(health gate.Health, healthy coflow.Rate) {
 				due := func(from coflow.ID) coflow.Rate {
-					return h.due(&h.inbound.byKey[coflow.FlowKey{Coflow: from}].flow) / port
+					return h.due(&h.Receiver.flows.byKey[coflow.FlowKey{Coflow: from}].flow) / port
 				}
-				if got := h.peer(2).Health(s.now); got != health || due(1) != healthy || due(2) != 0.05 {
+				if got := h.Host.net.peer(2).Health(s.now); got != health || due(1) != healthy || due(2) != 0.05 {
 					t.Fatalf("%s, at %v: the health is %d and the flows are due %g and %g, want %d, %g and 0.05",
 						name, s.now, got, due(1), due(2), health, healthy)
 				}
@@ -135,10 +135,10 @@ func contest(t *testing.T, a impairment, terms terms, underdog coflow.Host, part
 	}
 	s.runImpaired(a, warmUp, func() {})
 	h := s.hosts[0]
-	if h.terms.Floor != terms.floor {
-		t.Fatalf("it is at the floor: %t", h.terms.Floor)
+	if h.terms.AtFloor() != terms.floor {
+		t.Fatalf("it is at the floor: %t", h.terms.AtFloor())
 	}
-	flows := [...]*flow{coflow.Egress: &h.outbound.byKey[key].flow, coflow.Ingress: &h.inbound.byKey[coflow.FlowKey{Coflow: key.Coflow, Flow: 1}].flow}
+	flows := [...]*flow{coflow.Egress: &h.Sender.flows.byKey[key].flow, coflow.Ingress: &h.Receiver.flows.byKey[coflow.FlowKey{Coflow: key.Coflow, Flow: 1}].flow}
 	before := [...]coflow.Bytes{flows[0].offset, flows[1].offset}
 	due := [2]coflow.Bytes{}
 	s.runImpaired(a, length, func() {
@@ -166,7 +166,7 @@ func TestAHostShrinksItsWindowOnlyWhileItsOwnMessagesAreLate(t *testing.T) {
 		"one of its peers is": {2, late, time.Second, creditWindow},
 	} {
 		s := giants(t, 4)
-		window := func() time.Duration { return s.hosts[0].portWindow(coflow.Ingress, gate.BulkClass, creditWindow) }
+		window := func() time.Duration { return s.hosts[0].Receiver.sched.window.allowed(gate.BulkClass, creditWindow) }
 		s.hosts[c.host].delay = c.away
 		s.run(c.length)
 		if braking := s.hosts[0].Stats(s.now).Braking; window() != c.window || braking > 0 != (c.window < creditWindow) {
@@ -194,7 +194,7 @@ func TestAHostWhosePathsHaveGrownLongerKeepsItsPort(t *testing.T) {
 func TestASlowHostStillServesSmallCoflowsAndTheSlice(t *testing.T) {
 	s := giants(t, 1)
 	s.run(10 * time.Second)
-	giant := s.hosts[1].outbound.all[0]
+	giant := s.hosts[1].Sender.flows.all[0]
 	s.hosts[0].delay = 5 * ms
 	s.run(time.Second)
 	s.tenant = 1
@@ -216,11 +216,11 @@ func TestRoundTripsAreTimedAcrossTheWrapOfAStamp(t *testing.T) {
 	ours := s.hosts[0]
 	theirs := s.hosts[1]
 	var there, back wire.Message
-	ours.transmit(wrap-ms, 1, ours.peer(1), &there, nil)
-	theirs.peer(0).Hear(time.Hour, &there, &health.QueueDelay{})
-	theirs.transmit(time.Hour+kept, 0, theirs.peer(0), &back, nil)
-	ours.peer(1).Hear(wrap-ms+kept+trip, &back, &health.QueueDelay{})
-	if got := ours.peer(1).RTT.Smoothed; got != trip {
+	ours.Host.net.transmit(wrap-ms, 1, ours.Host.net.peer(1), &there, nil)
+	theirs.Host.net.peer(0).Hear(time.Hour, &there, &health.QueueDelay{})
+	theirs.Host.net.transmit(time.Hour+kept, 0, theirs.Host.net.peer(0), &back, nil)
+	ours.Host.net.peer(1).Hear(wrap-ms+kept+trip, &back, &health.QueueDelay{})
+	if got := ours.Host.net.peer(1).RTT.Smoothed; got != trip {
 		t.Errorf("timed %v, want %v", got, trip)
 	}
 }
@@ -238,7 +238,7 @@ func TestABriefPauseShrinksNoWindow(t *testing.T) {
 
 func TestAFlowOnASlowPathKeepsItsShare(t *testing.T) {
 	s := giants(t, 2)
-	far := &s.hosts[0].inbound.byKey[coflow.FlowKey{Coflow: 2}].gated
+	far := &s.hosts[0].Receiver.flows.byKey[coflow.FlowKey{Coflow: 2}].gated
 	for _, roundTrip := range []time.Duration{40 * ms, 200 * ms, 0} {
 		s.hosts[2].delay = roundTrip / 2
 		s.run(3 * time.Second)
@@ -250,7 +250,7 @@ func TestAFlowOnASlowPathKeepsItsShare(t *testing.T) {
 
 func TestAPeerThatKeepsPausingLeavesTheSliceToTheOthers(t *testing.T) {
 	s := giants(t, 2)
-	healthy := &s.hosts[0].inbound.byKey[coflow.FlowKey{Coflow: 1}].flow
+	healthy := &s.hosts[0].Receiver.flows.byKey[coflow.FlowKey{Coflow: 1}].flow
 	for fit := range 60 {
 		s.hosts[2].paused = true
 		s.run(45 * time.Millisecond)
@@ -261,7 +261,7 @@ func TestAPeerThatKeepsPausingLeavesTheSliceToTheOthers(t *testing.T) {
 		}
 	}
 	s.run(2 * time.Second)
-	if s.hosts[0].peer(2).Health(s.now) != gate.Healthy {
+	if s.hosts[0].Host.net.peer(2).Health(s.now) != gate.Healthy {
 		t.Error("it is still in doubt, long after")
 	}
 }
@@ -273,10 +273,10 @@ func TestAReviewThatOutlastsItsPeriodIsFollowedByOtherWork(t *testing.T) {
 	h := s.hosts[1]
 	reviews := 0
 	for range 1000 {
-		due := h.nextReview
+		due := h.Coflows.nextReview
 		h.Step(s.now)
 		s.now += time.Millisecond
-		if h.nextReview != due {
+		if h.Coflows.nextReview != due {
 			reviews++
 			s.now += 3 * gate.ReviewPeriod
 		}

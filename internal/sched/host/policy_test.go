@@ -20,7 +20,7 @@ func (s *testNet) changePolicy(to coflow.Policy) {
 func TestACoflowThatIsBetweenFlowsSurvivesAChangeOfPolicy(t *testing.T) {
 	s := newTestNet(t, 2)
 	s.attained = 100 * coflow.TB
-	s.hosts[0].AbortSend(s.now, s.flow(first, 0, 1, coflow.MB, coflow.MB), "a test")
+	s.hosts[0].Sender.Abort(s.now, s.flow(first, 0, 1, coflow.MB, coflow.MB), "a test")
 	s.run(ms)
 	s.changePolicy(coflow.Aalo)
 	s.flow(coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 0, 1, coflow.MB, coflow.MB)
@@ -90,7 +90,7 @@ func TestFlowsFinishWhateverSettingsChangeUnderThem(t *testing.T) {
 func TestACoflowThatIsBetweenFlowsGetsTheNewPolicysThresholds(t *testing.T) {
 	s := newTestNet(t, 2)
 	s.changePolicy(coflow.Fair)
-	s.hosts[0].AbortSend(s.now, s.flow(first, 0, 1, coflow.MB, coflow.MB), "a test")
+	s.hosts[0].Sender.Abort(s.now, s.flow(first, 0, 1, coflow.MB, coflow.MB), "a test")
 	s.run(ms)
 	s.changePolicy(coflow.Default)
 	out := s.flow(coflow.FlowKey{Coflow: first.Coflow, Flow: 1}, 0, 1, coflow.GB, coflow.GB)

@@ -26,12 +26,12 @@ type probePacer struct {
 }
 
 // queueProbe probes a flow in its turn.
-func (h *Host) queueProbe(now coflow.Time, in *Inbound) {
-	if h.queues[coflow.Ingress].Median > longestPacedQueue {
-		h.probe(now, in)
+func (pr *prober) queueProbe(now coflow.Time, in *Inbound) {
+	if pr.sched.window.queue.Median > longestPacedQueue {
+		pr.sched.probe(now, in)
 		return
 	}
-	p := &h.probePacer
+	p := &pr.pacer
 	if len(p.queue) == 0 {
 		*p = probePacer{nextAt: now}
 	}
@@ -41,8 +41,8 @@ func (h *Host) queueProbe(now coflow.Time, in *Inbound) {
 }
 
 // releaseProbes starts the batches that are due, and returns when the next is.
-func (h *Host) releaseProbes(now coflow.Time) coflow.Time {
-	p := &h.probePacer
+func (pr *prober) releaseProbes(now coflow.Time) coflow.Time {
+	p := &pr.pacer
 	for ; len(p.queue) > 0; p.nextAt += probeBatchGap {
 		if now < p.nextAt {
 			return p.nextAt
@@ -51,7 +51,7 @@ func (h *Host) releaseProbes(now coflow.Time) coflow.Time {
 		p.queue = p.queue[len(batch):]
 		for _, in := range batch {
 			if in.linked() && !in.ended {
-				h.probe(now, in)
+				pr.sched.probe(now, in)
 			}
 		}
 		clear(batch)

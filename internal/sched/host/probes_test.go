@@ -23,7 +23,7 @@ func TestTheProbesOfACrowdAreSpreadOut(t *testing.T) {
 			probed++
 		}
 		servedAt[in] = s.now
-		receiver.Taken(s.now, in, in.offset, in.limit)
+		receiver.Receiver.Taken(s.now, in, in.offset, in.limit)
 	}
 	most := 0
 	for range time.Second / probeBatchGap {

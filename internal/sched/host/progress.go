@@ -14,6 +14,16 @@ import (
 // Progress is promised to a coflow and not to each of its flows. When no reader of a coflow has read for a while, the
 // receiver probes one flow with a few bytes that go before all else, and the others only if those are not read.
 
+// A prober keeps the promise of progress on the ingress port.
+type prober struct {
+	served []*Inbound // the flows that are watched for naps, and have had bytes since the last step
+	pacer  probePacer
+
+	sched    *creditScheduler
+	ask      func(*Inbound) // Shell.Ask
+	extremes *extremes
+}
+
 // readerProgress is what a receiver knows of a flow's application.
 type readerProgress struct {
 	readTo           coflow.Bytes // the offset up to which the application is known to have read
@@ -35,8 +45,8 @@ type progress struct {
 	nextToOpen    *Outbound   // during a review, the flow that may pass the meter out of turn
 }
 
-// markRead notes that a reader has taken a byte since some time, or that no flow was waiting then.
-func (p *progress) markRead(since coflow.Time) {
+// noteRead notes that a reader has taken a byte since some time, or that no flow was waiting then.
+func (p *progress) noteRead(since coflow.Time) {
 	if since > p.readAt {
 		p.readAt = since
 		p.probedAt = 0
@@ -45,21 +55,21 @@ func (p *progress) markRead(since coflow.Time) {
 
 // reviewReader asks a reader that has had bytes whether it has read them, and takes it for resting if it does not
 // answer.
-func (h *Host) reviewReader(now coflow.Time, in *Inbound) {
+func (pr *prober) reviewReader(now coflow.Time, in *Inbound) {
 	if in.reviewNaps(now) && in.linked() {
-		h.reply(now, in, wire.Ack)
+		pr.sched.reply(now, in, wire.Ack)
 	}
 	switch {
 	case !in.mayHaveUnread():
 	case in.readerAskedAt == 0:
-		h.askReader(now, in)
-	case now-in.readerAskedAt >= restingAfter && in.backlogged:
+		pr.askReader(now, in)
+	case now-in.readerAskedAt >= restingAfter && in.backlogged():
 		in.readerState = resting
 		in.gated.Unread(in.offset - in.readTo)
-		h.refreshInbound(now, in)
-		m := h.receiverState(in, wire.Ack)
+		pr.sched.refresh(now, in)
+		m := pr.sched.receiverState(in, wire.Ack)
 		m.Bytes = in.offset - in.readTo
-		h.transmit(now, in.Peer, in.peer, m, nil)
+		pr.sched.net.transmit(now, in.Peer, in.peer, m, nil)
 	}
 }
 
@@ -68,15 +78,15 @@ func (in *Inbound) mayHaveUnread() bool {
 	return in.hasReader() && in.readerState != resting && in.readTo < in.offset
 }
 
-func (h *Host) askReader(now coflow.Time, in *Inbound) {
+func (pr *prober) askReader(now coflow.Time, in *Inbound) {
 	in.readerAskedAt = now
 	in.readerAskedAbout = in.movedAt
 	in.naps.askAt = now + napAskPeriod
-	h.shell.Ask(in)
+	pr.ask(in)
 }
 
 // Answered follows Shell.Ask: the application has read up to an offset, and has come for more.
-func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
+func (r *Receiver) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 	if in.ended {
 		return
 	}
@@ -84,16 +94,16 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 	in.countNap(now)
 	if upTo > in.readTo {
 		in.readTo = upTo
-		in.coflow.markRead(in.readerAskedAbout)
+		in.coflow.noteRead(in.readerAskedAbout)
 	}
 	in.readerState = reading
 	in.readerAskedAt = 0
-	h.refreshInbound(now, in)
+	r.sched.refresh(now, in)
 	if was == resting {
 		in.backloggedAt = now // A flow is not backlogged while its reader rests, so a new backlog begins here.
 	}
 	if in.linked() && (was == resting || was == untried && in.lane != nil) { // Otherwise the next credit tells the sender.
-		h.reply(now, in, wire.Ack)
+		r.sched.reply(now, in, wire.Ack)
 	}
 }
 
@@ -102,8 +112,8 @@ func (h *Host) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
 func (in *Inbound) ReaderIsUnseen(now coflow.Time) { in.coflow.unseenUntil = now + longestIdle }
 
 // probeIfStalled probes a coflow whose readers have had nothing for a while.
-func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
-	probeAll := c.probedAt != 0 && now-c.probedAt >= h.probeTime()
+func (pr *prober) probeIfStalled(now coflow.Time, c *hostCoflow) {
+	probeAll := c.probedAt != 0 && now-c.probedAt >= pr.probeTime()
 	patience := longestIdle
 	if now < c.unseenUntil {
 		patience = probeAfter
@@ -113,7 +123,7 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 	var first *Inbound
 	for _, f := range c.ports[coflow.Ingress].gated.Flows() {
 		in := f.Owner.(*Inbound)
-		if !in.backlogged || in.readerState == resting {
+		if !in.backlogged() || in.readerState == resting {
 			continue
 		}
 		waiting++
@@ -122,28 +132,28 @@ func (h *Host) probeIfStalled(now coflow.Time, c *hostCoflow) {
 		idle := now-max(in.movedAt, in.backloggedAt) >= patience
 		if in.probing && c.probedAt == 0 && !idle && in.gated.AwaitsLargeProbe() { // Its coflow has moved, and others need the turn.
 			in.probing = false
-			h.gates[coflow.Ingress].CancelProbe(&in.gated)
-			h.refreshInbound(now, in)
+			pr.sched.gate.CancelProbe(&in.gated)
+			pr.sched.refresh(now, in)
 		}
 		switch {
-		case in.probeFallsShort(now) && !h.mayQueueAtSender(in):
-			h.queueProbe(now, in)
+		case in.probeFallsShort(now) && !pr.mayQueueAtSender(in):
+			pr.queueProbe(now, in)
 		case in.probing || in.readTo < in.offset: // Its bytes are on their way to its reader.
 		case probeAll || idle:
-			h.queueProbe(now, in)
+			pr.queueProbe(now, in)
 		case first == nil || in.probesBefore(first):
 			first = in
 		}
 	}
 	switch {
 	case waiting == 0:
-		c.markRead(now)
+		c.noteRead(now)
 	case probeAll:
-		h.latest.Stall = max(h.latest.Stall, now-c.readAt)
+		pr.extremes.noteStall(now - c.readAt)
 	case c.probedAt == 0 && (urgent || now-c.readAt >= probeAfter):
 		c.probedAt = now
 		if first != nil {
-			h.queueProbe(now, first)
+			pr.queueProbe(now, first)
 		}
 	}
 }
@@ -156,8 +166,8 @@ func (in *Inbound) probeFallsShort(now coflow.Time) bool {
 }
 
 // mayQueueAtSender reports whether a lane's late credit is likely to be one of many probes that wait for its sender's port.
-func (h *Host) mayQueueAtSender(in *Inbound) bool {
-	return in.late > 0 && in.peer.late-in.late > h.gates[coflow.Ingress].SpareRoom()/4
+func (pr *prober) mayQueueAtSender(in *Inbound) bool {
+	return in.late > 0 && in.peer.late-in.late > pr.sched.gate.SpareRoom()/4
 }
 
 // probesBefore reports whether a flow suits its coflow's first probe better than another. That is the one that has waited
@@ -170,20 +180,20 @@ func (in *Inbound) probesBefore(other *Inbound) bool {
 }
 
 // probeTime is how long a coflow's first probe has to be read. On a flooded host it queues, and more would only add to that.
-func (h *Host) probeTime() time.Duration {
-	if queue := &h.queues[coflow.Ingress]; queue.Flooded {
+func (pr *prober) probeTime() time.Duration {
+	if queue := &pr.sched.window.queue; queue.Flooded {
 		return probeAllAfter + min(queue.Median, probeAllAfter)
 	}
 	return probeAllAfter
 }
 
 // probe puts a flow before all others for a few bytes of credit.
-func (h *Host) probe(now coflow.Time, in *Inbound) {
+func (s *creditScheduler) probe(now coflow.Time, in *Inbound) {
 	in.probing = true
 	size := gate.ProbeSize
 	if in.lane != nil {
 		size = in.least()
 	}
-	h.gates[coflow.Ingress].ProbeFor(now, &in.gated, in.Peer, size)
-	h.refreshInbound(now, in)
+	s.gate.ProbeFor(now, &in.gated, in.Peer, size)
+	s.refresh(now, in)
 }

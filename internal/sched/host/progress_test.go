@@ -167,7 +167,7 @@ func TestAPausedPeerIsProbedOnceAndLeavesTheSliceWithinASecond(t *testing.T) {
 		const alone = 0.1 * port / 1000
 		h := s.hosts[0]
 		due := func() (sum coflow.Rate) {
-			for _, f := range h.coflowsByID[1].ports[side].gated.Flows() {
+			for _, f := range h.Coflows.byID[1].ports[side].gated.Flows() {
 				sum += h.due(f.Owner.(end).common())
 			}
 			return sum
@@ -190,7 +190,7 @@ func TestAPausedPeerIsProbedOnceAndLeavesTheSliceWithinASecond(t *testing.T) {
 		}
 		s.hosts[2].paused = false
 		s.run(2 * time.Second)
-		if s.stall(s.flows...) > 450*ms || h.peer(2).Health(s.now) != gate.Healthy || side == coflow.Ingress && due() > fillers*alone/fan {
+		if s.stall(s.flows...) > 450*ms || h.Host.net.peer(2).Health(s.now) != gate.Healthy || side == coflow.Ingress && due() > fillers*alone/fan {
 			t.Errorf("%v: once the peer is back its coflow is still for %v, and the giant's flows are due %g", side, s.stall(s.flows...), due()/port)
 		}
 	}
@@ -258,7 +258,7 @@ func TestALoneFlowOnASlowPathIsStillProbedInTime(t *testing.T) {
 		out := s.flows[0]
 		receiver := s.hosts[0]
 		for _, other := range s.flows[1:] {
-			receiver.AbortReceive(s.now, receiver.inbound.byKey[other.Key], "to leave one")
+			receiver.Receiver.Abort(s.now, receiver.Receiver.flows.byKey[other.Key], "to leave one")
 		}
 		s.hosts[2].delay = 150 * ms
 		s.run(3*time.Second + phase)
@@ -286,7 +286,7 @@ func TestATenantOfTinyFlowsIsPaidThroughAsManyAsItTakes(t *testing.T) {
 func TestAReceiverThatStopsJustBeforeAProbeStillMakesIt(t *testing.T) {
 	s := starve(t, coflow.Ingress, 1, 1)
 	h := s.hosts[0]
-	h.probe(s.now, h.inbound.byKey[s.flows[0].Key])
+	h.Receiver.sched.probe(s.now, h.Receiver.flows.byKey[s.flows[0].Key])
 	s.pause(0, 251*ms)
 	s.run(5 * ms)
 	if s.stall(s.flows...) > 5*ms {
@@ -303,12 +303,12 @@ func TestAProbeOutlastsAStopOfItsSender(t *testing.T) {
 			if side == coflow.Ingress {
 				sender, receiver = receiver, sender
 			}
-			receiver.probe(s.now, receiver.inbound.byKey[s.flows[0].Key])
+			receiver.Receiver.sched.probe(s.now, receiver.Receiver.flows.byKey[s.flows[0].Key])
 			s.probeLeaves()
 			sender.Receive(s.now, receiver.id, s.intercept(isProbe))
 			s.pause(int(sender.id), stop)
 			s.run(5 * ms)
-			if s.stall(s.flows...) > 5*ms || !s.flows[0].backlogged {
+			if s.stall(s.flows...) > 5*ms || !s.flows[0].backlogged() {
 				t.Errorf("%v: after a stop of %v the coflow has been still for %v", side, stop, s.stall(s.flows...))
 			}
 		}
@@ -331,7 +331,7 @@ func TestAFlowThatReturnedCreditIsProbedAllTheSame(t *testing.T) {
 	s.hosts[2].Receive(s.now, 0, credit)
 	s.pause(2, 2*creditHold) // after which the credit goes back
 	s.run(2 * gate.ReviewPeriod)
-	if health := s.hosts[0].peer(2).Health(s.now); s.stall(s.flows...) > 2*gate.ReviewPeriod || health == gate.Faulty {
+	if health := s.hosts[0].Host.net.peer(2).Health(s.now); s.stall(s.flows...) > 2*gate.ReviewPeriod || health == gate.Faulty {
 		t.Errorf("the coflow has been still for %v, and its sender's health is %d", s.stall(s.flows...), health)
 	}
 }
@@ -339,13 +339,13 @@ func TestAFlowThatReturnedCreditIsProbedAllTheSame(t *testing.T) {
 func TestAFlowThatWaitsForItsReaderOutlastsABrokenLink(t *testing.T) {
 	s := newTestNet(t, 2)
 	sender := s.hosts[0]
-	out, _ := sender.Open(s.now, ticket, first, 1, 0, "")
-	sender.Supply(s.now, out, coflow.MB, true)
+	out, _ := sender.Sender.Open(s.now, ticket, first, 1, 0, "")
+	sender.Sender.Supply(s.now, out, coflow.MB, true)
 	s.run(time.Second)
 	s.breakLink(0, 1)
 	s.run(2 * sender.config.PeerTimeout)
-	if out.ended || sender.peer(1).Health(s.now) != gate.Healthy {
-		t.Errorf("it ended with %v, and its peer's health is %d", sender.ends[first], sender.peer(1).Health(s.now))
+	if out.ended || sender.Host.net.peer(1).Health(s.now) != gate.Healthy {
+		t.Errorf("it ended with %v, and its peer's health is %d", sender.ends[first], sender.Host.net.peer(1).Health(s.now))
 	}
 }
 
@@ -386,8 +386,8 @@ func TestAProbeLeavesAFlowsAskStanding(t *testing.T) {
 	sender.Step(s.now)
 	asked := waiting.want
 	s.flow(coflow.FlowKey{Coflow: 1}, 0, 1, 10*coflow.MB, coflow.GB) // which now comes first
-	sender.takeCredit(s.now, waiting, &wire.Message{Bytes: 1, Flags: wire.Probe})
-	sender.sendFrame(s.now, waiting, 1)
+	sender.Sender.sched.takeCredit(s.now, waiting, &wire.Message{Bytes: 1, Flags: wire.Probe})
+	sender.Sender.sched.sendFrame(s.now, waiting, 1)
 	if asked == 0 || waiting.want != asked {
 		t.Errorf("it had asked for %d bytes, and now does for %d", asked, waiting.want)
 	}
@@ -410,12 +410,12 @@ func TestAStarvedFlowIsProbedAtTheFirstReviewAfterItsReadersRest(t *testing.T) {
 	s := starve(t, coflow.Ingress, 1, 1)
 	out := s.flows[0]
 	receiver := s.hosts[0]
-	in := receiver.inbound.byKey[out.Key]
+	in := receiver.Receiver.flows.byKey[out.Key]
 	receiver.resting = map[coflow.FlowKey]bool{out.Key: true}
 	s.runUntil(func() bool { return in.readerState == resting })
 	s.run(time.Second)
 	receiver.resting = nil
-	receiver.Answered(s.now, in, in.offset)
+	receiver.Receiver.Answered(s.now, in, in.offset)
 	before := out.offset
 	s.run(gate.ReviewPeriod + 5*ms)
 	if out.offset == before {

@@ -76,7 +76,7 @@ func TestAFlowThatIsGivenUpLeavesItsDeficitToTheNext(t *testing.T) {
 	for id := range coflow.FlowID(40) { // none lasts until a deficit of its own would be paid
 		out := s.between(coflow.Egress, coflow.FlowKey{Coflow: 2, Flow: id}, 1)
 		s.run(250 * ms)
-		s.hosts[0].AbortSend(s.now, out, "")
+		s.hosts[0].Sender.Abort(s.now, out, "")
 	}
 	if got := s.hosts[1].got; got < (0.1 * port).Over(s.now-time.Second) {
 		t.Errorf("its tenant got %d bytes in %v", got, s.now)
@@ -86,19 +86,19 @@ func TestAFlowThatIsGivenUpLeavesItsDeficitToTheNext(t *testing.T) {
 func TestTimeWithoutABacklogIsNoStall(t *testing.T) {
 	s := newTestNet(t, 2)
 	out := s.flow(first, 0, 1, 0, coflow.GB)
-	s.hosts[0].Supply(s.now, out, 0, false)
+	s.hosts[0].Sender.Supply(s.now, out, 0, false)
 	s.run(time.Second - ms)
-	s.hosts[0].Supply(s.now, out, coflow.GB, false)
+	s.hosts[0].Sender.Supply(s.now, out, coflow.GB, false)
 	s.hosts[1].resting = map[coflow.FlowKey]bool{first: true}
 	s.run(2 * ms)
-	if s.now-s.hosts[1].coflowsByID[first.Coflow].readAt > 2*gate.ReviewPeriod {
-		t.Errorf("it is taken to have been still for %v", s.now-s.hosts[1].coflowsByID[first.Coflow].readAt)
+	if s.now-s.hosts[1].Coflows.byID[first.Coflow].readAt > 2*gate.ReviewPeriod {
+		t.Errorf("it is taken to have been still for %v", s.now-s.hosts[1].Coflows.byID[first.Coflow].readAt)
 	}
 }
 
 func TestAReaderThatWaitsIsAskedOnlyAfterItHasHadBytes(t *testing.T) {
 	s := newFanOut(t, coflow.Ingress, 1)
-	idle := s.hosts[0].inbound.byKey[s.flows[fan-1].Key]
+	idle := s.hosts[0].Receiver.flows.byKey[s.flows[fan-1].Key]
 	s.messages(2*time.Second, func() {
 		if idle.readerState == resting || idle.readerAskedAt != 0 && idle.readTo == idle.offset {
 			t.Fatalf("it was asked again with nothing to read, or taken to rest (state %d)", idle.readerState)
@@ -136,8 +136,8 @@ func TestAReaderThatReportsNoReadsEarnsNoMoreProbes(t *testing.T) {
 
 func TestAProbeEndsWithItsLink(t *testing.T) {
 	s := starve(t, coflow.Egress, 1, 2)
-	for _, in := range s.hosts[2].inbound.all {
-		s.hosts[2].probe(s.now, in)
+	for _, in := range s.hosts[2].Receiver.flows.all {
+		s.hosts[2].Receiver.sched.probe(s.now, in)
 	}
 	s.probeLeaves()
 	s.inFlight = slices.DeleteFunc(s.inFlight, func(l packet) bool { return l.from == 2 || l.to == 2 })
@@ -152,7 +152,7 @@ func TestAProbeEndsWithItsLink(t *testing.T) {
 func TestAnAnswerFromBeforeAProbesBytesIsNoRead(t *testing.T) {
 	s := starve(t, coflow.Ingress, 1, 1)
 	h := s.hosts[0]
-	in := h.inbound.byKey[s.flows[0].Key]
+	in := h.Receiver.flows.byKey[s.flows[0].Key]
 	s.probeLeaves()
 	h.clogged = true
 	readTo := in.readTo
@@ -170,7 +170,7 @@ func TestAnUnseenReaderHasEveryFlowProbed(t *testing.T) {
 	}
 	for beat := range 50 {
 		s.run(100 * ms)
-		for in := range s.hosts[0].Readers(8) {
+		for in := range s.hosts[0].Receiver.Readers(8) {
 			in.ReaderIsUnseen(s.now)
 			if still := s.now - in.movedAt; beat >= 10 && still > 600*ms {
 				t.Fatalf("%v has stood still for %v", in.Key, still)

@@ -31,11 +31,11 @@ func TestAReaderHearsSoonThatItsWriterWentDownWithItsHostThoughItsOwnAgentRestar
 	s.hosts[0].start()
 	receiver := s.hosts[1]
 	receiver.config.PeerTimeout = time.Minute
-	in, err := receiver.Attach(s.now, ticket, first, receiver.got, coflow.GB)
+	in, err := receiver.Receiver.Attach(s.now, ticket, first, receiver.got, coflow.GB)
 	if err != nil {
 		t.Fatal(err)
 	}
-	receiver.ExpectSender(in, 0)
+	receiver.Receiver.ExpectSender(in, 0)
 	s.run(writerTimeout + 2*inquiryPeriod)
 	s.wantEnd(1, first, ErrPeerLost)
 }
@@ -48,7 +48,7 @@ func TestAReaderMayComeBackAfterItsAgentWasPaused(t *testing.T) {
 	s.run(6 * time.Second)
 	receiver.paused = false
 	s.run(time.Second)
-	if _, err := receiver.Attach(s.now, ticket, first, receiver.got, coflow.GB); err != nil {
+	if _, err := receiver.Receiver.Attach(s.now, ticket, first, receiver.got, coflow.GB); err != nil {
 		t.Fatal(err)
 	}
 	s.run(6 * time.Second)
@@ -59,7 +59,7 @@ func TestAReaderMayComeBackAfterItsAgentWasPaused(t *testing.T) {
 
 func TestAFlowWaitsForItsFirstReaderThroughARestart(t *testing.T) {
 	s := newTestNet(t, 2)
-	if _, err := s.hosts[0].Open(s.now, ticket, first, 1, 0, ""); err != nil {
+	if _, err := s.hosts[0].Sender.Open(s.now, ticket, first, 1, 0, ""); err != nil {
 		t.Fatal(err)
 	}
 	s.run(100 * time.Millisecond)
@@ -118,7 +118,7 @@ func TestAWriterMayComeBackAfterItsAgentWasPaused(t *testing.T) {
 	s.run(20 * time.Second)
 	sender.paused = false
 	s.run(2 * time.Second)
-	if _, err := sender.TakeOver(s.now, ticket, first, 1, 0, ""); err != nil {
+	if _, err := sender.Sender.TakeOver(s.now, ticket, first, 1, 0, ""); err != nil {
 		t.Fatal(err)
 	}
 	s.run(10 * time.Second)

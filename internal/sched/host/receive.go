@@ -3,11 +3,14 @@ package host
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/host/outcome"
+	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
@@ -67,34 +70,40 @@ func (in *Inbound) hasReader() bool { return in.readerState != noReader }
 // HadReader reports whether a flow that waits for a reader has had one under an earlier agent.
 func (in *Inbound) HadReader() bool { return in.orphanedFor > 0 }
 
-// A receiver is the receiving half of a host.
-type receiver struct {
-	inbound       flows[*Inbound]
-	arrived       []*Inbound   // those that have finished since the last step
-	served        []*Inbound   // those that are watched for naps, and have had bytes since the last step
-	credited      []*Inbound   // those that may have live credit
-	live, late    coflow.Bytes // the sums of those fields of outstandingCredit
-	inWindow      windowUse    // likewise
-	creditedPeers int          // how many senders hold credit
-	allCredit     coflow.Bytes // how much they hold
-	nextExpiry    coflow.Time
-	probePacer    probePacer
+// A Receiver joins a host's inbound flows to their readers, and ends them. Its creditScheduler decides which of them
+// gets credit next.
+type Receiver struct {
+	flows  flows[*Inbound]
+	sched  creditScheduler
+	prober prober
+
+	lifecycle
+	shell receiverShell
+	net   *network
+	usage *usage.Book
+}
+
+func newReceiver(shell receiverShell, l lifecycle, net *network, lanes *laneBook, book *usage.Book, e *extremes) *Receiver {
+	r := &Receiver{flows: newFlows[*Inbound](), lifecycle: l, shell: shell, net: net, usage: book}
+	r.sched = creditScheduler{hostPort: l.port, lanes: newLanePort(l.port, lanes), net: net, flows: &r.flows, nextExpiry: coflow.Never}
+	r.prober = prober{sched: &r.sched, ask: shell.Ask, extremes: e}
+	return r
 }
 
 // Attach gives a flow its reader, which holds the bytes below from and has room up to limit.
-func (h *Host) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from, limit coflow.Bytes) (*Inbound, error) {
-	return h.AttachAs(now, t, key, 0, from, limit)
+func (r *Receiver) Attach(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, from, limit coflow.Bytes) (*Inbound, error) {
+	return r.AttachAs(now, t, key, 0, from, limit)
 }
 
 // AttachAs is like Attach, for a reader that has a number. Once the sender has heard that, the flow takes no other reader.
-func (h *Host) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, reader coflow.Reader, from, limit coflow.Bytes) (*Inbound, error) {
-	c := h.coflowFor(now, t)
-	in := h.inbound.byKey[key]
+func (r *Receiver) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, reader coflow.Reader, from, limit coflow.Bytes) (*Inbound, error) {
+	c := r.coflows.forTicket(now, t)
+	in := r.flows.byKey[key]
 	if in == nil {
-		if err := h.admitInbound(now, c, key); err != nil {
+		if err := r.admit(now, c, key); err != nil {
 			return nil, err
 		}
-		in = h.newInbound(c, key)
+		in = r.add(c, key)
 		if from > 0 {
 			in.lostAt = now // The flow had a sender once, which must come back.
 		}
@@ -111,101 +120,137 @@ func (h *Host) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, re
 	in.reviewed = from
 	in.limit = limit
 	in.readTo = from
-	h.noteRetry(now, &in.flow, wire.Begun)
-	h.join(&in.flow)
+	r.acks.noteRetry(now, &in.flow, wire.Begun)
+	r.sched.join(&in.flow)
 	if in.linked() {
-		h.answerOpen(now, in, sameOffset)
+		r.answerOpen(now, in, sameOffset)
 	}
 	return in, nil
 }
 
 // ExpectSender says which host opened a reader's flow with an earlier agent. That host is asked about the flow if it
 // does not open it again, so that the reader soon learns of a writer's death.
-func (h *Host) ExpectSender(in *Inbound, sender coflow.Host) {
+func (r *Receiver) ExpectSender(in *Inbound, sender coflow.Host) {
 	if !in.opened() {
 		in.Peer = sender
 		in.phase = senderExpected
 	}
 }
 
-func (h *Host) newInbound(c *hostCoflow, key coflow.FlowKey) *Inbound {
+// ExpectWriter says which writer a newly attached reader has heard of, if any. No other may write the flow, and that
+// one must open it in time.
+func (r *Receiver) ExpectWriter(now coflow.Time, in *Inbound, writer coflow.Writer) {
+	if in.Writer.Differs(writer) {
+		r.fail(now, in, fmt.Errorf("a second writer has opened it: %w", ErrDuplicateFlow))
+	} else if writer != 0 {
+		in.Writer = writer
+		if !in.opened() {
+			in.lostAt = min(in.lostAt, now)
+		}
+	}
+}
+
+// ExpectReader says that an attempt belongs to a reader that it had under an earlier agent. If another reader has come
+// first, that one is refused, and the attempt itself is as it was before.
+func (r *Receiver) ExpectReader(now coflow.Time, key coflow.FlowKey, reader coflow.Reader) {
+	if in := r.flows.byKey[key]; in != nil && in.hasReader() && !in.linked() && in.Reader.Differs(reader) {
+		r.end(now, in, fmt.Errorf("it has had another reader: %w", ErrDuplicateFlow))
+		in.coflow.ports[coflow.Ingress].outcomes.Forget(key)
+	}
+}
+
+// admit returns the reason why a new flow may not come in, or nil.
+func (r *Receiver) admit(now coflow.Time, c *hostCoflow, key coflow.FlowKey) error {
+	switch earlier, _ := c.ports[coflow.Ingress].outcomes.Find(key); {
+	case earlier.Err != nil:
+		return fmt.Errorf("%v: %w", key, earlier.Err)
+	case c.state.Ended() && !c.takeRetry(now, key):
+		return fmt.Errorf("%v: %w", key, c.endError())
+	}
+	if _, delivered := r.coflows.oldDeliveries.Find(key); delivered {
+		return fmt.Errorf("%v: %w", key, ErrDuplicateFlow)
+	}
+	return r.mayOpen(c, key, len(r.flows.all))
+}
+
+func (r *Receiver) add(c *hostCoflow, key coflow.FlowKey) *Inbound {
 	in := &Inbound{flow: flow{Key: key, coflow: c, side: coflow.Ingress, lostAt: coflow.Never}}
 	in.gated.Owner = in
-	h.counts.Inherit(&in.count, in.countedEnd())
-	h.inbound.add(in)
+	r.added(&in.flow)
+	r.flows.add(in)
 	return in
 }
 
 // Taken says that a flow's reader holds the bytes below held, and has room up to limit. A limit may fall: credit
 // that has been given is still honoured.
-func (h *Host) Taken(now coflow.Time, in *Inbound, held, limit coflow.Bytes) {
+func (r *Receiver) Taken(now coflow.Time, in *Inbound, held, limit coflow.Bytes) {
 	if in.ended || !in.hasReader() {
 		return
 	}
 	in.held = min(max(in.held, held), in.offset)
 	in.limit = limit
 	// Acknowledgements ride on credit, unless none is coming and the sender may be waiting for one.
-	drained := in.ready <= in.offset && !in.fin && in.held-in.acked >= h.gates[coflow.Ingress].Frame(&in.gated)
+	drained := in.ready <= in.offset && !in.fin && in.held-in.acked >= r.sched.gate.Frame(&in.gated)
 	if in.linked() && (drained || in.stalled && in.limit > in.offset) {
 		in.stalled = false
-		h.reply(now, in, wire.Ack)
+		r.sched.reply(now, in, wire.Ack)
 	}
-	h.refreshInbound(now, in)
+	r.sched.refresh(now, in)
 }
 
 // Confirm says that the application has taken a flow's last byte.
-func (h *Host) Confirm(now coflow.Time, in *Inbound) {
-	h.confirm(now, in, in.offset)
+func (r *Receiver) Confirm(now coflow.Time, in *Inbound) {
+	r.confirm(now, in, in.offset)
 }
 
 // confirm is Confirm with a size that may be Unproved.
-func (h *Host) confirm(now coflow.Time, in *Inbound, size coflow.Bytes) {
+func (r *Receiver) confirm(now coflow.Time, in *Inbound, size coflow.Bytes) {
 	if in.ended || !in.finished {
 		return
 	}
 	in.held = in.offset
 	if in.linked() {
-		h.reply(now, in, wire.Done)
+		r.sched.reply(now, in, wire.Done)
 	}
-	h.acknowledge(now, in.coflow, in.Key, h.config.Host, size, in.Writer)
-	h.endInbound(now, in, nil)
+	r.acks.acknowledge(now, in.coflow, in.Key, r.config.Host, size, in.Writer)
+	r.end(now, in, nil)
 }
 
 // Reconfirm says that an earlier incarnation of this agent had a flow of that size and writer confirmed. The size may be Unproved. It fails if the
 // flow stays unacknowledged, as when it has failed here meanwhile.
-func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes, writer coflow.Writer) error {
-	c := h.coflowFor(now, t)
+func (r *Receiver) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, size coflow.Bytes, writer coflow.Writer) error {
+	c := r.coflows.forTicket(now, t)
 	proved := max(size, 0)
-	if in := h.inbound.byKey[key]; in != nil {
+	if in := r.flows.byKey[key]; in != nil {
 		impostor := in.Writer.Differs(writer)
 		if impostor && in.linked() {
-			h.sendAbort(now, in.Peer, wire.AbortReceive, key, ErrDuplicateFlow)
+			r.net.sendAbort(now, in.Peer, wire.AbortReceive, key, ErrDuplicateFlow)
 			in.phase = senderLost
 		}
 		in.Writer = cmp.Or(writer, in.Writer)
 		in.finished = true
 		in.offset = proved
 		in.reviewed = proved
-		h.confirm(now, in, size)
-		c.ports[coflow.Ingress].outcomes.add(key, outcome{peer: in.Peer, anyPeer: !in.opened() || impostor, size: proved, writer: writer})
+		r.confirm(now, in, size)
+		c.ports[coflow.Ingress].outcomes.Add(key, outcome.Flow{Peer: in.Peer, AnyPeer: !in.opened() || impostor, Size: proved, Writer: writer})
 		return nil
 	}
-	earlier, known := c.ports[coflow.Ingress].outcomes.find(key)
-	_, delivered := h.oldDeliveries.find(key)
+	earlier, known := c.ports[coflow.Ingress].outcomes.Find(key)
+	_, delivered := r.coflows.oldDeliveries.Find(key)
 	logged := c.restored[key.Attempt].Has(key.Flow)
 	var refusal error
 	switch {
 	case c.state.Ended():
 	case known:
-		refusal = earlier.err
-	case h.tooManyAcks(c):
+		refusal = earlier.Err
+	case r.acks.tooMany(c):
 		refusal = fmt.Errorf("%w to remember for this tenant", ErrTooManyFlows)
 	default:
-		c.ports[coflow.Ingress].outcomes.add(key, outcome{anyPeer: true, size: proved, writer: writer})
+		c.ports[coflow.Ingress].outcomes.Add(key, outcome.Flow{AnyPeer: true, Size: proved, Writer: writer})
 		if !logged {
-			h.acknowledge(now, c, key, h.config.Host, size, writer)
+			r.acks.acknowledge(now, c, key, r.config.Host, size, writer)
 		}
-		h.reportBy(now)
+		r.timer.ReportBy(now)
 	}
 	if refusal == nil || delivered || logged {
 		return nil
@@ -213,119 +258,72 @@ func (h *Host) Reconfirm(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, s
 	return fmt.Errorf("%v was not acknowledged: %w", key, refusal)
 }
 
-// AbortReceive gives a flow up.
-func (h *Host) AbortReceive(now coflow.Time, in *Inbound, reason string) {
+// Abort gives a flow up.
+func (r *Receiver) Abort(now coflow.Time, in *Inbound, reason string) {
 	if !in.ended && in.hasReader() && in.offset == 0 {
-		h.noteGivenUp(now, &in.flow, h.config.Host)
+		r.acks.noteGivenUp(now, &in.flow, r.config.Host)
 	}
-	h.failInbound(now, in, fmt.Errorf("%w by its receiver: %s", ErrAborted, reason))
+	r.fail(now, in, fmt.Errorf("%w by its receiver: %s", ErrAborted, reason))
 }
 
-// refreshInbound follows any change to a flow. It brings the flow's backlog and its place at the gate up to date.
-func (h *Host) refreshInbound(now coflow.Time, in *Inbound) {
-	if !in.hasReader() {
-		return
-	}
-	granted := in.offset + in.credit
-	available := min(in.ready, in.limit)
-	h.setBuffered(now, &in.flow, in.ready-in.offset)
-	h.setBacklogged(now, &in.flow, in.linked() && available > in.offset)
-	h.watchPath(now, &in.flow)
-	wanted := granted < in.want || in.gated.Probed()
-	h.gates[coflow.Ingress].SetWaiting(&in.gated, gate.NeedGrant, in.linked() && granted < available && wanted)
-	if in.fin && in.offset == in.ready && !in.finished {
-		in.finished = true
-		h.arrived = append(h.arrived, in)
-	}
-}
-
-// stepReceiver does all that is due on the ingress port, and returns when more will be.
-func (h *Host) stepReceiver(now coflow.Time) coflow.Time {
-	for _, in := range h.arrived {
+// step does all that is due on the ingress port, and returns when more will be.
+func (r *Receiver) step(now coflow.Time) coflow.Time {
+	for _, in := range r.sched.arrived {
 		if !in.ended {
-			h.shell.Finished(in, in.offset)
+			r.shell.Finished(in, in.offset)
 		}
 	}
-	clear(h.arrived)
-	h.arrived = h.arrived[:0]
-	h.askServedReaders(now)
-	if now >= h.nextExpiry {
-		h.expireCredit(now)
+	clear(r.sched.arrived)
+	r.sched.arrived = r.sched.arrived[:0]
+	r.prober.askServedReaders(now)
+	if now >= r.sched.nextExpiry {
+		r.sched.expireCredit(now)
 	}
-	g := h.gates[coflow.Ingress]
+	g := r.sched.gate
 	g.Tick(now)
-	return min(h.releaseProbes(now), h.giveCredit(now), g.Tick(now), h.nextExpiry, h.pingCongested(now))
+	return min(r.prober.releaseProbes(now), r.sched.giveCredit(now), g.Tick(now), r.sched.nextExpiry, r.sched.pingCongested(now))
 }
 
-// reply sends the sender a message that has only the flow's present state.
-func (h *Host) reply(now coflow.Time, in *Inbound, kind wire.Kind) {
-	h.transmit(now, in.Peer, in.peer, h.receiverState(in, kind), nil)
-}
-
-// receiverState prepares a message with the flow's present state, which the caller must transmit.
-func (h *Host) receiverState(in *Inbound, kind wire.Kind) *wire.Message {
-	m := &h.message
-	*m = wire.Message{Key: in.Key, Kind: kind, Offset: in.held}
-	m.Reserved, m.Share = h.gates[coflow.Ingress].Advertise(&in.gated)
-	m.Busiest = in.coflow.busiest()
-	in.acked = in.held
-	if in.stalled {
-		m.Flags = wire.Stalled
-	}
-	if in.napping {
-		m.Flags |= wire.Napping
-	}
-	if in.readerState == reading {
-		m.Flags |= wire.Reading
-	} else if in.readerState == resting {
-		m.Flags |= wire.Resting
-	}
-	return m
-}
-
-// hearSender takes a message from a flow's sender. It returns the flow if it has accepted payload for it, or if the flow has a lane.
-func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
-	in := h.inbound.byKey[m.Key]
+// hear takes a message from a flow's sender. It returns the flow if it has accepted payload for it, or if the flow has a lane.
+func (r *Receiver) hear(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
+	in := r.flows.byKey[m.Key]
 	switch {
 	case m.Kind == wire.AbortSend:
-		h.hearAbort(now, peer, in, m)
-		return nil
-	case m.Kind == wire.Inquire:
-		h.hearInquiry(now, peer, m.Key)
+		r.hearAbort(now, peer, in, m)
 		return nil
 	case m.Kind == wire.Open:
-		h.hearOpen(now, peer, m)
+		r.hearOpen(now, peer, m)
 		return nil
 	case in == nil || in.Peer != peer || !in.linked():
 		return nil
 	case in.lane != nil && m.Kind == wire.Ask:
 	case m.Kind != wire.Ask && (in.lane != nil || m.Offset != in.offset || m.Bytes <= 0 || m.Bytes > in.credit):
-		h.failInbound(now, in, fmt.Errorf("%w: %d bytes at offset %d, with credit for %d at %d",
+		r.fail(now, in, fmt.Errorf("%w: %d bytes at offset %d, with credit for %d at %d",
 			ErrProtocol, m.Bytes, m.Offset, in.credit, in.offset))
 		return nil
 	case in.hasReader() && m.Offset != in.offset:
 		return nil // The sender has not heard Resume yet.
 	case m.Kind == wire.Data:
-		h.traceBytes(now, trace.Received, coflow.Ingress, &in.flow, in.offset, m.Bytes)
-		h.Count(in, m.Bytes)
+		r.sched.traceBytes(now, trace.Received, &in.flow, in.offset, m.Bytes)
+		r.counts.AddReceived(in, m.Bytes)
 		if in.isWatchedForNaps(now, m.Bytes) {
-			h.served = append(h.served, in)
+			r.prober.served = append(r.prober.served, in)
 		}
-		h.advance(now, &in.flow, m.Bytes)
-		h.gates[coflow.Ingress].Arrived(now, m.Bytes)
+		r.sched.advance(now, &in.flow, m.Bytes)
+		r.sched.gate.Arrived(now, m.Bytes)
 		in.probing = false
 		in.reopened = false
 	case m.Kind == wire.Return:
-		h.traceBytes(now, trace.Returned, coflow.Ingress, &in.flow, 0, m.Bytes)
-		h.gates[coflow.Ingress].Refund(&in.gated, m.Bytes)
+		r.sched.traceBytes(now, trace.Returned, &in.flow, 0, m.Bytes)
+		r.sched.gate.Refund(&in.gated, m.Bytes)
 		in.credit -= m.Bytes
 		in.probing = false
 	}
-	h.countCredit(now, in, min(in.live, in.credit))
-	h.takeSenderState(now, in, m)
-	h.refreshInbound(now, in)
+	r.sched.countCredit(now, in, min(in.live, in.credit))
+	r.takeSenderState(now, in, m)
+	r.sched.refresh(now, in)
 	if m.Flags&wire.Ping != 0 {
-		h.reply(now, in, wire.Ack)
+		r.sched.reply(now, in, wire.Ack)
 	}
 	if m.Kind != wire.Data && in.lane == nil {
 		return nil
@@ -334,14 +332,14 @@ func (h *Host) hearSender(now coflow.Time, peer coflow.Host, m *wire.Message) *I
 }
 
 // takeSenderState notes what a sender tells in every message.
-func (h *Host) takeSenderState(now coflow.Time, in *Inbound, m *wire.Message) {
+func (r *Receiver) takeSenderState(now coflow.Time, in *Inbound, m *wire.Message) {
 	if in.lane != nil {
-		h.takeLaneState(now, in, m)
+		r.takeLaneState(now, in, m)
 	} else {
 		in.takeAsk(now, m)
 	}
-	h.gates[coflow.Ingress].Hear(now, &in.gated, m.Reserved, m.Share)
-	h.hearBusiest(in.coflow, m.Busiest)
+	r.sched.gate.Hear(now, &in.gated, m.Reserved, m.Share)
+	r.coflows.hearBusiest(in.coflow, m.Busiest)
 }
 
 func (in *Inbound) takeAsk(now coflow.Time, m *wire.Message) {
@@ -355,202 +353,244 @@ func (in *Inbound) takeAsk(now coflow.Time, m *wire.Message) {
 }
 
 // hearOpen links a flow to its sender, or refuses it.
-func (h *Host) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) {
-	if err := h.AdmitCoflow(m.Key.Coflow, m.Tenant); err != nil {
-		h.sendAbort(now, peer, wire.AbortReceive, m.Key, err)
+func (r *Receiver) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) {
+	if err := r.coflows.Admit(m.Key.Coflow, m.Tenant); err != nil {
+		r.net.sendAbort(now, peer, wire.AbortReceive, m.Key, err)
 		return
 	}
-	c := h.coflowOf(now, m.Key.Coflow)
+	c := r.coflows.of(now, m.Key.Coflow)
 	c.hearTenant(m.Tenant)
 	writer := coflow.Writer(m.Bytes)
-	if in := h.inbound.byKey[m.Key]; in != nil && !in.Writer.Differs(writer) {
-		h.ExpectReader(now, m.Key, m.Reader)
+	if in := r.flows.byKey[m.Key]; in != nil && !in.Writer.Differs(writer) {
+		r.ExpectReader(now, m.Key, m.Reader)
 	}
-	in := h.inbound.byKey[m.Key]
+	in := r.flows.byKey[m.Key]
 	var err error
 	if in == nil {
-		if past, ok := h.deliveredBy(c, m.Key, peer, writer); ok { // The first Done was lost with its link.
-			h.message = wire.Message{Key: m.Key, Kind: wire.Done, Offset: past.size}
-			h.transmit(now, peer, h.peer(peer), &h.message, nil)
+		if past, ok := r.deliveredBy(c, m.Key, peer, writer); ok { // The first Done was lost with its link.
+			r.net.tell(now, peer, wire.Message{Key: m.Key, Kind: wire.Done, Offset: past.Size})
 			return
 		}
-		err = h.admitInbound(now, c, m.Key)
+		err = r.admit(now, c, m.Key)
 	} else if in.linked() || in.opened() && in.Peer != peer || in.Writer.Differs(writer) {
 		err = ErrDuplicateFlow
 	}
 	if err != nil {
-		h.sendAbort(now, peer, wire.AbortReceive, m.Key, err)
+		r.net.sendAbort(now, peer, wire.AbortReceive, m.Key, err)
 		return
 	}
 	if in == nil {
-		in = h.newInbound(c, m.Key)
+		in = r.add(c, m.Key)
 	}
 	in.reopened = in.opened() || m.Key.Attempt > 0 || in.offset > 0 || m.Flags&wire.HadReader != 0
 	if !in.opened() {
-		h.flowOpened(now, c, coflow.Ingress)
+		r.opened(now, c)
 	}
-	in.peer = h.peer(peer)
+	in.peer = r.net.peer(peer)
 	in.Peer = peer
 	in.Header = m.Text
 	in.phase = senderLinked
-	h.exchangeMarks(&in.flow, m, in.Header, m.Flags&wire.HadReader == 0)
+	r.counts.exchange(&in.flow, m, in.Header, m.Flags&wire.HadReader == 0)
 	in.hear(now)
 	in.Writer = cmp.Or(in.Writer, writer)
-	h.takeSenderState(now, in, m)
+	r.takeSenderState(now, in, m)
 	if in.hasReader() {
 		in.tellMet()
-		h.answerOpen(now, in, m.Offset == in.offset || in.lane != nil)
+		r.answerOpen(now, in, m.Offset == in.offset || in.lane != nil)
 	} else {
 		in.Reader = m.Reader
 		in.offset = m.Offset
 		if m.Flags&wire.HadReader != 0 {
 			in.orphanedFor += gate.ReviewPeriod
 		}
-		h.shell.Offered(in)
+		r.shell.Offered(in)
 	}
+}
+
+// deliveredBy returns a flow's outcome, if that sender has delivered it whole.
+func (r *Receiver) deliveredBy(c *hostCoflow, key coflow.FlowKey, peer coflow.Host, writer coflow.Writer) (outcome.Flow, bool) {
+	past, known := c.ports[coflow.Ingress].outcomes.Find(key)
+	if !known {
+		past, known = r.coflows.oldDeliveries.Find(key)
+	}
+	return past, known && past.DeliveredBy(peer, writer)
 }
 
 // answerOpen tells the sender where to start. Unless the sender stands at that same offset, what it has asked for is
 // void.
-func (h *Host) answerOpen(now coflow.Time, in *Inbound, sameOffset bool) {
+func (r *Receiver) answerOpen(now coflow.Time, in *Inbound, sameOffset bool) {
 	if !sameOffset {
 		in.ready = in.offset
 		in.want = in.offset
 		in.fin = false
 	}
 	in.stalled = false
-	m := h.receiverState(in, wire.Resume)
+	m := r.sched.receiverState(in, wire.Resume)
 	m.Offset = in.offset
-	m.Incarnation = h.config.Incarnation
+	m.Incarnation = r.config.Incarnation
 	m.Mark = in.count.Reached()
 	m.Reader = in.Reader
-	h.transmit(now, in.Peer, in.peer, m, nil)
-	h.refreshInbound(now, in)
+	r.net.transmit(now, in.Peer, in.peer, m, nil)
+	r.sched.refresh(now, in)
 }
 
-func (h *Host) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
+func (r *Receiver) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *wire.Message) {
 	err := abortError(m)
-	if h.AdmitCoflow(m.Key.Coflow, m.Tenant) != nil {
+	if r.coflows.Admit(m.Key.Coflow, m.Tenant) != nil {
 		return
 	}
 	if in == nil { // A reader may still come for the flow, and must be told.
-		c := h.coflowOf(now, m.Key.Coflow)
+		c := r.coflows.of(now, m.Key.Coflow)
 		past := &c.ports[coflow.Ingress].outcomes
-		if _, known := past.find(m.Key); !known {
+		if _, known := past.Find(m.Key); !known {
 			c.hearTenant(m.Tenant)
-			past.add(m.Key, outcome{peer: peer, err: err})
+			past.Add(m.Key, outcome.Flow{Peer: peer, Err: err})
 		}
 	} else if !in.opened() || in.Peer == peer {
-		h.endInbound(now, in, err)
+		r.end(now, in, err)
 	}
 }
 
-// reviewReceiver times out the inbound flows whose senders or readers are gone, and does the others' periodic work.
-func (h *Host) reviewReceiver(now coflow.Time) {
-	h.inbound.each(func(in *Inbound) {
+// review times out the inbound flows whose senders or readers are gone, and does the others' periodic work.
+func (r *Receiver) review(now coflow.Time) {
+	r.flows.each(func(in *Inbound) {
 		if !in.hasReader() && in.orphanedFor > 0 {
 			in.orphanedFor += gate.ReviewPeriod
 		}
 		switch {
-		case h.timedOut(now, &in.flow) && !in.finished:
-			h.failInbound(now, in, fmt.Errorf("%w: it has not come back for %v", ErrPeerLost, h.config.PeerTimeout))
+		case r.timedOut(now, &in.flow) && !in.finished:
+			r.fail(now, in, fmt.Errorf("%w: it has not come back for %v", ErrPeerLost, r.config.PeerTimeout))
 		case !in.hasReader() && in.orphanedFor > readerTimeout:
-			h.failInbound(now, in, fmt.Errorf("%w: its agent restarted, and the reader did not come back within %v", ErrPeerLost, readerTimeout))
+			r.fail(now, in, fmt.Errorf("%w: its agent restarted, and the reader did not come back within %v", ErrPeerLost, readerTimeout))
 		default:
-			h.reviewInbound(now, in)
+			r.reviewInbound(now, in)
 		}
 	})
 }
 
-func (h *Host) reviewInbound(now coflow.Time, in *Inbound) {
-	if in.phase != senderUnknown && !in.finished && now-max(in.lostAt, in.inquiredAt) >= inquiryPeriod && h.spendSpare(now, wire.PeerHeader) {
+func (r *Receiver) reviewInbound(now coflow.Time, in *Inbound) {
+	if in.phase != senderUnknown && !in.finished && now-max(in.lostAt, in.inquiredAt) >= inquiryPeriod && r.net.meter.SpendSpare(now, wire.PeerHeader) {
 		in.inquiredAt = now
-		h.message = wire.Message{Key: in.Key, Kind: wire.Inquire}
-		h.transmit(now, in.Peer, h.peer(in.Peer), &h.message, nil)
+		r.net.tell(now, in.Peer, wire.Message{Key: in.Key, Kind: wire.Inquire})
 	}
 	if in.late > 0 { // It may have grown too old.
-		h.countCredit(now, in, in.live)
+		r.sched.countCredit(now, in, in.live)
 	}
 	if in.usesLane() {
-		h.reviewInboundLane(now, in)
+		r.sched.reviewLane(now, in)
 	}
 	stalled := !in.hasReader() || in.limit <= in.offset && in.ready > in.offset
-	unacked := in.held-in.acked >= minAckBytes || in.held > in.acked && !in.backlogged
+	unacked := in.held-in.acked >= minAckBytes || in.held > in.acked && !in.backlogged()
 	if in.linked() && (stalled != in.stalled || unacked) {
 		in.stalled = stalled
-		h.reply(now, in, wire.Ack)
+		r.sched.reply(now, in, wire.Ack)
 	}
-	if h.terms.Rules.Promises() {
-		h.reviewReader(now, in)
+	if r.sched.terms.Rules().Promises() {
+		r.prober.reviewReader(now, in)
 	}
-	h.refreshInbound(now, in)
-	h.reviewFlow(now, &in.flow)
-	if h.needsPing(now, &in.flow) {
+	r.sched.refresh(now, in)
+	r.sched.reviewFlow(now, &in.flow)
+	if r.sched.needsPing(now, &in.flow) {
 		in.peer.Await(now)
-		m := h.receiverState(in, wire.Ack)
-		m.Flags |= wire.Ping
-		h.transmit(now, in.Peer, in.peer, m, nil)
+		r.sched.ping(now, in)
 	}
 	if in.hasReader() {
-		h.addToShare(in, h.gates[coflow.Ingress].Entitled(&in.gated).Over(gate.ReviewPeriod))
+		r.addToShare(in, r.sched.gate.Entitled(&in.gated).Over(gate.ReviewPeriod))
 	}
 }
 
-// lostSender follows the loss of the link from a peer.
-func (h *Host) lostSender(now coflow.Time, peer coflow.Host) {
-	h.inbound.each(func(in *Inbound) {
+// linkDown follows the loss of the link from a peer.
+func (r *Receiver) linkDown(now coflow.Time, peer coflow.Host) {
+	r.flows.each(func(in *Inbound) {
 		if in.linked() && in.Peer == peer {
-			h.unlinkInbound(now, in)
+			r.unlink(now, in)
 		}
 	})
 }
 
-// unlinkInbound voids a flow's credit, and ignores its sender until the sender opens the flow again.
-func (h *Host) unlinkInbound(now coflow.Time, in *Inbound) {
-	h.writeOff(now, in)
+// unlink voids a flow's credit, and ignores its sender until the sender opens the flow again.
+func (r *Receiver) unlink(now coflow.Time, in *Inbound) {
+	r.sched.writeOff(now, in)
 	in.probing = false
 	in.phase = senderLost
 	in.stalled = false
 	in.want = in.offset
 	in.lostAt = now
 	if in.hasReader() {
-		h.gates[coflow.Ingress].Seek(&in.gated, in.offset)
-		h.refreshInbound(now, in)
+		r.sched.gate.Seek(&in.gated, in.offset)
+		r.sched.refresh(now, in)
 	}
 }
 
-// failInbound ends a flow with an error, and tells its sender if there is a link.
-func (h *Host) failInbound(now coflow.Time, in *Inbound, err error) {
+// fail ends a flow with an error, and tells its sender if there is a link.
+func (r *Receiver) fail(now coflow.Time, in *Inbound, err error) {
 	if in.ended {
 		return
 	}
 	if in.linked() {
-		h.sendAbort(now, in.Peer, wire.AbortReceive, in.Key, err)
+		r.net.sendAbort(now, in.Peer, wire.AbortReceive, in.Key, err)
 	}
-	h.endInbound(now, in, err)
+	r.end(now, in, err)
 }
 
-func (h *Host) endInbound(now coflow.Time, in *Inbound, err error) {
-	h.closeInboundLane(now, in)
-	h.writeOff(now, in)
-	h.inbound.remove(in)
+func (r *Receiver) end(now coflow.Time, in *Inbound, err error) {
+	r.sched.closeLane(now, in)
+	r.sched.writeOff(now, in)
+	r.flows.remove(in)
 	if in.hasReader() {
-		h.addToShare(in, 0)
+		r.addToShare(in, 0)
 	}
 	if !in.opened() {
-		h.flowOpened(now, in.coflow, coflow.Ingress)
+		r.opened(now, in.coflow)
 	}
-	h.flowClosed(now, &in.flow, err)
+	r.closed(now, &in.flow, err)
 	if err != nil {
 		err = fmt.Errorf("%v: %w", in.Key, err)
 	}
-	h.shell.ReceiveEnded(in, err)
+	r.shell.ReceiveEnded(in, err)
 }
 
 // Reading returns the flow from a peer with that key, if it has a reader.
-func (h *Host) Reading(peer coflow.Host, key coflow.FlowKey) *Inbound {
-	if in := h.inbound.byKey[key]; in != nil && in.hasReader() && in.Peer == peer {
+func (r *Receiver) Reading(peer coflow.Host, key coflow.FlowKey) *Inbound {
+	if in := r.flows.byKey[key]; in != nil && in.hasReader() && in.Peer == peer {
 		return in
 	}
 	return nil
+}
+
+// StillReading says that a flow's application has taken bytes. A slow one can take minutes to make room for more, and
+// its coflow must not pass for abandoned meanwhile.
+func (r *Receiver) StillReading(now coflow.Time, in *Inbound) {
+	if now-in.coflow.stirredAt >= readsMatterAfter {
+		r.coflows.noteStirred(now, in.coflow)
+	}
+}
+
+// Readers yields those of a coflow's inbound flows that have a reader.
+func (r *Receiver) Readers(id coflow.ID) iter.Seq[*Inbound] {
+	return func(yield func(*Inbound) bool) {
+		if c := r.coflows.byID[id]; c != nil {
+			for _, f := range c.ports[coflow.Ingress].gated.Flows() {
+				if !yield(f.Owner.(*Inbound)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *Receiver) hasReader(key coflow.FlowKey) bool {
+	in := r.flows.byKey[key]
+	return in != nil && in.hasReader()
+}
+
+// addToShare adds to what a flow's tenant has received on this host, and has been entitled to.
+func (r *Receiver) addToShare(in *Inbound, entitled coflow.Bytes) {
+	received := in.offset - in.reviewed
+	entitled = min(entitled, received+max(in.ready-in.offset, 0))
+	if r.sched.terms.Observing() {
+		entitled = 0
+	}
+	r.usage.AddShare(in.Tenant(), received, entitled)
+	in.reviewed = in.offset
 }

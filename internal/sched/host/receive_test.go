@@ -15,11 +15,11 @@ func TestSendersTogetherReleaseNoMoreThanThePortPromises(t *testing.T) {
 	for name, afterwards := range map[string]func(s *testNet, from coflow.Host){
 		"it arrives": func(*testNet, coflow.Host) {},
 		"it is damaged": func(s *testNet, from coflow.Host) {
-			s.hosts[0].Damaged(s.now, from, coflow.FlowKey{Coflow: coflow.ID(from)})
+			s.hosts[0].Receiver.Damaged(s.now, from, coflow.FlowKey{Coflow: coflow.ID(from)})
 		},
 		"its link breaks": func(s *testNet, from coflow.Host) { s.hosts[0].LinkDown(s.now, from, coflow.Ingress) },
 		"it is aborted": func(s *testNet, from coflow.Host) {
-			s.hosts[0].AbortReceive(s.now, s.hosts[0].Reading(from, coflow.FlowKey{Coflow: coflow.ID(from)}), "")
+			s.hosts[0].Receiver.Abort(s.now, s.hosts[0].Receiver.Reading(from, coflow.FlowKey{Coflow: coflow.ID(from)}), "")
 		},
 	} {
 		s := newTestNet(t, 1+2*senders)
@@ -51,7 +51,7 @@ func TestSendersTogetherReleaseNoMoreThanThePortPromises(t *testing.T) {
 		s.run(window - tick)
 		var released coflow.Bytes
 		for _, a := range s.hosts {
-			released += a.moved[coflow.Egress]
+			released += a.Sender.sched.moved
 		}
 		if released > (1.05*slow).Over(window) || released < slow.Over(window) {
 			t.Errorf("when %s, %d bytes are released to a port of %d", name, released, slow.Over(window))
@@ -62,7 +62,7 @@ func TestSendersTogetherReleaseNoMoreThanThePortPromises(t *testing.T) {
 func TestMessagesTakeRoomFromPayloadButCannotShutAPort(t *testing.T) {
 	const slow, tick, span = port / 10, 100 * time.Microsecond, 2 * time.Second
 	stray := &wire.Message{Kind: wire.Ack}
-	sends := func(s *testNet) { s.hosts[0].transmit(s.now, 2, s.hosts[0].peer(2), stray, nil) }
+	sends := func(s *testNet) { s.hosts[0].Host.net.transmit(s.now, 2, s.hosts[0].Host.net.peer(2), stray, nil) }
 	receives := func(s *testNet) { s.hosts[1].Receive(s.now, 2, stray) }
 	for name, c := range map[string]struct {
 		chatter func(*testNet)
@@ -111,9 +111,9 @@ func TestOnlyAFlowsOwnSenderReachesItsReader(t *testing.T) {
 	s.run(time.Millisecond)
 	receiver := s.hosts[1]
 	for range maxDamage {
-		receiver.Damaged(s.now, 2, first)
+		receiver.Receiver.Damaged(s.now, 2, first)
 	}
-	if in := receiver.Reading(0, first); in == nil || !in.linked() || receiver.Reading(2, first) != nil {
+	if in := receiver.Receiver.Reading(0, first); in == nil || !in.linked() || receiver.Receiver.Reading(2, first) != nil {
 		t.Error("another host can disturb the flow, or write to its reader's memory")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
+	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
 )
 
 func (a *testHost) acks() (all []wire.Acked) {
@@ -26,8 +27,8 @@ func TestASenderReportsADeliveryWithItsNextReport(t *testing.T) {
 		s.run(100 * time.Millisecond)
 		sender := s.hosts[0]
 		receiver := s.hosts[1]
-		receiver.Confirm(s.now, receiver.finished[0])
-		s.run(reportGap)
+		receiver.Receiver.Confirm(s.now, receiver.finished[0])
+		s.run(pace.Gap)
 		want := []wire.Acked{{Coflow: first.Coflow, Receiver: 1, Bytes: coflow.MB}}
 		if !slices.Equal(receiver.acks(), want) || sender.acknowledged() {
 			t.Fatalf("the receiver has said %v and the sender %v", receiver.acks(), sender.acks())
@@ -47,7 +48,7 @@ func TestANewLeaderHearsOfADeliveryFromItsReceiverFirst(t *testing.T) {
 	s.flow(first, 0, 1, coflow.MB, coflow.GB)
 	s.run(100 * time.Millisecond)
 	sender, receiver := s.hosts[0], s.hosts[1]
-	receiver.Confirm(s.now, receiver.finished[0])
+	receiver.Receiver.Confirm(s.now, receiver.finished[0])
 	s.run(time.Second)
 	for _, a := range s.hosts {
 		a.reports = nil
@@ -61,7 +62,7 @@ func TestANewLeaderHearsOfADeliveryFromItsReceiverFirst(t *testing.T) {
 
 func TestARestartedReceiverStillKnowsAFlowsSize(t *testing.T) {
 	s := newTestNet(t, 1)
-	s.hosts[0].Reconfirm(s.now, ticket, first, 77, 0)
+	s.hosts[0].Receiver.Reconfirm(s.now, ticket, first, 77, 0)
 	s.run(time.Millisecond)
 	if !slices.Equal(s.hosts[0].acks(), []wire.Acked{{Coflow: first.Coflow, Bytes: 77}}) {
 		t.Errorf("it has said %v", s.hosts[0].acks())
@@ -77,16 +78,16 @@ func TestBothEndsAndTheirSuccessorsTellAnUnprovedSizeFromAnEmptyFlow(t *testing.
 		if want.Unproved {
 			claimed = Unproved
 		}
-		s.hosts[1].Reconfirm(s.now, ticket, key, claimed, 0)
-		out, err := s.hosts[0].TakeOver(s.now, ticket, key, 1, size, "")
+		s.hosts[1].Receiver.Reconfirm(s.now, ticket, key, claimed, 0)
+		out, err := s.hosts[0].Sender.TakeOver(s.now, ticket, key, 1, size, "")
 		if err != nil {
 			t.Fatal(err)
 		}
-		s.hosts[0].Supply(s.now, out, size, true)
+		s.hosts[0].Sender.Supply(s.now, out, size, true)
 		s.run(Heartbeat)
 		for i, a := range s.hosts {
 			told := a.acks()
-			saved, _ := a.SaveAcks()
+			saved, _ := a.Acks.Save()
 			a.reports = nil
 			a.incarnation++
 			a.start()
@@ -103,9 +104,9 @@ func TestATenantCannotMakeAHostRememberFlowsWithoutEnd(t *testing.T) {
 	const most = 3
 	s := newTestNet(t, 2)
 	h := s.hosts[0]
-	h.ackLogs = acklog.New(h.id, most)
+	h.Acks.logs = acklog.New(h.id, most)
 	for attempt := range uint32(10 * most) {
-		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Attempt: attempt}, 1, 0)
+		h.Receiver.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Attempt: attempt}, 1, 0)
 	}
 	s.run(time.Millisecond)
 	if len(h.acks()) != most {
@@ -115,7 +116,7 @@ func TestATenantCannotMakeAHostRememberFlowsWithoutEnd(t *testing.T) {
 		t := ticket
 		t.Coflow = id
 		t.Tenant = tenant
-		_, err := h.Open(s.now, t, coflow.FlowKey{Coflow: id}, 1, 0, "")
+		_, err := h.Sender.Open(s.now, t, coflow.FlowKey{Coflow: id}, 1, 0, "")
 		return err
 	}
 	if own, other := open(100, ticket.Tenant), open(101, ticket.Tenant+1); !errors.Is(own, ErrTooManyFlows) || other != nil {
@@ -132,71 +133,22 @@ func TestABacklogOfAcknowledgementsLeavesAtItsOwnPace(t *testing.T) {
 	h := s.hosts[0]
 	id := coflow.FlowID(0)
 	h.reports = nil
-	for range reportGap / time.Millisecond {
+	for range pace.Gap / time.Millisecond {
 		for range acklog.PerReport + 1 {
 			id++
-			h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: id}, 1, 0)
+			h.Receiver.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Flow: id}, 1, 0)
 		}
 		h.LeaderChanged(s.now)
 		s.run(time.Millisecond)
 	}
 	if len(h.reports) != 1 {
-		t.Errorf("%d of the largest reports left within %v", len(h.reports), reportGap)
-	}
-}
-
-func TestCountsAreNeverOlderThanAHeartbeatHoweverOftenAHostReports(t *testing.T) {
-	for _, every := range []time.Duration{time.Millisecond, 70 * time.Millisecond, time.Hour} {
-		var pace Pace
-		for now, countedAt := time.Second, time.Duration(0); now < 10*time.Second; {
-			counts, next := pace.Report(now, float64(now%7)/7)
-			if age := now - countedAt; countedAt > 0 && (age > Heartbeat || counts && age < Heartbeat*2/3) {
-				t.Fatalf("with a change every %v, counts were %v old, and reported: %v", every, age, counts)
-			}
-			if counts {
-				countedAt = now
-			}
-			now = min(now+every, next)
-		}
-	}
-}
-
-func TestOnlyOverloadHoldsUpAnUrgentReport(t *testing.T) {
-	const ms = time.Millisecond
-	for _, c := range []struct{ gap, backoff, change, urgent, beat time.Duration }{
-		{0, 0, reportGap, 0, Heartbeat},
-		{60 * ms, 0, 60 * ms, 0, Heartbeat},
-		{time.Hour, 48 * ms, wire.MaxReportGap, 48 * ms, wire.MaxReportGap},
-	} {
-		var pace Pace
-		now := time.Second
-		pace.Hear(&wire.Lease{ReportGap: c.gap, Backoff: c.backoff})
-		_, beat := pace.Report(now, 0)
-		got := [...]time.Duration{pace.Change(now) - now, pace.Urgent(now) - now, beat - now}
-		if want := [...]time.Duration{c.change, c.urgent, c.beat}; got != want {
-			t.Errorf("with a gap of %v and a backoff of %v, a change, a completion and a heartbeat wait %v, want %v", c.gap, c.backoff, got, want)
-		}
-	}
-}
-
-func TestOnlyAnOldCoflowInALargeClusterWaitsToReportItsLastFlow(t *testing.T) {
-	const ms = time.Millisecond
-	for _, c := range []struct{ gap, age, want time.Duration }{
-		{0, time.Minute, 0},
-		{wire.MaxReportGap, 100 * ms, 0},
-		{wire.MaxReportGap, 800 * ms, 50 * ms},
-	} {
-		var pace Pace
-		pace.Hear(&wire.Lease{ReportGap: c.gap})
-		if got := pace.Drained(time.Hour, c.age) - time.Hour; got != c.want {
-			t.Errorf("with a gap of %v, a coflow of %v waits %v, want %v", c.gap, c.age, got, c.want)
-		}
+		t.Errorf("%d of the largest reports left within %v", len(h.reports), pace.Gap)
 	}
 }
 
 func TestTermsThatAreToldOnceWaitForTheTicketAndOutliveALateLease(t *testing.T) {
 	s := newTestNet(t, 2)
-	if _, err := s.hosts[0].Open(s.now, ticket, first, 1, 0, ""); err != nil {
+	if _, err := s.hosts[0].Sender.Open(s.now, ticket, first, 1, 0, ""); err != nil {
 		t.Fatal(err)
 	}
 	s.run(3 * time.Second)
@@ -205,11 +157,11 @@ func TestTermsThatAreToldOnceWaitForTheTicketAndOutliveALateLease(t *testing.T) 
 		l.Answers = 0
 		l.Coflows = []wire.CoflowTerms{{Coflow: first.Coflow, Queue: 6, Factor: 1}}
 	})
-	if _, err := receiver.Attach(s.now, ticket, first, 0, coflow.GB); err != nil {
+	if _, err := receiver.Receiver.Attach(s.now, ticket, first, 0, coflow.GB); err != nil {
 		t.Fatal(err)
 	}
 	receiver.lease(func(*wire.Lease) {})
-	if queue, _ := receiver.Queue(first.Coflow, coflow.Ingress); queue != 6 {
+	if queue, _ := receiver.Coflows.Queue(first.Coflow, coflow.Ingress); queue != 6 {
 		t.Errorf("the coflow is in queue %d, want 6", queue)
 	}
 }
@@ -218,7 +170,7 @@ func TestASenderReportsDeliveriesAgainToANewLeader(t *testing.T) {
 	s := newTestNet(t, 2)
 	s.flow(first, 0, 1, coflow.MB, coflow.GB)
 	s.run(100 * time.Millisecond)
-	s.hosts[1].Confirm(s.now, s.hosts[1].finished[0])
+	s.hosts[1].Receiver.Confirm(s.now, s.hosts[1].finished[0])
 	sender := s.hosts[0]
 	for leaders := 1; leaders <= 2; leaders++ {
 		s.run(acklog.SenderDelay + 2*Heartbeat)
@@ -234,7 +186,7 @@ func TestFullReportsDoNotPutOffASendersAcknowledgement(t *testing.T) {
 	s := newTestNet(t, 2)
 	s.flow(first, 0, 1, coflow.MB, coflow.GB)
 	s.run(20 * time.Millisecond)
-	s.hosts[1].Confirm(s.now, s.hosts[1].finished[0])
+	s.hosts[1].Receiver.Confirm(s.now, s.hosts[1].finished[0])
 	sender := s.hosts[0]
 	for range acklog.SenderDelay/(100*ms) + 2 {
 		sender.LeaderChanged(s.now)
@@ -272,11 +224,11 @@ func TestBytesThatDieWithTheirAgentCountOnceAtEachEnd(t *testing.T) {
 	s.breakLink(0, 1)
 	receiver.start()
 	receiver.clogged = false
-	if _, err := receiver.Attach(s.now, ticket, first, held, coflow.GB); err != nil {
+	if _, err := receiver.Receiver.Attach(s.now, ticket, first, held, coflow.GB); err != nil {
 		t.Fatal(err)
 	}
 	s.run(10 * time.Millisecond)
-	sender.Supply(s.now, out, size, true)
+	sender.Sender.Supply(s.now, out, size, true)
 	s.run(2 * Heartbeat)
 	if sent, received := sender.marked(), receiver.marked(); sent != size || received != size || sender.counted(coflow.Egress) != size {
 		t.Errorf("of %d bytes, %d count as sent and %d as received", size, sent, received)
@@ -285,8 +237,8 @@ func TestBytesThatDieWithTheirAgentCountOnceAtEachEnd(t *testing.T) {
 
 func TestAFlowsLastBytesAreReportedAtOnceAndOnlyOnce(t *testing.T) {
 	for how, end := range map[string]func(*testHost, *Inbound){
-		"confirmed": func(a *testHost, in *Inbound) { a.Confirm(a.net.now, in) },
-		"aborted":   func(a *testHost, in *Inbound) { a.AbortReceive(a.net.now, in, "") },
+		"confirmed": func(a *testHost, in *Inbound) { a.Receiver.Confirm(a.net.now, in) },
+		"aborted":   func(a *testHost, in *Inbound) { a.Receiver.Abort(a.net.now, in, "") },
 	} {
 		s := newTestNet(t, 2)
 		receiver := s.hosts[1]
@@ -321,10 +273,10 @@ func TestOneCoflowsBacklogOfAcknowledgementsDelaysNoOther(t *testing.T) {
 	h := s.hosts[0]
 	other := ticket
 	for id := range coflow.FlowID(2 * acklog.PerReport) {
-		h.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}, 1, 0)
+		h.Receiver.Reconfirm(s.now, ticket, coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}, 1, 0)
 	}
 	other.Coflow++
-	h.Reconfirm(s.now, other, coflow.FlowKey{Coflow: other.Coflow, Flow: 1 << 40}, coflow.GB, 0)
+	h.Receiver.Reconfirm(s.now, other, coflow.FlowKey{Coflow: other.Coflow, Flow: 1 << 40}, coflow.GB, 0)
 	s.run(time.Millisecond)
 	if len(h.reports) != 1 || !slices.Contains(h.acks(), wire.Acked{Coflow: other.Coflow, Flow: 1 << 40, Bytes: coflow.GB}) {
 		t.Errorf("%d reports have left, and the first lacks the other coflow's flow", len(h.reports))
@@ -344,7 +296,7 @@ func TestOnlyAnUnbrokenBacklogIsReportedAsWaiting(t *testing.T) {
 		return bySide
 	}
 	out := s.flow(first, 0, 1, 0, coflow.GB)
-	write := func(n coflow.Bytes) { s.hosts[0].Supply(s.now, out, out.ready+n, false) }
+	write := func(n coflow.Bytes) { s.hosts[0].Sender.Supply(s.now, out, out.ready+n, false) }
 	for range 20 {
 		write(port.Over(45 * time.Millisecond))
 		s.run(50 * time.Millisecond)
@@ -372,11 +324,11 @@ func TestAYoungCoflowCostsOnlyItsAcknowledgementUnlessItMayBeWide(t *testing.T) 
 		receiver.reports = nil
 		stated := ticket
 		stated.Width = width
-		out, _ := sender.Open(s.now, stated, first, 1, 0, "")
-		sender.Supply(s.now, out, 10*coflow.MB, true) // which passes three thresholds
-		in, _ := receiver.Attach(s.now, stated, first, 0, coflow.GB)
+		out, _ := sender.Sender.Open(s.now, stated, first, 1, 0, "")
+		sender.Sender.Supply(s.now, out, 10*coflow.MB, true) // which passes three thresholds
+		in, _ := receiver.Receiver.Attach(s.now, stated, first, 0, coflow.GB)
 		s.run(Heartbeat * 3 / 4)
-		receiver.Confirm(s.now, in)
+		receiver.Receiver.Confirm(s.now, in)
 		s.run(time.Millisecond)
 		if len(sender.reports) != extra || len(receiver.reports) != 1+extra || !receiver.acknowledged() {
 			t.Errorf("with a stated width of %d, the sender made %d reports and the receiver %d", width, len(sender.reports), len(receiver.reports))
@@ -387,11 +339,11 @@ func TestAYoungCoflowCostsOnlyItsAcknowledgementUnlessItMayBeWide(t *testing.T) 
 func TestAHostReportsAtOnceWhenAskedAndWhenItsLastHoldEnds(t *testing.T) {
 	s := newTestNet(t, 1)
 	a := s.hosts[0]
-	_ = a.Hold(s.now, ticket)
+	_ = a.Connections.Hold(s.now, ticket)
 	s.run(time.Millisecond)
 	for _, event := range []func(){
 		func() { a.lease(func(l *wire.Lease) { l.Prompt = true }) },
-		func() { a.Release(s.now, ticket.Coflow) },
+		func() { a.Connections.Release(s.now, ticket.Coflow) },
 	} {
 		a.reports = nil
 		event()

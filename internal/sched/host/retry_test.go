@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/outcome"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -32,7 +33,7 @@ func TestTheLeaderHearsAtOnceThatARetryHasBegunAndFromBothEndsThatItFailed(t *te
 	if got := s.hosts[1].acks(); !slices.Equal(got, []wire.Acked{told}) {
 		t.Errorf("the receiver said %+v", got)
 	}
-	s.hosts[0].AbortSend(s.now, out, "the task failed")
+	s.hosts[0].Sender.Abort(s.now, out, "the task failed")
 	s.run(time.Second)
 	told.Stage = wire.Failed
 	for _, a := range s.hosts {
@@ -48,7 +49,7 @@ func TestARetryOutlivesTheCompletionOfItsCoflow(t *testing.T) {
 			s := newTestNet(t, 2)
 			s.flow(first, 0, 1, 1, 1)
 			s.run(time.Second)
-			s.hosts[1].Confirm(s.now, s.hosts[1].finished[0])
+			s.hosts[1].Receiver.Confirm(s.now, s.hosts[1].finished[0])
 			if late {
 				s.endCoflow(coflow.Complete)
 				s.run(time.Second)
@@ -56,11 +57,11 @@ func TestARetryOutlivesTheCompletionOfItsCoflow(t *testing.T) {
 			s.flow(retry, 0, 1, port.Over(linger+time.Second), coflow.GB)
 			s.endCoflow(coflow.Complete)
 			s.run(linger + 2*time.Second)
-			s.hosts[1].Confirm(s.now, s.hosts[1].finished[1])
+			s.hosts[1].Receiver.Confirm(s.now, s.hosts[1].finished[1])
 			s.run(time.Second)
 			for h, a := range s.hosts {
 				s.wantEnd(h, retry, nil)
-				if len(a.coflowsByID) > 0 {
+				if len(a.Coflows.byID) > 0 {
 					t.Errorf("host %d has kept the coflow", h)
 				}
 			}
@@ -75,14 +76,14 @@ func TestARetryEndsWithACoflowThatDidNotComplete(t *testing.T) {
 	s.endCoflow(coflow.Cancelled)
 	s.wantEnd(0, retry, ErrCoflowEnded)
 	s.wantEnd(1, retry, ErrCoflowEnded)
-	if _, err := s.hosts[0].Open(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Attempt: 2}, 1, 0, ""); !errors.Is(err, ErrCoflowEnded) {
+	if _, err := s.hosts[0].Sender.Open(s.now, ticket, coflow.FlowKey{Coflow: first.Coflow, Attempt: 2}, 1, 0, ""); !errors.Is(err, ErrCoflowEnded) {
 		t.Errorf("a later one got %v", err)
 	}
 }
 
 func TestALateReaderDoesNotWaitForEverForItsWriter(t *testing.T) {
 	s := newTestNet(t, 1)
-	if _, err := s.hosts[0].Attach(s.now, ticket, retry, 0, coflow.GB); err != nil {
+	if _, err := s.hosts[0].Receiver.Attach(s.now, ticket, retry, 0, coflow.GB); err != nil {
 		t.Fatal(err)
 	}
 	s.endCoflow(coflow.Complete)
@@ -97,7 +98,7 @@ func TestAWriterThatMissedItsDoneIsToldOfSuccessLongAfterItsCoflowCompleted(t *t
 	sender.config.PeerTimeout = time.Minute
 	s.flow(first, 0, 1, 1000, coflow.GB)
 	s.run(time.Second)
-	receiver.Confirm(s.now, receiver.finished[0])
+	receiver.Receiver.Confirm(s.now, receiver.finished[0])
 	s.endCoflow(coflow.Complete)
 	for range 200 {
 		s.breakLink(0, 1)
@@ -113,8 +114,8 @@ func TestAcknowledgementsOutliveTheirAgentAndDoNotPileUp(t *testing.T) {
 	s := newTestNet(t, 1)
 	a := s.hosts[0]
 	for range 4 {
-		a.Reconfirm(s.now, ticket, retry, 77, 0)
-		saved, _ := a.SaveAcks()
+		a.Receiver.Reconfirm(s.now, ticket, retry, 77, 0)
+		saved, _ := a.Acks.Save()
 		a.start()
 		a.RestoreAcks(s.now, saved)
 	}
@@ -131,13 +132,13 @@ func TestAFlowIsNotDeliveredAgainAfterItsReaderHasLeftAndBothAgentsHaveRestarted
 		receiver := s.hosts[1]
 		s.flow(first, 0, 1, 1000, coflow.GB).Writer = 5
 		s.run(time.Second)
-		receiver.Confirm(s.now, receiver.finished[0])
+		receiver.Receiver.Confirm(s.now, receiver.finished[0])
 		s.breakLink(0, 1)
-		saved, _ := receiver.SaveAcks()
+		saved, _ := receiver.Acks.Save()
 		sender.start()
 		receiver.start()
 		receiver.RestoreAcks(s.now, saved)
-		out, err := sender.TakeOver(s.now, ticket, first, 1, 0, "")
+		out, err := sender.Sender.TakeOver(s.now, ticket, first, 1, 0, "")
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -154,12 +155,12 @@ func TestARetryWhoseReaderLeftDuringARestartIsOver(t *testing.T) {
 		s := newTestNet(t, 1)
 		a := s.hosts[0]
 		attach := func() {
-			if _, err := a.Attach(s.now, ticket, retry, 0, coflow.MB); err != nil {
+			if _, err := a.Receiver.Attach(s.now, ticket, retry, 0, coflow.MB); err != nil {
 				t.Fatal(err)
 			}
 		}
 		attach()
-		saved := a.TakeNewAcks()
+		saved := a.Acks.TakeNew()
 		a.start()
 		a.RestoreAcks(s.now, saved)
 		s.run(readerTimeout - time.Second)
@@ -176,18 +177,18 @@ func TestARetryWhoseReaderLeftDuringARestartIsOver(t *testing.T) {
 func TestOnlyTheNextAgentHearsThatAReaderHasLeft(t *testing.T) {
 	s := newTestNet(t, 2)
 	b := s.hosts[1]
-	in, err := b.Attach(s.now, ticket, first, 0, coflow.MB)
+	in, err := b.Receiver.Attach(s.now, ticket, first, 0, coflow.MB)
 	if err != nil {
 		t.Fatal(err)
 	}
-	b.AbortReceive(s.now, in, "its task died")
+	b.Receiver.Abort(s.now, in, "its task died")
 	for range 2 {
 		s.run(time.Second)
-		saved, _ := b.SaveAcks()
+		saved, _ := b.Acks.Save()
 		b.start()
 		b.RestoreAcks(s.now, saved)
 	}
-	if _, err := s.hosts[0].Open(s.now, ticket, first, 1, 0, ""); err != nil {
+	if _, err := s.hosts[0].Sender.Open(s.now, ticket, first, 1, 0, ""); err != nil {
 		t.Fatal(err)
 	}
 	s.run(time.Second)
@@ -225,13 +226,13 @@ func TestAResumedRetryOfACompleteCoflowWaitsForItsSender(t *testing.T) {
 		s := newTestNet(t, 2)
 		a := s.hosts[1]
 		a.config.PeerTimeout = 20 * time.Second
-		in, err := a.Attach(s.now, ticket, retry, from, coflow.GB)
+		in, err := a.Receiver.Attach(s.now, ticket, retry, from, coflow.GB)
 		if err != nil {
 			t.Fatal(err)
 		}
 		if from == 0 {
 			s.hosts[0].delay = time.Minute
-			a.ExpectSender(in, 0)
+			a.Receiver.ExpectSender(in, 0)
 		}
 		s.endCoflow(coflow.Complete)
 		s.run(2 * linger)
@@ -268,16 +269,16 @@ func TestFlowsThatAreConfirmedAgainAfterARestartCountOnce(t *testing.T) {
 		for id := range coflow.FlowID(flows) {
 			key := numbered(id)
 			key.Attempt = uint32(id % 3)
-			a.Reconfirm(s.now, ticket, key, 1000, 1)
+			a.Receiver.Reconfirm(s.now, ticket, key, 1000, 1)
 		}
 	}
 	confirmAll()
-	saved := a.TakeNewAcks()
+	saved := a.Acks.TakeNew()
 	a.start()
 	a.RestoreAcks(s.now, saved)
 	confirmAll()
-	if a.ackLogs.Len() != flows {
-		t.Errorf("%d flows count as %d towards the tenant's limit", flows, a.ackLogs.Len())
+	if a.Acks.logs.Len() != flows {
+		t.Errorf("%d flows count as %d towards the tenant's limit", flows, a.Acks.logs.Len())
 	}
 }
 
@@ -285,9 +286,9 @@ func TestAConfirmationFailsIfItsFlowHasFailedAtTheNewAgent(t *testing.T) {
 	s := newTestNet(t, 2)
 	out := s.flow(first, 0, 1, coflow.GB, coflow.GB)
 	s.run(time.Millisecond)
-	s.hosts[0].AbortSend(s.now, out, "the task failed")
+	s.hosts[0].Sender.Abort(s.now, out, "the task failed")
 	s.run(time.Second)
-	if err := s.hosts[1].Reconfirm(s.now, ticket, first, 1000, 0); !errors.Is(err, ErrAborted) {
+	if err := s.hosts[1].Receiver.Reconfirm(s.now, ticket, first, 1000, 0); !errors.Is(err, ErrAborted) {
 		t.Errorf("nothing is acknowledged, and its reader is told %v", err)
 	}
 }
@@ -301,16 +302,16 @@ func TestAResumedRetryOutlivesTheRecordOfItsCompleteCoflow(t *testing.T) {
 		s.endCoflow(state)
 		for _, killed := range []bool{true, false} {
 			for _, a := range s.hosts {
-				saved, _ := a.SaveAcks()
+				saved, _ := a.Acks.Save()
 				if killed {
-					saved = a.TakeNewAcks()
+					saved = a.Acks.TakeNew()
 				}
 				a.start()
 				clear(a.ends)
 				a.RestoreAcks(s.now, saved)
 			}
-			_, sending := s.hosts[0].TakeOver(s.now, ticket, retry, 1, coflow.MB, "")
-			_, receiving := s.hosts[1].Attach(s.now, ticket, retry, coflow.MB, coflow.GB)
+			_, sending := s.hosts[0].Sender.TakeOver(s.now, ticket, retry, 1, coflow.MB, "")
+			_, receiving := s.hosts[1].Receiver.Attach(s.now, ticket, retry, coflow.MB, coflow.GB)
 			if err := errors.Join(sending, receiving); err != nil {
 				t.Fatal(err)
 			}
@@ -343,12 +344,12 @@ func TestARetryOutlivesACompletionThatItsAgentNeverHeardOf(t *testing.T) {
 func retryAndKillUntilForgotten(t *testing.T, s *testNet) {
 	s.flow(retry, 0, 1, coflow.GB, coflow.GB)
 	for _, a := range s.hosts {
-		saved := a.TakeNewAcks()
+		saved := a.Acks.TakeNew()
 		a.start()
 		a.RestoreAcks(s.now, saved)
 	}
-	_, sending := s.hosts[0].TakeOver(s.now, ticket, retry, 1, coflow.MB, "")
-	_, receiving := s.hosts[1].Attach(s.now, ticket, retry, coflow.MB, coflow.GB)
+	_, sending := s.hosts[0].Sender.TakeOver(s.now, ticket, retry, 1, coflow.MB, "")
+	_, receiving := s.hosts[1].Receiver.Attach(s.now, ticket, retry, coflow.MB, coflow.GB)
 	if err := errors.Join(sending, receiving); err != nil {
 		t.Fatal(err)
 	}
@@ -364,19 +365,19 @@ func retryAndKillUntilForgotten(t *testing.T, s *testNet) {
 func TestNoRetryThatWasDeliveredFailsAfterARestart(t *testing.T) {
 	s := newTestNet(t, 1)
 	a := s.hosts[0]
-	in, err := a.Attach(s.now, ticket, retry, 0, coflow.MB)
+	in, err := a.Receiver.Attach(s.now, ticket, retry, 0, coflow.MB)
 	if err != nil {
 		t.Fatal(err)
 	}
-	a.Reconfirm(s.now, ticket, in.Key, 1000, 1)
-	saved := a.TakeNewAcks()
+	a.Receiver.Reconfirm(s.now, ticket, in.Key, 1000, 1)
+	saved := a.Acks.TakeNew()
 	a.start()
 	a.RestoreAcks(s.now, saved)
-	a.oldDeliveries = deliveries{}
-	before := a.ackLogs.Len()
+	a.Coflows.oldDeliveries = outcome.Deliveries{}
+	before := a.Acks.logs.Len()
 	s.run(2 * readerTimeout)
-	if a.ackLogs.Len() != before {
-		t.Errorf("its %d acknowledgements have become %d", before, a.ackLogs.Len())
+	if a.Acks.logs.Len() != before {
+		t.Errorf("its %d acknowledgements have become %d", before, a.Acks.logs.Len())
 	}
 }
 
@@ -388,13 +389,13 @@ func TestARetryMayBeginLongAfterTheCompletionWhileAnotherRuns(t *testing.T) {
 		s.endCoflow(coflow.Complete)
 		s.run(30 * time.Second)
 	}
-	if s.hosts[1].coflowsByID[retry.Coflow] == nil {
+	if s.hosts[1].Coflows.byID[retry.Coflow] == nil {
 		t.Fatal("the first retry is over")
 	}
 	late := coflow.FlowKey{Coflow: first.Coflow, Flow: 1, Attempt: 1}
 	s.flow(late, 0, 1, 1, 1)
 	s.run(time.Second)
-	s.hosts[1].Confirm(s.now, s.hosts[1].finished[1])
+	s.hosts[1].Receiver.Confirm(s.now, s.hosts[1].finished[1])
 	s.run(time.Second)
 	for h := range s.hosts {
 		s.wantEnd(h, late, nil)

@@ -22,27 +22,27 @@ type toldRow struct {
 }
 
 // takeRows adds to a report the rows and the sums of the coflows that have changed, or of all if it is a full one.
-func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
-	eventful := len(h.changed)                   // The rest have merely grown.
-	if counts || h.terms.Rules.Policy.IsAalo() { // Aalo's score is a sum that only the leader can make.
-		for _, c := range h.coflows {
-			if c.grown[coflow.Ingress] || c.grown[coflow.Egress] && h.pace.CountsSent(c.id) || counts && c.counts.HasUntoldSum() {
-				h.markChanged(c)
+func (rp *reporter) takeRows(now coflow.Time, r *wire.Report, counts bool) {
+	eventful := len(rp.coflows.changed)             // The rest have merely grown.
+	if counts || rp.terms.Rules().Policy.IsAalo() { // Aalo's score is a sum that only the leader can make.
+		for _, c := range rp.coflows.all {
+			if c.grown[coflow.Ingress] || c.grown[coflow.Egress] && rp.timer.CountsSent(c.id) || counts && c.counts.HasUntoldSum() {
+				rp.coflows.noteChanged(c)
 			}
 		}
 	}
 	if r.Full {
-		h.changed = append(h.changed[:0], h.coflows...)
+		rp.coflows.changed = append(rp.coflows.changed[:0], rp.coflows.all...)
 	}
-	paced := !r.Full && !h.terms.Rules.IsCentral() // Under a central policy the rows are all that ranks a coflow.
-	r.Coflows = make([]wire.HostCoflow, 0, len(h.changed))
-	h.changed = slices.DeleteFunc(h.changed, func(c *hostCoflow) bool {
+	paced := !r.Full && !rp.terms.Rules().IsCentral() // Under a central policy the rows are all that ranks a coflow.
+	r.Coflows = make([]wire.HostCoflow, 0, len(rp.coflows.changed))
+	rp.coflows.changed = slices.DeleteFunc(rp.coflows.changed, func(c *hostCoflow) bool {
 		eventful--
 		switch tenant := c.ticket.Tenant; {
 		case c.id.Standing():
 		case c.state.Ended():
-			r.Marks = h.counts.AppendSums(r.Marks, &c.counts, r.Full, true)
-		case paced && !h.quota.AllowsRows(tenant):
+			r.Marks = rp.counts.keeper.AppendSums(r.Marks, &c.counts, r.Full, true)
+		case paced && !rp.quota.AllowsRows(tenant):
 			if safe := c.told.held || c.told.open && !c.isHeld(); !safe {
 				c.tellRow(now, r, true)
 			}
@@ -50,13 +50,13 @@ func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 			return false
 		default:
 			before := len(r.Coflows) + len(r.Marks)
-			rowWaits := paced && eventful < 0 && h.growsSlowly(c)
+			rowWaits := paced && eventful < 0 && rp.growsSlowly(c)
 			if !rowWaits {
 				c.tellRow(now, r, c.isHeld())
 			}
-			r.Marks = h.counts.AppendSums(r.Marks, &c.counts, r.Full, eventful >= 0)
+			r.Marks = rp.counts.keeper.AppendSums(r.Marks, &c.counts, r.Full, eventful >= 0)
 			if paced {
-				h.quota.SpendRows(tenant, len(r.Coflows)+len(r.Marks)-before)
+				rp.quota.SpendRows(tenant, len(r.Coflows)+len(r.Marks)-before)
 			}
 			if rowWaits {
 				c.changed = false
@@ -70,8 +70,8 @@ func (h *Host) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 }
 
 // growsSlowly reports whether the row of a coflow that has merely grown may wait. An observing host's rows are recorded, and never do.
-func (h *Host) growsSlowly(c *hostCoflow) bool {
-	return c.told.open && c.open() > 0 && c.told.held == c.isHeld() && !h.observing && !h.pace.TellsGrowth(c.id, c.told.bytes, c.portBytes())
+func (rp *reporter) growsSlowly(c *hostCoflow) bool {
+	return c.told.open && c.open() > 0 && c.told.held == c.isHeld() && !rp.terms.Observing() && !rp.timer.TellsGrowth(c.id, c.told.bytes, c.portBytes())
 }
 
 func (c *hostCoflow) portBytes() coflow.Bytes {
@@ -79,7 +79,7 @@ func (c *hostCoflow) portBytes() coflow.Bytes {
 }
 
 // isHeld reports whether the coflow must not complete, even if it has no flow here.
-func (c *hostCoflow) isHeld() bool { return c.holds > 0 || c.tally.open > 0 || c.tally.queued }
+func (c *hostCoflow) isHeld() bool { return c.holds > 0 || c.tally.Open() > 0 || c.tallyQueued }
 
 func (c *hostCoflow) reportedPorts(now coflow.Time) [2]wire.PortCoflow {
 	ports := [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow}

@@ -40,9 +40,9 @@ func ticketOf(tenant coflow.Tenant, n int) coflow.Ticket {
 }
 
 func (s *throng) open(t coflow.Ticket, flow coflow.FlowID) *Outbound {
-	out, err := s.hosts[0].Open(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: flow}, 1, 0, "")
+	out, err := s.hosts[0].Sender.Open(s.now, t, coflow.FlowKey{Coflow: t.Coflow, Flow: flow}, 1, 0, "")
 	if err == nil {
-		_, err = s.hosts[1].Attach(s.now, t, out.Key, 0, coflow.GB)
+		_, err = s.hosts[1].Receiver.Attach(s.now, t, out.Key, 0, coflow.GB)
 	}
 	if err != nil {
 		s.t.Fatal(err)
@@ -60,7 +60,7 @@ func (s *throng) stream(tenant coflow.Tenant, coflows int) {
 func (s *throng) move() {
 	s.written++
 	for _, out := range s.streams {
-		s.hosts[0].Supply(s.now, out, s.written, false)
+		s.hosts[0].Sender.Supply(s.now, out, s.written, false)
 	}
 	s.beat()
 }
@@ -140,18 +140,18 @@ func TestEventsKeepToTheRateAndNoCoflowLooksOverTooSoon(t *testing.T) {
 	for name, begin := range map[string]func(*throng, coflow.Ticket, int) (end func()){
 		"flows": func(s *throng, own coflow.Ticket, round int) func() {
 			out := s.open(own, coflow.FirstTunnelFlow+coflow.FlowID(round))
-			return func() { s.hosts[0].AbortSend(s.now, out, "") }
+			return func() { s.hosts[0].Sender.Abort(s.now, out, "") }
 		},
 		"ports": func(s *throng, own coflow.Ticket, _ int) func() {
-			if err := s.hosts[1].Hold(s.now, own); err != nil {
+			if err := s.hosts[1].Connections.Hold(s.now, own); err != nil {
 				s.t.Fatal(err)
 			}
-			return func() { s.hosts[1].Release(s.now, own.Coflow) }
+			return func() { s.hosts[1].Connections.Release(s.now, own.Coflow) }
 		},
 		"connections": func(s *throng, own coflow.Ticket, _ int) func() {
-			c := s.hosts[1].OpenConnection(s.now, own)
-			s.hosts[1].BeginConnection(s.now, c)
-			return func() { s.hosts[1].EndConnection(s.now, c) }
+			c := s.hosts[1].Connections.Open(s.now, own)
+			s.hosts[1].Connections.Begin(s.now, c)
+			return func() { s.hosts[1].Connections.End(s.now, c) }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -203,10 +203,10 @@ func TestTheRowOfASlowlyGrowingCoflowWaitsButItsCountDoesNot(t *testing.T) {
 	// A flow that drains has a row for that reason, so these bytes pass as those of a standing backlog do.
 	grow := func(n coflow.Bytes) {
 		s.written += n
-		for _, in := range s.hosts[1].inbound.all {
+		for _, in := range s.hosts[1].Receiver.flows.all {
 			in.offset += n
 			in.coflow.addService(coflow.Ingress, n)
-			s.hosts[1].markPassed(&in.flow, n)
+			s.hosts[1].Counts.passed(&in.flow, n)
 		}
 		s.beat()
 	}

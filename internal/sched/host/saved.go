@@ -8,13 +8,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
+	"github.com/shufflefair/shufflefair/internal/sched/host/outcome"
 )
-
-// A saver tracks what the shell has yet to save of acknowledgements.
-type saver struct {
-	ackVersion  uint64        // grows whenever SaveAcks has more to save
-	withNewAcks []*hostCoflow // those that have entries for TakeNewAcks
-}
 
 // SavedAcks are one coflow's acknowledgements, in a form that can outlive the agent. Once a flow's tasks
 // have exited, its two agents hold the only evidence that it arrived, until a leader has saved that.
@@ -26,39 +21,39 @@ type SavedAcks struct {
 	Complete bool
 }
 
-// SaveAcks returns the acknowledgements of the coflows that have not ended or are outlived, and a number that grows whenever
-// they or the marks do. The bytes are never changed afterwards, so they may be read while the host goes on.
-func (h *Host) SaveAcks() (saved []SavedAcks, version uint64) {
-	for _, c := range h.coflows {
+// Save returns the acknowledgements of the coflows that have not ended or are outlived, and a number that grows whenever
+// they or the watermarks do. The bytes are never changed afterwards, so they may be read while the host goes on.
+func (a *Acks) Save() (saved []SavedAcks, version uint64) {
+	for _, c := range a.coflows.all {
 		if c.acks.IsLive() || c.outlived {
 			saved = append(saved, SavedAcks{c.ticket, c.acks.Saved(), c.outlived})
 		}
 	}
-	return saved, h.ackVersion + h.counts.Version()
+	return saved, a.version + a.counts.keeper.Version()
 }
 
-// HasNewAcks reports whether TakeNewAcks may have any to return.
-func (h *Host) HasNewAcks() bool { return len(h.withNewAcks) > 0 }
+// HasNew reports whether TakeNew may have any to return.
+func (a *Acks) HasNew() bool { return len(a.withNew) > 0 }
 
-// TakeNewAcks returns the acknowledgements that have been made since its last call, in the form of SaveAcks.
-func (h *Host) TakeNewAcks() (news []SavedAcks) {
-	for _, c := range h.withNewAcks {
+// TakeNew returns the acknowledgements that have been made since its last call, in the form of Save.
+func (a *Acks) TakeNew() (news []SavedAcks) {
+	for _, c := range a.withNew {
 		if !c.acks.HasNew() && !c.outlived { // The coflow has ended.
 			continue
 		}
 		news = append(news, SavedAcks{c.ticket, c.acks.TakeNew(), c.outlived})
 	}
-	clear(h.withNewAcks)
-	h.withNewAcks = h.withNewAcks[:0]
+	clear(a.withNew)
+	a.withNew = a.withNew[:0]
 	return news
 }
 
 // noteOutlived has it saved that a retry goes on in a complete coflow.
-func (h *Host) noteOutlived(c *hostCoflow) {
+func (a *Acks) noteOutlived(c *hostCoflow) {
 	if c.ticketed && !c.outlived {
 		c.outlived = true
-		h.ackVersion++
-		h.withNewAcks = append(h.withNewAcks, c)
+		a.version++
+		a.withNew = append(a.withNew, c)
 	}
 }
 
@@ -67,13 +62,20 @@ var errGivenUp = fmt.Errorf("%w by its other end, before the agent there restart
 // RestoreAcks takes over what an earlier agent has saved, and reports it to the leader. Stale acknowledgements are
 // still true, and do no harm.
 func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
+	h.Acks.restore(now, saved, h.Sender.aborts.restore)
+}
+
+// A givenUpFunc is told of each flow that an earlier agent's writer gave up.
+type givenUpFunc func(c *hostCoflow, key coflow.FlowKey, receiver coflow.Host)
+
+func (a *Acks) restore(now coflow.Time, saved []SavedAcks, givenUp givenUpFunc) {
 	var coflows []*hostCoflow
 	logs := map[*hostCoflow][][]byte{}
 	for _, s := range saved {
-		if s.Ticket.Life.Differs(h.life) {
+		if s.Ticket.Life.Differs(a.coflows.life) {
 			continue
 		}
-		c := h.coflowFor(now, s.Ticket)
+		c := a.coflows.forTicket(now, s.Ticket)
 		c.counts.BeganElsewhere()
 		c.outlived = c.outlived || s.Complete
 		if logs[c] == nil {
@@ -82,13 +84,13 @@ func (h *Host) RestoreAcks(now coflow.Time, saved []SavedAcks) {
 		logs[c] = append(logs[c], s.Logs[:]...)
 	}
 	for _, c := range coflows { // Readers confirm their flows again at each restart, and the copies must not pile up.
-		h.restoreAcks(now, c, acklog.Distinct(c.id, logs[c]))
+		a.restoreCoflow(now, c, acklog.Distinct(c.id, logs[c]), givenUp)
 	}
-	h.TakeNewAcks() // These are saved already.
+	a.TakeNew() // These are saved already.
 }
 
-func (h *Host) restoreAcks(now coflow.Time, c *hostCoflow, acks []acklog.Entry) {
-	isReceived := func(ack acklog.Entry) bool { return ack.Stage == wire.Delivered && ack.Receiver == h.config.Host }
+func (a *Acks) restoreCoflow(now coflow.Time, c *hostCoflow, acks []acklog.Entry, givenUp givenUpFunc) {
+	isReceived := func(ack acklog.Entry) bool { return ack.Stage == wire.Delivered && ack.Receiver == a.self }
 	toCome := 0
 	for _, ack := range acks {
 		if isReceived(ack) {
@@ -97,23 +99,23 @@ func (h *Host) restoreAcks(now coflow.Time, c *hostCoflow, acks []acklog.Entry) 
 	}
 	received := map[uint32][]coflow.FlowID{} // by attempt
 	for _, ack := range acks {
-		h.logAck(now, c, ack)
+		a.log(now, c, ack)
 		key := coflow.FlowKey{Coflow: c.id, Flow: ack.Flow, Attempt: ack.Attempt}
 		switch {
 		case isReceived(ack): // Its writer may come back, and must not deliver it again.
 			toCome--
-			if toCome < oldDeliveriesBudget/outcomeSize { // The others would be displaced at once.
-				h.rememberDelivery(key, outcome{anyPeer: true, writer: ack.Writer, size: ack.Bytes})
+			if toCome < outcome.MaxDeliveries { // The others would be displaced at once.
+				a.coflows.oldDeliveries.Add(c.ticket.Tenant, key, outcome.Flow{AnyPeer: true, Writer: ack.Writer, Size: ack.Bytes})
 			}
 			if !ack.Unproved {
 				received[ack.Attempt] = append(received[ack.Attempt], ack.Flow)
 			}
 		case ack.Stage == wire.Begun:
-			h.begun = append(h.begun, ack.Acked)
-		case ack.Stage == acklog.GivenUp && ack.Receiver == h.config.Host:
-			c.ports[coflow.Ingress].outcomes.add(key, outcome{err: errGivenUp})
-		case ack.Stage == acklog.GivenUp: // It counts as lost with the last link, and so is sent again.
-			h.keepAbort(&senderAbort{peer: ack.Receiver, key: key, coflow: c, err: errGivenUp, sentAt: h.peer(ack.Receiver).lostAt})
+			a.former.begun = append(a.former.begun, ack.Acked)
+		case ack.Stage == acklog.GivenUp && ack.Receiver == a.self:
+			c.ports[coflow.Ingress].outcomes.Add(key, outcome.Flow{Err: errGivenUp})
+		case ack.Stage == acklog.GivenUp:
+			givenUp(c, key, ack.Receiver)
 		}
 	}
 	for attempt, flows := range received {
@@ -133,22 +135,27 @@ type formerRetries struct {
 }
 
 // reviewFormerRetries tells the leader of the retries whose readers have not come back in time.
-func (h *Host) reviewFormerRetries(now coflow.Time) {
-	if len(h.begun) == 0 {
+func (a *Acks) reviewFormerRetries(now coflow.Time, hasReader func(coflow.FlowKey) bool) {
+	if len(a.former.begun) == 0 {
 		return
 	}
-	h.waited += gate.ReviewPeriod
-	if h.waited <= readerTimeout {
+	a.former.waited += gate.ReviewPeriod
+	if a.former.waited <= readerTimeout {
 		return
 	}
-	for _, ack := range h.begun {
+	for _, ack := range a.former.begun {
 		key := coflow.FlowKey{Coflow: ack.Coflow, Flow: ack.Flow, Attempt: ack.Attempt}
-		_, delivered := h.oldDeliveries.find(key)
-		c, in := h.coflowsByID[key.Coflow], h.inbound.byKey[key]
-		if c != nil && !delivered && !c.restored[ack.Attempt].Has(ack.Flow) && (in == nil || !in.hasReader()) { // If it has ended otherwise, saying so twice does no harm.
+		_, delivered := a.coflows.oldDeliveries.Find(key)
+		c := a.coflows.byID[key.Coflow]
+		if c != nil && !delivered && !c.restored[ack.Attempt].Has(ack.Flow) && !hasReader(key) { // If it has ended otherwise, saying so twice does no harm.
 			ack.Stage = wire.Failed
-			h.logAck(now, c, acklog.Entry{Acked: ack})
+			a.log(now, c, acklog.Entry{Acked: ack})
 		}
 	}
-	h.formerRetries = formerRetries{}
+	a.former = formerRetries{}
+}
+
+func (a *Acks) forgetLife() {
+	a.former = formerRetries{}
+	a.version++
 }

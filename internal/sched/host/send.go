@@ -8,8 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sched/gate"
-	"github.com/shufflefair/shufflefair/internal/sched/policy"
+	"github.com/shufflefair/shufflefair/internal/sched/host/meter"
 )
 
 // A sendPhase says how far an outbound flow is in its conversation with the receiver.
@@ -66,67 +65,101 @@ type Outbound struct {
 // linked reports whether the flow is open on the present link.
 func (out *Outbound) linked() bool { return out.phase == awaitingResume || out.phase == resumed }
 
-// A sender is the sending half of a host.
-type sender struct {
-	outbound      flows[*Outbound]
-	committed     [gate.BulkClass + 1]windowUse // by class, the sum of the flows' commitments
-	bulkCommitted [policy.MaxQueues]windowUse   // that of BulkClass, by queue
-	timed         []*Outbound                   // those that may have a deadline
-	toAsk         []*Outbound                   // those that may have askDue set
-
-	nextTimeout, nextReopen coflow.Time
+// A Sender opens, resumes and ends a host's outbound flows. Its sendScheduler decides which of them sends next.
+type Sender struct {
+	flows      flows[*Outbound]
+	sched      sendScheduler
+	notices    *meter.Queue[notice]
+	aborts     aborts
+	doubts     doubter
+	nextReopen coflow.Time
 
 	// awake is how long this agent is known to have run. It is counted from one inquiry to the next, so that a pause of
 	// the agent is not held against the writers.
 	awake      time.Duration
 	inquiredAt coflow.Time
+
+	lifecycle
+	shell senderShell
+	net   *network
+}
+
+func newSender(shell senderShell, l lifecycle, net *network, book *laneBook) *Sender {
+	notices := meter.NewQueue[notice](net.meter)
+	return &Sender{
+		flows:      newFlows[*Outbound](),
+		sched:      sendScheduler{hostPort: l.port, lanes: newLanePort(l.port, book), net: net, nextTimeout: coflow.Never},
+		notices:    notices,
+		aborts:     aborts{notices: notices, net: net},
+		doubts:     doubter{terms: l.port.terms, timer: l.timer},
+		nextReopen: coflow.Never,
+		lifecycle:  l,
+		shell:      shell,
+		net:        net,
+	}
 }
 
 // Open starts a flow to a host. From is 0, or after a restart of the agent the first offset that its client still holds.
-func (h *Host) Open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, from coflow.Bytes, header string) (*Outbound, error) {
-	return h.open(now, t, key, to, &Outbound{header: header, acked: from})
+func (s *Sender) Open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, from coflow.Bytes, header string) (*Outbound, error) {
+	return s.open(now, t, key, to, &Outbound{header: header, acked: from})
 }
 
 // TakeOver is like Open, for a flow that began with an earlier agent. That agent may have died just as the flow's Done
 // arrived. So if the coflow has just completed, the flow is still admitted, and its receiver says how it ended.
-func (h *Host) TakeOver(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, from coflow.Bytes, header string) (*Outbound, error) {
-	return h.open(now, t, key, to, &Outbound{header: header, acked: from, takenOver: true})
+func (s *Sender) TakeOver(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, from coflow.Bytes, header string) (*Outbound, error) {
+	return s.open(now, t, key, to, &Outbound{header: header, acked: from, takenOver: true})
 }
 
-func (h *Host) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, out *Outbound) (*Outbound, error) {
-	c := h.coflowFor(now, t)
+func (s *Sender) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, out *Outbound) (*Outbound, error) {
+	c := s.coflows.forTicket(now, t)
 	from := out.acked
 	out.flow = flow{
-		Key: key, Peer: to, coflow: c, token: t.Token, peer: h.peer(to), side: coflow.Egress,
+		Key: key, Peer: to, coflow: c, token: t.Token, peer: s.net.peer(to), side: coflow.Egress,
 		offset: from, ready: from, want: from, readerState: untried, lostAt: coflow.Never,
 	}
-	if err := h.admitOutbound(now, out); err != nil {
+	if err := s.admit(now, out); err != nil {
 		return nil, err
 	}
-	if h.outbound.byKey[key] != nil {
+	if s.flows.byKey[key] != nil {
 		return nil, fmt.Errorf("%v: %w", key, ErrDuplicateFlow)
 	}
 	out.gated.Owner = out
-	h.counts.Inherit(&out.count, out.countedEnd())
-	h.outbound.add(out)
-	h.join(&out.flow)
-	h.flowOpened(now, c, coflow.Egress)
-	h.scheduleAsk(out)
+	s.added(&out.flow)
+	s.flows.add(out)
+	s.sched.join(&out.flow)
+	s.opened(now, c)
+	s.sched.scheduleAsk(out)
 	return out, nil
 }
 
+// admit returns the reason why a new flow may not go out, or nil.
+func (s *Sender) admit(now coflow.Time, out *Outbound) error {
+	if out.coflow.state.Ended() && !out.coflow.takeRetry(now, out.Key) && !s.awaitsDone(now, out) {
+		return fmt.Errorf("%v: %w", out.Key, out.coflow.endError())
+	}
+	if s.aborts.tooMany(out.Tenant()) {
+		return fmt.Errorf("%v: %w that this tenant has just aborted; try again in a moment", out.Key, ErrTooManyFlows)
+	}
+	return s.mayOpen(out.coflow, out.Key, len(s.flows.all))
+}
+
+// awaitsDone reports whether a flow's coflow has completed, and the flow may lack only its Done.
+func (s *Sender) awaitsDone(now coflow.Time, out *Outbound) bool {
+	return out.coflow.state.Finished() && now < out.coflow.endedAt+s.config.PeerTimeout && (out.fin || out.takenOver)
+}
+
 // Sending returns a flow that is open on this host's egress, or nil.
-func (h *Host) Sending(key coflow.FlowKey) *Outbound { return h.outbound.byKey[key] }
+func (s *Sender) Sending(key coflow.FlowKey) *Outbound { return s.flows.byKey[key] }
 
 // Supply says that the shell has a flow's bytes up to an offset, and whether that is the end. The offset may fall, if
 // the shell has dropped bytes.
-func (h *Host) Supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin bool) {
-	if !out.ended && !h.holdTrickle(now, out, upTo, fin) {
-		h.supply(now, out, upTo, fin)
+func (s *Sender) Supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin bool) {
+	if !out.ended && !s.holdTrickle(now, out, upTo, fin) {
+		s.supply(now, out, upTo, fin)
 	}
 }
 
-func (h *Host) supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin bool) {
+func (s *Sender) supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin bool) {
 	upTo = max(upTo, out.offset)
 	out.ready = upTo
 	out.fin = fin
@@ -137,9 +170,9 @@ func (h *Host) supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin boo
 	newBacklog := upTo > out.offset && out.toldReady <= out.offset
 	newEnd := fin && upTo == out.offset && !out.finSent
 	if newBacklog || newEnd {
-		h.scheduleAsk(out)
+		s.sched.scheduleAsk(out)
 	}
-	h.refreshOutbound(now, out)
+	s.sched.refresh(now, out)
 }
 
 // HasMore says whether the application has bytes beyond those that are supplied next, as far as the shell knows.
@@ -157,177 +190,125 @@ func (out *Outbound) unsent() coflow.Bytes {
 	return max(out.ready, out.offered) - out.offset
 }
 
-// AbortSend gives a flow up.
-func (h *Host) AbortSend(now coflow.Time, out *Outbound, reason string) {
-	h.failOutbound(now, out, fmt.Errorf("%w by its sender: %s", ErrAborted, reason))
+// Abort gives a flow up.
+func (s *Sender) Abort(now coflow.Time, out *Outbound, reason string) {
+	s.fail(now, out, fmt.Errorf("%w by its sender: %s", ErrAborted, reason))
 }
 
-// scheduleAsk makes sure that a flow's receiver gets a message in this step. If the flow sends no frame, that is a bare
-// Ask.
-func (h *Host) scheduleAsk(out *Outbound) {
-	if !out.askDue {
-		out.askDue = true
-		h.toAsk = append(h.toAsk, out)
+// step does all that is due on the egress port, and returns when more will be.
+func (s *Sender) step(now coflow.Time) coflow.Time {
+	if now >= s.nextReopen {
+		s.reopen(now)
 	}
-}
-
-// stepSender does all that is due on the egress port, and returns when more will be.
-func (h *Host) stepSender(now coflow.Time) coflow.Time {
-	if now >= h.nextReopen {
-		h.reopen(now)
-	}
-	g := h.gates[coflow.Egress]
+	g := s.sched.gate
 	g.Tick(now)
 	// Credit goes back before any is used, so that a sender that was paused does not burst on all that it held.
-	if now >= h.nextTimeout {
-		h.expireDeadlines(now)
+	if now >= s.sched.nextTimeout {
+		s.sched.expireDeadlines(now)
 	}
-	h.sendNotices(now)
-	next := h.sendFrames(now)
+	for s.notices.Ready(now) {
+		s.sendNotice(now, s.notices.Take())
+	}
+	next := s.sched.sendFrames(now)
 	// The messages to one peer are adjacent, so that one packet takes them all.
-	slices.SortStableFunc(h.toAsk, func(a, b *Outbound) int { return cmp.Compare(a.Peer, b.Peer) })
-	for _, out := range h.toAsk {
+	slices.SortStableFunc(s.sched.toAsk, func(a, b *Outbound) int { return cmp.Compare(a.Peer, b.Peer) })
+	for _, out := range s.sched.toAsk {
 		switch {
 		case !out.askDue || out.ended || out.phase == backingOff:
-		case out.phase == needsOpen && h.withhold(now, out):
+		case out.phase == needsOpen && s.doubts.withhold(now, out):
+			s.nextReopen = min(s.nextReopen, out.reopenAt)
 		case out.phase == needsOpen:
-			h.sendOpen(now, out)
+			s.sendOpen(now, out)
 		default:
-			h.sendState(now, out, wire.Ask, 0)
+			s.sched.sendState(now, out, wire.Ask, 0)
 		}
 		out.askDue = false
 	}
-	clear(h.toAsk)
-	h.toAsk = h.toAsk[:0]
-	return min(next, g.Tick(now), h.nextTimeout, h.nextReopen, h.nextNotice(now))
+	clear(s.sched.toAsk)
+	s.sched.toAsk = s.sched.toAsk[:0]
+	return min(next, g.Tick(now), s.sched.nextTimeout, s.nextReopen, s.notices.Next(now))
 }
 
-// sendState sends the receiver a message with the flow's present state, and so many bytes of payload or returned credit.
-func (h *Host) sendState(now coflow.Time, out *Outbound, kind wire.Kind, n coflow.Bytes) {
-	m := &h.message
-	*m = wire.Message{Key: out.Key, Kind: kind, Offset: out.offset, Bytes: n, Ready: out.ready, Want: out.want}
-	m.Reserved, m.Share = h.gates[coflow.Egress].Advertise(&out.gated)
-	m.Busiest = out.coflow.busiest()
-	if out.fin {
-		m.Flags = wire.Fin
-	} else if out.more {
-		m.Flags = wire.More
-	}
-	if out.pingDue {
-		m.Flags |= wire.Ping
-		out.pingDue = false
-	}
-	if out.phase == needsOpen {
-		m.Kind = wire.Open
-		m.Text = out.header
-		m.Bytes = coflow.Bytes(out.Writer)
-		m.Reader = out.Reader
-		m.Tenant = out.Tenant()
-		m.Incarnation = h.config.Incarnation
-		m.Mark = out.count.Reached()
-		if out.hadReader || out.Reader != 0 || out.offset > 0 {
-			m.Flags |= wire.HadReader
-		}
-		out.phase = awaitingResume
-	}
-	if out.lane != nil {
-		out.describeLane(m)
-		h.owe(&out.flow, 0)
-	}
-	out.toldReady = out.ready
-	out.finSent = out.fin
-	out.maxWant = max(out.maxWant, out.want)
-	out.askDue = false
-	if kind != wire.Data {
-		h.markLink(now, out, out.offset)
-		h.transmit(now, out.Peer, out.peer, m, nil)
-		return
-	}
-	m.Offset -= n
-	h.markLink(now, out, m.Offset)
-	h.transmit(now, out.Peer, out.peer, m, out)
-}
-
-// hearReceiver takes a message from a flow's receiver.
-func (h *Host) hearReceiver(now coflow.Time, peer coflow.Host, m *wire.Message) {
-	out := h.outbound.byKey[m.Key]
+// hear takes a message from a flow's receiver.
+func (s *Sender) hear(now coflow.Time, peer coflow.Host, m *wire.Message) {
+	out := s.flows.byKey[m.Key]
 	if out == nil || out.Peer != peer || !out.linked() {
 		return
 	}
-	h.takeReceiverState(now, out, m)
+	s.takeReceiverState(now, out, m)
 	switch m.Kind {
 	case wire.AbortReceive:
-		h.endOutbound(now, out, abortError(m))
+		s.end(now, out, abortError(m))
 	case wire.Reopen:
-		h.unlinkOutbound(now, out, now+minBackoff)
+		s.unlink(now, out, now+minBackoff)
 	case wire.Done:
-		h.hearDone(now, out, m.Offset)
+		s.hearDone(now, out, m.Offset)
 	case wire.Resume:
-		h.hearResume(now, out, m)
+		s.hearResume(now, out, m)
 	default:
-		h.hearCreditOrAck(now, out, m)
+		s.hearCreditOrAck(now, out, m)
 	}
 }
 
 // hearDone ends a flow that has been delivered with some size, which is 0 if the receiver could not prove one.
-func (h *Host) hearDone(now coflow.Time, out *Outbound, size coflow.Bytes) {
+func (s *Sender) hearDone(now coflow.Time, out *Outbound, size coflow.Bytes) {
 	if out.fin && size != 0 && size != out.ready { // Those were another writer's bytes.
-		h.endOutbound(now, out, ErrDuplicateFlow)
+		s.end(now, out, ErrDuplicateFlow)
 		return
 	}
 	out.Delivered = size
 	if empty := out.fin && out.ready == 0; size == 0 && !empty {
 		size = Unproved
 	}
-	h.acknowledge(now, out.coflow, out.Key, out.Peer, size, 0)
-	h.endOutbound(now, out, nil)
+	s.acks.acknowledge(now, out.coflow, out.Key, out.Peer, size, 0)
+	s.end(now, out, nil)
 }
 
 // hearResume starts a flow from the offset that its receiver names.
-func (h *Host) hearResume(now coflow.Time, out *Outbound, m *wire.Message) {
+func (s *Sender) hearResume(now coflow.Time, out *Outbound, m *wire.Message) {
 	if m.Offset < out.acked {
-		h.failOutbound(now, out, fmt.Errorf("%w: its reader has lost the bytes from %d on", ErrAborted, m.Offset))
+		s.fail(now, out, fmt.Errorf("%w: its reader has lost the bytes from %d on", ErrAborted, m.Offset))
 		return
 	}
-	h.exchangeMarks(&out.flow, m, out.header, !out.hadReader && !out.takenOver)
+	s.counts.exchange(&out.flow, m, out.header, !out.hadReader && !out.takenOver)
 	out.phase = resumed
 	out.hadReader = true
 	out.Reader = cmp.Or(out.Reader, m.Reader)
 	out.tellMet()
 	if m.Offset != out.offset && out.lane == nil {
-		h.seek(out, m.Offset)
+		s.seek(out, m.Offset)
 	}
 	if out.gated.Unmatched() { // The receiver took no reservation while it had no reader.
-		h.scheduleAsk(out)
+		s.sched.scheduleAsk(out)
 	}
-	h.refreshOutbound(now, out)
+	s.sched.refresh(now, out)
 	if out.lane != nil {
-		h.resumeLane(now, out, m.Incarnation)
+		s.resumeLane(now, out, m.Incarnation)
 	}
 }
 
-func (h *Host) hearCreditOrAck(now coflow.Time, out *Outbound, m *wire.Message) {
+func (s *Sender) hearCreditOrAck(now coflow.Time, out *Outbound, m *wire.Message) {
 	if out.lane != nil {
-		h.hearLaneReceiver(now, out, m)
+		s.sched.hearLaneReceiver(now, out, m)
 		return
 	}
 	if err := out.checkCreditOrAck(m); err != nil {
-		h.failOutbound(now, out, err)
+		s.fail(now, out, err)
 		return
 	}
 	if m.Kind == wire.Credit {
-		h.takeCredit(now, out, m)
+		s.sched.takeCredit(now, out, m)
 	} else if m.Flags&wire.Recall != 0 && out.credit > 0 {
-		h.returnCredit(now, out)
+		s.sched.returnCredit(now, out)
 	}
 	if m.Flags&wire.Ping != 0 {
-		h.scheduleAsk(out)
+		s.sched.scheduleAsk(out)
 	}
 	if out.phase == resumed && m.Offset > out.acked {
 		out.acked = m.Offset
-		h.shell.Acked(out, m.Offset)
+		s.shell.Acked(out, m.Offset)
 	}
-	h.refreshOutbound(now, out)
+	s.sched.refresh(now, out)
 }
 
 func (out *Outbound) checkCreditOrAck(m *wire.Message) error {
@@ -343,24 +324,24 @@ func (out *Outbound) checkCreditOrAck(m *wire.Message) error {
 }
 
 // hearInquiry tells a receiver that its flow is gone, once no writer can be expected to take it over.
-func (h *Host) hearInquiry(now coflow.Time, peer coflow.Host, key coflow.FlowKey) {
-	if h.inquiredAt != 0 {
-		h.awake += min(now-h.inquiredAt, inquiryPeriod)
+func (s *Sender) hearInquiry(now coflow.Time, peer coflow.Host, key coflow.FlowKey) {
+	if s.inquiredAt != 0 {
+		s.awake += min(now-s.inquiredAt, inquiryPeriod)
 	}
-	h.inquiredAt = now
-	if h.awake >= writerTimeout && h.outbound.byKey[key] == nil {
+	s.inquiredAt = now
+	if s.awake >= writerTimeout && s.flows.byKey[key] == nil {
 		err := fmt.Errorf("%w: its agent no longer has the flow, and no writer came back within %v", ErrPeerLost, writerTimeout)
-		h.sendAbort(now, peer, wire.AbortSend, key, err)
+		s.net.sendAbort(now, peer, wire.AbortSend, key, err)
 	}
 }
 
 // takeReceiverState notes what a receiver tells in every message.
-func (h *Host) takeReceiverState(now coflow.Time, out *Outbound, m *wire.Message) {
+func (s *Sender) takeReceiverState(now coflow.Time, out *Outbound, m *wire.Message) {
 	out.hear(now)
 	out.stalled = m.Flags&wire.Stalled != 0
 	out.napping = m.Flags&wire.Napping != 0
-	h.gates[coflow.Egress].Hear(now, &out.gated, m.Reserved, m.Share)
-	h.hearBusiest(out.coflow, m.Busiest)
+	s.sched.gate.Hear(now, &out.gated, m.Reserved, m.Share)
+	s.coflows.hearBusiest(out.coflow, m.Busiest)
 	if m.Flags&wire.Reading != 0 {
 		out.readerState = reading
 	} else if m.Flags&wire.Resting != 0 {
@@ -372,7 +353,7 @@ func (h *Host) takeReceiverState(now coflow.Time, out *Outbound, m *wire.Message
 }
 
 // seek moves a flow to another offset, and voids all that was supplied and asked for.
-func (h *Host) seek(out *Outbound, offset coflow.Bytes) {
+func (s *Sender) seek(out *Outbound, offset coflow.Bytes) {
 	out.offset = offset
 	out.dropCredit()
 	out.ready = offset
@@ -380,109 +361,123 @@ func (h *Host) seek(out *Outbound, offset coflow.Bytes) {
 	out.toldReady = offset
 	out.fin = false
 	out.finSent = false
-	h.gates[coflow.Egress].Seek(&out.gated, offset)
-	h.shell.Seek(out, offset)
+	s.sched.gate.Seek(&out.gated, offset)
+	s.shell.Seek(out, offset)
 }
 
-// reviewSender times out the outbound flows whose receivers are gone, and refreshes the others.
-func (h *Host) reviewSender(now coflow.Time) {
-	h.repeatAborts(now)
-	h.outbound.each(func(out *Outbound) {
+// review times out the outbound flows whose receivers are gone, and refreshes the others.
+func (s *Sender) review(now coflow.Time) {
+	s.aborts.repeat(now)
+	s.flows.each(func(out *Outbound) {
 		if out.unreachable != nil {
-			h.failOutbound(now, out, fmt.Errorf("%w: %w", ErrPeerLost, out.unreachable))
+			s.fail(now, out, fmt.Errorf("%w: %w", ErrPeerLost, out.unreachable))
 			return
 		}
-		if h.timedOut(now, &out.flow) {
-			h.failOutbound(now, out, fmt.Errorf("%w: it has not answered for %v", ErrPeerLost, h.config.PeerTimeout))
+		if s.timedOut(now, &out.flow) {
+			s.fail(now, out, fmt.Errorf("%w: it has not answered for %v", ErrPeerLost, s.config.PeerTimeout))
 			return
 		}
 		if out.usesLane() {
-			h.reviewOutboundLane(now, out)
+			s.sched.reviewLane(now, out)
 		}
 		out.noteIfStalled(now)
-		h.refreshOutbound(now, out)
-		h.reviewFlow(now, &out.flow)
-		if (out.phase == resumed || out.unwatched()) && h.needsPing(now, &out.flow) {
+		s.sched.refresh(now, out)
+		s.sched.reviewFlow(now, &out.flow)
+		if (out.phase == resumed || out.unwatched()) && s.sched.needsPing(now, &out.flow) {
 			out.peer.Await(now)
 			out.pingDue = true
-			h.scheduleAsk(out)
+			s.sched.scheduleAsk(out)
 		}
 	})
-	h.openStalled(now)
+	s.openStalled(now)
 }
 
 // GiveUpOn says that dialling a peer again will not help. Its flows fail at the next review, which paces those who retry.
-func (h *Host) GiveUpOn(peer coflow.Host, why error) {
-	for _, out := range h.outbound.all {
+func (s *Sender) GiveUpOn(peer coflow.Host, why error) {
+	for _, out := range s.flows.all {
 		if out.Peer == peer {
 			out.unreachable = why
 		}
 	}
 }
 
-// lostReceiver follows the loss of the link to a peer. The peer's flows back off together, for longer the longer it has
+// linkDown follows the loss of the link to a peer. The peer's flows back off together, for longer the longer it has
 // been gone.
-func (h *Host) lostReceiver(now coflow.Time, peer coflow.Host) {
-	h.peer(peer).lostAt = now
+func (s *Sender) linkDown(now coflow.Time, peer coflow.Host) {
+	s.net.peer(peer).lostAt = now
 	reopenAt := coflow.Time(0)
-	for _, out := range h.outbound.all {
+	for _, out := range s.flows.all {
 		if out.Peer != peer || !out.linked() {
 			continue
 		}
 		if reopenAt == 0 {
 			backoff := min(max(now-out.lostAt, minBackoff), maxBackoff)
-			reopenAt = now + backoff/2 + time.Duration(h.jitter.Int64N(int64(backoff/2)))
+			reopenAt = now + backoff/2 + time.Duration(s.net.jitter.Int64N(int64(backoff/2)))
 		}
-		h.unlinkOutbound(now, out, reopenAt)
+		s.unlink(now, out, reopenAt)
 	}
 }
 
-// unlinkOutbound voids a flow's credit, and has it opened again.
-func (h *Host) unlinkOutbound(now coflow.Time, out *Outbound, reopenAt coflow.Time) {
+// unlink voids a flow's credit, and has it opened again.
+func (s *Sender) unlink(now coflow.Time, out *Outbound, reopenAt coflow.Time) {
 	out.dropCredit()
 	out.phase = backingOff
 	out.stalled = false
 	out.lostAt = min(out.lostAt, now)
 	out.reopenAt = reopenAt
-	h.nextReopen = min(h.nextReopen, reopenAt)
-	h.gates[coflow.Egress].Seek(&out.gated, out.offset)
-	h.refreshOutbound(now, out)
+	s.nextReopen = min(s.nextReopen, reopenAt)
+	s.sched.gate.Seek(&out.gated, out.offset)
+	s.sched.refresh(now, out)
+}
+
+// settleDoubts takes a lease; see doubter.settle.
+func (s *Sender) settleDoubts(now coflow.Time, l *wire.Lease, answersAll bool) {
+	released := s.doubts.settle(now, l, answersAll)
+	if released {
+		s.nextReopen = now
+	}
 }
 
 // reopen ends the back-offs that are over.
-func (h *Host) reopen(now coflow.Time) {
-	h.nextReopen = coflow.Never
-	for _, out := range h.outbound.all {
+func (s *Sender) reopen(now coflow.Time) {
+	s.nextReopen = coflow.Never
+	for _, out := range s.flows.all {
 		switch {
 		case out.phase != backingOff:
 		case out.reopenAt > now:
-			h.nextReopen = min(h.nextReopen, out.reopenAt)
+			s.nextReopen = min(s.nextReopen, out.reopenAt)
 		default:
 			out.phase = needsOpen
-			h.scheduleAsk(out)
-			h.refreshOutbound(now, out)
+			s.sched.scheduleAsk(out)
+			s.sched.refresh(now, out)
 		}
 	}
 }
 
-// failOutbound ends a flow with an error, and tells its receiver.
-func (h *Host) failOutbound(now coflow.Time, out *Outbound, err error) {
-	if !out.ended {
-		h.tellAbort(now, out, err)
-		h.endOutbound(now, out, err)
+// fail ends a flow with an error, and tells its receiver.
+func (s *Sender) fail(now coflow.Time, out *Outbound, err error) {
+	if out.ended {
+		return
 	}
+	abort := s.aborts.tell(now, out, err)
+	// A reader that has had bytes has met its writer, and will inquire. A tunnel's reader comes only after its writer.
+	if out.acked == 0 && out.Key.Flow < coflow.FirstTunnelFlow {
+		s.aborts.keep(abort)
+		s.acks.noteGivenUp(now, &out.flow, out.Peer)
+	}
+	s.end(now, out, err)
 }
 
-func (h *Host) endOutbound(now coflow.Time, out *Outbound, err error) {
-	h.closeOutboundLane(now, out)
+func (s *Sender) end(now coflow.Time, out *Outbound, err error) {
+	s.sched.closeLane(now, out)
 	out.dropCredit()
-	h.commit(out, 0, 0)
-	h.outbound.remove(out)
-	h.flowClosed(now, &out.flow, err)
+	s.sched.commit(out, 0, 0)
+	s.flows.remove(out)
+	s.closed(now, &out.flow, err)
 	if err != nil {
 		err = fmt.Errorf("%v: %w", out.Key, err)
 	}
-	h.shell.SendEnded(out, err)
+	s.shell.SendEnded(out, err)
 }
 
 // HadReader says that an earlier agent has sent bytes of the flow, so that its receiver must not wait long for a reader.

@@ -12,16 +12,16 @@ func TestAStandingCoflowRanksLastIsNeverReportedAndIsForgottenOnceUnused(t *test
 	s := newTestNet(t, 1)
 	a := s.hosts[0]
 	standing := coflow.StandingTicket(ticket.Tenant, 1)
-	if err := a.Hold(s.now, standing); err != nil {
+	if err := a.Connections.Hold(s.now, standing); err != nil {
 		t.Fatal(err)
 	}
 	s.run(2 * linger)
-	if got := a.coflowsByID[standing.Coflow].ports[coflow.Egress].gated.Queue(); got != policy.MaxQueues-1 {
+	if got := a.Coflows.byID[standing.Coflow].ports[coflow.Egress].gated.Queue(); got != policy.MaxQueues-1 {
 		t.Errorf("it is in queue %d, want the lowest", got)
 	}
-	a.Release(s.now, standing.Coflow)
+	a.Connections.Release(s.now, standing.Coflow)
 	s.run(linger + time.Second)
-	if len(a.coflowsByID) > 0 {
+	if len(a.Coflows.byID) > 0 {
 		t.Error("it is still remembered")
 	}
 	for _, r := range a.reports {

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
@@ -41,6 +43,10 @@ type standingAccount struct {
 	scarceUntil [tiers]coflow.Time
 	kept        coflow.Bytes // the sum over the lanes
 	shortPaidAt map[coflow.Tenant]coflow.Time
+
+	gate  *gate.Gate
+	terms *lease.Terms
+	book  *laneBook
 }
 
 // standing is one lane's part in a standingAccount.
@@ -57,20 +63,20 @@ type standing struct {
 	short       coflow.Bytes // of which so much has yet to be granted.
 }
 
-// allotStanding raises a lane by a tier if its pool has room. Only one that has just moved whole segments gets the highest.
-func (h *Host) allotStanding(now coflow.Time, f *flow, moved coflow.Bytes) {
-	l, account := f.lane, &h.lanes.ports[f.side]
+// allot raises a lane by a tier if its pool has room. Only one that has just moved whole segments gets the highest.
+func (a *standingAccount) allot(now coflow.Time, f *flow, moved coflow.Bytes) {
+	l := f.lane
 	t := l.tier
-	isNew := l.recalledAt == 0 && now >= account.scarceUntil[segmentTier]
+	isNew := l.recalledAt == 0 && now >= a.scarceUntil[segmentTier]
 	if next := t + 1; l.Segment > 0 && (next == segmentTier && (isNew || moved > 0) || next == messageTier && moved > 2*l.Segment) {
-		unreturned := account.kept - account.allowed[segmentTier] - account.allowed[messageTier] - (l.kept - l.allowed)
-		if account.allowed[next]+l.sizeOf(next)+unreturned <= h.gates[f.side].Rate().Over(standingPools[next]) {
+		unreturned := a.kept - a.allowed[segmentTier] - a.allowed[messageTier] - (l.kept - l.allowed)
+		if a.allowed[next]+l.sizeOf(next)+unreturned <= a.gate.Rate().Over(standingPools[next]) {
 			t = next
 		} else if moved > 0 {
-			account.scarceUntil[next] = now + standingIdle
+			a.scarceUntil[next] = now + standingIdle
 		}
 	}
-	h.setTier(f, t, l.Limits[lane.Granting(f.side)]-f.ready)
+	a.setTier(f, t, l.Limits[lane.Granting(f.side)]-f.ready)
 }
 
 // sizeOf leaves room for short requests beside a segment, so that the grant need not be renewed after each.
@@ -78,28 +84,28 @@ func (l *laneEnd) sizeOf(t tier) coflow.Bytes {
 	return [tiers]coflow.Bytes{segmentTier: l.Segment * 3 / 2, messageTier: shortMessage + l.Segment}[t]
 }
 
-func (h *Host) setTier(f *flow, t tier, holds coflow.Bytes) {
-	l, account := f.lane, &h.lanes.ports[f.side]
+func (a *standingAccount) setTier(f *flow, t tier, holds coflow.Bytes) {
+	l := f.lane
 	if t != l.tier {
-		account.allowed[l.tier] -= l.allowed
+		a.allowed[l.tier] -= l.allowed
 		l.tier, l.allowed = t, l.sizeOf(t)
-		account.allowed[t] += l.allowed
+		a.allowed[t] += l.allowed
 	}
 	if kept := max(l.allowed, holds); kept != l.kept {
-		account.kept += kept - l.kept
+		a.kept += kept - l.kept
 		l.kept = kept
-		h.keepRoom(f.side)
+		a.keepRoom()
 	}
 }
 
-func (h *Host) dropStanding(f *flow) { h.setTier(f, noStanding, 0) }
+func (a *standingAccount) drop(f *flow) { a.setTier(f, noStanding, 0) }
 
-// reviewStanding lowers an idle lane by a tier if others need that. It reports whether the lane must return its standing grant.
-func (h *Host) reviewStanding(now coflow.Time, f *flow) (recall bool) {
-	l, account := f.lane, &h.lanes.ports[f.side]
-	overdrawn := account.allowed[l.tier] > h.gates[f.side].Rate().Over(standingPools[l.tier])
-	if overdrawn || now < account.scarceUntil[l.tier] && now-f.movedAt >= standingIdle {
-		h.setTier(f, l.tier-1, l.Limits[lane.Granting(f.side)]-f.ready)
+// review lowers an idle lane by a tier if others need that. It reports whether the lane must return its standing grant.
+func (a *standingAccount) review(now coflow.Time, f *flow) (recall bool) {
+	l := f.lane
+	overdrawn := a.allowed[l.tier] > a.gate.Rate().Over(standingPools[l.tier])
+	if overdrawn || now < a.scarceUntil[l.tier] && now-f.movedAt >= standingIdle {
+		a.setTier(f, l.tier-1, l.Limits[lane.Granting(f.side)]-f.ready)
 		f.publishTerms(l.terms.Window)
 	}
 	recall = l.kept > l.allowed && now-l.recalledAt >= standingIdle
@@ -121,65 +127,21 @@ const (
 	usualSegment = 2048
 )
 
-// KernelFloor is the rate that a kernel's connections share while an agent is absent. Without a lease it is no more than the
-// slice leaves room for.
-func (h *Host) KernelFloor() coflow.Rate {
-	floor := h.highestKernelFloor()
-	if h.gateTerms.Floor {
-		floor = min(floor, coflow.Rate(float64(h.gates[coflow.Egress].SpareRoom())/promisedWindow.Seconds()/3))
-	}
-	return floor
-}
-
-func (h *Host) highestKernelFloor() coflow.Rate {
-	return h.terms.Capacity * coflow.Rate(floorOfSlice*min(h.terms.Rules.Slice, widestSlice))
-}
-
-// WasAbsent says that the kernel has paid all its connections the floor until now.
-func (h *Host) WasAbsent(now coflow.Time) { h.KeepRoomForFloor(now, h.highestKernelFloor()) }
-
-// promisedWindow is that of the promises port_capacity and floor.
-const promisedWindow = 100 * time.Millisecond
-
-// A recentFloor has the highest floors of the last two periods of promisedWindow.
-type recentFloor struct {
-	before, latest coflow.Rate
-	periodEnds     coflow.Time
-}
-
-func (r recentFloor) highest() coflow.Rate { return max(r.before, r.latest) }
-
-// KeepRoomForFloor says how much the kernel lets pass each port with no grant, while other hosts' agents are absent.
-// The room lapses once the bytes of the last call have left the port's window.
-func (h *Host) KeepRoomForFloor(now coflow.Time, floor coflow.Rate) {
-	recent, was := &h.lanes.floor, h.lanes.floor.highest()
-	if now >= recent.periodEnds {
-		*recent = recentFloor{before: recent.latest, periodEnds: now + promisedWindow}
-	}
-	recent.latest = max(recent.latest, floor)
-	if recent.highest() == was {
-		return
-	}
-	for side := range h.lanes.ports {
-		h.keepRoom(coflow.Side(side))
-	}
-}
-
 // keepRoom allows for the kernel paying 200 ms of the floor at once, and for whole segments beyond that.
-func (h *Host) keepRoom(side coflow.Side) {
-	g, account := h.gates[side], &h.lanes.ports[side]
-	floor := h.lanes.floor.highest().Over(promisedWindow)
+func (a *standingAccount) keepRoom() {
+	g := a.gate
+	floor := a.book.floor.highest().Over(promisedWindow)
 	room := 3 * floor
-	if h.lanes.floor.highest() > 0 {
-		room += min(floorSegments*max(h.lanes.largestSegment, usualSegment), g.SpareRoom())
+	if a.book.floor.highest() > 0 {
+		room += min(floorSegments*max(a.book.largestSegment, usualSegment), g.SpareRoom())
 	}
-	g.KeepRoom(account.kept+room, account.kept+floor)
+	g.KeepRoom(a.kept+room, a.kept+floor)
 	g.KeepFloorRoom(room)
 }
 
 // favourShortMessage lets a short message of a standing coflow go first, as a probe. Such a coflow may rank last, and has
 // the calls of programs that never asked to be scheduled.
-func (h *Host) favourShortMessage(now coflow.Time, f *flow) {
+func (a *standingAccount) favourShortMessage(now coflow.Time, f *flow) {
 	l := f.lane
 	if f.ready == f.offset || !f.Key.Coflow.Standing() {
 		l.messageFrom, l.short, l.isLong = f.offset, 0, false
@@ -187,7 +149,7 @@ func (h *Host) favourShortMessage(now coflow.Time, f *flow) {
 	}
 	more := f.ready - max(l.Limits[lane.Granting(f.side)], l.shortTo, f.offset)
 	if more > 0 && !l.isLong {
-		l.isLong = f.ready-l.messageFrom > shortMessage || !h.payForShortMessage(now, f, more)
+		l.isLong = f.ready-l.messageFrom > shortMessage || !a.payForShortMessage(now, f, more)
 		if !l.isLong {
 			l.shortTo = f.ready
 			l.short += more
@@ -195,20 +157,20 @@ func (h *Host) favourShortMessage(now coflow.Time, f *flow) {
 	}
 	l.short = min(l.short, max(l.shortTo-l.Limits[lane.Granting(f.side)], 0))
 	if l.short > 0 {
-		h.gates[f.side].ProbeFor(now, &f.gated, f.Peer, l.shortTo-f.offset)
+		a.gate.ProbeFor(now, &f.gated, f.Peer, l.shortTo-f.offset)
 	}
 }
 
 // payForShortMessage takes n bytes from two token buckets, the lane's and its tenant's, if both have them.
-func (h *Host) payForShortMessage(now coflow.Time, f *flow, n coflow.Bytes) bool {
-	account, rate := &h.lanes.ports[f.side], h.gateTerms.Capacity*shortShare
-	own, tenants := max(f.lane.shortPaidAt, now)+rate.Time(n), max(account.shortPaidAt[f.Tenant()], now)+rate.Time(n)
-	if own-now > rate.Time(shortMessage) || tenants-now > rate.Time(max(h.gateTerms.Capacity.Over(shortBurst), 4*shortMessage)) {
+func (a *standingAccount) payForShortMessage(now coflow.Time, f *flow, n coflow.Bytes) bool {
+	rate := a.terms.GateCapacity() * shortShare
+	own, tenants := max(f.lane.shortPaidAt, now)+rate.Time(n), max(a.shortPaidAt[f.Tenant()], now)+rate.Time(n)
+	if own-now > rate.Time(shortMessage) || tenants-now > rate.Time(max(a.terms.GateCapacity().Over(shortBurst), 4*shortMessage)) {
 		return false
 	}
-	if account.shortPaidAt == nil {
-		account.shortPaidAt = map[coflow.Tenant]coflow.Time{}
+	if a.shortPaidAt == nil {
+		a.shortPaidAt = map[coflow.Tenant]coflow.Time{}
 	}
-	f.lane.shortPaidAt, account.shortPaidAt[f.Tenant()] = own, tenants
+	f.lane.shortPaidAt, a.shortPaidAt[f.Tenant()] = own, tenants
 	return true
 }

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -29,20 +28,21 @@ type extremes struct {
 	grantedAt coflow.Time
 }
 
-// reviewExtremes takes the figures of the period since the last review.
-func (h *Host) reviewExtremes(now coflow.Time) {
-	h.rotate(now)
-	window := h.portWindow(coflow.Ingress, gate.BulkClass, creditWindow)
-	h.latest.Braking = max(h.latest.Braking, 1-window.Seconds()/creditWindow.Seconds())
-	if possible := max(h.capacity, h.gateTerms.Capacity).Over(now - h.grantedAt); possible > 0 {
-		for side, g := range h.gates {
-			h.latest.Grants[side] = max(h.latest.Grants[side], float64(g.Granted-h.granted[side])/float64(possible))
-			h.granted[side] = g.Granted
+// review takes the figures of the period since the last review.
+func (e *extremes) review(now coflow.Time, gates [2]*gate.Gate, capacity coflow.Rate, braking float64) {
+	e.rotate(now)
+	e.latest.Braking = max(e.latest.Braking, braking)
+	if possible := max(e.capacity, capacity).Over(now - e.grantedAt); possible > 0 {
+		for side, g := range gates {
+			e.latest.Grants[side] = max(e.latest.Grants[side], float64(g.Granted-e.granted[side])/float64(possible))
+			e.granted[side] = g.Granted
 		}
 	}
-	h.capacity = h.gateTerms.Capacity
-	h.grantedAt = now
+	e.capacity = capacity
+	e.grantedAt = now
 }
+
+func (e *extremes) noteStall(length time.Duration) { e.latest.Stall = max(e.latest.Stall, length) }
 
 func (e *extremes) rotate(now coflow.Time) {
 	switch spans := (now - e.latestFrom) / extremeSpan; {
@@ -85,24 +85,16 @@ type Stats struct {
 // Stats returns the host's counters.
 func (h *Host) Stats(now coflow.Time) Stats {
 	return Stats{
-		Capacity:      h.terms.Capacity,
-		Slice:         h.terms.Rules.Slice,
-		Floor:         h.terms.Floor,
-		Observing:     h.observing,
-		LeasesExpired: h.leasesExpired,
-		Flows:         [2]int{len(h.outbound.all), len(h.inbound.all)},
+		Capacity:      h.terms.Capacity(),
+		Slice:         h.terms.Rules().Slice,
+		Floor:         h.terms.AtFloor(),
+		Observing:     h.terms.Observing(),
+		LeasesExpired: h.terms.Expiries(),
+		Flows:         [2]int{len(h.Sender.flows.all), len(h.Receiver.flows.all)},
 		Congested:     [2]int{h.gates[coflow.Egress].CongestedFlows(), h.gates[coflow.Ingress].CongestedFlows()},
 		Granted:       [2]coflow.Bytes{h.gates[coflow.Egress].Granted, h.gates[coflow.Ingress].Granted},
-		Moved:         h.moved,
-		Shares:        slices.Clone(h.shares),
-		Extremes:      h.worstExtremes(now),
+		Moved:         h.movedBySide(),
+		Shares:        h.usage.Shares(),
+		Extremes:      h.extremes.worstExtremes(now),
 	}
-}
-
-// Queue returns the queue in which a port has a coflow, if it knows the coflow.
-func (h *Host) Queue(id coflow.ID, side coflow.Side) (queue uint8, known bool) {
-	if c := h.coflowsByID[id]; c != nil && c.ticketed {
-		return c.ports[side].gated.Queue(), true
-	}
-	return 0, false
 }

@@ -43,17 +43,17 @@ func newCrowd(t *testing.T, firstFlow coflow.FlowID) *crowd {
 // finish ends flows well.
 func (c *crowd) finish(flows []*Outbound) {
 	for _, out := range flows {
-		c.hosts[0].Supply(c.now, out, c.written, true)
+		c.hosts[0].Sender.Supply(c.now, out, c.written, true)
 	}
 	c.run(10 * ms)
 	for _, in := range c.hosts[1].finished {
-		c.hosts[1].Confirm(c.now, in)
+		c.hosts[1].Receiver.Confirm(c.now, in)
 	}
 	c.run(10 * ms)
 }
 
 func (c *crowd) limit(a *testHost, start uint32) {
-	a.fence = wire.Fence{}
+	a.leases++ // A gap brings a full report.
 	a.lease(func(l *wire.Lease) { l.MarkBudget, l.Start = 4, start })
 }
 
@@ -61,9 +61,9 @@ func (c *crowd) open(firstFlow coflow.FlowID) {
 	c.flows, c.written = nil, 0
 	for i := range coflow.FlowID(crowdFlows) {
 		key := numbered(firstFlow + i)
-		out, err := c.hosts[0].Open(c.now, ticket, key, 1, 0, "")
+		out, err := c.hosts[0].Sender.Open(c.now, ticket, key, 1, 0, "")
 		if err == nil {
-			_, err = c.hosts[1].Attach(c.now, ticket, key, 0, coflow.GB)
+			_, err = c.hosts[1].Receiver.Attach(c.now, ticket, key, 0, coflow.GB)
 		}
 		if err != nil {
 			c.t.Fatal(err)
@@ -88,7 +88,7 @@ func (c *crowd) failOver() {
 func (c *crowd) write() {
 	c.written += crowdBytes
 	for _, out := range c.flows {
-		c.hosts[0].Supply(c.now, out, c.written, false)
+		c.hosts[0].Sender.Supply(c.now, out, c.written, false)
 	}
 	c.run(20 * ms)
 }
@@ -220,12 +220,12 @@ func TestASumStandsInForTheMarksOfConnectionsInPlace(t *testing.T) {
 	sender, receiver := c.hosts[0], c.hosts[1]
 	var numbers [crowdFlows]coflow.FlowID
 	for i := range numbers {
-		numbers[i] = sender.NewMark(c.now, ticket)
+		numbers[i] = sender.Counts.NewNumber(c.now, ticket)
 	}
 	for round := coflow.Bytes(1); round <= 3; round++ {
 		for i, number := range numbers {
-			sender.MarkSent(c.now, ticket, number, 1, round*crowdBytes, round == 3 && i%2 == 0)
-			receiver.MarkArrived(receiver.inbound.byKey[c.flows[i].Key], number, round*crowdBytes, crowdBytes)
+			sender.Counts.SentInPlace(c.now, ticket, number, 1, round*crowdBytes, round == 3 && i%2 == 0)
+			receiver.Counts.ArrivedInPlace(receiver.Receiver.flows.byKey[c.flows[i].Key], number, round*crowdBytes, crowdBytes)
 		}
 		c.wantRounds(round)
 	}
@@ -252,13 +252,13 @@ func TestTheMarksOfEndedConnectionsInPlaceAreNotWithheld(t *testing.T) {
 	c.run(20 * ms)
 	receiver := c.hosts[1]
 	for _, out := range c.flows {
-		in := receiver.inbound.byKey[out.Key]
+		in := receiver.Receiver.flows.byKey[out.Key]
 		in.Metered = true
-		receiver.MarkArrived(in, c.hosts[0].NewMark(c.now, ticket), crowdBytes, crowdBytes)
+		receiver.Counts.ArrivedInPlace(in, c.hosts[0].Counts.NewNumber(c.now, ticket), crowdBytes, crowdBytes)
 	}
 	c.finish(c.flows)
 	c.wantRounds(1)
-	if left := receiver.counts.Untold(); left > 0 {
+	if left := receiver.Counts.keeper.Untold(); left > 0 {
 		t.Errorf("%d marks are withheld for good", left)
 	}
 }
@@ -291,11 +291,11 @@ func TestSubtotalsKeepACountExactThroughRestartsAndFailovers(t *testing.T) {
 			case "restart":
 				c.replaceReceiver()
 				for _, out := range c.flows {
-					in, err := c.hosts[1].Attach(c.now, ticket, out.Key, c.written, coflow.GB)
+					in, err := c.hosts[1].Receiver.Attach(c.now, ticket, out.Key, c.written, coflow.GB)
 					if err != nil {
 						t.Fatal(err)
 					}
-					c.hosts[1].Proven(in)
+					c.hosts[1].Counts.Proven(in)
 				}
 			case "failover":
 				c.failOver()
@@ -319,22 +319,22 @@ func TestSubtotalsKeepACountExactThroughRestartsAndFailovers(t *testing.T) {
 func TestATallyHasWhatItsTunnelsCarriedBothWays(t *testing.T) {
 	c := newCrowd(t, coflow.FirstTunnelFlow)
 	entrance, exit := c.hosts[0], c.hosts[1]
-	counted := [...]*Connection{entrance.OpenConnection(c.now, ticket), exit.OpenConnection(c.now, ticket)}
-	entrance.BeginConnection(c.now, counted[0])
-	exit.BeginConnection(c.now, counted[1])
+	counted := [...]*Connection{entrance.Connections.Open(c.now, ticket), exit.Connections.Open(c.now, ticket)}
+	entrance.Connections.Begin(c.now, counted[0])
+	exit.Connections.Begin(c.now, counted[1])
 	key := numbered(coflow.FirstTunnelFlow + crowdFlows)
-	answer, err := exit.Open(c.now, ticket, key, 0, 0, Back+" 1")
+	answer, err := exit.Sender.Open(c.now, ticket, key, 0, 0, Back+" 1")
 	if err == nil {
-		_, err = entrance.Attach(c.now, ticket, key, 0, coflow.GB)
+		_, err = entrance.Receiver.Attach(c.now, ticket, key, 0, coflow.GB)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	exit.Supply(c.now, answer, crowdFlows*crowdBytes, false)
+	exit.Sender.Supply(c.now, answer, crowdFlows*crowdBytes, false)
 	c.write()
 	c.run(100 * ms)
-	entrance.EndConnection(c.now, counted[0])
-	exit.EndConnection(c.now, counted[1]) // None of the tunnels has entered there.
+	entrance.Connections.End(c.now, counted[0])
+	exit.Connections.End(c.now, counted[1]) // None of the tunnels has entered there.
 	exit.paused = true
 	exit.reports = nil
 	c.wantRounds(2)
@@ -380,9 +380,9 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 			}
 			open := func(ticket coflow.Ticket, from *testHost, id coflow.FlowID) *Outbound {
 				key := coflow.FlowKey{Coflow: ticket.Coflow, Flow: id}
-				out, err := from.Open(c.now, ticket, key, 1, 0, "")
+				out, err := from.Sender.Open(c.now, ticket, key, 1, 0, "")
 				if err == nil {
-					_, err = receiver.Attach(c.now, ticket, key, 0, coflow.GB)
+					_, err = receiver.Receiver.Attach(c.now, ticket, key, 0, coflow.GB)
 				}
 				if err != nil {
 					t.Fatal(err)
@@ -390,7 +390,7 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 				return out
 			}
 			for _, a := range c.hosts {
-				a.fence = wire.Fence{}
+				a.leases++ // A gap brings a full report.
 			}
 			lease(rate)
 			for id := range coflow.FlowID(flows) {
@@ -398,18 +398,18 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 			}
 			for round := range coflow.Bytes(rounds) {
 				for _, out := range c.flows {
-					sender.Supply(c.now, out, round+1, false)
+					sender.Sender.Supply(c.now, out, round+1, false)
 				}
 				c.run(Heartbeat)
 				lease(rate)
 			}
 			if story.aborts {
 				for _, out := range c.flows {
-					sender.AbortSend(c.now, out, "on purpose")
+					sender.Sender.Abort(c.now, out, "on purpose")
 				}
 			}
 			other := coflow.Ticket{Coflow: ticket.Coflow + 1, Tenant: ticket.Tenant + 1, Weight: 1}
-			receiver.Supply(c.now, open(other, receiver, 0), 1, false)
+			receiver.Sender.Supply(c.now, open(other, receiver, 0), 1, false)
 			c.run(2 * Heartbeat)
 			for _, a := range c.hosts {
 				if n, _, _ := toldOf(a, ticket.Coflow); n > quota.MinBurst+2*rate {
@@ -464,9 +464,9 @@ func TestATenantsCoflowsKeepToARate(t *testing.T) {
 	sender, receiver := c.hosts[0], c.hosts[1]
 	for id := range coflow.ID(coflows) {
 		own := coflow.Ticket{Coflow: ticket.Coflow + id, Tenant: ticket.Tenant, Weight: 1, Turnover: ticket.Turnover}
-		out, err := sender.Open(c.now, own, coflow.FlowKey{Coflow: own.Coflow}, 1, 0, "")
+		out, err := sender.Sender.Open(c.now, own, coflow.FlowKey{Coflow: own.Coflow}, 1, 0, "")
 		if err == nil {
-			_, err = receiver.Attach(c.now, own, out.Key, 0, coflow.GB)
+			_, err = receiver.Receiver.Attach(c.now, own, out.Key, 0, coflow.GB)
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -475,7 +475,7 @@ func TestATenantsCoflowsKeepToARate(t *testing.T) {
 	}
 	for round := range coflow.Bytes(rounds) {
 		for _, out := range c.flows {
-			sender.Supply(c.now, out, round+1, false)
+			sender.Sender.Supply(c.now, out, round+1, false)
 		}
 		c.run(Heartbeat)
 		c.leaseAsAmongThousands()

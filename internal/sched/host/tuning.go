@@ -8,7 +8,7 @@ import (
 )
 
 // These are the constants that tune a host's scheduling and its timeouts. Those of the failure detector are in package
-// health, and those of reports in pace.go. docs/scheduling.md says how they fit together.
+// health, and those of reports in package pace. docs/scheduling.md says how they fit together.
 
 // Asks and credit. Amounts are in time of the port, so that they suit any capacity, and come on top of a path's RTT.
 const (
@@ -55,19 +55,14 @@ const (
 	bulkQueue    = 3 * time.Millisecond
 	urgentQueue  = 25 * time.Millisecond
 	overdueQueue = 50 * time.Millisecond
-	// negligibleOutside is the part of a link below which other traffic is taken for headers and acknowledgements.
-	negligibleOutside = 0.15
+	// countsAfter is how long a flow must have been backlogged to lessen other flows' shares of an uplink.
+	countsAfter = 500 * time.Millisecond
 )
 
 // Observing.
 const (
-	// observingRate is the least rate at which an observing host serves its ports.
-	observingRate = 100_000 * coflow.Mbps
-	// An observing host's one limit is a window for each sender, as TCP has. It holds health.PromisedRTT of the link,
-	// within these bounds.
-	minPeerWindow = 256 * coflow.KB
-	maxPeerWindow = 32 * coflow.MB
-	// The senders also share the largest window, down to this much each. All their bytes may have to wait in the agent for one client.
+	// Each sender has a lease.Terms.PeerWindow. They also share the largest, down to this much each.
+	// All their bytes may have to wait in the agent for one client.
 	minSharedWindow = 32 * coflow.KB
 	maxSharedCredit = 40 * coflow.MB // Beyond this much in all, each sender has only that.
 )
@@ -90,6 +85,8 @@ const (
 	// A flow counts as napping for napMargin times as long as its reader was seen to nap, and owes at most mostNapOwed.
 	napMargin   = 1.1
 	mostNapOwed = time.Second
+	// readsMatterAfter is how long a coflow's ports must have been still before the leader is told that it is being read.
+	readsMatterAfter = time.Second / 2
 	// longWait is how long a backlog must last to show that a flow waits for the network, and not for its programs.
 	longWait = 500 * time.Millisecond
 )
@@ -114,11 +111,8 @@ const (
 	linger = 5 * time.Second
 )
 
-// Opens, aborts and tiny frames. See meter.go.
+// Opens, aborts and tiny frames. See notice.go.
 const (
-	// meteredShare is the part of a port that they may take, and meteredBurst how much of that part they may take at once.
-	meteredShare = 0.25
-	meteredBurst = 800 * time.Millisecond
 	// A frame of under minUnmetered bytes costs trickleCost, for its own header and that of its Ask.
 	minUnmetered = 512
 	trickleCost  = 2 * wire.PeerHeader

@@ -6,20 +6,30 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/health"
+	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
+	"github.com/shufflefair/shufflefair/internal/sched/host/paths"
 )
 
 // A sender's window bounds what it asks for (ask.go), and a receiver's bounds the credit that it has out (credit.go).
 // This file fits both to the network: a window grows with its paths' RTT, and shrinks when the host causes a queue.
 
-// portWindow returns how much of a window a class may use. A host that is slower than its ports would fill queues in which
+// A window is that of one port.
+type window struct {
+	queue   health.QueueDelay // that the host itself causes
+	gate    *gate.Gate
+	terms   *lease.Terms
+	outside *paths.Outside
+}
+
+// allowed returns how much of a window a class may use. A host that is slower than its ports would fill queues in which
 // nothing has priority, so the window shrinks by the queue that it causes, down to one frame. Small coflows tolerate a far
 // longer queue than large ones do, and overdue bytes a longer one still. Those keep most of their window, since the queue
 // may be one of probes, and all of it if their peer answers promptly. On a shared link the queue is not ours to drain.
-func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Duration) time.Duration {
-	if h.observing || class == gate.OverdueClass || h.outside.shared() {
+func (w *window) allowed(class gate.Class, window time.Duration) time.Duration {
+	if w.terms.Observing() || class == gate.OverdueClass || w.outside.Shared() {
 		return window
 	}
-	queue := h.queues[side].Median
+	queue := w.queue.Median
 	if class == gate.FaultyClass {
 		return window - min(max(queue-overdueQueue, 0), window*3/8)
 	}
@@ -27,26 +37,26 @@ func (h *Host) portWindow(side coflow.Side, class gate.Class, window time.Durati
 	if class == gate.BulkClass {
 		tolerated = bulkQueue
 	}
-	excess := queue - tolerated - h.gates[side].Stretch()
+	excess := queue - tolerated - w.gate.Stretch()
 	return window - min(max(excess, 0), window)
 }
 
 // isUnbraked reports whether the port's queue says nothing of a flow. A lane's bytes do not pass through the agents, and the
 // queue of congested paths is not that of the others.
-func (h *Host) isUnbraked(f *flow) bool {
+func (w *window) isUnbraked(f *flow) bool {
 	if f.lane != nil {
 		return true
 	}
-	isPrompt := f.peer.RTT.Smoothed > 0 && f.peer.RTT.Smoothed-f.peer.RTT.Base() < h.queues[f.side].Median/2 // No peer is, if this host is slow.
-	return h.gates[f.side].CongestedFlows() > 0 && !f.gated.OnCongestedPath() && isPrompt
+	isPrompt := f.peer.RTT.Smoothed > 0 && f.peer.RTT.Smoothed-f.peer.RTT.Base() < w.queue.Median/2 // No peer is, if this host is slow.
+	return w.gate.CongestedFlows() > 0 && !f.gated.OnCongestedPath() && isPrompt
 }
 
-// windowFor is portWindow, unless that is for a flow that isUnbraked.
-func (h *Host) windowFor(side coflow.Side, class gate.Class, unbraked bool, window time.Duration) time.Duration {
+// allowedFor is allowed, unless that is for a flow that isUnbraked.
+func (w *window) allowedFor(class gate.Class, unbraked bool, window time.Duration) time.Duration {
 	if unbraked {
 		return window
 	}
-	return h.portWindow(side, class, window)
+	return w.allowed(class, window)
 }
 
 // RTT is the round trip that the flow's windows must cover. It normally leaves out queues, or a window would grow with
@@ -69,30 +79,33 @@ func (f *flow) RTT() time.Duration {
 
 // expectedRTT is how long a flow's round trip may take before its port turns to other flows. A port does not wait long
 // for a slow peer, but it does for its own queue, which other flows would only lengthen.
-func (h *Host) expectedRTT(f *flow) time.Duration {
+func (w *window) expectedRTT(f *flow) time.Duration {
 	if f.lane != nil {
 		return f.RTT()
 	}
-	return max(min(f.peer.RTT.Smoothed, maxRTT), f.RTT()+h.queues[f.side].Median)
+	return max(min(f.peer.RTT.Smoothed, maxRTT), f.RTT()+w.queue.Median)
 }
 
-// windowCharge is how much n bytes of a flow count against a port's window of some length. The rest of them is in
+// charge is how much n bytes of a flow count against a port's window of some length. The rest of them is in
 // flight, or waits at a slow peer. So a port's window is in effect longer by the RTT of its paths. A host that has
 // lately been flooded has its own queue in all those RTTs, and does not let them fill it again.
-func (h *Host) windowCharge(f *flow, n coflow.Bytes, window time.Duration) coflow.Bytes {
-	elsewhere := f.peer.RTT.Smoothed - h.queues[f.side].Median - sendWindow
+func (w *window) charge(f *flow, n coflow.Bytes, window time.Duration) coflow.Bytes {
+	elsewhere := f.peer.RTT.Smoothed - w.queue.Median - sendWindow
 	if f.lane != nil || f.gated.OnCongestedPath() || f.crossesUplink() { // More bytes would only lengthen that path's queue.
 		elsewhere = 0
 	}
 	longest := maxRTT
-	if h.queues[f.side].Flooded && !h.outside.shared() {
+	if w.queue.Flooded && !w.outside.Shared() {
 		if n <= gate.ProbeSize { // Thousands of probes must not take the place of the slice.
 			return min(n, 1)
 		}
 		longest = health.PromisedRTT
 		if f.gated.InSlice() { // A wide slice must still fit.
-			longest = max(longest, time.Duration(h.terms.Rules.Slice*float64(2*overdueQueue)))
+			longest = max(longest, time.Duration(w.terms.Rules().Slice*float64(2*overdueQueue)))
 		}
 	}
 	return coflow.Bytes(float64(n) * float64(window) / float64(window+min(max(f.RTT(), elsewhere), longest)))
 }
+
+// A windowUse is how much is taken of a port's windows, of which each path has one.
+type windowUse [gate.Paths]coflow.Bytes

@@ -1,4 +1,5 @@
-package host
+// Package pace decides when a host reports to the leader, and which counts go along.
+package pace
 
 import (
 	"time"
@@ -10,8 +11,8 @@ import (
 const (
 	// Heartbeat is the usual time between reports.
 	Heartbeat = wire.Heartbeat
-	// reportGap is the least time between reports of changes. A gate demotes by itself meanwhile.
-	reportGap = 20 * time.Millisecond
+	// Gap is the least time between reports of changes. A gate demotes by itself meanwhile.
+	Gap = 20 * time.Millisecond
 	// drainedPart bounds what Drained adds to a coflow's completion time, to one part in so many.
 	drainedPart = 16
 	// A count that has grown by less than 1/notableGrowth hardly moves its coflow in the order.
@@ -34,7 +35,7 @@ func (p *Pace) Hear(l *wire.Lease) {
 // Change returns when to report something that the leader's order depends on. A moment's wait gathers the changes that
 // come together.
 func (p *Pace) Change(now coflow.Time) coflow.Time {
-	return max(now+reportGap/4, p.reportedAt+max(reportGap, p.gap))
+	return max(now+Gap/4, p.reportedAt+max(Gap, p.gap))
 }
 
 // Urgent returns when to report something that a job may be waiting for. Only an overloaded leader holds that up.

@@ -1,0 +1,127 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
+)
+
+// A Kernel is the host's side of the one that holds its lanes. It lends that the ports' room between steps, and keeps room for
+// the floor, which the kernel pays while an agent is absent.
+type Kernel struct {
+	budgets [lane.Stages]lane.Budget
+	book    *laneBook
+	egress  *sendScheduler
+	ingress *creditScheduler
+	terms   *lease.Terms
+}
+
+// Use names the kernel that holds the host's lanes.
+func (k *Kernel) Use(kernel lane.Kernel) { k.book.kernel = kernel }
+
+// collectTokens begins a step.
+func (k *Kernel) collectTokens(now coflow.Time) {
+	if k.book.kernel != nil {
+		k.KeepRoomForFloor(now, 0)
+		for side, g := range k.terms.Gates() {
+			g.Taken(k.book.kernel.Taken(coflow.Side(side)))
+		}
+	}
+}
+
+// lend ends a step whose successor is due at some time, and returns when that is needed. No packet wakes the core for a
+// lane that ranks behind a waiting flow, or for a window that it has freed. So the core then looks once in each frame.
+func (k *Kernel) lend(now, next coflow.Time) coflow.Time {
+	book := k.book
+	if book.open == 0 {
+		return next
+	}
+	for stage := range lane.Stages {
+		b := &k.budgets[stage]
+		hadBar := b.Bar != lane.Last // The kernel may have gone by that until just now.
+		*b = k.budget(now, stage)
+		if hadBar || b.Bar != lane.Last {
+			next = min(next, now+k.terms.GateCapacity().Time(b.Frame[0])+lateStep)
+		}
+	}
+	for stage := range k.budgets {
+		k.budgets[stage].Due = min(next, now+lendFor) + lateStep
+	}
+	book.lentUntil = min(now+lendFor, k.terms.Ends())
+	until := book.lentUntil
+	if k.terms.GatesAtFloor() { // The kernel knows no limit on one flow's rate.
+		until = 0
+	}
+	book.kernel.Lend(now, until, &k.budgets)
+	return next
+}
+
+func (k *Kernel) budget(now coflow.Time, stage lane.Stage) (b lane.Budget) {
+	var first *gate.Flow
+	switch stage {
+	case lane.Ask:
+		b, first = k.egress.gate.Lend(now, gate.NeedAsk, 0)
+		b.Window = [2]coflow.Bytes{k.egress.askRoom(gate.BulkClass, gate.Clear, true), k.egress.leastAskRoom(gate.BulkClass - 1)}
+	case lane.Credit:
+		b, first = k.ingress.gate.Lend(now, gate.NeedGrant, k.ingress.lanes.held())
+		used := [2]coflow.Bytes{k.ingress.inWindow[gate.Clear], slices.Max(k.ingress.inWindow[:])} // No kernel gives credit to a flow that yields.
+		for urgency, class := range [2]gate.Class{gate.BulkClass, gate.BulkClass - 1} {
+			b.Window[urgency] = max(k.ingress.creditLimit(class, true)-b.Frame[urgency], 0) - used[urgency]
+		}
+	default:
+		b, first = k.egress.gate.Lend(now, gate.NeedGrant, k.egress.lanes.held())
+	}
+	if first != nil {
+		if l := first.Owner.(end).common().lane; l != nil {
+			b.First = l.Lane
+		}
+	}
+	return b
+}
+
+// Floor is the rate that a kernel's connections share while an agent is absent. Without a lease it is no more than the
+// slice leaves room for.
+func (k *Kernel) Floor() coflow.Rate {
+	floor := k.highestFloor()
+	if k.terms.GatesAtFloor() {
+		floor = min(floor, coflow.Rate(float64(k.egress.gate.SpareRoom())/promisedWindow.Seconds()/3))
+	}
+	return floor
+}
+
+func (k *Kernel) highestFloor() coflow.Rate {
+	return k.terms.Capacity() * coflow.Rate(floorOfSlice*min(k.terms.Rules().Slice, widestSlice))
+}
+
+// WasAbsent says that the kernel has paid all its connections the floor until now.
+func (k *Kernel) WasAbsent(now coflow.Time) { k.KeepRoomForFloor(now, k.highestFloor()) }
+
+// promisedWindow is that of the promises port_capacity and floor.
+const promisedWindow = 100 * time.Millisecond
+
+// A recentFloor has the highest floors of the last two periods of promisedWindow.
+type recentFloor struct {
+	before, latest coflow.Rate
+	periodEnds     coflow.Time
+}
+
+func (r recentFloor) highest() coflow.Rate { return max(r.before, r.latest) }
+
+// KeepRoomForFloor says how much the kernel lets pass each port with no grant, while other hosts' agents are absent.
+// The room lapses once the bytes of the last call have left the port's window.
+func (k *Kernel) KeepRoomForFloor(now coflow.Time, floor coflow.Rate) {
+	recent, was := &k.book.floor, k.book.floor.highest()
+	if now >= recent.periodEnds {
+		*recent = recentFloor{before: recent.latest, periodEnds: now + promisedWindow}
+	}
+	recent.latest = max(recent.latest, floor)
+	if recent.highest() == was {
+		return
+	}
+	k.egress.lanes.standing.keepRoom()
+	k.ingress.lanes.standing.keepRoom()
+}

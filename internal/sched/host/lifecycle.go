@@ -1,0 +1,97 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/outcome"
+	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
+)
+
+// A lifecycle does what Sender and Receiver do alike when a flow begins or ends: it keeps the books of the flow's coflow.
+type lifecycle struct {
+	config      *Config
+	port        *hostPort
+	connections *Connections
+	acks        *Acks
+	counts      *Counts
+	coflows     *Coflows
+	timer       *pace.Timer
+}
+
+// added follows the making of a flow, which closed ends.
+func (l *lifecycle) added(f *flow) {
+	l.counts.inherit(f)
+	l.coflows.flows++
+}
+
+// mayOpen checks the reasons that hold on either side. That side has so many flows open already.
+func (l *lifecycle) mayOpen(c *hostCoflow, key coflow.FlowKey, open int) error {
+	_, known := c.ports[l.port.side].outcomes.Find(key)
+	var err error
+	switch {
+	case known:
+		err = ErrDuplicateFlow
+	case !c.allows(key.Flow):
+		err = ErrNotSealed
+	case open >= l.config.MaxFlows:
+		err = fmt.Errorf("%w open; try again when some have finished", ErrTooManyFlows)
+	case l.acks.tooMany(c), c.ticketed && c.isCounted() && !l.counts.HasRoom(c.ticket.Tenant):
+		err = fmt.Errorf("%w to remember for this tenant; try again when some of its coflows have ended", ErrTooManyFlows)
+	default:
+		if c.state.Finished() && key.Attempt > 0 { // The agent may be killed before its next review.
+			l.acks.noteOutlived(c)
+		}
+		return nil
+	}
+	return fmt.Errorf("%v: %w", key, err)
+}
+
+// opened counts a new flow in its coflow.
+func (l *lifecycle) opened(now coflow.Time, c *hostCoflow) {
+	c.ports[l.port.side].Open++
+	c.stirredAt = now
+	l.coflows.noteChanged(c)
+	l.coflows.reviewSoon(now)
+}
+
+// timedOut reports whether a flow's other end has been missing for too long. Very many flows on a slow port take longer
+// than that to pass the meter, so none is given up while others of its coflow are still coming back from that host.
+func (l *lifecycle) timedOut(now coflow.Time, f *flow) bool {
+	if f.unanswered >= l.config.PeerTimeout {
+		return true
+	}
+	if now-f.lostAt < l.config.PeerTimeout {
+		return false
+	}
+	at, regained := f.coflow.ports[f.side].regainedAt[f.Peer]
+	return !regained || now-at >= min(catchUpGap, l.config.PeerTimeout)
+}
+
+// closed takes an ended flow away from its gate and its coflow, and remembers how it ended.
+func (l *lifecycle) closed(now coflow.Time, f *flow, err error) {
+	l.coflows.flows--
+	l.port.leave(now, f)
+	f.ended = true
+	f.closeCount(err)
+	pc := f.portCoflow()
+	pc.outcomes.Add(f.Key, outcome.Flow{Peer: f.Peer, Writer: f.Writer, Size: f.offset, Err: err})
+	if err != nil && !errors.Is(err, ErrDuplicateFlow) { // A refused duplicate says nothing of the attempt itself.
+		l.acks.noteRetry(now, f, wire.Failed)
+	}
+	pc.Open--
+	f.coflow.stirredAt = now
+	if err == nil {
+		pc.Finished++
+		f.coflow.noteRead(f.movedAt)
+	}
+	l.coflows.noteChanged(f.coflow)
+	if pc.Open == 0 && f.side == coflow.Ingress { // This may be what completes the coflow.
+		l.timer.ReportBy(l.timer.Drained(now, now-f.coflow.since))
+	}
+	if f.Key.Flow >= coflow.FirstTunnelFlow {
+		l.connections.reportIfOver(now, f.coflow)
+	}
+}

@@ -1,0 +1,84 @@
+// Package usage gathers the figures that a host reports only for people to see. None is ever repeated, so a report that is
+// lost takes its figures with it. Too little is a better error than too much.
+package usage
+
+import (
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// Beyond maxApplications, only tenants are told apart.
+const maxApplications = 256
+
+// A Book has one host's figures. The zero value is empty.
+type Book struct {
+	shares     []wire.Share // since the host started
+	toldShares []wire.Share // the same, as of the last TakeShares
+	used       []wire.Used
+	bursts     []wire.Burst
+}
+
+// AddShare adds to what a tenant has received on this host, and has been entitled to.
+func (b *Book) AddShare(tenant coflow.Tenant, received, entitled coflow.Bytes) {
+	i := slices.IndexFunc(b.shares, func(s wire.Share) bool { return s.Tenant == tenant })
+	if i < 0 {
+		i = len(b.shares)
+		b.shares = append(b.shares, wire.Share{Tenant: tenant})
+	}
+	b.shares[i].Entitled += entitled
+	b.shares[i].Received += received
+}
+
+// Shares returns the totals.
+func (b *Book) Shares() []wire.Share { return slices.Clone(b.shares) }
+
+// TakeShares returns what the shares have gained since the last call.
+func (b *Book) TakeShares() (gains []wire.Share) {
+	for i, now := range b.shares {
+		was := wire.Share{Tenant: now.Tenant}
+		if i < len(b.toldShares) {
+			was = b.toldShares[i]
+		}
+		if now != was {
+			gains = append(gains, wire.Share{Tenant: now.Tenant, Entitled: now.Entitled - was.Entitled, Received: now.Received - was.Received})
+		}
+	}
+	b.toldShares = append(b.toldShares[:0], b.shares...)
+	return gains
+}
+
+// AddUsed counts bytes that an application has received in a standing or an inferred coflow, which no leader counts.
+func (b *Book) AddUsed(tenant coflow.Tenant, application string, n coflow.Bytes) {
+	isSame := func(u wire.Used) bool { return u.Tenant == tenant && u.Application == application }
+	if len(b.used) >= maxApplications && !slices.ContainsFunc(b.used, isSame) {
+		application = ""
+	}
+	i := slices.IndexFunc(b.used, isSame)
+	if i < 0 {
+		i = len(b.used)
+		b.used = append(b.used, wire.Used{Tenant: tenant, Application: application})
+	}
+	b.used[i].Bytes += n
+}
+
+// TakeUsed returns what has been added since the last call.
+func (b *Book) TakeUsed() (used []wire.Used) {
+	used, b.used = b.used, nil
+	return used
+}
+
+// AddBurst keeps a burst of an inferred coflow, if a report has room for it.
+func (b *Book) AddBurst(source coflow.Source, one wire.Burst) {
+	one.Source = source
+	if len(b.bursts) < wire.MaxBursts {
+		b.bursts = append(b.bursts, one)
+	}
+}
+
+// TakeBursts returns those that have been added since the last call.
+func (b *Book) TakeBursts() (bursts []wire.Burst) {
+	bursts, b.bursts = b.bursts, nil
+	return bursts
+}
