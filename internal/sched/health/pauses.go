@@ -24,7 +24,7 @@ const (
 type Pauses struct {
 	ranAt coflow.Time
 	lag   time.Duration // a leaky bucket, which pauses fill and which drains at tolerableLoss
-	late QueueDelay // of its timers
+	late  QueueDelay    // of its timers
 
 	suspectUntil, faultyUntil coflow.Time
 }
