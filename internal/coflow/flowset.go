@@ -81,7 +81,31 @@ func (s FlowSet) Union(other FlowSet) FlowSet {
 	if len(other) == 0 {
 		return s
 	}
-	all := make(FlowSet, 0, len(s)+len(other))
+	return appendUnion(make(FlowSet, 0, len(s)+len(other)), s, other)
+}
+
+// AddSet is Union in place.
+func (s *FlowSet) AddSet(other FlowSet) {
+	moved := slices.Insert(*s, 0, other...) // The union then never overtakes what it has yet to read.
+	*s = appendUnion(moved[:0], moved[len(other):], other)
+}
+
+// Overlaps reports whether any flow is in both sets.
+func (s FlowSet) Overlaps(other FlowSet) bool {
+	for len(s) > 0 && len(other) > 0 {
+		switch {
+		case s[0].End <= other[0].First:
+			s = s[1:]
+		case other[0].End <= s[0].First:
+			other = other[1:]
+		default:
+			return true
+		}
+	}
+	return false
+}
+
+func appendUnion(all, s, other FlowSet) FlowSet {
 	for len(s)+len(other) > 0 {
 		if len(s) == 0 || len(other) > 0 && other[0].First < s[0].First {
 			s, other = other, s

@@ -20,6 +20,7 @@ type stateMachine struct {
 	setup        atomic.Pointer[registry.Setup] // the registry's setup, for reading without the lock
 	clockJumps   clockJumps
 	busy         atomic.Int64 // the time spent in Apply
+	arena        registry.Arena
 
 	mu       sync.RWMutex
 	registry *registry.Registry
@@ -51,7 +52,7 @@ func newStateMachine(reconfigured func(), halt func(error)) *stateMachine {
 func (m *stateMachine) Apply(entries ...replica.Entry) []any {
 	began := clock.Now()
 	defer func() { m.busy.Add(int64(clock.Now() - began)) }()
-	all := decodeAll(entries)
+	all := m.decodeAll(entries)
 	outcomes := make([]any, len(entries))
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -74,26 +75,20 @@ func (m *stateMachine) Apply(entries ...replica.Entry) []any {
 	return outcomes
 }
 
-// bytesPerDecoder is how much of a batch is worth another thread. Decoding it takes several times as long as waking one.
-const bytesPerDecoder = 16 << 10
-
 type decodedEntry struct {
 	now     coflow.Time
 	command registry.Command
 	err     error
 }
 
-// decodeAll uses more threads for a large batch. Decoding is the only part of applying the log that needs no order.
-func decodeAll(entries []replica.Entry) []decodedEntry {
-	size := 0
-	for _, e := range entries {
-		size += len(e.Data)
-	}
+// decodeAll returns commands that are valid until its next call.
+func (m *stateMachine) decodeAll(entries []replica.Entry) []decodedEntry {
+	m.arena.Reset()
 	all := make([]decodedEntry, len(entries))
-	spread(1+min(size/bytesPerDecoder, 7), len(entries), func(i int) {
+	for i := range all {
 		d := &all[i]
-		d.now, d.command, d.err = registry.Decode(entries[i].Data)
-	})
+		d.now, d.command, d.err = m.arena.Decode(entries[i].Data)
+	}
 	return all
 }
 

@@ -82,10 +82,11 @@ func (c *Coordinator) CountsOf(t coflow.Tenant) (n registry.Counts) {
 }
 
 // Coflows returns a page of coflows, newest first.
-func (c *Coordinator) Coflows(q registry.Query) (found []registry.Coflow) {
+func (c *Coordinator) Coflows(q registry.Query) []registry.Coflow {
 	defer c.coflowScans.take(q.By)()
-	c.state.read(func(r *registry.Registry) { found = r.List(q) })
-	return found
+	var search *registry.Search
+	c.state.read(func(r *registry.Registry) { search = r.Search(q) })
+	return search.Finish()
 }
 
 // Inspect calls look under the planner's lock, unless this member does not lead. Reports and leases wait meanwhile.

@@ -120,10 +120,11 @@ func (r *Registry) Check(now coflow.Time, reg Register) error {
 		return err
 	}
 	a := r.tenants[tenant.ID]
-	if c := a.named[reg.Name]; c != nil && c.Sealed && !c.State.Ended() && c.lacksEntrance(reg) {
+	c := a.named(reg.Name)
+	if c != nil && c.Sealed && !c.State.Ended() && c.lacksEntrance(reg) {
 		return fmt.Errorf("%w: coflow %d is sealed, and would not wait for this host's tunnels: register under a new name", ErrConflict, c.ID)
 	}
-	if a.named[reg.Name] != nil || reg.ID != 0 {
+	if c != nil || reg.ID != 0 {
 		return nil
 	}
 	for _, id := range reg.Hosts {
@@ -152,11 +153,11 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		return Coflow{}, err
 	}
 	a := r.tenants[reg.Tenant]
-	if c := a.named[reg.Name]; c != nil {
+	if c := a.named(reg.Name); c != nil {
 		r.registerAgain(c, reg)
 		return c.Coflow, nil
 	}
-	if reg.ID > r.lastID || r.coflows[reg.ID] != nil {
+	if reg.ID > r.lastID || reg.ID != 0 && r.record(reg.ID) != nil {
 		return Coflow{}, fmt.Errorf("%w: ID %d is not free", ErrConflict, reg.ID)
 	}
 	c := r.add(now, a, reg)
@@ -195,8 +196,9 @@ func (r *Registry) add(now coflow.Time, a *tenantState, reg Register) *record {
 	}
 	hosts := reg.hostSet()
 	c := &record{
-		Coflow: Coflow{ID: reg.ID, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
-		live:   &liveState{hosts: hosts, idle: reg.Idle, asked: reg.Asked},
+		Coflow:    Coflow{ID: reg.ID, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
+		live:      &liveState{hosts: hosts, idle: reg.Idle, asked: reg.Asked},
+		snapshots: r.snapshots.Load(),
 	}
 	if reg.Arrival != 0 { // An entry of protocol 11 has none, and neither has its snapshot.
 		r.clock = max(r.clock+1, reg.Arrival)
@@ -204,14 +206,13 @@ func (r *Registry) add(now coflow.Time, a *tenantState, reg Register) *record {
 	}
 	c.addEntrances(reg)
 	c.Job, c.Expected = reg.Job, a.jobs.expect(reg.Job)
-	r.raiseService(now, &c.Coflow, reg.Service)
+	r.raiseService(now, c, reg.Service)
 	c.live.progress.WithSums = reg.Service
-	if earlier := a.named[reg.Continues]; earlier != nil {
+	if earlier := a.named(reg.Continues); earlier != nil {
 		c.Inherited = earlier.Inherited + earlier.busiestPort()
 	}
-	r.coflows[c.ID] = c
 	r.live[c.ID] = c
-	a.named[c.Name] = c
+	a.unfinished[c.Name] = c
 	return c
 }
 
@@ -317,12 +318,14 @@ func (r *Registry) admit(now coflow.Time, a *tenantState, c *record, ticketed pl
 
 // announce tells the observer of an active coflow, which is inherited if it was admitted before the observer came.
 func (r *Registry) announce(c *record, inherited bool) {
+	progress := c.live.progress.Clone()
+	progress.Coflow = c.ID
 	r.observer.Admit(plan.Admission{
 		Ticket:    r.setup.Ticket(c.Coflow),
 		Hosts:     c.live.hosts,
 		Expected:  c.Expected,
 		Idle:      c.live.idle,
-		Progress:  c.live.copyProgress(c.ID),
+		Progress:  progress,
 		Inherited: inherited,
 		Turnover:  c.Turnover,
 		Revived:   c.live.revived,

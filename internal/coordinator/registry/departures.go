@@ -60,7 +60,7 @@ func (r *Registry) Departed() map[string]coflow.Host {
 func (r *Registry) WithFormerNumbers(s Seal) Seal {
 	hosts := slices.Clone(s.Seal.Hosts)
 	slices.Sort(hosts)
-	former, c := slices.Clone(hosts), r.coflows[s.Coflow]
+	former, c := slices.Clone(hosts), r.record(s.Coflow)
 	for _, d := range slices.Backward(r.departures) {
 		if h, named := r.setup.HostNamed(d.name); named && c != nil && c.order() < d.before {
 			if i, sealed := slices.BinarySearch(hosts, h.ID); sealed {

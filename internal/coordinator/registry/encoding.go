@@ -63,12 +63,15 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 }
 
 // Decode is the inverse of Encode. The command shares no memory with the entry.
-func Decode(entry []byte) (coflow.Time, Command, error) {
+func Decode(entry []byte) (coflow.Time, Command, error) { return new(Arena).Decode(entry) }
+
+// Decode returns a command that is valid until the next Reset.
+func (a *Arena) Decode(entry []byte) (coflow.Time, Command, error) {
 	var in storev1.Command
 	if err := unmarshal(entry, &in); err != nil {
 		return 0, nil, err
 	}
-	var d decoder
+	d := decoder{arena: a}
 	command := d.command(&in)
 	return coflow.Time(in.Time), command, d.err
 }
@@ -93,7 +96,10 @@ func unmarshal(data []byte, m proto.Message) error {
 }
 
 // A decoder turns messages into the registry's types, and remembers if one did not fit.
-type decoder struct{ err error }
+type decoder struct {
+	arena *Arena // optional
+	err   error
+}
 
 func (d *decoder) require(fits bool) bool {
 	if !fits {

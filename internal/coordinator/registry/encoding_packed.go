@@ -1,7 +1,7 @@
 package registry
 
 import (
-	"encoding/binary"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -43,13 +43,6 @@ func encodeCheckpoint(saved Checkpoint) *storev1.Checkpoint {
 	return out
 }
 
-func appendNumbers(dst []byte, numbers ...uint64) []byte {
-	for _, n := range numbers {
-		dst = binary.AppendUvarint(dst, n)
-	}
-	return dst
-}
-
 func appendRanges(dst []byte, set coflow.FlowSet) []byte {
 	dst = appendNumbers(dst, uint64(len(set)))
 	for _, r := range set {
@@ -59,12 +52,7 @@ func appendRanges(dst []byte, set coflow.FlowSet) []byte {
 }
 
 func appendPacked(dst []byte, p *plan.Progress) []byte {
-	var flags uint64
-	for bit, set := range [...]bool{p.Exact, p.Idle.Sealed, slices.Equal(p.Folded, p.Acked)} {
-		if set {
-			flags |= 1 << bit
-		}
-	}
+	flags := bitsOf(p.Exact, p.Idle.Sealed, slices.Equal(p.Folded, p.Acked))
 	dst = appendNumbers(dst, uint64(p.Coflow), flags, uint64(p.Width), uint64(p.Busiest), uint64(p.FoldedBytes), uint64(p.WithSums),
 		p.Idle.Version, uint64(p.Idle.For), uint64(len(p.Marks)))
 	for _, m := range p.Marks {
@@ -82,75 +70,77 @@ func appendPacked(dst []byte, p *plan.Progress) []byte {
 }
 
 func (d *decoder) checkpoint(in *storev1.Checkpoint) Checkpoint {
-	u := unpacker{decoder: d, rest: in.GetPacked()}
-	saved := slices.Grow(Checkpoint(each(in.GetCoflows(), d.progress)), len(u.rest)/64)
-	for len(u.rest) > 0 && d.err == nil {
-		saved = append(saved, u.progress())
+	a := cmp.Or(d.arena, new(Arena))
+	first := len(a.progress)
+	a.progress = append(a.progress, each(in.GetCoflows(), d.progress)...)
+	u := &unpacker{data: in.GetPacked()}
+	for u.more() {
+		a.progress = append(a.progress, plan.Progress{})
+		u.progress(&a.progress[len(a.progress)-1], a)
 	}
-	return saved
+	d.require(!u.failed)
+	return slices.Clip(a.progress[first:])
 }
 
-// An unpacker cuts the lists of many coflows from a few allocations. A Merge keeps none of them.
-type unpacker struct {
-	*decoder
-	rest   []byte
-	marks  []plan.Mark
-	sinks  []plan.SinkBytes
-	ranges []coflow.FlowRange
+// An Arena is memory for decoded checkpoints that can be used again, since the registry keeps none of it.
+type Arena struct {
+	progress []plan.Progress
+	marks    []plan.Mark
+	sinks    []plan.SinkBytes
+	ranges   []coflow.FlowRange
 }
 
-func (u *unpacker) upTo(most uint64) uint64 {
-	n, size := binary.Uvarint(u.rest)
-	if !u.require(size > 0 && n <= most) {
-		return 0
+// Reset voids the commands that the arena has decoded.
+func (a *Arena) Reset() {
+	*a = Arena{emptied(a.progress), emptied(a.marks), emptied(a.sinks), emptied(a.ranges)}
+}
+
+// emptied lets go of a list that a backlog has made very long.
+func emptied[T any](list []T) []T {
+	if cap(list) > 1<<16 {
+		return nil
 	}
-	u.rest = u.rest[size:]
-	return n
+	return list[:0]
 }
 
-func (u *unpacker) number() uint64      { return u.upTo(math.MaxUint64) }
-func (u *unpacker) bytes() coflow.Bytes { return coflow.Bytes(u.upTo(math.MaxInt64)) }
-
-// nextList reads a list's length, and returns room for it.
-func nextList[T any](u *unpacker, store *[]T) []T {
-	n := int(u.upTo(uint64(len(u.rest))))
+// carve returns n elements of a store, which need not be zero.
+func carve[T any](store *[]T, n int) []T {
 	if n == 0 {
 		return nil
 	}
-	if len(*store) < n {
-		*store = make([]T, max(n, min(len(u.rest)/16, 256)))
+	if cap(*store)-len(*store) < n {
+		*store = make([]T, 0, max(n, 2*cap(*store)))
 	}
-	list := (*store)[:n:n]
-	*store = (*store)[n:]
-	return list
+	end := len(*store) + n
+	*store = (*store)[:end]
+	return (*store)[end-n : end : end]
 }
 
-func (u *unpacker) flowSet() coflow.FlowSet {
-	set := nextList(u, &u.ranges)
+func (u *unpacker) flowSet(a *Arena) coflow.FlowSet {
+	set := carve(&a.ranges, u.length())
 	for i := range set {
 		set[i] = coflow.FlowRange{First: coflow.FlowID(u.number()), End: coflow.FlowID(u.number())}
 	}
 	return set
 }
 
-func (u *unpacker) progress() (p plan.Progress) {
+func (u *unpacker) progress(p *plan.Progress, a *Arena) {
 	p.Coflow = coflow.ID(u.number())
 	flags := u.number()
 	p.Exact, p.Width = flags&packedExact != 0, uint32(u.upTo(math.MaxUint32))
 	p.Busiest, p.FoldedBytes, p.WithSums = coflow.Bytes(u.number()), coflow.Bytes(u.number()), coflow.Bytes(u.number())
 	p.Idle = plan.Idleness{Version: u.number(), For: time.Duration(u.number()), Sealed: flags&packedIdleSealed != 0}
-	p.Marks = nextList(u, &u.marks)
+	p.Marks = carve(&a.marks, u.length())
 	for i := range p.Marks {
 		p.Marks[i] = plan.Mark{Flow: coflow.FlowID(u.number()), Attempt: uint32(u.upTo(math.MaxUint32)), Bytes: u.bytes(), Sink: wire.Sink(u.number())}
 	}
-	p.Sinks = nextList(u, &u.sinks)
+	p.Sinks = carve(&a.sinks, u.length())
 	for i := range p.Sinks {
 		p.Sinks[i] = plan.SinkBytes{Sink: wire.Sink(u.number()), Folded: u.bytes(), Sum: u.bytes()}
 	}
-	p.Acked = u.flowSet()
+	p.Acked = u.flowSet(a)
 	p.Folded = p.Acked
 	if flags&packedFoldedAsAcked == 0 {
-		p.Folded = u.flowSet()
+		p.Folded = u.flowSet(a)
 	}
-	return p
 }

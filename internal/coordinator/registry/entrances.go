@@ -100,8 +100,8 @@ func (r *Registry) AddsEntrance(reg Register) bool {
 	if a == nil {
 		return false
 	}
-	c := a.named[reg.Name]
-	return c != nil && !c.State.Ended() && (c.lacksEntrance(reg) || len(c.sharedWith(reg)) > 0 || c.opensToAnyone(reg))
+	c := a.unfinished[reg.Name]
+	return c != nil && (c.lacksEntrance(reg) || len(c.sharedWith(reg)) > 0 || c.opensToAnyone(reg))
 }
 
 // AddEntrance returns the command that makes a host an entrance of a coflow, or nil if it is one or the seal covers connections.
@@ -190,7 +190,10 @@ func without(all, sorted []coflow.Host) (rest []coflow.Host) {
 func union(a, b []coflow.Host) []coflow.Host {
 	all := slices.Concat(a, b)
 	slices.Sort(all)
-	return slices.Clone(slices.Compact(all)) // The repeats must not keep their memory.
+	if distinct := slices.Compact(all); len(distinct) < len(all) {
+		return slices.Clone(distinct) // The repeats must not keep their memory.
+	}
+	return all
 }
 
 func encodeSoleCaller(s soleCaller) *storev1.SoleCaller {

@@ -82,3 +82,7 @@ func (m *mirror) End(id coflow.ID, s coflow.State) {
 	delete(m.active, id)
 	delete(m.sealed, id)
 }
+
+func countNames(a *tenantState) int {
+	return len(a.unfinished) + len(a.ended.byHash) + len(a.ended.byName)
+}

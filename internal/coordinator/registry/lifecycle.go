@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"hash/crc64"
 	"iter"
-	"runtime"
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -56,13 +54,13 @@ func (c *Coflow) order() coflow.Arrival { return c.Arrival.Or(c.ID) }
 // ServiceIsLowerBound reports whether more than Service may have been delivered.
 func (c Coflow) ServiceIsLowerBound() bool { return c.State == coflow.Active || c.LowerBound }
 
-// A record is all that is kept of a coflow. Once it has ended it is replaced and never changed, so snapshots share it.
+// A record is all that is kept of a coflow. Once it has ended it is packed into an archive.
 type record struct {
 	Coflow
-	digest       uint64         // of the seal. It tells a retry from a different seal after the seal itself has been dropped.
-	highestEnded coflow.Arrival // the highest order among this coflow and those of its tenant that ended before it
-	endNumber    int            // how many of its tenant's coflows this registry has kept that ended before it
-	live         *liveState     // nil once ended
+	digest    uint64     // of the seal. It tells a retry from a different seal after the seal itself has been dropped.
+	live      *liveState // nil once ended
+	snapshots uint64     // No snapshot shares the lists of its progress while the registry has had this many.
+	charged   *ledgerRow // where its last bytes went, if that is known
 
 	// entrances are the sorted hosts at which the coflow's registrations may open tunnels. The seal fixes them. They outlast
 	// the coflow's end, so that a later participant's seal still reads as a retry. Snapshots share the slice.
@@ -92,11 +90,12 @@ func (by Caller) Owns(t coflow.Tenant) bool { return by.Admin || by.Tenant == t 
 
 // find treats another tenant's coflow as one that does not exist.
 func (r *Registry) find(by Caller, id coflow.ID) (*record, error) {
-	if c := r.coflows[id]; c != nil && by.Owns(c.Tenant) {
+	c := r.record(id)
+	if c != nil && by.Owns(c.Tenant) {
 		return c, nil
 	}
 	kind := ErrNotFound
-	if r.coflows[id] != nil {
+	if c != nil {
 		kind = ErrForeign
 	}
 	return nil, fmt.Errorf("%w: you have no coflow %d, or it ended too long ago to be kept", kind, id)
@@ -168,7 +167,7 @@ func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 	if err != nil || found.Sealed && !r.SpeaksForMore(s) {
 		return found, err
 	}
-	c := r.coflows[s.Coflow]
+	c := r.live[s.Coflow]
 	s.Seal = c.sealAfter(s)
 	c.Sealed = true
 	c.Flows = s.Seal.Flows.Len()
@@ -207,7 +206,7 @@ type End []plan.Ending
 
 func (endings End) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	for _, e := range endings {
-		c := r.coflows[e.Coflow]
+		c := r.live[e.Coflow]
 		if c != nil && c.State == coflow.Active && (e.State == coflow.Failed || e.State.Finished() && c.Sealed) {
 			r.end(now, c, e)
 		}
@@ -232,15 +231,15 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	if !c.State.Finished() {
 		r.closedUpTo = max(r.closedUpTo, c.Arrival)
 	}
-	r.raiseService(now, &c.Coflow, max(c.Service, e.Service))
+	r.raiseService(now, c, max(c.Service, e.Service))
 	c.Busiest = max(c.busiestPort(), e.Busiest)
 	c.live, c.Turnover = nil, 0
 	a.jobs.remember(&c.Coflow)
 	delete(r.live, c.ID)
-	a.keepEnded(c)
-	r.counts.Ended++
+	delete(a.unfinished, c.Name)
+	r.keepEnded(a, c)
 	r.observer.End(c.ID, c.State)
-	for len(a.ended) > r.setup.Enforced().Retained || a.endedEntrances > maxEndedEntrances {
+	for a.ended.count > r.setup.Enforced().Retained || a.ended.entrances > maxEndedEntrances {
 		r.forgetOldest(a)
 	}
 }
@@ -259,78 +258,6 @@ func (c *record) busiestPort() coflow.Bytes {
 		return c.Busiest
 	}
 	return c.live.progress.BusiestPort()
-}
-
-// Checkpoint saves attained service and acknowledgements, for the next leader.
-type Checkpoint []plan.Progress
-
-func (saved Checkpoint) apply(r *Registry, now coflow.Time) (Coflow, error) {
-	for i := range saved {
-		if i%prefetched == 0 {
-			r.prefetch(saved[i:min(i+prefetched, len(saved))])
-		}
-		p := &saved[i]
-		switch c := r.coflows[p.Coflow]; {
-		case c == nil:
-		case c.State == coflow.Active:
-			width := c.knownWidth()
-			c.live.progress.Merge(*p)
-			r.tenants[c.Tenant].width += c.knownWidth() - width
-			r.raiseService(now, &c.Coflow, c.live.progress.Service())
-		case c.LowerBound && (p.Exact || p.Service() > c.Service):
-			r.raiseFinalCount(now, *c, p)
-		}
-	}
-	return Coflow{}, nil
-}
-
-// prefetched is how many coflows of a checkpoint fit a processor's first cache.
-const prefetched = 16
-
-// prefetch reads what merging some progress will touch. The cache misses of each loop overlap, and those of one merge cannot.
-func (r *Registry) prefetch(saved Checkpoint) {
-	var records [prefetched]*record
-	var states [prefetched]*liveState
-	for i := range saved {
-		records[i] = r.coflows[saved[i].Coflow]
-	}
-	sum := 0
-	for i, c := range records {
-		if c != nil {
-			sum += int(c.State) + int(c.Service)
-			states[i] = c.live
-		}
-	}
-	for _, live := range states {
-		if live != nil {
-			sum += len(live.progress.Marks) + int(live.progress.WithSums) + len(live.progress.Acked) + int(live.progress.Idle.Version)
-		}
-	}
-	for _, live := range states {
-		for i := 0; live != nil && i < min(len(live.progress.Sinks), 32); i += 2 {
-			sum += int(live.progress.Sinks[i].Sum)
-		}
-	}
-	runtime.KeepAlive(sum)
-}
-
-// raiseFinalCount puts a changed copy of an ended coflow's record in its place.
-func (r *Registry) raiseFinalCount(now coflow.Time, c record, p *plan.Progress) {
-	r.raiseService(now, &c.Coflow, max(c.Service, p.Service()))
-	c.LowerBound = !p.Exact
-	a := r.tenants[c.Tenant]
-	a.ended[c.endNumber-a.ended[0].endNumber] = &c
-	a.named[c.Name] = &c
-	r.coflows[c.ID] = &c
-}
-
-func (l *liveState) copyProgress(id coflow.ID) plan.Progress {
-	return plan.Progress{
-		Coflow: id, Marks: slices.Clone(l.progress.Marks), Folded: l.progress.Folded, FoldedBytes: l.progress.FoldedBytes,
-		Sinks: slices.Clone(l.progress.Sinks), WithSums: l.progress.WithSums, Width: l.progress.Width,
-		Busiest: l.progress.Busiest, Counts: l.progress.Counts, Acked: slices.Clone(l.progress.Acked),
-		Retries: l.progress.Retries, Tallies: l.progress.Tallies, Idle: l.progress.Idle,
-	}
 }
 
 // Expire fails coflows that have queued for too long, and forgets those that ended long enough ago.
@@ -386,19 +313,4 @@ func (r *Registry) Overdue(now coflow.Time) iter.Seq[[]Reading] {
 
 func (a *tenantState) waitedTooLong(now coflow.Time, l Limits) bool {
 	return len(a.queued) > 0 && now-a.queued[0].RegisteredAt >= l.QueueFor
-}
-
-func (a *tenantState) keptLongEnough(now coflow.Time, l Limits) bool {
-	return len(a.ended) > 0 && now-a.ended[0].EndedAt >= l.RetainFor
-}
-
-func (r *Registry) forgetOldest(a *tenantState) {
-	c := a.ended[0]
-	a.ended[0] = nil
-	a.ended = a.ended[1:]
-	a.endedEntrances -= len(c.entrances)
-	delete(a.named, c.Name)
-	delete(r.coflows, c.ID)
-	r.closedUpTo = max(r.closedUpTo, c.Arrival)
-	r.counts.Ended--
 }

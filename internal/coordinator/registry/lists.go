@@ -88,7 +88,7 @@ func (r *Registry) RoomForHosts(reg Register) error {
 	state := coflow.Queued
 	charge := chargeFor(0, len(reg.Hosts)+len(reg.Entrances))
 	if r.AddsEntrance(reg) {
-		c := r.tenants[reg.Tenant].named[reg.Name]
+		c := r.tenants[reg.Tenant].unfinished[reg.Name]
 		state = c.State
 		named := len(c.live.hosts) + len(c.entrances)
 		charge = chargeFor(0, named+len(reg.Entrances)) - chargeFor(0, named)

@@ -150,7 +150,7 @@ func checkBooks(t *rapid.T, r *Registry) {
 		}
 		return n
 	}
-	if n := count(Caller{Admin: true}); n != r.Counts() || len(all) != len(r.coflows) || len(r.live) != n.Active+n.Queued {
+	if n := count(Caller{Admin: true}); n != r.Counts() || len(all) != len(r.live)+len(r.ended) || len(r.live) != n.Active+n.Queued {
 		t.Fatalf("there are %+v, and the counters say %+v", n, r.Counts())
 	}
 	for _, tenant := range r.setup.Tenants {

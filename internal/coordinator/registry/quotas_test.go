@@ -204,8 +204,8 @@ func TestAnAdoptedCoflowGetsItsNameLaterEvenIfItHasEnded(t *testing.T) {
 			t.Errorf("%s names %+v", name, got)
 		}
 	}
-	if _, err := Restore(r.Snapshot().Encode()); err != nil || len(r.tenants[0].named) != 2 || !bytes.Equal(earlier.Encode(), want) {
-		t.Errorf("the renaming has left %d names, or changed a snapshot: %v", len(r.tenants[0].named), err)
+	if _, err := Restore(r.Snapshot().Encode()); err != nil || countNames(r.tenants[0]) != 2 || !bytes.Equal(earlier.Encode(), want) {
+		t.Errorf("the renaming has left %d names, or changed a snapshot: %v", countNames(r.tenants[0]), err)
 	}
 }
 

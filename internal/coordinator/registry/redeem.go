@@ -2,7 +2,6 @@ package registry
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -37,7 +36,7 @@ func (r *Registry) CheckRedeem(x Redeem) (_ Coflow, changes bool, _ error) {
 	if tenant, open := r.Unredeemed(x.ID); open && tenant == x.Tenant {
 		return Coflow{}, true, nil
 	}
-	c := r.coflows[x.ID]
+	c := r.record(x.ID)
 	if c == nil || c.Tenant != x.Tenant {
 		return Coflow{}, false, fmt.Errorf("%w: the provisional ticket of coflow %d has been used or has expired: register again, and repeat its flows", ErrConflict, x.ID)
 	}
@@ -55,15 +54,15 @@ func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		return found, err
 	}
 	a, reg := r.tenants[x.Tenant], Register(x)
-	namesake := a.named[x.Name]
+	namesake := a.named(x.Name)
 	if namesake != nil {
 		reg.Name = a.unusedName(fmt.Sprint("void-ticket-", x.ID))
 	} else if x.Name == "" {
 		reg.Name = a.unusedName(fmt.Sprint("ticket-", x.ID))
 	}
-	c := r.coflows[x.ID]
+	c := r.record(x.ID)
 	if c != nil {
-		c = r.rename(a, c, reg)
+		r.rename(a, c, reg)
 		if c.live != nil && x.Turnover > c.Turnover {
 			c.Turnover = min(x.Turnover, r.turnover)
 			r.announce(c, false)
@@ -89,29 +88,25 @@ func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
 }
 
 func (a *tenantState) unusedName(name string) string {
-	for a.named[name] != nil {
+	for a.named(name) != nil {
 		name += "+"
 	}
 	return name
 }
 
 // rename gives an adopted coflow the name, the caller and the entrances of its registration.
-func (r *Registry) rename(a *tenantState, c *record, reg Register) *record {
-	delete(a.named, c.Name)
-	if c.State.Ended() { // Snapshots share its record.
-		i := slices.Index(a.ended, c)
-		c = new(*c)
-		a.ended[i], r.coflows[c.ID] = c, c
+func (r *Registry) rename(a *tenantState, c *record, reg Register) {
+	delete(a.unfinished, c.Name)
+	c.Name, c.Job, c.charged = reg.Name, reg.Job, nil
+	if c.State.Ended() {
+		r.amendEnded(c.ID, func(record) record { return *c })
+		return
 	}
-	c.Name, c.Job = reg.Name, reg.Job
-	a.named[c.Name] = c
-	if c.live != nil {
-		r.countLists(c, -1)
-		c.live.identifyCaller(reg.Caller)
-		r.countLists(c, +1)
-	}
+	a.unfinished[c.Name] = c
+	r.countLists(c, -1)
+	c.live.identifyCaller(reg.Caller)
+	r.countLists(c, +1)
 	if !c.Sealed { // A seal has fixed the entrances.
 		r.registerAgain(c, reg)
 	}
-	return c
 }

@@ -4,8 +4,8 @@
 //	Register -> Queued -> Active -> Complete, Unverified, Cancelled or Failed -> Forgotten
 //
 // Each entry of the log is a Command. Admission is in admission.go, quotas.go and redeem.go, a coflow's later life in
-// lifecycle.go, its job's earlier runs in jobs.go, the ledger of bytes in usage.go, and the operator's settings in setup.go.
-// The leader's planner follows the changes as an Observer.
+// lifecycle.go and checkpoint.go, what stays of it in ended.go and archive.go, its job's earlier runs in jobs.go, the ledger of
+// bytes in usage.go, and the operator's settings in setup.go. The leader's planner follows the changes as an Observer.
 //
 // A Registry reads no clock and depends on no map's order, so the same commands with the same times give the same
 // state on every member. It is not safe for concurrent use.
@@ -19,7 +19,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
+	"sync/atomic"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
@@ -55,13 +55,13 @@ type Observer interface {
 type Registry struct {
 	setup         *Setup
 	lastID        coflow.ID
-	reservingTerm uint64         // that of the last Reserve
-	quotas        []Quota        // by ID
-	slots         int            // of all quotas
-	clock         coflow.Arrival // that of the newest coflow
-	closedUpTo    coflow.Arrival // See ClosedUpTo.
-	coflows       map[coflow.ID]*record
-	live          map[coflow.ID]*record          // the coflows that have not ended, which are far fewer
+	reservingTerm uint64                // that of the last Reserve
+	quotas        []Quota               // by ID
+	slots         int                   // of all quotas
+	clock         coflow.Arrival        // that of the newest coflow
+	closedUpTo    coflow.Arrival        // See ClosedUpTo.
+	live          map[coflow.ID]*record // the coflows that have not ended
+	ended         map[coflow.ID]place
 	tenants       map[coflow.Tenant]*tenantState // one for each tenant of setup
 	counts        Counts
 	lists         [2]int // by pool, what all tenants hold; see lists.go
@@ -70,34 +70,22 @@ type Registry struct {
 	departures    []departure // the oldest first
 	ledger        ledger
 	observer      Observer
+	snapshots     atomic.Uint64 // how many have been taken
 }
 
 // A tenantState holds one tenant's coflows.
 type tenantState struct {
-	named    map[string]*record // all of its coflows, by name
-	active   int
-	slots    int        // of its quotas
-	lists    [2]holding // by pool
-	width    int        // the sum of its active coflows' knownWidth
-	activeOn hostCounts // for each host, how many of its active coflows have stated that host
-	queued   []*record  // oldest first
-	ended    []*record  // in the order in which they ended
-
-	endedEntrances int // of all the coflows in ended
+	unfinished map[string]*record // by name
+	active     int
+	slots      int        // of its quotas
+	lists      [2]holding // by pool
+	width      int        // the sum of its active coflows' knownWidth
+	activeOn   hostCounts // for each host, how many of its active coflows have stated that host
+	queued     []*record  // oldest first
+	ended      archive
 
 	generation coflow.Generation // See Fence.
 	jobs       jobHistory
-}
-
-func (a *tenantState) keepEnded(c *record) {
-	c.highestEnded = c.order()
-	if len(a.ended) > 0 {
-		last := a.ended[len(a.ended)-1]
-		c.highestEnded = max(c.order(), last.highestEnded)
-		c.endNumber = last.endNumber + 1
-	}
-	a.ended = append(a.ended, c)
-	a.endedEntrances += len(c.entrances)
 }
 
 // Counts say how many coflows are in each stage.
@@ -107,7 +95,7 @@ type Counts struct{ Queued, Active, Ended int }
 func New() *Registry {
 	return &Registry{
 		setup:    &Setup{Settings: coflow.DefaultSettings()},
-		coflows:  map[coflow.ID]*record{},
+		ended:    map[coflow.ID]place{},
 		live:     map[coflow.ID]*record{},
 		tenants:  map[coflow.Tenant]*tenantState{},
 		starts:   map[coflow.Host]plan.Start{},
@@ -150,7 +138,7 @@ func (r *Registry) CountsOf(t coflow.Tenant) Counts {
 	if a == nil {
 		return Counts{}
 	}
-	return Counts{Queued: len(a.queued), Active: a.active, Ended: len(a.ended)}
+	return Counts{Queued: len(a.queued), Active: a.active, Ended: a.ended.count}
 }
 
 // LastID is the highest ID that has been given out, set aside or skipped.
@@ -161,10 +149,13 @@ func (r *Registry) LastArrival() coflow.Arrival { return r.clock.Or(r.lastID) }
 
 // StateOf answers for any ID, also one that has been forgotten or has not been given out yet.
 func (r *Registry) StateOf(id coflow.ID) coflow.State {
-	switch c := r.coflows[id]; {
-	case c != nil:
+	if c := r.live[id]; c != nil {
 		return c.State
-	case id == 0 || id > r.lastID:
+	}
+	if at, kept := r.ended[id]; kept {
+		return stateOfEnded(r.tenants[at.tenant].ended.packed(at.serial))
+	}
+	if id == 0 || id > r.lastID {
 		return coflow.Unknown
 	}
 	if _, provisional := r.Unredeemed(id); provisional {
@@ -187,64 +178,12 @@ func (r *Registry) Get(by Caller, id coflow.ID) (Coflow, error) {
 
 // Named returns the tenant's coflow of that name.
 func (r *Registry) Named(t coflow.Tenant, name string) (Coflow, bool) {
-	if a := r.tenants[t]; a != nil && a.named[name] != nil {
-		return a.named[name].Coflow, true
+	if a := r.tenants[t]; a != nil {
+		if c := a.named(name); c != nil {
+			return c.Coflow, true
+		}
 	}
 	return Coflow{}, false
-}
-
-// A Query picks a page of coflows.
-type Query struct {
-	By     Caller
-	States []coflow.State // An empty list matches every state.
-	Named  string         // a part of the name, in lower case
-	Before coflow.ID      // Only older coflows match. 0 starts from the newest.
-	Limit  int
-}
-
-// List returns the newest coflows that match, newest first.
-func (r *Registry) List(q Query) []Coflow {
-	// Listing holds up the log. So this keeps at most two pages of candidates, and skips those up to cutoff, which are
-	// known to be too old for the page.
-	var page []*record
-	var cutoff coflow.Arrival
-	older := func(c *record) bool { return q.Before == 0 || c.ID < q.Before }
-	if last := r.coflows[q.Before]; last != nil {
-		older = func(c *record) bool { return c.order() < last.order() }
-	}
-	trim := func() {
-		slices.SortFunc(page, func(a, b *record) int { return cmp.Compare(b.order(), a.order()) })
-		if len(page) > q.Limit {
-			cutoff = page[q.Limit].order()
-			page = page[:q.Limit]
-		}
-	}
-	wanted := func(s coflow.State) bool { return len(q.States) == 0 || slices.Contains(q.States, s) }
-	named := func(c *record) bool { return q.Named == "" || strings.Contains(strings.ToLower(c.Name), q.Named) }
-	offer := func(c *record) {
-		if c.order() > cutoff && older(c) && q.By.Owns(c.Tenant) && wanted(c.State) && named(c) {
-			page = append(page, c)
-			if len(page) > 2*q.Limit {
-				trim()
-			}
-		}
-	}
-	for _, c := range r.live {
-		offer(c)
-	}
-	for t, a := range r.tenants {
-		if q.By.Owns(t) && (len(q.States) == 0 || slices.ContainsFunc(q.States, coflow.State.Ended)) {
-			for i := len(a.ended) - 1; i >= 0 && a.ended[i].highestEnded > cutoff; i-- {
-				offer(a.ended[i])
-			}
-		}
-	}
-	trim()
-	found := make([]Coflow, len(page))
-	for i, c := range page {
-		found[i] = c.Coflow
-	}
-	return found
 }
 
 func byID(a, b *record) int { return cmp.Compare(a.ID, b.ID) }

@@ -226,7 +226,7 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		}
 	}
 	for _, id := range c.RemoveTenants {
-		for a := r.tenants[id]; a != nil && len(a.ended) > 0; {
+		for a := r.tenants[id]; a != nil && a.ended.count > 0; {
 			r.forgetOldest(a)
 		}
 		delete(r.tenants, id)
@@ -248,7 +248,7 @@ func (r *Registry) setSetup(s *Setup) {
 	r.setup = s
 	for _, t := range s.Tenants {
 		if r.tenants[t.ID] == nil {
-			r.tenants[t.ID] = &tenantState{named: map[string]*record{}, activeOn: hostCounts{}, generation: coflow.FirstGeneration}
+			r.tenants[t.ID] = &tenantState{unfinished: map[string]*record{}, ended: archive{tenant: t.ID}, activeOn: hostCounts{}, generation: coflow.FirstGeneration}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,8 +19,10 @@ type Snapshot struct {
 	quotas            []Quota
 	clock, closedUpTo coflow.Arrival
 	reservingTerm     uint64
-	live, ended       []*record
-	fences            []Fence // one for each tenant
+	live              []*record
+	archives          []endedRun
+	ended             []*record // Only a snapshot of protocol 11 or earlier has these.
+	fences            []Fence   // one for each tenant
 	starts            []plan.Start
 	turnover          plan.Turnover
 	departures        []departure
@@ -28,11 +31,11 @@ type Snapshot struct {
 	intactFrom        coflow.ID // Only a snapshot of protocol 11 has it. Coflows with lower IDs are revived.
 }
 
-// Snapshot copies the unfinished coflows, and shares the rest, which never change.
+// Snapshot copies the records of the unfinished coflows, and shares the rest, which the registry copies before it changes them.
 func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
 		setup: r.setup, lastID: r.lastID, reservingTerm: r.reservingTerm,
-		ended: make([]*record, 0, r.counts.Ended), starts: r.sortedStarts(), turnover: r.turnover,
+		live: make([]*record, 0, len(r.live)), starts: r.sortedStarts(), turnover: r.turnover,
 		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo, usage: r.ledger.all(),
 	}
 	for _, q := range r.quotas {
@@ -40,34 +43,22 @@ func (r *Registry) Snapshot() *Snapshot {
 		s.quotas = append(s.quotas, q)
 	}
 	for _, t := range r.setup.Tenants {
-		s.ended = append(s.ended, r.tenants[t.ID].ended...)
+		s.archives = r.tenants[t.ID].ended.view().appendRuns(s.archives)
 		s.jobs = r.tenants[t.ID].jobs.appendTo(s.jobs)
 		s.fences = append(s.fences, Fence{t.ID, r.tenants[t.ID].generation})
 	}
-	// The log waits for this copy, so it is made in a few large allocations.
-	var marks, sinks int
-	for _, c := range r.live {
-		marks += len(c.live.progress.Marks)
-		sinks += len(c.live.progress.Sinks)
+	r.snapshots.Add(1)
+	// The log waits for these copies. Each has a loop of its own, in which the cache misses overlap.
+	s.live = slices.AppendSeq(s.live, maps.Values(r.live))
+	records, states := make([]record, len(s.live)), make([]liveState, len(s.live))
+	for i, c := range s.live {
+		records[i] = *c
 	}
-	allSinks := make([]plan.SinkBytes, 0, sinks)
-	records := make([]record, 0, len(r.live))
-	states := make([]liveState, 0, len(r.live))
-	allMarks := make([]plan.Mark, 0, marks)
-	for _, c := range r.live {
-		records = append(records, *c)
-		states = append(states, *c.live)
-		copied := &records[len(records)-1]
-		live := &states[len(states)-1]
-		copied.live = live
-		first := len(allMarks)
-		allMarks = append(allMarks, live.progress.Marks...)
-		live.progress.Coflow = c.ID
-		live.progress.Marks = allMarks[first:] // Of the progress, only the marks and the sinks are ever changed in place.
-		first = len(allSinks)
-		allSinks = append(allSinks, live.progress.Sinks...)
-		live.progress.Sinks = allSinks[first:]
-		s.live = append(s.live, copied)
+	for i := range records {
+		c := &records[i]
+		states[i] = *c.live
+		c.live, s.live[i] = &states[i], c
+		c.live.progress.Coflow = c.ID
 	}
 	return s
 }
@@ -75,19 +66,18 @@ func (r *Registry) Snapshot() *Snapshot {
 // Encode gives equal bytes for equal states.
 func (s *Snapshot) Encode() []byte {
 	slices.SortFunc(s.live, byID)
-	data := appendHeader(make([]byte, 0, 100*len(s.ended)+512*len(s.live)), s.setup.Protocol()) // The capacity is an estimate.
-	data = appendMessage(data, &storev1.Registry{
+	data := appendMessage(appendHeader(make([]byte, 0, s.estimateSize()), s.setup.Protocol()), &storev1.Registry{
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), IntactFrom: uint64(s.intactFrom),
-		ReservingTerm: s.reservingTerm, Quotas: each(s.quotas, encodeQuota), Starts: each(s.starts, encodeStart),
+		ReservingTerm: s.reservingTerm, Quotas: each(s.quotas, encodeQuota), Ended: each(s.ended, encodeRecord), Starts: each(s.starts, encodeStart),
 		Departures: each(s.departures, encodeDeparture), Turnover: uint64(s.turnover), Clock: uint64(s.clock), ClosedUpTo: uint64(s.closedUpTo),
 	})
-	// Protobuf messages that are laid end to end merge, so the many ended coflows need not all be converted at once.
-	// One that is unfinished may have millions of ranges.
+	// Protobuf messages that are laid end to end merge, so the coflows need not all be converted at once. One may have
+	// millions of ranges.
 	for one := range slices.Chunk(s.live, 1) {
 		data = appendMessage(data, &storev1.Registry{Live: each(one, encodeRecord)})
 	}
-	for some := range slices.Chunk(s.ended, 256) {
-		data = appendMessage(data, &storev1.Registry{Ended: each(some, encodeRecord)})
+	for _, run := range s.archives {
+		data = run.appendTo(data)
 	}
 	for some := range slices.Chunk(s.jobs, 1024) {
 		data = appendMessage(data, &storev1.Registry{Jobs: each(some, encodePastRuns)})
@@ -97,6 +87,22 @@ func (s *Snapshot) Encode() []byte {
 		data = appendMessage(data, &storev1.Registry{Usage: each(some, encodeUsage)})
 	}
 	return data
+}
+
+// estimateSize errs on the high side, since growing the buffer would take as much memory again.
+func (s *Snapshot) estimateSize() int {
+	size := 256*(len(s.setup.Hosts)+len(s.setup.Tenants)+len(s.quotas)) + 64*(len(s.jobs)+len(s.usage))
+	for _, c := range s.live {
+		size += 256 + len(c.Name) + len(c.Job)
+		if l := c.live; l != nil {
+			p := &l.progress
+			size += 4*(len(l.hosts)+len(l.seal.Flows)+len(p.Acked)+len(p.Folded)) + 16*(len(p.Marks)+len(p.Sinks))
+		}
+	}
+	for _, run := range s.archives {
+		size += run.size()
+	}
+	return size
 }
 
 // Restore makes a registry from an encoded snapshot.
@@ -157,33 +163,45 @@ func Restore(data []byte) (*Registry, error) {
 			return nil, fmt.Errorf("%w: coflow %d does not fit with the rest", errMalformed, c.ID)
 		}
 	}
+	for _, run := range s.archives {
+		if !r.insertRun(run) {
+			return nil, fmt.Errorf("%w: the ended coflows of tenant %d do not fit with the rest", errMalformed, run.tenant)
+		}
+	}
 	return r, nil
+}
+
+func (r *Registry) insertRun(run endedRun) bool {
+	for _, part := range run.parts {
+		for u := (&unpacker{data: part}); u.more(); {
+			if c := u.ended(run.tenant); u.failed || !r.insert(&c) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // insert adds a restored coflow, and reports whether it fits with the rest. An ID that is free to take reads as Forgotten.
 func (r *Registry) insert(c *record) bool {
 	a := r.tenants[c.Tenant]
-	if a == nil || a.named[c.Name] != nil || r.StateOf(c.ID) != coflow.Forgotten || c.State.Ended() != (c.live == nil) {
+	if a == nil || a.named(c.Name) != nil || r.StateOf(c.ID) != coflow.Forgotten || c.State.Ended() != (c.live == nil) {
 		return false
 	}
-	r.coflows[c.ID] = c
-	a.named[c.Name] = c
 	if c.live != nil {
+		r.live[c.ID], a.unfinished[c.Name] = c, c
 		c.live.progress.Tallies = verdict.Merge(nil, c.live.progress.Tallies) // Protocol 11 had several for one host.
 		r.countLists(c, +1)
 	}
 	switch c.State {
 	case coflow.Queued:
-		r.live[c.ID] = c
 		a.queued = append(a.queued, c)
 		r.counts.Queued++
 	case coflow.Active:
-		r.live[c.ID] = c
 		r.countActive(a, c, +1)
 	case coflow.Complete, coflow.Cancelled, coflow.Failed, coflow.Unverified:
-		a.keepEnded(c)
-		r.counts.Ended++
-		for a.endedEntrances > maxEndedEntrances { // An earlier release had no such bound.
+		r.keepEnded(a, c)
+		for a.ended.entrances > maxEndedEntrances { // An earlier release had no such bound.
 			r.forgetOldest(a)
 		}
 	default:
@@ -217,7 +235,7 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 		reservingTerm: in.ReservingTerm, quotas: each(in.Quotas, d.quota), starts: each(in.Starts, decodeStart),
 		departures: each(in.Departures, decodeDeparture), turnover: plan.Turnover(in.Turnover),
 		clock: coflow.Arrival(in.Clock), closedUpTo: coflow.Arrival(in.ClosedUpTo), jobs: each(in.Jobs, decodePastRuns),
-		usage: each(in.Usage, decodeUsage),
+		usage: each(in.Usage, decodeUsage), archives: each(in.Archives, decodeEndedRun),
 	}
 	return s, d.err
 }

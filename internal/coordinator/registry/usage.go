@@ -39,30 +39,44 @@ type Usage struct {
 }
 
 type ledger struct {
-	days map[Day]map[string]map[string]coflow.Bytes // by tenant, and then by application
+	days map[Day]map[string]map[string]*ledgerRow // by tenant, and then by application
 	rows int
 }
 
-func (l *ledger) add(u Usage) {
+// A ledgerRow is what one application has had delivered on one day.
+type ledgerRow struct {
+	bytes   coflow.Bytes
+	day     Day
+	dropped bool
+}
+
+func (l *ledger) add(u Usage) *ledgerRow {
 	if l.days == nil {
-		l.days = map[Day]map[string]map[string]coflow.Bytes{}
+		l.days = map[Day]map[string]map[string]*ledgerRow{}
 	}
 	if l.days[u.Day] == nil {
-		l.days[u.Day] = map[string]map[string]coflow.Bytes{}
+		l.days[u.Day] = map[string]map[string]*ledgerRow{}
 	}
 	if l.days[u.Day][u.Tenant] == nil {
-		l.days[u.Day][u.Tenant] = map[string]coflow.Bytes{}
+		l.days[u.Day][u.Tenant] = map[string]*ledgerRow{}
 	}
 	applications := l.days[u.Day][u.Tenant]
-	l.rows -= len(applications)
-	applications[u.Application] += u.Bytes
-	l.rows += len(applications)
+	if applications[u.Application] == nil {
+		applications[u.Application] = &ledgerRow{day: u.Day}
+		l.rows++
+	}
+	row := applications[u.Application]
+	row.bytes += u.Bytes
+	return row
 }
 
 func (l *ledger) dropOldestDay() {
 	oldest := slices.Min(slices.Collect(maps.Keys(l.days)))
 	for _, applications := range l.days[oldest] {
 		l.rows -= len(applications)
+		for _, row := range applications {
+			row.dropped = true
+		}
 	}
 	delete(l.days, oldest)
 }
@@ -70,8 +84,8 @@ func (l *ledger) dropOldestDay() {
 func (l *ledger) appendDay(rows []Usage, day Day, wanted func(tenant string) bool) []Usage {
 	for tenant, applications := range l.days[day] {
 		if wanted(tenant) {
-			for application, n := range applications {
-				rows = append(rows, Usage{day, tenant, application, n})
+			for application, row := range applications {
+				rows = append(rows, Usage{day, tenant, application, row.bytes})
 			}
 		}
 	}
@@ -108,30 +122,37 @@ func (r *Registry) Usage(by Caller, first, last Day, enough int) (rows []Usage, 
 	return rows, 0
 }
 
-func (r *Registry) charge(now coflow.Time, tenant coflow.Tenant, application string, n coflow.Bytes) {
+// charge returns the row that has taken the bytes, if there are any.
+func (r *Registry) charge(now coflow.Time, tenant coflow.Tenant, application string, n coflow.Bytes) *ledgerRow {
 	if n <= 0 {
-		return
+		return nil
 	}
 	owner, _ := r.setup.Tenant(tenant)
 	l, day := &r.ledger, DayOf(now)
 	applications := l.days[day][owner.Name]
-	switch had, known := applications[application]; {
-	case known:
-		applications[application] = had + n
-	case len(applications) >= MaxApplications:
-		l.add(Usage{day, owner.Name, OtherApplications, n})
-	default:
-		l.add(Usage{day, owner.Name, application, n})
+	if row := applications[application]; row != nil {
+		row.bytes += n
+		return row
 	}
+	if len(applications) >= MaxApplications {
+		application = OtherApplications
+	}
+	row := l.add(Usage{day, owner.Name, application, n})
 	for len(l.days) > maxDays || l.rows > maxUsageRows && len(l.days) > 1 {
 		l.dropOldestDay()
 	}
+	return row
 }
 
 // raiseService sets a coflow's count of delivered bytes.
-func (r *Registry) raiseService(now coflow.Time, c *Coflow, to coflow.Bytes) {
-	if c.Arrival != 0 { // Otherwise it is of protocol 11, of whose entries each member replays a different number.
-		r.charge(now, c.Tenant, applicationOf(c.Name), to-c.Service)
+func (r *Registry) raiseService(now coflow.Time, c *record, to coflow.Bytes) {
+	switch row := c.charged; {
+	case to <= c.Service:
+	case c.Arrival == 0: // It is of protocol 11, of whose entries each member replays a different number.
+	case row != nil && row.day == DayOf(now) && !row.dropped:
+		row.bytes += to - c.Service
+	default:
+		c.charged = r.charge(now, c.Tenant, applicationOf(c.Name), to-c.Service)
 	}
 	c.Service = to
 }

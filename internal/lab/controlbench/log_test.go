@@ -197,8 +197,10 @@ func (w *logWriter) saveAndEnd(due []*replayed) {
 // applyEntries returns how long a member takes to apply some entries, and the part of that which goes to checkpoints.
 func applyEntries(b *testing.B, r *registry.Registry, entries [][]byte) (all, checkpoints time.Duration) {
 	began := time.Now()
+	var arena registry.Arena
 	for _, entry := range entries {
-		now, command, err := registry.Decode(entry)
+		arena.Reset()
+		now, command, err := arena.Decode(entry)
 		if err == nil {
 			_, err = r.Apply(now, command)
 		}

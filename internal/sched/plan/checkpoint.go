@@ -71,25 +71,6 @@ func uniteLike(like, set, more coflow.FlowSet) coflow.FlowSet {
 	return all
 }
 
-// Merge folds in a checkpoint. Order and repetition do not matter.
-func (p *Progress) Merge(more Progress) {
-	p.mergeMarks(more)
-	p.Exact = p.Exact || more.Exact
-	p.Busiest = max(p.Busiest, more.Busiest)
-	p.Width = max(p.Width, more.Width)
-	if len(more.Counts) > 0 { // The list is made anew, since snapshots share it.
-		all := slices.Concat(p.Counts, more.Counts)
-		slices.SortFunc(all, func(a, b Count) int { return cmp.Or(a.compare(b), cmp.Compare(b.Bytes, a.Bytes)) })
-		p.Counts = slices.CompactFunc(all, func(a, b Count) bool { return a.compare(b) == 0 })
-	}
-	p.Acked = uniteLike(p.Folded, p.Acked, more.Acked)
-	p.Retries = mergeRetries(p.Retries, more.Retries)
-	p.Tallies = verdict.Merge(p.Tallies, more.Tallies)
-	if more.Idle.Version > p.Idle.Version {
-		p.Idle = more.Idle
-	}
-}
-
 // Service is the attained service that the checkpoint holds.
 func (p *Progress) Service() coflow.Bytes {
 	var counted coflow.Bytes

@@ -36,34 +36,6 @@ type SinkBytes struct {
 
 func (s SinkBytes) compare(other SinkBytes) int { return cmp.Compare(s.Sink, other.Sink) }
 
-// mergeSinks changes a sorted list in place. It adds up the folded bytes only if they are news.
-func mergeSinks(sinks, more []SinkBytes, newlyFolded bool) []SinkBytes {
-	if !slices.IsSortedFunc(more, SinkBytes.compare) {
-		more = slices.SortedFunc(slices.Values(more), SinkBytes.compare)
-	}
-	var added []SinkBytes
-	i := 0
-	for _, s := range more {
-		for i < len(sinks) && sinks[i].Sink < s.Sink {
-			i++
-		}
-		var merged *SinkBytes
-		if i < len(sinks) && sinks[i].Sink == s.Sink {
-			merged = &sinks[i]
-		} else {
-			if len(added) == 0 || added[len(added)-1].Sink != s.Sink {
-				added = append(added, SinkBytes{Sink: s.Sink})
-			}
-			merged = &added[len(added)-1]
-		}
-		merged.Sum = max(merged.Sum, s.Sum)
-		if newlyFolded {
-			merged.Folded = addBytes(merged.Folded, s.Folded)
-		}
-	}
-	return insertSorted(sinks, added, SinkBytes.compare)
-}
-
 // raise takes the higher of two marks of one attempt. They differ in their sinks only if a job has misused the flow's ID.
 func (m *Mark) raise(other Mark) {
 	if other.Bytes > m.Bytes {
@@ -82,58 +54,6 @@ func (m Mark) compare(other Mark) int {
 func addBytes(a, b coflow.Bytes) coflow.Bytes {
 	const most = math.MaxInt64 / 2
 	return min(a+min(b, most), most)
-}
-
-// mergeMarks is the part of Merge that concerns marks. It changes p.Marks and p.Sinks in place.
-func (p *Progress) mergeMarks(more Progress) {
-	newlyFolded := false
-	if len(more.Folded) > 0 {
-		// A leader folds each mark once, and starts from all that earlier ones have saved. So an overlap is a repetition.
-		if all := p.Folded.Union(more.Folded); all.Len() == p.Folded.Len()+more.Folded.Len() {
-			newlyFolded = true
-			p.Folded = all
-			p.FoldedBytes = addBytes(p.FoldedBytes, more.FoldedBytes)
-			p.Marks = slices.DeleteFunc(p.Marks, func(m Mark) bool { return m.Attempt == 0 && more.Folded.Has(m.Flow) })
-		}
-	}
-	p.Sinks = mergeSinks(p.Sinks, more.Sinks, newlyFolded)
-	p.WithSums = max(p.WithSums, more.WithSums)
-	news := more.Marks
-	if !slices.IsSortedFunc(news, Mark.compare) {
-		news = slices.SortedFunc(slices.Values(news), Mark.compare)
-	}
-	var added []Mark
-	i := 0
-	for _, m := range news {
-		for i < len(p.Marks) && p.Marks[i].compare(m) < 0 {
-			i++
-		}
-		switch last := len(added) - 1; {
-		case i < len(p.Marks) && p.Marks[i].compare(m) == 0:
-			p.Marks[i].raise(m)
-		case last >= 0 && added[last].compare(m) == 0:
-			added[last].raise(m)
-		case m.Attempt > 0 || !p.Folded.Has(m.Flow):
-			added = append(added, m)
-		}
-	}
-	p.Marks = insertSorted(p.Marks, added, Mark.compare)
-}
-
-// insertSorted merges two sorted lists into the first, from their ends.
-func insertSorted[T any](list, added []T, compare func(T, T) int) []T {
-	old := len(list)
-	list = append(list, added...)
-	for left := len(added); left > 0; {
-		if to := old + left - 1; old > 0 && compare(list[old-1], added[left-1]) > 0 {
-			old--
-			list[to] = list[old]
-		} else {
-			left--
-			list[to] = added[left]
-		}
-	}
-	return list
 }
 
 // marks are those of one coflow.

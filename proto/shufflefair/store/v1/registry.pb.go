@@ -3325,23 +3325,25 @@ func (x *AddedMember) GetAgents() string {
 type Registry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole setup, as the command that would make it. What it removes are the former tenants and hosts.
-	Setup         *Configure `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
-	LastId        uint64     `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
-	Fences        []*Fence   `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
-	Live          []*Coflow  `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
-	Ended         []*Coflow  `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
-	ReservingTerm uint64     `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
-	Starts        []*Start   `protobuf:"bytes,8,rep,name=starts" json:"starts,omitempty"`
-	Turnover      uint64     `protobuf:"varint,9,opt,name=turnover" json:"turnover,omitempty"`
-	Quotas        []*Quota   `protobuf:"bytes,10,rep,name=quotas" json:"quotas,omitempty"`
-	Clock         uint64     `protobuf:"varint,11,opt,name=clock" json:"clock,omitempty"`
-	ClosedUpTo    uint64     `protobuf:"varint,12,opt,name=closed_up_to,json=closedUpTo" json:"closed_up_to,omitempty"`
+	Setup  *Configure `protobuf:"bytes,1,opt,name=setup" json:"setup,omitempty"`
+	LastId uint64     `protobuf:"varint,2,opt,name=last_id,json=lastId" json:"last_id,omitempty"`
+	Fences []*Fence   `protobuf:"bytes,3,rep,name=fences" json:"fences,omitempty"`
+	Live   []*Coflow  `protobuf:"bytes,4,rep,name=live" json:"live,omitempty"`
+	// Only up to protocol 11. Later ones have archives.
+	Ended         []*Coflow `protobuf:"bytes,5,rep,name=ended" json:"ended,omitempty"`
+	ReservingTerm uint64    `protobuf:"varint,6,opt,name=reserving_term,json=reservingTerm" json:"reserving_term,omitempty"`
+	Starts        []*Start  `protobuf:"bytes,8,rep,name=starts" json:"starts,omitempty"`
+	Turnover      uint64    `protobuf:"varint,9,opt,name=turnover" json:"turnover,omitempty"`
+	Quotas        []*Quota  `protobuf:"bytes,10,rep,name=quotas" json:"quotas,omitempty"`
+	Clock         uint64    `protobuf:"varint,11,opt,name=clock" json:"clock,omitempty"`
+	ClosedUpTo    uint64    `protobuf:"varint,12,opt,name=closed_up_to,json=closedUpTo" json:"closed_up_to,omitempty"`
 	// Only in a snapshot of protocol 11: the unfinished coflows with lower IDs are revived.
 	IntactFrom uint64       `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
 	Departures []*Departure `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
 	// Each tenant's are in the order in which they last ran.
 	Jobs          []*PastRuns `protobuf:"bytes,40,rep,name=jobs" json:"jobs,omitempty"`
 	Usage         []*Usage    `protobuf:"bytes,60,rep,name=usage" json:"usage,omitempty"`
+	Archives      []*Archive  `protobuf:"bytes,61,rep,name=archives" json:"archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3481,6 +3483,66 @@ func (x *Registry) GetUsage() []*Usage {
 	return nil
 }
 
+func (x *Registry) GetArchives() []*Archive {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
+}
+
+// An Archive is a tenant's ended coflows, in the order in which they ended. The registry's encoding_ended.go has the layout.
+type Archive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        uint32                 `protobuf:"varint,1,opt,name=tenant" json:"tenant,omitempty"`
+	Packed        []byte                 `protobuf:"bytes,2,opt,name=packed" json:"packed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Archive) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *Archive) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
 // A Departure is a host that was removed while coflows were unfinished. Those arrived before `before`.
 type Departure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3494,7 +3556,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3568,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3581,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Departure) GetHost() uint32 {
@@ -3583,7 +3645,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +3657,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +3670,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -3788,7 +3850,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3862,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3875,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -3882,7 +3944,7 @@ type SoleCaller struct {
 
 func (x *SoleCaller) Reset() {
 	*x = SoleCaller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +3956,7 @@ func (x *SoleCaller) String() string {
 func (*SoleCaller) ProtoMessage() {}
 
 func (x *SoleCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3907,7 +3969,7 @@ func (x *SoleCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
 func (*SoleCaller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SoleCaller) GetHost() uint32 {
@@ -4194,7 +4256,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xb5\x05\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xf0\x05\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -4215,7 +4277,11 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"departures\x18\x16 \x03(\v2\x1f.shufflefair.store.v1.DepartureR\n" +
 	"departures\x122\n" +
 	"\x04jobs\x18( \x03(\v2\x1e.shufflefair.store.v1.PastRunsR\x04jobs\x121\n" +
-	"\x05usage\x18< \x03(\v2\x1b.shufflefair.store.v1.UsageR\x05usageJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"i\n" +
+	"\x05usage\x18< \x03(\v2\x1b.shufflefair.store.v1.UsageR\x05usage\x129\n" +
+	"\barchives\x18= \x03(\v2\x1d.shufflefair.store.v1.ArchiveR\barchivesJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"9\n" +
+	"\aArchive\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x16\n" +
+	"\x06packed\x18\x02 \x01(\fR\x06packed\"i\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -4278,7 +4344,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -4324,10 +4390,11 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*AddedMembers)(nil), // 41: shufflefair.store.v1.AddedMembers
 	(*AddedMember)(nil),  // 42: shufflefair.store.v1.AddedMember
 	(*Registry)(nil),     // 43: shufflefair.store.v1.Registry
-	(*Departure)(nil),    // 44: shufflefair.store.v1.Departure
-	(*Coflow)(nil),       // 45: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 46: shufflefair.store.v1.Unfinished
-	(*SoleCaller)(nil),   // 47: shufflefair.store.v1.SoleCaller
+	(*Archive)(nil),      // 44: shufflefair.store.v1.Archive
+	(*Departure)(nil),    // 45: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 46: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 47: shufflefair.store.v1.Unfinished
+	(*SoleCaller)(nil),   // 48: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
@@ -4376,23 +4443,24 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	42, // 43: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
 	26, // 44: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
 	12, // 45: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	45, // 46: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	45, // 47: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	46, // 46: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	46, // 47: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
 	23, // 48: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
 	11, // 49: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
-	44, // 50: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	45, // 50: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
 	7,  // 51: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
 	4,  // 52: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
-	46, // 53: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	14, // 54: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	19, // 55: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	8,  // 56: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	47, // 57: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	44, // 53: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
+	47, // 54: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	14, // 55: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	19, // 56: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	8,  // 57: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	48, // 58: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -4423,7 +4491,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,116 @@
+package registry
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
+)
+
+// An ended coflow has the same layout in an archive and in a snapshot. It is these varints, and each text follows its length:
+//
+//	state, flags, ID, arrival, width, flows, service, busiest, inherited, expected, the seal's digest
+//	when it was registered, admitted and ended, each as a signed step from the time before
+//	name, job, reason
+//	how many entrances, and each
+
+const (
+	endedLowerBound = 1 << iota
+	endedSealed
+	endedTunnels
+	endedAcceptBroken
+	endedHasEntrance
+)
+
+func bitsOf(flags ...bool) (bits uint64) {
+	for bit, set := range flags {
+		if set {
+			bits |= 1 << bit
+		}
+	}
+	return bits
+}
+
+func timeOf(a coflow.Arrival) coflow.Time { return coflow.Time(a) * time.Microsecond }
+
+func appendEnded(dst []byte, c *record) []byte {
+	dst = appendNumbers(dst, uint64(c.State), bitsOf(c.LowerBound, c.Sealed, c.Tunnels, c.AcceptBroken, c.HasEntrance), uint64(c.ID), uint64(c.Arrival),
+		uint64(c.Width), c.Flows, uint64(c.Service), uint64(c.Busiest), uint64(c.Inherited), uint64(c.Expected), c.digest)
+	for _, step := range [...]time.Duration{c.RegisteredAt - timeOf(c.Arrival), c.AdmittedAt - c.RegisteredAt, c.EndedAt - c.AdmittedAt} {
+		dst = binary.AppendVarint(dst, int64(step))
+	}
+	for _, text := range [...]string{c.Name, c.Job, c.Reason} {
+		dst = protowire.AppendString(dst, text)
+	}
+	dst = appendNumbers(dst, uint64(len(c.entrances)))
+	for _, h := range c.entrances {
+		dst = appendNumbers(dst, uint64(h))
+	}
+	return dst
+}
+
+func (u *unpacker) ended(tenant coflow.Tenant) (c record) {
+	c.Tenant, c.State = tenant, coflow.State(u.upTo(math.MaxInt8))
+	flags := u.number()
+	c.LowerBound, c.Sealed, c.Tunnels = flags&endedLowerBound != 0, flags&endedSealed != 0, flags&endedTunnels != 0
+	c.AcceptBroken, c.HasEntrance = flags&endedAcceptBroken != 0, flags&endedHasEntrance != 0
+	c.ID, c.Arrival, c.Width, c.Flows = coflow.ID(u.number()), coflow.Arrival(u.number()), uint32(u.upTo(math.MaxUint32)), u.number()
+	c.Service, c.Busiest = coflow.Bytes(u.number()), coflow.Bytes(u.number())
+	c.Inherited, c.Expected, c.digest = coflow.Bytes(u.number()), coflow.Bytes(u.number()), u.number()
+	c.RegisteredAt = timeOf(c.Arrival) + u.step()
+	c.AdmittedAt = c.RegisteredAt + u.step()
+	c.EndedAt = c.AdmittedAt + u.step()
+	c.Name, c.Job, c.Reason = u.text(), u.text(), u.text()
+	for range u.length() {
+		c.entrances = append(c.entrances, coflow.Host(u.upTo(math.MaxUint32)))
+	}
+	return c
+}
+
+// unpackEnded is for what this process has packed.
+func unpackEnded(tenant coflow.Tenant, packed []byte) record {
+	u := unpacker{data: packed}
+	return u.ended(tenant)
+}
+
+func stateOfEnded(packed []byte) coflow.State { return coflow.State(packed[0]) }
+
+func orderOfEnded(packed []byte) coflow.Arrival {
+	u := unpacker{data: packed, at: 2}
+	id := coflow.ID(u.number())
+	return coflow.Arrival(u.number()).Or(id)
+}
+
+// An endedRun is a tenant's ended coflows, packed end to end.
+type endedRun struct {
+	tenant coflow.Tenant
+	parts  [][]byte // each with whole coflows
+}
+
+func (r endedRun) size() (size int) {
+	for _, part := range r.parts {
+		size += len(part)
+	}
+	return size
+}
+
+// appendTo appends the run as one of a storev1.Registry's archives. The library would need it in one piece.
+func (r endedRun) appendTo(dst []byte) []byte {
+	const archivesField, packedField = 61, 2
+	head := appendMessage(nil, &storev1.Archive{Tenant: uint32(r.tenant)})
+	head = protowire.AppendVarint(protowire.AppendTag(head, packedField, protowire.BytesType), uint64(r.size()))
+	dst = protowire.AppendVarint(protowire.AppendTag(dst, archivesField, protowire.BytesType), uint64(len(head)+r.size()))
+	dst = append(dst, head...)
+	for _, part := range r.parts {
+		dst = append(dst, part...)
+	}
+	return dst
+}
+
+func decodeEndedRun(in *storev1.Archive) endedRun {
+	return endedRun{coflow.Tenant(in.Tenant), [][]byte{in.Packed}}
+}
