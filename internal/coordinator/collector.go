@@ -6,6 +6,7 @@ import (
 	"runtime/metrics"
 
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	"github.com/shufflefair/shufflefair/internal/sys/hugepages"
 )
 
 // A leader falls behind during each garbage collection, so that of a large cluster lets its heap grow to four times what
@@ -43,7 +44,7 @@ func (c *Coordinator) keepHeapToBudget() {
 		budget := baseHeap + heapPerHost*min(hosts, manyHosts) + heapPerFurtherHost*max(hosts-manyHosts, 0)
 		if hosts >= largeCluster && budget > 2*inHugePages {
 			inHugePages = budget
-			preferHugePages(budget)
+			hugepages.Prefer(budget)
 		}
 		live, besides := measureMemory()
 		needed := max(int64(budget), live*3/2) + besides

@@ -231,10 +231,7 @@ func (r *Registry) hasRoom(t Tenant, hosts []coflow.Host) bool {
 		return false
 	}
 	limitedByOperator := t.MaxActive != 0 || r.setup.Limits.TenantActive != 0
-	if active < maxActivePerHost || limitedByOperator {
-		return true
-	}
-	return !slices.ContainsFunc(hosts, func(h coflow.Host) bool { return a.activeOn.of(h) >= maxActivePerHost })
+	return limitedByOperator || !a.fillsAny(hosts)
 }
 
 // countActive counts a coflow as active if change is +1, and stops counting it if change is -1.
@@ -242,31 +239,7 @@ func (r *Registry) countActive(a *tenantState, c *record, change int) {
 	a.active += change
 	a.width += change * c.knownWidth()
 	r.counts.Active += change
-	a.activeOn.add(c.live.hosts, change)
-}
-
-// hostCounts holds a number for each host. It is kept in pages for the sake of the cache. With a map entry for each
-// host, counting took a fifth of the time for applying the log.
-type hostCounts map[coflow.Host]*[hostsPerPage]int32
-
-const hostsPerPage = 512
-
-func (n hostCounts) of(h coflow.Host) int {
-	if page := n[h/hostsPerPage]; page != nil {
-		return int(page[h%hostsPerPage])
-	}
-	return 0
-}
-
-func (n hostCounts) add(hosts []coflow.Host, change int) {
-	for _, h := range hosts {
-		page := n[h/hostsPerPage]
-		if page == nil {
-			page = new([hostsPerPage]int32)
-			n[h/hostsPerPage] = page
-		}
-		page[h%hostsPerPage] += int32(change)
-	}
+	a.countHosts(c, change)
 }
 
 // admitQueued admits queued coflows while there is room.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,14 +19,18 @@ import (
 
 var errMalformed = errors.New("malformed registry data")
 
+var scratches = sync.Pool{New: func() any { return new([]byte) }}
+
 // Encode makes a log entry of a command and the time at which to apply it. The protocol is the cluster's.
 func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
+	scratch := scratches.Get().(*[]byte)
+	defer scratches.Put(scratch)
+	if packed := appendPackedCommand(appendHeader((*scratch)[:0], protocol), now, command); packed != nil {
+		*scratch = packed
+		return slices.Clone(packed) // The log keeps it, with any room to spare.
+	}
 	out := &storev1.Command{Time: int64(now)}
 	switch c := command.(type) {
-	case Register:
-		out.Kind = &storev1.Command_Register{Register: encodeRegister(c)}
-	case Redeem:
-		out.Kind = &storev1.Command_Redeem{Redeem: encodeRegister(Register(c))}
 	case Delegate:
 		out.Kind = &storev1.Command_Delegate{Delegate: &storev1.Delegate{
 			Quota: encodeQuota(c.Quota), Release: convert[uint64](c.Release), Reserve: encodeReserve(c.Reserve),
@@ -34,18 +39,10 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		out.Kind = &storev1.Command_Reserve{Reserve: encodeReserve(c)}
 	case Fence:
 		out.Kind = &storev1.Command_Fence{Fence: encodeFence(c)}
-	case Seal:
-		out.Kind = &storev1.Command_Seal{Seal: &storev1.SealCommand{
-			Tenant: uint32(c.By.Tenant), Admin: c.By.Admin, Coflow: uint64(c.Coflow), Seal: encodeSeal(c.Seal), Caller: c.Caller,
-		}}
 	case Cancel:
 		out.Kind = &storev1.Command_Cancel{Cancel: &storev1.Cancel{
 			Tenant: uint32(c.By.Tenant), Admin: c.By.Admin, Coflow: uint64(c.Coflow), Reason: c.Reason,
 		}}
-	case End:
-		out.Kind = &storev1.Command_End{End: &storev1.End{Endings: each(c, encodeEnding)}}
-	case Checkpoint:
-		out.Kind = &storev1.Command_Checkpoint{Checkpoint: encodeCheckpoint(c)}
 	case Starts:
 		out.Kind = &storev1.Command_Starts{Starts: &storev1.Starts{All: each(c, encodeStart)}}
 	case PutJobs:
@@ -67,11 +64,15 @@ func Decode(entry []byte) (coflow.Time, Command, error) { return new(Arena).Deco
 
 // Decode returns a command that is valid until the next Reset.
 func (a *Arena) Decode(entry []byte) (coflow.Time, Command, error) {
+	d := decoder{arena: a}
+	if body, err := cutHeader(entry); err == nil && len(body) > 0 && body[0] == 0 {
+		now, command := d.packedCommand(body)
+		return now, command, d.err
+	}
 	var in storev1.Command
 	if err := unmarshal(entry, &in); err != nil {
 		return 0, nil, err
 	}
-	d := decoder{arena: a}
 	command := d.command(&in)
 	return coflow.Time(in.Time), command, d.err
 }
@@ -170,15 +171,6 @@ func narrow[To ~uint8](d *decoder, n uint32) To {
 	return To(n)
 }
 
-func encodeRegister(c Register) *storev1.Register {
-	return &storev1.Register{
-		Tenant: uint32(c.Tenant), Name: c.Name, Hosts: convert[uint32](c.Hosts), Idle: int64(c.Idle),
-		Continues: c.Continues, Generation: uint64(c.Generation), Id: uint64(c.ID), Reserve: encodeReserve(c.Reserve),
-		Entrances: convert[uint32](c.Entrances), Asked: each(c.Asked, encodeReading), Caller: c.Caller, Turnover: uint64(c.Turnover),
-		Arrival: uint64(c.Arrival), Service: int64(c.Service), Job: c.Job,
-	}
-}
-
 func decodeRegister(c *storev1.Register) Register {
 	return Register{
 		Tenant: coflow.Tenant(c.Tenant), Name: c.Name, Hosts: convert[coflow.Host](c.Hosts), Idle: time.Duration(c.Idle),
@@ -235,13 +227,6 @@ func (d *decoder) flows(bounds []uint64) coflow.FlowSet {
 		set[i] = coflow.FlowRange{First: coflow.FlowID(bounds[2*i]), End: coflow.FlowID(bounds[2*i+1])}
 	}
 	return set
-}
-
-func encodeEnding(e plan.Ending) *storev1.Ending {
-	return &storev1.Ending{
-		Coflow: uint64(e.Coflow), State: uint32(e.State), Reason: e.Reason,
-		Service: int64(e.Service), Busiest: int64(e.Busiest), Unaccepted: e.Unaccepted,
-	}
 }
 
 func (d *decoder) ending(e *storev1.Ending) plan.Ending {

@@ -26,15 +26,6 @@ const (
 	endedHasEntrance
 )
 
-func bitsOf(flags ...bool) (bits uint64) {
-	for bit, set := range flags {
-		if set {
-			bits |= 1 << bit
-		}
-	}
-	return bits
-}
-
 func timeOf(a coflow.Arrival) coflow.Time { return coflow.Time(a) * time.Microsecond }
 
 func appendEnded(dst []byte, c *record) []byte {
@@ -43,14 +34,7 @@ func appendEnded(dst []byte, c *record) []byte {
 	for _, step := range [...]time.Duration{c.RegisteredAt - timeOf(c.Arrival), c.AdmittedAt - c.RegisteredAt, c.EndedAt - c.AdmittedAt} {
 		dst = binary.AppendVarint(dst, int64(step))
 	}
-	for _, text := range [...]string{c.Name, c.Job, c.Reason} {
-		dst = protowire.AppendString(dst, text)
-	}
-	dst = appendNumbers(dst, uint64(len(c.entrances)))
-	for _, h := range c.entrances {
-		dst = appendNumbers(dst, uint64(h))
-	}
-	return dst
+	return appendList(appendTexts(dst, c.Name, c.Job, c.Reason), c.entrances)
 }
 
 func (u *unpacker) ended(tenant coflow.Tenant) (c record) {
@@ -65,9 +49,7 @@ func (u *unpacker) ended(tenant coflow.Tenant) (c record) {
 	c.AdmittedAt = c.RegisteredAt + u.step()
 	c.EndedAt = c.AdmittedAt + u.step()
 	c.Name, c.Job, c.Reason = u.text(), u.text(), u.text()
-	for range u.length() {
-		c.entrances = append(c.entrances, coflow.Host(u.upTo(math.MaxUint32)))
-	}
+	c.entrances = unpackList[coflow.Host](u)
 	return c
 }
 

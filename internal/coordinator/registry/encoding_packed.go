@@ -1,146 +1,154 @@
 package registry
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
-// Checkpoints are most of the log, and a message for each coflow took a dozen allocations at every member. So the usual
-// progress is packed, as these varints:
-//
-//	coflow, flags, width, busiest, folded bytes, with sums, idle version, idle for
-//	how many marks, and for each:  flow, attempt, bytes, sink
-//	how many sinks, and for each:  sink, folded, sum
-//	how many ranges are acknowledged, and for each:  first, end
-//	the same of the folded ones, unless a flag says that those are the acknowledged ones
-
+// Every coflow makes several entries, and a message for each cost the members as much as applying it. So those commands are
+// packed. After the header come a zero, with which no message begins, the kind, the time, and the fields in a fixed order.
+// Numbers are varints, and a text or a list follows its length. A command that gets another field needs a new kind.
 const (
-	packedExact = 1 << iota
-	packedIdleSealed
-	packedFoldedAsAcked
+	packedRegister = iota + 1
+	packedRedeem
+	packedSeal
+	packedEnd
+	packedCheckpoint
 )
 
-func encodeCheckpoint(saved Checkpoint) *storev1.Checkpoint {
-	items := 0
-	for i := range saved {
-		items += 2 + len(saved[i].Marks) + len(saved[i].Sinks) + len(saved[i].Acked)
+// appendPackedCommand returns nil for a command that is not packed.
+func appendPackedCommand(dst []byte, now coflow.Time, command Command) []byte {
+	begin := func(kind uint64) []byte { return appendNumbers(dst, 0, kind, uint64(now)) }
+	switch c := command.(type) {
+	case Register:
+		return appendRegister(begin(packedRegister), c)
+	case Redeem:
+		return appendRegister(begin(packedRedeem), Register(c))
+	case Seal:
+		return appendSeal(begin(packedSeal), c)
+	case End:
+		return appendEnd(begin(packedEnd), c)
+	case Checkpoint:
+		return appendCheckpoint(begin(packedCheckpoint), c)
 	}
-	out := &storev1.Checkpoint{Packed: make([]byte, 0, 12*items)} // The capacity is an estimate.
-	for i := range saved {
-		if p := &saved[i]; len(p.Counts)+len(p.Retries)+len(p.Tallies) > 0 {
-			out.Coflows = append(out.Coflows, encodeProgress(*p))
-		} else {
-			out.Packed = appendPacked(out.Packed, p)
+	return nil
+}
+
+func (d *decoder) packedCommand(body []byte) (now coflow.Time, command Command) {
+	u := &unpacker{data: body, at: 1}
+	kind := u.number()
+	now = coflow.Time(u.number())
+	switch kind {
+	case packedRegister:
+		command = u.register()
+	case packedRedeem:
+		command = Redeem(u.register())
+	case packedSeal:
+		command = u.seal()
+	case packedEnd:
+		command = u.end()
+	case packedCheckpoint:
+		var in storev1.Checkpoint
+		d.require(proto.Unmarshal(u.part(), &in) == nil)
+		count := u.length()
+		in.Packed, u.at = u.data[u.at:], len(u.data)
+		saved := d.checkpoint(&in)
+		d.require(len(saved) == len(in.Coflows)+count)
+		command = saved
+	}
+	d.require(command != nil && !u.failed && !u.more())
+	return now, command
+}
+
+func appendRegister(dst []byte, c Register) []byte {
+	dst = appendNumbers(dst, uint64(c.Tenant), uint64(c.Idle), c.Caller, uint64(c.Generation), uint64(c.Arrival), uint64(c.ID), uint64(c.Service),
+		uint64(c.Turnover), c.Reserve.Term, uint64(c.Reserve.Above))
+	dst = appendList(appendList(appendList(dst, c.Reserve.IDs), c.Hosts), c.Entrances)
+	dst = appendNumbers(appendTexts(dst, c.Name, c.Job, c.Continues), uint64(len(c.Asked)))
+	for _, r := range c.Asked {
+		dst = appendNumbers(dst, r.Clock, uint64(r.At))
+	}
+	return dst
+}
+
+func (u *unpacker) register() Register {
+	c := Register{
+		Tenant: coflow.Tenant(u.upTo(math.MaxUint32)), Idle: time.Duration(u.number()), Caller: u.number(), Generation: coflow.Generation(u.number()),
+		Arrival: coflow.Arrival(u.number()), ID: coflow.ID(u.number()), Service: coflow.Bytes(u.number()), Turnover: plan.Turnover(u.number()),
+		Reserve: Reserve{Term: u.number(), Above: coflow.ID(u.number()), IDs: unpackList[coflow.ID](u)},
+		Hosts:   unpackList[coflow.Host](u), Entrances: unpackList[coflow.Host](u), Name: u.text(), Job: u.text(), Continues: u.text(),
+		Asked: roomFor[Reading](u),
+	}
+	for i := range c.Asked {
+		c.Asked[i] = Reading{u.number(), coflow.Time(u.number())}
+	}
+	return c
+}
+
+const (
+	sealedByAdmin = 1 << iota
+	sealedTunnels
+	sealedAcceptBroken
+	sealedReceived
+)
+
+func appendSeal(dst []byte, c Seal) []byte {
+	s := &c.Seal
+	dst = appendNumbers(dst, bitsOf(c.By.Admin, s.Tunnels, s.AcceptBroken, s.Received), uint64(c.By.Tenant), uint64(c.Coflow), c.Caller)
+	return appendList(appendList(appendList(appendRanges(dst, s.Flows), s.Hosts), s.Strict), s.Vouched)
+}
+
+func (u *unpacker) seal() Seal {
+	flags := u.number()
+	return Seal{
+		By: Caller{coflow.Tenant(u.upTo(math.MaxUint32)), flags&sealedByAdmin != 0}, Coflow: coflow.ID(u.number()), Caller: u.number(),
+		Seal: coflow.Seal{
+			Flows: u.ranges(roomFor[coflow.FlowRange](u)),
+			Hosts: unpackList[coflow.Host](u), Strict: unpackList[coflow.Host](u), Vouched: unpackList[coflow.Host](u),
+			Tunnels: flags&sealedTunnels != 0, AcceptBroken: flags&sealedAcceptBroken != 0, Received: flags&sealedReceived != 0,
+		},
+	}
+}
+
+func appendEnd(dst []byte, endings End) []byte {
+	dst = appendNumbers(dst, uint64(len(endings)))
+	for _, e := range endings {
+		dst = appendTexts(appendNumbers(dst, uint64(e.Coflow), uint64(e.State), uint64(e.Service), uint64(e.Busiest), bitsOf(e.Unaccepted)), e.Reason)
+	}
+	return dst
+}
+
+func (u *unpacker) end() End {
+	endings := roomFor[plan.Ending](u)
+	for i := range endings {
+		endings[i] = plan.Ending{
+			Coflow: coflow.ID(u.number()), State: coflow.State(u.upTo(math.MaxUint8)), Service: coflow.Bytes(u.number()), Busiest: coflow.Bytes(u.number()),
+			Unaccepted: u.number() != 0, Reason: u.text(),
 		}
 	}
-	return out
+	return endings
 }
 
-func appendRanges(dst []byte, set coflow.FlowSet) []byte {
-	dst = appendNumbers(dst, uint64(len(set)))
-	for _, r := range set {
-		dst = appendNumbers(dst, uint64(r.First), uint64(r.End))
+// appendCheckpoint appends a message with the unusual coflows, how many others there are, and those.
+func appendCheckpoint(dst []byte, saved Checkpoint) []byte {
+	var unusual storev1.Checkpoint
+	for i := range saved {
+		if !isUsual(&saved[i]) {
+			unusual.Coflows = append(unusual.Coflows, encodeProgress(saved[i]))
+		}
+	}
+	dst = appendNumbers(protowire.AppendBytes(dst, appendMessage(nil, &unusual)), uint64(len(saved)-len(unusual.Coflows)))
+	for i := range saved {
+		if isUsual(&saved[i]) {
+			dst = appendProgress(dst, &saved[i])
+		}
 	}
 	return dst
-}
-
-func appendPacked(dst []byte, p *plan.Progress) []byte {
-	flags := bitsOf(p.Exact, p.Idle.Sealed, slices.Equal(p.Folded, p.Acked))
-	dst = appendNumbers(dst, uint64(p.Coflow), flags, uint64(p.Width), uint64(p.Busiest), uint64(p.FoldedBytes), uint64(p.WithSums),
-		p.Idle.Version, uint64(p.Idle.For), uint64(len(p.Marks)))
-	for _, m := range p.Marks {
-		dst = appendNumbers(dst, uint64(m.Flow), uint64(m.Attempt), uint64(m.Bytes), uint64(m.Sink))
-	}
-	dst = appendNumbers(dst, uint64(len(p.Sinks)))
-	for _, s := range p.Sinks {
-		dst = appendNumbers(dst, uint64(s.Sink), uint64(s.Folded), uint64(s.Sum))
-	}
-	dst = appendRanges(dst, p.Acked)
-	if flags&packedFoldedAsAcked == 0 {
-		dst = appendRanges(dst, p.Folded)
-	}
-	return dst
-}
-
-func (d *decoder) checkpoint(in *storev1.Checkpoint) Checkpoint {
-	a := cmp.Or(d.arena, new(Arena))
-	first := len(a.progress)
-	a.progress = append(a.progress, each(in.GetCoflows(), d.progress)...)
-	u := &unpacker{data: in.GetPacked()}
-	for u.more() {
-		a.progress = append(a.progress, plan.Progress{})
-		u.progress(&a.progress[len(a.progress)-1], a)
-	}
-	d.require(!u.failed)
-	return slices.Clip(a.progress[first:])
-}
-
-// An Arena is memory for decoded checkpoints that can be used again, since the registry keeps none of it.
-type Arena struct {
-	progress []plan.Progress
-	marks    []plan.Mark
-	sinks    []plan.SinkBytes
-	ranges   []coflow.FlowRange
-}
-
-// Reset voids the commands that the arena has decoded.
-func (a *Arena) Reset() {
-	*a = Arena{emptied(a.progress), emptied(a.marks), emptied(a.sinks), emptied(a.ranges)}
-}
-
-// emptied lets go of a list that a backlog has made very long.
-func emptied[T any](list []T) []T {
-	if cap(list) > 1<<16 {
-		return nil
-	}
-	return list[:0]
-}
-
-// carve returns n elements of a store, which need not be zero.
-func carve[T any](store *[]T, n int) []T {
-	if n == 0 {
-		return nil
-	}
-	if cap(*store)-len(*store) < n {
-		*store = make([]T, 0, max(n, 2*cap(*store)))
-	}
-	end := len(*store) + n
-	*store = (*store)[:end]
-	return (*store)[end-n : end : end]
-}
-
-func (u *unpacker) flowSet(a *Arena) coflow.FlowSet {
-	set := carve(&a.ranges, u.length())
-	for i := range set {
-		set[i] = coflow.FlowRange{First: coflow.FlowID(u.number()), End: coflow.FlowID(u.number())}
-	}
-	return set
-}
-
-func (u *unpacker) progress(p *plan.Progress, a *Arena) {
-	p.Coflow = coflow.ID(u.number())
-	flags := u.number()
-	p.Exact, p.Width = flags&packedExact != 0, uint32(u.upTo(math.MaxUint32))
-	p.Busiest, p.FoldedBytes, p.WithSums = coflow.Bytes(u.number()), coflow.Bytes(u.number()), coflow.Bytes(u.number())
-	p.Idle = plan.Idleness{Version: u.number(), For: time.Duration(u.number()), Sealed: flags&packedIdleSealed != 0}
-	p.Marks = carve(&a.marks, u.length())
-	for i := range p.Marks {
-		p.Marks[i] = plan.Mark{Flow: coflow.FlowID(u.number()), Attempt: uint32(u.upTo(math.MaxUint32)), Bytes: u.bytes(), Sink: wire.Sink(u.number())}
-	}
-	p.Sinks = carve(&a.sinks, u.length())
-	for i := range p.Sinks {
-		p.Sinks[i] = plan.SinkBytes{Sink: wire.Sink(u.number()), Folded: u.bytes(), Sum: u.bytes()}
-	}
-	p.Acked = u.flowSet(a)
-	p.Folded = p.Acked
-	if flags&packedFoldedAsAcked == 0 {
-		p.Folded = u.flowSet(a)
-	}
 }

@@ -28,7 +28,7 @@ func usualCheckpoint() Checkpoint {
 }
 
 func TestAPackedCheckpointThatIsCutShortIsRefused(t *testing.T) {
-	packed := encodeCheckpoint(usualCheckpoint()[:1]).Packed
+	packed := appendProgress(nil, &usualCheckpoint()[0])
 	for size := 1; size <= len(packed); size++ {
 		var d decoder
 		d.checkpoint(&storev1.Checkpoint{Packed: packed[:size]})
@@ -60,6 +60,16 @@ func TestFormatsArePinned(t *testing.T) {
 	pinCommand[End](t, "end")
 	pinCommand[Checkpoint](t, "checkpoint")
 	pinExample(t, "packed-checkpoint", usualCheckpoint())
+	pinCommand[Register](t, "packed-register")
+	pinCommand[Redeem](t, "packed-redeem")
+	pinCommand[Seal](t, "packed-seal")
+	pinCommand[End](t, "packed-end")
+	pinExample(t, "mixed-checkpoint", append(compattest.Filled[Checkpoint](), usualCheckpoint()...))
+	ended := record{Coflow: compattest.Filled[Coflow](), digest: 1001, entrances: []coflow.Host{1002}}
+	ended.Tenant, ended.Turnover = 0, 0
+	compattest.Pin(t, "ended", ended,
+		func(c record) []byte { return appendEnded(nil, &c) },
+		func(packed []byte) (record, error) { return unpackEnded(0, packed), nil })
 	pinCommand[Starts](t, "starts") // The first samples are protocol 11's Date entries, which are read as empty.
 	pinCommand[PutJobs](t, "put-jobs")
 	pinCommand[Use](t, "use")
@@ -76,7 +86,7 @@ func TestFormatsArePinned(t *testing.T) {
 		quotas: []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true}},
 		live:   []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
 		starts: compattest.Filled[[]plan.Start](), turnover: 1016, intactFrom: 1010, jobs: []*pastRuns{{1023, 1024, []coflow.Bytes{1025}}},
-		usage: []Usage{{1026, "tenant", "application", 1027}},
+		usage: []Usage{{1026, "tenant", "application", 1027}}, archives: []endedRun{{1028, [][]byte{appendEnded(nil, &ended)}}},
 	}
 	snapshot.setup.protocol = compat.Newest
 	compattest.Pin(t, "snapshot", snapshot, (*Snapshot).Encode, decodeSnapshot)

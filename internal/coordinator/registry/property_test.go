@@ -154,7 +154,7 @@ func checkBooks(t *rapid.T, r *Registry) {
 		t.Fatalf("there are %+v, and the counters say %+v", n, r.Counts())
 	}
 	for _, tenant := range r.setup.Tenants {
-		if n := count(Caller{Tenant: tenant.ID}); n != r.CountsOf(tenant.ID) || r.tenants[tenant.ID].activeOn.of(0) != n.Active {
+		if n := count(Caller{Tenant: tenant.ID}); n != r.CountsOf(tenant.ID) {
 			t.Fatalf("tenant %d has %+v, and the counters say %+v", tenant.ID, n, r.tenants[tenant.ID])
 		} else if n.Queued > 0 && r.hasRoom(tenant, r.tenants[tenant.ID].queued[0].live.hosts) {
 			t.Fatalf("tenant %d queues although it has room", tenant.ID)

@@ -80,7 +80,8 @@ type tenantState struct {
 	slots      int        // of its quotas
 	lists      [2]holding // by pool
 	width      int        // the sum of its active coflows' knownWidth
-	activeOn   hostCounts // for each host, how many of its active coflows have stated that host
+	activeOn   hostCounts // nil while it has few active coflows
+	fullHosts  int        // those that have maxActivePerHost of them
 	queued     []*record  // oldest first
 	ended      archive
 

@@ -248,7 +248,7 @@ func (r *Registry) setSetup(s *Setup) {
 	r.setup = s
 	for _, t := range s.Tenants {
 		if r.tenants[t.ID] == nil {
-			r.tenants[t.ID] = &tenantState{unfinished: map[string]*record{}, ended: archive{tenant: t.ID}, activeOn: hostCounts{}, generation: coflow.FirstGeneration}
+			r.tenants[t.ID] = &tenantState{unfinished: map[string]*record{}, ended: archive{tenant: t.ID}, generation: coflow.FirstGeneration}
 		}
 	}
 }

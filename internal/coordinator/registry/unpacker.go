@@ -18,6 +18,38 @@ func appendNumbers(dst []byte, numbers ...uint64) []byte {
 	return dst
 }
 
+func appendList[T ~uint32 | ~uint64](dst []byte, list []T) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(list)))
+	for _, n := range list {
+		dst = binary.AppendUvarint(dst, uint64(n))
+	}
+	return dst
+}
+
+func appendTexts(dst []byte, texts ...string) []byte {
+	for _, text := range texts {
+		dst = protowire.AppendString(dst, text)
+	}
+	return dst
+}
+
+func appendRanges(dst []byte, set coflow.FlowSet) []byte {
+	dst = appendNumbers(dst, uint64(len(set)))
+	for _, r := range set {
+		dst = appendNumbers(dst, uint64(r.First), uint64(r.End))
+	}
+	return dst
+}
+
+func bitsOf(flags ...bool) (bits uint64) {
+	for bit, set := range flags {
+		if set {
+			bits |= 1 << bit
+		}
+	}
+	return bits
+}
+
 // An unpacker reads varints. It reads zeros once it has failed.
 type unpacker struct {
 	data   []byte
@@ -74,8 +106,35 @@ func (u *unpacker) length() int {
 	return int(n)
 }
 
-func (u *unpacker) text() string {
+// part shares the unpacker's memory.
+func (u *unpacker) part() []byte {
 	n := u.length()
 	u.at += n
-	return string(u.data[u.at-n : u.at])
+	return u.data[u.at-n : u.at]
+}
+
+func (u *unpacker) text() string { return string(u.part()) }
+
+// roomFor reads a list's length. An empty list is nil.
+func roomFor[T any](u *unpacker) []T {
+	if n := u.length(); n > 0 {
+		return make([]T, n)
+	}
+	return nil
+}
+
+func unpackList[T ~uint32 | ~uint64](u *unpacker) []T {
+	list := roomFor[T](u)
+	for i := range list {
+		list[i] = T(u.upTo(uint64(^T(0))))
+	}
+	return list
+}
+
+// ranges fills a set whose length has been read.
+func (u *unpacker) ranges(set coflow.FlowSet) coflow.FlowSet {
+	for i := range set {
+		set[i] = coflow.FlowRange{First: coflow.FlowID(u.number()), End: coflow.FlowID(u.number())}
+	}
+	return set
 }

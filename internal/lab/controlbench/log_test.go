@@ -15,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/hugepages"
 )
 
 // The replayed log is that of ten workers, which repeat one stretch of peak with its burst.
@@ -226,6 +227,7 @@ func liveMB() float64 {
 // BenchmarkLog applies the log of 20,000 hosts, 400 tenants and 30,000 coflows, as each member does. An iteration is ten
 // virtual seconds, of which one is a burst. With -benchtime 90x -v it shows the registry's memory over 15 minutes.
 func BenchmarkLog(b *testing.B) {
+	hugepages.Prefer(3 << 30) // as a member does
 	w, r := newLogWriter(b), registry.New()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // The writer's garbage must not be collected on the member's time.
 	var steady, burst, checkpoints []time.Duration

@@ -21,7 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A Command is the data of one entry of the log.
+// A Command is the data of one entry of the log. From protocol 12 on, registrations, seals, endings and checkpoints are written
+// as in the registry's encoding_packed.go instead.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Time  int64                  `protobuf:"varint,1,opt,name=time" json:"time,omitempty"`
@@ -1516,7 +1517,7 @@ func (x *Ending) GetUnaccepted() bool {
 type Checkpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Coflows []*Progress            `protobuf:"bytes,1,rep,name=coflows" json:"coflows,omitempty"`
-	// Further coflows, which have no counts, retries or tallies, as varints. The registry's encoding_packed.go has the layout.
+	// Further coflows, which have no counts, retries or tallies, as varints. The registry's encoding_checkpoint.go has the layout.
 	Packed        []byte `protobuf:"bytes,2,opt,name=packed" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

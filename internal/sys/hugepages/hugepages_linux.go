@@ -1,4 +1,4 @@
-package coordinator
+package hugepages
 
 import (
 	"runtime/debug"
@@ -6,10 +6,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// preferHugePages has the next so many bytes of the heap lie in huge pages. A member waits mostly for memory, and on a virtual
+// Prefer has the next so many bytes of the heap lie in huge pages. A member waits mostly for memory, and on a virtual
 // machine much of that is for page tables. Go never asks for huge pages, and many systems give them only on request. The request
 // sticks to addresses, so this makes the heap take them now, without touching them.
-func preferHugePages(size int) {
+func Prefer(size int) {
 	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // The kernel may have none.
 	debug.FreeOSMemory()
 }
