@@ -100,8 +100,8 @@ func (m *stateMachine) publishSetup() {
 }
 
 func (m *stateMachine) Snapshot() func(io.Writer) error {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	snapshot := m.registry.Snapshot()
 	broken := m.broken
 	return func(w io.Writer) error {
@@ -134,6 +134,12 @@ func (m *stateMachine) read(look func(*registry.Registry)) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	look(m.registry)
+}
+
+func (m *stateMachine) search(q registry.Query) *registry.Search {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.registry.Search(q)
 }
 
 func (m *stateMachine) lookUp(look lookUp) (registry.Coflow, registry.Command, error) {

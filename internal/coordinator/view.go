@@ -84,9 +84,7 @@ func (c *Coordinator) CountsOf(t coflow.Tenant) (n registry.Counts) {
 // Coflows returns a page of coflows, newest first.
 func (c *Coordinator) Coflows(q registry.Query) []registry.Coflow {
 	defer c.coflowScans.take(q.By)()
-	var search *registry.Search
-	c.state.read(func(r *registry.Registry) { search = r.Search(q) })
-	return search.Finish()
+	return c.state.search(q).Finish()
 }
 
 // Inspect calls look under the planner's lock, unless this member does not lead. Reports and leases wait meanwhile.

@@ -198,7 +198,7 @@ func (r *Registry) add(now coflow.Time, a *tenantState, reg Register) *record {
 	c := &record{
 		Coflow:    Coflow{ID: reg.ID, Tenant: reg.Tenant, Name: reg.Name, Width: uint32(len(hosts)), RegisteredAt: now},
 		live:      &liveState{hosts: hosts, idle: reg.Idle, asked: reg.Asked},
-		snapshots: r.snapshots.Load(),
+		snapshots: r.snapshots,
 	}
 	if reg.Arrival != 0 { // An entry of protocol 11 has none, and neither has its snapshot.
 		r.clock = max(r.clock+1, reg.Arrival)

@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"iter"
 	"slices"
-	"sync/atomic"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
@@ -20,7 +19,7 @@ type archive struct {
 
 	byHash map[uint32]serial // of the name
 	byName map[string]serial // only those whose hash was taken
-	views  atomic.Uint64     // how many have been taken. Readers take them too.
+	views  uint64            // how many have been taken
 }
 
 // A serial numbers an archive's coflows, and wraps around.
@@ -39,6 +38,7 @@ type page struct {
 
 func (p *page) packed(i int) []byte { return p.data[p.bounds[i]:p.bounds[i+1]] }
 
+// nameSeed keeps a tenant from choosing names that collide. No answer depends on it.
 var nameSeed = maphash.MakeSeed()
 
 func hashName(name string) uint32 { return uint32(maphash.String(nameSeed, name)) }
@@ -89,9 +89,9 @@ func (a *archive) removeName(name string) {
 
 // writable returns a page that no view shares.
 func (a *archive) writable(i int) *page {
-	if views := a.views.Load(); a.pages[i].views != views {
+	if a.pages[i].views != a.views {
 		own := *a.pages[i]
-		own.data, own.views = slices.Clone(own.data), views
+		own.data, own.views = slices.Clone(own.data), a.views
 		a.pages[i] = &own
 	}
 	return a.pages[i]
@@ -101,7 +101,7 @@ func (a *archive) add(c *record) serial {
 	n := a.first + serial(a.count)
 	i, slot := a.locate(n)
 	if slot == 0 {
-		fresh := &page{views: a.views.Load()}
+		fresh := &page{views: a.views}
 		if i > 0 {
 			last := a.pages[i-1]
 			fresh.data, fresh.highest = make([]byte, 0, min(len(last.data)+perPage, 16<<10)), last.highest
@@ -156,7 +156,7 @@ type archiveView struct {
 }
 
 func (a *archive) view() archiveView {
-	a.views.Add(1)
+	a.views++
 	return archiveView{a.tenant, slices.Clone(a.pages), int(a.first % perPage)}
 }
 

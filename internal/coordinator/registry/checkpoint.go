@@ -30,8 +30,8 @@ func (saved Checkpoint) apply(r *Registry, now coflow.Time) (Coflow, error) {
 
 func (r *Registry) mergeProgress(now coflow.Time, c *record, more *plan.Progress) {
 	progress := &c.live.progress
-	if snapshots := r.snapshots.Load(); c.snapshots != snapshots {
-		*progress, c.snapshots = progress.Clone(), snapshots
+	if c.snapshots != r.snapshots {
+		*progress, c.snapshots = progress.Clone(), r.snapshots
 	}
 	width := c.knownWidth()
 	progress.Merge(*more)

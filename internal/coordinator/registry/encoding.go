@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -19,14 +18,9 @@ import (
 
 var errMalformed = errors.New("malformed registry data")
 
-var scratches = sync.Pool{New: func() any { return new([]byte) }}
-
 // Encode makes a log entry of a command and the time at which to apply it. The protocol is the cluster's.
 func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
-	scratch := scratches.Get().(*[]byte)
-	defer scratches.Put(scratch)
-	if packed := appendPackedCommand(appendHeader((*scratch)[:0], protocol), now, command); packed != nil {
-		*scratch = packed
+	if packed := appendPackedCommand(appendHeader(make([]byte, 0, 512), protocol), now, command); packed != nil {
 		return slices.Clone(packed) // The log keeps it, with any room to spare.
 	}
 	out := &storev1.Command{Time: int64(now)}

@@ -8,7 +8,7 @@
 // bytes in usage.go, and the operator's settings in setup.go. The leader's planner follows the changes as an Observer.
 //
 // A Registry reads no clock and depends on no map's order, so the same commands with the same times give the same
-// state on every member. It is not safe for concurrent use.
+// state on every member. Reads may overlap, but Apply, Replay, Snapshot, Search and List must each run alone.
 //
 // The reasons are in journal/decisions/admission.md and journal/decisions/late-requests.md.
 package registry
@@ -19,7 +19,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
@@ -70,7 +69,7 @@ type Registry struct {
 	departures    []departure // the oldest first
 	ledger        ledger
 	observer      Observer
-	snapshots     atomic.Uint64 // how many have been taken
+	snapshots     uint64 // how many have been taken
 }
 
 // A tenantState holds one tenant's coflows.

@@ -47,7 +47,7 @@ func (r *Registry) Snapshot() *Snapshot {
 		s.jobs = r.tenants[t.ID].jobs.appendTo(s.jobs)
 		s.fences = append(s.fences, Fence{t.ID, r.tenants[t.ID].generation})
 	}
-	r.snapshots.Add(1)
+	r.snapshots++
 	// The log waits for these copies. Each has a loop of its own, in which the cache misses overlap.
 	s.live = slices.AppendSeq(s.live, maps.Values(r.live))
 	records, states := make([]record, len(s.live)), make([]liveState, len(s.live))
