@@ -114,6 +114,15 @@ final class Connection {
     return share(user, wanted);
   }
 
+  /** Is like {@link #handOver}, for a fetch that may never come. */
+  synchronized boolean prepare(Stage user, Ticket wanted) {
+    if (wanted.sameAs(ticket) || !handOver(user, wanted)) {
+      return false;
+    }
+    release();
+    return true;
+  }
+
   private synchronized void release() {
     if (--users == 0) {
       changedAt = Clock.ms();

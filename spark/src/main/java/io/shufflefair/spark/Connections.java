@@ -38,6 +38,9 @@ final class Connections {
   /** How long new connections to a host are tunnels, once it has refused a claim. */
   private static final long TUNNELLED_MS = 300_000;
 
+  /** With more servers than this, a stage that fetches from a few would waste too many claims. */
+  private static final int MOST_PREPARED = 32;
+
   private final Executor executor;
   private final Internals internals;
   private final BlockStoreClient stock;
@@ -93,6 +96,18 @@ final class Connections {
     connection.connect(internals.factory(stock));
     known.add(connection);
     return connection;
+  }
+
+  /** Hands idle connections to a stage that is starting, so that its first fetches wait for none. */
+  synchronized void prepare(Stage stage, Ticket ticket) {
+    if (byServer.size() > MOST_PREPARED || Clock.ms() < crowdedUntil) {
+      return;
+    }
+    for (List<Connection> known : byServer.values()) {
+      if (!known.isEmpty() && known.get(0).prepare(stage, ticket)) {
+        executor.metrics.handOvers.inc();
+      }
+    }
   }
 
   private synchronized void learn(String host, Exception endCause) {

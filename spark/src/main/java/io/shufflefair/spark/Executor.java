@@ -24,6 +24,7 @@ final class Executor implements ExecutorPlugin {
   Metrics metrics;
   Agent agent;
   private PluginContext context;
+  private Connections connections;
   volatile boolean inPlace; // as the agent last said
   private volatile String host; // the cluster's name for this one
   private volatile Pool pool;
@@ -47,7 +48,8 @@ final class Executor implements ExecutorPlugin {
     }
     Internals internals = new Internals(org.apache.spark.package$.MODULE$.SPARK_VERSION());
     internals.watchConnections(blocks, new Bypass(metrics.bypassedBytes));
-    internals.replaceClient(blocks, new ScheduledClient(this, internals, blocks));
+    connections = new Connections(this, internals, blocks.blockStoreClient());
+    internals.replaceClient(blocks, new ScheduledClient(this, internals, blocks, connections));
     clock.every(REPORT_MS, this::report);
   }
 
@@ -113,7 +115,7 @@ final class Executor implements ExecutorPlugin {
           task.stageId() + "." + task.stageAttemptNumber(),
           unused -> {
             Stage stage = new Stage(this, task);
-            stage.prefetch();
+            stage.prepare(task, connections);
             return stage;
           });
     }

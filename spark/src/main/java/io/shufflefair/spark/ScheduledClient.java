@@ -26,12 +26,13 @@ final class ScheduledClient extends BlockStoreClient {
   private final BlockStoreClient stock;
   private final Connections connections;
 
-  ScheduledClient(Executor executor, Internals internals, BlockManager blocks) {
+  ScheduledClient(
+      Executor executor, Internals internals, BlockManager blocks, Connections connections) {
     this.executor = executor;
     this.internals = internals;
     this.blocks = blocks;
+    this.connections = connections;
     stock = blocks.blockStoreClient();
-    connections = new Connections(executor, internals, stock);
   }
 
   @Override

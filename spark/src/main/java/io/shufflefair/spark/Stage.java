@@ -47,22 +47,31 @@ final class Stage {
     return !running() && Clock.ms() - busyAt > LINGER_MS;
   }
 
-  /** Gets the ticket while the first task is still starting, if the driver has one for the stage. */
-  void prefetch() {
+  /**
+   * Gets the ticket and readies the connections while the first task is still starting, if the
+   * driver has a ticket for the stage.
+   */
+  void prepare(TaskContext first, Connections connections) {
     executor.clock.execute(
         () -> {
           try {
-            offer(executor.ticket(Driver.PEEK, this, null));
+            Ticket early = executor.ticket(Driver.PEEK, this, null);
+            if (offer(early) && !first.isCompleted()) {
+              connections.prepare(this, early);
+            }
           } catch (Failure ignored) {
             // The stage may never fetch. If it does, its first fetch asks.
           }
         });
   }
 
-  private synchronized void offer(Ticket early) {
-    if (ticket == null && refused == null) {
-      ticket = CompletableFuture.completedFuture(early);
+  /** Reports whether the ticket has come before any fetch asked for one. */
+  private synchronized boolean offer(Ticket early) {
+    if (ticket != null || refused != null) {
+      return false;
     }
+    ticket = CompletableFuture.completedFuture(early);
+    return true;
   }
 
   /** The result may fail with a {@link Failure}. All the fetches that wait share one question. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -48,6 +49,7 @@ class CoflowsTest {
     final List<String> names = new ArrayList<>();
     final Set<String> asked = new HashSet<>();
     final Map<String, Reason> refusals = new ConcurrentHashMap<>();
+    final Map<String, CompletableFuture<Void>> held = new ConcurrentHashMap<>(); // first calls
     final AtomicReference<Reason> nextSeal = new AtomicReference<>();
     final BlockingQueue<String> sealed = new LinkedBlockingQueue<>();
     final CountDownLatch greeted = new CountDownLatch(1);
@@ -61,8 +63,16 @@ class CoflowsTest {
     }
 
     @Override
-    synchronized JsonNode register(
-        String name, String job, String continues, long idleMs, boolean isNew) throws Failure {
+    JsonNode register(String name, String job, String continues, long idleMs, boolean isNew)
+        throws Failure {
+      if (isNew && held.containsKey(name)) {
+        held.get(name).join();
+      }
+      return admit(name, job, continues, isNew);
+    }
+
+    private synchronized JsonNode admit(String name, String job, String continues, boolean isNew)
+        throws Failure {
       lastJob = job;
       if (isNew != asked.add(name)) {
         throw new Failure(Reason.BAD_REQUEST, name + " is said to be new: " + isNew);
@@ -257,6 +267,19 @@ class CoflowsTest {
     coflows.succeeded(3, 0);
     assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
     assertEquals("[]", registry.hosts);
+  }
+
+  @Test
+  void aStagesEndingDoesNotOvertakeItsRegistration() throws Exception {
+    CompletableFuture<Void> arrives = new CompletableFuture<>();
+    registry.held.put("spark/my-app/7/stage-3.0", arrives);
+    for (int stage = 3; stage <= 4; stage++) {
+      coflows.expect(stage, 0, ANYONE);
+      coflows.succeeded(stage, 0);
+    }
+    assertEquals("spark/my-app/7/stage-4.0", registry.sealed.take());
+    arrives.complete(null);
+    assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
   }
 
   @Test
