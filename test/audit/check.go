@@ -288,47 +288,61 @@ func (v *verdict) completeAfterAck(p string) {
 			unverified++
 			v.unverified(p, end)
 		}
-		if i < 0 {
-			continue
+		if i >= 0 {
+			v.arrivedBefore(p, calls[i])
 		}
-		v.checked[p]++
-		first, sealing := calls[i], v.firstAsked(name, "seal")
-		madeUpFor := v.Seals[name].AcceptBroken && v.Seals[name].Received
-		if sealing >= first.To {
-			v.fail(p, first.To, "%s was complete before it was sealed", name)
-			continue
-		}
-		arrived := func(id uint64, number uint32) bool {
-			return slices.ContainsFunc(v.attempts[name], func(a *attempt) bool { return a.ID == id && a.Number >= number && a.taken() <= first.To })
-		}
-		for id := range first.Flows {
-			if !arrived(id, 0) {
-				v.fail(p, first.To, "%s was complete before flow %d had been taken: %v", name, id, v.attempts[name])
-			}
-		}
-		// Connections and retries that were delivering before the seal must be waited for.
-		for _, a := range v.attempts[name] {
-			switch whole := a.Recv.Err == "" && a.taken() != never; {
-			case a.leftUnheard(sealing) && !arrived(a.ID, a.Number+1):
-				v.fail(p, first.To, "%v: a program wrote to it and left with no error before the seal, and the coflow is complete though its peer got nothing", a)
-			case a.firstByte() <= sealing && a.lostBytes() && !madeUpFor:
-				v.fail(p, first.To, "%v: it lost bytes, and its coflow is complete without the job's word: writer %q, reader %q", a, a.Send.Err, a.Recv.Err)
-			case a.firstByte() > sealing || arrived(a.ID, a.Number):
-			case a.connection() && whole:
-				v.fail(p, first.To, "%v: its coflow was complete %.3f s before its last byte was taken%s", a, s(a.taken()-first.To),
-					when(v.hit(a.Send.Started, first.To, a.ownAgents), "; one of its agents had a fault"))
-			case a.connection() && a.Send.Err == "":
-				v.fail(p, first.To, "%v: its writer saw no error and its coflow is complete, but its reader got %q", a, a.Recv.Err)
-			case whole && a.Number > 0:
-				// guarantees.md: a coflow waits only for "a retry that a leader has had a second to hear of".
-				heard := false
-				v.away(a).outside(a.firstByte(), sealing, func(from, to int64) { heard = heard || to-from > sec })
-				v.blame(when(!heard, "retry-unheard"), p, first.To, "%v: the coflow was sealed %.3f s after this retry's first byte, and complete %.3f s before its last",
-					a, s(sealing-a.firstByte()), s(a.taken()-first.To))
-			}
+		if i := slices.IndexFunc(calls, func(k call) bool { return k.Answer == "delivered" }); i >= 0 {
+			v.arrivedBefore(p, calls[i])
 		}
 	}
 	v.worst[p] = fmt.Sprintf("%d coflows failed after a fault had broken a connection, and %d ended unverified", rightly, unverified)
+}
+
+// arrivedBefore judges the first answer which says that a coflow is complete. One that says delivered is held to the same rule.
+func (v *verdict) arrivedBefore(p string, first call) {
+	v.checked[p]++
+	name := first.Name
+	sealing := v.firstAsked(name, "seal")
+	madeUpFor := v.Seals[name].AcceptBroken && v.Seals[name].Received
+	if sealing >= first.To {
+		v.fail(p, first.To, "%s was complete before it was sealed", name)
+		return
+	}
+	arrived := func(id uint64, number uint32) bool {
+		return slices.ContainsFunc(v.attempts[name], func(a *attempt) bool { return a.ID == id && a.Number >= number && a.taken() <= first.To })
+	}
+	for id := range first.Flows {
+		if !arrived(id, 0) {
+			v.fail(p, first.To, "%s was complete before flow %d had been taken: %v", name, id, v.attempts[name])
+		}
+	}
+	// Connections and retries that were delivering before the seal must be waited for.
+	for _, a := range v.attempts[name] {
+		switch whole := a.Recv.Err == "" && a.taken() != never; {
+		case a.leftUnheard(sealing) && !arrived(a.ID, a.Number+1):
+			v.fail(p, first.To, "%v: a program wrote to it and left with no error before the seal, and the coflow is complete though its peer got nothing", a)
+		case a.firstByte() <= sealing && a.lostBytes() && !madeUpFor:
+			v.fail(p, first.To, "%v: it lost bytes, and its coflow is complete without the job's word: writer %q, reader %q", a, a.Send.Err, a.Recv.Err)
+		case a.firstByte() > sealing || arrived(a.ID, a.Number):
+		case a.connection() && whole:
+			v.fail(p, first.To, "%v: its coflow was complete %.3f s before its last byte was taken%s", a, s(a.taken()-first.To),
+				when(v.hit(a.Send.Started, first.To, a.ownAgents), "; one of its agents had a fault"))
+		case a.connection() && a.Send.Err == "":
+			v.fail(p, first.To, "%v: its writer saw no error and its coflow is complete, but its reader got %q", a, a.Recv.Err)
+		case whole && a.Number > 0:
+			// guarantees.md: a coflow waits only for "a retry that a leader has had a second to hear of".
+			heard := false
+			v.away(a).outside(a.firstByte(), sealing, func(from, to int64) { heard = heard || to-from > sec })
+			heard = heard && !(first.Answer == "delivered" && v.hit(a.Send.Started, first.To, func(f *fault) bool { return f.touches(first.Home) || f.touches(a.Dst) }))
+			v.blame(when(!heard, "retry-unheard"), p, first.To, "%v: the coflow was sealed %.3f s after this retry's first byte, and complete %.3f s before its last",
+				a, s(sealing-a.firstByte()), s(a.taken()-first.To))
+		}
+	}
+}
+
+// touches says whether a fault is of a host's agent, or of a path to it.
+func (f *fault) touches(host int) bool {
+	return slices.Contains(f.Agents, host) || slices.ContainsFunc(f.Paths, func(ends [2]int) bool { return ends[0] == host || ends[1] == host })
 }
 
 // durable checks linearizability. A coflow only ever moves forwards, so it is enough that no answer is behind one that had

@@ -199,6 +199,14 @@ func (l *load) job(tenant, kind, fate string, flows ...flow) {
 	} else if flows[0].connection() || rand.IntN(2) == 0 {
 		moving.Wait()
 	}
+	if cf.Provisional && rand.IntN(2) == 0 {
+		k := call{Op: "seal", Tenant: tenant, Name: name, From: now(), Answer: "delivered", Flows: seal.Flows.Len(), Home: home}
+		if err := l.drivers[tenant][home].SealAndWaitDelivered(ctx, cf.ID, seal); err != nil {
+			k.Answer, k.Detail = "unknown", err.Error()
+		}
+		k.To = now()
+		l.add(k)
+	}
 	l.do("seal", tenant, name, func(c *client.Client) (client.Coflow, error) { return c.Seal(ctx, cf.ID, seal) })
 	moving.Wait()
 	<-ended

@@ -302,8 +302,8 @@ func report(r *record) (exit int) {
 	}
 	for _, k := range r.Calls {
 		names[k.ID] = true
-		if k.Answer == "provisional" {
-			kinds["provisional"]++
+		if k.Answer == "provisional" || k.Answer == "delivered" {
+			kinds[k.Answer]++
 		}
 	}
 	fmt.Println("kinds:", strings.Trim(fmt.Sprint(kinds), "map[]"))

@@ -182,6 +182,9 @@ func plant(r *record, honest *verdict) (missed []string) {
 		{"exactly_once", "an end that hangs", flows(good, func(a *attempt) { a.Recv.Finished = 0 })},
 		{"exactly_once", "an error without a cause", flows(good, func(a *attempt) { a.Send.Err, a.Recv.Err = "lost", "lost" })},
 		{"complete_after_ack", "complete without a confirmation", flows(good, func(a *attempt) { a.Reader = "confirm" })},
+		{"complete_after_ack", "delivered before the last read", func(r *record) {
+			r.Calls = append(r.Calls, call{Op: "seal", Name: stream.Name, From: r.Start, To: stream.taken() - 1, Answer: "delivered", Flows: stream.ID + 1})
+		}},
 		{"complete_after_ack", "a coflow that never ends", answer(lastOf("small"), func(k *call) { k.State = client.Active })},
 		{"complete_after_ack", "a connection that is read after the completion", flows(one(func(a *attempt) bool {
 			return a.connection() && !a.Early && a.Success != 0 && a.Size > 1 && len(a.Reads) > 2 && a.Reader == "last" && complete(a)

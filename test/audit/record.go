@@ -89,7 +89,7 @@ func (l *eventLog) each(f func(event)) {
 type call struct {
 	Op, Tenant, Name string
 	From, To         int64
-	Answer           string // ok, provisional, refused, absent, conflict, or unknown if it may or may not have taken effect
+	Answer           string // ok, provisional, delivered, refused, absent, conflict, or unknown if it may or may not have taken effect
 	Detail           string
 	ID               uint64
 	State            client.State
@@ -97,6 +97,7 @@ type call struct {
 	Flows            uint64
 	Service          int64
 	LowerBound       bool // the answer says that Service may be short
+	Home             int  // the host that was asked for delivered
 }
 
 // An end is the sending or the receiving task of an attempt.
