@@ -208,19 +208,16 @@ func (c *Client) tunnelAPI() string {
 // restartPatience is how long an agent may refuse connections, and still be taken to be restarting.
 const restartPatience = 5 * time.Second
 
-// callAgent sits out a restart of the agent, which leaves its socket behind. The next agent removes that before it makes its own.
+// callAgent sits out a restart of the agent, which leaves its socket behind.
 func (c *Client) callAgent(ctx context.Context, path string, fields map[string]any) (*http.Response, error) {
 	body, _ := json.Marshal(fields)
-	hadSocket := false
 	for began := time.Now(); ; {
 		answer, err := c.postToAgent(ctx, path, body)
 		gone := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
 		if !gone || time.Since(began) > restartPatience {
 			return answer, err
 		}
-		_, noSocket := os.Stat(c.agent)
-		hadSocket = hadSocket || noSocket == nil
-		if !hadSocket || !clock.Pause(ctx, 20*time.Millisecond) {
+		if _, noSocket := os.Stat(c.agent); noSocket != nil || !clock.Pause(ctx, 20*time.Millisecond) {
 			return nil, err
 		}
 	}

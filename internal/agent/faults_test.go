@@ -367,6 +367,31 @@ func TestStartSaysWhatIsInTheWay(t *testing.T) {
 	b.expect(err, wire.AgentLost)
 }
 
+// A client that finds no socket does not wait for an agent.
+func TestARestartingAgentsSocketIsNeverMissing(t *testing.T) {
+	b := newTestbed(t, 1)
+	b.agents[0].Close()
+	short := b.nodes[0].Paths.Socket
+	for _, path := range []string{short, short + strings.Repeat("x", maxSocketPath-len(short))} {
+		must(b.agents[0].listenLocal(path)).Close()
+		var done atomic.Bool
+		looked := inBackground(func() (err error) {
+			for err == nil && !done.Load() {
+				_, err = os.Stat(path)
+			}
+			return err
+		})
+		for range 100 {
+			must(b.agents[0].listenLocal(path)).Close()
+		}
+		done.Store(true)
+		b.expect(looked(), nil)
+		listener := must(b.agents[0].listenLocal(path))
+		must(net.Dial("unix", path)).Close()
+		listener.Close()
+	}
+}
+
 func TestLinksAreWarmedAndIdleOnesClosed(t *testing.T) {
 	b := newTestbed(t, 4)
 	b.agents[0].Close()

@@ -30,6 +30,8 @@ const (
 	maxSessionQueue = 96 << 20
 	// maxReason bounds the bytes of an abort's reason, which both ends remember and which is cleaned under the lock.
 	maxReason = 500
+	// maxSocketPath is the most that the kernel takes.
+	maxSocketPath = len(syscall.RawSockaddrUnix{}.Path) - 1
 )
 
 // A session is one client's connection.
@@ -72,22 +74,44 @@ type streamAddress struct {
 
 // listenLocal lets every user of the host connect, since it takes a ticket to do anything.
 func (a *Agent) listenLocal(path string) (net.Listener, error) {
-	if longest := len(syscall.RawSockaddrUnix{}.Path) - 1; len(path) > longest {
-		return nil, fmt.Errorf("the socket's path %s is over %d bytes long: pass a shorter one with --socket", path, longest)
+	if len(path) > maxSocketPath {
+		return nil, fmt.Errorf("the socket's path %s is over %d bytes long: pass a shorter one with --socket", path, maxSocketPath)
 	}
 	if err := checkSocketIsFree(path); err != nil {
 		return nil, err
 	}
-	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == os.ModeSocket {
-		if err := os.Remove(path); err != nil {
-			standIn, refusal := sock.ListenStandIn(path)
-			if refusal != nil {
-				return nil, fmt.Errorf("replacing the socket of an earlier run: %w, and standing in for it: %w; mend the disk, or pass a --socket under /run", err, refusal)
-			}
-			a.log.Warn("cannot replace the socket, so only clients in this network namespace can reach the agent; mend the disk and restart", "error", err)
-			return standIn, nil
-		}
+	if info, err := os.Lstat(path); err != nil || info.Mode().Type() != os.ModeSocket {
+		return bindSocket(path)
 	}
+	listener, err := replaceSocket(path)
+	if err == nil {
+		return listener, nil
+	}
+	standIn, refusal := sock.ListenStandIn(path)
+	if refusal != nil {
+		return nil, fmt.Errorf("replacing the socket of an earlier run: %w, and standing in for it: %w; mend the disk, or pass a --socket under /run", err, refusal)
+	}
+	a.log.Warn("cannot replace the socket, so only clients in this network namespace can reach the agent; mend the disk and restart", "error", err)
+	return standIn, nil
+}
+
+// replaceSocket leaves no moment without a socket at path, in which a new client would conclude that the host has no agent.
+func replaceSocket(path string) (net.Listener, error) {
+	draft := path[:min(len(path), maxSocketPath-1)] + "~"
+	if info, err := os.Lstat(draft); err == nil && info.Mode().Type() == os.ModeSocket {
+		_ = os.Remove(draft) // If it stays, binding fails.
+	}
+	listener, err := bindSocket(draft)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Rename(draft, path); err != nil {
+		return nil, errors.Join(err, listener.Close(), os.Remove(draft))
+	}
+	return listener, nil
+}
+
+func bindSocket(path string) (net.Listener, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return nil, err
 	}
