@@ -19,8 +19,12 @@ type Flow struct {
 	Attempt uint32
 }
 
+func (f Flow) key(id coflow.ID) coflow.FlowKey {
+	return coflow.FlowKey{Coflow: id, Flow: f.ID, Attempt: f.Attempt}
+}
+
 func (f Flow) request(op wire.Op) wire.Local {
-	return wire.Local{Op: op, Ticket: f.Ticket, Key: coflow.FlowKey{Flow: f.ID, Attempt: f.Attempt}}
+	return wire.Local{Op: op, Ticket: f.Ticket, Key: f.key(0)}
 }
 
 // base is what all streams have in common.

@@ -3,28 +3,46 @@ package stream
 import (
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
+// A new agent is told of every flow that has been confirmed, and a million of those take seconds. No stream waits for them.
+// Only one confirmation concerns a stream, that of its own flow, and that one is sent out of turn.
+
 // Confirmations are repeated in turns, at about the rate at which an agent can take them. Faster, they would fill the socket,
 // and a running flow's next message would wait behind all that it holds.
 const confirmationsPerTurn, turnGap = 512, time.Millisecond
 
-// A repetition is what a new agent has yet to be told.
-type repetition struct {
-	coflows []confirmedFlows
-	held    []endpoint // readers and listeners, which must follow the confirmations
-}
+// confirmations are those of the coflows that have not ended.
+type confirmations map[coflow.ID]confirmedFlows
 
 type confirmedFlows struct {
+	inOrder []confirmation
+	index   map[coflow.FlowKey]int // into inOrder
+}
+
+func (all confirmations) add(id coflow.ID, c confirmation) {
+	flows, known := all[id]
+	if !known {
+		flows.index = map[coflow.FlowKey]int{}
+	}
+	flows.index[c.flow.key(id)] = len(flows.inOrder)
+	flows.inOrder = append(flows.inOrder, c)
+	all[id] = flows
+}
+
+// A repetition is what a new agent has yet to be told.
+type repetition struct{ coflows []untoldFlows }
+
+type untoldFlows struct {
 	coflow coflow.ID
 	flows  []confirmation
 }
 
-// resume tells a new agent everything. Running flows go first, and move while the confirmations follow, since a million of
-// those take seconds. A reader that has met no writer waits for them, since it may be the second of a confirmed flow.
+// resume tells a new agent everything.
 func (s *Session) resume(conn *sock.Conn) {
 	s.conn = conn
 	for _, ends := range s.aborted {
@@ -33,27 +51,34 @@ func (s *Session) resume(conn *sock.Conn) {
 		}
 	}
 	clear(s.aborted)
-	rest := new(repetition)
+	// A reader that has met no writer may be the second of its flow. A listener must not be offered a flow that has a reader.
+	var unmet, listeners []endpoint
 	for _, e := range s.streams {
-		if r, isReader := e.(*Reader); isListener(e) || isReader && !r.hasMet() {
-			rest.held = append(rest.held, e)
+		if _, listens := e.(*Listener); listens {
+			listeners = append(listeners, e)
+		} else if r, isReader := e.(*Reader); isReader && !r.hasMet() {
+			unmet = append(unmet, e)
 		} else {
 			s.restart(e)
 		}
 	}
+	for _, e := range unmet {
+		s.repeatAheadOf(e.common().flow)
+		s.restart(e)
+	}
+	rest := new(repetition)
 	for id, flows := range s.confirmed {
-		rest.coflows = append(rest.coflows, confirmedFlows{id, flows})
+		rest.coflows = append(rest.coflows, untoldFlows{id, flows.inOrder})
 	}
 	s.repeating = rest
 	s.repeat(confirmationsPerTurn)
+	for _, e := range listeners {
+		s.restart(e)
+	}
+	conn.Flush()
 	if s.repeating != nil {
 		s.running.Go(func() { s.repeatInTurns(conn, rest) })
 	}
-}
-
-func isListener(e endpoint) bool {
-	_, listens := e.(*Listener)
-	return listens
 }
 
 func (s *Session) restart(e endpoint) {
@@ -81,7 +106,7 @@ func (s *Session) repeatInTurns(conn *sock.Conn, rest *repetition) {
 	}
 }
 
-// repeat sends up to so many confirmations, and after the last the streams that have waited. The caller holds the lock.
+// repeat sends up to so many confirmations. The caller holds the lock.
 func (s *Session) repeat(most int) {
 	rest := s.repeating
 	if rest == nil {
@@ -94,17 +119,31 @@ func (s *Session) repeat(most int) {
 				return
 			}
 			most--
-			m := c.flows[0].request()
-			m.Key.Coflow, m.Protocol = c.coflow, s.conn.Protocol
-			s.conn.Queue(m.AppendFrame(nil, nil), nil)
+			s.queueConfirmation(c.coflow, c.flows[0])
 		}
 	}
 	s.repeating = nil
-	for _, listeners := range [...]bool{false, true} { // They go last, so that none is offered a flow that has a reader.
-		for _, e := range rest.held {
-			if isListener(e) == listeners {
-				s.restart(e)
-			}
-		}
+}
+
+// repeatAheadOf lets the agent refuse the reader that follows, if its flow has been confirmed.
+func (s *Session) repeatAheadOf(flow Flow) {
+	if ticket, err := trust.ReadTicket(flow.Ticket); err == nil { // Otherwise the agent refuses the ticket.
+		s.repeatNow(flow.key(ticket.Coflow))
 	}
+}
+
+// repeatNow queues a flow's confirmation, and reports whether it has one.
+func (s *Session) repeatNow(key coflow.FlowKey) bool {
+	flows := s.confirmed[key.Coflow]
+	at, confirmed := flows.index[key]
+	if confirmed {
+		s.queueConfirmation(key.Coflow, flows.inOrder[at])
+	}
+	return confirmed
+}
+
+func (s *Session) queueConfirmation(id coflow.ID, c confirmation) {
+	m := c.request()
+	m.Key.Coflow, m.Protocol = id, s.conn.Protocol
+	s.conn.Queue(m.AppendFrame(nil, nil), nil)
 }

@@ -81,9 +81,9 @@ type Session struct {
 	everDialled bool       // there has been a connection, so the socket's path is right
 	lastNumber  uint64
 	streams     map[uint64]endpoint
-	confirmed   map[coflow.ID][]confirmation // to repeat to a new agent, until their coflow ends
-	aborted     map[coflow.ID][]endpoint     // likewise, since the other end may be yet to come
-	repeating   *repetition                  // nil once conn has been told all confirmations
+	confirmed   confirmations            // to repeat to a new agent, until their coflow ends
+	aborted     map[coflow.ID][]endpoint // likewise, since the other end may be yet to come
+	repeating   *repetition              // nil once conn has been told all confirmations
 }
 
 // An endpoint is a Writer, a Reader or a Listener. Its methods are called with its lock held.
@@ -105,7 +105,7 @@ func NewSession(dial Dialer) *Session {
 func NewSessionOn(connect func() (*sock.Conn, error)) *Session {
 	return &Session{
 		connect: connect, timeout: agentTimeout, closed: make(chan struct{}),
-		streams: map[uint64]endpoint{}, confirmed: map[coflow.ID][]confirmation{}, aborted: map[coflow.ID][]endpoint{},
+		streams: map[uint64]endpoint{}, confirmed: confirmations{}, aborted: map[coflow.ID][]endpoint{},
 	}
 }
 
@@ -161,9 +161,8 @@ func (s *Session) open(ctx context.Context, e endpoint, flow Flow, how wire.Star
 	b.how = how
 	b.changed.L = &b.mu
 	conn := s.conn
-	if _, writes := e.(*Writer); s.repeating != nil && !writes {
-		s.repeating.held = append(s.repeating.held, e)
-		conn = nil
+	if _, reads := e.(*Reader); reads && s.repeating != nil {
+		s.repeatAheadOf(flow)
 	}
 	s.mu.Unlock()
 	b.unwatch = context.AfterFunc(ctx, func() { b.abort(whyEnded(ctx)) })
@@ -311,6 +310,10 @@ func (s *Session) route(m *wire.Local) endpoint {
 	defer s.mu.Unlock()
 	e := s.streams[m.Stream]
 	switch m.Op {
+	case wire.OpOffer:
+		if s.repeatNow(m.Key) { // The agent had yet to hear that the flow is over.
+			return nil
+		}
 	case wire.OpForget:
 		delete(s.confirmed, m.Key.Coflow)
 		delete(s.aborted, m.Key.Coflow)
@@ -334,7 +337,7 @@ func (s *Session) remember(e endpoint, closed *wire.Local) {
 	// Once bytes have arrived the two ends have met, and each soon learns that the other is missing.
 	early := isReader && r.held == 0 || isWriter && w.acked == 0
 	if isReader && r.confirmed && closed.Cause == 0 {
-		s.confirmed[id] = append(s.confirmed[id], r.confirmation())
+		s.confirmed.add(id, r.confirmation())
 	} else if early && b.gaveUp && closed.Cause == wire.Aborted {
 		ends := append(s.aborted[id], e)
 		s.aborted[id] = ends[max(len(ends)-maxAborted, 0):]

@@ -17,6 +17,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust/trusttest"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
@@ -359,10 +360,13 @@ func restartAfterManyFlows(t *testing.T) (_ *script, running *Reader) {
 	a, s := newScript(t)
 	running = must(s.Receive(t.Context(), Flow{ID: 1}, false))
 	a.say(wire.Local{Op: wire.OpData, Stream: a.hear(wire.OpReceive).Stream}, "four")
-	must(s.Receive(t.Context(), Flow{ID: 2}, false))
+	ticket := trusttest.New(t).Ticket(coflow.Ticket{Coflow: 1})
+	must(s.Receive(t.Context(), Flow{Ticket: ticket, ID: 2}, false))
 	a.hear(wire.OpReceive)
 	s.mu.Lock()
-	s.confirmed[1] = make([]confirmation, 100_000)
+	for i := range coflow.FlowID(100_000) { // Those of flows 4, 3 and 2 have the last turns.
+		s.confirmed.add(1, confirmation{flow: Flow{ID: 100_001 - i}})
+	}
 	s.mu.Unlock()
 	a.hangUp()
 	a.conn = <-a.accepted
@@ -383,8 +387,46 @@ func TestARunningFlowResumesAheadOfOldConfirmations(t *testing.T) {
 	if m, ahead := a.skipConfirmations(); m.Key.Flow != 1 || ahead > 0 {
 		t.Fatalf("flow %d comes first, behind %d confirmations", m.Key.Flow, ahead)
 	}
-	if m, ahead := a.skipConfirmations(); m.Key.Flow != 2 || ahead != 100_000 {
-		t.Errorf("flow %d, whose reader may be a confirmed flow's second, follows only %d confirmations", m.Key.Flow, ahead)
+	if confirmed, second := a.hear(wire.OpReconfirm), a.hear(wire.OpReceive); confirmed.Key.Flow != 2 || second.Key.Flow != 2 {
+		t.Errorf("the second reader of flow %d follows the confirmation of flow %d", second.Key.Flow, confirmed.Key.Flow)
+	}
+	for i := range coflow.FlowID(100_000) {
+		if m := a.hear(wire.OpReconfirm); m.Key != (coflow.FlowKey{Coflow: 1, Flow: 100_001 - i}) {
+			t.Fatalf("confirmation %d is of %v", i, m.Key)
+		}
+	}
+}
+
+// C90. The agent reads nothing meanwhile, so most confirmations have yet to be sent when the streams open.
+func TestNewStreamsWaitOnlyForTheConfirmationsOfTheirOwnFlows(t *testing.T) {
+	a, running := restartAfterManyFlows(t)
+	a.skipConfirmations()
+	a.skipConfirmations()
+	s, ticket := running.session, trusttest.New(t).Ticket(coflow.Ticket{Coflow: 1})
+	told := map[coflow.FlowID]bool{}
+	next := func() (m wire.Local) {
+		for m.ReadFrame(a.conn, new(bufchain.Chain)) == nil && m.Op == wire.OpReconfirm {
+			told[m.Key.Flow] = true
+		}
+		return m
+	}
+	must(s.Receive(t.Context(), Flow{Ticket: ticket, ID: 3}, false))
+	listener := must(s.Listen(t.Context(), ticket, false))
+	if m := next(); m.Op != wire.OpReceive || !told[3] {
+		t.Fatalf("op %d came ahead of flow 3's confirmation", m.Op)
+	}
+	listening := next()
+	if listening.Op != wire.OpListen || told[5] {
+		t.Fatalf("op %d waited for %d confirmations", listening.Op, len(told))
+	}
+	for _, flow := range []coflow.FlowID{4, 200_000} {
+		a.say(wire.Local{Op: wire.OpOffer, Stream: listening.Stream, Key: coflow.FlowKey{Coflow: 1, Flow: flow}}, "")
+	}
+	if accepted := must(listener.Accept()).Flow().ID; accepted != 200_000 {
+		t.Errorf("flow %d was accepted again", accepted)
+	}
+	if m := next(); m.Key.Flow != 200_000 || !told[4] {
+		t.Errorf("flow %d came next, and the agent has heard that flow 4 is over: %v", m.Key.Flow, told[4])
 	}
 }
 

@@ -20,4 +20,7 @@
 - Restoring a million acknowledgements took the agent 2.44 s of processor time, and takes 0.22 s (`BenchmarkRestoreAMillionAcks`, one profile of each, real).
   A table by flow replaces the map that found the repeated ones, and deliveries that later ones would displace are no longer remembered first.
 
-That process's new readers and its listeners still wait for the last confirmation, so C90 stays open for those.
+That process's new readers and its listeners still waited for the last confirmation.
+
+**The rest.** Only one confirmation concerns a new stream: that of its own flow. The client now indexes its confirmations, and sends that one out of turn, ahead of the reader or in answer to an offer. So no stream is held back, and C90 is closed.
+The index costs a map's entry for each confirmed flow. The test is `TestNewStreamsWaitOnlyForTheConfirmationsOfTheirOwnFlows`.
