@@ -5,6 +5,7 @@ package members
 import (
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -44,4 +45,32 @@ func TestALimitThatTheRegistryRefusesStopsTheStart(t *testing.T) {
 			t.Errorf("registering: %v\n%s", err, out)
 		}
 	}
+}
+
+// C140. The fifth member may have the only current disk, so the other four neither guess nor keep silent about it.
+func TestAfterAPowerCutFourOfFiveWaitForTheFifthAndLoseNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 5, 0)
+	s.start("c0", "c1", "c2", "c3", "c4")
+	s.awaitHealth(5)
+	c := s.connect("ads")
+	kept := s.register(c, "kept")
+	s.signal(syscall.SIGSTOP, "c0", "c1", "c2", "c3", "c4")
+	s.kill("c0", "c1", "c2", "c3", "c4")
+	s.start("c0", "c1", "c2", "c3")
+	if !eventually(30*time.Second, func() bool {
+		out, _ := s.try("member", "list", "--timeout", "3s")
+		return strings.Contains(out, "until it hears from c4")
+	}) {
+		t.Error("the members do not say whom they wait for")
+	}
+	if _, err := c.Register(s.within(2*time.Second), client.Registration{Name: "early"}); err == nil {
+		t.Error("a registration was confirmed by disks that may be old")
+	}
+	s.start("c4")
+	s.awaitHealth(5)
+	if again := s.register(c, "kept"); again.ID != kept.ID {
+		t.Errorf("coflow %d has come back as %d", kept.ID, again.ID)
+	}
+	s.register(c, "later")
 }

@@ -35,3 +35,5 @@ A second reader tried agents as timed witnesses of the pledge. That only adds th
 C10 is therefore listed as an open bug, and not as a limit.
 
 **Test.** `TestASealedCoflowEndsOnceAMajorityRuns` in `test/members` is expected to fail.
+
+**Later.** The part that no system could lift is now the limit C140, with `TestAfterAPowerCutFourOfFiveWaitForTheFifthAndLoseNothing`. C10 is only the quick restart.
