@@ -40,6 +40,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-04 [Counting a coflow's last bytes through crashes](decisions/the-final-count.md): **superseded**
 - 2027-01-08 [A count rises after the end, and says when it is exact](decisions/a-count-rises-after-the-end.md)
 - 2027-01-08 [Acknowledgements are saved first](decisions/acknowledgements-are-saved-first.md)
+- 2027-01-08 [Reopening all links on crowded cores](decisions/reopening-all-links.md)
 - 2027-01-08 [Every agent has a second thread](decisions/a-second-thread.md)
 - 2027-01-08 [Bytes that wait count as sent, and where the mechanism loses to the ideal order](decisions/bytes-that-wait.md)
 - 2027-01-08 [What a job sent before, and how little to trust it](decisions/what-a-job-sent-before.md)

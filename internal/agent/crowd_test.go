@@ -61,13 +61,79 @@ func TestSlowHandshakesDoNotMultiply(t *testing.T) {
 	}
 }
 
+// A89. All agents share one thread, so every dial and handshake is late. None may be done twice for that, or need signatures again.
+func TestCrowdedAgentsReopenEachLinkWithOneResumedHandshake(t *testing.T) {
+	testenv.Long(t)
+	const hosts, links = 20, 20 * 20
+	b := newTestbed(t, hosts)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var sessions []*stream.Session
+	for h := range hosts {
+		sessions = append(sessions, b.client(h))
+	}
+	var writers []*stream.Writer
+	var readers []*stream.Reader
+	for pair := range links {
+		writers = append(writers, b.writer(sessions[pair/hosts], pair, fmt.Sprint("h", pair%hosts)))
+		readers = append(readers, b.reader(sessions[pair%hosts], pair))
+	}
+	moveAByteOfEach := func() {
+		for _, w := range writers {
+			must(w.Write([]byte{1}))
+		}
+		for _, r := range readers {
+			must(r.Read(make([]byte, 1)))
+		}
+	}
+	moveAByteOfEach()
+	b.breakLinks()
+	moveAByteOfEach()
+	var failed, resumedEnds uint64
+	for _, a := range b.agents {
+		failed += a.Stats().DialsFailed
+		resumedEnds += a.Stats().LinksResumed
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	const hedges = 5 * hosts // more than hedgeBackoff allows before a handshake times out
+	if failed > 0 || resumedEnds < 2*links || len(b.dialed) > links+hedges {
+		t.Errorf("%d links took %d connections and %d failed dials, and %d were resumed", links, len(b.dialed), failed, resumedEnds/2)
+	}
+}
+
+// A89
+func TestIdleLinksThatAreLostTogetherComeBackOneByOne(t *testing.T) {
+	t.Parallel()
+	const peers = 4 * maxRewarmed
+	b := newTestbed(t, 1+peers)
+	b.agents[0].Close()
+	a := must(Start(b.nodes[0], Options{Dial: b.dial}))
+	b.agents[0] = a
+	b.eventually("all links were warm", func() bool { return a.Stats().Links[coflow.Egress] == peers })
+	a.WithLock(func() {
+		for _, l := range a.links.outbound() {
+			l.usedAt = 0
+		}
+	})
+	b.eventually("the agent had seen that", func() (seen bool) {
+		a.WithLock(func() { seen = a.links.get(coflow.Egress, 1).usedAt != 0 })
+		return seen
+	})
+	broken := time.Now()
+	b.breakLinks()
+	b.eventually("they were warm again", func() bool { return a.Stats().LinksOpened >= 2*peers })
+	if took := time.Since(broken); took < 3*maintainPeriod {
+		t.Errorf("%d idle links were reopened within %v", peers, took)
+	}
+}
+
 // All agents share one thread, so that they starve no other test. They have no links, as after a reset, and each pair has a coflow.
 func TestCoflowsMoveWhileCrowdedAgentsOpenAllTheirLinks(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A89", Symptom: "coflows have had no byte", Parallel: true}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T343", Symptom: "coflows have had no byte", Parallel: true}) {
 		return
 	}
 	const limit = 2 * time.Second // The promise excuses the first second after a fault.
-	hosts := 56                   // No core makes all their handshakes within the limit.
+	hosts := 56                   // No core starts all their coflows within the limit.
 	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		hosts = 32 // A handshake then takes ten times as long.
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -10,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A link opens with mutual TLS and the greetings of greeting.go. If neither end wants payload encrypted, both then leave
@@ -59,6 +62,7 @@ type greetedConn struct {
 	peer        trust.Identity
 	incarnation uint64      // the peer's
 	life        coflow.Life // the peer's
+	resumed     bool
 	encrypt     bool
 	protocol    compat.Protocol
 }
@@ -98,29 +102,37 @@ func (a *Agent) dialAndGreet(ctx context.Context, host coflow.Host, opening *lin
 		return nil, err
 	}
 	defer a.awaitTurn(ctx, opening, handshakeTurn)()
-	return a.handshake(ctx, tls.Client(conn, a.node.Trust.AgentTLS(peer.Host, peer.Name)), coflow.Egress)
+	security := a.node.Trust.AgentTLS(peer.Host, peer.Name)
+	if !a.node.EncryptPayload { // The keys then guard no secret, so the post-quantum exchange would only add to the cost.
+		security.CurvePreferences = []tls.CurveID{tls.CurveP256}
+	}
+	return a.handshake(ctx, tls.Client(conn, security), coflow.Egress)
 }
 
 // connect opens a TCP connection, with hedged dials.
 func (a *Agent) connect(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	gap := redialAfter
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	var waited time.Duration // not counting the waits for a processor
 	conn, err := hedge(ctx, &a.running, func(ctx context.Context) (net.Conn, error) {
 		return a.options.Dial(ctx, "tcp", address)
 	}, func() (wait time.Duration, another bool) {
-		gap *= 2
-		return gap / 2, true
+		wait = min(waited+redialAfter, connectTimeout-waited)
+		waited += wait
+		if wait == 0 {
+			giveUp(context.DeadlineExceeded)
+		}
+		return wait, wait > 0
 	})
 	if err != nil {
-		return nil, fmt.Errorf("dialling %s: %w", address, err)
+		return nil, fmt.Errorf("dialling %s: %w", address, cmp.Or(context.Cause(ctx), err))
 	}
 	return conn, nil
 }
 
 // hedge makes hedged attempts: it returns the outcome of whichever ends first, and cancels the others. It calls plan at
 // the start and after each wait, to learn how long to wait next and whether to add an attempt. The first attempt is
-// always made.
+// always made. A wait ends only once the attempts have had a processor, since more work is no help where those are short.
 func hedge[C io.Closer](
 	ctx context.Context,
 	running *sync.WaitGroup,
@@ -134,8 +146,10 @@ func hedge[C io.Closer](
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan outcome)
+	var ended atomic.Bool
 	try := func() {
 		conn, err := attempt(ctx)
+		ended.Store(true)
 		select {
 		case first <- outcome{conn, err}:
 		case <-ctx.Done():
@@ -145,16 +159,21 @@ func hedge[C io.Closer](
 		}
 	}
 	for round := 0; ; round++ {
-		wait, another := plan()
-		if another || round == 0 {
-			running.Go(try)
+		var overdue <-chan time.Time
+		if !ended.Load() {
+			wait, another := plan()
+			if another || round == 0 {
+				running.Go(try)
+			}
+			overdue = time.After(wait)
 		}
 		select {
 		case o := <-first:
 			return o.conn, o.err
 		case <-ctx.Done():
 			return *new(C), ctx.Err()
-		case <-time.After(wait):
+		case <-overdue:
+			clock.LetOthersRun(ended.Load)
 		}
 	}
 }
@@ -171,7 +190,7 @@ func (a *Agent) acceptPeer(socket net.Conn) {
 	var header linkHeader
 	var conn *sock.Conn
 	endTurn := func() {}
-	security := a.handshakes.Pace(a.node.Trust.ServerTLS(trust.Agent), func(end func()) { endTurn = end })
+	security := a.handshakes.Pace(a.node.Trust.PeersTLS(), func(end func()) { endTurn = end })
 	m, err := a.handshake(a.ctx, tls.Server(socket, security), coflow.Ingress)
 	if err == nil {
 		endTurn()
@@ -242,8 +261,9 @@ func (a *Agent) handshake(ctx context.Context, secure *tls.Conn, side coflow.Sid
 	if err := secure.Handshake(); err != nil {
 		return nil, err
 	}
-	m := &greetedConn{secure: secure, socket: socket}
-	m.peer, err = trust.Peer(secure.ConnectionState())
+	state := secure.ConnectionState()
+	m := &greetedConn{secure: secure, socket: socket, resumed: state.DidResume}
+	m.peer, err = trust.Peer(state)
 	if err != nil {
 		return nil, err
 	}

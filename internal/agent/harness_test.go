@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -89,11 +90,11 @@ func (b *testbed) restart(host int) {
 
 func (b *testbed) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	if other, ok := b.detour[address]; ok {
-		address = other
-	}
+	address = cmp.Or(b.detour[address], address)
+	b.mu.Unlock()
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	if err == nil {
 		b.dialed = append(b.dialed, conn)
 	}

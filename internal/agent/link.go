@@ -172,6 +172,9 @@ func (a *Agent) establish(l *link, m *greetedConn, conn *sock.Conn) {
 	l.outlet = outbox.Outlet{Conn: conn}
 	l.upAt = a.now
 	a.counts.LinksOpened++
+	if m.resumed {
+		a.counts.LinksResumed++
+	}
 	l.protocol = m.protocol
 	for i := range l.early {
 		l.early[i].payload.MoveTo(&a.payload)

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A handshake takes a third of a small shuffle's ideal time, and a wide one needs dozens on each host. An idle link
@@ -29,14 +31,18 @@ const (
 	maxWarmBackoff = 30 * time.Second
 	// rewarmGap spreads out the idle peers that dial a restarted host, to about one in each gap.
 	rewarmGap = 5 * time.Millisecond
+	// maxRewarmed is how many of its lost links an agent reopens in a maintainPeriod, though no flow waits for them. One
+	// fault can end all links of all agents, and those with flows then need the processors.
+	maxRewarmed = 1
 )
 
 var errLinkIdle = errors.New("it was idle")
 
 // A warmBackoff says when a peer that has no link is dialled next, and how long the last wait was.
 type warmBackoff struct {
-	at  coflow.Time
-	gap time.Duration
+	at   coflow.Time
+	gap  time.Duration
+	lost bool // The link was up, and has not been dialled since.
 }
 
 // maintainLinks opens the links that should be warm and closes those that have long been idle.
@@ -49,13 +55,19 @@ func (a *Agent) maintainLinks() {
 		owed := a.repeatHangups() // Those peers are dialled too.
 		neighbours = slices.DeleteFunc(neighbours, func(peer coflow.Host) bool { return owed[peer] })
 		neighbours = append(slices.Collect(maps.Keys(owed)), neighbours...)
+		rewarmed := 0
 		for _, peer := range neighbours {
 			w := warm[peer]
 			switch l := a.links.get(coflow.Egress, peer); {
 			case l.isUp():
 				l.usedAt = max(l.usedAt, a.now-minIdleLife) // A warm link never counts as idle.
-				w = warmBackoff{at: a.now + rand.N(time.Duration(len(neighbours))*rewarmGap)}
+				w = warmBackoff{at: a.now + rand.N(time.Duration(len(neighbours))*rewarmGap), lost: true}
+			case w.lost && rewarmed >= maxRewarmed && !owed[peer]:
 			case l == nil && a.now >= w.at:
+				if w.lost {
+					rewarmed++
+				}
+				w.lost = false
 				w.gap = min(max(w.gap*3/2, maintainPeriod/2), maxWarmBackoff)
 				w.at = a.now + w.gap
 				cold = append(cold, peer)
@@ -79,16 +91,14 @@ func (a *Agent) warmUp(peer coflow.Host) {
 		return
 	}
 	l := a.newLink(peer, coflow.Egress, rand.Uint64())
-	dialled := make(chan struct{})
+	dialling, dialled := context.WithCancel(a.ctx)
 	a.running.Go(func() {
 		a.dial(l)
-		close(dialled)
+		dialled()
 	})
 	a.unlock()
-	select {
-	case <-dialled:
-	case <-time.After(warmTimeout):
-	}
+	clock.Pause(dialling, warmTimeout)
+	clock.LetOthersRun(func() bool { return dialling.Err() != nil })
 }
 
 // closeIdleLinks closes the links that have long been silent, even if they have flows. Such flows merely dial again.

@@ -10,6 +10,7 @@ import (
 type Counts struct {
 	FramesSent, FramesReceived uint64
 	LinksOpened, LinksClosed   uint64
+	LinksResumed               uint64 // of those opened, by resuming a TLS session
 	DialsFailed                uint64
 	BadFrames                  uint64 // each made its flow or its link start again
 	PeersRefused               uint64 // for their certificate or their version

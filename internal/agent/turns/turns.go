@@ -11,9 +11,11 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 const perThread = 32
@@ -67,7 +69,8 @@ func (t *Turn) List(tenant coflow.Tenant, id coflow.ID) {
 	}
 }
 
-// Await returns when the turn has come, or ctx has ended. The turn lasts until done is called, or at most for length.
+// Await returns when the turn has come, or ctx has ended. The turn lasts until done is called, or until it is
+// clear after length that it waits for something other than a processor.
 func (t *Turn) Await(ctx context.Context, length time.Duration) (done func()) {
 	q := t.queue
 	q.mu.Lock()
@@ -80,8 +83,16 @@ func (t *Turn) Await(ctx context.Context, length time.Duration) (done func()) {
 			return func() {}
 		}
 	}
-	free := sync.OnceFunc(q.free)
-	overdue := time.AfterFunc(length, free)
+	var freed atomic.Bool
+	free := func() {
+		if !freed.Swap(true) {
+			q.free()
+		}
+	}
+	overdue := time.AfterFunc(length, func() {
+		clock.LetOthersRun(freed.Load)
+		free()
+	})
 	return func() {
 		overdue.Stop()
 		free()

@@ -3,6 +3,7 @@ package trust
 import (
 	"bytes"
 	"crypto/ecdsa"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -94,11 +95,13 @@ type keyring struct {
 	recoveryToken TokenHash
 	tickets       ticketKeys
 	pass          func() string
+	sessions      sessions
 }
 
 func (c Credentials) parse() (k *keyring, err error) {
 	k = &keyring{text: c}
 	k.pass = sync.OnceValue(k.makePass)
+	rand.Read(k.sessions.ticketKey[:])
 	k.roots, err = parseRoots(c.Roots)
 	if err != nil {
 		return nil, err

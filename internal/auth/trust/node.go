@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // reloadPeriod is how stale a Node's view of its files may be.
@@ -154,12 +152,6 @@ func (n *Node) CoordinatorTLS(name string) *tls.Config {
 	return n.mutualTLS("coordinator "+name, func(id Identity) bool { return id.Role == Coordinator && (name == "" || id.Name == name) })
 }
 
-// AgentTLS dials the agent of one host.
-func (n *Node) AgentTLS(host coflow.Host, name string) *tls.Config {
-	wanted := Identity{Role: Agent, Name: name, Host: host}
-	return n.mutualTLS(wanted.String(), func(id Identity) bool { return id.Role == Agent && id.Host == host && id.Name == name })
-}
-
 func (n *Node) mutualTLS(wanted string, accept func(Identity) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
@@ -169,7 +161,11 @@ func (n *Node) mutualTLS(wanted string, accept func(Identity) bool) *tls.Config 
 		GetClientCertificate:   func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.current().cert, nil },
 		InsecureSkipVerify:     true, // VerifyConnection replaces the built-in check, which needs addresses and fixed roots.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			id, err := n.VerifyPeer(state)
+			verify := n.VerifyPeer
+			if state.DidResume { // The session's first handshake has checked the certificate; see links.go.
+				verify = Peer
+			}
+			id, err := verify(state)
 			if err == nil && !accept(id) {
 				err = fmt.Errorf("%w: wanted %s, and found %v", ErrImpostor, wanted, id)
 			}

@@ -79,6 +79,7 @@ func (s scrape) agent(a agent.Stats) {
 	s.gauge("agent_clients", "Jobs' connections to the agent.", float64(a.Clients))
 	s.gauge("agent_buffered_bytes", "Memory set aside for bytes that wait to be sent.", float64(a.Reserved))
 	s.counter("agent_links_closed_total", "Links to other agents that broke or fell idle.", float64(a.LinksClosed))
+	s.counter("agent_links_resumed_total", "Links that were opened by resuming a TLS session.", float64(a.LinksResumed))
 	s.counter("agent_dials_failed_total", "Failed tries to reach another agent.", float64(a.DialsFailed))
 	s.counter("agent_bad_frames_total", "Frames that failed their checksum or made no sense. Their bytes were sent again.", float64(a.BadFrames))
 	s.counter("agent_flows_refused_total", "Flows that the agent would not open.", float64(a.FlowsRefused))

@@ -4,6 +4,7 @@ package clock
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,16 @@ func Pause(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// LetOthersRun returns once the goroutines that are ready have run, and those that they wake, several times over, or when
+// done reports true. In a process that keeps up, that takes microseconds. Call it before taking a time-out for a peer's
+// silence: the answer may have come, and be waiting for a processor.
+func LetOthersRun(done func() bool) {
+	const rounds = 12 // The two ends of a handshake wake about as often.
+	for round := 0; round < rounds && !done(); round++ {
+		runtime.Gosched()
+	}
 }
 
 // Wake ends the present or the next wait on a channel of capacity 1. It never blocks.

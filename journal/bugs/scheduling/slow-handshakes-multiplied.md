@@ -28,3 +28,5 @@ The table's last row helps with that, but was not taken: 32 paused peers would t
 **Cost.** If a cut ends several of an agent's handshakes, all but one may begin again up to 1 s after it has healed, as an open link does, and not within 0.4 s. Behind a proxy that takes connections and then stays silent, they wait for a hedge or for their 10 s.
 
 **Test.** In `internal/agent`: `TestSlowHandshakesDoNotMultiply`, `TestHedgesGrowRareUntilNoLinkAsksForOne` and `TestAHandshakeThatWaitsInSilenceNoticesThatItsConnectionIsDead`. `TestCoflowsMoveWhileCrowdedAgentsOpenAllTheirLinks` is expected to fail.
+
+**Later.** Handshakes were not the main cost. [A later decision](../../decisions/reopening-all-links.md) closes A89.
