@@ -100,7 +100,6 @@ Both were judged by reading, and neither takes little code.
 Classic `tc` filters need netlink code for each, and a search of every interface to remove them. They also cannot get in front of a filter that has the first priority.
 No such kernel was at hand, so nobody knows whether its verifier takes the programs.
 
-**A Service's cluster address.** Such a connection counts as an escape. The four engines' workers dial each other's own addresses, so their shuffles never use one. It would need:
-- a hash of only the client's address in the option, which would no longer show a proxy that keeps that address;
-- a way to find the server's socket from the client's address, such as a table that each SYN-ACK fills. A client may use one port for two Services, so that key is not unique;
-- two pairs of addresses in each claim, and in the note that the next agent reads.
+**A block from pod to pod.** Its reservation could learn the server's host from the handshake. But two pods on one host have no port between them and no tunnel, so nothing could acknowledge their bytes. A block would then work or fail by where its peer was placed. Such a program can claim its connections instead.
+
+A Service's cluster address [came later](services.md).

@@ -57,6 +57,9 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 		if h.Ours && !s.node.TunnelPorts.Contains(port) && !s.node.InPlace.UnclaimedPorts.Contains(port) && port != s.node.InPlace.Probe() {
 			return fmt.Errorf("%w: %s takes no claims on port %d; ask the operator to add it to tunnel_ports", ErrPort, s.node.Self.Name, port)
 		}
+		if !h.Ours {
+			tuple = s.kernel.Untranslated(tuple)
+		}
 		c, err := s.adopt(tuple)
 		if err != nil {
 			return err
@@ -80,6 +83,9 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 // acceptClaim takes in a claim of which this host has no record.
 func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticket) (*claim, error) {
 	t := claimTerms{membership: h.membership, Serial: h.Serial, Peer: from, Ours: !h.Ours, Judge: h.Judge}
+	if outer := h.Tuple.Mirror(); outer != c.Tuple {
+		t.Outer = outer
+	}
 	isNew := h.Ours && !h.Closed && h.Serial > c.serial
 	if cl := c.current(); isNew && cl != nil && cl.Ours {
 		return nil, fmt.Errorf("%w: its other end has claimed it", ErrNotOwner)

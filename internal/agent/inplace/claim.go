@@ -53,7 +53,8 @@ type claimTerms struct {
 	membership
 	Serial uint64 // The serial rises with each claim on one connection.
 	Peer   coflow.Host
-	Ours   bool // The claim was made on this host.
+	Outer  clamp.Tuple `json:",omitzero"` // See clamp.Server.
+	Ours   bool        // The claim was made on this host.
 	User   uint32
 	Judge  uint64 // This is the Identity of the kernel on the host where the claim was made.
 }
@@ -104,6 +105,7 @@ type claim struct {
 type Request struct {
 	Ticket string
 	Tuple  clamp.Tuple
+	Outer  clamp.Tuple // See clamp.Server.
 	Peer   coflow.Host
 	User   uint32
 }
@@ -198,7 +200,7 @@ func (s *Service) claim(r Request, ticket coflow.Ticket) (*claim, error) {
 	case !cl.isUnclaimed() && cl.ticket.Coflow == ticket.Coflow && cl.ticket.Token == ticket.Token:
 		return cl, nil
 	}
-	terms := claimTerms{membership: membership{Ticket: r.Ticket}, Serial: c.nextSerial(), Peer: r.Peer, Ours: true, User: r.User, Judge: s.identity}
+	terms := claimTerms{membership: membership{Ticket: r.Ticket}, Serial: c.nextSerial(), Peer: r.Peer, Outer: r.Outer, Ours: true, User: r.User, Judge: s.identity}
 	return c.begin(terms, ticket)
 }
 
@@ -323,7 +325,9 @@ type claimName struct {
 	peer   coflow.Host
 }
 
-func (cl *claim) name() claimName { return claimName{cl.conn.Tuple, cl.Serial, cl.Peer} }
+func (cl *claim) name() claimName {
+	return claimName{cmp.Or(cl.Outer, cl.conn.Tuple), cl.Serial, cl.Peer}
+}
 
 // isJudged reports whether the fate of the claim's bytes matters. A standing coflow neither completes nor fails.
 func (cl *claim) isJudged() bool { return !cl.ticket.Coflow.Standing() }

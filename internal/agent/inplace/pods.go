@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
-	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -91,16 +90,16 @@ func (s *Service) CheckPod(t clamp.Tuple, pod *Pod) error {
 
 // ServerOf returns the host at the far end of a connection that was opened here. If only the server's address can
 // tell, named is false.
-func (s *Service) ServerOf(t clamp.Tuple) (server coflow.Host, named bool, err error) {
+func (s *Service) ServerOf(t clamp.Tuple) (server clamp.Server, named bool, err error) {
 	if s.kernel.PodAt(t.Peer.Addr()) != nil {
-		return s.node.Self.Number, true, nil
+		return clamp.Server{Host: s.node.Self.Number}, true, nil
 	}
 	server, err = s.kernel.ServerOf(t)
 	switch {
 	case errors.Is(err, clamp.ErrUnnamed):
-		return 0, false, nil
+		return server, false, nil
 	case err != nil:
-		return 0, false, obstruction{s.node.Self.Name, err}
+		return server, false, obstruction{s.node.Self.Name, err}
 	}
 	return server, true, nil
 }
@@ -108,11 +107,14 @@ func (s *Service) ServerOf(t clamp.Tuple) (server coflow.Host, named bool, err e
 // Unnamed is the refusal of a pod's connection whose server is known neither by its handshake nor by its address.
 func (s *Service) Unnamed() error { return obstruction{s.node.Self.Name, errOnlyHosts} }
 
-// serverHost finds the other host of a connection that the kernel has intercepted.
-func (c *connection) serverHost() (server coflow.Host, inCluster bool) {
-	server, inCluster, _ = c.service.ServerOf(c.Tuple) // The kernel intercepts no connection that has an obstacle.
-	if !inCluster {
-		server, inCluster = c.service.hosts[c.Peer.Addr()]
+// findServer finds the other end of a connection that the kernel has intercepted. It counts one that escapes.
+func (c *connection) findServer() (server clamp.Server, inCluster bool) {
+	server, inCluster, err := c.service.ServerOf(c.Tuple)
+	if obstructed, found := errors.AsType[obstruction](err); found {
+		c.service.noteCause(1, obstructed.cause)
+		c.reportEscape(obstructed.cause)
+	} else if !inCluster {
+		server.Host, inCluster = c.service.hosts[c.Peer.Addr()]
 	}
 	return server, inCluster
 }

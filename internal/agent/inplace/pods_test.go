@@ -167,38 +167,43 @@ func TestPodsAreScheduledThroughTheirAgentsRestarts(t *testing.T) {
 				b.run(1, "nsenter", "--net="+far.Path(), "ethtool", "--offload", "eth0", "tx", "off")
 				b.run(0, "nsenter", "--net="+near.Path(), "ethtool", "--offload", "eth0", "rx", "off")
 			}
-			p := b.between(near, far)
-			b.expectScheduled(p)
-
-			cf := b.register()
-			b.check(near.api.Claim(b.ctx, byAddresses(p, cf)))
-			b.expectScheduled(p)
-			b.expectRelayed("0")
-			b.check(near.api.Release(b.ctx, byAddresses(p, cf)))
-			if got := b.complete(cf); got != 6*coflow.MB {
-				t.Errorf("the coflow counts %d bytes, want just those of its claim", got)
-			}
-
-			cf = b.register()
-			b.check(near.api.Claim(b.ctx, byAddresses(p, cf)))
-			streams := []*stream{flood(p.client, p.server), flood(p.server, p.client)}
-			for host := range 2 {
-				restart := b.inject(fault.KillAgent, host)
-				born := b.between(near, far)
-				streams = append(streams, flood(born.client, born.server), flood(born.server, born.client))
-				b.await(50*coflow.KB, streams...)
-				restart()
-				b.check(b.AwaitLeases(b.ctx))
-				b.await(coflow.MB, streams...)
-			}
-			b.expectLoadsUnder(promised * 1464 / 1348) // Each packet's headers count here, also VXLAN's.
-			b.finish(streams...)
-			b.awaitAgentIn(near)
-			b.check(near.api.Release(b.ctx, byAddresses(p, cf)))
-			b.complete(cf)
-			b.expectNoPodEscaped()
+			b.restartAgentsBetween(near, far)
 		})
 	}
+}
+
+// restartAgentsBetween checks a connection unclaimed, claimed, and flooded while each agent is killed.
+func (b *podbed) restartAgentsBetween(near, far *pod) {
+	p := b.between(near, far)
+	b.expectScheduled(p)
+
+	cf := b.register()
+	b.check(near.api.Claim(b.ctx, byAddresses(p, cf)))
+	b.expectScheduled(p)
+	b.expectRelayed("0")
+	b.check(near.api.Release(b.ctx, byAddresses(p, cf)))
+	if got := b.complete(cf); got != 6*coflow.MB {
+		b.Errorf("the coflow counts %d bytes, want just those of its claim", got)
+	}
+
+	cf = b.register()
+	b.check(near.api.Claim(b.ctx, byAddresses(p, cf)))
+	streams := []*stream{flood(p.client, p.server), flood(p.server, p.client)}
+	for host := range 2 {
+		restart := b.inject(fault.KillAgent, host)
+		born := b.between(near, far)
+		streams = append(streams, flood(born.client, born.server), flood(born.server, born.client))
+		b.await(50*coflow.KB, streams...)
+		restart()
+		b.check(b.AwaitLeases(b.ctx))
+		b.await(coflow.MB, streams...)
+	}
+	b.expectLoadsUnder(promised * 1464 / 1348) // Each packet's headers count here, also VXLAN's.
+	b.finish(streams...)
+	b.awaitAgentIn(near)
+	b.check(near.api.Release(b.ctx, byAddresses(p, cf)))
+	b.complete(cf)
+	b.expectNoPodEscaped()
 }
 
 func (b *podbed) expectNoPodEscaped() {
@@ -302,8 +307,8 @@ func TestPodsAndHostsReachEachOther(t *testing.T) {
 	}
 	b.expectNoPodEscaped()
 
-	b.run(0, "nft", "add table ip nat; add chain ip nat out { type nat hook postrouting priority 100; }; add rule ip nat out oifname eth0 tcp dport 8080 masquerade")
-	translated := b.join(near, b.network.Addr(1), b.servers[1])
+	far := b.start(1, "172.16.0.2") // Its own host translates the address, as for a NodePort.
+	translated := b.join(near, b.service(1, "192.168.0.2", far.address), far.server)
 	b.transfer(translated.server, translated.client, coflow.MB)
 	b.expectRefusal(near.api.Claim(b.ctx, byAddresses(translated, b.register())), tunnel.NotInPlace, "translated")
 	b.eventually("the translated connection is counted", func() bool { return b.metric(0, "in_place_escapes_total") == "1" })

@@ -95,9 +95,9 @@ func (c *connection) takeOverReserved() {
 	delete(s.reservations, c.Tuple)
 	r := v.request
 	if server, named, _ := s.ServerOf(c.Tuple); named {
-		r.Peer = server
+		r.Peer, r.Outer = server.Host, server.Outer
 	}
-	terms := claimTerms{membership: membership{Ticket: r.Ticket, Reserved: true}, Serial: c.nextSerial(), Peer: r.Peer, Ours: true, User: r.User, Judge: s.identity}
+	terms := claimTerms{membership: membership{Ticket: r.Ticket, Reserved: true}, Serial: c.nextSerial(), Peer: r.Peer, Outer: r.Outer, Ours: true, User: r.User, Judge: s.identity}
 	v.claim, v.refusal = c.begin(terms, v.ticket)
 	c.mustReset = v.refusal != nil
 	close(v.connected)

@@ -48,7 +48,7 @@ func (cl *claim) saveLoss(reason string) {
 		return
 	}
 	s.lossNotes[id] = s.newNoteKey()
-	text, _ := json.Marshal(savedClaim{claimTerms: cl.claimTerms, Loss: reason[:min(len(reason), longest)]})
+	text, _ := json.Marshal(savedClaim{claimTerms: claimTerms{membership: cl.membership}, Loss: reason[:min(len(reason), longest)]})
 	_ = s.kernel.SetNote(s.lossNotes[id], text) // The core saves and reports the loss too.
 }
 

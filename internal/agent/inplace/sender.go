@@ -131,7 +131,7 @@ func (s *sender) open(st clamp.State) {
 		return
 	}
 	s.reopenAt = locked.Now() + reopenPeriod
-	h := header{Tuple: cl.conn.Tuple, fixedHeader: fixedHeader{
+	h := header{Tuple: cl.name().tuple, fixedHeader: fixedHeader{
 		Serial: cl.Serial, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
 		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, Mark: cl.Mark,
 		Key: cl.conn.Key(), Gone: cl.awaitsLateAnswer(),

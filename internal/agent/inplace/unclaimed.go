@@ -82,13 +82,13 @@ func (c *connection) claimForUser() {
 	if c.interception == released && s.releases(c.server) {
 		return
 	}
-	peer, inCluster := c.serverHost()
+	server, inCluster := c.findServer()
 	if !inCluster {
 		c.interception = notIntercepted // Like all traffic that leaves the cluster, it is no agent's to schedule.
 		return
 	}
-	c.server = peer
-	if s.releases(peer) {
+	c.server = server.Host
+	if s.releases(c.server) {
 		c.interception = released
 		return
 	}
@@ -99,7 +99,7 @@ func (c *connection) claimForUser() {
 	if m.Source.Tenant == noTenant.Tenant {
 		s.warn("a connection has no tenant, and so no share", c.Tuple, fmt.Errorf("this agent knows of no tenant %q", s.node.InPlace.DefaultTenant))
 	}
-	cl, err := c.begin(claimTerms{membership: m, Serial: c.nextSerial(), Peer: peer, Ours: true, User: c.User()}, m.Source.Ticket(m.Weight))
+	cl, err := c.begin(claimTerms{membership: m, Serial: c.nextSerial(), Peer: c.server, Outer: server.Outer, Ours: true, User: c.User()}, m.Source.Ticket(m.Weight))
 	if err != nil { // Letting it run would reward the tenant for having too many.
 		c.mustReset = true
 		s.warn("reset a connection that cannot be scheduled", c.Tuple, err)

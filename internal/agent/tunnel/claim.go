@@ -70,27 +70,27 @@ func (s *Service) checkUser(t clamp.Tuple, user uint32) error {
 }
 
 // findServer believes the connection's handshake before the claim's word.
-func (s *Service) findServer(ctx context.Context, c Claim, by Claimant) (peer wire.HostEntry, err error) {
+func (s *Service) findServer(ctx context.Context, c Claim, by Claimant) (peer wire.HostEntry, outer clamp.Tuple, err error) {
 	t, hosts := c.tuple(), s.agent.Hosts()
-	number, named, err := s.inPlace.ServerOf(t)
+	server, named, err := s.inPlace.ServerOf(t)
 	if err != nil {
-		return peer, withClaimCode(err)
+		return peer, outer, withClaimCode(err)
 	}
-	if i := slices.IndexFunc(hosts, func(h wire.HostEntry) bool { return named && h.Host == number }); i >= 0 {
-		return hosts[i], nil
+	if i := slices.IndexFunc(hosts, func(h wire.HostEntry) bool { return named && h.Host == server.Host }); i >= 0 {
+		return hosts[i], server.Outer, nil
 	}
 	name, err := s.names.resolve(ctx, cmp.Or(c.Host, t.Peer.Addr().String()), hosts)
 	if err != nil && by.Pod != nil {
-		return peer, withClaimCode(s.inPlace.Unnamed())
+		return peer, outer, withClaimCode(s.inPlace.Unnamed())
 	} else if err != nil {
-		return peer, err
+		return peer, outer, err
 	}
-	return hosts[slices.IndexFunc(hosts, func(h wire.HostEntry) bool { return h.Name == name })], nil
+	return hosts[slices.IndexFunc(hosts, func(h wire.HostEntry) bool { return h.Name == name })], outer, nil
 }
 
 // claimOwn claims a connection that is known to be the claimant's.
 func (s *Service) claimOwn(ctx context.Context, c Claim, by Claimant) error {
-	peer, err := s.findServer(ctx, c, by)
+	peer, outer, err := s.findServer(ctx, c, by)
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (s *Service) claimOwn(ctx context.Context, c Claim, by Claimant) error {
 	if s.isDown(ctx, peer) { // A claim that fails would take the earlier one along, and with it the kernel's floor.
 		return &Error{PeerDown, "the agent of " + peer.Name + " cannot be reached"}
 	}
-	return withClaimCode(s.inPlace.Claim(ctx, inplace.Request{Ticket: c.Ticket, Tuple: c.tuple(), Peer: peer.Host, User: by.User}))
+	return withClaimCode(s.inPlace.Claim(ctx, inplace.Request{Ticket: c.Ticket, Tuple: c.tuple(), Outer: outer, Peer: peer.Host, User: by.User}))
 }
 
 // Release ends a claimant's claim.

@@ -6,7 +6,7 @@
 // process's heartbeat is overdue, the kernel raises each limit at a floor rate by itself.
 package clamp
 
-//go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs -type signal -type socket_info -type mode -type event -type held -type owner_flag -type progress -type prompt_option -type obstacle -type receive_window -type lanes -type terms -type budget -type rank -type naming bpf clamp.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
+//go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs -type signal -type socket_info -type mode -type event -type held -type owner_flag -type progress -type prompt_option -type obstacle -type receive_window -type lanes -type terms -type budget -type rank -type naming -type server_info bpf clamp.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
 
 import (
 	"errors"
@@ -35,6 +35,7 @@ type Kernel struct {
 	pins string
 	path
 	pods     podSet
+	nat      natTable
 	dropped  int // See Dropped.
 	loaded   *ebpf.Collection
 	mappings [][]byte
@@ -67,6 +68,9 @@ func Open(pins string, interfaces []string, pods string) (*Kernel, error) {
 	if err != nil {
 		k.Close()
 		return nil, explain(err)
+	}
+	if pods != "" {
+		k.nat.open()
 	}
 	k.pods.findCutOff(k.pins)
 	_, _ = k.FollowPods() // The next call meets the same failure, and reports it.
@@ -205,6 +209,7 @@ func isLinked(path string, program *ebpf.Program) bool {
 func (k *Kernel) Close() {
 	k.StopWaiting()
 	k.pods.close()
+	k.nat.close()
 	if k.ring != nil {
 		k.ring.Close()
 	}

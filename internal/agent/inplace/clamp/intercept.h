@@ -50,7 +50,7 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	__u32 interface = skb->ifindex;
 	bool answers = tp && after(ack, tp->snd_una) && !after(ack, tp->write_seq);
 	if (answers && agent->has_pods)
-		note_server(skb, agent, s, sk);
+		note_server(skb, s, sk);
 	answers = answers && (is_reserved || classify_server(agent, &s->tuple, server_of(sk)) == LISTED_SERVER);
 	answers = answers && !obstacle_in_segment(skb, s) && !obstacle_now(tp, &interface);
 	__u64 namespace = tp ? namespace_of(tp) : 0;

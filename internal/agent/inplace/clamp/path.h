@@ -61,7 +61,7 @@ static __always_inline void review_obstacle(struct slot *slot, struct tcp_sock *
 		slot->obstacle = obstacle_now(tp, &slot->interface) ?: slot->bypassed > BYPASS_TOLERANCE ? BYPASSED : NO_OBSTACLE;
 }
 
-enum listing { UNLISTED_SERVER, LISTED_SERVER, TRANSLATED_SERVER, LISTED_PORT_ELSEWHERE };
+enum listing { UNLISTED_SERVER, LISTED_SERVER, LISTED_PORT_ELSEWHERE };
 
 // classify_server says whether connections to a server must be scheduled. The cluster's own links never are.
 static __always_inline enum listing classify_server(struct agent *agent, struct tuple *t, struct server *named)
@@ -73,7 +73,7 @@ static __always_inline enum listing classify_server(struct agent *agent, struct 
 	if (bpf_map_lookup_elem(&cluster, &server))
 		return UNLISTED_SERVER;
 	if (named)
-		return named->naming == MISNAMED ? TRANSLATED_SERVER : named->host == agent->host ? UNLISTED_SERVER : LISTED_SERVER;
+		return named->host == agent->host ? UNLISTED_SERVER : LISTED_SERVER;
 	server.port = 0;
 	return bpf_map_lookup_elem(&cluster, &server) ? LISTED_SERVER : LISTED_PORT_ELSEWHERE;
 }
@@ -127,7 +127,5 @@ static __always_inline void check_connected(struct sock *sk)
 		return;
 	if (server == LISTED_SERVER)
 		miss.obstacle = obstacle_now(tp, &miss.interface) ?: obstacle_asked_for(tp) ?: BYPASSED;
-	else if (server == TRANSLATED_SERVER)
-		miss.obstacle = TRANSLATED;
 	report(agent, &miss);
 }

@@ -347,25 +347,50 @@ func (k *Kernel) NameHost(cluster string, host coflow.Host, chosen func(port uin
 // ErrUnnamed says that a connection's handshake named no host.
 var ErrUnnamed = errors.New("its server has not named its host")
 
-// ServerOf returns the host that has answered a connection which was opened here, or else ErrUnnamed or Translated. It may
-// run beside other calls.
-func (k *Kernel) ServerOf(t Tuple) (coflow.Host, error) {
+// A Server is the far end of a connection that was opened here.
+type Server struct {
+	Host  coflow.Host
+	Outer Tuple // If this host translates the connection's addresses, they leave it as these. Otherwise they are zero.
+}
+
+// ServerOf returns the server that has answered a connection, or else ErrUnnamed or Translated. It may run beside other calls.
+func (k *Kernel) ServerOf(t Tuple) (server Server, err error) {
 	if k.pods.pattern == "" {
-		return 0, ErrUnnamed
+		return server, ErrUnnamed
 	}
+	server.Host, err = k.hostThatSees(t, t)
+	if errors.Is(err, Translated) {
+		if inner, outer := k.nat.find(t.Local, t.Peer); inner == t {
+			server.Outer = outer
+			server.Host, err = k.hostThatSees(t, outer)
+		}
+	}
+	return server, err
+}
+
+func (k *Kernel) hostThatSees(t, outer Tuple) (coflow.Host, error) {
 	pod := k.PodAt(t.Local.Addr())
 	for _, device := range k.candidates(pod) {
-		var server bpfServer
-		packet, _ := binary.Append(make([]byte, ethernetHeader), binary.NativeEndian, t.key()) // Its size is fixed.
+		info := bpfServerInfo{Tuple: t.key(), Outer: outer.key()}
+		packet, _ := binary.Append(make([]byte, ethernetHeader), binary.NativeEndian, info) // Its size is fixed.
 		if pod.Enter(func() error { return run(k.loaded.Programs["find_server"], packet, 0, device.Index) }) == nil {
-			_, _ = binary.Decode(packet[ethernetHeader:], binary.NativeEndian, &server)
+			_, _ = binary.Decode(packet[ethernetHeader:], binary.NativeEndian, &info)
 		}
-		switch server.Naming {
+		switch info.Naming {
 		case bpfNamingNAMED:
-			return coflow.Host(server.Host), nil
+			return coflow.Host(info.Host), nil
 		case bpfNamingMISNAMED:
 			return 0, Translated
 		}
 	}
 	return 0, ErrUnnamed
+}
+
+// Untranslated takes a Server's Outer addresses, and returns those of the socket. It returns any others as they are. It may run
+// beside other calls.
+func (k *Kernel) Untranslated(t Tuple) Tuple {
+	if inner, outer := k.nat.find(t.Peer, t.Local); outer == t {
+		return inner
+	}
+	return t
 }

@@ -197,7 +197,15 @@ const (
 )
 
 type bpfServer struct {
+	_     structs.HostLayout
+	Host  uint32
+	Check uint32
+}
+
+type bpfServerInfo struct {
 	_      structs.HostLayout
+	Tuple  bpfTuple
+	Outer  bpfTuple
 	Host   uint32
 	Naming bpfNaming
 }

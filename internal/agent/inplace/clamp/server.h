@@ -60,7 +60,7 @@ static __always_inline void name_host(struct __sk_buff *skb, __u32 link_header, 
 }
 
 // note_server keeps with a socket what the SYN-ACK for it says. The option comes last.
-static __always_inline void note_server(struct __sk_buff *skb, struct agent *agent, struct segment *s, struct bpf_sock *sk)
+static __always_inline void note_server(struct __sk_buff *skb, struct segment *s, struct bpf_sock *sk)
 {
 	struct host_option option;
 	__u32 header = 4 * (s->tcp.words >> 4);
@@ -71,23 +71,32 @@ static __always_inline void note_server(struct __sk_buff *skb, struct agent *age
 	struct server *server = bpf_sk_storage_get(&servers, sk, NULL, BPF_SK_STORAGE_GET_F_CREATE);
 	__u32 value = bpf_ntohl(option.value);
 	if (server)
-		*server = (struct server){.host = value >> CHECK_BITS, .naming = (value & CHECK_MASK) == check_of(agent, &s->tuple) ? NAMED : MISNAMED};
+		*server = (struct server){.host = value >> CHECK_BITS, .check = value & CHECK_MASK};
 }
 
 static __always_inline struct server *server_of(void *sk) { return bpf_sk_storage_get(&servers, sk, NULL, 0); }
 
-// find_server is run on a packet that holds a tuple. It replaces that with the socket's server, or with zeros.
+// name_server is not inlined, so that the object says how a server_info is laid out.
+static __noinline void name_server(struct server_info *info, struct agent *agent, struct server *server)
+{
+	info->host = server->host;
+	info->naming = server->check == check_of(agent, &info->outer) ? NAMED : MISNAMED;
+}
+
+// find_server is run on a packet that holds a server_info, and fills that in.
 SEC("tc") int find_server(struct __sk_buff *skb)
 {
-	struct tuple tuple;
-	struct server found = {};
-	struct bpf_sock *sk = bpf_skb_load_bytes(skb, ETH_HLEN, &tuple, sizeof tuple) ? NULL : find_socket(skb, &tuple, false);
+	struct server_info info;
+	struct agent *agent = find_agent();
+	if (!agent || bpf_skb_load_bytes(skb, ETH_HLEN, &info, sizeof info))
+		return 0;
+	struct bpf_sock *sk = find_socket(skb, &info.tuple, false);
 	if (sk) {
 		struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
 		struct server *server = tp ? server_of(tp) : NULL;
 		if (server)
-			found = *server;
+			name_server(&info, agent, server);
 		bpf_sk_release(sk);
 	}
-	return bpf_skb_store_bytes(skb, ETH_HLEN, &found, sizeof found, 0);
+	return bpf_skb_store_bytes(skb, ETH_HLEN, &info, sizeof info, 0);
 }

@@ -179,8 +179,13 @@ struct agent {
 	__u64 named_ports[65536 / 64]; // A SYN-ACK from one of these names this host.
 };
 
-enum naming { UNNAMED, NAMED, MISNAMED }; // A misnamed server sees other addresses than its client does.
+enum naming { UNNAMED, NAMED, MISNAMED }; // A misnamed server sees other addresses than the outer ones.
 struct server {
+	__u32 host, check;
+};
+
+struct server_info {
+	struct tuple tuple, outer; // These are the socket's addresses, and those with which its packets leave the host.
 	__u32 host;
 	enum naming naming;
 };
