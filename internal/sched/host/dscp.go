@@ -2,7 +2,6 @@ package host
 
 import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
@@ -21,15 +20,12 @@ func (c *Config) dscp(tier policy.Tier) uint8 {
 	return c.DSCP[tier-1]
 }
 
-// tierOf returns that in which a sender's message has probably come, since both ends rank a flow alike.
-func (r *Receiver) tierOf(m *wire.Message) policy.Tier {
-	if r.config.DSCP.IsZero() {
+// tierOf returns that in which a flow's message has probably come, since both ends rank a flow alike. The flow may be nil.
+func (r *Receiver) tierOf(in *Inbound) policy.Tier {
+	if r.config.DSCP.IsZero() || in == nil || !in.gated.Joined() {
 		return 0
 	}
-	if in := r.flows.byKey[m.Key]; in != nil && in.gated.Joined() {
-		return r.sched.gate.Tier(&in.gated, in.offset)
-	}
-	return 0
+	return r.sched.gate.Tier(&in.gated, in.offset)
 }
 
 // markLink comes before a flow's message, with any payload from an offset on.

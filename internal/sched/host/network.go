@@ -56,9 +56,12 @@ func (n *network) learnRacks(self coflow.Host, hosts []wire.HostEntry) {
 	}
 }
 
-// hear takes what any message shows of its author, of the path, and of the queue of the port that it is about.
-func (n *network) hear(now coflow.Time, from coflow.Host, m *wire.Message, queue *health.QueueDelay, tier policy.Tier) {
-	p := n.peer(from)
+// hear takes what any message shows of its author, of the path, and of the queue of the port that it is about. The author's
+// record may be nil, and then costs a look-up.
+func (n *network) hear(now coflow.Time, from coflow.Host, p *peer, m *wire.Message, queue *health.QueueDelay, tier policy.Tier) {
+	if p == nil {
+		p = n.peer(from)
+	}
 	p.Hear(now, m, queue)
 	n.paths.Hear(now, &p.Peer, m, tier)
 }

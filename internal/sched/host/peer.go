@@ -12,17 +12,16 @@ import (
 // Receive takes a peer's message. If that is Data and is accepted, Receive returns the flow, whose reader gets the payload.
 func (h *Host) Receive(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
 	h.gates[coflow.Ingress].Overhead(now, wire.PeerHeader)
-	if !m.Kind.FromSender() {
-		h.net.hear(now, peer, m, &h.Sender.sched.window.queue, 0)
+	switch {
+	case !m.Kind.FromSender():
 		h.Sender.hear(now, peer, m)
-		return nil
-	}
-	h.net.hear(now, peer, m, &h.Receiver.sched.window.queue, h.Receiver.tierOf(m))
-	if m.Kind == wire.Inquire { // A receiver sends that on its own link, since the flow's is gone.
+	case m.Kind == wire.Inquire: // A receiver sends that as a sender would, on its own link, since the flow's is gone.
+		h.Receiver.hearPeer(now, peer, m)
 		h.Sender.hearInquiry(now, peer, m.Key)
-		return nil
+	default:
+		return h.Receiver.hear(now, peer, m)
 	}
-	return h.Receiver.hear(now, peer, m)
+	return nil
 }
 
 // LinkDown says that the link to a peer (Egress) or from it (Ingress) is gone. Nothing more may be delivered from it.

@@ -286,7 +286,7 @@ func (r *Receiver) step(now coflow.Time) coflow.Time {
 
 // hear takes a message from a flow's sender. It returns the flow if it has accepted payload for it, or if the flow has a lane.
 func (r *Receiver) hear(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbound {
-	in := r.flows.byKey[m.Key]
+	in := r.hearPeer(now, peer, m)
 	switch {
 	case m.Kind == wire.AbortSend:
 		r.hearAbort(now, peer, in, m)
@@ -328,6 +328,17 @@ func (r *Receiver) hear(now coflow.Time, peer coflow.Host, m *wire.Message) *Inb
 	if m.Kind != wire.Data && in.lane == nil {
 		return nil
 	}
+	return in
+}
+
+// hearPeer tells the network of a sender's message, and returns the flow that it names, if any.
+func (r *Receiver) hearPeer(now coflow.Time, from coflow.Host, m *wire.Message) *Inbound {
+	in := r.flows.byKey[m.Key]
+	var p *peer
+	if in != nil && in.Peer == from {
+		p = in.peer
+	}
+	r.net.hear(now, from, p, m, &r.sched.window.queue, r.tierOf(in))
 	return in
 }
 

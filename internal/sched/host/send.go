@@ -232,7 +232,12 @@ func (s *Sender) step(now coflow.Time) coflow.Time {
 // hear takes a message from a flow's receiver.
 func (s *Sender) hear(now coflow.Time, peer coflow.Host, m *wire.Message) {
 	out := s.flows.byKey[m.Key]
-	if out == nil || out.Peer != peer || !out.linked() {
+	if out == nil || out.Peer != peer {
+		s.net.hear(now, peer, nil, m, &s.sched.window.queue, 0)
+		return
+	}
+	s.net.hear(now, peer, out.peer, m, &s.sched.window.queue, 0)
+	if !out.linked() {
 		return
 	}
 	s.takeReceiverState(now, out, m)
