@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"context"
+	"log/slog"
 	"math"
 	"path/filepath"
 	"sync"
@@ -8,13 +10,14 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/acks"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A task may exit as soon as it hears of its flow's success, and until a leader has saved that, only the flow's two agents
 // know of it. The same goes for the bytes that a reader has had. So an agent appends each acknowledgement to a file before
-// it tells the task, and each mark before the reader gets the bytes. The file then outlives a kill. It outlives a loss of
+// it tells the task, and each watermark before the reader gets the bytes. The file then outlives a kill. It outlives a loss of
 // power once it is synced, which nothing waits for, and until then the other agent's file covers that. The agent also writes
 // the file anew when it stops, and while no leader answers it. A copy in memory outlives a lost disk: see package acks.
 const (
@@ -22,10 +25,10 @@ const (
 	acksPeriod = 250 * time.Millisecond
 	// acksPatience is how long successes wait for a disk that does not answer. No others wait until it has.
 	acksPatience = time.Second
-	// marksPatience is the same for payload, which must not wait for long enough to break a promise of rates.
-	marksPatience = 50 * time.Millisecond
-	// marksPeriod is how often marks are appended that no message waits for, such as those of connections in place.
-	marksPeriod = 100 * time.Millisecond
+	// countsPatience is the same for payload, which must not wait for long enough to break a promise of rates.
+	countsPatience = 50 * time.Millisecond
+	// countsPeriod is how often watermarks are appended that no message waits for, such as those of connections in place.
+	countsPeriod = 100 * time.Millisecond
 	// slowAppends is the mean time of an append beyond which payload does not wait, since that would limit its rate.
 	slowAppends = 2 * time.Millisecond
 	// unansweredAfter is more than two heartbeats, and than most failovers.
@@ -38,8 +41,12 @@ type acksWriter struct {
 	file  *acks.File
 	copy  *acks.Copy
 	wake  chan struct{}
+	agent coreLock
 
 	// The agent's lock guards these.
+	acks               *host.Acks
+	counts             *host.Counts
+	leasedAt           coflow.Time // when the last lease came
 	payload, successes waitingList
 	writing            bool          // An append is in progress.
 	appendTime         time.Duration // a moving mean
@@ -48,9 +55,15 @@ type acksWriter struct {
 	// mu is held for an append, and guards the copy. Never take it under the agent's lock.
 	mu sync.Mutex
 
-	// These two are scratch for appendAcks.
-	marks   []counts.Saved
-	records []byte
+	// These two are scratch for appendNews.
+	watermarks []counts.Saved
+	records    []byte
+}
+
+// A coreLock is the agent's lock. Its mutex alone is enough for whoever tells neither the core nor a client anything.
+type coreLock struct {
+	mu                          *sync.Mutex
+	lock, unlock, stepAndUnlock func()
 }
 
 // A waitingList has messages to clients, in order, that wait for an append.
@@ -66,19 +79,8 @@ func (a *Agent) acksPath() string { return filepath.Join(a.node.Paths.Data, acks
 
 // restoreAcks gives the core what earlier agents have saved. The path is from memoryPath, and may be empty.
 func (a *Agent) restoreAcks(inMemory string) {
-	f := &a.acks
-	f.owner = acks.Owner{Name: a.Name(), Host: a.Host()}
-	f.wake = make(chan struct{}, 1)
-	a.initWaitingList(&f.payload, marksPatience)
-	a.initWaitingList(&f.successes, acksPatience)
-	if inMemory != "" {
-		inMemory += acksSuffix
-	}
-	source := acks.Source{Owner: f.owner, All: a.allAcks, Version: a.acksVersion, Log: a.log}
-	var saved, copied acks.Contents
-	f.file, saved = acks.OpenFile(a.acksPath(), source)
-	f.copy, copied = acks.OpenCopy(inMemory, a.node.Trust.Lineage, source)
-	saved.Add(copied)
+	a.acks = newAcksWriter(acks.Owner{Name: a.Name(), Host: a.Host()}, a.core, coreLock{&a.mu, a.lock, a.unlock, a.stepAndUnlock})
+	saved := a.acks.open(a.acksPath(), inMemory, a.node.Trust.Lineage, a.log)
 	// A life may be newer than the saved directory. The core skips what belongs to others.
 	for _, s := range saved.Acks {
 		_ = a.checkLife(s.Ticket)
@@ -88,29 +90,49 @@ func (a *Agent) restoreAcks(inMemory string) {
 	}
 	a.core.Counts.Restore(clock.Now(), saved.Marks)
 	a.core.RestoreAcks(clock.Now(), saved.Acks)
-	f.copy.Rewrite()
+	a.acks.copy.Rewrite()
 }
 
-func (a *Agent) allAcks() acks.Contents {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	saved, _ := a.core.Acks.Save()
-	return acks.Contents{Acks: saved, Marks: a.core.Counts.All()}
+func newAcksWriter(owner acks.Owner, core *host.Host, agent coreLock) *acksWriter {
+	f := &acksWriter{owner: owner, wake: make(chan struct{}, 1), agent: agent, acks: core.Acks, counts: core.Counts}
+	f.initWaitingList(&f.payload, countsPatience)
+	f.initWaitingList(&f.successes, acksPatience)
+	return f
 }
 
-func (a *Agent) acksVersion() uint64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	_, version := a.core.Acks.Save()
+// open returns what the file and its copy have.
+func (f *acksWriter) open(onDisk, inMemory string, lineage func() []byte, log *slog.Logger) (saved acks.Contents) {
+	if inMemory != "" {
+		inMemory += acksSuffix
+	}
+	source := acks.Source{Owner: f.owner, All: f.all, Version: f.version, Log: log}
+	var copied acks.Contents
+	f.file, saved = acks.OpenFile(onDisk, source)
+	f.copy, copied = acks.OpenCopy(inMemory, lineage, source)
+	saved.Add(copied)
+	return saved
+}
+
+func (f *acksWriter) all() acks.Contents {
+	f.agent.mu.Lock()
+	defer f.agent.mu.Unlock()
+	saved, _ := f.acks.Save()
+	return acks.Contents{Acks: saved, Marks: f.counts.All()}
+}
+
+func (f *acksWriter) version() uint64 {
+	f.agent.mu.Lock()
+	defer f.agent.mu.Unlock()
+	_, version := f.acks.Save()
 	return version
 }
 
 // initWaitingList has a list give up on the disk after a while, since a sick one must not stop flows.
-func (a *Agent) initWaitingList(l *waitingList, patience time.Duration) {
+func (f *acksWriter) initWaitingList(l *waitingList, patience time.Duration) {
 	l.patience = patience
 	l.timer = time.AfterFunc(math.MaxInt64, func() {
-		a.lock()
-		defer a.stepAndUnlock()
+		f.agent.lock()
+		defer f.agent.stepAndUnlock()
 		l.overdue = !l.isEmpty() || l.overdue
 		l.tellAll()
 	})
@@ -159,63 +181,59 @@ func tellEach(messages []func()) (emptied []func()) {
 	return messages[:0]
 }
 
-// onceMarksAreSaved calls tell, under the agent's lock, once the marks so far are in the file. Calls keep their order.
-func (a *Agent) onceMarksAreSaved(tell func()) {
-	f := &a.acks
-	f.payload.add(tell, f.appendTime < slowAppends && (f.writing || a.core.Counts.HasUnsaved()))
+// onceCountsAreSaved calls tell, under the agent's lock, once the watermarks so far are in the file. Calls keep their order.
+func (f *acksWriter) onceCountsAreSaved(tell func()) {
+	f.payload.add(tell, f.appendTime < slowAppends && (f.writing || f.counts.HasUnsaved()))
 }
 
-// onceAcksAreSaved is the same for acknowledgements. Its calls also follow the earlier ones of onceMarksAreSaved.
-func (a *Agent) onceAcksAreSaved(tell func()) {
-	f := &a.acks
-	f.successes.add(tell, f.writing || !f.payload.isEmpty() || a.core.Acks.HasNew())
+// onceAcksAreSaved is the same for acknowledgements. Its calls also follow the earlier ones of onceCountsAreSaved.
+func (f *acksWriter) onceAcksAreSaved(tell func()) {
+	f.successes.add(tell, f.writing || !f.payload.isEmpty() || f.acks.HasNew())
 }
 
-// wakeAcksFile follows each step, so that one append takes a whole batch of frames. It returns when to call it again.
-func (a *Agent) wakeAcksFile() coflow.Time {
-	f := &a.acks
-	isAwaited := len(f.payload.held)+len(f.successes.held) > 0 || a.core.Acks.HasNew()
+// stepped follows each step, so that one append takes a whole batch of frames. It returns when to call it again.
+func (f *acksWriter) stepped(now coflow.Time) coflow.Time {
+	isAwaited := len(f.payload.held)+len(f.successes.held) > 0 || f.acks.HasNew()
 	switch {
-	case !isAwaited && !a.core.Counts.HasUnsaved():
-	case !isAwaited && a.now < f.wokenAt+marksPeriod:
-		return f.wokenAt + marksPeriod
+	case !isAwaited && !f.counts.HasUnsaved():
+	case !isAwaited && now < f.wokenAt+countsPeriod:
+		return f.wokenAt + countsPeriod
 	default:
-		f.wokenAt = a.now
+		f.wokenAt = now
 		clock.Wake(f.wake)
 	}
 	return coflow.Never
 }
 
-// persistAcks appends to the file until the agent stops. It never holds the agent's lock while it waits for the disk.
-func (a *Agent) persistAcks() {
+// run appends to the file until the agent stops. It never holds the agent's lock while it waits for the disk.
+func (f *acksWriter) run(ctx context.Context) {
 	for {
 		select {
-		case <-a.acks.wake:
-			a.appendAcks()
-		case <-a.ctx.Done():
+		case <-f.wake:
+			f.appendNews()
+		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// appendAcks adds the new acknowledgements and marks to the file, and then sends the messages that have waited for them.
-func (a *Agent) appendAcks() {
-	f := &a.acks
-	a.mu.Lock()
-	news := a.core.Acks.TakeNew()
-	f.marks = a.core.Counts.AppendUnsaved(f.marks[:0])
+// appendNews adds the new acknowledgements and watermarks to the file, and then sends the messages that have waited for them.
+func (f *acksWriter) appendNews() {
+	f.agent.mu.Lock()
+	news := f.acks.TakeNew()
+	f.watermarks = f.counts.AppendUnsaved(f.watermarks[:0])
 	f.payload.beginAppend()
 	f.successes.beginAppend()
 	f.writing = true
-	a.mu.Unlock()
+	f.agent.mu.Unlock()
 
-	f.records = f.owner.Encode(f.records[:0], acks.Contents{Acks: news, Marks: f.marks})
+	f.records = f.owner.Encode(f.records[:0], acks.Contents{Acks: news, Marks: f.watermarks})
 	var took time.Duration
 	if len(f.records) > 0 {
 		took = min(f.append(f.records), 4*slowAppends) // One pause of the process says nothing of the disk.
 	}
 
-	a.lock()
+	f.agent.lock()
 	f.writing = false
 	if len(f.records) > 0 {
 		f.appendTime += (took - f.appendTime) / 16
@@ -227,9 +245,9 @@ func (a *Agent) appendAcks() {
 		f.payload.tellAll()
 	}
 	if waited {
-		a.stepAndUnlock()
+		f.agent.stepAndUnlock()
 	} else {
-		a.unlock()
+		f.agent.unlock()
 	}
 }
 
@@ -243,25 +261,24 @@ func (f *acksWriter) append(records []byte) time.Duration {
 	return clock.Now() - began
 }
 
-// tidyAcks writes the file anew whenever that is due, until the agent stops.
-func (a *Agent) tidyAcks() {
-	for rest := acksPeriod; a.pause(rest); {
-		a.mu.Lock()
+// tidy writes the file anew whenever that is due, until the agent stops.
+func (f *acksWriter) tidy(ctx context.Context) {
+	for rest := acksPeriod; clock.Pause(ctx, rest); {
+		f.agent.mu.Lock()
 		began := clock.Now()
-		unanswered := began-a.leasedAt > unansweredAfter
-		a.mu.Unlock()
-		a.acks.file.Tidy(unanswered)
+		unanswered := began-f.leasedAt > unansweredAfter
+		f.agent.mu.Unlock()
+		f.file.Tidy(unanswered)
 		rest = max(acksPeriod, 4*(clock.Now()-began)) // Millions of them must not keep the disk busy.
 	}
 }
 
-// closeAcks follows the end of all other use of the file.
-func (a *Agent) closeAcks() {
-	f := &a.acks
-	a.mu.Lock()
+// close follows the end of all other use of the file.
+func (f *acksWriter) close() {
+	f.agent.mu.Lock()
 	f.payload.tellAll() // Their clients are gone, and their payload must be let go.
 	f.successes.tellAll()
-	a.mu.Unlock()
+	f.agent.mu.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.copy.Rewrite()

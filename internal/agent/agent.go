@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/directory"
+	"github.com/shufflefair/shufflefair/internal/agent/entrances"
 	"github.com/shufflefair/shufflefair/internal/agent/outbox"
 	"github.com/shufflefair/shufflefair/internal/agent/receipt"
 	"github.com/shufflefair/shufflefair/internal/agent/turns"
@@ -74,8 +75,9 @@ type Agent struct {
 	caughtUp     chan struct{} // closed once the agent may serve clients
 	incarnation  uint64        // drawn at each start, to tell this agent from its predecessors
 	sharedMemory sock.SharedPool
-	acks         acksWriter
+	acks         *acksWriter
 	revocation   revocation
+	entrances    *entrances.List
 	onReceipt    atomic.Pointer[func(coflow.Host, *wire.Message)]
 
 	// mu guards all that follows.
@@ -84,16 +86,14 @@ type Agent struct {
 	core     *host.Host
 	now      coflow.Time // when lock was last called
 	alarmAt  coflow.Time
-	leasedAt coflow.Time // when the last lease came
-	met      []*source   // have heard of their readers since the last step
-	inPlace  InPlace     // nil until it has been restored
-	deferred []func()    // calls into the core that came up while it was running
+	met      []*source // have heard of their readers since the last step
+	inPlace  InPlace   // nil until it has been restored
+	deferred []func()  // calls into the core that came up while it was running
 	outbox   outbox.Outbox
 	frame    []byte         // scratch: the header of the frame that is being queued
 	payload  bufchain.Chain // scratch: that frame's payload
 
 	epochs    epochs
-	entrances entrances
 	directory heldDirectory
 	links     linkTable
 	sessions  map[*session]struct{}
@@ -193,7 +193,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		Trace:       o.Trace,
 	}, inPlaceShell{(*shell)(a)})
 	a.epochs.overruled = saved.Overruled
-	a.entrances.entered = saved.Entered
+	a.entrances = entrances.NewList(saved.Entered)
 	a.core.Connections.RecallEntrances(saved.Entered)
 	a.loadRevocation()
 	a.enterLife(saved.Directory.Life, saved.Directory.Version.Epoch)
@@ -212,9 +212,9 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(a.catchUp)
 	a.running.Go(a.maintainLinks)
 	a.running.Go(a.probeSilentLinks)
-	a.running.Go(a.persistAcks)
+	a.running.Go(func() { a.acks.run(a.ctx) })
 	a.running.Go(func() { a.acks.file.KeepSynced(a.ctx) })
-	a.running.Go(a.tidyAcks)
+	a.running.Go(func() { a.acks.tidy(a.ctx) })
 	a.running.Go(a.sampleInterface)
 	a.running.Go(func() { a.persistState(saved) })
 	return a, nil
@@ -234,7 +234,7 @@ func (a *Agent) Close() error {
 		a.mu.Lock()
 		a.trace.Flush()
 		a.mu.Unlock()
-		a.closeAcks()
+		a.acks.close()
 	}
 	return nil
 }
@@ -253,7 +253,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 	for _, c := range a.node.Coordinators {
 		members = append(members, c.Agents)
 	}
-	markLeased := sync.OnceFunc(func() { close(a.leased) })
+	noteLeased := sync.OnceFunc(func() { close(a.leased) })
 	return control.NewClient(control.ClientConfig{
 		Host: a.Host(), Members: members, TLS: a.node.Trust.CoordinatorTLS(""), Address: a.node.Self.Address, Build: version.String(),
 		Directory: saved, OnDirectory: a.takeDirectory, Dial: a.options.Dial, Log: a.log,
@@ -277,10 +277,10 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			a.lock()
 			a.followLeader(a.epochs.leadersLife, l.Fence.Epoch)
 			a.core.Lease(a.now, l)
-			a.leasedAt = a.now
+			a.acks.leasedAt = a.now
 			a.stepAndUnlock()
 			if !l.IsRenewal() {
-				markLeased()
+				noteLeased()
 			}
 		},
 	})

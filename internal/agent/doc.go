@@ -27,8 +27,7 @@
 //	sink.go       the receiving end of a flow; listener.go offers the flows that have no reader
 //	limits.go     what one tenant's clients may use up
 //	tunnels.go    the API for package tunnel; inplace.go is the one for package inplace
-//	evidence.go   what both tell the leader of connections, so that it can decide how a coflow ends
-//	entrances.go  how the leader learns that this host takes connections with a plain ticket
+//	evidence.go   what both tell the leader of connections; package entrances tells it which host takes them
 //
 //	link.go       a link's life; frames.go reads its frames, and stripes.go spreads it over several connections
 //	handshake.go  dialling and TLS; greeting.go is what both ends say first

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/shufflefair/shufflefair/internal/agent/entrances"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
@@ -69,12 +70,15 @@ func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, co
 	if err := a.holdInCore(t, take); err != nil {
 		return t, err
 	}
-	if err := a.becomeEntrance(t, ticket); err != nil {
+	if err := a.entrances.Enter(a.ctx, t, ticket); err != nil {
 		a.Release(t.Coflow)
 		return t, err
 	}
 	return t, nil
 }
+
+// AddEntrancesWith gives the agent its way to the leader.
+func (a *Agent) AddEntrancesWith(add entrances.Adder) { a.entrances.AddWith(add) }
 
 func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Connections, coflow.Time, coflow.Ticket) error) error {
 	a.lock()

@@ -41,7 +41,7 @@ func (a *Agent) stepAndUnlock() {
 		next = a.core.Step(a.now)
 	}
 	a.trace.Flush()
-	next = min(next, a.wakeAcksFile())
+	next = min(next, a.acks.stepped(a.now))
 	ended := clock.Now()
 	a.core.Stepped(ended)
 	next = min(next, a.outbox.Uncork(a.now))

@@ -389,7 +389,7 @@ func (at streamAddress) closeAfter(delivered coflow.Bytes, err error) {
 // sendOnceSaved is for a flow's success, and for what must not overtake one.
 func (at streamAddress) sendOnceSaved(m wire.Local) {
 	a := at.session.agent
-	a.onceAcksAreSaved(func() {
+	a.acks.onceAcksAreSaved(func() {
 		if at.session.isOpen() {
 			at.send(m, nil)
 		}

@@ -210,7 +210,7 @@ func (k *sink) deliver(payload *bufchain.Chain, more bool) {
 	k.updateUnread()
 	held := new(bufchain.Chain)
 	payload.MoveTo(held)
-	s.agent.onceMarksAreSaved(func() {
+	s.agent.acks.onceCountsAreSaved(func() {
 		if s.isOpen() {
 			k.queuePayload(m, held, more)
 		}
@@ -220,7 +220,7 @@ func (k *sink) deliver(payload *bufchain.Chain, more bool) {
 
 // send gives the client a message after the payload that has come so far.
 func (k *sink) send(m wire.Local) {
-	k.session.agent.onceMarksAreSaved(func() {
+	k.session.agent.acks.onceCountsAreSaved(func() {
 		if k.session.isOpen() {
 			k.streamAddress.send(m, nil)
 		}

@@ -18,11 +18,14 @@ import (
 const (
 	stateName   = "agent.json"
 	statePeriod = time.Second
+	// stateFormat rises with any change but a new field. A file that names no format has this one.
+	stateFormat = 1
 )
 
 // state is what an agent saves for its successor. With it the successor can find its peers and keep to the right floor
 // while there is no leader, and can check its predecessors' receipts.
 type state struct {
+	Format     int
 	Cluster    string
 	Host       coflow.Host
 	Configured coflow.Rate // the capacity in the configuration at the time
@@ -76,6 +79,9 @@ func parseState(text []byte) (s state, err error) {
 	if err := json.Unmarshal(text, &s); err != nil {
 		return s, err
 	}
+	if s.Format > stateFormat {
+		return s, fmt.Errorf("it has format %d, and this build reads format %d", s.Format, stateFormat)
+	}
 	if s.Capacity <= 0 {
 		return s, errors.New("it gives no capacity")
 	}
@@ -88,6 +94,7 @@ func (a *Agent) persistState(saved state) {
 	for running, wait := true, time.Duration(0); running; wait = statePeriod {
 		running = a.pause(wait)
 		current := saved
+		current.Format = stateFormat
 		secret := a.node.Trust.ReceiptSecret()
 		a.mu.Lock()
 		a.receipts.Adopt(secret)
@@ -98,7 +105,7 @@ func (a *Agent) persistState(saved state) {
 		current.Version = setup.Version
 		current.Directory = a.directory.Directory
 		current.Overruled = a.epochs.overruled
-		current.Entered = a.entrances.entered
+		current.Entered = a.entrances.Entered()
 		a.mu.Unlock()
 		if reflect.DeepEqual(current, saved) {
 			continue

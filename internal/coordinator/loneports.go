@@ -11,6 +11,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
+	"github.com/shufflefair/shufflefair/internal/sys/note"
 )
 
 // The only member of a cluster starts without asking anybody. If the cluster has grown and that member's machine is then
@@ -33,8 +34,21 @@ func (l *lonePorts) find(dirs ...string) {
 	l.paths = notePaths(lonePortsName, dirs)
 	for _, path := range l.paths {
 		text, _ := os.ReadFile(path) // Most members have never been alone.
-		l.ports = append(l.ports, strings.Fields(string(text))...)
+		l.ports = append(l.ports, parseLonePorts(text)...)
 	}
+}
+
+// lonePortsFacts are what the file holds.
+type lonePortsFacts struct {
+	Ports []string `json:"served_alone_on"`
+}
+
+// parseLonePorts also reads version 1, which had a port on each line.
+func parseLonePorts(text []byte) []string {
+	if facts, err := note.Decode[lonePortsFacts](text); err == nil {
+		return facts.Ports
+	}
+	return strings.Fields(string(text))
 }
 
 // servingPorts returns the ports on which clients and agents reach this member.
@@ -59,7 +73,7 @@ func (l *lonePorts) add(ports []string) error {
 		return nil
 	}
 	l.ports = all
-	return writeNote(l.paths, []byte(strings.Join(all, "\n")+"\n"))
+	return writeNote(l.paths, note.Encode(lonePortsFacts{all}))
 }
 
 // hasLeftLonePorts reports whether the member has served alone, and now listens elsewhere. Call it before the member runs.

@@ -21,4 +21,5 @@ The agent now has 44 fields, 22 of them under its lock, where there were 32. Ses
 The files `formed`, `numbers` and `revoked` were English sentences, so mending a word would have changed a format. They are now JSON with a version, through `sys/note`. The sentences are still read.
 
 The log, snapshots and `acks` are protobuf. We did not use it here, because the runbook sends an operator to these files, and their neighbours `roster.json` and `agent.json` are JSON too.
+`lone-ports` is such a note too. `roster.json` and `agent.json` got a field for their format instead of the envelope, since an earlier build then still reads them. An agent that is rolled back would otherwise lose the secrets of its receipts.
 They stay separate files: `numbers` may fall back to the data directory, and `formed` would be useless there.

@@ -6,12 +6,12 @@ import (
 	"fmt"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/entrances"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// addEntrance is an agent.EntranceAdder.
+// addEntrance is an entrances.Adder.
 func (s *Server) addEntrance(ctx context.Context, ticket string) error {
 	err := s.client().Call(ctx, apiv1.CoflowServiceAddEntranceProcedure, &apiv1.AddEntranceRequest{Ticket: ticket}, new(apiv1.AddEntranceResponse))
 	switch {
@@ -22,5 +22,5 @@ func (s *Server) addEntrance(ctx context.Context, ticket string) error {
 	case errors.Is(err, client.ErrDenied):
 		return &tunnel.Error{Code: tunnel.BadToken, Message: err.Error()}
 	}
-	return fmt.Errorf("%w (%v)", agent.ErrNoEntrance, err)
+	return fmt.Errorf("%w (%v)", entrances.ErrNoLeader, err)
 }

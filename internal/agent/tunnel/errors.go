@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/entrances"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
@@ -58,7 +59,7 @@ func WithCode(err error) *Error {
 		return &Error{CoflowClosed, err.Error()}
 	case errors.Is(err, wire.Denied):
 		return &Error{BadToken, err.Error()}
-	case errors.Is(err, agent.ErrMayHaveLeft), errors.Is(err, agent.ErrNoEntrance):
+	case errors.Is(err, agent.ErrMayHaveLeft), errors.Is(err, entrances.ErrNoLeader):
 		return &Error{NoCoordinator, err.Error()}
 	case errors.Is(err, wire.Overloaded):
 		return &Error{AgentFull, err.Error()}

@@ -13,10 +13,14 @@ const memoFile = "roster.json"
 
 // A savedMemo is the content of memoFile.
 type savedMemo struct {
+	Format  int    `json:"format"` // A file that names none has the first.
 	Cluster string `json:"cluster"`
 	Member  string `json:"member"`
 	consensus.Memo
 }
+
+// memoFormat rises with any change but a new field.
+const memoFormat = 1
 
 // memoPaths lists where the memo may be, the best place first. In the data directory it still spares a shrunken cluster a
 // wait, but shows no rollback.
@@ -33,7 +37,8 @@ func (c *Config) readMemo() (newest consensus.Memo) {
 	for _, path := range c.memoPaths() {
 		var saved savedMemo
 		text, err := os.ReadFile(path)
-		if err == nil && json.Unmarshal(text, &saved) == nil && saved.Cluster == c.Cluster && saved.Member == c.Name && saved.Index > newest.Index {
+		readable := err == nil && json.Unmarshal(text, &saved) == nil && saved.Format <= memoFormat
+		if readable && saved.Cluster == c.Cluster && saved.Member == c.Name && saved.Index > newest.Index {
 			newest = saved.Memo
 		}
 	}
@@ -48,7 +53,7 @@ func (c *Config) saveMemo(memo *consensus.Memo) (err error) {
 	if memo == nil {
 		return nil
 	}
-	text, _ := json.Marshal(savedMemo{c.Cluster, c.Name, *memo}) // Strings and numbers cannot fail to encode.
+	text, _ := json.Marshal(savedMemo{memoFormat, c.Cluster, c.Name, *memo}) // Strings and numbers cannot fail to encode.
 	for _, path := range c.memoPaths() {
 		if err = durable.WriteFile(path, text, 0o600); err == nil {
 			break
