@@ -163,7 +163,7 @@ type Ticket struct {
 	Width     uint32 // ports that the job stated, or 0
 	Inherited Bytes  // busiest-port service taken over from an earlier attempt of the same work
 	Life      Life   // of the cluster that signed it, or 0 in a ticket that an agent has made for itself
-	Token     uint64 // in a standing ticket, the mark of the token that asked for it; otherwise 0
+	Token     uint64 // in a standing ticket, the fingerprint of the token that asked for it; otherwise 0
 
 	// A standing ticket has none of these.
 	Turnover  uint32 // how many starts and removals the log had before it was given out

@@ -433,7 +433,7 @@ func (s coflowService) GetStandingTicket(ctx context.Context, request *apiv1.Get
 	tenant, _ := setup.Tenant(id)
 	standing := coflow.StandingTicket(id, tenant.Weight)
 	standing.Life = setup.Life()
-	standing.Token = callOf(ctx).token.Mark()
+	standing.Token = callOf(ctx).token.Fingerprint()
 	now, life := time.Now(), trust.TicketLifetime
 	if end := setup.ExpiryOf(callOf(ctx).token); end != 0 { // Nobody would revoke a token that has expired.
 		life = min(life, time.Unix(end, 0).Sub(now))

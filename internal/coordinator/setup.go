@@ -166,7 +166,7 @@ func (c *Coordinator) directory() wire.Directory {
 	d := wire.Directory{Version: versionOf(s), Settings: s.Settings, NextHost: s.NextHost(), NextTenant: s.NextTenant()}
 	d.Life, d.Unlinked = s.Life(), uint8(c.unlinked())
 	for _, e := range s.Revoked {
-		d.RevokedTokens = append(d.RevokedTokens, trust.TokenHash(e.Token).Mark())
+		d.RevokedTokens = append(d.RevokedTokens, trust.TokenHash(e.Token).Fingerprint())
 	}
 	for _, m := range c.node.Coordinators {
 		d.Members = append(d.Members, m.Agents)

@@ -113,7 +113,7 @@ func (d *View) CheckAccess(t coflow.Ticket) error {
 	switch {
 	case !d.tenants[t.Tenant] && t.Tenant < d.NextTenant:
 		return fmt.Errorf("%w: its tenant has been revoked", wire.Denied)
-	case t.Token != 0 && (slices.Contains(d.RevokedTokens, t.Token) || slices.Contains(d.RevokedTokens, trust.ShortMark(t.Token))):
+	case t.Token != 0 && (slices.Contains(d.RevokedTokens, t.Token) || slices.Contains(d.RevokedTokens, trust.ShortFingerprint(t.Token))):
 		return fmt.Errorf("%w: the token that asked for it has been revoked; get another standing ticket", wire.Denied)
 	}
 	return nil

@@ -26,7 +26,7 @@ type account struct {
 	core     home.Account
 	stored   home.Revision // as the store has it
 	resumed  bool          // Its quota is the last agent's.
-	template coflow.Ticket // of its latest quota, with the token's mark
+	template coflow.Ticket // of its latest quota, with the token's fingerprint
 	name     string        // its tenant's
 }
 
@@ -40,7 +40,7 @@ func (by Credential) owner() owner { return owner{trust.HashToken(by.Token), by.
 
 func (a *account) useTemplate(t coflow.Ticket, tenantName string) {
 	a.template, a.name = t, tenantName
-	a.template.Token = a.owner.Token.Mark()
+	a.template.Token = a.owner.Token.Fingerprint()
 }
 
 func (a *account) isOpenedBy(token string) bool {

@@ -59,19 +59,19 @@ const idSize = 6
 // ID is a short public name for the token, by which it is listed and revoked.
 func (h TokenHash) ID() string { return hex.EncodeToString(h[:idSize]) }
 
-// Mark is what stands for the token in a ticket, so that revoking the token can void the ticket.
-func (h TokenHash) Mark() uint64 { return binary.BigEndian.Uint64(h[:]) }
+// Fingerprint is what stands for the token in a ticket, so that revoking the token can void the ticket.
+func (h TokenHash) Fingerprint() uint64 { return binary.BigEndian.Uint64(h[:]) }
 
-// HashOfID returns a stand-in for the hash of a token that is known only by its ID. It has that ID, and its mark is the
-// token's ShortMark.
+// HashOfID returns a stand-in for the hash of a token that is known only by its ID. It has that ID, and its fingerprint is the
+// token's ShortFingerprint.
 func HashOfID(id string) (h TokenHash, ok bool) {
 	raw, _ := hex.DecodeString(id) // What cannot be decoded fails the comparison.
 	copy(h[:idSize], raw)
 	return h, h.ID() == id
 }
 
-// ShortMark is the part of a token's mark that its ID shows.
-func ShortMark(mark uint64) uint64 { return mark &^ (1<<(64-8*idSize) - 1) }
+// ShortFingerprint is the part of a token's fingerprint that its ID shows.
+func ShortFingerprint(fingerprint uint64) uint64 { return fingerprint &^ (1<<(64-8*idSize) - 1) }
 
 // MarshalText writes the hash in hexadecimal.
 func (h TokenHash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }

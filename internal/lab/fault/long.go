@@ -47,7 +47,7 @@ func (d generator) mix(start, length, longest time.Duration) []Fault {
 		// Each change of leader restarts the leader's time-outs, so in half of the runs the long fault meets none.
 		faults = append(dropOverlapping(faults, long[0], d.rng.IntN(2) == 0), long...)
 	}
-	return append(Witnessed(faults, d.load.Hosts), d.uplinks(start, length)...)
+	return append(Recoverable(faults, d.load.Hosts), d.uplinks(start, length)...)
 }
 
 // uplinks draws up to two failures of uplinks, which may be the same rack's.
@@ -63,16 +63,16 @@ func (d generator) uplinks(start, length time.Duration) (faults []Fault) {
 	return faults
 }
 
-// Witnessed returns the faults without the losses of an agent's disk that have no witness.
-func Witnessed(faults []Fault, hosts int) []Fault {
+// Recoverable returns the faults without the losses of an agent's disk after which it has nobody to ask.
+func Recoverable(faults []Fault, hosts int) []Fault {
 	return slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool {
-		return (f.Kind == WipeAgent || f.Kind == RewindAgent) && !hasWitness(f, faults, hosts)
+		return (f.Kind == WipeAgent || f.Kind == RewindAgent) && !canCatchUp(f, faults, hosts)
 	})
 }
 
-// hasWitness reports whether an agent that has lost its disk can ask someone who knows what it has forgotten: a member,
+// canCatchUp reports whether an agent that has lost its disk can ask someone who knows what it has forgotten: a member,
 // or a peer that has been well since the change. With nobody, no scheduler can both keep to that change and make progress.
-func hasWitness(loss Fault, all []Fault, hosts int) bool {
+func canCatchUp(loss Fault, all []Fault, hosts int) bool {
 	unwell := map[int]bool{}
 	alone := false
 	for _, f := range all {
@@ -185,7 +185,7 @@ func (d generator) event(kind Kind, at time.Duration) []Fault {
 		second.Kind = d.kindOf([]Kind{WipeAgent, RewindAgent, KillAgent})
 		second.Start = at + d.millis(100, int(lossWithin.Milliseconds()))
 		return []Fault{first, second}
-	case RestartAgent: // flows between the two hosts lose both of their witnesses
+	case RestartAgent: // flows between the two hosts lose both of their agents
 		first.Length = d.millis(1, 500)
 		second.Kind = RestartAgent
 		second.Target = d.busyHost(at)

@@ -24,8 +24,8 @@ import (
 type Fleet struct {
 	Absent []coflow.Host `json:"absent,omitempty"` // they never joined, and their flows were left out
 	Lost   []coflow.Host `json:"lost,omitempty"`   // they joined, and left no part
-	// Spared is the slowdown of the small coflows that needed none of those. The others, unfinished, soon make the report's own infinite.
-	Spared report.Summary `json:"small_slowdown_without_lost_hosts,omitzero"`
+	// Unaffected is the slowdown of the small coflows that needed none of those. The others, unfinished, soon make the report's own infinite.
+	Unaffected report.Summary `json:"small_slowdown_without_lost_hosts,omitzero"`
 	// HandOverMS is how long a small coflow's ticket took to reach the last of its hosts.
 	HandOverMS report.Summary `json:"small_hand_over_ms"`
 	// Slowdown is the small coflows' with that and the generator's lateness taken off. It errs low, since the last host to
@@ -45,7 +45,7 @@ func (f *Fleet) print(w io.Writer) {
 	fmt.Fprintf(w, "Over the hosts, p50 / p99: busy %s%% in the busiest second, stolen %s%%, the generator %s%% of a core, clocks in doubt by %s ms.\n",
 		middleAndTail(f.PeakBusy, 100), middleAndTail(f.Stolen, 100), middleAndTail(f.GeneratorCores, 100), middleAndTail(f.ClockMS, 1))
 	if len(f.Lost) > 0 {
-		fmt.Fprintf(w, "The small coflows that needed no lost host had a slowdown of %s.\n", middleAndTail(f.Spared, 1))
+		fmt.Fprintf(w, "The small coflows that needed no lost host had a slowdown of %s.\n", middleAndTail(f.Unaffected, 1))
 	}
 }
 
@@ -97,7 +97,7 @@ func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault
 	timings, handOvers := joinTimings(parts, w)
 	r.sumUp(run, w, timings, findings)
 	r.sumUpFleet(parts, timings, handOvers)
-	r.sumUpSpared(w)
+	r.sumUpUnaffected(w)
 	r.checkVolume()
 	return r, r.Save(dir)
 }
@@ -213,7 +213,7 @@ func (r *Result) sumUpFleet(parts []*Part, timings []load.Timing, handOvers []ti
 	f.Stolen = overHosts(func(p *Part) float64 { return p.Machine.Stolen })
 }
 
-func (r *Result) sumUpSpared(w *workload.Workload) {
+func (r *Result) sumUpUnaffected(w *workload.Workload) {
 	if len(r.Fleet.Lost) == 0 {
 		return
 	}
@@ -226,5 +226,5 @@ func (r *Result) sumUpSpared(w *workload.Workload) {
 			slowdowns = append(slowdowns, r.Slowdown(o))
 		}
 	}
-	r.Fleet.Spared = report.Summarize(slowdowns)
+	r.Fleet.Unaffected = report.Summarize(slowdowns)
 }

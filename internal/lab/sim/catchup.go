@@ -15,7 +15,7 @@ import (
 // These are as in the real agent.
 const (
 	savePeriod     = time.Second            // it writes its state to disk so often
-	witnesses      = 16                     // when it starts, it asks so many peers for their directories
+	catchUpPeers   = 16                     // when it starts, it asks so many peers for their directories
 	catchUpTimeout = 700 * time.Millisecond // and waits so long for those that do not answer
 	quietStart     = 100 * time.Millisecond // it grants nothing for so long
 )
@@ -100,7 +100,7 @@ func (m *machine) restart() {
 		m.caughtUp(q)
 		return
 	}
-	peers := min(witnesses, m.Workload.Hosts-1)
+	peers := min(catchUpPeers, m.Workload.Hosts-1)
 	for i := range peers {
 		m.post(coflow.Host((int(m.id)+1+i)%m.Workload.Hosts), m.now, other, 0).body = q
 	}

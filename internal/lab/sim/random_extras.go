@@ -30,7 +30,7 @@ func addExtras(c *Config, dice *rand.Rand) {
 			part.draw()
 		}
 	}
-	c.Faults = fault.Witnessed(c.Faults, c.Workload.Hosts)
+	c.Faults = fault.Recoverable(c.Faults, c.Workload.Hosts)
 	slices.SortStableFunc(c.Changes, func(a, b Change) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(c.Faults, func(a, b fault.Fault) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(c.Workload.Coflows, func(a, b workload.Coflow) int { return cmp.Compare(a.At, b.At) })

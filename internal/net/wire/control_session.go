@@ -123,7 +123,7 @@ func (o *Offer) walk(f *fields) {
 type Directory struct {
 	Members       []string    // where agents reach the coordinators
 	Unlinked      uint8       // how many of those each agent leaves out; see package reach
-	RevokedTokens []uint64    // by their marks, as in coflow.Ticket, or by their short marks; see trust.ShortMark
+	RevokedTokens []uint64    // by their fingerprints, as in coflow.Ticket, or by their short fingerprints; see trust.ShortFingerprint
 	Hosts         []HostEntry // sorted by number
 	Version       SetupVersion
 	Settings      coflow.Settings
@@ -174,7 +174,7 @@ func (d *Directory) walk(f *fields) {
 	text(f, 6, &d.Signature)
 	list(f, 7, &d.Tenants, (*TenantEntry).walk)
 	integer(f, 8, &d.Life)
-	list(f, 9, &d.RevokedTokens, func(mark *uint64, f *fields) { integer(f, 1, mark) })
+	list(f, 9, &d.RevokedTokens, func(fingerprint *uint64, f *fields) { integer(f, 1, fingerprint) })
 	integer(f, 10, &d.NextHost)
 	integer(f, 11, &d.NextTenant)
 	integer(f, 15, &d.Unlinked)

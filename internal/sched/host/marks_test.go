@@ -205,9 +205,9 @@ func TestSendersAloneRebuildTheCountsOfDeadAgents(t *testing.T) {
 }
 
 func TestSavedMarksAreHandedOnAndToldToEachLeader(t *testing.T) {
-	for witness := range 2 {
+	for teller := range 2 {
 		s := newTestNet(t, 2)
-		h := s.hosts[witness]
+		h := s.hosts[teller]
 		var saved []counts.Saved
 		var want coflow.Bytes
 		for life := range coflow.FlowID(20) {
@@ -236,7 +236,7 @@ func TestSavedMarksAreHandedOnAndToldToEachLeader(t *testing.T) {
 				h.LeaderChanged(s.now)
 				s.run(ms)
 				if got := h.marked(); got != want {
-					t.Fatalf("host %d tells a new leader of %d bytes, want %d", witness, got, want)
+					t.Fatalf("host %d tells a new leader of %d bytes, want %d", teller, got, want)
 				}
 			}
 		}

@@ -13,7 +13,7 @@ import (
 //   - A receiver tells it once if an earlier agent may have received some of the coflow's streams or connections in place,
 //     since the sum then lacks those. From then on a subtotal of the marks so told stands in, until the next full report.
 //     Each agent's tunnels have a sum of their own, which lacks nothing.
-//   - The mark of a flow within one host has no second witness, and is never withheld.
+//   - The mark of a flow within one host is known to no other agent, and is never withheld.
 //
 // A tenant can bring each of those about, so the marks that are told also keep to a rate: see package quota.
 
