@@ -437,7 +437,11 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 	if cl.receiver != nil {
 		cl.receiver.confirm(st)
 	}
-	if !cl.closed || cl.sender != nil || cl.receiver != nil || cl.awaitsInbound {
+	if !cl.closed || cl.receiver != nil || cl.awaitsInbound {
+		return false
+	}
+	if cl.sender != nil {
+		cl.dismissIfEmpty()
 		return false
 	}
 	s := cl.conn.service
@@ -447,10 +451,24 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 	s.unindex(cl)
 	s.claims[cl.ticket.Tenant]--
 	s.locked.Core().Connections.End(s.locked.Now(), cl.counted)
-	if cl.holding {
-		s.locked.Core().Connections.Release(s.locked.Now(), cl.ticket.Coflow)
-	}
+	cl.stopHolding()
 	return true
+}
+
+// dismissIfEmpty is for a claim that lacks only its judge's confirmation. If its program has written nothing, it has nothing at
+// stake, and stays only so that the judge can ask about it.
+func (cl *claim) dismissIfEmpty() {
+	if s, locked := cl.sender, cl.conn.service.locked; cl.isJudged() && !cl.Ours && s.stage == finished && s.flow != nil && cl.Size == 0 {
+		locked.Core().Sender.DismissLane(locked.Now(), s.flow.out)
+		cl.stopHolding()
+	}
+}
+
+func (cl *claim) stopHolding() {
+	if locked := cl.conn.service.locked; cl.holding {
+		cl.holding = false
+		locked.Core().Connections.Release(locked.Now(), cl.ticket.Coflow)
+	}
 }
 
 // inquire opens an empty flow if a closed claim has long been waiting for the end of its inbound one. The other agent may

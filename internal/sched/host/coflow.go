@@ -23,6 +23,7 @@ type hostCoflow struct {
 	since        coflow.Time   // when it was first mentioned
 	ports        [2]portCoflow // by side
 	holds        int           // calls of Hold that have not been released
+	dismissed    uint32        // open outbound flows that the leader is not told of; see DismissLane
 	receipts     int           // that have been sent to its home
 	busiestKnown coflow.Bytes  // see gossip.go
 	acks         acklog.Coflow
@@ -120,3 +121,6 @@ func (c *hostCoflow) isBusy() bool {
 func (c *hostCoflow) open() int {
 	return int(c.ports[coflow.Egress].Open + c.ports[coflow.Ingress].Open)
 }
+
+// awaited is how many of its open flows its completion must wait for.
+func (c *hostCoflow) awaited() int { return c.open() - int(c.dismissed) }

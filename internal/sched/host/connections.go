@@ -83,7 +83,7 @@ func (cn *Connections) ForgivesLosses(now coflow.Time, t coflow.Ticket) bool {
 // that.
 func (cn *Connections) reportIfOver(now coflow.Time, c *hostCoflow) {
 	cn.answerHome(now, c)
-	if c.holds == 0 && c.open() == 0 {
+	if c.holds == 0 && c.awaited() == 0 {
 		cn.timer.ReportUrgently(now)
 	}
 }

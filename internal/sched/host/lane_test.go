@@ -380,3 +380,26 @@ func TestAnObservingHostCountsTheRoundTripsBeforeABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALaneThatHasFinishedWithNoBytesIsDismissed(t *testing.T) {
+	s := newLaneNet(t, 2)
+	h := s.hosts[0]
+	empty, unread, unfinished := s.connect(large(1), 0, 1, 0), s.connect(large(1), 0, 1, 1), s.connect(large(1), 0, 1, 0)
+	s.carry(10*ms, 1)
+	h.Sender.FinishLane(s.now, empty.out, 0)
+	h.Sender.FinishLane(s.now, unread.out, 1)
+	for _, when := range []string{"before", "after"} {
+		for _, l := range []*testLane{empty, unread, unfinished} {
+			h.Sender.DismissLane(s.now, l.out)
+		}
+		if open := empty.out.coflow.reportedPorts(s.now)[coflow.Egress].Open; open != 2 {
+			t.Errorf("%s the empty flow's Done, the leader is told of %d open flows, want 2", when, open)
+		}
+		s.carry(10*ms, 1)
+		s.hosts[1].Receiver.Confirm(s.now, empty.in)
+		s.carry(10*ms, 1)
+	}
+	if !empty.out.ended {
+		t.Error("the empty flow has not ended")
+	}
+}

@@ -267,6 +267,16 @@ func (s *Sender) FinishLane(now coflow.Time, out *Outbound, size coflow.Bytes) {
 	}
 }
 
+// DismissLane lets a coflow complete before the Done of a flow that has finished with no bytes, which can prove nothing.
+func (s *Sender) DismissLane(now coflow.Time, out *Outbound) {
+	if !out.ended && out.fin && out.ready == 0 && !out.lane.dismissed {
+		out.lane.dismissed = true
+		out.coflow.dismissed++
+		s.coflows.noteChanged(out.coflow)
+		s.connections.reportIfOver(now, out.coflow)
+	}
+}
+
 func (s *sendScheduler) closeLane(now coflow.Time, out *Outbound) {
 	if out.usesLane() {
 		s.lookOut(now, out)

@@ -91,7 +91,9 @@ func (l *lifecycle) closed(now coflow.Time, f *flow, err error) {
 	if pc.Open == 0 && f.side == coflow.Ingress { // This may be what completes the coflow.
 		l.timer.ReportBy(l.timer.Drained(now, now-f.coflow.since))
 	}
-	if f.Key.Flow >= coflow.FirstTunnelFlow {
+	if f.lane != nil && f.lane.dismissed {
+		f.coflow.dismissed--
+	} else if f.Key.Flow >= coflow.FirstTunnelFlow {
 		l.connections.reportIfOver(now, f.coflow)
 	}
 }

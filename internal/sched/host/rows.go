@@ -71,7 +71,7 @@ func (rp *reporter) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 
 // growsSlowly reports whether the row of a coflow that has merely grown may wait. An observing host's rows are recorded, and never do.
 func (rp *reporter) growsSlowly(c *hostCoflow) bool {
-	return c.told.open && c.open() > 0 && c.told.held == c.isHeld() && !rp.terms.Observing() && !rp.timer.TellsGrowth(c.id, c.told.bytes, c.portBytes())
+	return c.told.open && c.awaited() > 0 && c.told.held == c.isHeld() && !rp.terms.Observing() && !rp.timer.TellsGrowth(c.id, c.told.bytes, c.portBytes())
 }
 
 func (c *hostCoflow) portBytes() coflow.Bytes {
@@ -83,6 +83,7 @@ func (c *hostCoflow) isHeld() bool { return c.holds > 0 || c.tally.Open() > 0 ||
 
 func (c *hostCoflow) reportedPorts(now coflow.Time) [2]wire.PortCoflow {
 	ports := [2]wire.PortCoflow{c.ports[0].PortCoflow, c.ports[1].PortCoflow}
+	ports[coflow.Egress].Open -= c.dismissed
 	ports[coflow.Ingress].Busy = c.busy.read(now)
 	return ports
 }
@@ -96,5 +97,5 @@ func (c *hostCoflow) tellRow(now coflow.Time, r *wire.Report, held bool) {
 		row.StillFor = (now - c.stirredAt).Truncate(time.Second)
 	}
 	r.Coflows = append(r.Coflows, row)
-	c.told = toldRow{open: c.open() > 0, held: held, bytes: c.portBytes()}
+	c.told = toldRow{open: c.awaited() > 0, held: held, bytes: c.portBytes()}
 }
