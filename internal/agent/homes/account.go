@@ -1,12 +1,9 @@
 package homes
 
 import (
-	"crypto/ed25519"
 	"crypto/subtle"
 	"strings"
 	"time"
-
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -111,19 +108,9 @@ func (s *Service) ask(a *account) error {
 	s.storeQuota(a)
 	question := a.core.Question(clock.Now())
 	s.mu.Unlock()
-	request := &apiv1.LeaseQuotaRequest{
-		Pass: s.trust.Pass(), Tenant: a.Tenant, Held: uint64(question.Held), Slots: uint32(question.Slots),
-		Wait: durationpb.New(question.Wait), Turnover: question.Turnover,
-	}
-	for _, id := range question.Release {
-		request.Release = append(request.Release, uint64(id))
-	}
-	var private ed25519.PrivateKey
-	if question.Slots > 0 {
-		request.Key, private, _ = ed25519.GenerateKey(nil) // The system's random generator cannot fail.
-	}
-	answer := new(apiv1.LeaseQuotaResponse)
-	if err := s.call(a, apiv1.CoflowServiceLeaseQuotaProcedure, request, answer); err != nil {
+	call := NewQuotaCall(s.trust, question)
+	call.Request.Tenant = a.Tenant
+	if err := s.call(a, apiv1.CoflowServiceLeaseQuotaProcedure, call.Request, call.Answer); err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.ctx.Err() == nil {
@@ -134,23 +121,11 @@ func (s *Service) ask(a *account) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var given *home.Quota
-	if q := answer.Quota; q != nil {
-		template := coflow.Ticket{
-			Tenant: coflow.Tenant(q.Tenant), Weight: q.Weight, Life: coflow.Life(q.Life),
-			Origin: coflow.Origin{Quota: coflow.ID(q.FirstId), Home: s.agent.Host()},
-		}
-		given = &home.Quota{
-			Template: template, Slots: int(q.Slots), Lifetime: q.Lifetime.AsDuration(), Key: trust.QuotaKey{Private: private, Endorsed: q.EndorsedKey},
-		}
-		a.useTemplate(template, q.TenantName)
+	given := call.Given(s.agent.Host())
+	if given != nil {
+		a.useTemplate(given.Template, call.Answer.Quota.TenantName)
 	}
-	a.core.Answer(clock.Now(), question, given, newsOf(answer.News))
+	a.core.Answer(clock.Now(), question, given, NewsOf(call.Answer.News))
 	s.storeQuota(a)
 	return nil
-}
-
-// newsOf takes the lack of news for a recall.
-func newsOf(n *apiv1.QuotaNews) home.News {
-	return home.News{Recalled: n == nil || n.Recalled, Clock: coflow.Arrival(n.GetClock()), Turnover: n.GetTurnover(), HostsGone: n.GetHostsGone()}
 }

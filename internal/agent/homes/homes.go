@@ -206,7 +206,7 @@ func (s *Service) Redeem(c *Coflow) {
 func (s *Service) settle(c *Coflow, answer *apiv1.RegisterResponse) {
 	c.abandon, c.durable = nil, answer.GetCoflow()
 	if s.ctx.Err() == nil {
-		c.core.Settle(clock.Now(), newsOf(answer.GetNews()))
+		c.core.Settle(clock.Now(), NewsOf(answer.GetNews()))
 		s.storeQuota(c.account)
 	}
 	delete(s.unsaved, s.hash(c.account.owner, c.Name))

@@ -31,7 +31,8 @@ type Result struct {
 	ToMembersPerS     float64 `json:"to_members_per_s"`
 	LeasesPerS        float64 `json:"leases_per_s"`
 	RegistrationsPerS float64 `json:"registrations_per_s"`
-	ReportGapMS       float64 `json:"report_gap_ms"` // the longest that the leader was seen to ask for
+	AtHomesPerS       float64 `json:"registrations_at_homes_per_s"` // those of them that a home admitted
+	ReportGapMS       float64 `json:"report_gap_ms"`                // the longest that the leader was seen to ask for
 
 	// These are the parts of the time for which the leader's two serial stages were at work, and the same in their busiest seconds.
 	PlannerBusy     float64 `json:"planner_busy"`
@@ -85,6 +86,7 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		sum.Active = sum.Active + c.Active
 		sum.Unfinished = sum.Unfinished + c.Unfinished
 		sum.Expired = sum.Expired + c.Expired
+		sum.AtHomes += c.AtHomes
 		sum.ExpiredAtStart += c.ExpiredAtStart
 		sum.Failure = cmp.Or(sum.Failure, c.Failure)
 		sum.LeastMargin = min(sum.LeastMargin, c.LeastMargin)
@@ -97,6 +99,7 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		Kind: "emulated", Agents: o.Agents, Seconds: o.Duration.Seconds(), MachineCores: runtime.NumCPU(),
 		ActiveCoflows: per(sum.Active.Seconds(), o.Duration), FlowsPerS: per(float64(sum.Flows), o.Duration),
 		RegistrationsPerS: per(float64(sum.Register.Count()), max(o.Duration, sum.LastRegistered)),
+		AtHomesPerS:       per(float64(sum.AtHomes), max(o.Duration, sum.LastRegistered)),
 		Plan:              w.Plans.Summary(), Staleness: sum.Staleness.Summary(),
 		Register: sum.Register.Summary(), Complete: sum.Complete.Summary(), Unsaved: sum.Unsaved.Summary(), LoadLag: sum.Lag.Summary(),
 		StartMS: report.MS(sum.Started), ExpiredAtStart: sum.ExpiredAtStart, LeasesExpired: sum.Expired, LeaseMarginMS: report.MS(sum.LeastMargin), Unfinished: sum.Unfinished, FirstFailure: sum.Failure,
@@ -172,7 +175,8 @@ func (r *Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "%s: 3 real coordinators, %d synthetic agents, %.0f active coflows, %.0f flows/s, for %g s\n\n",
 		r.Kind, r.Agents, r.ActiveCoflows, r.FlowsPerS, r.Seconds)
 	t := report.NewTable(w)
-	fmt.Fprintf(t, "into the leader\t%.0f messages/s, of which %.0f reports and %.0f registrations\n", r.MessagesPerS, r.ReportsPerS, r.RegistrationsPerS)
+	fmt.Fprintf(t, "into the leader\t%.0f messages/s, of which %.0f reports and %.0f registrations (%.0f through homes)\n",
+		r.MessagesPerS, r.ReportsPerS, r.RegistrationsPerS, r.AtHomesPerS)
 	fmt.Fprintf(t, "out of it\t%.0f messages/s, of which %.0f to members\n", r.MessagesOutPerS, r.ToMembersPerS)
 	if r.LeaderRSSMB > 0 {
 		fmt.Fprintf(t, "leader\t%.2f cores (%.2f in its busiest second), %.0f MB\n", r.LeaderCores, r.LeaderPeakCores, r.LeaderRSSMB)

@@ -34,8 +34,6 @@ const (
 	// startGap is about what an agent's handshakes cost. A real agent has a machine to itself, so its first reports do not
 	// wait behind thousands of other agents' handshakes.
 	startGap = time.Millisecond
-	// agentsPerClient sets how many connections the jobs come in on. Real jobs share none.
-	agentsPerClient = 32
 	// finishWithin is how long after the load's end a coflow whose flows have all finished may still complete.
 	finishWithin = 10 * time.Second
 )
@@ -54,6 +52,7 @@ type workerResult struct {
 	LagAtStart                    report.Histogram // the same before the window, once the agent has a lease
 	Unsaved                       report.Histogram // the age of durable counts
 	Calls, Flows                  int64
+	AtHomes                       int64         // registrations
 	Active                        time.Duration // the lives of all coflows together
 	LastRegistered                time.Duration // since the window opened
 	RegisterBySecond              []report.Histogram
@@ -78,7 +77,8 @@ type worker struct {
 	rules     *policy.Rules
 	agents    []*agent
 	leased    atomic.Int64
-	clients   [][]*client.Client // by connection, then by tenant
+	homes     []*jobHome
+	homesOf   [][]*jobHome // by tenant
 	names     atomic.Int64
 
 	mu      sync.Mutex // for the fields of result that are not histograms, and samples until the start
@@ -143,7 +143,7 @@ func (c *worker) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	for range 1 + c.Agents/agentsPerClient {
+	for range 1 + c.Agents/agentsPerHome {
 		process, err := client.New(client.Config{Coordinators: file.APIAddresses(), CA: ca, Token: tokens[0]})
 		if err != nil {
 			return err
@@ -155,7 +155,7 @@ func (c *worker) prepare(ctx context.Context) (err error) {
 		if _, err := tenants[0].List(ctx, client.Filter{Limit: 1}); err != nil { // The first call opens the connections.
 			return err
 		}
-		c.clients = append(c.clients, tenants)
+		c.homes = append(c.homes, &jobHome{clients: tenants})
 	}
 	if err := c.startAgents(ctx, file); err != nil {
 		return err
@@ -164,6 +164,7 @@ func (c *worker) prepare(ctx context.Context) (err error) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	c.result.Started = clock.Now() - c.dialledAt
+	c.startHomes(ctx)
 	var starts errgroup.Group
 	starts.SetLimit(8)
 	for _, s := range c.traffic.longLived {
@@ -199,6 +200,9 @@ func (c *worker) startAgents(ctx context.Context, file *config.Cluster) error {
 	nodes, err := c.enrol(file, hosts)
 	if err != nil {
 		return err
+	}
+	for i, h := range c.homes {
+		h.node = nodes[i]
 	}
 	var directory wire.Directory
 	fetched := make(chan wire.Directory, 1)
@@ -268,7 +272,9 @@ func drive(agents []*agent) {
 	}
 }
 
-func (c *worker) client(tenant int) *client.Client { return c.clients[rand.N(len(c.clients))][tenant] }
+func (c *worker) client(tenant int) *client.Client {
+	return c.homes[rand.N(len(c.homes))].clients[tenant]
+}
 
 func (c *worker) measuring(at coflow.Time) bool {
 	since := at - coflow.Time(c.origin.Load())
@@ -377,7 +383,7 @@ func (c *worker) register(ctx context.Context, model *workload.Coflow, due coflo
 	for _, h := range append(senders, receivers...) {
 		r.Hosts = append(r.Hosts, cluster.HostName(int(c.First+h)))
 	}
-	registered, err := c.client(model.Tenant).Register(ctx, r)
+	id, atHome, err := c.registerDurably(ctx, model.Tenant, r)
 	if err != nil {
 		return 0, fmt.Errorf("registering: %w", err)
 	}
@@ -388,7 +394,10 @@ func (c *worker) register(ctx context.Context, model *workload.Coflow, due coflo
 		c.note(func(r *workerResult) {
 			r.Calls = r.Calls + 1
 			r.LastRegistered = now - origin
+			if atHome {
+				r.AtHomes++
+			}
 		})
 	}
-	return registered.ID, nil
+	return id, nil
 }

@@ -68,6 +68,9 @@ func controlLoadFlags(cmd *cobra.Command, o *controlbench.Options) {
 	f.Float64Var(&o.Churn, "churn", 1, "play this part of peak's arrivals, which are 1,300 a second for every 2,000 agents")
 	f.IntVar(&o.Wide, "wide", 0, "add long-lived coflows of 1,500 flows among 78 hosts, and for every 100 one on 1,500 ports")
 	f.IntVar(&o.RegisterRate, "register-rate", 0, "add this many registrations a second")
+	// This measures what the leader's own tickets cost, and speeds up nothing. It is off because most clients register through their
+	// agents. Turn it on for jobs that share names or wait for commits. See journal/decisions/a-cheap-log.md.
+	f.BoolVar(&o.Direct, "direct", false, "register every coflow at the leader, and none through its job's agent")
 	f.DurationVar(&o.ReportEvery, "report-every", 0, "force every agent to report this often, whatever the leader asks")
 	// This also times a change of leader, and speeds up nothing. It is off because it kills a coordinator and lengthens the
 	// run. Turn it on after a change to elections or to the leader's start. See journal/decisions/failover.md.
