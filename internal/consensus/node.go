@@ -16,7 +16,7 @@ import (
 const longestStep = 4 * heartbeatPeriod
 
 // For each largeState bytes in a snapshot, the log grows by another Config.SnapshotBytes before the next snapshot.
-const largeState = 4 << 20
+const largeState, hugeState = 4 << 20, 32 << 20
 
 var (
 	errStopped   = errors.New("it is stopping")
@@ -194,9 +194,10 @@ func (n *Node) Output() Output {
 }
 
 // snapshotAfter is how much the log grows between snapshots. It rises with a large state, which would otherwise be
-// written more often the more it costs to write.
+// written more often the more it costs to write. Beyond hugeState it rises more slowly, since the log is in memory.
 func (n *Node) snapshotAfter() int64 {
-	return n.cfg.SnapshotBytes * int64(1+len(n.log.snapshot.State)/largeState)
+	size := len(n.log.snapshot.State)
+	return n.cfg.SnapshotBytes * int64(1+(min(size, hugeState)+max(size-hugeState, 0)/4)/largeState)
 }
 
 // Status describes this member.

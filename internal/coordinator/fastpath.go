@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
@@ -12,9 +13,9 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// fastPath serves the three calls that every coflow makes, without a goroutine for each. It takes a call only if this
-// member leads, the token is known, and the request is plain protobuf. The handlers take all other calls, and explain
-// what is wrong.
+// fastPath serves the three calls that every coflow makes, and the homes' polls, without a goroutine for each. It takes a
+// call only if this member leads, the token is known, and the request is plain protobuf. The handlers take all other calls,
+// and explain what is wrong.
 func (a *apiServer) fastPath(slot *connlimit.Slot, from string) rpc.FastPath {
 	return func(request *wire.Call, answer rpc.Answer) (abandon func(), taken bool) {
 		c := call{from: from, term: a.leading()}
@@ -31,7 +32,9 @@ func (a *apiServer) fastPath(slot *connlimit.Slot, from string) rpc.FastPath {
 		slot.Identify(c.by)
 		switch request.Path {
 		case apiv1.CoflowServiceRegisterProcedure:
-			return startFastCall(c, request, answer, call.register, a.registered)
+			return c.startRegistration(request, answer)
+		case apiv1.CoflowServiceLeaseQuotaProcedure:
+			return c.startPoll(request, answer)
 		case apiv1.CoflowServiceSealProcedure:
 			return startFastCall(c, request, answer, call.seal, a.sealed)
 		case apiv1.CoflowServiceWaitProcedure:
@@ -39,6 +42,28 @@ func (a *apiServer) fastPath(slot *connlimit.Slot, from string) rpc.FastPath {
 		}
 		return nil, false
 	}
+}
+
+func (c call) startRegistration(request *wire.Call, answer rpc.Answer) (abandon func(), taken bool) {
+	var homesTicket string
+	start := func(c call, r *apiv1.RegisterRequest, done reply) func() {
+		if len(r.KeyProof) > 0 && len(r.ProvisionalTicket) <= trust.MaxTicket {
+			homesTicket = r.ProvisionalTicket
+		}
+		return c.register(r, done)
+	}
+	return startFastCall(c, request, answer, start, func(found registry.Coflow, err error) (*apiv1.RegisterResponse, error) {
+		return c.term.redeemedByHome(homesTicket, found, err)
+	})
+}
+
+// startPoll takes a call of LeaseQuota that asks only for news.
+func (c call) startPoll(request *wire.Call, answer rpc.Answer) (abandon func(), taken bool) {
+	var poll apiv1.LeaseQuotaRequest
+	if len(request.Body) > freeBody || proto.Unmarshal(request.Body, &poll) != nil || changesQuotas(&poll) {
+		return nil, false
+	}
+	return startFastCall(c, request, answer, call.awaitNews, c.term.polled)
 }
 
 // startFastCall decodes and starts a call. The connection's writer makes the response, so the log never waits while a

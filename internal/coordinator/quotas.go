@@ -22,7 +22,8 @@ import (
 const (
 	// A term gives out one quota for each quotaGap that it has lasted. So its IDs stay behind the clock from which the
 	// cluster would count on after a restore; see unusedID.
-	quotaGap = 10 * time.Millisecond
+	quotaGap      = 10 * time.Millisecond
+	maxWaitForIDs = time.Second
 	// maxReleased bounds the quotas that one call gives back.
 	maxReleased = 1024
 )
@@ -31,33 +32,49 @@ var errNotAnAgent = connect.NewError(connect.CodePermissionDenied, errors.New("o
 
 func (s coflowService) LeaseQuota(ctx context.Context, request *apiv1.LeaseQuotaRequest) (*apiv1.LeaseQuotaResponse, error) {
 	c := callOf(ctx)
-	tenant, err := c.tenant(s.Setup(), request.Tenant)
-	answer, about := new(apiv1.LeaseQuotaResponse), request.Held
-	if err == nil && (request.Slots > 0 || len(request.Release) > 0) {
-		answer.Quota, err = c.delegate(ctx, tenant, request)
+	if tenant, err := c.tenant(s.Setup(), request.Tenant); err == nil && changesQuotas(request) {
+		quota, err := c.delegate(ctx, tenant, request)
+		if err != nil || quota != nil {
+			return &apiv1.LeaseQuotaResponse{Quota: quota, News: s.news(tenant, coflow.ID(quota.GetFirstId()))}, err
+		}
 	}
-	if answer.Quota != nil {
-		about = answer.Quota.FirstId
+	return s.polled(await(ctx, call.awaitNews, request))
+}
+
+func changesQuotas(request *apiv1.LeaseQuotaRequest) bool {
+	return request.Slots > 0 || len(request.Release) > 0
+}
+
+// awaitNews calls done when a home is to hear of its quota, with no more of a coflow than the quota's tenant and ID.
+func (c call) awaitNews(request *apiv1.LeaseQuotaRequest, done reply) (abandon func()) {
+	tenant, err := c.tenant(c.term.Setup(), request.Tenant)
+	quota := registry.Coflow{ID: coflow.ID(request.Held), Tenant: tenant}
+	unchanged := c.term.turnover.Load()
+	if news := c.term.news(tenant, quota.ID); err != nil || news.Recalled || news.Turnover != request.Turnover {
+		done(quota, err)
+		return nil
 	}
-	changed := *c.term.turnedOver.Load()
-	answer.News = s.news(tenant, coflow.ID(about))
-	if err != nil || answer.Quota != nil || answer.News.Recalled || answer.News.Turnover != request.Turnover {
-		return answer, err
-	}
-	select { // A ticket that knows of no agent's start leaves connections through that agent unverified.
-	case <-changed:
-	case <-time.After(min(request.Wait.AsDuration(), defaultWait)):
-	case <-ctx.Done():
-	case <-c.term.ctx.Done():
-	}
-	answer.News = s.news(tenant, coflow.ID(about))
-	return answer, nil
+	// A ticket that knows of no agent's start leaves connections through that agent unverified.
+	waiting, abandon := context.WithTimeout(unchanged.ctx, min(request.Wait.AsDuration(), defaultWait))
+	context.AfterFunc(waiting, func() { done(quota, nil) })
+	return abandon
+}
+
+func (c *Coordinator) polled(quota registry.Coflow, err error) (*apiv1.LeaseQuotaResponse, error) {
+	return &apiv1.LeaseQuotaResponse{News: c.news(quota.Tenant, quota.ID)}, err
+}
+
+// A turnover lasts until the next start or removal of an agent, or the end of the term.
+type turnover struct {
+	ctx context.Context
+	end context.CancelFunc
 }
 
 // noteTurnover answers the homes that wait for news.
 func (t *term) noteTurnover() {
-	if last := t.turnedOver.Swap(new(make(chan struct{}))); last != nil {
-		close(*last)
+	ctx, end := context.WithCancel(t.ctx)
+	if last := t.turnover.Swap(&turnover{ctx, end}); last != nil {
+		last.end()
 	}
 }
 
@@ -72,6 +89,9 @@ func arrivalNow() coflow.Arrival { return coflow.Arrival(1).Add(wallTime()) }
 // delegate returns no quota if there is no room for one.
 func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1.LeaseQuotaRequest) (*apiv1.Quota, error) {
 	t := c.term
+	if len(request.Release) == 0 && t.waitForIDs(t.quotasGiven.Load()+1) > maxWaitForIDs { // Checking a pass takes long.
+		return nil, nil
+	}
 	agent := t.node.Trust.CheckPass(request.Pass)
 	if !t.isMember(agent) {
 		return nil, errNotAnAgent
@@ -139,10 +159,15 @@ func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequ
 	return new(apiv1.HandOverResponse), err
 }
 
+// waitForIDs is how long it is until the term may have given so many quotas.
+func (t *term) waitForIDs(quotas int64) time.Duration {
+	return t.began + time.Duration(quotas)*quotaGap - clock.Now()
+}
+
 // awaitIDs takes the IDs for one quota, unless that means a long wait.
 func (t *term) awaitIDs(ctx context.Context) bool {
-	wait := t.began + time.Duration(t.quotasGiven.Add(1))*quotaGap - clock.Now()
-	if wait > time.Second {
+	wait := t.waitForIDs(t.quotasGiven.Add(1))
+	if wait > maxWaitForIDs {
 		t.quotasGiven.Add(-1)
 		return false
 	}

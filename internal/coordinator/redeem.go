@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
@@ -26,7 +27,7 @@ const lateAfter = 500 * time.Millisecond
 func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 	setup := c.term.Setup()
 	tenant, err := c.tenant(setup, request.Tenant)
-	claims, bad := c.term.node.Trust.CheckTicket(request.ProvisionalTicket, time.Time{}) // Its quota's end comes long before its own.
+	claims, bad := c.term.node.Trust.CheckHomesTicket(request.ProvisionalTicket, request.KeyProof) // Its quota's end comes long before its own.
 	switch {
 	case err != nil:
 	case bad != nil:
@@ -68,6 +69,17 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 			c.readOrWrite(done, look)
 		}
 	}()
+}
+
+// redeemedByHome is like registered, but signs no ticket if the home's own says as much.
+func (c *Coordinator) redeemedByHome(ticket string, found registry.Coflow, err error) (*apiv1.RegisterResponse, error) {
+	own, _ := trust.ReadTicket(ticket) // A bad one names no coflow.
+	if err != nil || found.State != coflow.Active || own.Coflow != found.ID || own.Turnover != uint32(found.Turnover) {
+		return c.registered(found, err)
+	}
+	shown, _ := c.show(found, nil)
+	shown.Ticket = ticket
+	return &apiv1.RegisterResponse{Coflow: shown, News: c.news(found.Tenant, found.ID)}, nil
 }
 
 // earlyService returns what the flows of a late ticket have moved, so that no answer about its coflow shows less.

@@ -108,8 +108,7 @@ func (m *stateMachine) Snapshot() func(io.Writer) error {
 		if broken != nil {
 			return broken
 		}
-		_, err := w.Write(snapshot.Encode())
-		return err
+		return replica.WriteState(w, snapshot.Encode())
 	}
 }
 
@@ -148,12 +147,15 @@ func (m *stateMachine) lookUp(look lookUp) (registry.Coflow, registry.Command, e
 	return look(m.registry)
 }
 
+// maxForgotten takes a few milliseconds. After a change of leader, a large cluster has a minute's coflows to forget.
+const maxForgotten = 8192
+
 // expiry returns the command for what has expired in the registry, and whether anything has. After a jump of the clock,
 // each limit waits until whatever came before the jump is truly that old.
 func (m *stateMachine) expiry(wall, now coflow.Time, led time.Duration) (expire registry.Expire, due bool) {
 	limits := m.setup.Load().Enforced()
 	steady := m.clockJumps.see(wall, now)
-	expire = registry.Expire{SpareQueued: steady < limits.QueueFor, SpareEnded: steady < limits.RetainFor || limits.SparesEnded(led)}
+	expire = registry.Expire{SpareQueued: steady < limits.QueueFor, SpareEnded: steady < limits.RetainFor || limits.SparesEnded(led), MaxForgotten: maxForgotten}
 	m.read(func(r *registry.Registry) {
 		expire.SpareQueued = expire.SpareQueued && !trulyOverdue(r, wall, registry.Reading{Clock: clock.Name(), At: now})
 		due = (!expire.SpareQueued || !expire.SpareEnded) && expire.Due(r, wall)

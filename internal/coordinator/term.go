@@ -77,9 +77,9 @@ type term struct {
 	inferrer     inferrer
 	usage        usageMeter
 	waiters      waiters
-	changed      []registry.Coflow             // since the last call of Applied; guarded by the registry's lock
-	reserve      registry.Reserve              // goes with each command that takes an ID
-	turnedOver   atomic.Pointer[chan struct{}] // closed by the next start or removal
+	changed      []registry.Coflow // since the last call of Applied; guarded by the registry's lock
+	reserve      registry.Reserve  // goes with each command that takes an ID
+	turnover     atomic.Pointer[turnover]
 	quotasGiven  atomic.Int64
 	redeeming    sync.Map // from the ID of each provisional ticket that is on its way into the log, to a channel; see isRedeeming
 	checks       leadershipChecks

@@ -186,10 +186,12 @@ func (s *Service) Redeem(c *Coflow) {
 	c.abandon = nil
 	s.unsaved[s.hash(c.account.owner, c.Name)] = c
 	s.storeOwed(c)
+	_, key := c.core.Ticket()
 	s.spawn(func() {
-		answer := new(apiv1.RegisterResponse)
+		request, answer := proto.CloneOf(c.owed.Registration), new(apiv1.RegisterResponse)
+		request.KeyProof = key.(trust.QuotaKey).Proof
 		err := s.persist(func(agent *client.Client) error {
-			return agent.As(c.account.Token).Redeem(s.ctx, c.owed.Registration, answer, c.asked)
+			return agent.As(c.account.Token).Redeem(s.ctx, request, answer, c.asked)
 		})
 		if !s.handOverIfExpired(c, nil, err) && err != nil && s.ctx.Err() == nil {
 			s.log.Warn("the leader has turned down a provisional ticket", "coflow", c.ID, "error", err)

@@ -24,7 +24,9 @@ func NewQuotaCall(node *trust.Node, question home.Question) *QuotaCall {
 	c := &QuotaCall{Answer: new(apiv1.LeaseQuotaResponse), Request: &apiv1.LeaseQuotaRequest{
 		Held: uint64(question.Held), Slots: uint32(question.Slots), Wait: durationpb.New(question.Wait), Turnover: question.Turnover,
 	}}
-	c.Request.Pass = node.Pass()
+	if question.Slots > 0 || len(question.Release) > 0 {
+		c.Request.Pass = node.Pass()
+	}
 	for _, id := range question.Release {
 		c.Request.Release = append(c.Request.Release, uint64(id))
 	}
@@ -37,14 +39,14 @@ func NewQuotaCall(node *trust.Node, question home.Question) *QuotaCall {
 // Given returns the quota in the answer, or nil.
 func (c *QuotaCall) Given(host coflow.Host) *home.Quota {
 	q := c.Answer.Quota
-	if q == nil {
+	if q == nil || c.private == nil {
 		return nil
 	}
 	return &home.Quota{
 		Template: coflow.Ticket{
 			Tenant: coflow.Tenant(q.Tenant), Weight: q.Weight, Life: coflow.Life(q.Life), Origin: coflow.Origin{Quota: coflow.ID(q.FirstId), Home: host},
 		},
-		Slots: int(q.Slots), Lifetime: q.Lifetime.AsDuration(), Key: trust.QuotaKey{Private: c.private, Endorsed: q.EndorsedKey},
+		Slots: int(q.Slots), Lifetime: q.Lifetime.AsDuration(), Key: trust.NewQuotaKey(c.private, q.EndorsedKey),
 	}
 }
 

@@ -20,10 +20,24 @@ func TestAHomesKeySignsOnlyWithinItsQuota(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	key := trust.QuotaKey{Private: private, Endorsed: endorsed}
+	key := trust.NewQuotaKey(private, endorsed)
 	text, err := agent.SignProvisional(key, good)
 	if got, bad := agent.CheckTicket(text, time.Now()); got != good || len(text) > trust.MaxTicket {
 		t.Fatalf("a ticket of %d bytes says %+v: %v, %v", len(text), got, err, bad)
+	}
+	_, strangers, _ := ed25519.GenerateKey(nil)
+	stolen := trust.NewQuotaKey(strangers, endorsed) // Every ticket shows the endorsement.
+	forged := trust.SignUnchecked(stolen, good)
+	if got, err := coordinator.CheckHomesTicket(forged, key.Proof); got != good {
+		t.Fatalf("with the key's proof, the claims are %+v: %v", got, err)
+	}
+	for _, proof := range [][]byte{nil, stolen.Proof, key.Proof[1:]} {
+		if _, err := coordinator.CheckHomesTicket(forged, proof); !errors.Is(err, trust.ErrTicketForged) {
+			t.Errorf("a forged ticket with a wrong proof gave %v", err)
+		}
+		if got, err := coordinator.CheckHomesTicket(text, proof); got != good {
+			t.Errorf("a genuine ticket with a wrong proof gave %v", err)
+		}
 	}
 	for name, change := range map[string]func(*coflow.Ticket){
 		"another tenant":     func(t *coflow.Ticket) { t.Tenant++ },
@@ -40,6 +54,9 @@ func TestAHomesKeySignsOnlyWithinItsQuota(t *testing.T) {
 		change(&beyond)
 		if _, err := agent.CheckTicket(trust.SignUnchecked(key, beyond), time.Now()); !errors.Is(err, trust.ErrTicketForged) {
 			t.Errorf("a home's ticket for %s gave %v", name, err)
+		}
+		if _, err := coordinator.CheckHomesTicket(trust.SignUnchecked(key, beyond), key.Proof); !errors.Is(err, trust.ErrTicketForged) {
+			t.Errorf("with the key's proof, a home's ticket for %s gave %v", name, err)
 		}
 	}
 }

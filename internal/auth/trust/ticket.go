@@ -2,11 +2,13 @@ package trust
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -62,42 +64,47 @@ type claims struct {
 	Expiry int64 // in Unix seconds
 }
 
-// packedClaims have the layout of a ticket's claims and its extension.
-type packedClaims struct {
-	Coflow    coflow.ID
-	Tenant    coflow.Tenant
-	Weight    float64
-	Width     uint32
-	Inherited coflow.Bytes
-	Life      coflow.Life
-	Token     uint64
-	Expiry    int64
-
-	Arrival     coflow.Arrival
-	Origin      coflow.Origin
-	HasEntrance bool
-}
-
-func (c claims) pack() packedClaims {
-	t := c.Ticket
+// pack returns the claims and the extension.
+func (c claims) pack() []byte {
+	t, order := c.Ticket, binary.BigEndian
 	if !t.Coflow.Standing() {
 		t.Token = uint64(t.Turnover)<<32 | uint64(t.HostsGone)
 	}
-	return packedClaims{t.Coflow, t.Tenant, t.Weight, t.Width, t.Inherited, t.Life, t.Token, c.Expiry, t.Arrival, t.Origin, t.HasEntrance}
+	b := order.AppendUint32(order.AppendUint64(make([]byte, 0, claimsSize+extensionSize), uint64(t.Coflow)), uint32(t.Tenant))
+	b = order.AppendUint32(order.AppendUint64(b, math.Float64bits(t.Weight)), t.Width)
+	for _, n := range [...]uint64{uint64(t.Inherited), uint64(t.Life), t.Token, uint64(c.Expiry), uint64(t.Arrival), uint64(t.Origin.Quota)} {
+		b = order.AppendUint64(b, n)
+	}
+	b = order.AppendUint32(b, uint32(t.Origin.Home))
+	if t.HasEntrance {
+		return append(b, 1)
+	}
+	return append(b, 0)
 }
 
-func (p packedClaims) unpack() claims {
-	t := coflow.Ticket{Coflow: p.Coflow, Tenant: p.Tenant, Weight: p.Weight, Width: p.Width, Inherited: p.Inherited, Life: p.Life, Token: p.Token}
-	if !t.Coflow.Standing() {
-		t.Token, t.Turnover, t.HostsGone = 0, uint32(p.Token>>32), uint32(p.Token)
+func unpackClaims(signed []byte) claims {
+	var padded [claimsSize + extensionSize + 7]byte
+	copy(padded[:], signed)
+	at := 0
+	next := func(size int) uint64 {
+		at += size
+		return binary.BigEndian.Uint64(padded[at-size:]) >> (64 - 8*size)
 	}
-	t.Arrival, t.Origin, t.HasEntrance = p.Arrival, p.Origin, p.HasEntrance
-	return claims{t, p.Expiry}
+	t := coflow.Ticket{
+		Coflow: coflow.ID(next(8)), Tenant: coflow.Tenant(next(4)), Weight: math.Float64frombits(next(8)), Width: uint32(next(4)),
+		Inherited: coflow.Bytes(next(8)), Life: coflow.Life(next(8)), Token: next(8),
+	}
+	expiry := int64(next(8))
+	t.Arrival, t.Origin, t.HasEntrance = coflow.Arrival(next(8)), coflow.Origin{Quota: coflow.ID(next(8)), Home: coflow.Host(next(4))}, next(1) != 0
+	if !t.Coflow.Standing() {
+		t.Token, t.Turnover, t.HostsGone = 0, uint32(t.Token>>32), uint32(t.Token)
+	}
+	return claims{t, expiry}
 }
 
 // signWith returns the ticket that makes these claims.
 func (c claims) signWith(private ed25519.PrivateKey, endorsed []byte) string {
-	signed, _ := binary.Append(nil, binary.BigEndian, c.pack()) // Every field has a fixed size.
+	signed := c.pack()
 	raw := slices.Concat(signed[:claimsSize], ed25519.Sign(private, signed), endorsed, signed[claimsSize:])
 	return ticketPrefix + base64.RawURLEncoding.EncodeToString(raw)
 }
@@ -116,7 +123,8 @@ type ticketKeys struct {
 	endorsed []byte // the key, its expiry and the endorsement
 	drawn    time.Time
 	checked  map[string]claims
-	genuine  map[string]struct{} // the endorsed keys that have been verified, each with its scope
+	genuine  map[string]struct{}           // the endorsed keys that have been verified, each with its scope
+	proved   [2]map[[sha256.Size]byte]bool // the same with their proofs, the newer generation first
 }
 
 // SignTicket makes the ticket for a coflow, valid from now for TicketLifetime. Only a coordinator can.
@@ -331,8 +339,6 @@ func decodeTicket(ticket string) (d decodedTicket, err error) {
 	}
 	end := min(lengthAt+1+int(raw[lengthAt]), len(raw))
 	d.signed, d.signature, d.endorsed = slices.Concat(raw[:claimsSize], raw[end:]), raw[claimsSize:signedSize], raw[signedSize:end]
-	var packed packedClaims
-	_, err = binary.Decode(slices.Concat(d.signed, make([]byte, extensionSize)), binary.BigEndian, &packed)
-	d.claims = packed.unpack()
-	return d, err
+	d.claims = unpackClaims(d.signed)
+	return d, nil
 }

@@ -201,6 +201,16 @@ func (b *stateBuffer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// WriteState writes a snapshot's whole state, which the caller must not change afterwards. That saves a copy of it.
+func WriteState(w io.Writer, state []byte) error {
+	if own, is := w.(*stateBuffer); is && len(*own) == 0 {
+		*own = state
+		return nil
+	}
+	_, err := w.Write(state)
+	return err
+}
+
 func (r *Replica) saveSnapshot(snapshot *consensus.Snapshot, encode func(io.Writer) error) {
 	var state stateBuffer
 	if err := encode(&state); err != nil {

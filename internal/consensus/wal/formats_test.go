@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
@@ -18,7 +19,8 @@ func TestFormatsArePinned(t *testing.T) {
 	}, decodeFrame)
 
 	compattest.Pin(t, "snapshot", compattest.Filled[consensus.Snapshot](), func(s consensus.Snapshot) []byte {
-		text, err := encodeSnapshot(&s)
+		parts, err := encodeSnapshot(&s)
+		text := slices.Concat(parts...)
 		must(t, err)
 		return text
 	}, func(text []byte) (consensus.Snapshot, error) {

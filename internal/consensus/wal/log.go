@@ -144,11 +144,11 @@ func (l *Log) SaveSnapshot(s *consensus.Snapshot) error {
 	if s.Position.Before(l.saved) || s.Position == l.saved && s.Origin == l.savedOrigin {
 		return nil
 	}
-	text, err := encodeSnapshot(s)
+	parts, err := encodeSnapshot(s)
 	if err != nil {
 		return err
 	}
-	if err := durable.WriteFile(l.snapshotPath, text, 0o600); err != nil {
+	if err := writeInPieces(l.snapshotPath, parts); err != nil {
 		return err
 	}
 	l.noteSaved(s)

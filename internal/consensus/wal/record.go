@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -60,7 +61,8 @@ func decodeFrame(body []byte) (*consensus.Write, error) {
 	return w, nil
 }
 
-func encodeSnapshot(s *consensus.Snapshot) ([]byte, error) {
+// encodeSnapshot returns the parts of a file. One of them is the state itself.
+func encodeSnapshot(s *consensus.Snapshot) ([][]byte, error) {
 	const stateField = 6
 	head, headErr := proto.Marshal(&storev1.Snapshot{
 		Term: s.Term, Index: s.Index,
@@ -71,9 +73,13 @@ func encodeSnapshot(s *consensus.Snapshot) ([]byte, error) {
 	if len(s.State) > 0 {
 		head = protowire.AppendVarint(protowire.AppendTag(head, stateField, protowire.BytesType), uint64(len(s.State)))
 	}
-	text := append(make([]byte, 0, len(head)+len(s.State)+len(tail)+checksumBytes), head...)
-	text = append(AppendInPieces(text, s.State), tail...)
-	return order.AppendUint32(text, crc32.Checksum(text, castagnoli)), err
+	var sum uint32
+	for _, part := range [][]byte{head, s.State, tail} {
+		for piece := range slices.Chunk(part, pieceBytes) {
+			sum = crc32.Update(sum, castagnoli, piece)
+		}
+	}
+	return [][]byte{head, s.State, order.AppendUint32(tail, sum)}, err
 }
 
 func decodeSnapshot(text []byte) (consensus.Snapshot, bool) {

@@ -152,3 +152,16 @@ func TestAHostIsFullExactlyWhenItsActiveCoflowsReachTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogOfOldCoflowsIsForgottenInSteps(t *testing.T) {
+	r := newCluster(t, Limits{}, 1, 1, 1)
+	for i := range 250 {
+		apply(t, r, 0, Cancel{By: Caller{Admin: true}, Coflow: apply(t, r, 0, Register{Tenant: coflow.Tenant(i % 2), Name: fmt.Sprint(i)}).ID})
+	}
+	for _, want := range []int{150, 50, 0} {
+		apply(t, r, time.Hour, Expire{MaxForgotten: 100})
+		if kept := r.Counts().Ended; kept != want || (Expire{}).Due(r, time.Hour) != (want > 0) {
+			t.Fatalf("%d are kept, and not %d", kept, want)
+		}
+	}
+}

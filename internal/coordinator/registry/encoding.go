@@ -44,7 +44,7 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 	case Use:
 		out.Kind = &storev1.Command_Use{Use: &storev1.Use{All: each(c, encodeUsed)}}
 	case Expire:
-		out.Kind = &storev1.Command_Expire{Expire: &storev1.Expire{SpareQueued: c.SpareQueued, SpareEnded: c.SpareEnded}}
+		out.Kind = &storev1.Command_Expire{Expire: &storev1.Expire{SpareQueued: c.SpareQueued, SpareEnded: c.SpareEnded, MaxForgotten: int64(c.MaxForgotten)}}
 	case Configure:
 		out.Kind = &storev1.Command_Configure{Configure: encodeConfigure(c)}
 		// A member that does not speak the new protocol must stop at the very entry that raises it.
@@ -135,7 +135,7 @@ func (d *decoder) command(in *storev1.Command) Command {
 	case *storev1.Command_Use:
 		return Use(each(kind.Use.GetAll(), decodeUsed))
 	case *storev1.Command_Expire:
-		return Expire{kind.Expire.GetSpareQueued(), kind.Expire.GetSpareEnded()}
+		return Expire{kind.Expire.GetSpareQueued(), kind.Expire.GetSpareEnded(), int(kind.Expire.GetMaxForgotten())}
 	case *storev1.Command_Configure:
 		return d.configure(kind.Configure)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc64"
 	"iter"
+	"math"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -264,6 +265,7 @@ func (c *record) busiestPort() coflow.Bytes {
 // It leaves abandoned active coflows to the planner, since only the planner knows what their flows do.
 type Expire struct {
 	SpareQueued, SpareEnded bool // The ages of these coflows may span a jump of the clock.
+	MaxForgotten            int  // 0 for no bound
 }
 
 // SparesEnded reports whether a leader that has led for some time must still keep all ended coflows. An outage may have
@@ -283,13 +285,14 @@ func (e Expire) Due(r *Registry, now coflow.Time) bool {
 
 func (e Expire) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	limits := r.setup.Enforced()
+	left := cmp.Or(e.MaxForgotten, math.MaxInt)
 	for _, t := range r.setup.Tenants {
 		a := r.tenants[t.ID]
 		for !e.SpareQueued && a.waitedTooLong(now, limits) {
 			reason := fmt.Sprintf("it was not admitted within %v: register it again under a new name", limits.QueueFor)
 			r.end(now, a.queued[0], plan.Ending{State: coflow.Failed, Reason: reason})
 		}
-		for !e.SpareEnded && a.keptLongEnough(now, limits) {
+		for ; left > 0 && !e.SpareEnded && a.keptLongEnough(now, limits); left-- {
 			r.forgetOldest(a)
 		}
 	}

@@ -108,7 +108,7 @@ func (h *jobHome) redeem(ctx context.Context, admitted *home.Coflow, r client.Re
 	if err == nil {
 		err = h.clients[h.tenant].Redeem(ctx, &apiv1.RegisterRequest{
 			Name: r.Name, Hosts: r.Hosts, IdleTimeout: durationpb.New(r.IdleTimeout), Caller: rand.Uint64(), Provisional: true,
-			ProvisionalTicket: ticket,
+			ProvisionalTicket: ticket, KeyProof: key.(trust.QuotaKey).Proof,
 		}, answer, asked)
 	}
 	h.mu.Lock()

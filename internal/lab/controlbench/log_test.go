@@ -166,6 +166,7 @@ func (w *logWriter) second() [][]byte {
 		delete(w.due, w.now/replayTick)
 		w.now += replayTick
 	}
+	w.propose(registry.Expire{})
 	entries := w.entries
 	w.entries = nil
 	return entries

@@ -388,6 +388,9 @@ type RegisterRequest struct {
 	// error ABORTED, with MissedStarts in its details. Repeat the call without it, and with the turnover that those show.
 	AskOfStarts bool   `protobuf:"varint,11,opt,name=ask_of_starts,json=askOfStarts,proto3" json:"ask_of_starts,omitempty"`
 	Turnover    uint32 `protobuf:"varint,12,opt,name=turnover,proto3" json:"turnover,omitempty"`
+	// For agents only. It proves that the caller has the key of provisional_ticket. The leader then need not check that ticket's
+	// signature, and may answer with the same ticket.
+	KeyProof []byte `protobuf:"bytes,13,opt,name=key_proof,json=keyProof,proto3" json:"key_proof,omitempty"`
 	// The name of what recurs, such as "daily-etl/stage-3", within the tenant. Optional. A job whose last runs were all large
 	// has its coflows demoted sooner, which lets others finish first. It promises nothing about this run.
 	Job           string `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
@@ -507,6 +510,13 @@ func (x *RegisterRequest) GetTurnover() uint32 {
 		return x.Turnover
 	}
 	return 0
+}
+
+func (x *RegisterRequest) GetKeyProof() []byte {
+	if x != nil {
+		return x.KeyProof
+	}
+	return nil
 }
 
 func (x *RegisterRequest) GetJob() string {
@@ -2172,7 +2182,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\xa8\x03\n" +
+	"retryAfter\"\xc5\x03\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
@@ -2188,7 +2198,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06caller\x18\n" +
 	" \x01(\x04R\x06caller\x12\"\n" +
 	"\rask_of_starts\x18\v \x01(\bR\vaskOfStarts\x12\x1a\n" +
-	"\bturnover\x18\f \x01(\rR\bturnover\x12\x10\n" +
+	"\bturnover\x18\f \x01(\rR\bturnover\x12\x1b\n" +
+	"\tkey_proof\x18\r \x01(\fR\bkeyProof\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\tR\x03job\"C\n" +
 	"\fMissedStarts\x123\n" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.shufflefair.v1.MissedStartR\x06starts\"\\\n" +

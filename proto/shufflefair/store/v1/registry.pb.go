@@ -2030,8 +2030,9 @@ func (*Date) Descriptor() ([]byte, []int) {
 type Expire struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ages of these coflows may span a jump of the clock.
-	SpareQueued   bool `protobuf:"varint,1,opt,name=spare_queued,json=spareQueued" json:"spare_queued,omitempty"`
-	SpareEnded    bool `protobuf:"varint,2,opt,name=spare_ended,json=spareEnded" json:"spare_ended,omitempty"`
+	SpareQueued   bool  `protobuf:"varint,1,opt,name=spare_queued,json=spareQueued" json:"spare_queued,omitempty"`
+	SpareEnded    bool  `protobuf:"varint,2,opt,name=spare_ended,json=spareEnded" json:"spare_ended,omitempty"`
+	MaxForgotten  int64 `protobuf:"varint,3,opt,name=max_forgotten,json=maxForgotten" json:"max_forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2078,6 +2079,13 @@ func (x *Expire) GetSpareEnded() bool {
 		return x.SpareEnded
 	}
 	return false
+}
+
+func (x *Expire) GetMaxForgotten() int64 {
+	if x != nil {
+		return x.MaxForgotten
+	}
+	return 0
 }
 
 // Configure leaves as it is whatever it lacks.
@@ -4149,11 +4157,12 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\"\f\n" +
-	"\x04DateJ\x04\b\x01\x10\x02\"L\n" +
+	"\x04DateJ\x04\b\x01\x10\x02\"q\n" +
 	"\x06Expire\x12!\n" +
 	"\fspare_queued\x18\x01 \x01(\bR\vspareQueued\x12\x1f\n" +
 	"\vspare_ended\x18\x02 \x01(\bR\n" +
-	"spareEnded\"\xf9\x06\n" +
+	"spareEnded\x12#\n" +
+	"\rmax_forgotten\x18\x03 \x01(\x03R\fmaxForgotten\"\xf9\x06\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
