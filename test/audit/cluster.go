@@ -159,6 +159,9 @@ func (c *cluster) start(n *node, flags ...string) {
 	}
 	ownMemory := []string{"unshare", "--mount", "sh", "-ec", `mount --bind $0 /dev/shm; exec "$@"`, n.memory()}
 	args := n.inside(slices.Concat(ownMemory, []string{c.bin, n.role, "--config", n.dir + "/shufflefair.toml"}, flags)...)
+	if c.Plan.BusyCores { // The systemd units start both daemons so.
+		args = append([]string{"nice", "-n", "-10"}, args...)
+	}
 	log := must(os.OpenFile(c.state+"/"+n.name+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
 	cmd, exited, meant := exec.Command(args[0], args[1:]...), make(chan struct{}), new(atomic.Bool)

@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/ops/metrics"
+	"github.com/shufflefair/shufflefair/internal/sys/priority"
 )
 
 func init() { register("", newCoordinatorCommand) }
@@ -48,6 +49,7 @@ are changed live.`,
 		if err != nil {
 			return badInput(err)
 		}
+		_ = priority.WakeFirst() // It only helps, on a machine whose cores are busy.
 		measures := metrics.NewCoordinator(&options)
 		c, err := coordinator.Start(node, options)
 		if err != nil {

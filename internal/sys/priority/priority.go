@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"runtime/pprof"
 	"sync"
 	"syscall"
 	"time"
@@ -71,18 +72,20 @@ const period = 100 * time.Millisecond
 
 func govern(ctx context.Context, b budget) {
 	defer setClass(ordinary)
-	current := realTime
+	current, moved := realTime, 0
 	for at, used := time.Now(), processorTime(); clock.Pause(ctx, period); {
 		now, total := time.Now(), processorTime()
 		wanted := b.spend(total-used, now.Sub(at))
 		at, used = now, total
-		if wanted == current || setClass(wanted) != nil { // The next period tries again.
+		// A thread that the monitor has started takes after it.
+		threads := pprof.Lookup("threadcreate").Count()
+		if wanted == current && threads == moved || setClass(wanted) != nil { // The next period tries again.
 			continue
 		}
-		current = wanted
-		if current == ordinary {
+		if wanted == ordinary && current != ordinary {
 			update(func(s *Status) { s.Demotions++ })
 		}
+		current, moved = wanted, threads
 	}
 }
 
