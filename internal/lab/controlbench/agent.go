@@ -1,7 +1,6 @@
 package controlbench
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -226,11 +225,11 @@ func (a *agent) queueAck(now coflow.Time, u *hostCoflow, ack wire.Acked) {
 	}
 }
 
-func (a *agent) send() {
+// send makes the report that is due. The jitter is between 0 and 1.
+func (a *agent) send(now coflow.Time, jitter float64, to func(*wire.Report)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := &a.report
-	now := clock.Now()
 	if a.worker.isDark(r.Host, now) {
 		a.nextReport.Store(int64(coflow.Never))
 		return
@@ -241,7 +240,7 @@ func (a *agent) send() {
 	} else if a.leaseEnds != 0 && now < coflow.Time(a.worker.origin.Load()) {
 		a.worker.result.LagAtStart.Add(now - due)
 	}
-	counts, beat := a.pace.Report(now, rand.Float64())
+	counts, beat := a.pace.Report(now, jitter)
 	if r.Full {
 		a.senderAcks = nil
 		a.fullAt = now
@@ -305,7 +304,7 @@ func (a *agent) send() {
 	r.SentAt = now
 	r.Floor = now >= a.leaseEnds
 	r.Ports = [2]wire.PortTotals{{Granted: moved, Moved: moved}, {Granted: moved, Moved: moved}}
-	a.link.Report(r)
+	to(r)
 	r.Full = false
 	r.Coflows = r.Coflows[:0]
 	r.Acks = r.Acks[:0]
@@ -329,10 +328,9 @@ func (a *agent) resync(now coflow.Time) {
 	a.reportBy(now)
 }
 
-func (a *agent) takeLease(l *wire.Lease) {
+func (a *agent) takeLease(now coflow.Time, l *wire.Lease) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	now := clock.Now()
 	last := a.report.Lease
 	if l.IsRenewal() {
 		a.renewedAt = max(a.renewedAt, l.Renews)

@@ -211,7 +211,7 @@ func (c *worker) startAgents(ctx context.Context, file *config.Cluster) error {
 		a.sharedAt = clock.Now() - rand.N(time.Second)
 		a.link = control.NewClient(control.ClientConfig{
 			Host: h.Number, Members: members, TLS: nodes[i].CoordinatorTLS(""), Address: h.Address, Directory: directory,
-			OnLeader: a.leaderChanged, OnLease: a.takeLease,
+			OnLeader: a.leaderChanged, OnLease: func(l *wire.Lease) { a.takeLease(clock.Now(), l) },
 			OnDirectory: func(d wire.Directory) {
 				select {
 				case fetched <- d:
@@ -265,7 +265,7 @@ func drive(agents []*agent) {
 		now := clock.Now()
 		for _, a := range agents {
 			if coflow.Time(a.nextReport.Load()) <= now {
-				a.send()
+				a.send(clock.Now(), rand.Float64(), a.link.Report)
 			}
 		}
 		time.Sleep(time.Millisecond - (clock.Now() - now))
