@@ -38,7 +38,7 @@ func (t *term) checkpoint() {
 			continue
 		}
 		full := !caughtUp
-		t.post(func(p *plan.Planner, now coflow.Time) {
+		t.inbox.post(func(p *plan.Planner, now coflow.Time) {
 			if !full {
 				taken <- taking{p.Checkpoint(), true}
 				return

@@ -57,9 +57,9 @@ func (e *plannerLoad) planned(took time.Duration) {
 	e.plans++
 }
 
-func (e *plannerLoad) countBatch(reports []*wire.Report, more bool) {
-	for _, r := range reports {
-		e.rows += plan.Rows(r)
+func (e *plannerLoad) countBatch(reports []*plan.Bundle, more bool) {
+	for _, b := range reports {
+		e.rows += b.Rows()
 	}
 	e.batches++
 	if more {
@@ -120,7 +120,7 @@ func spread(threads, parts int, do func(part int)) {
 func (t *term) adjustBackoff() {
 	var warned time.Time
 	for clock.Pause(t.ctx, loadPeriod) {
-		t.post(func(p *plan.Planner, _ coflow.Time) {
+		t.inbox.post(func(p *plan.Planner, _ coflow.Time) {
 			t.deferReports.Store(t.load.leftOver > 0 || float64(t.load.rows) > deferAboveRows*loadPeriod.Seconds())
 			t.counts.plannerBusy.Add(int64(t.load.busy))
 			backoff := t.load.nextBackoff()

@@ -49,14 +49,11 @@ type term struct {
 
 	planning sync.Mutex
 	planner  *plan.Planner // nil once the term is over
-	spare    []plannerTask
 	load     plannerLoad
 	endings  chan struct{} // holds a token for each proposal in flight
 
-	// The registry leaves tasks in the inbox rather than wait for a plan to finish. Whoever takes the planner runs them
-	// before any report, so a coflow is always admitted before a report that names it.
-	inboxLock   sync.Mutex
-	inbox       []plannerTask
+	// Whoever takes the planner empties the inbox before any report, so a coflow is always admitted before a report that names it.
+	inbox       inbox
 	wakePlanner chan struct{} // has the planner's goroutine take the inbox and the backlog
 
 	backlogLock sync.Mutex
@@ -87,9 +84,6 @@ type term struct {
 	joins        turns      // by token, for configuring
 	moved        sync.Map   // coflow.Host to the address that its agent has announced, until that is saved
 }
-
-// A plannerTask runs under the planner's lock.
-type plannerTask func(*plan.Planner, coflow.Time)
 
 // lead runs one term, and returns when the term has ended.
 func (c *Coordinator) lead(ctx context.Context, number uint64) {
@@ -129,6 +123,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	})
 	t.countsSaved = make(chan struct{})
 	t.planner = plan.New(clock.Now(), config)
+	t.backlog.Shards = t.planner.Shards()
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
 	t.deferReports.Store(t.load.backoff > 0)
 	c.state.observe(t)
@@ -172,22 +167,22 @@ func (t *term) propose(ctx context.Context, command registry.Command) (registry.
 func (t *term) Configure(c plan.Cluster) {
 	t.recorder.follow(c.Observes())
 	t.noteTurnover()
-	t.post(func(p *plan.Planner, now coflow.Time) { p.Configure(now, c) })
+	t.inbox.post(func(p *plan.Planner, now coflow.Time) { p.Configure(now, c) })
 }
 
 func (t *term) Started(s plan.Start) {
 	t.noteTurnover()
-	t.post(func(p *plan.Planner, _ coflow.Time) { p.Started(s) })
+	t.inbox.post(func(p *plan.Planner, _ coflow.Time) { p.Started(s) })
 }
 
 func (t *term) Admit(a plan.Admission) {
-	t.post(func(p *plan.Planner, now coflow.Time) { p.Admit(now, a) })
+	t.inbox.change(plan.Change{Kind: plan.Admit, Coflow: a.Ticket.Coflow, Admission: a})
 	t.noteChange(a.Ticket.Coflow)
 }
 
 func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 	t.recorder.recordSeal(id, s)
-	t.post(func(p *plan.Planner, now coflow.Time) { p.Seal(now, id, s) })
+	t.inbox.change(plan.Change{Kind: plan.Seal, Coflow: id, Seal: s})
 	if !t.deferReports.Load() {
 		clock.Wake(t.wakePlanner) // The coflow's flows may all be acknowledged already.
 	}
@@ -195,10 +190,7 @@ func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 
 func (t *term) End(id coflow.ID, s coflow.State) {
 	t.noteChange(id)
-	t.post(func(p *plan.Planner, _ coflow.Time) {
-		t.monitoring.noteEnd(id, p.NetworkTime(id))
-		p.End(id, s)
-	})
+	t.inbox.change(plan.Change{Kind: plan.End, Coflow: id, State: s})
 	t.counts.ended[s].Add(1)
 }
 
@@ -223,23 +215,16 @@ func (t *term) Applied() {
 	}
 }
 
-// post leaves a task for whoever next takes the planner. It wakes nobody.
-func (t *term) post(n plannerTask) {
-	t.inboxLock.Lock()
-	defer t.inboxLock.Unlock()
-	t.inbox = append(t.inbox, n)
-}
-
-// withPlanner takes the planner's lock, runs the inbox's tasks, and passes on one batch of reports. It then calls use,
+// withPlanner takes the planner's lock, empties the inbox, and passes on one batch of reports. It then calls use,
 // unless that is nil, and proposes any endings that the planner has found.
 func (t *term) withPlanner(use plannerTask) {
 	t.planning.Lock()
 	defer t.planning.Unlock()
-	t.runPlanner(use)
+	t.runPlanner(use, false)
 }
 
 // runPlanner is withPlanner for a caller that holds the lock.
-func (t *term) runPlanner(use plannerTask) {
+func (t *term) runPlanner(use plannerTask, beforePlan bool) {
 	if t.planner == nil {
 		return
 	}
@@ -250,19 +235,13 @@ func (t *term) runPlanner(use plannerTask) {
 	if more {
 		clock.Wake(t.wakePlanner)
 	}
-	t.inboxLock.Lock()
-	in := t.inbox
-	t.inbox = t.spare
-	t.inboxLock.Unlock()
 	now := clock.Now()
-	for _, n := range in {
-		n(t.planner, now)
-	}
-	t.planner.Hear(now, reports...)
+	changes := t.inbox.deliver(
+		func(earlier []plan.Change) { t.take(now, plan.Turn{Changes: earlier}) },
+		func(task plannerTask) { task(t.planner, now) })
+	t.take(now, plan.Turn{Changes: changes, Reports: reports, BeforePlan: beforePlan})
 	heard := clock.Now()
 	t.planner.Inquire(heard, t.leaseSender(heard))
-	clear(in)
-	t.spare = in[:0]
 	t.proposeStarts()
 	t.proposeEndings()
 	if use != nil {
@@ -271,6 +250,15 @@ func (t *term) runPlanner(use plannerTask) {
 		t.proposeEndings()
 	}
 	t.load.busy += clock.Now() - now
+}
+
+func (t *term) take(now coflow.Time, turn plan.Turn) {
+	t.planner.Take(now, turn)
+	for i := range turn.Changes {
+		if c := &turn.Changes[i]; c.Kind == plan.End {
+			t.monitoring.noteEnd(c.Coflow, c.Spent)
+		}
+	}
 }
 
 // proposeStarts does not retry, because the planner repeats a start that the log has not recorded.
@@ -327,7 +315,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	switch {
 	case t.deferReports.Load():
 	case t.planning.TryLock(): // Reading the reports here spares an acknowledgement a wake-up.
-		t.runPlanner(nil)
+		t.runPlanner(nil, false)
 		t.planning.Unlock()
 	default:
 		clock.Wake(t.wakePlanner)
@@ -351,13 +339,15 @@ func (t *term) plan() {
 	for {
 		select {
 		case <-tick.C:
-			t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+			t.planning.Lock()
+			t.runPlanner(func(p *plan.Planner, now coflow.Time) {
 				p.Plan(now, t.leaseSender(now))
 				took := clock.Now() - now
 				tick.Reset(max(t.planPeriod()-took, min(2*took, maxPlanPause))) // Slow plans must leave time for reports.
 				t.load.planned(took)
 				t.options.Timed(Planning, took)
-			})
+			}, true)
+			t.planning.Unlock()
 		case <-t.wakePlanner:
 			t.withPlanner(nil)
 		case <-t.ctx.Done():

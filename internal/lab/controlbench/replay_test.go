@@ -54,14 +54,13 @@ func BenchmarkPlanner(b *testing.B) {
 type stage int
 
 const (
-	changes stage = iota
-	reports
+	turns stage = iota
 	plans
 	checkpoints
 	stages
 )
 
-func (s stage) String() string { return [...]string{"changes", "reports", "plans", "checkpoints"}[s] }
+func (s stage) String() string { return [...]string{"turns", "plans", "checkpoints"}[s] }
 
 // A cost has the time of some work on one thread, and its critical path: the time with a thread for each shard.
 type cost struct{ work, path time.Duration }
@@ -98,7 +97,7 @@ type replay struct {
 	origin    coflow.Time // of the measured window
 	nextSave  coflow.Time
 	lastID    coflow.ID
-	committed []func()
+	committed []plan.Change
 	backlog   plan.Backlog
 	decoded   [24]wire.Report // as many as a reader takes in a round
 	spent     spending
@@ -117,6 +116,7 @@ func newReplay(b *testing.B, hosts int) *replay {
 	const tenants = 400
 	r := &replay{now: longLife, nextSave: longLife, origin: coflow.Never, backlog: plan.Backlog{Hosts: hosts}}
 	r.planner = plan.New(r.now, plan.Config{Term: 1, Hosts: hosts, Spread: r.spread, StateOf: func(coflow.ID) coflow.State { return coflow.Complete }})
+	r.backlog.Shards = r.planner.Shards()
 	cluster := plan.Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}, Weights: map[coflow.Tenant]float64{}}
 	for t := range coflow.Tenant(tenants) {
 		cluster.Weights[t] = 1
@@ -166,7 +166,7 @@ func (r *replay) register(w *replayWorker, s shuffle) {
 	}
 	a.Ticket.Width = uint32(len(a.Hosts))
 	seal := coflow.Seal{Flows: coflow.FirstFlows(len(s.Flows))}
-	r.committed = append(r.committed, func() { r.planner.Admit(r.now, a) }, func() { r.planner.Seal(r.now, a.Ticket.Coflow, seal) })
+	r.committed = append(r.committed, plan.Change{Kind: plan.Admit, Coflow: r.lastID, Admission: a}, plan.Change{Kind: plan.Seal, Coflow: r.lastID, Seal: seal})
 	w.started[r.lastID] = s
 }
 
@@ -237,17 +237,11 @@ func (r *replay) readReports() {
 
 func (r *replay) turn() {
 	p := r.planner
-	r.time(changes, func() {
-		for _, change := range r.committed {
-			change()
-		}
-		r.committed = nil
-	})
-	r.time(reports, func() {
-		for more := true; more; {
-			var some []*wire.Report
-			some, more = r.backlog.Next()
-			p.Hear(r.now, some...)
+	r.time(turns, func() {
+		for more := true; more; r.committed = r.committed[:0] {
+			turn := plan.Turn{Changes: r.committed, BeforePlan: true}
+			turn.Reports, more = r.backlog.Next()
+			p.Take(r.now, turn)
 		}
 	})
 	r.time(plans, func() {
@@ -267,7 +261,7 @@ func (r *replay) turn() {
 	}
 	for _, e := range p.Endings() {
 		r.spent.ends++
-		r.committed = append(r.committed, func() { p.NetworkTime(e.Coflow); p.End(e.Coflow, e.State) })
+		r.committed = append(r.committed, plan.Change{Kind: plan.End, Coflow: e.Coflow, State: e.State})
 	}
 }
 

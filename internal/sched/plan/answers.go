@@ -62,7 +62,7 @@ func (c *activeCoflow) askHosts(now coflow.Time) {
 		askNew(id, entrance)
 	}
 	if c.seal.Tunnels && len(c.seal.Hosts) == 0 {
-		p.polledAt = now + 1 // Prompting all hosts would take two messages each, so only their next heartbeats are answered.
+		c.shard.polledAt = now + 1 // Prompting all hosts would take two messages each, so only their next heartbeats are answered.
 		for _, h := range p.sortedHosts {
 			askNew(h.id, bystander)
 		}
@@ -127,9 +127,9 @@ func (c *activeCoflow) applyTally(t hostTally) {
 }
 
 // noteRefusedMoves lets a bad ticket cast doubt only on its own tenant's coflow.
-func (p *Planner) noteRefusedMoves(r *wire.Report) {
+func (s *coflowShard) noteRefusedMoves(r *wire.Report) {
 	for _, move := range r.RefusedMoves {
-		if c := p.activeCoflow(move.Coflow); c != nil && c.ticket.Tenant == move.Tenant && p.hosts[r.Host] != nil {
+		if c := s.coflows.find(move.Coflow); c != nil && c.ticket.Tenant == move.Tenant && s.planner.hosts[r.Host] != nil {
 			doubt := coflow.Tally{Outcome: coflow.InDoubt, Cause: "its agent refused to move a pooled connection there, since it could not verify the ticket"}
 			c.applyTally(hostTally{wire.CoflowTally{Tally: doubt}, r.Host})
 		}
@@ -242,9 +242,17 @@ func (p *Planner) takeLastAnswers() {
 	}
 }
 
-func (p *Planner) isFromNewAgent(r *wire.Report) bool {
-	h := p.hosts[r.Host]
-	return h != nil && h.inContact && r.Incarnation != h.incarnation
+func (p *Planner) hasInquiries() bool {
+	return slices.ContainsFunc(p.coflowShards, func(s *coflowShard) bool { return len(s.inquiring) > 0 })
+}
+
+func (p *Planner) hasNewAgent(b *Bundle) bool {
+	for i, id := range b.hosts {
+		if h := p.hosts[id]; h != nil && h.inContact && b.reports[i].Incarnation != h.incarnation {
+			return true
+		}
+	}
+	return false
 }
 
 // judge ends a sealed coflow, unless it must wait.

@@ -15,12 +15,14 @@ func TestABacklogKeepsItsOrderAndSharesNothingWithItsReader(t *testing.T) {
 		next    uint64
 	)
 	for seq := range uint64(100) {
-		r = wire.Report{Seq: seq, Coflows: append(r.Coflows[:0], wire.HostCoflow{Coflow: coflow.ID(seq)})}
+		r = wire.Report{Seq: seq, Coflows: append(r.Coflows[:0], wire.HostCoflow{Coflow: coflow.ID(seq)}), Crossings: r.Crossings[:0]}
+		r.Crossings = append(r.Crossings, wire.Crossing{Tenant: coflow.Tenant(seq)})
 		backlog.Add(backlog.Spare().Set(&r))
 		if seq%7 == 1 {
 			taken, _ := backlog.Next()
-			for _, got := range taken {
-				if got.Seq != next || got.Coflows[0].Coflow != coflow.ID(next) {
+			for _, b := range taken {
+				got, rows := b.reports[0], b.coflows.of(int(next%shards))
+				if got.Seq != next || rows[0].value.Coflow != coflow.ID(next) || got.Crossings[0].Tenant != coflow.Tenant(next) {
 					t.Fatalf("report %d came out as %+v", next, got)
 				}
 				next++

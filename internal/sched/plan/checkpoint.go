@@ -130,50 +130,51 @@ func (p *Planner) checkpoint(shardsToSave int) []Progress {
 		p.checkpoints++
 		inTurn[p.checkpoints%shards] = true
 	}
-	parts := len(p.coflowShards)
-	unsaved := make([][]unsavedCoflow, parts)
-	p.runShards(len(p.active)*shardsToSave/shards, func(shard int) { unsaved[shard] = p.coflowShards[shard].takeUnsaved(inTurn[shard%shards]) })
-	all := slices.Concat(unsaved...)
-	slices.SortFunc(all, func(a, b unsavedCoflow) int { return cmp.Compare(a.id, b.id) })
-	final := p.saveFinalCounts(inTurn)
-	saved := make([]Progress, len(all), len(all)+len(final))
-	p.runShards(len(all)*rowsPerSave, func(shard int) {
-		for i := len(all) * shard / parts; i < len(all)*(shard+1)/parts; i++ {
-			saved[i] = all[i].coflow.save()
+	facts := p.countFacts()
+	p.runShards(len(p.active)*shardsToSave/shards, func(shard int) {
+		s := p.coflowShards[shard]
+		s.listUnsaved(inTurn[shard%shards])
+		if inTurn[shard%shards] || len(s.finalCounts.all) <= manyFinalCounts {
+			s.reviewFinalCounts(facts, facts.room[shard])
 		}
 	})
-	for _, count := range final {
-		saved = append(saved, Progress{Coflow: count.coflow, WithSums: count.saved, Exact: count.exact})
+	var active []*activeCoflow
+	var final []*finalCount
+	for _, s := range p.coflowShards {
+		active, final = append(active, s.unsaved...), append(final, s.finalCounts.changed...)
+		s.unsaved, s.finalCounts.changed = emptied(s.unsaved), emptied(s.finalCounts.changed)
 	}
+	saved, parts := make([]Progress, len(active)+len(final)), len(p.coflowShards)
+	p.runShards(len(active)*rowsPerSave, func(part int) { // Only a few shards have their turns, so all threads share their coflows.
+		for i := len(active) * part / parts; i < len(active)*(part+1)/parts; i++ {
+			active[i].save(&saved[i])
+		}
+		for i := len(final) * part / parts; i < len(final)*(part+1)/parts; i++ {
+			saved[len(active)+i] = Progress{Coflow: final[i].coflow, WithSums: final[i].saved, Exact: final[i].exact}
+		}
+	})
 	return saved
 }
 
-// An unsavedCoflow can be sorted without a look at the coflow.
-type unsavedCoflow struct {
-	id     coflow.ID
-	coflow *activeCoflow
-}
-
-// takeUnsaved returns the coflows that the checkpoint is to have. Out of turn those are only the urgent ones.
-func (s *coflowShard) takeUnsaved(inTurn bool) (taken []unsavedCoflow) {
-	take := func(id coflow.ID, c *activeCoflow) {
+// listUnsaved lists the coflows that the checkpoint is to have. Out of turn those are only the urgent ones.
+func (s *coflowShard) listUnsaved(inTurn bool) {
+	take := func(c *activeCoflow) {
 		if c.unsaved {
 			c.unsaved = false
-			taken = append(taken, unsavedCoflow{id, c})
+			s.unsaved = append(s.unsaved, c)
 		}
 	}
 	if inTurn {
-		for id, c := range s.coflows {
-			take(id, c)
+		for c := range s.coflows.all {
+			take(c)
 		}
 	}
 	for _, c := range s.urgentSaves {
 		if c.maySaveUrgently() {
-			take(c.ticket.Coflow, c)
+			take(c)
 		}
 	}
 	s.urgentSaves = emptied(s.urgentSaves)
-	return taken
 }
 
 // saveUrgently asks for a place in the next checkpoint.
@@ -188,19 +189,11 @@ func (c *activeCoflow) maySaveUrgently() bool {
 	return c.ending == nil && !c.ended.Ended() && c.acked <= maxUrgentRows && len(c.marks.unsaved) <= maxUrgentRows
 }
 
-// save returns what has changed since the coflow was last saved.
-func (c *activeCoflow) save() Progress {
-	changed := Progress{
-		Coflow:  c.ticket.Coflow,
-		Busiest: c.busiest,
-		Width:   uint32(len(c.hosts.entries)),
-		Acked:   coflow.SetOf(c.newAcks),
-		Retries: c.retries.save(),
-		Tallies: c.evidence.Save(),
-		Idle:    c.savedIdleness,
-	}
-	c.marks.save(&changed)
-	c.settled.Acked = uniteLike(c.marks.folded, c.settled.Acked, changed.Acked)
+// save fills a blank Progress with what has changed since the coflow was last saved.
+func (c *activeCoflow) save(to *Progress) {
+	to.Coflow, to.Busiest, to.Width, to.Idle = c.ticket.Coflow, c.busiest, uint32(len(c.hosts.entries)), c.savedIdleness
+	to.Acked, to.Retries, to.Tallies = coflow.SetOf(c.newAcks), c.retries.save(), c.evidence.Save()
+	c.marks.save(to)
+	c.savedAcks = uniteLike(c.marks.folded, c.savedAcks, to.Acked)
 	c.newAcks = nil
-	return changed
 }

@@ -22,11 +22,14 @@ const (
 // A coflowShard holds a share of the active coflows. In its turn it writes only to itself and to those coflows.
 type coflowShard struct {
 	planner *Planner
-	coflows map[coflow.ID]*activeCoflow
+	coflows coflowTable
 	early   map[coflow.ID]*earlyReports
 
 	finalCounts finalCounts
-	toResync    []coflow.Host // See checkSubtotal.
+	toResync    []coflow.Host         // See resyncHosts.
+	polledAt    coflow.Time           // for Planner.polledAt
+	memory      map[coflow.Tenant]int // as of the last housekeeping; see limitMemory
+	changes     []*Change             // for this turn
 
 	// The next Plan deals with these coflows.
 	toScore, sealed, ended []*activeCoflow
@@ -35,9 +38,11 @@ type coflowShard struct {
 	// urgentSaves go into the next checkpoint, whichever shard's turn that is.
 	urgentSaves []*activeCoflow
 
-	rows       []row        // scratch
-	acks       []wire.Acked // scratch
-	updates    [][]update   // by host shard
+	rows       []row           // scratch
+	acks       []*wire.Acked   // scratch
+	marks      []*wire.Mark    // scratch
+	unsaved    []*activeCoflow // scratch
+	updates    [][]update      // by host shard
 	endings    []Ending
 	recentEnds [2]map[coflow.ID]coflow.State // two generations, the newer first
 	prefetched int                           // the sum of the reads in prefetch, so that the compiler keeps them
@@ -67,7 +72,7 @@ type activeCoflow struct {
 	ticket      coflow.Ticket
 	weight      float64 // of its tenant
 	admittedAt  coflow.Time
-	statedHosts []coflow.Host
+	statedHosts int
 	expected    coflow.Bytes // See Admission.
 	mostPorts   int          // that have had backlogged flows at once
 	index       int          // in Planner.active

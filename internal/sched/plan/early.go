@@ -129,7 +129,9 @@ func (c *activeCoflow) applyEarlyReports(now coflow.Time) {
 	for _, hostID := range slices.Sorted(maps.Keys(early.rows)) {
 		if r := early.rows[hostID]; r.session == r.host.session {
 			c.applyRow(now, &r)
-			r.host.synced = r.host.synced && !early.overflow
+			if early.overflow {
+				c.shard.toResync = append(c.shard.toResync, hostID)
+			}
 		}
 	}
 	for _, tally := range early.tallies {

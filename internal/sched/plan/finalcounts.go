@@ -29,9 +29,10 @@ type finalCount struct {
 
 // finalCounts are those of one coflow shard.
 type finalCounts struct {
-	byID   map[coflow.ID]*finalCount
-	all    []*finalCount // the oldest first
-	memory int           // that they took when they were last saved
+	byID    map[coflow.ID]*finalCount
+	all     []*finalCount // the oldest first
+	changed []*finalCount // for the checkpoint that is being made
+	memory  int           // that they took when they were last saved
 }
 
 // add takes a coflow whose end is durable. The next Plan gives it a time.
@@ -61,7 +62,7 @@ func (f *finalCounts) announce(now coflow.Time, id coflow.ID) {
 
 // marksOf returns those of an active coflow, or of one whose final count may rise, or else nil.
 func (s *coflowShard) marksOf(id coflow.ID) *marks {
-	if c := s.coflows[id]; c != nil {
+	if c := s.coflows.find(id); c != nil {
 		return &c.marks
 	}
 	if count := s.finalCounts.byID[id]; count != nil {
@@ -71,9 +72,9 @@ func (s *coflowShard) marksOf(id coflow.ID) *marks {
 }
 
 // noteUncounted takes a host's word that it has stopped counting some coflows while their bytes still moved.
-func (p *Planner) noteUncounted(ids []coflow.ID) {
+func (s *coflowShard) noteUncounted(ids []coflow.ID) {
 	for _, id := range ids {
-		if m := p.coflowShardOf(id).marksOf(id); m != nil {
+		if m := s.marksOf(id); m != nil {
 			m.lacking = true
 		}
 	}
@@ -99,37 +100,42 @@ func (p *Planner) hasUntoldCounts(tenant coflow.Tenant) bool {
 // manyFinalCounts in one shard take so long to go through that they wait for the shard's turn, as active coflows do.
 const manyFinalCounts = 256
 
-// saveFinalCounts returns the counts that have risen or become exact, and forgets those that will not change again.
-func (p *Planner) saveFinalCounts(inTurn [shards]bool) (changed []*finalCount) {
-	heardSince, turnover := p.allHeardSince(), p.lastTurnover()
-	room := p.config.tenantMemory // for all tenants together
-	for _, s := range p.coflowShards {
+// countFacts are what the shards must know of the whole cluster to review their final counts.
+type countFacts struct {
+	heardSince coflow.Time
+	turnover   Turnover
+	room       [maxShards]int // All tenants' final counts together may take tenantMemory. This is what the shards before each leave.
+}
+
+func (p *Planner) countFacts() *countFacts {
+	facts := &countFacts{heardSince: p.allHeardSince(), turnover: p.lastTurnover()}
+	room := p.config.tenantMemory
+	for shard, s := range p.coflowShards {
+		facts.room[shard] = room
 		room -= s.finalCounts.memory
 	}
-	for shard, s := range p.coflowShards {
-		if !inTurn[shard%shards] && len(s.finalCounts.all) > manyFinalCounts {
-			continue
+	return facts
+}
+
+// reviewFinalCounts lists the counts that have risen or become exact, and forgets those that will not change again.
+func (s *coflowShard) reviewFinalCounts(facts *countFacts, room int) {
+	p, f := s.planner, &s.finalCounts
+	f.memory = 0
+	f.all = slices.DeleteFunc(f.all, func(c *finalCount) bool {
+		size := c.marks.memory() + c.marks.folding*markSize // Nothing is folded after the end.
+		givenUp := p.plannedAt-c.endedAt >= finalCountPatience || size > max(room-f.memory, smallCoflow)
+		if !givenUp {
+			f.memory += size
 		}
-		room += s.finalCounts.memory
-		s.finalCounts.memory = 0
-		s.finalCounts.all = slices.DeleteFunc(s.finalCounts.all, func(c *finalCount) bool {
-			size := c.marks.memory() + c.marks.folding*markSize // Nothing is folded after the end.
-			givenUp := p.plannedAt-c.endedAt >= finalCountPatience || size > max(room, smallCoflow)
-			if !givenUp {
-				room -= size
-				s.finalCounts.memory += size
-			}
-			allTold := heardSince > c.lastRowAt && !p.hasUntoldCounts(c.tenant)
-			exact := allTold && !givenUp && !c.marks.lacking && turnover <= c.birth // What a former agent had yet to tell is lost.
-			if service := c.marks.withSums(); service > c.saved || exact {
-				c.saved, c.exact = service, exact
-				changed = append(changed, c)
-			}
-			if allTold || givenUp {
-				delete(s.finalCounts.byID, c.coflow)
-			}
-			return allTold || givenUp
-		})
-	}
-	return changed
+		allTold := facts.heardSince > c.lastRowAt && !p.hasUntoldCounts(c.tenant)
+		exact := allTold && !givenUp && !c.marks.lacking && facts.turnover <= c.birth // What a former agent had yet to tell is lost.
+		if service := c.marks.withSums(); service > c.saved || exact {
+			c.saved, c.exact = service, exact
+			f.changed = append(f.changed, c)
+		}
+		if allTold || givenUp {
+			delete(f.byID, c.coflow)
+		}
+		return allTold || givenUp
+	})
 }

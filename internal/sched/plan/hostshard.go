@@ -99,8 +99,6 @@ type update struct {
 // and to those hosts.
 type hostShard struct {
 	planner      *Planner
-	reports      []*wire.Report               // to be dispatched in its next turn
-	batches      []batch                      // by coflow shard
 	lostHosts    bool                         // A session has ended since the last sweep.
 	withMoreAcks map[coflow.Tenant]int        // how many of its hosts have each tenant in moreAcks
 	shares       map[coflow.Tenant]wire.Share // what its hosts have gained since TakeShares

@@ -36,11 +36,10 @@ type lifecycle struct {
 	idle      time.Duration // See Admission.
 	inherited bool          // See Admission.
 
-	// settled has the acknowledgements that are in checkpoints.
-	settled Progress
-	newAcks []coflow.FlowID // the flows that have been acknowledged since the last checkpoint
+	savedAcks coflow.FlowSet  // the acknowledgements that are in checkpoints
+	newAcks   []coflow.FlowID // the flows that have been acknowledged since the last checkpoint
 
-	acked        uint64 // how many flows are in settled and newAcks together
+	acked        uint64 // how many flows are in savedAcks and newAcks together
 	unsized      uint64 // how many of those only a checkpoint has named
 	awaitedFlows uint64 // how many of the seal's flows nobody has acknowledged
 	receivers    receivers
@@ -56,12 +55,7 @@ type lifecycle struct {
 	ending          *Ending      // set once the end has been found, though it may not be durable yet
 }
 
-// Seal tells the planner which flows complete a coflow. A second call can only change what the job accepts or vouches for.
-func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
-	c := p.activeCoflow(id)
-	if c == nil {
-		return
-	}
+func (c *activeCoflow) takeSeal(now coflow.Time, s coflow.Seal) {
 	if c.revived { // The lost history may have had other callers, so none is known to be a host's only one.
 		s.Vouched = nil
 	}
@@ -76,7 +70,7 @@ func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
 		c.activeAt = now
 	}
 	c.retries.restrictTo(s.Flows)
-	acked := c.settled.Acked.Union(coflow.SetOf(c.newAcks))
+	acked := c.savedAcks.Union(coflow.SetOf(c.newAcks))
 	c.awaitedFlows = acked.Union(s.Flows).Len() - acked.Len()
 	c.askHosts(now)
 	c.judgeStreams(now)
@@ -144,7 +138,7 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 		}
 		return
 	}
-	if c.settled.Acked.Has(ack.Flow) {
+	if c.savedAcks.Has(ack.Flow) {
 		c.unsized--
 		return
 	}
@@ -218,7 +212,13 @@ func (p *Planner) keepHouse(now coflow.Time) {
 		p.proposeStartAgain(h)
 	}
 	p.sweepLostHosts(now)
-	for _, c := range p.active {
+	p.runShards(len(p.active)*rowsPerCoflow, func(shard int) { p.coflowShards[shard].keepHouse(now) })
+	p.limitMemory()
+}
+
+func (s *coflowShard) keepHouse(now coflow.Time) {
+	s.memory = map[coflow.Tenant]int{}
+	for c := range s.coflows.all {
 		c.reviewCompletion()
 		if c.ending != nil {
 			c.shard.endings = append(c.shard.endings, *c.ending)
@@ -227,8 +227,10 @@ func (p *Planner) keepHouse(now coflow.Time) {
 		c.dropGoneRetries()
 		c.judge(now, false)
 		c.failIfAbandoned(now)
+		if c.takesMemory() {
+			s.memory[c.ticket.Tenant] += c.memory()
+		}
 	}
-	p.limitMemory()
 }
 
 // reviewCompletion brings a completion up to date before it is proposed again, or withdraws it if a retry has begun.

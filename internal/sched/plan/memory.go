@@ -35,20 +35,22 @@ const (
 
 // memory estimates what the coflow takes, in bytes.
 func (c *activeCoflow) memory() int {
-	return c.receivers.memory() + c.marks.memory() + len(c.settled.Acked)*rangeSize + len(c.retries.byFlow)*retrySize +
+	return c.receivers.memory() + c.marks.memory() + len(c.savedAcks)*rangeSize + len(c.retries.byFlow)*retrySize +
 		cap(c.hosts.entries)*hostSize + cap(c.questions)*questionSize + c.evidence.Len()*tallySize
 }
+
+// takesMemory reports whether the coflow counts towards the bounds.
+func (c *activeCoflow) takesMemory() bool { return c.ending == nil && c.memory() > smallCoflow }
 
 // limitMemory fails the largest coflows of the tenant that holds most, until all are within their bounds.
 func (p *Planner) limitMemory() {
 	held := map[coflow.Tenant]int{}
 	total, most := 0, 0
-	counts := func(c *activeCoflow) bool { return c.ending == nil && c.memory() > smallCoflow }
-	for _, c := range p.active {
-		if counts(c) {
-			held[c.ticket.Tenant] += c.memory()
-			total += c.memory()
-			most = max(most, held[c.ticket.Tenant])
+	for _, s := range p.coflowShards {
+		for tenant, size := range s.memory {
+			held[tenant] += size
+			total += size
+			most = max(most, held[tenant])
 		}
 	}
 	limit := p.config.tenantMemory
@@ -58,7 +60,7 @@ func (p *Planner) limitMemory() {
 	}
 	largestFirst := map[coflow.Tenant][]*activeCoflow{}
 	for _, c := range slices.SortedStableFunc(slices.Values(p.active), func(a, b *activeCoflow) int { return cmp.Compare(b.memory(), a.memory()) }) {
-		if counts(c) {
+		if c.takesMemory() {
 			largestFirst[c.ticket.Tenant] = append(largestFirst[c.ticket.Tenant], c)
 		}
 	}

@@ -22,11 +22,11 @@ const (
 
 // Work is estimated in rows, to choose a number of threads. A row is the cost of applying one line of a report.
 const (
-	rowsPerThread    = 768 // This much work takes several times as long as waking a thread.
-	rowsPerLease     = 4   // to build one lease
-	rowsPerSave      = 16  // to save one coflow
-	rowsPerCoflow    = 4   // to score one coflow, or to update its hosts
-	dispatchesPerRow = 4   // Putting a row into a batch is cheaper than applying it.
+	rowsPerThread = 768 // This much work takes several times as long as waking a thread.
+	rowsPerLease  = 4   // to build one lease
+	rowsPerSave   = 16  // to save one coflow
+	rowsPerCoflow = 4   // to score one coflow, or to update its hosts
+	rowsPerChange = 4   // to admit, seal or end one
 )
 
 // A Planner is one leader's view of the cluster. Its methods are not safe for concurrent use.
@@ -44,7 +44,7 @@ type Planner struct {
 
 	coflowShards []*coflowShard
 	hostShards   []*hostShard // as many, which is a power of two
-	dispatched   []*hostShard // those that have had reports in this call of Hear
+	heard        Bundle       // scratch for Hear
 
 	hosts       map[coflow.Host]*host
 	sortedHosts []*host // the same hosts, by number
@@ -81,12 +81,16 @@ func New(now coflow.Time, c Config) *Planner {
 	for count < maxShards && count*hostsPerShard < c.Hosts {
 		count *= 2
 	}
+	p.heard.shards = count
 	for range count {
-		p.coflowShards = append(p.coflowShards, &coflowShard{planner: p, coflows: map[coflow.ID]*activeCoflow{}, updates: make([][]update, count)})
-		p.hostShards = append(p.hostShards, &hostShard{planner: p, sessionAt: now, batches: make([]batch, count)})
+		p.coflowShards = append(p.coflowShards, &coflowShard{planner: p, coflows: newCoflowTable(), updates: make([][]update, count)})
+		p.hostShards = append(p.hostShards, &hostShard{planner: p, sessionAt: now})
 	}
 	return p
 }
+
+// Shards is the number that a Backlog must sort reports for.
+func (p *Planner) Shards() int { return len(p.coflowShards) }
 
 // shardOf returns the element that belongs to a coflow or a host, of a list that has one for each shard.
 func shardOf[T any, K coflow.ID | coflow.Host](list []T, key K) *T {
@@ -98,7 +102,9 @@ func (p *Planner) coflowShardOf(id coflow.ID) *coflowShard { return *shardOf(p.c
 func (p *Planner) hostShardOf(h coflow.Host) *hostShard { return *shardOf(p.hostShards, h) }
 
 // activeCoflow returns nil if the coflow is not active.
-func (p *Planner) activeCoflow(id coflow.ID) *activeCoflow { return p.coflowShardOf(id).coflows[id] }
+func (p *Planner) activeCoflow(id coflow.ID) *activeCoflow {
+	return p.coflowShardOf(id).coflows.find(id)
+}
 
 // runShards calls do for each shard, on as many threads as so many rows of work are worth.
 func (p *Planner) runShards(rows int, do func(shard int)) {
@@ -160,67 +166,45 @@ func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 
 func (p *Planner) weightOf(t coflow.Ticket) float64 { return cmp.Or(p.weights[t.Tenant], t.Weight) }
 
-// Admit starts to schedule a coflow.
-func (p *Planner) Admit(now coflow.Time, a Admission) {
-	id := a.Ticket.Coflow
-	shard := p.coflowShardOf(id)
-	if c := shard.coflows[id]; c != nil { // An adopted ticket has been redeemed.
-		c.turnover = max(c.turnover, a.Turnover)
-		return
-	}
+func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 	c := &activeCoflow{
-		shard:       shard,
+		shard:       s,
 		ticket:      a.Ticket,
-		weight:      p.weightOf(a.Ticket),
-		statedHosts: a.Hosts,
+		weight:      s.planner.weightOf(a.Ticket),
+		statedHosts: len(a.Hosts),
 		expected:    a.Expected,
-		index:       len(p.active),
 		admittedAt:  now,
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, proposedService: math.MaxInt64},
 	}
 	c.turnover, c.revived = a.Turnover, a.Revived
 	c.restore(now, a.Progress)
-	shard.coflows[id] = c
-	p.active = append(p.active, c)
+	s.coflows.add(a.Ticket.Coflow, c)
 	c.score(now)
 	c.applyEarlyReports(now)
+	return c
 }
 
 // restore starts a coflow from what earlier leaders have saved.
 func (c *activeCoflow) restore(now coflow.Time, saved Progress) {
-	c.settled.Merge(Progress{Acked: saved.Acked})
+	c.savedAcks = slices.Clone(saved.Acked)
 	c.retries.restore(saved.Retries)
 	c.savedIdleness = saved.Idle
 	c.activeAt -= saved.Idle.For
 	c.evidence = verdict.Restore(saved.Tallies)
 	c.marks.restore(saved)
 	c.formerService = saved.Service()
-	c.acked = c.settled.Acked.Len()
+	c.acked = c.savedAcks.Len()
 	c.unsized = c.acked
 	c.busiest = saved.BusiestPort()
 }
 
-// End forgets a coflow whose end is durable, and lets its hosts know.
-func (p *Planner) End(id coflow.ID, state coflow.State) {
-	c := p.activeCoflow(id)
-	if c == nil {
-		return
-	}
-	last := len(p.active) - 1
-	moved := p.active[last]
-	moved.index = c.index
-	p.active[c.index] = moved
-	p.active[last] = nil
-	p.active = p.active[:last]
-
+// forget takes a coflow whose end is durable.
+func (s *coflowShard) forget(c *activeCoflow, state coflow.State) {
 	c.ended = state
-	c.shard.ended = append(c.shard.ended, c)
-	delete(c.shard.coflows, id)
-	c.shard.rememberEnd(id, state)
-	c.shard.finalCounts.add(c)
-	if !state.Finished() {
-		p.closures.note(c.ticket)
-	}
+	s.ended = append(s.ended, c)
+	s.coflows.remove(c.ticket.Coflow)
+	s.rememberEnd(c.ticket.Coflow, state)
+	s.finalCounts.add(c)
 }
 
 // Plan brings the order of coflows up to date, and emits the leases that are due.

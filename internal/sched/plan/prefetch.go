@@ -16,7 +16,7 @@ func (s *coflowShard) prefetch(rows []row, coflows []*activeCoflow) {
 		sum += int(rows[i].reported.Coflow) + int(rows[i].reported.Ports[coflow.Ingress].Finished)
 	}
 	for i := range rows {
-		coflows[i] = s.coflows[rows[i].reported.Coflow]
+		coflows[i] = s.coflows.find(rows[i].reported.Coflow)
 	}
 	for _, c := range coflows {
 		if c != nil {
@@ -43,10 +43,10 @@ func (s *coflowShard) prefetch(rows []row, coflows []*activeCoflow) {
 }
 
 // prefetchMarks is like prefetch, for marks and their sinks.
-func (s *coflowShard) prefetchMarks(marks []wire.Mark, coflows []*activeCoflow) {
+func (s *coflowShard) prefetchMarks(marks []*wire.Mark, coflows []*activeCoflow) {
 	sum := 0
 	for i := range marks {
-		coflows[i] = s.coflows[marks[i].Coflow]
+		coflows[i] = s.coflows.find(marks[i].Coflow)
 	}
 	for _, c := range coflows {
 		if c != nil {
@@ -73,23 +73,25 @@ func (s *coflowShard) prefetchMarks(marks []wire.Mark, coflows []*activeCoflow) 
 }
 
 // prefetchAcks is like prefetch, for acknowledgements. Each is also a final mark.
-func (s *coflowShard) prefetchAcks(acks []wire.Acked, coflows []*activeCoflow) {
+func (s *coflowShard) prefetchAcks(acks []*wire.Acked, coflows []*activeCoflow) {
 	var sizes [prefetchRows]wire.Mark
+	var ptrs [prefetchRows]*wire.Mark
 	for i := range acks {
+		ptrs[i] = &sizes[i]
 		sizes[i].Coflow, sizes[i].Sink = acks[i].Coflow, wire.HostSink(acks[i].Receiver)
 	}
-	s.prefetchMarks(sizes[:len(acks)], coflows)
+	s.prefetchMarks(ptrs[:len(acks)], coflows)
 	sum := 0
 	for _, c := range coflows {
 		if c != nil {
-			sum += int(c.activeAt) + int(c.received) + len(c.settled.Acked) + int(c.acked) + len(c.receivers.first) + len(c.marks.newlyFolded)
+			sum += int(c.activeAt) + int(c.received) + len(c.savedAcks) + int(c.acked) + len(c.receivers.first) + len(c.marks.newlyFolded)
 		}
 	}
 	for i, c := range coflows {
 		if c == nil {
 			continue
 		}
-		sum += middleOf(c.settled.Acked) + middleOf(c.marks.folded) + middleOf(c.marks.newlyFolded)
+		sum += middleOf(c.savedAcks) + middleOf(c.marks.folded) + middleOf(c.marks.newlyFolded)
 		if block := acks[i].Flow / flowsPerBlock; block < coflow.FlowID(len(c.receivers.first)) {
 			sum += int(c.receivers.first[block].known) + int(c.receivers.first[block].hosts[acks[i].Flow%flowsPerBlock])
 		}

@@ -10,18 +10,7 @@ import (
 // A row is what one report says of one coflow, with all that the coflow's shard must know of the report.
 type row struct {
 	reported *wire.HostCoflow
-	host     *host
-	session  uint32
-	hostID   coflow.Host
-	full     bool // The report is a full one.
-}
-
-// A batch is what one host shard passes to one coflow shard.
-type batch struct {
-	rows    []row
-	marks   []wire.Mark
-	acks    []wire.Acked
-	tallies []hostTally
+	sender
 }
 
 // A hostTally is a tally, and the host for which it counts.
@@ -30,70 +19,35 @@ type hostTally struct {
 	host coflow.Host
 }
 
-// Hear takes in agents' reports. Each costs less if many come at once.
-func (p *Planner) Hear(now coflow.Time, reports ...*wire.Report) {
-	if len(reports) == 0 {
-		return
-	}
-	rows := 0
-	if slices.ContainsFunc(reports, p.isFromNewAgent) {
-		p.takeLastAnswers()
-	}
-	for _, r := range reports {
-		s := p.hostShardOf(r.Host)
-		s.reports = append(s.reports, r)
-		rows += Rows(r)
-		p.noteRefusedMoves(r)
-		p.noteUncounted(r.Uncounted)
-	}
-	p.dispatched = slices.DeleteFunc(append(p.dispatched[:0], p.hostShards...), func(s *hostShard) bool { return len(s.reports) == 0 })
-	p.runShards(rows/dispatchesPerRow, func(shard int) {
-		s := p.hostShards[shard]
-		for _, r := range s.reports {
-			s.dispatch(now, r)
+// noteReports is a host shard's part of a turn.
+func (s *hostShard) noteReports(now coflow.Time, shard int, bundles []*Bundle) {
+	mask := len(s.planner.hostShards) - 1
+	for _, b := range bundles {
+		for i, id := range b.hosts {
+			if int(id)&mask == shard {
+				b.senders[i] = s.accept(now, &b.reports[i])
+			}
 		}
-		s.reports = s.reports[:0]
-	})
-	p.runShards(rows, func(shard int) { p.coflowShards[shard].applyReports(now, shard) })
-	p.resyncHosts(now)
+	}
 }
 
-// dispatch notes what a report says of its host, and puts the rest into the coflow shards' batches.
-func (s *hostShard) dispatch(now coflow.Time, r *wire.Report) {
+// accept notes what a report says of its host, unless the report is to be ignored.
+func (s *hostShard) accept(now coflow.Time, r *wire.Report) sender {
 	h := s.planner.hosts[r.Host]
 	if h == nil || h.replaced.hasSent(r) {
-		return
+		return sender{}
 	}
 	if !h.inContact || r.Incarnation != h.incarnation {
 		s.beginSession(now, h, r.Incarnation)
 	}
 	if r.Seq <= h.seq {
-		return
+		return sender{}
 	}
 	s.noteReport(now, h, r)
 	if s.planner.needsAnswer(h, r) {
 		s.scheduleLease(now, h, atOnce)
 	}
-	for i := range r.Coflows {
-		b := shardOf(s.batches, r.Coflows[i].Coflow)
-		b.rows = append(b.rows, row{&r.Coflows[i], h, h.session, h.id, r.Full})
-	}
-	for _, mark := range r.Marks {
-		b := shardOf(s.batches, mark.Coflow)
-		b.marks = append(b.marks, mark)
-	}
-	for _, tally := range r.Tallies {
-		b := shardOf(s.batches, tally.Coflow)
-		entrance := h.id
-		if tally.AtExit {
-			entrance = tally.Entrance
-		}
-		b.tallies = append(b.tallies, hostTally{tally, entrance})
-	}
-	for _, ack := range r.Acks {
-		b := shardOf(s.batches, ack.Coflow)
-		b.acks = append(b.acks, ack)
-	}
+	return sender{h, h.session, h.id, r.Full}
 }
 
 func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
@@ -129,19 +83,39 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 }
 
 // applyReports takes the marks before the acknowledgements, so that a coflow does not complete without its last bytes.
-func (s *coflowShard) applyReports(now coflow.Time, shard int) {
-	s.applyRows(now, shard)
-	s.applyMarks(shard)
-	s.applyTallies(shard)
-	s.applyAcks(now, shard)
+func (s *coflowShard) applyReports(now coflow.Time, shard int, bundles []*Bundle) {
+	for _, b := range bundles {
+		for _, i := range b.unusual {
+			s.noteRefusedMoves(&b.reports[i])
+			s.noteUncounted(b.reports[i].Uncounted)
+		}
+		rows := b.coflows.of(shard)
+		for i := range rows {
+			if from := b.senders[rows[i].report]; from.host != nil {
+				s.rows = append(s.rows, row{&rows[i].value, from})
+			}
+		}
+		s.marks = appendAccepted(s.marks, b, b.marks.of(shard))
+		s.acks = appendAccepted(s.acks, b, b.acks.of(shard))
+	}
+	s.applyRows(now)
+	s.applyMarks()
+	for _, b := range bundles {
+		s.applyTallies(b, b.tallies.of(shard))
+	}
+	s.applyAcks(now)
 }
 
-func (s *coflowShard) applyRows(now coflow.Time, shard int) {
-	for _, hosts := range s.planner.dispatched {
-		b := &hosts.batches[shard]
-		s.rows = append(s.rows, b.rows...)
-		b.rows = b.rows[:0]
+func appendAccepted[T any](list []*T, b *Bundle, items []item[T]) []*T {
+	for i := range items {
+		if b.senders[items[i].report].host != nil {
+			list = append(list, &items[i].value)
+		}
 	}
+	return list
+}
+
+func (s *coflowShard) applyRows(now coflow.Time) {
 	var coflows [prefetchRows]*activeCoflow
 	for rows := range slices.Chunk(s.rows, prefetchRows) {
 		s.prefetch(rows, coflows[:len(rows)])
@@ -153,6 +127,7 @@ func (s *coflowShard) applyRows(now coflow.Time, shard int) {
 			}
 		}
 	}
+	clear(s.rows) // They point into bundles, which may be let go of.
 	s.rows = s.rows[:0]
 }
 
@@ -171,18 +146,15 @@ func (s *coflowShard) applyInactiveRow(now coflow.Time, r *row) {
 	}
 }
 
-func (s *coflowShard) applyMarks(shard int) {
+func (s *coflowShard) applyMarks() {
 	var coflows [prefetchRows]*activeCoflow
-	for _, hosts := range s.planner.dispatched {
-		b := &hosts.batches[shard]
-		for marks := range slices.Chunk(b.marks, prefetchRows) {
-			s.prefetchMarks(marks, coflows[:len(marks)])
-			for i, mark := range marks {
-				s.applyMark(coflows[i], mark)
-			}
+	for marks := range slices.Chunk(s.marks, prefetchRows) {
+		s.prefetchMarks(marks, coflows[:len(marks)])
+		for i, mark := range marks {
+			s.applyMark(coflows[i], *mark)
 		}
-		b.marks = b.marks[:0]
 	}
+	s.marks = emptied(s.marks)
 }
 
 // applyMark takes the mark's coflow if that is active, or else nil.
@@ -199,53 +171,50 @@ func (s *coflowShard) applyMark(c *activeCoflow, mark wire.Mark) {
 	}
 }
 
-func (s *coflowShard) applyTallies(shard int) {
-	for _, hosts := range s.planner.dispatched {
-		b := &hosts.batches[shard]
-		for _, tally := range b.tallies {
-			if c := s.coflows[tally.Coflow]; c != nil {
-				c.applyTally(tally)
-			} else {
-				s.keepEarlyTally(tally)
-			}
+func (s *coflowShard) applyTallies(b *Bundle, items []item[wire.CoflowTally]) {
+	for _, told := range items {
+		from := b.senders[told.report]
+		tally := hostTally{told.value, from.hostID}
+		if tally.AtExit {
+			tally.host = tally.Entrance
 		}
-		b.tallies = b.tallies[:0]
+		switch c := s.coflows.find(tally.Coflow); {
+		case from.host == nil:
+		case c != nil:
+			c.applyTally(tally)
+		default:
+			s.keepEarlyTally(tally)
+		}
 	}
 }
 
+func hasBegun(ack *wire.Acked) bool { return ack.Stage == wire.Begun }
+
 // applyAcks first takes the retries that have begun, so that no delivery in the same reports completes their coflows.
-func (s *coflowShard) applyAcks(now coflow.Time, shard int) {
-	for _, begun := range [...]bool{true, false} {
-		for _, hosts := range s.planner.dispatched {
-			for _, ack := range hosts.batches[shard].acks {
-				if (ack.Stage == wire.Begun) == begun {
-					s.acks = append(s.acks, ack)
-				}
-			}
-		}
-	}
-	for _, hosts := range s.planner.dispatched {
-		hosts.batches[shard].acks = hosts.batches[shard].acks[:0]
+func (s *coflowShard) applyAcks(now coflow.Time) {
+	if slices.ContainsFunc(s.acks, hasBegun) {
+		others := slices.DeleteFunc(slices.Clone(s.acks), hasBegun)
+		s.acks = append(slices.DeleteFunc(s.acks, func(ack *wire.Acked) bool { return !hasBegun(ack) }), others...)
 	}
 	var coflows [prefetchRows]*activeCoflow
 	for acks := range slices.Chunk(s.acks, prefetchRows) {
 		s.prefetchAcks(acks, coflows[:len(acks)])
 		for i, ack := range acks {
 			if c := coflows[i]; c != nil {
-				c.acknowledge(now, ack)
+				c.acknowledge(now, *ack)
 			} else if count := s.finalCounts.byID[ack.Coflow]; count != nil {
-				count.marks.raise(count.marks.sizeOf(ack))
+				count.marks.raise(count.marks.sizeOf(*ack))
 			} else {
-				s.keepEarlyAck(ack)
+				s.keepEarlyAck(*ack)
 			}
 		}
 	}
-	s.acks = s.acks[:0]
+	s.acks = emptied(s.acks)
 }
 
 // applyRow takes in what a host reports of the coflow, and queues whatever the host must be told in return.
 func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
-	hc := c.hosts.findOrAdd(r.hostID, len(c.statedHosts))
+	hc := c.hosts.findOrAdd(r.hostID, c.statedHosts)
 	isNew := hc.session != r.session || hc.host != r.host
 	if isNew {
 		c.dropHost(now, hc)

@@ -51,7 +51,7 @@ func (s *coflowShard) checkSubtotal(sum wire.Mark) {
 	}
 }
 
-// resyncHosts asks for the full reports that checkSubtotal has found needed.
+// resyncHosts asks for the full reports that coflow shards have found needed.
 func (p *Planner) resyncHosts(now coflow.Time) {
 	for _, s := range p.coflowShards {
 		for _, id := range s.toResync {
