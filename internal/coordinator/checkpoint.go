@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -31,16 +32,17 @@ func (t *term) checkpoint() {
 		caughtUp bool
 	}
 	taken := make(chan taking, 1)
+	buffers := sync.Pool{New: func() any { return new(plan.CheckpointBuffer) }}
 	var caughtUp bool
 	var fullSaves sync.WaitGroup
 	for due := clock.Now(); clock.Pause(t.ctx, due-clock.Now()); due = max(due+plan.CheckpointPeriod, clock.Now()) {
 		if len(inFlight) > maxCheckpoints-maxPieces {
 			continue
 		}
-		full := !caughtUp
+		full, buffer := !caughtUp, buffers.Get().(*plan.CheckpointBuffer)
 		t.inbox.post(func(p *plan.Planner, now coflow.Time) {
 			if !full {
-				taken <- taking{p.Checkpoint(), true}
+				taken <- taking{p.CheckpointIn(buffer), true}
 				return
 			}
 			progress, heardAll := p.FullCheckpoint()
@@ -58,6 +60,7 @@ func (t *term) checkpoint() {
 		if full {
 			fullSaves.Add(len(pieces))
 		}
+		var saved atomic.Int32
 		for i, piece := range pieces {
 			at := due + plan.CheckpointPeriod*time.Duration(i)/time.Duration(len(pieces))
 			inFlight <- struct{}{}
@@ -67,6 +70,9 @@ func (t *term) checkpoint() {
 				}
 				if full {
 					fullSaves.Done()
+				}
+				if int(saved.Add(1)) == len(pieces) {
+					buffers.Put(buffer)
 				}
 				<-inFlight
 			})

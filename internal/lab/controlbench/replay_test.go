@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"runtime/pprof"
@@ -28,14 +29,16 @@ const (
 // one after the other and times each, so a small machine can tell what a large one would wait for. Give -v for each
 // second's figures, and -tagfocus=stage=. to pprof to leave out the load.
 func BenchmarkPlanner(b *testing.B) {
-	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // Most of the heap is the load's.
 	for _, hosts := range []int{2000, 20_000} {
 		b.Run(fmt.Sprint(hosts, "hosts"), func(b *testing.B) {
 			var busiest cost
 			for b.Loop() {
 				r := newReplay(b, hosts)
 				for second := range replayLength / time.Second {
+					runtime.GC() // Most of the heap is the load's, so no collection runs during the measurement.
+					percent := debug.SetGCPercent(-1)
 					spent := r.play(time.Second)
+					debug.SetGCPercent(percent)
 					if testing.Verbose() {
 						b.Logf("second %d: %v", second, spent)
 					}
@@ -98,6 +101,7 @@ type replay struct {
 	nextSave  coflow.Time
 	lastID    coflow.ID
 	committed []plan.Change
+	buffer    plan.CheckpointBuffer
 	backlog   plan.Backlog
 	decoded   [24]wire.Report // as many as a reader takes in a round
 	spent     spending
@@ -151,6 +155,9 @@ func newReplay(b *testing.B, hosts int) *replay {
 			}
 		}
 		r.play(replayTurn)
+		if wave%(waves/4) == 0 {
+			runtime.GC()
+		}
 	}
 	r.play(settle)
 	r.origin = r.now
@@ -253,7 +260,7 @@ func (r *replay) turn() {
 	})
 	if r.now >= r.nextSave {
 		r.nextSave += plan.CheckpointPeriod
-		r.time(checkpoints, func() { p.Checkpoint() })
+		r.time(checkpoints, func() { p.CheckpointIn(&r.buffer) })
 	}
 	for _, s := range p.Starts() {
 		s.Number = 1

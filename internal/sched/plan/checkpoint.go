@@ -105,17 +105,26 @@ func (p *Progress) BusiestPort() coflow.Bytes {
 // Checkpoint returns what has changed in the next coflow shard. All shards at once would make a log entry so large that
 // it held up registrations. When reports are far apart it takes two shards, because the reports then use up more of the
 // second that a failover may roll back.
-func (p *Planner) Checkpoint() []Progress {
+func (p *Planner) Checkpoint() []Progress { return p.CheckpointIn(new(CheckpointBuffer)) }
+
+// A CheckpointBuffer is memory for a checkpoint. The zero value is ready.
+type CheckpointBuffer struct {
+	saved []Progress
+	sinks [maxShards][]SinkBytes // one list for each thread's part
+}
+
+// CheckpointIn is like Checkpoint, but its result is valid only until the buffer is used again.
+func (p *Planner) CheckpointIn(b *CheckpointBuffer) []Progress {
 	if p.ReportGap() > youngAge || p.backoff > 0 {
-		return p.checkpoint(2)
+		return p.checkpoint(2, b)
 	}
-	return p.checkpoint(1)
+	return p.checkpoint(1, b)
 }
 
 // FullCheckpoint takes the place of Checkpoint while a term is young, and returns what has changed in every shard.
 // It also reports whether every host has been heard, so that no later report will be much ahead of it.
 func (p *Planner) FullCheckpoint() (_ []Progress, heardAll bool) {
-	return p.checkpoint(shards), p.HasHeardAll()
+	return p.checkpoint(shards, new(CheckpointBuffer)), p.HasHeardAll()
 }
 
 // HasHeardAll reports whether every host has sent a full report.
@@ -123,7 +132,7 @@ func (p *Planner) HasHeardAll() bool {
 	return !slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
 }
 
-func (p *Planner) checkpoint(shardsToSave int) []Progress {
+func (p *Planner) checkpoint(shardsToSave int, b *CheckpointBuffer) []Progress {
 	p.ageEarlyReports()
 	var inTurn [shards]bool // Further shards share these turns.
 	for range shardsToSave {
@@ -144,11 +153,18 @@ func (p *Planner) checkpoint(shardsToSave int) []Progress {
 		active, final = append(active, s.unsaved...), append(final, s.finalCounts.changed...)
 		s.unsaved, s.finalCounts.changed = emptied(s.unsaved), emptied(s.finalCounts.changed)
 	}
-	saved, parts := make([]Progress, len(active)+len(final)), len(p.coflowShards)
+	b.saved = slices.Grow(b.saved[:0], len(active)+len(final))
+	saved, parts := b.saved[:len(active)+len(final)], len(p.coflowShards)
 	p.runShards(len(active)*rowsPerSave, func(part int) { // Only a few shards have their turns, so all threads share their coflows.
-		for i := len(active) * part / parts; i < len(active)*(part+1)/parts; i++ {
-			active[i].save(&saved[i])
+		next, sinks := len(active)*part/parts, b.sinks[part][:0]
+		for some := range slices.Chunk(active[next:len(active)*(part+1)/parts], prefetchRows/2) {
+			p.coflowShards[part].prefetchSaves(some)
+			for _, c := range some {
+				c.save(&saved[next], &sinks)
+				next++
+			}
 		}
+		b.sinks[part] = sinks
 		for i := len(final) * part / parts; i < len(final)*(part+1)/parts; i++ {
 			saved[len(active)+i] = Progress{Coflow: final[i].coflow, WithSums: final[i].saved, Exact: final[i].exact}
 		}
@@ -189,11 +205,12 @@ func (c *activeCoflow) maySaveUrgently() bool {
 	return c.ending == nil && !c.ended.Ended() && c.acked <= maxUrgentRows && len(c.marks.unsaved) <= maxUrgentRows
 }
 
-// save fills a blank Progress with what has changed since the coflow was last saved.
-func (c *activeCoflow) save(to *Progress) {
+// save overwrites a Progress with what has changed since the coflow was last saved.
+func (c *activeCoflow) save(to *Progress, sinks *[]SinkBytes) {
+	*to = Progress{}
 	to.Coflow, to.Busiest, to.Width, to.Idle = c.ticket.Coflow, c.busiest, uint32(len(c.hosts.entries)), c.savedIdleness
 	to.Acked, to.Retries, to.Tallies = coflow.SetOf(c.newAcks), c.retries.save(), c.evidence.Save()
-	c.marks.save(to)
+	c.marks.save(to, sinks)
 	c.savedAcks = uniteLike(c.marks.folded, c.savedAcks, to.Acked)
 	c.newAcks = nil
 }

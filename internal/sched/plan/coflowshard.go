@@ -26,6 +26,7 @@ type coflowShard struct {
 	early   map[coflow.ID]*earlyReports
 
 	finalCounts finalCounts
+	spareTables spareTables
 	toResync    []coflow.Host         // See resyncHosts.
 	polledAt    coflow.Time           // for Planner.polledAt
 	memory      map[coflow.Tenant]int // as of the last housekeeping; see limitMemory
@@ -50,32 +51,34 @@ type coflowShard struct {
 
 // An activeCoflow is all that the planner knows of one coflow. The fields that reports touch come first, for the cache.
 type activeCoflow struct {
-	hosts    hostTable
-	busiest  coflow.Bytes // the most through one port
-	demand   coflow.Bytes // see policy.Shape
-	largest  coflow.Bytes // the most in one flow
+	hosts   hostTable
+	busiest coflow.Bytes // the most through one port
+	demand  coflow.Bytes // see policy.Shape
+	largest coflow.Bytes // the most in one flow
+
+	ports    int    // how many have backlogged flows
+	open     int    // ends of flows, and hosts that take tunnels
+	moving   [2]int // backlogged flows, by side
+	finished [2]int // flows, by side
+
+	weight      float64 // of its tenant
+	ticket      coflow.Ticket
+	expected    coflow.Bytes // See Admission.
+	mostPorts   int          // that have had backlogged flows at once
+	index       int          // in Planner.active
+	statedHosts int
+	admittedAt  coflow.Time
+	shard       *coflowShard
+
 	received coflow.Bytes // the sum over the ingress ports of the hosts in contact
 	// The coflow is scored again when busiest, demand or moved reaches its limit here.
 	rescoreAtBusiest, rescoreAtService coflow.Bytes
 
-	ports         int    // how many have backlogged flows
-	open          int    // ends of flows, and hosts that take tunnels
-	moving        [2]int // backlogged flows, by side
-	finished      [2]int // flows, by side
-	awaitsScoring bool   // The coflow is in its shard's toScore.
-	planned       bool   // The coflow may have rates.
+	awaitsScoring bool // The coflow is in its shard's toScore.
+	planned       bool // The coflow may have rates.
 	queue         uint8
 	factor        float32 // the score that a byte through one port counts for
 	lifecycle
-
-	shard       *coflowShard
-	ticket      coflow.Ticket
-	weight      float64 // of its tenant
-	admittedAt  coflow.Time
-	statedHosts int
-	expected    coflow.Bytes // See Admission.
-	mostPorts   int          // that have had backlogged flows at once
-	index       int          // in Planner.active
 }
 
 func (s *coflowShard) rememberEnd(id coflow.ID, state coflow.State) {
@@ -135,6 +138,8 @@ func (s *coflowShard) queueUpdates(now coflow.Time) {
 				u.urgency = atOnce
 			}
 		}
+		s.spareTables.put(c.hosts)
+		c.hosts = hostTable{}
 	}
 	s.toScore = emptied(s.toScore)
 	s.ended = emptied(s.ended)

@@ -49,7 +49,7 @@ func (s *coflowShard) keepEarlyRow(r row) {
 func (s *coflowShard) keepEarlyMark(mark wire.Mark) {
 	switch early := s.earlyReportsOf(mark.Coflow); {
 	case early == nil:
-	case len(early.marks.open)+early.marks.sinks.count < maxEarlyRows:
+	case len(early.marks.open)+int(early.marks.sinks.count) < maxEarlyRows:
 		early.marks.raise(mark)
 	default:
 		early.overflow = true

@@ -24,7 +24,7 @@ const (
 type host struct {
 	// These three wait for the host's next lease.
 	terms  []terms
-	sealed []wire.Sealed
+	sealed []unsentSeal
 	ended  []wire.Ended
 
 	due       coflow.Time // when the next lease is, or Never
@@ -84,6 +84,11 @@ type terms struct {
 	tenant wire.TenantTerms
 }
 
+type unsentSeal struct {
+	coflow coflow.ID
+	seal   *coflow.Seal
+}
+
 // An update is a coflow shard's news of one coflow for one host.
 type update struct {
 	to           *host
@@ -124,14 +129,10 @@ func (p *Planner) fence(seq uint64) wire.Fence {
 	return wire.Fence{Epoch: p.config.Epoch, Term: p.config.Term, Seq: seq}
 }
 
-// applyUpdates adds updates to their hosts' next leases. It prefetches the hosts, as a coflow shard does for its rows.
+// applyUpdates adds updates to their hosts' next leases.
 func (s *hostShard) applyUpdates(now coflow.Time, all []update) {
 	for updates := range slices.Chunk(all, prefetchRows) {
-		sum := 0
-		for i := range updates {
-			sum += len(updates[i].to.terms) + int(updates[i].to.coflows)
-		}
-		s.prefetched = sum
+		s.prefetchHosts(updates)
 		for i := range updates {
 			u := &updates[i]
 			u.apply()
@@ -148,11 +149,10 @@ func (u *update) apply() {
 		h.terms = append(h.terms, u.terms)
 	}
 	if u.seal != nil {
-		told := coflow.Seal{Flows: u.seal.Flows, Tunnels: u.seal.Tunnels, AcceptBroken: u.seal.AcceptsLossOn(h.id)}
-		h.sealed = append(h.sealed, wire.Sealed{Coflow: id, Seal: told})
+		h.sealed = append(h.sealed, unsentSeal{id, u.seal})
 	}
 	if u.ended.Ended() {
-		h.sealed = slices.DeleteFunc(h.sealed, func(s wire.Sealed) bool { return s.Coflow == id })
+		h.sealed = slices.DeleteFunc(h.sealed, func(s unsentSeal) bool { return s.coflow == id })
 		h.ended = append(h.ended, wire.Ended{Coflow: id, State: u.ended})
 	}
 	h.coflows += int32(u.coflowsDelta)
@@ -193,6 +193,7 @@ func (s *hostShard) scheduleExtraLease(now coflow.Time) {
 
 // buildLease returns the host's next lease, which is valid until the next call.
 func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
+	s.prefetchLease(h)
 	h.leases++
 	if h.markerLease == 0 {
 		h.markerLease = h.leases
@@ -264,12 +265,20 @@ func (h *host) takeTerms(l *wire.Lease) {
 
 // takeSeals appends the seals that fit one lease. The shortest go first, so that one tenant's long seals hold up no other's.
 func (h *host) takeSeals(seals []wire.Sealed) []wire.Sealed {
-	slices.SortStableFunc(h.sealed, func(a, b wire.Sealed) int { return cmp.Compare(len(a.Seal.Flows), len(b.Seal.Flows)) })
+	all := 0
+	for _, s := range h.sealed {
+		all += len(s.seal.Flows)
+	}
+	if all >= rangesPerLease {
+		slices.SortStableFunc(h.sealed, func(a, b unsentSeal) int { return cmp.Compare(len(a.seal.Flows), len(b.seal.Flows)) })
+	}
 	taken := 0
 	for ranges := 0; taken < len(h.sealed) && ranges < rangesPerLease; taken++ {
-		ranges += len(h.sealed[taken].Seal.Flows)
+		s := h.sealed[taken]
+		ranges += len(s.seal.Flows)
+		told := coflow.Seal{Flows: s.seal.Flows, Tunnels: s.seal.Tunnels, AcceptBroken: s.seal.AcceptsLossOn(h.id)}
+		seals = append(seals, wire.Sealed{Coflow: s.coflow, Seal: told})
 	}
-	seals = append(seals, h.sealed[:taken]...)
 	h.sealed = slices.Delete(h.sealed, 0, taken)
 	return seals
 }

@@ -68,14 +68,25 @@ func (t *hostTable) find(h coflow.Host) *hostCoflow {
 	return nil
 }
 
-// findOrAdd returns the host's entry, which is valid until the next call. The first call makes room for the expected
-// number of hosts.
-func (t *hostTable) findOrAdd(h coflow.Host, expected int) *hostCoflow {
+// findOrNext returns the host's entry, or else the memory that it would take, or else nil.
+func (t *hostTable) findOrNext(h coflow.Host) *hostCoflow {
 	if hc := t.find(h); hc != nil {
 		return hc
 	}
+	return nextOf(t.entries)
+}
+
+// findOrAdd returns the host's entry, which is valid until the next call. The first call makes room for the expected
+// number of hosts.
+func (t *hostTable) findOrAdd(h coflow.Host, expected int, spare *spareTables) *hostCoflow {
+	if hc := t.find(h); hc != nil {
+		return hc
+	}
+	if t.entries == nil {
+		*t = spare.take(expected)
+	}
 	if len(t.entries) == cap(t.entries) {
-		t.grow(max(expected-len(t.entries), len(t.entries), 2))
+		t.grow(len(t.entries))
 	}
 	t.entries = append(t.entries, hostCoflow{id: h})
 	*t.slotOf(h) = slot{h, uint32(len(t.entries))}
@@ -83,7 +94,7 @@ func (t *hostTable) findOrAdd(h coflow.Host, expected int) *hostCoflow {
 }
 
 func (t *hostTable) grow(more int) {
-	t.entries = slices.Grow(t.entries, more)
+	t.entries = append(make([]hostCoflow, 0, len(t.entries)+more), t.entries...)
 	t.slots = make([]slot, 2*cap(t.entries))
 	for i := range t.entries {
 		h := t.entries[i].id
@@ -97,5 +108,40 @@ func (t *hostTable) all(yield func(*hostCoflow) bool) {
 		if hc := &t.entries[i]; hc.session != 0 && !yield(hc) {
 			return
 		}
+	}
+}
+
+const (
+	// Tables begin with room for a multiple of tableStep hosts, and those of up to tableSizes steps are used again.
+	tableStep, tableSizes = 4, 64
+	// maxSpareEntries bounds the spare tables of one shard, at about 3 MB.
+	maxSpareEntries = 16 << 10
+)
+
+// spareTables are the hostTables of ended coflows. Those would otherwise be most of the planner's garbage.
+type spareTables struct {
+	bySteps [tableSizes + 1][]hostTable
+	entries int
+}
+
+// take returns an empty table with room for some hosts.
+func (s *spareTables) take(hosts int) (t hostTable) {
+	steps := max((hosts+tableStep-1)/tableStep, 1)
+	if steps > tableSizes || len(s.bySteps[steps]) == 0 {
+		t.grow(steps * tableStep)
+		return t
+	}
+	last := len(s.bySteps[steps]) - 1
+	t = s.bySteps[steps][last]
+	s.bySteps[steps] = slices.Delete(s.bySteps[steps], last, last+1)
+	s.entries -= cap(t.entries)
+	clear(t.slots)
+	return hostTable{t.entries[:0], t.slots}
+}
+
+func (s *spareTables) put(t hostTable) {
+	if steps := cap(t.entries) / tableStep; steps > 0 && steps <= tableSizes && s.entries < maxSpareEntries {
+		s.bySteps[steps] = append(s.bySteps[steps], t)
+		s.entries += cap(t.entries)
 	}
 }

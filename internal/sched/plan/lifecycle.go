@@ -29,12 +29,15 @@ const (
 
 // A lifecycle holds what decides when a coflow ends, and what a later leader must know of the coflow.
 type lifecycle struct {
-	activeAt  coflow.Time  // when a flow was last seen to open, move or finish
 	unsaved   bool         // Something has changed since the last checkpoint.
 	ended     coflow.State // set once the end is durable
+	inherited bool         // See Admission.
+	activeAt  coflow.Time  // when a flow was last seen to open, move or finish
 	seal      *coflow.Seal
-	idle      time.Duration // See Admission.
-	inherited bool          // See Admission.
+	ending    *Ending // set once the end has been found, though it may not be durable yet
+
+	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without marks
+	marks         marks
 
 	savedAcks coflow.FlowSet  // the acknowledgements that are in checkpoints
 	newAcks   []coflow.FlowID // the flows that have been acknowledged since the last checkpoint
@@ -46,13 +49,10 @@ type lifecycle struct {
 	retries      retries
 	inquiry
 
-	marks         marks
-	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without marks
-
-	lastService     coflow.Bytes // as of the last housekeeping
-	savedIdleness   Idleness     // as in the latest checkpoint, or the next if that has yet to be made
-	proposedService coflow.Bytes // the least in any ending that has been found
-	ending          *Ending      // set once the end has been found, though it may not be durable yet
+	idle            time.Duration // See Admission.
+	lastService     coflow.Bytes  // as of the last housekeeping
+	savedIdleness   Idleness      // as in the latest checkpoint, or the next if that has yet to be made
+	proposedService coflow.Bytes  // the least in any ending that has been found
 }
 
 func (c *activeCoflow) takeSeal(now coflow.Time, s coflow.Seal) {

@@ -58,29 +58,30 @@ func addBytes(a, b coflow.Bytes) coflow.Bytes {
 
 // marks are those of one coflow.
 type marks struct {
-	total   coflow.Bytes // of all, the folded ones too
-	open    map[markKey]openMark
-	unsaved []markKey
-	folded  coflow.FlowSet
-	folding int  // how many of the open ones are of delivered flows, which the next checkpoint folds
-	lacking bool // Some bytes may be in no mark that will ever be heard.
+	total    coflow.Bytes // of all, the folded ones too
+	unmarked coflow.Bytes // by how much the sinks' sums are ahead of their marks
+	// These are lower bounds of the tunnels' bytes: what their sinks count for, what their sources have told, and their tallies.
+	intoTunnelSinks, fromSources, tallied coflow.Bytes
 
+	unsavedSinks int
+	sinks        sinkTable
+
+	open   map[markKey]openMark
+	folded coflow.FlowSet
 	// These have been folded since the last checkpoint. See foldAtOnce.
 	newlyFolded      coflow.FlowSet
 	newlyFoldedBytes coflow.Bytes
 
-	sinks        sinkTable
-	unsavedSinks []*sink
-	unmarked     coflow.Bytes // by how much the sinks' sums are ahead of their marks
-
-	// These are lower bounds of the tunnels' bytes: what their sinks count for, what their sources have told, and their tallies.
-	intoTunnelSinks, fromSources, tallied coflow.Bytes
+	unsaved   []markKey
+	folding   int                     // how many of the open ones are of delivered flows, which the next checkpoint folds
+	lacking   bool                    // Some bytes may be in no mark that will ever be heard.
+	subtotals map[wire.Sink]*subtotal // the latest of each sink that has one
 }
 
 type sink struct {
 	SinkBytes              // Folded has only what the next checkpoint adds.
 	marked    coflow.Bytes // the sum of its marks, the folded ones too
-	subtotal  *subtotal    // the latest, or nil
+	used      bool         // It is no free slot of its table.
 	unsaved   bool
 }
 
@@ -106,7 +107,7 @@ func (m *marks) update(s *sink, marked, sum coflow.Bytes) {
 func (m *marks) saveSoon(s *sink) {
 	if !s.unsaved {
 		s.unsaved = true
-		m.unsavedSinks = append(m.unsavedSinks, s)
+		m.unsavedSinks++
 	}
 }
 
@@ -132,14 +133,14 @@ type markKey struct {
 
 type openMark struct {
 	bytes          coflow.Bytes
-	sink           *sink
+	sink           wire.Sink
 	subtotal       *subtotal // of which it is a member, or nil
 	final, unsaved bool
 }
 
 // memory estimates what the marks take, in bytes. It leaves out those that are about to be folded.
 func (m *marks) memory() int {
-	return (len(m.open)-m.folding)*markSize + len(m.folded)*rangeSize + max(m.sinks.count-1, 0)*sinkSize
+	return (len(m.open)-m.folding)*markSize + len(m.folded)*rangeSize + max(int(m.sinks.count)-1, 0)*sinkSize
 }
 
 // raise reports whether a mark, a sum or a subtotal was news.
@@ -181,16 +182,17 @@ func (m *marks) raiseMark(heard wire.Mark) bool {
 	if final && !was.final && heard.Flow < coflow.FirstTunnelFlow {
 		m.folding++
 	}
-	to := was.sink
-	if !known || heard.Bytes > was.bytes && heard.Sink != to.Sink {
-		to = m.sinkOf(heard.Sink)
+	id := was.sink
+	if !known || heard.Bytes > was.bytes {
+		id = heard.Sink
 	}
-	if known && to != was.sink { // A job has misused the flow's ID.
-		m.update(was.sink, -was.bytes, 0)
+	to := m.sinkOf(id)
+	if known && id != was.sink { // A job has misused the flow's ID.
+		m.update(m.sinkOf(was.sink), -was.bytes, 0)
 		m.update(to, was.bytes, 0)
 	}
 	more := max(heard.Bytes-was.bytes, 0)
-	m.open[key] = openMark{was.bytes + more, to, was.subtotal, final, true}
+	m.open[key] = openMark{was.bytes + more, id, was.subtotal, final, true}
 	m.total = addBytes(m.total, more)
 	m.update(to, more, 0)
 	if part := was.subtotal; part != nil {
@@ -223,7 +225,8 @@ func (m *marks) foldAtOnce(heard wire.Mark) bool {
 }
 
 // save puts the marks that have risen since the last call into a checkpoint, and folds those that are final.
-func (m *marks) save(to *Progress) {
+// The list of sinks is appended to store.
+func (m *marks) save(to *Progress, store *[]SinkBytes) {
 	var final []coflow.FlowID
 	to.Marks = slices.Grow(to.Marks, len(m.unsaved)-m.folding)
 	for _, key := range m.unsaved {
@@ -231,21 +234,27 @@ func (m *marks) save(to *Progress) {
 		if mark.final {
 			final = append(final, key.flow)
 			to.FoldedBytes = addBytes(to.FoldedBytes, mark.bytes)
-			mark.sink.Folded = addBytes(mark.sink.Folded, mark.bytes)
-			m.saveSoon(mark.sink)
+			s := m.sinkOf(mark.sink)
+			s.Folded = addBytes(s.Folded, mark.bytes)
+			m.saveSoon(s)
 			delete(m.open, key)
 		} else {
-			to.Marks = append(to.Marks, Mark{key.flow, uint32(key.attempt), mark.bytes, mark.sink.Sink})
+			to.Marks = append(to.Marks, Mark{key.flow, uint32(key.attempt), mark.bytes, mark.sink})
 			mark.unsaved = false
 			m.open[key] = mark
 		}
 	}
-	to.Sinks = slices.Grow(to.Sinks, len(m.unsavedSinks))
-	for _, s := range m.unsavedSinks {
-		to.Sinks = append(to.Sinks, s.SinkBytes)
-		s.Folded, s.unsaved = 0, false
+	first := len(*store)
+	for i := 0; m.unsavedSinks > 0; i++ {
+		if s := &m.sinks.slots[i]; s.unsaved {
+			*store = append(*store, s.SinkBytes)
+			s.Folded, s.unsaved = 0, false
+			m.unsavedSinks--
+		}
 	}
-	m.unsavedSinks = m.unsavedSinks[:0]
+	if len(*store) > first {
+		to.Sinks = slices.Clip((*store)[first:])
+	}
 	if m.withSums() > m.total {
 		to.WithSums = m.withSums()
 	}
@@ -261,7 +270,10 @@ func (m *marks) save(to *Progress) {
 }
 
 func (m *marks) restore(saved Progress) {
-	*m = marks{total: saved.marked(), open: make(map[markKey]openMark, len(saved.Marks)), folded: saved.Folded}
+	*m = marks{total: saved.marked(), folded: saved.Folded}
+	if len(saved.Marks) > 0 {
+		m.open = make(map[markKey]openMark, len(saved.Marks))
+	}
 	for _, t := range saved.Tallies {
 		m.tallied = addBytes(m.tallied, t.Bytes)
 	}
@@ -270,7 +282,7 @@ func (m *marks) restore(saved Progress) {
 	}
 	for _, mark := range saved.Marks {
 		to := m.sinkOf(mark.Sink)
-		m.open[markKey{mark.Flow, uint64(mark.Attempt)}] = openMark{bytes: mark.Bytes, sink: to}
+		m.open[markKey{mark.Flow, uint64(mark.Attempt)}] = openMark{bytes: mark.Bytes, sink: mark.Sink}
 		m.update(to, mark.Bytes, 0)
 	}
 }

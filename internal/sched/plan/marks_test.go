@@ -72,7 +72,7 @@ func TestCheckpointsOfMarksMergeInAnyOrderAndTwice(t *testing.T) {
 				m.raise(wire.Mark{Flow: coflow.FlowID(dice.IntN(12)), Attempt: dice.Uint32N(2), Bytes: coflow.Bytes(dice.IntN(100)), Final: dice.IntN(4) == 0})
 			}
 			var p Progress
-			m.save(&p)
+			m.save(&p, new([]SinkBytes))
 			checkpoints = append(checkpoints, p, p)
 		}
 		var saved Progress

@@ -23,7 +23,8 @@ const (
 // Work is estimated in rows, to choose a number of threads. A row is the cost of applying one line of a report.
 const (
 	rowsPerThread = 768 // This much work takes several times as long as waking a thread.
-	rowsPerLease  = 4   // to build one lease
+	rowsPerReport = 2   // to note who has sent one
+	rowsPerLease  = 12  // to build one lease
 	rowsPerSave   = 16  // to save one coflow
 	rowsPerCoflow = 4   // to score one coflow, or to update its hosts
 	rowsPerChange = 4   // to admit, seal or end one
@@ -178,6 +179,7 @@ func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 	}
 	c.turnover, c.revived = a.Turnover, a.Revived
 	c.restore(now, a.Progress)
+	c.marks.sinks.expected = int32(len(a.Hosts) / 2)
 	s.coflows.add(a.Ticket.Coflow, c)
 	c.score(now)
 	c.applyEarlyReports(now)

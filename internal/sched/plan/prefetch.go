@@ -13,14 +13,15 @@ const prefetchRows = 32
 func (s *coflowShard) prefetch(rows []row, coflows []*activeCoflow) {
 	sum := 0
 	for i := range rows {
-		sum += int(rows[i].reported.Coflow) + int(rows[i].reported.Ports[coflow.Ingress].Finished)
+		r := rows[i].reported
+		sum += s.coflows.touch(r.Coflow) + int(r.Ports[coflow.Ingress].Bytes) + int(r.StillFor)
 	}
 	for i := range rows {
 		coflows[i] = s.coflows.find(rows[i].reported.Coflow)
 	}
 	for _, c := range coflows {
 		if c != nil {
-			sum += len(c.hosts.entries) + c.ports + int(c.activeAt)
+			sum += len(c.hosts.entries) + c.ports + int(c.ticket.Coflow) + int(c.admittedAt) + c.touchCounts()
 		}
 	}
 	for i, c := range coflows {
@@ -31,7 +32,7 @@ func (s *coflowShard) prefetch(rows []row, coflows []*activeCoflow) {
 	var entries [prefetchRows]*hostCoflow
 	for i, c := range coflows {
 		if c != nil {
-			entries[i] = c.hosts.find(rows[i].hostID)
+			entries[i] = c.hosts.findOrNext(rows[i].hostID)
 		}
 	}
 	for _, hc := range entries {
@@ -42,31 +43,51 @@ func (s *coflowShard) prefetch(rows []row, coflows []*activeCoflow) {
 	s.prefetched = sum
 }
 
+func (t *coflowTable) touch(id coflow.ID) int { return int(t.slots[t.home(id)].id) }
+
+// touchCounts reads what any news of a coflow's service needs.
+func (c *activeCoflow) touchCounts() int {
+	return int(c.received) + int(c.marks.total) + int(c.marks.sinks.count)
+}
+
+func (t *sinkTable) touch(id wire.Sink) int {
+	if t.count == 0 {
+		return 0
+	}
+	home := t.home(id)
+	return int(t.slots[home].Sink) + int(t.slots[min(home+1, len(t.slots)-1)].marked)
+}
+
 // prefetchMarks is like prefetch, for marks and their sinks.
 func (s *coflowShard) prefetchMarks(marks []*wire.Mark, coflows []*activeCoflow) {
+	var keys [prefetchRows]sinkKey
+	for i, mark := range marks {
+		keys[i] = sinkKey{mark.Coflow, mark.Sink}
+	}
+	s.prefetchSinks(keys[:len(marks)], coflows)
+}
+
+type sinkKey struct {
+	coflow coflow.ID
+	sink   wire.Sink
+}
+
+func (s *coflowShard) prefetchSinks(keys []sinkKey, coflows []*activeCoflow) {
 	sum := 0
-	for i := range marks {
-		coflows[i] = s.coflows.find(marks[i].Coflow)
+	for _, key := range keys {
+		sum += s.coflows.touch(key.coflow)
+	}
+	for i, key := range keys {
+		coflows[i] = s.coflows.find(key.coflow)
 	}
 	for _, c := range coflows {
 		if c != nil {
-			sum += int(c.marks.total) + c.marks.sinks.count + int(c.marks.tallied) + int(c.formerService)
+			sum += c.touchCounts()
 		}
 	}
-	for i, c := range coflows {
-		if c != nil && c.marks.sinks.count > 0 {
-			sum += int(c.marks.sinks.slots[c.marks.sinks.home(marks[i].Sink)].id)
-		}
-	}
-	var sinks [prefetchRows]*sink
 	for i, c := range coflows {
 		if c != nil {
-			sinks[i] = c.marks.sinks.find(marks[i].Sink)
-		}
-	}
-	for _, found := range sinks {
-		if found != nil {
-			sum += int(found.Sink) + int(found.marked)
+			sum += c.marks.sinks.touch(keys[i].sink)
 		}
 	}
 	s.prefetched = sum
@@ -74,17 +95,15 @@ func (s *coflowShard) prefetchMarks(marks []*wire.Mark, coflows []*activeCoflow)
 
 // prefetchAcks is like prefetch, for acknowledgements. Each is also a final mark.
 func (s *coflowShard) prefetchAcks(acks []*wire.Acked, coflows []*activeCoflow) {
-	var sizes [prefetchRows]wire.Mark
-	var ptrs [prefetchRows]*wire.Mark
-	for i := range acks {
-		ptrs[i] = &sizes[i]
-		sizes[i].Coflow, sizes[i].Sink = acks[i].Coflow, wire.HostSink(acks[i].Receiver)
+	var keys [prefetchRows]sinkKey
+	for i, ack := range acks {
+		keys[i] = sinkKey{ack.Coflow, wire.HostSink(ack.Receiver)}
 	}
-	s.prefetchMarks(ptrs[:len(acks)], coflows)
+	s.prefetchSinks(keys[:len(acks)], coflows)
 	sum := 0
 	for _, c := range coflows {
 		if c != nil {
-			sum += int(c.activeAt) + int(c.received) + len(c.savedAcks) + int(c.acked) + len(c.receivers.first) + len(c.marks.newlyFolded)
+			sum += len(c.marks.newlyFolded) + len(c.savedAcks) + int(c.acked) + len(c.receivers.first) + c.retries.running
 		}
 	}
 	for i, c := range coflows {
@@ -93,7 +112,7 @@ func (s *coflowShard) prefetchAcks(acks []*wire.Acked, coflows []*activeCoflow) 
 		}
 		sum += middleOf(c.savedAcks) + middleOf(c.marks.folded) + middleOf(c.marks.newlyFolded)
 		if block := acks[i].Flow / flowsPerBlock; block < coflow.FlowID(len(c.receivers.first)) {
-			sum += int(c.receivers.first[block].known) + int(c.receivers.first[block].hosts[acks[i].Flow%flowsPerBlock])
+			sum += int(c.receivers.first[block].known) + int(c.receivers.first[block].hosts[flowsPerBlock-1])
 		}
 		if len(c.newAcks) > 0 {
 			sum += int(c.newAcks[len(c.newAcks)-1])
@@ -111,4 +130,59 @@ func middleOf(set coflow.FlowSet) int {
 		return 0
 	}
 	return int(set[len(set)/2].First)
+}
+
+// prefetchSaves is like prefetch, for the coflows of a checkpoint.
+func (s *coflowShard) prefetchSaves(coflows []*activeCoflow) {
+	sum := 0
+	for _, c := range coflows {
+		sum += len(c.hosts.entries) + int(c.ticket.Coflow) + c.touchCounts() + len(c.marks.unsaved) + len(c.newAcks) +
+			len(c.retries.unsaved) + c.evidence.Len() + int(c.savedIdleness.For)
+	}
+	for _, c := range coflows {
+		slots := c.marks.sinks.slots
+		for i := range min(len(slots), prefetchRows) {
+			sum += int(slots[i].Sink)
+		}
+	}
+	s.prefetched = sum
+}
+
+// prefetchHosts is like prefetch, for the ends of the lists that updates are about to add to.
+func (s *hostShard) prefetchHosts(updates []update) {
+	sum := 0
+	for i := range updates {
+		sum += len(updates[i].to.terms) + int(updates[i].to.coflows)
+	}
+	for i := range updates {
+		u, h := &updates[i], updates[i].to
+		if next := nextOf(h.terms); next != nil {
+			sum += int(next.tenant.Tenant)
+		}
+		if next := nextOf(h.sealed); next != nil && (u.seal != nil || u.ended.Ended()) {
+			sum += int(next.coflow)
+		}
+		if next := nextOf(h.ended); next != nil && u.ended.Ended() {
+			sum += int(next.Coflow)
+		}
+	}
+	s.prefetched = sum
+}
+
+// prefetchLease reads the terms that wait for a host's lease. Sorting them would miss the cache for one after the other.
+func (s *hostShard) prefetchLease(h *host) {
+	for i := range h.terms {
+		s.prefetched += int(h.terms[i].Coflow)
+	}
+	for _, unsent := range h.sealed {
+		s.prefetched += middleOf(unsent.seal.Flows)
+	}
+}
+
+// nextOf returns where an append to a list would go, or nil if the list must grow.
+func nextOf[T any](list []T) *T {
+	if len(list) == cap(list) {
+		return nil
+	}
+	return &list[:len(list)+1][len(list)]
 }

@@ -214,7 +214,7 @@ func (s *coflowShard) applyAcks(now coflow.Time) {
 
 // applyRow takes in what a host reports of the coflow, and queues whatever the host must be told in return.
 func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
-	hc := c.hosts.findOrAdd(r.hostID, c.statedHosts)
+	hc := c.hosts.findOrAdd(r.hostID, c.statedHosts, &c.shard.spareTables)
 	isNew := hc.session != r.session || hc.host != r.host
 	if isNew {
 		c.dropHost(now, hc)

@@ -2,66 +2,50 @@ package plan
 
 import "github.com/shufflefair/shufflefair/internal/net/wire"
 
-// A sinkTable finds one coflow's sinks. Nearly every row of a large cluster comes with a sum, and a map took four cache misses
-// to find its sink, one after the other. This takes two, which prefetchMarks overlaps with those of other sums.
-// A sink never moves, and is never removed.
+// A sinkTable holds one coflow's sinks in an open-addressed table without pointers. Half of what a large cluster reports
+// are sums, and each finds its sink with one cache miss. A sink is never removed.
 type sinkTable struct {
-	slots []sinkSlot // at most half full
-	count int
-	spare []sink
+	slots    []sink // at most three quarters full
+	count    int32
+	expected int32 // how many to make room for at first
 }
 
-type sinkSlot struct {
-	id   wire.Sink
-	sink *sink // nil if the slot is free
-}
+func (t *sinkTable) home(id wire.Sink) int { return homeAmong(len(t.slots), uint64(id)) }
 
-// home is the slot at which the search for a sink begins.
-func (t *sinkTable) home(id wire.Sink) int {
-	return int(uint64(id) * 0x9e3779b97f4a7c15 >> 32 * uint64(len(t.slots)) >> 32)
-}
-
-// slotOf returns the sink's slot, or the free one that it would take. The table must have slots.
-func (t *sinkTable) slotOf(id wire.Sink) *sinkSlot {
+// slotOf returns the sink, or the free slot that it would take. The table must have slots.
+func (t *sinkTable) slotOf(id wire.Sink) *sink {
 	for i := t.home(id); ; i++ {
 		if i == len(t.slots) {
 			i = 0
 		}
-		if s := &t.slots[i]; s.sink == nil || s.id == id {
+		if s := &t.slots[i]; s.Sink == id || !s.used {
 			return s
 		}
 	}
 }
 
-func (t *sinkTable) find(id wire.Sink) *sink {
-	if t.count == 0 {
-		return nil
-	}
-	return t.slotOf(id).sink
-}
-
+// findOrAdd returns a sink, which is valid until another is added.
 func (t *sinkTable) findOrAdd(id wire.Sink) *sink {
-	if s := t.find(id); s != nil {
-		return s
+	if t.count > 0 {
+		if s := t.slotOf(id); s.used {
+			return s
+		}
 	}
-	if len(t.spare) == 0 {
+	t.count++
+	if 4*int(t.count) > 3*len(t.slots) {
 		t.grow()
 	}
-	s := &t.spare[0]
-	t.spare = t.spare[1:]
-	t.count++
-	s.Sink = id
-	*t.slotOf(id) = sinkSlot{id, s}
+	s := t.slotOf(id)
+	s.Sink, s.used = id, true
 	return s
 }
 
 func (t *sinkTable) grow() {
-	t.spare = make([]sink, max(t.count, 4))
 	old := t.slots
-	t.slots = make([]sinkSlot, 2*(t.count+len(t.spare)))
+	t.slots = make([]sink, max(2*len(old), int(t.expected)*3/2, 4))
 	for _, s := range old {
-		if s.sink != nil {
-			*t.slotOf(s.id) = s
+		if s.used {
+			*t.slotOf(s.Sink) = s
 		}
 	}
 }

@@ -17,22 +17,26 @@ type subtotal struct {
 
 // enrol follows the raise of a mark that is named as a member. A folded one cannot be, since its size is no longer known.
 func (m *marks) enrol(heard wire.Mark) {
-	s := m.sinkOf(heard.Sink)
-	if s.subtotal == nil || s.subtotal.id != heard.Subtotal {
-		s.subtotal = &subtotal{id: heard.Subtotal}
+	part := m.subtotals[heard.Sink]
+	if part == nil || part.id != heard.Subtotal {
+		if m.subtotals == nil {
+			m.subtotals = map[wire.Sink]*subtotal{}
+		}
+		part = &subtotal{id: heard.Subtotal}
+		m.subtotals[m.sinkOf(heard.Sink).Sink] = part // The sink counts towards the coflow's memory.
 	}
 	key := markKey{heard.Flow, uint64(heard.Attempt)}
 	if mark, open := m.open[key]; open {
-		mark.subtotal = s.subtotal
+		mark.subtotal = part
 		m.open[key] = mark
-		s.subtotal.members++
-		s.subtotal.marked = addBytes(s.subtotal.marked, mark.bytes)
+		part.members++
+		part.marked = addBytes(part.marked, mark.bytes)
 	}
 }
 
 // subtotalOf returns the subtotal that a sum is of, or nil unless all of its members are known.
 func (m *marks) subtotalOf(sum wire.Mark) *subtotal {
-	if part := m.sinkOf(sum.Sink).subtotal; part != nil && part.id == sum.Subtotal && part.members == sum.Flow {
+	if part := m.subtotals[sum.Sink]; part != nil && part.id == sum.Subtotal && part.members == sum.Flow {
 		return part
 	}
 	return nil
@@ -40,7 +44,10 @@ func (m *marks) subtotalOf(sum wire.Mark) *subtotal {
 
 // raiseBySubtotal reports whether the sink's subtotal has raised its sum.
 func (m *marks) raiseBySubtotal(s *sink) bool {
-	part := s.subtotal
+	if m.subtotals == nil {
+		return false
+	}
+	part := m.subtotals[s.Sink]
 	return part != nil && part.sum > part.marked && m.raiseSum(s, addBytes(s.marked, part.sum-part.marked))
 }
 

@@ -55,7 +55,7 @@ func (p *Planner) Take(now coflow.Time, t Turn) {
 	if p.hasInquiries() && slices.ContainsFunc(t.Reports, p.hasNewAgent) {
 		p.takeLastAnswers()
 	}
-	p.runShards(reports, func(shard int) { p.hostShards[shard].noteReports(now, shard, t.Reports) })
+	p.runShards(reports*rowsPerReport, func(shard int) { p.hostShards[shard].noteReports(now, shard, t.Reports) })
 	p.runShards(rows, func(shard int) {
 		s := p.coflowShards[shard]
 		s.applyChanges(now)
