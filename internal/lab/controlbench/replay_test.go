@@ -130,7 +130,8 @@ func newReplay(b *testing.B, hosts int) *replay {
 		w := &worker{workerOrders: ordersFor(o, "", i, hosts/workerSize), rules: policy.New(cluster.Settings)}
 		w.origin.Store(int64(coflow.Never))
 		var err error
-		if w.traffic, err = newTraffic(w.Options); err != nil {
+		w.traffic, err = newTraffic(w.Options)
+		if err != nil {
 			b.Fatal(err)
 		}
 		played := &replayWorker{worker: w, rng: rand.New(rand.NewPCG(w.Seed, 2)), started: map[coflow.ID]shuffle{}}
