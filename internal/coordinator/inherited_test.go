@@ -14,7 +14,7 @@ import (
 
 // restartAndTell restarts a lone member, and has a host tell its new term of some marks. No agent runs. On a crowded
 // machine it may take several tries to do that while the term waits for hosts.
-func restartAndTell(t *testing.T, c *cluster, marks []wire.Mark) {
+func restartAndTell(t *testing.T, c *cluster, marks []wire.Watermark) {
 	for told := false; !told; {
 		must(0, c.Stop(0))(t)
 		must(0, c.Restart(0))(t)
@@ -61,10 +61,10 @@ func TestANewLeadersFirstAnswersHaveWhatItsHostsHaveTold(t *testing.T) {
 			ctx := patient(t)
 			job := connect(t, c, "ads")
 			var all []client.Coflow
-			var marks []wire.Mark
+			var marks []wire.Watermark
 			for i := range coflows {
 				all = append(all, must(job.Register(ctx, client.Registration{Name: fmt.Sprint(i)}))(t))
-				marks = append(marks, wire.Mark{Coflow: all[i].ID, Bytes: size})
+				marks = append(marks, wire.Watermark{Coflow: all[i].ID, Bytes: size})
 			}
 			restartAndTell(t, c, marks)
 			job = connect(t, c, "ads")
@@ -92,7 +92,7 @@ func TestANewLeadersCountIsALowerBoundUntilALateHostRaisesIt(t *testing.T) {
 		}
 	}
 	c.Members[c.Leader(t)].Inspect(func(p *plan.Planner, now coflow.Time) {
-		p.Hear(now, &wire.Report{Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Mark{{Coflow: cf.ID, Bytes: 1000}}})
+		p.Hear(now, &wire.Report{Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Watermark{{Coflow: cf.ID, Bytes: 1000}}})
 	})
 	eventually(t, "the late host's count", func() bool { return must(job.Get(ctx, cf.ID))(t).Service == 1000 })
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// maxCopy bounds the copy when it is written anew. That is some 400,000 acknowledgements, and takes a few milliseconds.
 	maxCopy = 4 << 20
-	// markRoom is about what a mark takes of that.
+	// markRoom is about what a watermark takes of that.
 	markRoom = 24
 	// spareRoom is how much of its file system the copy leaves to other programs.
 	spareRoom = 16 << 20

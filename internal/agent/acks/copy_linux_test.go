@@ -17,7 +17,7 @@ import (
 func TestTheCopyIsBounded(t *testing.T) {
 	marks := make([]counts.Saved, maxCopy/markRoom+1)
 	for i := range marks {
-		marks[i].Mark = wire.Mark{Coflow: 1, Flow: coflow.FlowID(i), Bytes: 1}
+		marks[i].Watermark = wire.Watermark{Coflow: 1, Flow: coflow.FlowID(i), Bytes: 1}
 	}
 	all := Contents{Marks: marks[:1000]}
 	source := Source{Owner: owner, All: func() Contents { return all }, Log: slog.New(slog.DiscardHandler)}

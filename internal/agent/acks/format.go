@@ -129,7 +129,7 @@ func appendMarks(b []byte, marks []counts.Saved) []byte {
 	return b
 }
 
-// parseMarks appends the marks up to the first that is not sound.
+// parseMarks appends the watermarks up to the first that is not sound.
 func parseMarks(marks []counts.Saved, b []byte) []counts.Saved {
 	for {
 		var n [7]uint64
@@ -141,8 +141,8 @@ func parseMarks(marks []counts.Saved, b []byte) []counts.Saved {
 			n[i] = value
 			b = b[width:]
 		}
-		m := wire.Mark{Coflow: coflow.ID(n[2]), Flow: coflow.FlowID(n[3]), Bytes: coflow.Bytes(n[4]), Attempt: uint32(n[5] >> 2), Sink: wire.Sink(n[6])}
+		m := wire.Watermark{Coflow: coflow.ID(n[2]), Flow: coflow.FlowID(n[3]), Bytes: coflow.Bytes(n[4]), Attempt: uint32(n[5] >> 2), Sink: wire.Sink(n[6])}
 		m.Sum, m.Final = n[5]&2 != 0, n[5]&1 != 0
-		marks = append(marks, counts.Saved{Life: coflow.Life(n[0]), Tenant: coflow.Tenant(n[1]), Mark: m})
+		marks = append(marks, counts.Saved{Life: coflow.Life(n[0]), Tenant: coflow.Tenant(n[1]), Watermark: m})
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"encoding/gob"
 )
 
-// In version 4 a record had either marks, if its length had this bit, or else a list of host.SavedAcks in gob's encoding.
+// In version 4 a record had either watermarks, if its length had this bit, or else a list of host.SavedAcks in gob's encoding.
 // Gob goes by the names of fields, and a pinned sample fails if one of those changes.
 const version4Marks = 1 << 31
 

@@ -6,7 +6,7 @@ import (
 )
 
 // Grants say little about what a connection has moved: TCP may leave them unused, and the floor needs none. So each direction of a claim
-// has a mark, which is measured by TCP's own sequence numbers, which both hosts share and no restart of an agent disturbs.
+// has a watermark, which is measured by TCP's own sequence numbers, which both hosts share and no restart of an agent disturbs.
 
 // A ruler turns one direction's sequence numbers, which wrap around, into offsets in a claim's bytes.
 type ruler struct {
@@ -37,7 +37,7 @@ func (c *connection) nextRuler() ruler {
 	return ruler{Start: start, Before: st.AckedTotal + int64(start.Since(st.Acked))}
 }
 
-// mark tells the core how many of the claim's outbound bytes TCP has sent, and whether that is all.
+// watermark tells the core how many of the claim's outbound bytes TCP has sent, and whether that is all.
 func (s *sender) mark(st clamp.State, final bool) {
 	cl := s.claim
 	if cl.Mark == 0 {
@@ -63,7 +63,7 @@ func (c *connection) nameOwner() {
 	}
 }
 
-// mark tells the core how many bytes have arrived, as far as the sender has said that they are this claim's.
+// watermark tells the core how many bytes have arrived, as far as the sender has said that they are this claim's.
 func (r *receiver) mark(st clamp.State) {
 	own := r.from + r.in.Foretold()
 	if end, known := r.claim.conn.OwnedUpTo(clamp.OwnerOf(r.claim.Serial)); known {

@@ -108,7 +108,7 @@ func TestLaterCheckpointsChangeNoSnapshotAndNoAdmission(t *testing.T) {
 		want := observe(restarted).active[1].Progress
 		one := coflow.SetOf([]coflow.FlowID{coflow.FlowID(flow)})
 		saved := Checkpoint{{
-			Coflow: 1, Acked: one, Folded: one, FoldedBytes: 5, Marks: []plan.Mark{{Flow: coflow.FlowID(dice.IntN(200)), Bytes: coflow.Bytes(dice.IntN(5))}},
+			Coflow: 1, Acked: one, Folded: one, FoldedBytes: 5, Marks: []plan.Watermark{{Flow: coflow.FlowID(dice.IntN(200)), Bytes: coflow.Bytes(dice.IntN(5))}},
 			Sinks: []plan.SinkBytes{{Sink: wire.Sink(dice.IntN(9)), Folded: 5, Sum: coflow.Bytes(step)}},
 		}}
 		arena.Reset()

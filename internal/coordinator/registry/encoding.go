@@ -287,14 +287,14 @@ func (d *decoder) tally(t *storev1.Tally) verdict.Record {
 	return verdict.Record{Host: coflow.Host(t.Host), Tally: tally, Answered: t.Answered, Version: t.Version}
 }
 
-func (d *decoder) marks(numbers []uint64) []plan.Mark {
+func (d *decoder) marks(numbers []uint64) []plan.Watermark {
 	if len(numbers) == 0 || !d.require(len(numbers)%4 == 0) {
 		return nil
 	}
-	marks := make([]plan.Mark, len(numbers)/4)
+	marks := make([]plan.Watermark, len(numbers)/4)
 	for i := range marks {
 		n := numbers[4*i:]
-		marks[i] = plan.Mark{Flow: coflow.FlowID(n[0]), Attempt: uint32(n[1]), Bytes: coflow.Bytes(n[2]), Sink: wire.Sink(n[3])}
+		marks[i] = plan.Watermark{Flow: coflow.FlowID(n[0]), Attempt: uint32(n[1]), Bytes: coflow.Bytes(n[2]), Sink: wire.Sink(n[3])}
 		d.require(uint64(marks[i].Attempt) == n[1] && marks[i].Bytes >= 0)
 	}
 	return marks

@@ -63,7 +63,7 @@ func (d *decoder) checkpoint(in *storev1.Checkpoint) Checkpoint {
 // An Arena is memory for decoded checkpoints that can be used again, since the registry keeps none of it.
 type Arena struct {
 	progress []plan.Progress
-	marks    []plan.Mark
+	marks    []plan.Watermark
 	sinks    []plan.SinkBytes
 	ranges   []coflow.FlowRange
 }
@@ -102,7 +102,7 @@ func (u *unpacker) progress(p *plan.Progress, a *Arena) {
 	p.Idle = plan.Idleness{Version: u.number(), For: time.Duration(u.number()), Sealed: flags&packedIdleSealed != 0}
 	p.Marks = carve(&a.marks, u.length())
 	for i := range p.Marks {
-		p.Marks[i] = plan.Mark{Flow: coflow.FlowID(u.number()), Attempt: uint32(u.upTo(math.MaxUint32)), Bytes: u.bytes(), Sink: wire.Sink(u.number())}
+		p.Marks[i] = plan.Watermark{Flow: coflow.FlowID(u.number()), Attempt: uint32(u.upTo(math.MaxUint32)), Bytes: u.bytes(), Sink: wire.Sink(u.number())}
 	}
 	p.Sinks = carve(&a.sinks, u.length())
 	for i := range p.Sinks {

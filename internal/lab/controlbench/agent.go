@@ -112,12 +112,12 @@ func (f flow) at(now coflow.Time) coflow.Bytes {
 }
 
 // appendMarks appends a mark for each open flow. A real host has fewer to tell, since not all flows move in each heartbeat.
-func (p *port) appendMarks(marks []wire.Mark, id coflow.ID, now coflow.Time, wanted func(receiver coflow.Host) bool) []wire.Mark {
+func (p *port) appendMarks(marks []wire.Watermark, id coflow.ID, now coflow.Time, wanted func(receiver coflow.Host) bool) []wire.Watermark {
 	p.flows = slices.DeleteFunc(p.flows, func(f flow) bool {
 		if f.until <= now {
 			p.past += f.size
 		} else if f.from < now && wanted(f.receiver) {
-			marks = append(marks, wire.Mark{Coflow: id, Flow: f.id, Bytes: f.at(now), Sink: wire.HostSink(f.receiver)})
+			marks = append(marks, wire.Watermark{Coflow: id, Flow: f.id, Bytes: f.at(now), Sink: wire.HostSink(f.receiver)})
 		}
 		return f.until <= now
 	})
@@ -272,7 +272,7 @@ func (a *agent) send(now coflow.Time, jitter float64, to func(*wire.Report)) {
 			}
 		}
 		if in := &c.hostCoflow.ports[coflow.Ingress]; r.Crowded && c.open[coflow.Ingress] && (r.Full || counts || changed) {
-			r.Marks = append(r.Marks, wire.Mark{Coflow: c.id, Bytes: in.sum(now), Sink: wire.HostSink(r.Host), Sum: true})
+			r.Marks = append(r.Marks, wire.Watermark{Coflow: c.id, Bytes: in.sum(now), Sink: wire.HostSink(r.Host), Sum: true})
 		}
 		for side, open := range c.open {
 			if open && (!r.Crowded || len(a.missing) > 0) && (r.Full || counts && (coflow.Side(side) == coflow.Ingress || a.pace.CountsSent(c.id))) {

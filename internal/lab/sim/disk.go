@@ -8,7 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 )
 
-// acksPeriod is the longest that the real agent rests between two syncs of its acknowledgements and marks.
+// acksPeriod is the longest that the real agent rests between two syncs of its acknowledgements and watermarks.
 const acksPeriod = 250 * time.Millisecond
 
 // A disk is what an agent finds when it starts.
@@ -18,14 +18,14 @@ type disk struct {
 	appended  savedAcks // since then. The page cache keeps them through a kill, but not through a loss of power.
 }
 
-// savedAcks are a part of the agent's file of acknowledgements and marks. Its copy in memory needs no model: after a kill the
+// savedAcks are a part of the agent's file of acknowledgements and watermarks. Its copy in memory needs no model: after a kill the
 // file has all that it has, and a loss of power takes it. So does a lost disk here, which is worse than a real one.
 type savedAcks struct {
 	acks  []host.SavedAcks
 	marks []counts.Saved
 }
 
-// keepAcks syncs the acknowledgements and marks again and again, also those that a killed agent had only appended.
+// keepAcks syncs the acknowledgements and watermarks again and again, also those that a killed agent had only appended.
 func (m *machine) keepAcks() {
 	if m.running() && (m.core.Acks.HasNew() || m.core.Counts.HasUnsaved() || len(m.disk.appended.acks)+len(m.disk.appended.marks) > 0) {
 		m.saveAcks()
@@ -39,7 +39,7 @@ func (m *machine) saveAcks() {
 	m.disk.synced, m.disk.appended = m.diskAfterKill().appended, savedAcks{}
 }
 
-// diskAfterKill is what the agent would leave if it were killed now: every acknowledgement and every mark.
+// diskAfterKill is what the agent would leave if it were killed now: every acknowledgement and every watermark.
 func (m *machine) diskAfterKill() disk {
 	d := m.disk
 	if m.core == nil {

@@ -21,11 +21,11 @@ type Report struct {
 	Busy        uint32      // how many coflows have a flow open here, standing ones too
 	Draining    bool        // the agent has heard that its host is drained, refuses new flows, and expects none of an earlier agent
 	Prompt      bool        // flows wait for a lease that answers this report
-	Crowded     bool        // the host is over its MarkBudget, and may be withholding marks
+	Crowded     bool        // the host is over its MarkBudget, and may be withholding watermarks
 
 	// Unread, unless it is zero, says that programs had given orders before this lease came, which the agent has yet to read.
 	Unread Fence
-	// MoreAcks lists the tenants of which some acknowledgements, marks or rows have had to wait for a later report.
+	// MoreAcks lists the tenants of which some acknowledgements, watermarks or rows have had to wait for a later report.
 	MoreAcks []coflow.Tenant
 	// Uncounted lists ended coflows whose bytes still moved here when the host stopped counting them.
 	Uncounted []coflow.ID
@@ -38,9 +38,9 @@ type Report struct {
 	Used      []Used        // about once a second, if there is any
 	Delays    []PathDelay   // likewise
 	Bursts    []Burst       // those that have ended, and with the counts those that run
-	Marks     []Mark        // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
+	Marks     []Watermark   // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
 
-	Tallies      []CoflowTally // as Marks. A coflow is Held while its tally or some of its marks have yet to follow.
+	Tallies      []CoflowTally // as Marks. A coflow is Held while its tally or some of its watermarks have yet to follow.
 	RefusedMoves []RefusedMove // the new ones, or the latest in a full report
 	Uptime       time.Duration // of the agent. 0 says nothing.
 }
@@ -64,9 +64,9 @@ type RefusedMove struct {
 	Tenant coflow.Tenant
 }
 
-// A Mark says that so many bytes of one attempt at a flow have been sent. Either end may say so, at any time and in any
+// A Watermark says that so many bytes of one attempt at a flow have been sent. Either end may say so, at any time and in any
 // order. From coflow.FirstTunnelFlow on, Flow is no flow's, but a number that both ends have agreed on for connections.
-type Mark struct {
+type Watermark struct {
 	Coflow  coflow.ID
 	Flow    coflow.FlowID
 	Bytes   coflow.Bytes
@@ -74,12 +74,12 @@ type Mark struct {
 	Attempt uint32
 	Final   bool // No more will be sent.
 	Sum     bool // Bytes is all that the sink has received of the coflow. It stands for no one flow.
-	// Subtotal, unless it is 0, names a subtotal of the sink that this mark joins. With Sum, Bytes is that subtotal, and Flow
-	// is how many marks have joined it.
+	// Subtotal, unless it is 0, names a subtotal of the sink that this watermark joins. With Sum, Bytes is that subtotal, and Flow
+	// is how many watermarks have joined it.
 	Subtotal uint64
 }
 
-// A Sink is a receiver whose marks one sum can stand in for. For streams and connections in place, which outlive agents,
+// A Sink is a receiver whose watermarks one sum can stand in for. For streams and connections in place, which outlive agents,
 // it is a host. For tunnels it is one agent.
 type Sink uint64
 
@@ -116,7 +116,7 @@ type HostCoflow struct {
 
 // A PortCoflow is one coflow's state on one port.
 type PortCoflow struct {
-	Bytes       coflow.Bytes // what has passed the port under this agent; marks make up the attained service
+	Bytes       coflow.Bytes // what has passed the port under this agent; watermarks make up the attained service
 	Largest     coflow.Bytes // the most that one flow has carried
 	Buffered    coflow.Bytes // what waits at the senders of its open flows. A change of this field alone causes no report.
 	Open        uint32       // unfinished flows
@@ -184,7 +184,7 @@ const Heartbeat = 200 * time.Millisecond
 const SenderCountHeartbeats = 3
 
 // SlowRowHeartbeats is the same for a coflow's row on a host, while its counts there have grown too little to change its rank.
-// Its marks and sums do not wait for the row.
+// Its watermarks and sums do not wait for the row.
 const SlowRowHeartbeats = 2 * SenderCountHeartbeats
 
 // MaxReportGap keeps a heartbeat and a round of checkpoints well within the second that a failover may roll back.
@@ -205,9 +205,9 @@ type Lease struct {
 	Prompt      bool          // the leader waits for a report that was made after this lease came
 	ReportGap   time.Duration // the least time between reports of changes; it also lengthens the heartbeat
 	Backoff     time.Duration // the least time between any two reports, while the leader is overloaded
-	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, as many marks and twice as many rows; or 0 for any number
-	MarkBudget  uint32        // A host that has more flows or marks than this reports sums in their place. 0 is no limit.
-	KeepMarks   bool          // The leader is late in saving what it has been told, so the host must forget no mark.
+	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, as many watermarks and twice as many rows; or 0 for any number
+	MarkBudget  uint32        // A host that has more flows or watermarks than this reports sums in their place. 0 is no limit.
+	KeepMarks   bool          // The leader is late in saving what it has been told, so the host must forget no watermark.
 	Start       uint32        // the turnover with which the log has recorded this agent, or 0
 
 	Settings coflow.Settings
@@ -275,7 +275,7 @@ type Ended struct {
 	State  coflow.State
 }
 
-// An AckRate is how many of one tenant's acknowledgements a host may report in a second, and also how many of its marks.
+// An AckRate is how many of one tenant's acknowledgements a host may report in a second, and also how many of its watermarks.
 type AckRate struct {
 	Tenant coflow.Tenant
 	Rate   uint32

@@ -35,7 +35,7 @@ func (r *Report) walk(f *fields) {
 	nested(f, 11, &r.Ports[coflow.Egress], (*PortTotals).walk)
 	nested(f, 12, &r.Ports[coflow.Ingress], (*PortTotals).walk)
 	list(f, 13, &r.Shares, (*Share).walk)
-	rows(f, 15, &r.Marks, (*Mark).pack, (*Mark).unpack) // Number 14 is reserved as an example of a field that is not known.
+	rows(f, 15, &r.Marks, (*Watermark).pack, (*Watermark).unpack) // Number 14 is reserved as an example of a field that is not known.
 	list(f, 16, &r.Tallies, (*CoflowTally).walk)
 	integer(f, 18, &r.Uptime)
 	integer(f, 24, &r.Busy)
@@ -68,7 +68,7 @@ func (t *CoflowTally) walk(f *fields) {
 	integer(f, 40, &t.Turnover)
 }
 
-func (m *Mark) pack(r *row) int {
+func (m *Watermark) pack(r *row) int {
 	r[0] = uint64(m.Coflow)
 	r[1] = uint64(m.Flow)
 	r[2] = uint64(m.Bytes)
@@ -80,8 +80,8 @@ func (m *Mark) pack(r *row) int {
 	return 8
 }
 
-func (m *Mark) unpack(r *row) bool {
-	*m = Mark{Coflow: coflow.ID(r[0]), Flow: coflow.FlowID(r[1]), Bytes: coflow.Bytes(r[2]), Attempt: uint32(r[3]), Final: r[4] != 0}
+func (m *Watermark) unpack(r *row) bool {
+	*m = Watermark{Coflow: coflow.ID(r[0]), Flow: coflow.FlowID(r[1]), Bytes: coflow.Bytes(r[2]), Attempt: uint32(r[3]), Final: r[4] != 0}
 	m.Sink, m.Sum, m.Subtotal = Sink(r[5]), r[6] != 0, r[7]
 	return r[2] <= maxSigned && r[3] <= math.MaxUint32
 }

@@ -71,7 +71,7 @@ func TestEveryControlFieldIsEncoded(t *testing.T) {
 func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 	full := fullControlMessages()
 	sparse := []controlMessage{
-		&Report{Coflows: []HostCoflow{{}}, Acks: []Acked{}, Marks: []Mark{}, Shares: []Share{}, Crossings: []Crossing{}, Tallies: []CoflowTally{}},
+		&Report{Coflows: []HostCoflow{{}}, Acks: []Acked{}, Marks: []Watermark{}, Shares: []Share{}, Crossings: []Crossing{}, Tallies: []CoflowTally{}},
 		&Lease{
 			Settings: coflow.DefaultSettings(), Tenants: []TenantTerms{{}}, Coflows: []CoflowTerms{{}},
 			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Hosts: []coflow.Host{}, Strict: []coflow.Host{}, Vouched: []coflow.Host{}}}}, Ended: []Ended{}, Closed: []Closed{}, AckRates: []AckRate{},
@@ -119,7 +119,7 @@ func TestBadValuesAreRefused(t *testing.T) {
 	for name, m := range map[string]controlMessage{
 		"NaN capacity":    &Report{Capacity: coflow.Rate(math.NaN())},
 		"negative bytes":  &Report{Coflows: []HostCoflow{{Ports: [2]PortCoflow{{Bytes: -1}}}}},
-		"negative mark":   &Report{Marks: []Mark{{Bytes: -1}}},
+		"negative mark":   &Report{Marks: []Watermark{{Bytes: -1}}},
 		"huge bytes":      &Report{Ports: [2]PortTotals{{Moved: math.MaxInt64}}},
 		"negative time":   &Report{SentAt: -1},
 		"endless list":    &Report{Acks: make([]Acked, maxListLength+1)},

@@ -126,7 +126,7 @@ func (k *Counts) Restore(now coflow.Time, saved []counts.Saved) {
 		k.coflows.life = max(k.coflows.life, s.Life)
 		if c := k.coflows.of(now, s.Coflow); c.isCounted() {
 			c.hearTenant(s.Tenant)
-			k.keeper.Restore(&c.counts, s.Mark)
+			k.keeper.Restore(&c.counts, s.Watermark)
 		}
 	}
 	k.AppendUnsaved(nil) // These are saved already.

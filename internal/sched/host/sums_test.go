@@ -432,7 +432,7 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 			if story.restarted { // Its marks and their subtotal must do without its sum.
 				c.leader.Admit(c.now, plan.Admission{Ticket: other})
 				for _, r := range receiver.reports {
-					r.Marks = slices.DeleteFunc(r.Marks, func(m wire.Mark) bool { return m.Sum && m.Subtotal == 0 })
+					r.Marks = slices.DeleteFunc(r.Marks, func(m wire.Watermark) bool { return m.Sum && m.Subtotal == 0 })
 					c.leader.Hear(c.now, r)
 				}
 				if saved, _ := c.leader.FullCheckpoint(); saved[0].Service() != flows*rounds {

@@ -36,7 +36,7 @@ func BenchmarkHeartbeat(b *testing.B) {
 					u.Ports[(int(id)+h)%2] = wire.PortCoflow{Bytes: coflow.GB + coflow.Bytes(seq[h]), Largest: coflow.MB, Open: 4, Backlogged: 4}
 					r.Coflows = append(r.Coflows, u)
 					if received := u.Ports[coflow.Ingress].Bytes; received > 0 {
-						r.Marks = append(r.Marks, wire.Mark{Coflow: id, Bytes: received, Sink: wire.HostSink(r.Host), Sum: true})
+						r.Marks = append(r.Marks, wire.Watermark{Coflow: id, Bytes: received, Sink: wire.HostSink(r.Host), Sum: true})
 					}
 				}
 				p.Hear(now, &r)

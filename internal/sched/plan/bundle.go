@@ -22,7 +22,7 @@ type Bundle struct {
 
 	coflows byShard[wire.HostCoflow]
 	acks    byShard[wire.Acked]
-	marks   byShard[wire.Mark]
+	marks   byShard[wire.Watermark]
 	tallies byShard[wire.CoflowTally]
 
 	shares    []wire.Share
@@ -116,7 +116,7 @@ func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
 	n := cmp.Or(b.shards, shards)
 	b.coflows.set(n, reports, func(r *wire.Report) []wire.HostCoflow { return r.Coflows }, func(c *wire.HostCoflow) int { return int(c.Coflow) })
 	b.acks.set(n, reports, func(r *wire.Report) []wire.Acked { return r.Acks }, func(a *wire.Acked) int { return int(a.Coflow) })
-	b.marks.set(n, reports, func(r *wire.Report) []wire.Mark { return r.Marks }, func(m *wire.Mark) int { return int(m.Coflow) })
+	b.marks.set(n, reports, func(r *wire.Report) []wire.Watermark { return r.Marks }, func(m *wire.Watermark) int { return int(m.Coflow) })
 	b.tallies.set(n, reports, func(r *wire.Report) []wire.CoflowTally { return r.Tallies }, func(t *wire.CoflowTally) int { return int(t.Coflow) })
 	return b
 }

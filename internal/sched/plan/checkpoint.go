@@ -12,7 +12,7 @@ import (
 // CheckpointPeriod is how often Checkpoint must be called.
 const CheckpointPeriod = 50 * time.Millisecond
 
-// LateSave is how long a leader may leave a mark unsaved before its leases must tell hosts to keep theirs.
+// LateSave is how long a leader may leave a watermark unsaved before its leases must tell hosts to keep theirs.
 const LateSave = 4 * time.Second
 
 // A lost count only ranks a coflow wrongly, but a lost acknowledgement keeps it from completing. So a small coflow with a new
@@ -20,19 +20,19 @@ const LateSave = 4 * time.Second
 const (
 	// maxUrgentSaves is how many of a shard's coflows one checkpoint takes out of turn.
 	maxUrgentSaves = 16
-	// maxUrgentRows bounds the acknowledgements and unsaved marks of each.
+	// maxUrgentRows bounds the acknowledgements and unsaved watermarks of each.
 	maxUrgentRows = 64
 )
 
 // Progress is a checkpoint of one coflow, or the part of a checkpoint that has changed.
 type Progress struct {
 	Coflow coflow.ID
-	Marks  []Mark // After a Merge, they are sorted by flow and then by attempt.
-	// Folded has the flows whose first attempts' marks are final, and FoldedBytes is the sum of those marks.
+	Marks  []Watermark // After a Merge, they are sorted by flow and then by attempt.
+	// Folded has the flows whose first attempts' watermarks are final, and FoldedBytes is the sum of those watermarks.
 	Folded      coflow.FlowSet
 	FoldedBytes coflow.Bytes
 	Sinks       []SinkBytes  // After a Merge, they are sorted.
-	WithSums    coflow.Bytes // the attained service, if the sinks' sums have made it more than the marks come to
+	WithSums    coflow.Bytes // the attained service, if the sinks' sums have made it more than the watermarks come to
 	Exact       bool         // The coflow has ended, and its count lacks nothing. See finalcounts.go.
 	Busiest     coflow.Bytes // the most through one port
 	Width       uint32       // how many hosts have reported the coflow to one leader
@@ -43,7 +43,7 @@ type Progress struct {
 	Idle        Idleness
 }
 
-// A Count is what one incarnation of one agent had received. Leaders saved these in place of marks up to protocol 8.
+// A Count is what one incarnation of one agent had received. Leaders saved these in place of watermarks up to protocol 8.
 // Marks may stand for the same bytes, so the counts' sum is only a floor for the service.
 type Count struct {
 	Host        coflow.Host
@@ -57,7 +57,7 @@ func (c Count) compare(other Count) int {
 
 // Sort makes a checkpoint quicker to merge. The planner leaves the sorting to a thread that has more time.
 func (p *Progress) Sort() {
-	slices.SortFunc(p.Marks, Mark.compare)
+	slices.SortFunc(p.Marks, Watermark.compare)
 	slices.SortFunc(p.Sinks, SinkBytes.compare)
 }
 

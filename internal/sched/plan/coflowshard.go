@@ -39,11 +39,11 @@ type coflowShard struct {
 	// urgentSaves go into the next checkpoint, whichever shard's turn that is.
 	urgentSaves []*activeCoflow
 
-	rows       []row           // scratch
-	acks       []*wire.Acked   // scratch
-	marks      []*wire.Mark    // scratch
-	unsaved    []*activeCoflow // scratch
-	updates    [][]update      // by host shard
+	rows       []row             // scratch
+	acks       []*wire.Acked     // scratch
+	marks      []*wire.Watermark // scratch
+	unsaved    []*activeCoflow   // scratch
+	updates    [][]update        // by host shard
 	endings    []Ending
 	recentEnds [2]map[coflow.ID]coflow.State // two generations, the newer first
 	prefetched int                           // the sum of the reads in prefetch, so that the compiler keeps them

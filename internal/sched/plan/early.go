@@ -9,7 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// maxEarlyRows bounds the acknowledgements, the marks and the tallies that are kept for one coflow.
+// maxEarlyRows bounds the acknowledgements, the watermarks and the tallies that are kept for one coflow.
 // The registry bounds how many coflows it expects.
 const maxEarlyRows = 4096
 
@@ -19,7 +19,7 @@ type earlyReports struct {
 	acks     []wire.Acked
 	marks    marks
 	tallies  []hostTally
-	overflow bool // Some acknowledgements, marks or tallies were dropped.
+	overflow bool // Some acknowledgements, watermarks or tallies were dropped.
 	age      time.Duration
 }
 
@@ -46,7 +46,7 @@ func (s *coflowShard) keepEarlyRow(r row) {
 	}
 }
 
-func (s *coflowShard) keepEarlyMark(mark wire.Mark) {
+func (s *coflowShard) keepEarlyMark(mark wire.Watermark) {
 	switch early := s.earlyReportsOf(mark.Coflow); {
 	case early == nil:
 	case len(early.marks.open)+int(early.marks.sinks.count) < maxEarlyRows:
@@ -86,7 +86,7 @@ func (p *Planner) EarlyService(id coflow.ID) coflow.Bytes {
 	return 0
 }
 
-// ageEarlyReports is called at each checkpoint, which cannot hold the marks of a coflow that has not been admitted.
+// ageEarlyReports is called at each checkpoint, which cannot hold the watermarks of a coflow that has not been admitted.
 func (p *Planner) ageEarlyReports() {
 	p.hasOldEarlyReports = false
 	for _, s := range p.coflowShards {

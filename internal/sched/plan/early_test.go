@@ -12,7 +12,7 @@ const provisional coflow.ID = 3
 
 func newsOfPromised(flows int) wire.Report {
 	r := wire.Report{Coflows: []wire.HostCoflow{{Coflow: provisional, Ports: [2]wire.PortCoflow{coflow.Ingress: {Bytes: 77}}}}}
-	r.Marks = []wire.Mark{{Coflow: provisional, Flow: coflow.FirstTunnelFlow, Bytes: 77}}
+	r.Marks = []wire.Watermark{{Coflow: provisional, Flow: coflow.FirstTunnelFlow, Bytes: 77}}
 	for flow := range coflow.FlowID(flows) {
 		r.Acks = append(r.Acks, wire.Acked{Coflow: provisional, Flow: flow, Receiver: 1})
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// No count delays an ending, so a coflow's last marks may come after its end. The planner goes on adding them up, and
+// No count delays an ending, so a coflow's last watermarks may come after its end. The planner goes on adding them up, and
 // checkpoints carry the rise. The count is exact once every host has told all that it has, since any of them may have
 // carried an attempt that nobody else knows of. See journal/decisions/a-count-rises-after-the-end.md.
 
@@ -92,7 +92,7 @@ func (p *Planner) allHeardSince() coflow.Time {
 	return since
 }
 
-// hasUntoldCounts reports whether any host's last report has left out some of a tenant's acknowledgements, marks or rows.
+// hasUntoldCounts reports whether any host's last report has left out some of a tenant's acknowledgements, watermarks or rows.
 func (p *Planner) hasUntoldCounts(tenant coflow.Tenant) bool {
 	return slices.ContainsFunc(p.hostShards, func(s *hostShard) bool { return s.withMoreAcks[tenant] > 0 })
 }

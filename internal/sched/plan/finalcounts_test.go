@@ -35,7 +35,7 @@ func delivered(attempt uint32, receiver coflow.Host) wire.Report {
 // moved is a receiver's report of an attempt that has not been delivered.
 func moved(attempt uint32, receiver coflow.Host, n coflow.Bytes, open uint32) wire.Report {
 	r := receiving(n, open)
-	r.Marks = []wire.Mark{{Coflow: 1, Attempt: attempt, Bytes: n, Sink: wire.HostSink(receiver)}}
+	r.Marks = []wire.Watermark{{Coflow: 1, Attempt: attempt, Bytes: n, Sink: wire.HostSink(receiver)}}
 	return r
 }
 
@@ -137,7 +137,7 @@ func TestAFinalCountHasATunnelThatOnlyAnAbsentExitKnows(t *testing.T) {
 		l.beat(2*ackGracePeriod, 0, 2)
 		l.want(want, "")
 		l.End(1, want)
-		l.report(1, wire.Report{Marks: []wire.Mark{{Coflow: 1, Flow: coflow.FirstTunnelFlow, Bytes: 7, Sink: wire.TunnelSink(0, 1)}}})
+		l.report(1, wire.Report{Marks: []wire.Watermark{{Coflow: 1, Flow: coflow.FirstTunnelFlow, Bytes: 7, Sink: wire.TunnelSink(0, 1)}}})
 		l.beat(2*ackGracePeriod, 0, 1, 2)
 		if count := l.saved.Service(); count != 7 {
 			t.Errorf("it is %v with a count of %d, and its tunnel had 7 bytes", want, count)

@@ -12,7 +12,7 @@ type hostCoflow struct {
 	host    *host
 	id      coflow.Host
 	session uint32 // the host's session when it last reported the coflow, or 0 once the host has been dropped
-	held    bool   // The host still takes tunnels for the coflow, or has yet to tell some of its tallies or marks.
+	held    bool   // The host still takes tunnels for the coflow, or has yet to tell some of its tallies or watermarks.
 	ports   [2]wire.PortCoflow
 	rates   [2]coflow.Rate // as planned
 	heardAt coflow.Time

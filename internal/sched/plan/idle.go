@@ -40,7 +40,7 @@ func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
 	if !c.shard.planner.rules.Promises() && c.moving[coflow.Egress] > 0 && c.moving[coflow.Ingress] > 0 {
 		c.activeAt = now
 	}
-	// A slow coflow's rows are seconds apart in a large cluster, but its marks are not. A new leader's marks rise from old news.
+	// A slow coflow's rows are seconds apart in a large cluster, but its watermarks are not. A new leader's watermarks rise from old news.
 	if service := c.service(); service != c.lastService {
 		c.lastService = service
 		if p := c.shard.planner; p.heartbeat() == wire.MaxReportGap && (!c.inherited || now >= p.startedAt+ackGracePeriod) {

@@ -36,7 +36,7 @@ type lifecycle struct {
 	seal      *coflow.Seal
 	ending    *Ending // set once the end has been found, though it may not be durable yet
 
-	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without marks
+	formerService coflow.Bytes // what earlier leaders have saved, which may have been counted without watermarks
 	marks         marks
 
 	savedAcks coflow.FlowSet  // the acknowledgements that are in checkpoints
@@ -165,7 +165,7 @@ func (c *activeCoflow) judgeStreams(now coflow.Time) {
 }
 
 // allAcked reports whether every flow of the seal has arrived, and no retry is running. A checkpoint may lack the latest
-// retries and marks, so a new leader first gives agents a while to repeat the acknowledgements that only a checkpoint has.
+// retries and watermarks, so a new leader first gives agents a while to repeat the acknowledgements that only a checkpoint has.
 func (c *activeCoflow) allAcked(now coflow.Time) bool {
 	sizesSettled := c.unsized == 0 || now >= c.shard.planner.startedAt+ackGracePeriod
 	return c.awaitedFlows == 0 && c.retries.running == 0 && sizesSettled

@@ -203,7 +203,7 @@ func TestRetriesComeOutAlikeInAnyOrderOfReportsAndCheckpoints(t *testing.T) {
 func TestTunnelsToAnUnheardExitCountByWhatTheirEntranceSent(t *testing.T) {
 	l := newTerm(t, Progress{})
 	sent := wire.HostCoflow{Coflow: 1, Ports: [2]wire.PortCoflow{coflow.Egress: {Bytes: 7, Finished: 1}}}
-	l.report(0, wire.Report{Coflows: []wire.HostCoflow{sent}, Marks: []wire.Mark{{Coflow: 1, Flow: coflow.FirstTunnelFlow, Bytes: 7}}})
+	l.report(0, wire.Report{Coflows: []wire.HostCoflow{sent}, Marks: []wire.Watermark{{Coflow: 1, Flow: coflow.FirstTunnelFlow, Bytes: 7}}})
 	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
 	l.beat(300*time.Millisecond, 0)
 	l.wantComplete(7)
@@ -242,7 +242,7 @@ func TestAttemptsAtAnUnheardReceiverCountByWhatTheirSenderSent(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
 	twice := wire.HostCoflow{Coflow: 1, Ports: [2]wire.PortCoflow{coflow.Egress: {Bytes: 14, Finished: 1}}}
-	l.report(0, wire.Report{Coflows: []wire.HostCoflow{twice}, Marks: []wire.Mark{{Coflow: 1, Bytes: 7}}, Acks: []wire.Acked{{Coflow: 1, Attempt: 1, Receiver: 1, Bytes: 7}}})
+	l.report(0, wire.Report{Coflows: []wire.HostCoflow{twice}, Marks: []wire.Watermark{{Coflow: 1, Bytes: 7}}, Acks: []wire.Acked{{Coflow: 1, Attempt: 1, Receiver: 1, Bytes: 7}}})
 	l.wantComplete(14)
 }
 
@@ -347,7 +347,7 @@ func TestAFullCheckpointHasEveryShard(t *testing.T) {
 	report := wire.Report{Seq: 1, Full: true}
 	for id := range coflow.ID(shards) {
 		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 10 + id, Weight: 1}})
-		report.Marks = append(report.Marks, wire.Mark{Coflow: 10 + id, Bytes: flowSize})
+		report.Marks = append(report.Marks, wire.Watermark{Coflow: 10 + id, Bytes: flowSize})
 	}
 	l.Hear(l.now, &report)
 	if saved, heardAll := l.FullCheckpoint(); len(saved) != shards || heardAll {

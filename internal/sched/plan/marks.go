@@ -10,24 +10,24 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// A coflow's attained service is the sum of its marks, which package host/counts explains. Whatever is heard of a mark, from
+// A coflow's attained service is the sum of its watermarks, which package host/counts explains. Whatever is heard of a watermark, from
 // either end or from a checkpoint, is a lower bound. The planner keeps the highest, so news may come late, twice or in
-// any order. A mark that is final is folded: it is added to a sum, and only its number is kept, in a set of ranges.
+// any order. A watermark that is final is folded: it is added to a sum, and only its number is kept, in a set of ranges.
 //
-// A host with many flows tells only the sum of what it has received, and its senders tell nothing. That sum and the marks
+// A host with many flows tells only the sum of what it has received, and its senders tell nothing. That sum and the watermarks
 // of the same sink are lower bounds of the same bytes, so each sink counts for the larger of the two.
 // Tunnels can complete a coflow on their entrances' word alone, so their tallies say how much the tunnels had carried when the
 // last of them ended. A crowded host also tells the sum of what its tunnels have sent.
 
-// A Mark is the most bytes that anyone has seen sent of one attempt at a flow, or of some connections.
-type Mark struct {
+// A Watermark is the most bytes that anyone has seen sent of one attempt at a flow, or of some connections.
+type Watermark struct {
 	Flow    coflow.FlowID
 	Attempt uint32
 	Bytes   coflow.Bytes
 	Sink    wire.Sink
 }
 
-// SinkBytes are what a checkpoint has of one sink, apart from its open marks.
+// SinkBytes are what a checkpoint has of one sink, apart from its open watermarks.
 type SinkBytes struct {
 	Sink   wire.Sink
 	Folded coflow.Bytes // its part of FoldedBytes
@@ -36,30 +36,30 @@ type SinkBytes struct {
 
 func (s SinkBytes) compare(other SinkBytes) int { return cmp.Compare(s.Sink, other.Sink) }
 
-// raise takes the higher of two marks of one attempt. They differ in their sinks only if a job has misused the flow's ID.
-func (m *Mark) raise(other Mark) {
+// raise takes the higher of two watermarks of one attempt. They differ in their sinks only if a job has misused the flow's ID.
+func (m *Watermark) raise(other Watermark) {
 	if other.Bytes > m.Bytes {
 		*m = other
 	}
 }
 
-func (m Mark) compare(other Mark) int {
+func (m Watermark) compare(other Watermark) int {
 	if m.Flow != other.Flow {
 		return cmp.Compare(m.Flow, other.Flow)
 	}
 	return cmp.Compare(m.Attempt, other.Attempt)
 }
 
-// addBytes saturates, so that no sum of marks can overflow.
+// addBytes saturates, so that no sum of watermarks can overflow.
 func addBytes(a, b coflow.Bytes) coflow.Bytes {
 	const most = math.MaxInt64 / 2
 	return min(a+min(b, most), most)
 }
 
-// marks are those of one coflow.
+// watermarks are those of one coflow.
 type marks struct {
 	total    coflow.Bytes // of all, the folded ones too
-	unmarked coflow.Bytes // by how much the sinks' sums are ahead of their marks
+	unmarked coflow.Bytes // by how much the sinks' sums are ahead of their watermarks
 	// These are lower bounds of the tunnels' bytes: what their sinks count for, what their sources have told, and their tallies.
 	intoTunnelSinks, fromSources, tallied coflow.Bytes
 
@@ -74,13 +74,13 @@ type marks struct {
 
 	unsaved   []markKey
 	folding   int                     // how many of the open ones are of delivered flows, which the next checkpoint folds
-	lacking   bool                    // Some bytes may be in no mark that will ever be heard.
+	lacking   bool                    // Some bytes may be in no watermark that will ever be heard.
 	subtotals map[wire.Sink]*subtotal // the latest of each sink that has one
 }
 
 type sink struct {
 	SinkBytes              // Folded has only what the next checkpoint adds.
-	marked    coflow.Bytes // the sum of its marks, the folded ones too
+	marked    coflow.Bytes // the sum of its watermarks, the folded ones too
 	used      bool         // It is no free slot of its table.
 	unsaved   bool
 }
@@ -138,13 +138,13 @@ type openMark struct {
 	final, unsaved bool
 }
 
-// memory estimates what the marks take, in bytes. It leaves out those that are about to be folded.
+// memory estimates what the watermarks take, in bytes. It leaves out those that are about to be folded.
 func (m *marks) memory() int {
 	return (len(m.open)-m.folding)*markSize + len(m.folded)*rangeSize + max(int(m.sinks.count)-1, 0)*sinkSize
 }
 
-// raise reports whether a mark, a sum or a subtotal was news.
-func (m *marks) raise(heard wire.Mark) (news bool) {
+// raise reports whether a watermark, a sum or a subtotal was news.
+func (m *marks) raise(heard wire.Watermark) (news bool) {
 	switch {
 	case !heard.Sum:
 		news = m.raiseMark(heard)
@@ -163,7 +163,7 @@ func (m *marks) raise(heard wire.Mark) (news bool) {
 }
 
 // raiseMark folds only first attempts, since a set of flows cannot name the others.
-func (m *marks) raiseMark(heard wire.Mark) bool {
+func (m *marks) raiseMark(heard wire.Watermark) bool {
 	key := markKey{heard.Flow, uint64(heard.Attempt)}
 	was, known := m.open[key]
 	final := was.final || heard.Final && heard.Attempt == 0
@@ -206,9 +206,9 @@ func (m *marks) isFolded(flow coflow.FlowID) bool {
 	return m.newlyFolded.Has(flow) || m.folded.Has(flow)
 }
 
-// foldAtOnce takes a final mark that is the first of its flow, unless it must be open until the next checkpoint. In a large
-// cluster nearly all marks are such, and they then need no map.
-func (m *marks) foldAtOnce(heard wire.Mark) bool {
+// foldAtOnce takes a final watermark that is the first of its flow, unless it must be open until the next checkpoint. In a large
+// cluster nearly all watermarks are such, and they then need no map.
+func (m *marks) foldAtOnce(heard wire.Watermark) bool {
 	const mostRanges = 256 // Adding to a set moves the ranges that follow.
 	if heard.Bytes == 0 || heard.Subtotal != 0 || heard.Flow >= coflow.FirstTunnelFlow || len(m.newlyFolded) >= mostRanges {
 		return false
@@ -224,7 +224,7 @@ func (m *marks) foldAtOnce(heard wire.Mark) bool {
 	return true
 }
 
-// save puts the marks that have risen since the last call into a checkpoint, and folds those that are final.
+// save puts the watermarks that have risen since the last call into a checkpoint, and folds those that are final.
 // The list of sinks is appended to store.
 func (m *marks) save(to *Progress, store *[]SinkBytes) {
 	var final []coflow.FlowID
@@ -239,7 +239,7 @@ func (m *marks) save(to *Progress, store *[]SinkBytes) {
 			m.saveSoon(s)
 			delete(m.open, key)
 		} else {
-			to.Marks = append(to.Marks, Mark{key.flow, uint32(key.attempt), mark.bytes, mark.sink})
+			to.Marks = append(to.Marks, Watermark{key.flow, uint32(key.attempt), mark.bytes, mark.sink})
 			mark.unsaved = false
 			m.open[key] = mark
 		}
@@ -287,8 +287,8 @@ func (m *marks) restore(saved Progress) {
 	}
 }
 
-// applyMark takes in a mark from either end.
-func (c *activeCoflow) applyMark(mark wire.Mark) {
+// applyMark takes in a watermark from either end.
+func (c *activeCoflow) applyMark(mark wire.Watermark) {
 	if !c.marks.raise(mark) {
 		return
 	}
@@ -298,20 +298,20 @@ func (c *activeCoflow) applyMark(mark wire.Mark) {
 	}
 }
 
-// sizeOf makes a final mark of a delivery's size, or else one that raises nothing. Without a size only marks can count the flow,
-// however late they come. A reader needs no receipt to claim a size of 0, so that leaves a mark that has risen as it is.
-func (m *marks) sizeOf(ack wire.Acked) wire.Mark {
+// sizeOf makes a final watermark of a delivery's size, or else one that raises nothing. Without a size only watermarks can count the flow,
+// however late they come. A reader needs no receipt to claim a size of 0, so that leaves a watermark that has risen as it is.
+func (m *marks) sizeOf(ack wire.Acked) wire.Watermark {
 	if ack.Stage != wire.Delivered || ack.Unproved || ack.Bytes == 0 && m.open[markKey{flow: ack.Flow}].bytes > 0 {
-		return wire.Mark{}
+		return wire.Watermark{}
 	}
-	return wire.Mark{Flow: ack.Flow, Attempt: ack.Attempt, Bytes: ack.Bytes, Sink: wire.HostSink(ack.Receiver), Final: true}
+	return wire.Watermark{Flow: ack.Flow, Attempt: ack.Attempt, Bytes: ack.Bytes, Sink: wire.HostSink(ack.Receiver), Final: true}
 }
 
-// marksPatience is over twice as long as the marks of a shuffle among 2,000 hosts take at their tenant's rate.
+// marksPatience is over twice as long as the watermarks of a shuffle among 2,000 hosts take at their tenant's rate.
 const marksPatience = 10 * time.Second
 
 // service is the coflow's attained service.
 func (c *activeCoflow) service() coflow.Bytes { return max(c.marks.withSums(), c.formerService) }
 
-// moved is the service that the coflow is scored by. Hosts report their ports' sums sooner than their marks.
+// moved is the service that the coflow is scored by. Hosts report their ports' sums sooner than their watermarks.
 func (c *activeCoflow) moved() coflow.Bytes { return max(c.service(), c.received) }

@@ -10,7 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-func (l *term) mark(from coflow.Host, marks ...wire.Mark) {
+func (l *term) mark(from coflow.Host, marks ...wire.Watermark) {
 	for i := range marks {
 		marks[i].Coflow = 1
 	}
@@ -48,7 +48,7 @@ func TestEachByteCountsOnceWhoeverTellsOfItInAnyOrder(t *testing.T) {
 				bytes = flowSize
 				l.report(teller, r)
 			} else {
-				l.mark(teller, wire.Mark{Flow: coflow.FlowID(flow), Attempt: uint32(attempt), Bytes: bytes})
+				l.mark(teller, wire.Watermark{Flow: coflow.FlowID(flow), Attempt: uint32(attempt), Bytes: bytes})
 			}
 			total += max(bytes-most[flow][attempt], 0)
 			most[flow][attempt] = max(most[flow][attempt], bytes)
@@ -69,7 +69,7 @@ func TestCheckpointsOfMarksMergeInAnyOrderAndTwice(t *testing.T) {
 		var checkpoints []Progress
 		for range 10 {
 			for range dice.IntN(8) {
-				m.raise(wire.Mark{Flow: coflow.FlowID(dice.IntN(12)), Attempt: dice.Uint32N(2), Bytes: coflow.Bytes(dice.IntN(100)), Final: dice.IntN(4) == 0})
+				m.raise(wire.Watermark{Flow: coflow.FlowID(dice.IntN(12)), Attempt: dice.Uint32N(2), Bytes: coflow.Bytes(dice.IntN(100)), Final: dice.IntN(4) == 0})
 			}
 			var p Progress
 			m.save(&p, new([]SinkBytes))
@@ -83,7 +83,7 @@ func TestCheckpointsOfMarksMergeInAnyOrderAndTwice(t *testing.T) {
 				t.Fatalf("seed %d: the count went from %d to %d, of %d", seed, before, saved.Service(), m.total)
 			}
 		}
-		if saved.Service() != m.total || len(saved.Marks) != len(m.open) || !slices.IsSortedFunc(saved.Marks, Mark.compare) {
+		if saved.Service() != m.total || len(saved.Marks) != len(m.open) || !slices.IsSortedFunc(saved.Marks, Watermark.compare) {
 			t.Fatalf("seed %d: %+v is saved of %+v", seed, saved, m)
 		}
 	}
@@ -95,9 +95,9 @@ func TestFinishedFlowsAndConnectionsTakeNoMarks(t *testing.T) {
 	for id := range coflow.FlowID(flows) {
 		r := ack(id, 0)
 		r.Acks[0].Bytes *= coflow.Bytes(id % 2) // Every other flow is empty.
-		l.mark(1, wire.Mark{Flow: id, Bytes: r.Acks[0].Bytes / 2}, wire.Mark{Flow: coflow.FirstTunnelFlow + 9 + id, Bytes: 1})
+		l.mark(1, wire.Watermark{Flow: id, Bytes: r.Acks[0].Bytes / 2}, wire.Watermark{Flow: coflow.FirstTunnelFlow + 9 + id, Bytes: 1})
 		l.report(0, r)
-		l.mark(0, wire.Mark{Flow: coflow.FirstTunnelFlow + 9 + id, Bytes: flowSize, Final: true})
+		l.mark(0, wire.Watermark{Flow: coflow.FirstTunnelFlow + 9 + id, Bytes: flowSize, Final: true})
 	}
 	l.wantService(flows * flowSize * 3 / 2)
 	if size := l.activeCoflow(1).marks.memory(); size != 2*rangeSize || len(l.saved.Marks) > 0 || len(l.saved.Folded) != 2 {
@@ -107,10 +107,10 @@ func TestFinishedFlowsAndConnectionsTakeNoMarks(t *testing.T) {
 
 func TestASizeThatWasNotProvedLeavesAMarkToRise(t *testing.T) {
 	l := newTerm(t, Progress{})
-	l.mark(0, wire.Mark{Bytes: 10})
+	l.mark(0, wire.Watermark{Bytes: 10})
 	l.report(0, wire.Report{Acks: []wire.Acked{{Coflow: 1}}})
 	l.wantService(10)
-	l.mark(1, wire.Mark{Bytes: 30})
+	l.mark(1, wire.Watermark{Bytes: 30})
 	l.wantService(30)
 }
 
@@ -122,7 +122,7 @@ func TestATenantWithTooManyMarksLosesOnlyItsOwnLargestCoflow(t *testing.T) {
 	var r wire.Report
 	for id, n := range map[coflow.ID]int{1: 400, 3: 200, 4: 300} {
 		for flow := range coflow.FlowID(n) {
-			r.Marks = append(r.Marks, wire.Mark{Coflow: id, Flow: flow, Bytes: 1})
+			r.Marks = append(r.Marks, wire.Watermark{Coflow: id, Flow: flow, Bytes: 1})
 		}
 	}
 	l.report(0, r)
@@ -135,7 +135,7 @@ func TestATenantWithTooManyMarksLosesOnlyItsOwnLargestCoflow(t *testing.T) {
 
 func TestCountsOfAnEarlierProtocolAreAFloor(t *testing.T) {
 	l := newTerm(t, Progress{Counts: []Count{{Host: 0, Incarnation: 1, Bytes: 30}, {Host: 1, Incarnation: 1, Bytes: 40}}})
-	l.mark(0, wire.Mark{Bytes: 50})
+	l.mark(0, wire.Watermark{Bytes: 50})
 	l.wantService(70)
 	l = l.nextLeader()
 	l.report(0, ack(0, 0))
@@ -157,10 +157,10 @@ func TestEachSinkCountsForTheLargerOfItsSumAndItsMarks(t *testing.T) {
 				l.report(host, ack(flow, host))
 				most[sink][i] = flowSize
 			case 1, 2:
-				l.mark(host, wire.Mark{Bytes: flows * bytes, Sink: wire.HostSink(host), Sum: true})
+				l.mark(host, wire.Watermark{Bytes: flows * bytes, Sink: wire.HostSink(host), Sum: true})
 				sums[sink] = max(sums[sink], flows*bytes)
 			default:
-				l.mark(0, wire.Mark{Flow: flow, Bytes: bytes, Sink: wire.HostSink(host)})
+				l.mark(0, wire.Watermark{Flow: flow, Bytes: bytes, Sink: wire.HostSink(host)})
 				most[sink][i] = max(most[sink][i], bytes)
 			}
 			var total coflow.Bytes
@@ -179,9 +179,9 @@ func TestEachSinkCountsForTheLargerOfItsSumAndItsMarks(t *testing.T) {
 
 func TestAFlowThatWentToTwoHostsCountsForNoMoreThanWasSent(t *testing.T) {
 	l := newTerm(t, Progress{})
-	l.mark(0, wire.Mark{Bytes: 10, Sink: 1}, wire.Mark{Bytes: 10, Sink: 1, Sum: true})
+	l.mark(0, wire.Watermark{Bytes: 10, Sink: 1}, wire.Watermark{Bytes: 10, Sink: 1, Sum: true})
 	l.wantService(10)
-	l.mark(0, wire.Mark{Bytes: 100, Sink: 2}, wire.Mark{Bytes: 100, Sink: 2, Sum: true})
+	l.mark(0, wire.Watermark{Bytes: 100, Sink: 2}, wire.Watermark{Bytes: 100, Sink: 2, Sum: true})
 	l.wantService(110)
 	l.nextLeader().wantService(110)
 }
@@ -237,7 +237,7 @@ func TestATallyStandsInForTheMarksOfItsTunnels(t *testing.T) {
 	finished := func(bytes coflow.Bytes) wire.Report { return tallied(coflow.Tally{Bytes: bytes}) }
 	l := newTerm(t, Progress{})
 	l.report(0, ack(0, 0))
-	l.mark(0, wire.Mark{Flow: coflow.FirstTunnelFlow, Bytes: 3, Sink: wire.TunnelSink(2, 0)})
+	l.mark(0, wire.Watermark{Flow: coflow.FirstTunnelFlow, Bytes: 3, Sink: wire.TunnelSink(2, 0)})
 	l.report(0, finished(7))
 	l.report(0, finished(7))
 	l.wantService(flowSize + 7)
@@ -253,7 +253,7 @@ func TestAnUnprovedSizeHidesNoLateMark(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.report(1, wire.Report{Acks: []wire.Acked{{Coflow: 1, Receiver: 1, Unproved: true}}})
 	l.pass(shards * CheckpointPeriod)
-	l.mark(0, wire.Mark{Bytes: flowSize, Sink: wire.HostSink(1)})
+	l.mark(0, wire.Watermark{Bytes: flowSize, Sink: wire.HostSink(1)})
 	l.pass(shards * CheckpointPeriod)
 	if count := l.saved.Service(); count != flowSize {
 		t.Errorf("the count is %d, and the sender has told of %d bytes", count, flowSize)

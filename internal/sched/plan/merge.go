@@ -40,7 +40,7 @@ func (p *Progress) Merge(more Progress) {
 	}
 }
 
-// mergeFlows reports whether the folded ones are news. A leader folds each mark once, and starts from all that earlier
+// mergeFlows reports whether the folded ones are news. A leader folds each watermark once, and starts from all that earlier
 // ones have saved. So an overlap is a repetition.
 func (p *Progress) mergeFlows(more *Progress) (newlyFolded bool) {
 	newlyFolded = len(more.Folded) > 0 && !p.Folded.Overlaps(more.Folded)
@@ -59,15 +59,15 @@ func (p *Progress) mergeFlows(more *Progress) (newlyFolded bool) {
 func (p *Progress) mergeMarks(more *Progress, newlyFolded bool) {
 	if newlyFolded {
 		p.FoldedBytes = addBytes(p.FoldedBytes, more.FoldedBytes)
-		p.Marks = slices.DeleteFunc(p.Marks, func(m Mark) bool { return m.Attempt == 0 && more.Folded.Has(m.Flow) })
+		p.Marks = slices.DeleteFunc(p.Marks, func(m Watermark) bool { return m.Attempt == 0 && more.Folded.Has(m.Flow) })
 	}
 	p.Sinks = mergeSinks(p.Sinks, more.Sinks, newlyFolded)
 	p.WithSums = max(p.WithSums, more.WithSums)
 	news := more.Marks
-	if !slices.IsSortedFunc(news, Mark.compare) {
-		news = slices.SortedFunc(slices.Values(news), Mark.compare)
+	if !slices.IsSortedFunc(news, Watermark.compare) {
+		news = slices.SortedFunc(slices.Values(news), Watermark.compare)
 	}
-	var added []Mark
+	var added []Watermark
 	i := 0
 	for _, m := range news {
 		for i < len(p.Marks) && p.Marks[i].compare(m) < 0 {
@@ -82,7 +82,7 @@ func (p *Progress) mergeMarks(more *Progress, newlyFolded bool) {
 			added = append(added, m)
 		}
 	}
-	p.Marks = insertSorted(p.Marks, added, Mark.compare)
+	p.Marks = insertSorted(p.Marks, added, Watermark.compare)
 }
 
 // mergeSinks changes a sorted list in place. It adds up the folded bytes only if they are news.

@@ -7,15 +7,15 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// Crowded hosts withhold marks for as long as the receivers' sums stand in for them. An idle flow would not notice that its
-// other host has died, so the leader says which hosts are missing, and those that share marks with them tell these.
+// Crowded hosts withhold watermarks for as long as the receivers' sums stand in for them. An idle flow would not notice that its
+// other host has died, so the leader says which hosts are missing, and those that share watermarks with them tell these.
 const (
-	// marksPerHeartbeat is how many marks of moving flows the leader reads in a heartbeat.
+	// marksPerHeartbeat is how many watermarks of moving flows the leader reads in a heartbeat.
 	marksPerHeartbeat = 1 << 17
 	// missingAfter is by how much a host must have missed its heartbeat, and missingFor how long it then comes before others.
 	missingAfter, missingFor = 150 * time.Millisecond, 10 * time.Second
 	// maxMissing is more than a rack. If more hosts are silent, the likely cause is a failover or the leader's own load,
-	// which all their marks would only make worse.
+	// which all their watermarks would only make worse.
 	maxMissing    = 64
 	missingPeriod = 50 * time.Millisecond
 	// missingGapPerHost spaces out the rounds of leases that tell of missing hosts, to 100,000 leases a second.

@@ -109,7 +109,7 @@ func (p *Planner) needsAnswer(h *host, r *wire.Report) bool {
 }
 
 // acksPerSecond is how many acknowledgements of one tenant the leader reads, divided among all hosts. At the peak of
-// 2,000 hosts, all tenants together make a tenth of that. The same rates hold for marks.
+// 2,000 hosts, all tenants together make a tenth of that. The same rates hold for watermarks.
 const acksPerSecond = 1_000_000
 
 // MaxTenantWidth is how many pairs of a coflow and a host one tenant may have for each to be counted in every heartbeat.

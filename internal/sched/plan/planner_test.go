@@ -108,7 +108,7 @@ func receiving(n coflow.Bytes, open uint32) wire.Report { return receivingOn(0, 
 func receivingOn(pair coflow.FlowID, n coflow.Bytes, open uint32) wire.Report {
 	return wire.Report{
 		Coflows: []wire.HostCoflow{{Coflow: 1, Ports: [2]wire.PortCoflow{coflow.Ingress: {Bytes: n, Largest: n, Open: open, Backlogged: open}}}},
-		Marks:   []wire.Mark{{Coflow: 1, Flow: coflow.FirstTunnelFlow + pair, Bytes: n}},
+		Marks:   []wire.Watermark{{Coflow: 1, Flow: coflow.FirstTunnelFlow + pair, Bytes: n}},
 	}
 }
 
@@ -176,18 +176,18 @@ func TestACompleteCoflowShowsAllItsBytesOnce(t *testing.T) {
 		"the receiver is cut off": {func(l *term) { l.report(0, ack(1, 1)) }, 2 * flowSize},
 		"it restarts, and counts only the rest": {func(l *term) {
 			l.incarnations[1]++
-			l.mark(1, wire.Mark{Flow: 1, Bytes: 20})
+			l.mark(1, wire.Watermark{Flow: 1, Bytes: 20})
 			l.report(1, ack(1, 1))
 		}, 2 * flowSize},
 		"it counts an aborted attempt too": {func(l *term) {
-			l.mark(1, wire.Mark{Flow: 1, Attempt: 1, Bytes: 7})
+			l.mark(1, wire.Watermark{Flow: 1, Attempt: 1, Bytes: 7})
 			l.report(1, ack(1, 1))
 		}, 2*flowSize + 7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newTerm(t, Progress{})
 			l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(2)})
-			l.mark(1, wire.Mark{Bytes: flowSize}, wire.Mark{Flow: 1, Bytes: 10})
+			l.mark(1, wire.Watermark{Bytes: flowSize}, wire.Watermark{Flow: 1, Bytes: 10})
 			l.report(1, ack(0, 1))
 			l.report(0, ack(0, 1))
 			l.want(coflow.Active, "")
@@ -250,7 +250,7 @@ func TestOneIDAtTwoReceiversFailsTheCoflow(t *testing.T) {
 
 func TestANewLeaderAddsUpLivingAndDeadAgentsOnce(t *testing.T) {
 	old := newTerm(t, Progress{})
-	old.mark(0, wire.Mark{Bytes: flowSize})
+	old.mark(0, wire.Watermark{Bytes: flowSize})
 	old.report(1, receiving(50, 1))
 	old.report(0, ack(0, 0))
 	old.pass(450 * time.Millisecond)

@@ -58,8 +58,8 @@ func (t *sinkTable) touch(id wire.Sink) int {
 	return int(t.slots[home].Sink) + int(t.slots[min(home+1, len(t.slots)-1)].marked)
 }
 
-// prefetchMarks is like prefetch, for marks and their sinks.
-func (s *coflowShard) prefetchMarks(marks []*wire.Mark, coflows []*activeCoflow) {
+// prefetchMarks is like prefetch, for watermarks and their sinks.
+func (s *coflowShard) prefetchMarks(marks []*wire.Watermark, coflows []*activeCoflow) {
 	var keys [prefetchRows]sinkKey
 	for i, mark := range marks {
 		keys[i] = sinkKey{mark.Coflow, mark.Sink}
@@ -93,7 +93,7 @@ func (s *coflowShard) prefetchSinks(keys []sinkKey, coflows []*activeCoflow) {
 	s.prefetched = sum
 }
 
-// prefetchAcks is like prefetch, for acknowledgements. Each is also a final mark.
+// prefetchAcks is like prefetch, for acknowledgements. Each is also a final watermark.
 func (s *coflowShard) prefetchAcks(acks []*wire.Acked, coflows []*activeCoflow) {
 	var keys [prefetchRows]sinkKey
 	for i, ack := range acks {

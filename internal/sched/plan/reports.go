@@ -82,7 +82,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	}
 }
 
-// applyReports takes the marks before the acknowledgements, so that a coflow does not complete without its last bytes.
+// applyReports takes the watermarks before the acknowledgements, so that a coflow does not complete without its last bytes.
 func (s *coflowShard) applyReports(now coflow.Time, shard int, bundles []*Bundle) {
 	for _, b := range bundles {
 		for _, i := range b.unusual {
@@ -157,8 +157,8 @@ func (s *coflowShard) applyMarks() {
 	s.marks = emptied(s.marks)
 }
 
-// applyMark takes the mark's coflow if that is active, or else nil.
-func (s *coflowShard) applyMark(c *activeCoflow, mark wire.Mark) {
+// applyMark takes the watermark's coflow if that is active, or else nil.
+func (s *coflowShard) applyMark(c *activeCoflow, mark wire.Watermark) {
 	if mark.Sum && mark.Subtotal != 0 {
 		s.checkSubtotal(mark)
 	}
@@ -327,7 +327,7 @@ func (p *Planner) sweepLostHosts(now coflow.Time) {
 	}
 }
 
-// dropHost forgets the coflow's state on one host. Its marks stay.
+// dropHost forgets the coflow's state on one host. Its watermarks stay.
 func (c *activeCoflow) dropHost(now coflow.Time, hc *hostCoflow) {
 	if hc.session == 0 {
 		return

@@ -5,18 +5,18 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// A subtotal is the sum of some of a sink's marks, which a restarted agent tells in place of a sum of all. It names each of
-// them once. The subtotal and the sink's other marks add up to a lower bound of the sink's sum, and only that is saved.
+// A subtotal is the sum of some of a sink's watermarks, which a restarted agent tells in place of a sum of all. It names each of
+// them once. The subtotal and the sink's other watermarks add up to a lower bound of the sink's sum, and only that is saved.
 // See journal/decisions/counts-stay-current-at-scale.md.
 type subtotal struct {
 	id      uint64
-	members coflow.FlowID // how many marks have been named
+	members coflow.FlowID // how many watermarks have been named
 	marked  coflow.Bytes  // their part of the sink's marked bytes
 	sum     coflow.Bytes  // as last told
 }
 
-// enrol follows the raise of a mark that is named as a member. A folded one cannot be, since its size is no longer known.
-func (m *marks) enrol(heard wire.Mark) {
+// enrol follows the raise of a watermark that is named as a member. A folded one cannot be, since its size is no longer known.
+func (m *marks) enrol(heard wire.Watermark) {
 	part := m.subtotals[heard.Sink]
 	if part == nil || part.id != heard.Subtotal {
 		if m.subtotals == nil {
@@ -35,7 +35,7 @@ func (m *marks) enrol(heard wire.Mark) {
 }
 
 // subtotalOf returns the subtotal that a sum is of, or nil unless all of its members are known.
-func (m *marks) subtotalOf(sum wire.Mark) *subtotal {
+func (m *marks) subtotalOf(sum wire.Watermark) *subtotal {
 	if part := m.subtotals[sum.Sink]; part != nil && part.id == sum.Subtotal && part.members == sum.Flow {
 		return part
 	}
@@ -52,7 +52,7 @@ func (m *marks) raiseBySubtotal(s *sink) bool {
 }
 
 // checkSubtotal has a host name a subtotal's members again if the planner has missed any.
-func (s *coflowShard) checkSubtotal(sum wire.Mark) {
+func (s *coflowShard) checkSubtotal(sum wire.Watermark) {
 	if m := s.marksOf(sum.Coflow); m != nil && m.subtotalOf(sum) == nil {
 		s.toResync = append(s.toResync, coflow.Host(sum.Sink))
 	}

@@ -1,15 +1,15 @@
 // Package counts keeps what a host knows of its coflows' attained service, and decides what of that goes into a report.
 //
-// A coflow's attained service is the sum of its marks. A mark says how far some of its bytes have come, and is never
+// A coflow's attained service is the sum of its watermarks. A watermark says how far some of its bytes have come, and is never
 // above what has been sent. So the leader keeps the highest that it hears of each, whoever tells it, however late and
-// however often. Both ends keep and tell every mark, and either stands in for the other. There are three kinds:
+// however often. Both ends keep and tell every watermark, and either stands in for the other. There are three kinds:
 //
-//   - An attempt at a stream has the mark of its flow and attempt. Its acknowledgement, which has its size, takes over.
-//   - Tunnels die with either agent, so all that go from one agent to another share a mark, which is their sum.
+//   - An attempt at a stream has the watermark of its flow and attempt. Its acknowledgement, which has its size, takes over.
+//   - Tunnels die with either agent, so all that go from one agent to another share a watermark, which is their sum.
 //   - One direction of a connection in place outlives its flows. Its shell takes a number from NewNumber, and says how far it has come.
 //
-// The shell saves a mark before a reader gets the bytes, so that even the death of all who have seen them loses nothing.
-// A host with many flows reports sums in place of most marks: see sums.go.
+// The shell saves a watermark before a reader gets the bytes, so that even the death of all who have seen them loses nothing.
+// A host with many flows reports sums in place of most watermarks: see sums.go.
 // The reasons are in journal/decisions/counts-stay-current-at-scale.md.
 package counts
 
@@ -24,12 +24,12 @@ import (
 const (
 	// PerReport keeps a report far below what the leader will read, however many flows have moved.
 	PerReport = 1 << 15
-	// KeptFor is how long a leader must have had a mark, and have gone on answering without saying that its saves are late,
-	// before the mark is forgotten. It is then in a checkpoint, since a leader says so after plan.LateSave.
+	// KeptFor is how long a leader must have had a watermark, and have gone on answering without saying that its saves are late,
+	// before the watermark is forgotten. It is then in a checkpoint, since a leader says so after plan.LateSave.
 	KeptFor = 10 * time.Second
 )
 
-// A Keeper bounds, saves and reports the marks of one agent.
+// A Keeper bounds, saves and reports the watermarks of one agent.
 type Keeper struct {
 	host        coflow.Host
 	incarnation uint64
@@ -37,36 +37,36 @@ type Keeper struct {
 	marksOf     map[coflow.Tenant]int
 	allMarks    int
 
-	untold  []*mark // those that have risen since they were last reported, the oldest first
-	unsaved []*mark
+	untold  []*watermark // those that have risen since they were last reported, the oldest first
+	unsaved []*watermark
 	version uint64
 
 	peers      map[coflow.Host]*peer
-	budget     int    // of marks, or 0 for no limit
+	budget     int    // of watermarks, or 0 for no limit
 	start      uint32 // as in a lease. A coflow whose ticket has this turnover has begun under this agent.
 	subtotalID uint64 // is new with each full report
 }
 
-// New returns a Keeper of up to limit marks for one tenant, and twice as many for all.
+// New returns a Keeper of up to limit watermarks for one tenant, and twice as many for all.
 func New(host coflow.Host, incarnation uint64, limit int) *Keeper {
 	return &Keeper{host: host, incarnation: incarnation, limit: limit, marksOf: map[coflow.Tenant]int{}, peers: map[coflow.Host]*peer{}}
 }
 
-// Len is how many marks are kept.
+// Len is how many watermarks are kept.
 func (k *Keeper) Len() int { return k.allMarks }
 
-// Untold is how many marks wait for a report, or are withheld.
+// Untold is how many watermarks wait for a report, or are withheld.
 func (k *Keeper) Untold() int { return len(k.untold) }
 
 // HasRoom lets a tenant keep no more than the host still has room for, so that some room is always left for the next tenant.
 func (k *Keeper) HasRoom(tenant coflow.Tenant) bool { return k.marksOf[tenant] < 2*k.limit-k.allMarks }
 
-// A Coflow has the marks and the sums of one coflow.
+// A Coflow has the watermarks and the sums of one coflow.
 type Coflow struct {
 	id      coflow.ID
 	ticket  *coflow.Ticket
-	byKey   map[coflow.FlowKey]*mark
-	all     []*mark       // the same and some forgotten ones, since a map's order would make runs differ
+	byKey   map[coflow.FlowKey]*watermark
+	all     []*watermark  // the same and some forgotten ones, since a map's order would make runs differ
 	issued  coflow.FlowID // how many numbers NewNumber has given out
 	entered coflow.Bytes
 	inPlace bool
@@ -74,7 +74,7 @@ type Coflow struct {
 	ofHost    sum // what this agent has received in streams and in connections in place
 	ofTunnels sum
 	sent      sum           // what its tunnels have sent, in case a coflow completes before their exits are heard
-	subtotal  sum           // of the marks that are inSubtotal, or were until they were forgotten
+	subtotal  sum           // of the watermarks that are inSubtotal, or were until they were forgotten
 	members   coflow.FlowID // how many those are
 	partial   bool          // An earlier agent has had a part of the coflow.
 }
@@ -85,18 +85,18 @@ func NewCoflow(id coflow.ID, ticket *coflow.Ticket) Coflow { return Coflow{id: i
 // Entered is what the tunnels that enter at this agent have carried, both ways.
 func (c *Coflow) Entered() coflow.Bytes { return c.entered }
 
-// InPlace reports whether any mark has been of a connection in place.
+// InPlace reports whether any watermark has been of a connection in place.
 func (c *Coflow) InPlace() bool { return c.inPlace }
 
 // BeganElsewhere says that some of the coflow's bytes may have come before this agent counted them.
 func (c *Coflow) BeganElsewhere() { c.partial = true }
 
-// A mark is a wire.Mark as a host keeps it.
-type mark struct {
-	wire.Mark
+// A watermark is a wire.Watermark as a host keeps it.
+type watermark struct {
+	wire.Watermark
 	coflow    *Coflow
 	tenant    coflow.Tenant
-	tunnelled [2]coflow.Bytes // by side: what this agent's tunnels have added, if they share the mark
+	tunnelled [2]coflow.Bytes // by side: what this agent's tunnels have added, if they share the watermark
 	toldAt    coflow.Time
 	markWait
 	due       markDue
@@ -104,23 +104,23 @@ type mark struct {
 	forgotten bool
 }
 
-func (m *mark) key() coflow.FlowKey {
+func (m *watermark) key() coflow.FlowKey {
 	return coflow.FlowKey{Coflow: m.Coflow, Flow: m.Flow, Attempt: m.Attempt}
 }
 
-// markOf finds or adds a mark.
-func (k *Keeper) markOf(c *Coflow, key coflow.FlowKey) *mark {
+// markOf finds or adds a watermark.
+func (k *Keeper) markOf(c *Coflow, key coflow.FlowKey) *watermark {
 	m := c.byKey[key]
 	if m != nil {
 		return m
 	}
 	if c.byKey == nil {
-		c.byKey = map[coflow.FlowKey]*mark{}
+		c.byKey = map[coflow.FlowKey]*watermark{}
 	}
 	if len(c.all) > 2*len(c.byKey) {
-		c.all = slices.DeleteFunc(c.all, func(m *mark) bool { return m.forgotten })
+		c.all = slices.DeleteFunc(c.all, func(m *watermark) bool { return m.forgotten })
 	}
-	m = &mark{Mark: wire.Mark{Coflow: c.id, Flow: key.Flow, Attempt: key.Attempt}, coflow: c, tenant: c.ticket.Tenant}
+	m = &watermark{Watermark: wire.Watermark{Coflow: c.id, Flow: key.Flow, Attempt: key.Attempt}, coflow: c, tenant: c.ticket.Tenant}
 	c.byKey[key] = m
 	c.all = append(c.all, m)
 	k.marksOf[m.tenant]++
@@ -128,7 +128,7 @@ func (k *Keeper) markOf(c *Coflow, key coflow.FlowKey) *mark {
 	return m
 }
 
-func (k *Keeper) mergeMark(m *mark, news wire.Mark) {
+func (k *Keeper) mergeMark(m *watermark, news wire.Watermark) {
 	k.raise(m, news.Bytes, news.Sink, withNextReport)
 	if news.Final && !m.Final {
 		m.Final = true
@@ -137,7 +137,7 @@ func (k *Keeper) mergeMark(m *mark, news wire.Mark) {
 	}
 }
 
-func (k *Keeper) raise(m *mark, bytes coflow.Bytes, sink wire.Sink, due markDue) {
+func (k *Keeper) raise(m *watermark, bytes coflow.Bytes, sink wire.Sink, due markDue) {
 	if bytes > m.Bytes {
 		if m.inSubtotal {
 			m.coflow.subtotal.bytes += bytes - m.Bytes
@@ -150,8 +150,8 @@ func (k *Keeper) raise(m *mark, bytes coflow.Bytes, sink wire.Sink, due markDue)
 	}
 }
 
-// markRisen has a mark saved and reported.
-func (k *Keeper) markRisen(m *mark, due markDue) {
+// markRisen has a watermark saved and reported.
+func (k *Keeper) markRisen(m *watermark, due markDue) {
 	k.queueMark(m, due)
 	k.version++
 	if !m.unsaved {
@@ -160,7 +160,7 @@ func (k *Keeper) markRisen(m *mark, due markDue) {
 	}
 }
 
-func (k *Keeper) forgetMark(m *mark) {
+func (k *Keeper) forgetMark(m *watermark) {
 	if !m.forgotten {
 		m.forgotten = true
 		delete(m.coflow.byKey, m.key())
@@ -169,14 +169,14 @@ func (k *Keeper) forgetMark(m *mark) {
 	}
 }
 
-// Supersede forgets the mark of a delivered attempt, unless its size could not be proved.
+// Supersede forgets the watermark of a delivered attempt, unless its size could not be proved.
 func (k *Keeper) Supersede(c *Coflow, ack wire.Acked) {
 	if m := c.byKey[coflow.FlowKey{Coflow: c.id, Flow: ack.Flow, Attempt: ack.Attempt}]; m != nil && m.Bytes <= ack.Bytes {
 		k.forgetMark(m)
 	}
 }
 
-// Drop forgets the marks of a coflow that has ended.
+// Drop forgets the watermarks of a coflow that has ended.
 func (k *Keeper) Drop(c *Coflow) {
 	for _, m := range c.all {
 		k.forgetMark(m)
@@ -184,9 +184,9 @@ func (k *Keeper) Drop(c *Coflow) {
 	*c = NewCoflow(c.id, c.ticket)
 }
 
-// ForgetToldBy forgets the marks that were last reported by some time, but for those that tunnels may yet add to.
+// ForgetToldBy forgets the watermarks that were last reported by some time, but for those that tunnels may yet add to.
 func (k *Keeper) ForgetToldBy(c *Coflow, savedBy coflow.Time) {
-	c.all = slices.DeleteFunc(c.all, func(m *mark) bool {
+	c.all = slices.DeleteFunc(c.all, func(m *watermark) bool {
 		if m.due == told && m.toldAt <= savedBy && m.tunnelled == [2]coflow.Bytes{} {
 			k.forgetMark(m)
 		}

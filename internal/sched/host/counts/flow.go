@@ -7,13 +7,13 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// A Flow is one flow's part in a mark. The zero value has counted nothing.
+// A Flow is one flow's part in a watermark. The zero value has counted nothing.
 type Flow struct {
-	reached coflow.Bytes
-	mark    *mark         // nil until it is needed
-	sink    wire.Sink     // of the shared mark
-	shared  coflow.FlowID // for a tunnel's flow, the number of its mark; 0 if an earlier agent had that
-	entered bool          // It is a flow of a tunnel whose entrance is this agent.
+	reached   coflow.Bytes
+	watermark *watermark    // nil until it is needed
+	sink      wire.Sink     // of the shared watermark
+	shared    coflow.FlowID // for a tunnel's flow, the number of its watermark; 0 if an earlier agent had that
+	entered   bool          // It is a flow of a tunnel whose entrance is this agent.
 }
 
 // An End says which end of which flow this host has.
@@ -45,23 +45,23 @@ func (k *Keeper) Reach(f *Flow, end End, bytes coflow.Bytes) {
 		key = coflow.FlowKey{Coflow: key.Coflow, Flow: f.shared}
 		sink = f.sink
 	}
-	if f.mark == nil || f.mark.forgotten {
-		f.mark = k.markOf(c, key)
+	if f.watermark == nil || f.watermark.forgotten {
+		f.watermark = k.markOf(c, key)
 	}
 	due, ofTunnels := withReceivedCounts, &c.ofTunnels
 	if end.Side == coflow.Egress {
 		due, ofTunnels = withSentCounts, &c.sent
 	}
 	if f.shared != 0 {
-		f.mark.tunnelled[end.Side] += more
-		bytes = f.mark.tunnelled[end.Side]
+		f.watermark.tunnelled[end.Side] += more
+		bytes = f.watermark.tunnelled[end.Side]
 		ofTunnels.bytes += more
 		if f.entered {
 			c.entered += more
 		}
 	}
-	k.mayWait(f.mark, end.Peer, end.Side)
-	k.raise(f.mark, bytes, sink, due)
+	k.mayWait(f.watermark, end.Peer, end.Side)
+	k.raise(f.watermark, bytes, sink, due)
 }
 
 // sinkOf is the sink of a stream.
@@ -72,14 +72,14 @@ func (k *Keeper) sinkOf(end End) wire.Sink {
 	return wire.HostSink(end.Peer)
 }
 
-// Inherit has a new flow go on from the mark that an earlier agent has saved.
+// Inherit has a new flow go on from the watermark that an earlier agent has saved.
 func (k *Keeper) Inherit(f *Flow, end End) {
 	if m := end.Coflow.byKey[end.Key]; m != nil && m.Sink == k.sinkOf(end) {
 		f.reached = m.Bytes
 	}
 }
 
-// Share gives a tunnel's flow the mark of all that go the same way between this agent and that incarnation of its peer.
+// Share gives a tunnel's flow the watermark of all that go the same way between this agent and that incarnation of its peer.
 func (k *Keeper) Share(f *Flow, end End, peerIncarnation uint64, entersHere bool) {
 	if f.shared != 0 {
 		return
@@ -102,19 +102,19 @@ func markNumber(a, b uint64) coflow.FlowID {
 	return coflow.FirstTunnelFlow | coflow.FlowID(rand.NewPCG(a, b).Uint64()>>2)
 }
 
-// IsShared reports whether the flow adds to the mark of some tunnels.
+// IsShared reports whether the flow adds to the watermark of some tunnels.
 func (f *Flow) IsShared() bool { return f.shared != 0 }
 
-// Close puts an ended flow's mark into the report that tells of the end. Unless it is pressing, a sum may go on standing in.
+// Close puts an ended flow's watermark into the report that tells of the end. Unless it is pressing, a sum may go on standing in.
 func (f *Flow) Close(pressing bool) {
-	if m := f.mark; m != nil && m.due != told {
+	if m := f.watermark; m != nil && m.due != told {
 		m.due, m.arriving = withNextReport, false
 		m.pressing = m.pressing || pressing
 	}
 }
 
-// NewNumber names the mark of a connection in place. The numbers are consecutive, so that the leader needs no memory for
-// those whose marks are final.
+// NewNumber names the watermark of a connection in place. The numbers are consecutive, so that the leader needs no memory for
+// those whose watermarks are final.
 func (k *Keeper) NewNumber(c *Coflow) coflow.FlowID {
 	c.issued++
 	return markNumber(agentID(k.host, k.incarnation), 0) + c.issued
@@ -125,7 +125,7 @@ func (k *Keeper) SentInPlace(c *Coflow, number coflow.FlowID, to coflow.Host, by
 	c.inPlace = true
 	m := k.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: number})
 	k.mayWait(m, to, coflow.Egress)
-	k.mergeMark(m, wire.Mark{Bytes: bytes, Sink: wire.HostSink(to), Final: final})
+	k.mergeMark(m, wire.Watermark{Bytes: bytes, Sink: wire.HostSink(to), Final: final})
 }
 
 // ArrivedInPlace says that so many bytes of a connection in place have arrived, of which the last n have never been named before.
@@ -133,7 +133,7 @@ func (k *Keeper) ArrivedInPlace(f *Flow, end End, number coflow.FlowID, bytes, n
 	c := end.Coflow
 	c.inPlace = true
 	c.Received(n)
-	f.mark = k.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: number})
-	k.mayWait(f.mark, end.Peer, coflow.Ingress)
-	k.mergeMark(f.mark, wire.Mark{Bytes: bytes, Sink: wire.HostSink(k.host)})
+	f.watermark = k.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: number})
+	k.mayWait(f.watermark, end.Peer, coflow.Ingress)
+	k.mergeMark(f.watermark, wire.Watermark{Bytes: bytes, Sink: wire.HostSink(k.host)})
 }

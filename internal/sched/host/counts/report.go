@@ -8,7 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
 )
 
-// A markDue says which report must carry a mark. Marks are most of what the leader reads, so most wait for a heartbeat.
+// A markDue says which report must carry a watermark. Marks are most of what the leader reads, so most wait for a heartbeat.
 type markDue uint8
 
 const (
@@ -18,7 +18,7 @@ const (
 	withNextReport
 )
 
-func (k *Keeper) queueMark(m *mark, due markDue) {
+func (k *Keeper) queueMark(m *watermark, due markDue) {
 	if m.due == told {
 		k.untold = append(k.untold, m)
 	}
@@ -30,7 +30,7 @@ func (k *Keeper) BeginFullReport(seq uint64) {
 	k.subtotalID = uint64(markNumber(agentID(k.host, k.incarnation), seq))
 }
 
-// Repeat makes all of a coflow's marks due.
+// Repeat makes all of a coflow's watermarks due.
 func (k *Keeper) Repeat(c *Coflow) {
 	c.subtotal, c.members = sum{}, 0
 	for _, m := range c.all {
@@ -40,7 +40,7 @@ func (k *Keeper) Repeat(c *Coflow) {
 	}
 }
 
-// Hurry has the coflow's untold marks wait for no heartbeat.
+// Hurry has the coflow's untold watermarks wait for no heartbeat.
 func (c *Coflow) Hurry() {
 	for _, m := range c.all {
 		if m.due != told {
@@ -55,12 +55,12 @@ type Round struct {
 	Crowded   bool                 // See IsCrowded.
 	Received  bool                 // The report carries the counts that have merely grown.
 	Sent      func(coflow.ID) bool // It then also carries this coflow's count of sent bytes.
-	Postponed func(coflow.ID)      // hears of each coflow whose sums must go along, since a mark of it has had to wait
+	Postponed func(coflow.ID)      // hears of each coflow whose sums must go along, since a watermark of it has had to wait
 }
 
-// Take returns the marks that are due and that their tenants' rates allow, and whether some did not fit one report.
-func (k *Keeper) Take(r Round, rates *quota.Buckets) (marks []wire.Mark, more bool) {
-	k.untold = slices.DeleteFunc(k.untold, func(m *mark) bool {
+// Take returns the watermarks that are due and that their tenants' rates allow, and whether some did not fit one report.
+func (k *Keeper) Take(r Round, rates *quota.Buckets) (watermarks []wire.Watermark, more bool) {
+	k.untold = slices.DeleteFunc(k.untold, func(m *watermark) bool {
 		if m.forgotten {
 			return true
 		}
@@ -70,7 +70,7 @@ func (k *Keeper) Take(r Round, rates *quota.Buckets) (marks []wire.Mark, more bo
 		if m.due != withNextReport && !m.pressing && (!r.Received || m.due == withSentCounts && !r.Sent(m.Coflow)) {
 			return false
 		}
-		fits := len(marks) < PerReport
+		fits := len(watermarks) < PerReport
 		if !fits || !rates.TakeMark(m.tenant) {
 			more = more || !fits
 			m.due, m.pressing = withNextReport, true
@@ -79,14 +79,14 @@ func (k *Keeper) Take(r Round, rates *quota.Buckets) (marks []wire.Mark, more bo
 			r.Postponed(m.Coflow)
 			return false
 		}
-		news := m.Mark
+		news := m.Watermark
 		if r.Crowded {
 			news.Subtotal = k.enrolMark(m)
 		}
-		marks = append(marks, news)
+		watermarks = append(watermarks, news)
 		m.due, m.toldAt = told, r.At
 		m.pressing, m.arriving = false, false
 		return true
 	})
-	return marks, more
+	return watermarks, more
 }

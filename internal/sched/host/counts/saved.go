@@ -5,20 +5,20 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// A Saved is a mark in a form that can outlive the agent.
+// A Saved is a watermark in a form that can outlive the agent.
 type Saved struct {
 	Life   coflow.Life
 	Tenant coflow.Tenant
-	wire.Mark
+	wire.Watermark
 }
 
-// Version grows whenever a mark rises.
+// Version grows whenever a watermark rises.
 func (k *Keeper) Version() uint64 { return k.version }
 
-// HasUnsaved reports whether any mark has risen since the last AppendUnsaved.
+// HasUnsaved reports whether any watermark has risen since the last AppendUnsaved.
 func (k *Keeper) HasUnsaved() bool { return len(k.unsaved) > 0 }
 
-// AppendUnsaved appends the marks that have risen since its last call.
+// AppendUnsaved appends the watermarks that have risen since its last call.
 func (k *Keeper) AppendUnsaved(saved []Saved, life coflow.Life) []Saved {
 	for _, m := range k.unsaved {
 		m.unsaved = false
@@ -29,22 +29,22 @@ func (k *Keeper) AppendUnsaved(saved []Saved, life coflow.Life) []Saved {
 	return saved
 }
 
-// AppendAll appends the coflow's marks.
+// AppendAll appends the coflow's watermarks.
 func (c *Coflow) AppendAll(saved []Saved, life coflow.Life) []Saved {
 	return appendSaved(saved, life, c.all)
 }
 
-func appendSaved(saved []Saved, life coflow.Life, marks []*mark) []Saved {
-	for _, m := range marks {
+func appendSaved(saved []Saved, life coflow.Life, watermarks []*watermark) []Saved {
+	for _, m := range watermarks {
 		if !m.forgotten {
-			saved = append(saved, Saved{life, m.tenant, m.Mark})
+			saved = append(saved, Saved{life, m.tenant, m.Watermark})
 		}
 	}
 	return saved
 }
 
-// Restore takes over a mark that an earlier agent has saved, and has it reported.
-func (k *Keeper) Restore(c *Coflow, saved wire.Mark) {
+// Restore takes over a watermark that an earlier agent has saved, and has it reported.
+func (k *Keeper) Restore(c *Coflow, saved wire.Watermark) {
 	m := k.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: saved.Flow, Attempt: saved.Attempt})
 	m.pressing = true
 	k.mergeMark(m, saved)

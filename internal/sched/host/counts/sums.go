@@ -5,37 +5,37 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// A shuffle among 2,000 hosts has four million flows, and no leader can read a mark for each in every heartbeat. So a host
-// with more flows than its lease's budget withholds marks, and tells the sum of what it has received of each coflow instead.
-// It still saves them, and tells a mark as soon as no sum may stand in for it:
+// A shuffle among 2,000 hosts has four million flows, and no leader can read a watermark for each in every heartbeat. So a host
+// with more flows than its lease's budget withholds watermarks, and tells the sum of what it has received of each coflow instead.
+// It still saves them, and tells a watermark as soon as no sum may stand in for it:
 //
 //   - Either end tells it when the leader misses the other, when a link between them breaks, or when its flow fails.
 //   - A receiver tells it once if an earlier agent may have received some of the coflow's streams or connections in place,
-//     since the sum then lacks those. From then on a subtotal of the marks so told stands in, until the next full report.
+//     since the sum then lacks those. From then on a subtotal of the watermarks so told stands in, until the next full report.
 //     Each agent's tunnels have a sum of their own, which lacks nothing.
-//   - The mark of a flow within one host is known to no other agent, and is never withheld.
+//   - The watermark of a flow within one host is known to no other agent, and is never withheld.
 //
-// A tenant can bring each of those about, so the marks that are told also keep to a rate: see package quota.
+// A tenant can bring each of those about, so the watermarks that are told also keep to a rate: see package quota.
 
 type sum struct {
 	bytes, told coflow.Bytes
-	needed      bool // It has stood in for a mark.
+	needed      bool // It has stood in for a watermark.
 }
 
-// A markWait decides whether a mark may be withheld.
+// A markWait decides whether a watermark may be withheld.
 type markWait struct {
 	peer       *peer  // nil if it may not
-	faults     uint32 // the peer's, when the mark rose after it was last told
+	faults     uint32 // the peer's, when the watermark rose after it was last told
 	inbound    bool
 	arriving   bool // Its flow has received bytes since it was last told, and has not ended.
 	inSubtotal bool
 	pressing   bool // It must go into the next report.
 }
 
-// A peer is the host at the other end of some marks.
+// A peer is the host at the other end of some watermarks.
 type peer struct {
 	faults   uint32 // how often a link to or from it has been lost, or a lease has called it missing
-	withheld bool   // some marks, since the last of those
+	withheld bool   // some watermarks, since the last of those
 }
 
 func (k *Keeper) peer(id coflow.Host) *peer {
@@ -47,7 +47,7 @@ func (k *Keeper) peer(id coflow.Host) *peer {
 	return p
 }
 
-// Hear takes a lease. It reports whether withheld marks have fallen due.
+// Hear takes a lease. It reports whether withheld watermarks have fallen due.
 func (k *Keeper) Hear(l *wire.Lease) (due bool) {
 	k.budget, k.start = int(l.MarkBudget), l.Start
 	for _, missing := range l.Missing {
@@ -57,7 +57,7 @@ func (k *Keeper) Hear(l *wire.Lease) (due bool) {
 }
 
 // LosePeer follows a sign that a peer's agent may have died, perhaps with a sum that it had yet to tell.
-// It reports whether withheld marks have fallen due.
+// It reports whether withheld watermarks have fallen due.
 func (k *Keeper) LosePeer(id coflow.Host) (due bool) {
 	p := k.peer(id)
 	p.faults++
@@ -65,11 +65,11 @@ func (k *Keeper) LosePeer(id coflow.Host) (due bool) {
 	return due
 }
 
-// IsCrowded reports whether a host with so many flows withholds marks.
+// IsCrowded reports whether a host with so many flows withholds watermarks.
 func (k *Keeper) IsCrowded(flows int) bool { return k.budget > 0 && max(k.allMarks, flows) > k.budget }
 
-// mayWait comes before a mark rises, and names the host at its other end.
-func (k *Keeper) mayWait(m *mark, other coflow.Host, side coflow.Side) {
+// mayWait comes before a watermark rises, and names the host at its other end.
+func (k *Keeper) mayWait(m *watermark, other coflow.Host, side coflow.Side) {
 	m.inbound = m.inbound || side == coflow.Ingress
 	m.arriving = side == coflow.Ingress
 	if m.due == told && other != k.host {
@@ -78,8 +78,8 @@ func (k *Keeper) mayWait(m *mark, other coflow.Host, side coflow.Side) {
 	}
 }
 
-// withholdMark reports whether a sum stands in for a mark, and has that sum told if it is this host's.
-func (k *Keeper) withholdMark(m *mark) bool {
+// withholdMark reports whether a sum stands in for a watermark, and has that sum told if it is this host's.
+func (k *Keeper) withholdMark(m *watermark) bool {
 	if m.pressing || m.peer == nil {
 		return false
 	}
@@ -95,13 +95,13 @@ func (k *Keeper) withholdMark(m *mark) bool {
 	return true
 }
 
-// lacksSum reports whether a mark is of bytes that this host has received, and its sum of those may not be whole.
-func (k *Keeper) lacksSum(m *mark) bool {
+// lacksSum reports whether a watermark is of bytes that this host has received, and its sum of those may not be whole.
+func (k *Keeper) lacksSum(m *watermark) bool {
 	return m.inbound && !m.Sink.IsOfTunnels() && (m.coflow.partial || k.start == 0 || m.coflow.ticket.Turnover < k.start)
 }
 
-// enrolMark returns the subtotal that a crowded host's mark joins as it is told, or 0.
-func (k *Keeper) enrolMark(m *mark) uint64 {
+// enrolMark returns the subtotal that a crowded host's watermark joins as it is told, or 0.
+func (k *Keeper) enrolMark(m *watermark) uint64 {
 	if m.inSubtotal || !m.arriving || m.peer == nil || !k.lacksSum(m) {
 		return 0
 	}
@@ -111,8 +111,8 @@ func (k *Keeper) enrolMark(m *mark) uint64 {
 	return k.subtotalID
 }
 
-// needSum has this host tell the sum that has a mark's bytes, if it keeps one.
-func (m *mark) needSum() {
+// needSum has this host tell the sum that has a watermark's bytes, if it keeps one.
+func (m *watermark) needSum() {
 	switch sums := m.coflow; {
 	case m.inSubtotal:
 		sums.subtotal.needed = true
@@ -134,20 +134,20 @@ func (c *Coflow) HasUntoldSum() bool {
 
 // AppendSums appends the sums that go with a coflow's row. A flow's end changes its coflow, so the report that tells of it
 // has them. What tunnels have sent is told only if the coflow has done more than grow.
-func (k *Keeper) AppendSums(marks []wire.Mark, c *Coflow, full, eventful bool) []wire.Mark {
-	tell := func(s *sum, as wire.Mark) {
+func (k *Keeper) AppendSums(watermarks []wire.Watermark, c *Coflow, full, eventful bool) []wire.Watermark {
+	tell := func(s *sum, as wire.Watermark) {
 		if s.isUntold() || s.needed && full {
 			s.told = s.bytes
 			as.Coflow, as.Bytes, as.Sum = c.id, s.bytes, true
-			marks = append(marks, as)
+			watermarks = append(watermarks, as)
 		}
 	}
 	own, tunnels := wire.HostSink(k.host), wire.TunnelSink(k.host, k.incarnation)
-	tell(&c.ofHost, wire.Mark{Sink: own})
-	tell(&c.subtotal, wire.Mark{Sink: own, Subtotal: k.subtotalID, Flow: c.members})
-	tell(&c.ofTunnels, wire.Mark{Sink: tunnels})
+	tell(&c.ofHost, wire.Watermark{Sink: own})
+	tell(&c.subtotal, wire.Watermark{Sink: own, Subtotal: k.subtotalID, Flow: c.members})
+	tell(&c.ofTunnels, wire.Watermark{Sink: tunnels})
 	if full || eventful {
-		tell(&c.sent, wire.Mark{Sink: tunnels.AsSource()})
+		tell(&c.sent, wire.Watermark{Sink: tunnels.AsSource()})
 	}
-	return marks
+	return watermarks
 }

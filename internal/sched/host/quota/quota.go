@@ -2,7 +2,7 @@
 //
 // An acknowledgement costs a tenant next to nothing, and a few dozen hosts can make more of them than the leader can read.
 // So leases say at what rate each tenant's may be reported. The rest wait in their logs, and the leader is told so.
-// A tenant's marks keep to the same rate, with a bucket of their own, so that neither kind holds up the other.
+// A tenant's watermarks keep to the same rate, with a bucket of their own, so that neither kind holds up the other.
 // So do its rows, at a higher rate: see rows.go in package host.
 package quota
 
@@ -80,7 +80,7 @@ func (p *Buckets) of(tenant coflow.Tenant) *tenantAcks {
 	return t
 }
 
-// TakeMark reports whether one more of a tenant's marks may leave.
+// TakeMark reports whether one more of a tenant's watermarks may leave.
 func (p *Buckets) TakeMark(tenant coflow.Tenant) bool {
 	rate := p.rateOf(tenant)
 	if rate == 0 {
