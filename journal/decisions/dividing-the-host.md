@@ -16,10 +16,10 @@ So the only way to learn what a change to credit could affect was to read all 7,
 | **a stack of types in one package** | Each is given only parts that were made before it. `doc.go` lists them, and a test holds the structs to that list. |
 | **a package for whatever needs neither record** | `lease`, `pace`, `paths`, `tally`, `outcome`, `meter` and `usage`, beside `acklog`, `counts`, `quota` and `burst`. |
 
-In d466bfd7 `Host` has 31 methods. The largest parts are `Receiver` (38), `sendScheduler` (35), `Sender` (35), `Connections` (33) and `creditScheduler` (27).
-Shells call the parts by name, as in `core.Sender.Open`. Embedding them would have spared editing the callers, and left `Host` with all its methods.
+In d466bfd7 `Host` has 31 methods. The largest parts are `Receiver` (39), `sendScheduler` (35), `Sender` (35), `Connections` (33) and `creditScheduler` (27).
+Shells call the parts by name, as in `core.Sender.Open`. Embedding them would have saved editing the callers, and left `Host` with all its methods.
 
-The schedulers came apart from the flows' lives without a change of logic: nothing that asks, grants or sends ever ends a flow. So they cannot reach acknowledgements or tallies.
+The schedulers came apart from the flows' lives without a change of logic: nothing that asks, grants or sends ever ends a flow. So they hold neither `Acks` nor `Connections`.
 Three calls went upwards, and now take a function: ending an ended coflow's flows in a review, asking whether a retry's reader has come back, and restoring an earlier agent's aborts.
 
 Within the package only convention keeps a part's fields private. The reporter, for one, reads the keepers inside `Acks` and `Counts`.
@@ -56,3 +56,8 @@ The leader's planned rates know only hosts' ports. Adding uplinks there would ch
 
 A flow had four booleans for its backlog, of which three implied one another and the fourth repeated the first. They are now the enum `activity`.
 The booleans that remain on flows and coflows vary independently, such as a ping and an ask that are both due.
+
+## Words
+
+The highest offset that is known of an attempt is now its *watermark*, and what stands for a token in a ticket is its *fingerprint*. Only consensus has *witnesses*.
+Fields named `Marks` keep their names, since gob and JSON go by those in stored data, and pinned samples do for every format.
