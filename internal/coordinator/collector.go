@@ -12,15 +12,17 @@ import (
 // A leader falls behind during each garbage collection, so that of a large cluster lets its heap grow to four times what
 // is live. That must not multiply whatever a burst or a flood has made live, so the runtime is also given a limit. A fixed
 // limit would have the collector run without a pause once the live data had reached it, and cost every lease. So the limit
-// stays half as much again above that data.
+// stays half as much again above that data, and a quarter beyond its first gigabyte, where most needs no scanning.
 const (
 	baseHeap    = 256 << 20
 	heapPerHost = 384 << 10
 	// Each host beyond manyHosts adds less. That costs more collections, and keeps 20,000 hosts to 4 GB.
-	manyHosts, heapPerFurtherHost = 2000, 144 << 10
+	manyHosts, heapPerFurtherHost = 2000, 112 << 10
 
 	largeCluster                   = 1000 // hosts
 	usualGCPercent, largeGCPercent = 100, 300
+
+	populateStep = 128 << 20
 )
 
 // keepHeapToBudget steers the process's garbage collector until the member stops, unless the operator does.
@@ -29,42 +31,43 @@ func (c *Coordinator) keepHeapToBudget() {
 		return
 	}
 	percent := usualGCPercent
-	var limit int64
-	var inHugePages int
+	var limit, inHugePages int
+	var region hugepages.Region
 	for clock.Pause(c.ctx, housekeepingPeriod) {
 		hosts := len(c.Setup().Hosts)
-		wanted := usualGCPercent
-		if hosts >= largeCluster && c.leading() != nil {
-			wanted = largeGCPercent
+		budget := baseHeap + heapPerHost*min(hosts, manyHosts) + heapPerFurtherHost*max(hosts-manyHosts, 0)
+		if hosts >= largeCluster && budget > 2*inHugePages {
+			inHugePages, region = budget, hugepages.Prefer(budget)
 		}
-		if wanted != percent {
+		live, heap, besides := measureMemory()
+		room := max(budget-live, min(live/2, baseHeap+live/4))
+		needed, wanted := live+room+besides, usualGCPercent
+		if hosts >= largeCluster && c.leading() != nil {
+			// Within a twentieth of its limit, the runtime gives pages back after each collection, and then waits for new ones.
+			needed, wanted = needed+needed/16, min(100*room/max(live, 1), largeGCPercent)
+		}
+		if wanted != percent { // Each change stops the world for a moment.
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
-		budget := baseHeap + heapPerHost*min(hosts, manyHosts) + heapPerFurtherHost*max(hosts-manyHosts, 0)
-		if hosts >= largeCluster && budget > 2*inHugePages {
-			inHugePages = budget
-			hugepages.Prefer(budget)
-		}
-		live, besides := measureMemory()
-		needed := max(int64(budget), live*3/2) + besides
-		if needed > limit || needed < limit-limit/8 { // Each change stops the world for a moment.
+		if needed > limit || needed < limit-limit/8 {
 			limit = needed + needed/32
-			debug.SetMemoryLimit(limit)
+			debug.SetMemoryLimit(int64(limit))
 		}
+		region.Populate(min(heap+budget/16, live+live*percent/100)+besides, populateStep)
 	}
 }
 
-// measureMemory returns the live heap, and what else counts towards the runtime's limit and cannot be collected.
-func measureMemory() (live, besides int64) {
+// measureMemory returns the live heap, the heap with its garbage and free pages, and what else counts towards the
+// runtime's limit and cannot be collected.
+func measureMemory() (live, heap, besides int) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
-	besides = int64(samples[1].Value.Uint64())
 	for _, s := range samples[2:] {
-		besides -= int64(s.Value.Uint64())
+		heap += int(s.Value.Uint64())
 	}
-	return int64(samples[0].Value.Uint64()), besides
+	return int(samples[0].Value.Uint64()), heap, int(samples[1].Value.Uint64()) - heap
 }

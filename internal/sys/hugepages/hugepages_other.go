@@ -2,4 +2,8 @@
 
 package hugepages
 
-func Prefer(int) {}
+// Prefer does nothing here.
+func Prefer(int) Region { return Region{} }
+
+// Populate does nothing here.
+func (*Region) Populate(wanted, step int) {}
