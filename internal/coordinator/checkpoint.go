@@ -121,10 +121,16 @@ func (t *term) save(progress registry.Checkpoint) {
 
 func (t *term) savesAreLate() bool { return t.lateSaves.Load() > 0 }
 
+var arenas = sync.Pool{New: func() any { return new(registry.Arena) }}
+
 // insist proposes an entry until it is durable. It returns false if the term ends first.
 func (t *term) insist(entry []byte) bool {
+	arena := arenas.Get().(*registry.Arena)
+	decoded := decodeEntry(arena, entry) // The log's goroutine has less time for this.
 	for {
-		if _, err := t.replica.Propose(t.ctx, entry); err == nil {
+		if _, err := t.replica.ProposeDecoded(t.ctx, entry, decoded); err == nil {
+			arena.Reset() // No copy of the entry is still to be applied.
+			arenas.Put(arena)
 			return true
 		}
 		if !clock.Pause(t.ctx, retryPause) {

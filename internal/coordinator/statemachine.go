@@ -81,13 +81,21 @@ type decodedEntry struct {
 	err     error
 }
 
+func decodeEntry(arena *registry.Arena, entry []byte) (d decodedEntry) {
+	d.now, d.command, d.err = arena.Decode(entry)
+	return d
+}
+
 // decodeAll returns commands that are valid until its next call.
 func (m *stateMachine) decodeAll(entries []replica.Entry) []decodedEntry {
 	m.arena.Reset()
 	all := make([]decodedEntry, len(entries))
-	for i := range all {
-		d := &all[i]
-		d.now, d.command, d.err = m.arena.Decode(entries[i].Data)
+	for i, e := range entries {
+		if decoded, is := e.Decoded.(decodedEntry); is {
+			all[i] = decoded
+		} else {
+			all[i] = decodeEntry(&m.arena, e.Data)
+		}
 	}
 	return all
 }

@@ -114,7 +114,7 @@ func (r *Replica) do(j job) {
 		j = job{lost: j.lost, proposed: j.proposed}
 	}
 	if len(j.committed) > 0 {
-		entries := commands(j.committed)
+		entries := commands(j.committed, j.proposed)
 		a.using.Lock()
 		results := a.state.Apply(entries...)
 		a.using.Unlock()
@@ -162,11 +162,15 @@ func restore(sm StateMachine, snapshot *consensus.Snapshot) error {
 }
 
 // commands leaves out the entries that only Raft needs: empty ones, and changes of members.
-func commands(log []consensus.Entry) []Entry {
+func commands(log []consensus.Entry, proposed []*Proposal) []Entry {
 	entries := make([]Entry, 0, len(log))
 	for _, e := range log {
+		var decoded any
+		if len(proposed) > 0 && proposed[0].at == e.Position {
+			decoded, proposed = proposed[0].Decoded, proposed[1:]
+		}
 		if len(e.Data) > 0 {
-			entries = append(entries, Entry{e.Index, e.Data})
+			entries = append(entries, Entry{e.Index, e.Data, decoded})
 		}
 	}
 	return entries

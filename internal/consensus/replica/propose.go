@@ -28,8 +28,9 @@ const (
 // A Proposal is an entry for the log. It holds no goroutine while it waits, because tens of thousands of goroutines
 // that woke at once would delay the heartbeats.
 type Proposal struct {
-	Entry []byte // The log keeps this slice. An empty entry does not reach Apply.
-	First bool   // The proposal goes ahead of all that are not First, however many wait.
+	Entry   []byte // The log keeps this slice. An empty entry does not reach Apply.
+	Decoded any    // optional; see Entry
+	First   bool   // The proposal goes ahead of all that are not First, however many wait.
 	// Done is called once, with the result of Apply, when the entry is durable on a majority. It must not block.
 	// After ErrLeadershipLost, the entry may still take effect.
 	Done func(result any, err error)
@@ -114,7 +115,14 @@ func (r *Replica) Submit(p Proposal) {
 
 // Propose submits an entry that goes first, and waits for the outcome. After the end of ctx, it may still take effect.
 func (r *Replica) Propose(ctx context.Context, entry []byte) (any, error) {
-	return await(ctx, func(done func(any, error)) { r.Submit(Proposal{Entry: entry, First: true, Done: done}) })
+	return r.ProposeDecoded(ctx, entry, nil)
+}
+
+// ProposeDecoded is like Propose, and spares this member's Apply the decoding.
+func (r *Replica) ProposeDecoded(ctx context.Context, entry []byte, decoded any) (any, error) {
+	return await(ctx, func(done func(any, error)) {
+		r.Submit(Proposal{Entry: entry, Decoded: decoded, First: true, Done: done})
+	})
 }
 
 func await(ctx context.Context, submit func(done func(any, error))) (any, error) {

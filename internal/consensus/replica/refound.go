@@ -156,6 +156,6 @@ func load(cfg Config, disk consensus.Disk, sm StateMachine, backup []byte) (Posi
 		return Position{}, 0, err
 	}
 	// Entries not known to be committed are applied too: any of them may have been acknowledged.
-	sm.Apply(commands(disk.Entries)...)
+	sm.Apply(commands(disk.Entries, nil)...)
 	return disk.Last(), disk.Snapshot.Origin, nil
 }

@@ -57,8 +57,9 @@ type StateMachine interface {
 
 // An Entry is a committed proposal. Indexes rise, with gaps. Its data may be kept, but not changed.
 type Entry struct {
-	Index uint64
-	Data  []byte
+	Index   uint64
+	Data    []byte
+	Decoded any // what its proposer has made of Data, if that is this member and has done so
 }
 
 // These are described in package consensus.

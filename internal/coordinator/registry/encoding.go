@@ -20,8 +20,8 @@ var errMalformed = errors.New("malformed registry data")
 
 // Encode makes a log entry of a command and the time at which to apply it. The protocol is the cluster's.
 func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
-	if packed := appendPackedCommand(appendHeader(make([]byte, 0, 512), protocol), now, command); packed != nil {
-		return slices.Clone(packed) // The log keeps it, with any room to spare.
+	if packed := appendPackedCommand(appendHeader(nil, protocol), now, command); packed != nil {
+		return packed
 	}
 	out := &storev1.Command{Time: int64(now)}
 	switch c := command.(type) {

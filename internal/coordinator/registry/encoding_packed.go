@@ -26,18 +26,20 @@ const (
 
 // appendPackedCommand returns nil for a command that is not packed.
 func appendPackedCommand(dst []byte, now coflow.Time, command Command) []byte {
-	begin := func(kind uint64) []byte { return appendNumbers(dst, 0, kind, uint64(now)) }
+	begin := func(kind uint64, estimate int) []byte {
+		return appendNumbers(slices.Grow(dst, 48+estimate), 0, kind, uint64(now))
+	}
 	switch c := command.(type) {
 	case Register:
-		return appendRegister(begin(packedRegister), c)
+		return appendRegister(begin(packedRegister, 96+len(c.Name)+3*len(c.Hosts)), c)
 	case Redeem:
-		return appendRegister(begin(packedRedeem), Register(c))
+		return appendRegister(begin(packedRedeem, 96+len(c.Name)+3*len(c.Hosts)), Register(c))
 	case Seal:
-		return appendSeal(begin(packedSeal), c)
+		return appendSeal(begin(packedSeal, 0), c)
 	case End:
-		return appendEnd(begin(packedEnd), c)
+		return appendEnd(begin(packedEnd, 24*len(c)), c)
 	case Checkpoint:
-		return appendCheckpoint(begin(packedCheckpoint), c)
+		return appendCheckpoint(begin(packedCheckpoint, 0), c)
 	}
 	return nil
 }

@@ -58,10 +58,11 @@ func (c Coflow) ServiceIsLowerBound() bool { return c.State == coflow.Active || 
 // A record is all that is kept of a coflow. Once it has ended it is packed into an archive.
 type record struct {
 	Coflow
-	digest    uint64     // of the seal. It tells a retry from a different seal after the seal itself has been dropped.
-	live      *liveState // nil once ended
-	snapshots uint64     // No snapshot shares the lists of its progress while the registry has had this many.
-	charged   *ledgerRow // where its last bytes went, if that is known
+	digest    uint64       // of the seal. It tells a retry from a different seal after the seal itself has been dropped.
+	live      *liveState   // nil once ended
+	snapshots uint64       // No snapshot shares the lists of its progress while the registry has had this many.
+	charged   *ledgerRow   // where its last bytes went, if that is known
+	openBytes coflow.Bytes // of its progress, or 0 if that is not known
 
 	// entrances are the sorted hosts at which the coflow's registrations may open tunnels. The seal fixes them. They outlast
 	// the coflow's end, so that a later participant's seal still reads as a retry. Snapshots share the slice.
@@ -206,7 +207,10 @@ func (x Cancel) apply(r *Registry, now coflow.Time) (Coflow, error) {
 type End []plan.Ending
 
 func (endings End) apply(r *Registry, now coflow.Time) (Coflow, error) {
-	for _, e := range endings {
+	for i, e := range endings {
+		if i%prefetched == 0 {
+			r.prefetchEndings(endings[i:min(i+prefetched, len(endings))])
+		}
 		c := r.live[e.Coflow]
 		if c != nil && c.State == coflow.Active && (e.State == coflow.Failed || e.State.Finished() && c.Sealed) {
 			r.end(now, c, e)

@@ -72,16 +72,21 @@ func uniteLike(like, set, more coflow.FlowSet) coflow.FlowSet {
 }
 
 // Service is the attained service that the checkpoint holds.
-func (p *Progress) Service() coflow.Bytes {
+func (p *Progress) Service() coflow.Bytes { return p.ServiceWith(p.OpenBytes()) }
+
+// ServiceWith is Service for a caller that has OpenBytes at hand.
+func (p *Progress) ServiceWith(open coflow.Bytes) coflow.Bytes {
 	var counted coflow.Bytes
 	for _, c := range p.Counts {
 		counted += c.Bytes
 	}
-	return max(p.marked(), p.WithSums, counted)
+	return max(addBytes(p.FoldedBytes, open), p.WithSums, counted)
 }
 
-func (p *Progress) marked() coflow.Bytes {
-	total := p.FoldedBytes
+func (p *Progress) marked() coflow.Bytes { return addBytes(p.FoldedBytes, p.OpenBytes()) }
+
+// OpenBytes is the sum of the marks that are not folded.
+func (p *Progress) OpenBytes() (total coflow.Bytes) {
 	for _, m := range p.Marks {
 		total = addBytes(total, m.Bytes)
 	}

@@ -59,7 +59,7 @@ func (p *Progress) mergeFlows(more *Progress) (newlyFolded bool) {
 func (p *Progress) mergeMarks(more *Progress, newlyFolded bool) {
 	if newlyFolded {
 		p.FoldedBytes = addBytes(p.FoldedBytes, more.FoldedBytes)
-		p.Marks = slices.DeleteFunc(p.Marks, func(m Watermark) bool { return m.Attempt == 0 && more.Folded.Has(m.Flow) })
+		p.Marks = withoutFirstAttempts(p.Marks, more.Folded)
 	}
 	p.Sinks = mergeSinks(p.Sinks, more.Sinks, newlyFolded)
 	p.WithSums = max(p.WithSums, more.WithSums)
@@ -83,6 +83,16 @@ func (p *Progress) mergeMarks(more *Progress, newlyFolded bool) {
 		}
 	}
 	p.Marks = insertSorted(p.Marks, added, Watermark.compare)
+}
+
+// withoutFirstAttempts changes a sorted list in place. It seldom has any of the flows, and is then not read through.
+func withoutFirstAttempts(marks []Watermark, flows coflow.FlowSet) []Watermark {
+	for _, r := range flows {
+		if i, _ := slices.BinarySearchFunc(marks, Watermark{Flow: r.First}, Watermark.compare); i < len(marks) && marks[i].Flow < r.End {
+			return marks[:i+len(slices.DeleteFunc(marks[i:], func(m Watermark) bool { return m.Attempt == 0 && flows.Has(m.Flow) }))]
+		}
+	}
+	return marks
 }
 
 // mergeSinks changes a sorted list in place. It adds up the folded bytes only if they are news.
