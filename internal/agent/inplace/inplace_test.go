@@ -362,6 +362,34 @@ func TestAPoolsRefusedClaimClosesTheEarlierOne(t *testing.T) {
 	}
 }
 
+func TestAPoolReleasesManyClaimsAtOnce(t *testing.T) {
+	movesLittle(t)
+	const count = 20
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	pool := must(b.caller(0).OpenPool(b.ctx))
+	defer pool.Close()
+	var releases []tunnel.Order
+	for id := range uint64(count) {
+		p := b.claim(b.connect(0, 1), cf)
+		b.transfer(p.client, p.server, coflow.KB)
+		releases = append(releases, tunnel.Order{Op: tunnel.OpRelease, ID: id + 1, Local: p.claimFor(cf).Local, Remote: p.claimFor(cf).Remote})
+	}
+	for _, order := range releases {
+		go pool.Send(order)
+	}
+	for answered := map[uint64]bool{}; len(answered) < count; {
+		answer := must(pool.Next())
+		if answer.Kind != tunnel.Released || answered[answer.ID] {
+			t.Fatalf("got %+v after %v", answer, answered)
+		}
+		answered[answer.ID] = true
+	}
+	if got := b.complete(cf); got != count*coflow.KB {
+		t.Errorf("the coflow counts %d bytes", got)
+	}
+}
+
 func TestAClaimMayBeRepeatedAfterItsSeal(t *testing.T) {
 	movesLittle(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})

@@ -106,31 +106,44 @@ func (t *Tunnel) Close() { t.body.Close() }
 
 // A Pool is a pool as its owner sees it.
 type Pool struct {
-	control io.ReadWriteCloser
+	control io.Closer
+	orders  lineWriter
 	events  *json.Decoder
 }
 
 // OpenPool asks the agent at api for a pool, which lasts until it is closed.
-func OpenPool(ctx context.Context, api string) (*Pool, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+api+"/v1/pool", nil)
+func OpenPool(ctx context.Context, api string) (*Pool, error) { return Caller{API: api}.OpenPool(ctx) }
+
+// OpenPool is like the function of that name.
+func (c Caller) OpenPool(ctx context.Context) (*Pool, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.API+"/v1/pool", nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {PoolProtocol}}
-	answer, err := direct.Do(request)
+	answer, err := cmp.Or(c.HTTP, direct).Do(request)
 	if err != nil {
 		return nil, err
 	}
 	control, upgraded := answer.Body.(io.ReadWriteCloser)
 	if !upgraded {
 		answer.Body.Close()
-		return nil, fmt.Errorf("%s answered %s, and not as an agent would", api, answer.Status)
+		return nil, fmt.Errorf("%s answered %s, and not as an agent would", c.API, answer.Status)
 	}
-	return &Pool{control, json.NewDecoder(control)}, nil
+	return newPool(control), nil
+}
+
+func newPool(control io.ReadWriteCloser) *Pool {
+	p := &Pool{control: control, events: json.NewDecoder(control)}
+	p.orders.write = func(lines []byte) error {
+		_, err := control.Write(lines)
+		return err
+	}
+	return p
 }
 
 // Send gives an order, and does not wait for its effect.
-func (p *Pool) Send(o Order) error { return json.NewEncoder(p.control).Encode(o) }
+func (p *Pool) Send(o Order) error { return p.orders.send(o) }
 
 // Next waits for an event.
 func (p *Pool) Next() (e Event, err error) {

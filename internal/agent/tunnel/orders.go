@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 )
 
 // An orderReader reads a pool's orders, and tells when they have been applied. Orders and bytes come on different
@@ -76,7 +78,7 @@ func (r *orderReader) readLocked(fd int, p []byte) (int, error) {
 	if r.read >= r.last {
 		return 0, io.EOF
 	}
-	n, _, err := syscall.Recvfrom(fd, p, syscall.MSG_DONTWAIT)
+	n, err := sock.ReadNow(uintptr(fd), p)
 	if err == nil && n == 0 || err == syscall.ECONNRESET {
 		return 0, io.EOF
 	} else if err != nil {

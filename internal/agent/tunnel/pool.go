@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -23,19 +22,20 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 )
 
 // A pool is one program's connections, which it keeps warm and hands from coflow to coflow. They end with the pool.
 type pool struct {
 	*Service
-	control   *net.TCPConn
-	orders    *orderReader
-	owner     Claimant
-	life      context.Context
-	serving   sync.WaitGroup
-	notifying sync.Mutex
-	claiming  chan struct{} // has an element for each claim that is being made
-	hungUp    atomic.Bool
+	control  *net.TCPConn
+	orders   *orderReader
+	owner    Claimant
+	life     context.Context
+	serving  sync.WaitGroup
+	events   lineWriter
+	claiming chan struct{} // has an element for each claim that is being made
+	hungUp   atomic.Bool
 
 	admitting     context.Context // ends when the agent hangs up
 	stopAdmitting context.CancelFunc
@@ -73,6 +73,7 @@ const (
 // The slot is the connection's in Limiter.
 func (s *Service) ServePool(control *net.TCPConn, early []byte, owner Claimant, slot *connlimit.Slot) {
 	p := &pool{Service: s, control: control, owner: owner, limiterSlot: slot, members: map[uint64]*pooledEntrance{}}
+	p.events.write = p.writeEvents
 	p.claiming = make(chan struct{}, maxClaiming)
 	p.tenants, p.badTickets = map[coflow.Tenant]coflow.Ticket{}, map[[sha256.Size]byte]error{}
 	p.refusedFor = map[[sha256.Size]byte]bool{}
@@ -128,14 +129,20 @@ func (p *pool) applyAll(orders io.Reader) error {
 	return lines.Err()
 }
 
-// notify hangs up on an owner that does not read, since a missed event would leave it waiting.
-func (p *pool) notify(e Event) {
-	p.notifying.Lock()
-	defer p.notifying.Unlock()
+// notify ignores a failure, which ends the pool anyway.
+func (p *pool) notify(e Event) { _ = p.events.send(e) }
+
+// writeEvents hangs up on an owner that does not read, since a missed event would leave it waiting.
+func (p *pool) writeEvents(lines []byte) error {
 	p.control.SetWriteDeadline(time.Now().Add(time.Minute))
-	if !p.hungUp.Load() && errors.Is(json.NewEncoder(p.control).Encode(e), os.ErrDeadlineExceeded) {
+	if p.hungUp.Load() {
+		return errPoolClosed
+	}
+	_, err := sock.Direct(p.control).Write(lines)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		p.hangUp(&Error{ClientFailed, "its pool's owner reads no events"})
 	}
+	return err
 }
 
 // hangUp ends the pool once the orders that have been sent are read. A move among them may stand for bytes that are lost.
@@ -168,6 +175,8 @@ func (p *pool) apply(o Order) error {
 		return p.open(o)
 	case o.Op == OpClaim && m == nil && o.Local.IsValid() && o.Remote.IsValid():
 		return p.claimSoon(o)
+	case o.Op == OpRelease && m == nil && o.Local.IsValid() && o.Remote.IsValid():
+		return p.releaseClaim(o)
 	case o.Op != OpMove && o.Op != OpPark && o.Op != OpClose:
 		refusal := &Error{BadRequest, fmt.Sprintf("cannot %.20q connection %d: open a new id above 0, and then move, park or close it", o.Op, o.ID)}
 		if m == nil {
@@ -230,6 +239,14 @@ func (p *pool) claimSoon(o Order) error {
 		p.notify(event)
 	})
 	return nil
+}
+
+func (p *pool) releaseClaim(o Order) error {
+	err := p.Release(p.life, Claim{Local: o.Local, Remote: o.Remote}, p.owner)
+	if err == nil {
+		p.notify(Event{Kind: Released, ID: o.ID})
+	}
+	return err
 }
 
 func (p *pool) open(o Order) error {

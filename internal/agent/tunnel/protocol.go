@@ -46,7 +46,8 @@ const (
 	Finished  Kind = "finished"
 	Broken    Kind = "broken"
 	Closed    Kind = "closed"
-	Claimed   Kind = "claimed" // only in a pool
+	Claimed   Kind = "claimed"  // only in a pool
+	Released  Kind = "released" // the answer to OpRelease
 )
 
 // An Event is one line of the answer to a Request.
@@ -75,6 +76,8 @@ const (
 	OpPark  Op = "park"  // it belongs to no coflow and carries nothing, until it is moved
 	OpClose Op = "close" // it is reset
 	OpClaim Op = "claim" // a connection that the owner has made itself, as with /v1/claim. The answer is Claimed or Broken
+
+	OpRelease Op = "release" // ends a claim that has been answered, as /v1/release does. The answer is Released or Broken
 )
 
 // An Order concerns one connection of a pool. Whatever ends the connection, or refuses an order for it, makes it Broken.

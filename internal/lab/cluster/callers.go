@@ -11,13 +11,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 )
 
-// callsAtOnce is how many connections a program keeps to its agent's API.
-const callsAtOnce = 32
-
-// WarmCaller is for a program on the host of the agent with that socket. It keeps its connections, as a program that makes many
-// calls does, and follows the agent through its restarts.
-func WarmCaller(socket string) tunnel.Caller {
-	transport := &http.Transport{MaxConnsPerHost: callsAtOnce, MaxIdleConnsPerHost: callsAtOnce}
+// LocalCaller is for a program on the host of the agent with that socket. It follows the agent through its restarts.
+func LocalCaller(socket string) tunnel.Caller {
+	transport := new(http.Transport)
 	transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
 		address, err := apiBeside(socket)
 		if err != nil {

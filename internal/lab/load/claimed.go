@@ -11,10 +11,11 @@ import (
 )
 
 // ClaimedTCP is one host's Route whose connections are scheduled in place. A sender claims one of the pool's for each flow, and
-// releases it after the last write, as Spark's plugin does.
+// releases it after the last write.
 type ClaimedTCP struct {
 	*TCPPool
 	Agent   tunnel.Caller
+	orders  orders
 	retries sync.Map // It keeps the claimed *pooledConn of an aborted attempt, by the next attempt's coflow.FlowKey.
 }
 
@@ -28,7 +29,7 @@ func (t *ClaimedTCP) Send(ctx context.Context, s Stream) (Sender, error) {
 		return nil, err
 	}
 	sender := t.newSender(ctx, conn, s)
-	if err := sender.tellAgent(tunnel.Caller.Claim); err != nil {
+	if err := sender.tellAgent(tunnel.OpClaim); err != nil {
 		return nil, fmt.Errorf("claiming its connection: %w", err)
 	}
 	return sender, nil
@@ -47,11 +48,14 @@ type claimedSender struct {
 }
 
 // tellAgent repeats a claim or a release until it has been taken or refused for good.
-func (s claimedSender) tellAgent(call func(tunnel.Caller, context.Context, tunnel.Claim) error) error {
+func (s claimedSender) tellAgent(op tunnel.Op) error {
 	local, remote := s.socket.LocalAddr().(*net.TCPAddr), s.socket.RemoteAddr().(*net.TCPAddr)
-	claim := tunnel.Claim{Ticket: s.stream.Ticket, Local: local.AddrPort(), Remote: remote.AddrPort()}
+	order := tunnel.Order{Op: op, Local: local.AddrPort(), Remote: remote.AddrPort()}
+	if op == tunnel.OpClaim {
+		order.Ticket = s.stream.Ticket
+	}
 	for {
-		err := call(s.route.Agent, s.ctx, claim)
+		err := s.route.orders.give(s.ctx, s.route.Agent, order)
 		if err == nil || isFinalRefusal(err) || !sleep(s.ctx, shortageGap) {
 			return err
 		}
@@ -68,7 +72,7 @@ func (s claimedSender) Close() error {
 	if err := s.send(markEnd); err != nil {
 		return err
 	}
-	if err := s.tellAgent(tunnel.Caller.Release); err != nil {
+	if err := s.tellAgent(tunnel.OpRelease); err != nil {
 		return fmt.Errorf("releasing its connection: %w", err)
 	}
 	if err := s.awaitAnswer(); err != nil {

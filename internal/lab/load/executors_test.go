@@ -3,12 +3,11 @@ package load
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -82,14 +81,22 @@ func TestAConnectionThatNeverOpenedAbandonsItsCoflowBeforeTheSeal(t *testing.T) 
 	p.close()
 }
 
-// A crampedAgent takes every call, but the second cannot be made for want of a file.
+// A crampedAgent takes one order on each connection, and the second connection cannot be made for want of a file.
 type crampedAgent struct{ calls atomic.Int64 }
 
 func (a *crampedAgent) RoundTrip(*http.Request) (*http.Response, error) {
 	if a.calls.Add(1) == 2 {
 		return nil, syscall.EMFILE
 	}
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+	program, agent := tcpPair()
+	go func() {
+		defer agent.Close()
+		var order tunnel.Order
+		if json.NewDecoder(agent).Decode(&order) == nil {
+			_ = json.NewEncoder(agent).Encode(tunnel.Event{ID: order.ID})
+		}
+	}()
+	return &http.Response{StatusCode: http.StatusSwitchingProtocols, Body: program}, nil
 }
 
 func TestAReleaseThatFindsNoFileLosesNoBytes(t *testing.T) {

@@ -204,7 +204,7 @@ func (config executorConfig) route(ctx context.Context) (load.Route, error) {
 	})
 	go pool.Serve(listener)
 	if config.Transport == load.InPlace {
-		return &load.ClaimedTCP{TCPPool: pool, Agent: cluster.WarmCaller(config.Socket)}, pool.Warm(config.Peers)
+		return &load.ClaimedTCP{TCPPool: pool, Agent: cluster.LocalCaller(config.Socket)}, pool.Warm(config.Peers)
 	}
 	return pool, pool.Warm(config.Peers)
 }

@@ -94,3 +94,6 @@ func (c *DirectConn) WriteBoth(head, body []byte) error {
 	_, err := (&net.Buffers{head, body}).WriteTo(c.TCPConn)
 	return err
 }
+
+// ReadNow reads a socket that does not block into p, which must not be empty, without waking the runtime's monitor thread.
+func ReadNow(fd uintptr, p []byte) (int, error) { return new(rawIO).read(fd, p) }
