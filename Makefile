@@ -22,7 +22,7 @@ HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 
 NEED_JAVA = a JDK, Maven and pip; on Debian: apt-get install openjdk-17-jdk-headless maven python3-pip
 SHA256SUM = $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
-.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit race-others fetch-spark test-spark spark fetch-engines test-engines flink spark-demo release release-binaries image test-kubernetes clean
+.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit race-others fetch-spark test-spark spark fetch-engines test-engines flink spark-demo release release-binaries image test-kubernetes test-upgrade test-install clean
 
 build:
 	$(BUILD) -o bin/shufflefair ./cmd/shufflefair
@@ -110,6 +110,22 @@ release:
 	cp $(SPARK_JAR) $(FLINK_JAR) dist/
 	python3 -m pip wheel --quiet --no-deps --wheel-dir dist ./python
 	cd dist && $(SHA256SUM) shufflefair* > SHA256SUMS
+
+# test-upgrade takes a cluster from the last release to this checkout, under a running Spark application. Like test-install, it
+# is for a release, and needs this clone's history. Only root runs its half in place.
+RELEASED = e726fda
+test-upgrade: build spark bin/$(RELEASED)
+	SHUFFLEFAIR_RELEASED=$(CURDIR)/bin/$(RELEASED) SHUFFLEFAIR_BINARY=$(CURDIR)/bin/shufflefair SHUFFLEFAIR_SPARK_JAR=$(CURDIR)/$(SPARK_JAR) \
+		$(GO_TEST) -count=1 -v ./internal/lab/spark -run Upgrade
+
+bin/$(RELEASED):
+	source=$$(mktemp -d) && trap 'rm -rf $$source' EXIT && git archive $(RELEASED) | tar -x -C $$source && \
+		$(MAKE) -C $$source build VERSION= && mvn --batch-mode --quiet --file $$source/spark/pom.xml -Dmaven.test.skip package && \
+		mkdir -p $@ && cp $$source/bin/shufflefair $$source/$(SPARK_JAR) $@
+
+# test-install installs the last commit outside the checkout, from a release and from a git URL, and runs jobs with each.
+test-install:
+	test/releases/install.sh
 
 release-binaries:
 	for platform in linux-amd64 linux-arm64 darwin-amd64 darwin-arm64; do \

@@ -32,3 +32,17 @@ Emulated, with 3 coordinators and 4 agents in network namespaces, and jobs by st
 | Restart the coordinators together, and then the agents, with no job running. | It took about 2 s. All 209 coflows were listed alike, and an old ticket worked. Then 172 of 172 jobs completed, with every byte checked. |
 | Restore its backup. | All 192 coflows were listed alike. Then 166 of 166 jobs completed. |
 | Go back. | 0.2.0 refuses the directory untouched. It restores its own backup, and its agents start on the newer ones' directories. |
+
+## Under running Spark applications
+
+A running application cannot change its jar, and the jar of 0.2.0 cancels its stage when an agent refuses it.
+
+| option | outcome |
+| --- | --- |
+| Let the agent's HTTP API accept protocol 11. | Not built. It would be kept only for old programs, and the old Python package lets a half-written socket pass for whole. |
+| Wait for all applications, and then replace everything. | Safe, but no host could be upgraded before the last application had ended. |
+| **Replace the coordinators first, and each agent once its host's applications have ended.** | Chosen. To an old agent the new coordinators are an outage, which its jobs already bear. |
+
+`make test-upgrade` builds the binary and the jar of `e726fda`, and does that with real Spark 4.3 in network namespaces, once with tunnels and once in place. It passed in one run of each.
+The sort that was under way and the application's next one gave the right result, with no failed task. The kernel then dropped every old map, `doctor --strict` passed, and a new application was scheduled.
+The coflows that old applications leave open cannot be sealed, and expire after 10 minutes.

@@ -13,6 +13,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
@@ -74,6 +77,39 @@ func TestAReleasesDisksOpenWhole(t *testing.T) {
 			t.Errorf("%s has not read all of its files:\n%s", host, log)
 		}
 	}
+}
+
+// The certificates expire, so they are read by a clock that shows when they were written.
+func TestAReleasesConfigurationAndCredentialsOpenWhole(t *testing.T) {
+	t.Parallel()
+	layout := config.Layout(t.TempDir())
+	if err := exec.Command("tar", "-xzf", stored(release020, "init.tar.gz"), "--no-same-owner", "-C", string(layout)).Run(); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := &site{T: t}
+		time.Sleep(time.Until(time.Date(2027, time.January, 9, 0, 0, 0, 0, time.UTC)))
+		member, err := config.LoadCoordinator(config.Overrides{File: filepath.Join(layout.Coordinator("c0"), config.FileName)})
+		s.must(err)
+		host, err := config.LoadAgent(config.Overrides{File: filepath.Join(layout.Host("h2"), config.FileName)})
+		s.must(err)
+		ticket, err := member.Trust.SignTicket(coflow.Ticket{Coflow: 1, Weight: 1}, time.Now())
+		s.must(err)
+		_, err = host.Trust.CheckTicket(ticket, time.Now())
+		s.must(err)
+
+		original, rewritten := filepath.Join(string(layout), config.FileName), filepath.Join(string(layout), "rewritten")
+		cluster, err := config.Read(original)
+		s.must(err)
+		s.must(cluster.Write(rewritten))
+		values := func(path string) (all map[string]any) {
+			text, err := os.ReadFile(path)
+			s.must(err)
+			s.must(toml.Unmarshal(text, &all))
+			return all
+		}
+		s.expectToInclude(config.FileName, values(rewritten), values(original))
+	})
 }
 
 // newSuccessorOf returns a site with fresh certificates, whose callers have the tokens that the release gave out.

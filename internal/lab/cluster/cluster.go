@@ -51,6 +51,8 @@ type Options struct {
 	// Executable returns the path of the program that runs a node, given the node's name. If it is nil, every node is a
 	// copy of the calling program.
 	Executable func(node string) string
+	// OtherRelease says that this build cannot talk to those programs. Start then waits only until they listen.
+	OtherRelease bool
 
 	// Metrics gives every node an address at which it serves metrics, unless the cluster is in a Network.
 	Metrics bool
@@ -210,7 +212,10 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	if err := startAll(ctx, c.members); err != nil {
 		return err
 	}
-	if _, err := c.Leader(ctx); err != nil || c.options.NoAgents {
+	if !c.options.OtherRelease {
+		_, err = c.Leader(ctx)
+	}
+	if err != nil || c.options.NoAgents {
 		return err
 	}
 	for hosts := range slices.Chunk(c.Config.Hosts[:c.options.Hosts], c.options.HostsPerProcess) {
@@ -228,6 +233,9 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 		return err
 	}
 	c.cores.pinCaller()
+	if c.options.OtherRelease {
+		return nil
+	}
 	return c.AwaitLeases(ctx)
 }
 

@@ -18,9 +18,11 @@ func init() {
 			Use:     "upgrade",
 			GroupID: groupOperate,
 			Short:   "Finish a rolling upgrade",
-			Long: `Each release works with the one before it. To upgrade, replace the binary and restart the nodes, with jobs running:
+			Long: `If 'shufflefair version' shows that two releases share a protocol, replace the binary and restart the nodes, with jobs running:
 the coordinators one at a time, and the agents in batches of any size. To roll back, do the same with the old binary.
-'shufflefair status' and 'shufflefair doctor' show which versions run.`,
+'shufflefair status' and 'shufflefair doctor' show which versions run.
+
+Releases 0.2.0 and 0.3.0 share none. Follow the changelog for that step.`,
 		}
 	})
 	register("upgrade", newUpgradeFinishCommand)

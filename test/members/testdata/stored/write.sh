@@ -44,6 +44,7 @@ END
 
 "$sf" init c --capacity 1Gbps --tenant ads=2,search --tunnel-ports 17999 --coordinator c0=127.255.255.1:17400 \
 	--host h0=127.255.255.2:7403,h1=127.255.255.3:7403,h2=127.255.255.4:7403 >/dev/null
+tar -czf "$out/init.tar.gz" --numeric-owner -C c .
 "$sf" coordinator --config c/coordinators/c0/shufflefair.toml 2>c0.log &
 coordinator=$!
 agents=()
