@@ -31,8 +31,13 @@ func (p *poller) remove(fd int) { _ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd
 
 func (p *poller) close() { _ = unix.Close(p.fd) }
 
+// wait first looks without blocking, which a busy reader never needs to do. See transfer for what the runtime would add.
 func (p *poller) wait(timeout time.Duration) []int {
-	n, _ := unix.EpollWait(p.fd, p.events[:], int(timeout.Milliseconds())) // It fails only when interrupted.
+	found, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+	n := int(found)
+	if errno != 0 || n == 0 {
+		n, _ = unix.EpollWait(p.fd, p.events[:], int(timeout.Milliseconds())) // It fails only when interrupted.
+	}
 	p.ready = p.ready[:0]
 	for i := range n {
 		p.ready = append(p.ready, int(p.events[i].Fd))
@@ -54,8 +59,12 @@ func transfer(call uintptr, fd int, p []byte) (int, error) {
 	return int(n), nil
 }
 
-// sleepBriefly sleeps for less than the millisecond to which the runtime would round d up.
+// sleepBriefly can sleep for less than the millisecond to which the runtime would round d up.
 func sleepBriefly(d time.Duration) {
+	if d >= time.Millisecond {
+		time.Sleep(d)
+		return
+	}
 	spec := unix.NsecToTimespec(int64(d))
 	_ = unix.Nanosleep(&spec, nil)
 }

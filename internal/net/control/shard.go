@@ -25,11 +25,14 @@ const (
 	// grows with the agents that are connected, and a small cluster's reports never wait.
 	roundGapPerAgent = 500 * time.Nanosecond
 	minRoundGap      = 250 * time.Microsecond
-	maxRoundGap      = 2 * time.Millisecond
+	maxRoundGap      = 4 * time.Millisecond
 	roundBurst       = 200
 
 	// ackHoldAfter is the time since an agent's last lease from which its next report is likely to be answered.
 	ackHoldAfter = 340 * time.Millisecond
+
+	// ackPairWithin is under the 40 ms after which the kernel sends an acknowledgement anyway.
+	ackPairWithin = 30 * time.Millisecond
 
 	retryWrite = 5 * time.Millisecond
 	checkStop  = 100 * time.Millisecond
@@ -49,6 +52,7 @@ type agentConn struct {
 	heardAt   atomic.Int64 // a coflow.Time, or 0
 	leasedAt  atomic.Int64 // when the agent's last lease was queued
 	ackHeldAt coflow.Time  // when the reader last left a message for a lease to acknowledge
+	ackedAt   coflow.Time  // when it acknowledged the last message, or 0 if it did not
 	outbox    outbox
 	due       atomic.Bool                // The agent is on one of the writer's lists.
 	hello     atomic.Pointer[wire.Hello] // not yet seen by the writer
@@ -174,15 +178,20 @@ func (sh *shard) read() {
 }
 
 // acknowledge has TCP acknowledge what was just read, unless a lease is about to carry the acknowledgement for nothing.
+// An agent that reports in quick succession gets one for every two reports.
 // Leaving every acknowledgement to the kernel's timer would seldom save a packet, and could stall an agent that sends
 // much.
 func (a *agentConn) acknowledge(now coflow.Time) {
 	leasedAt := coflow.Time(a.leasedAt.Load())
-	if now-leasedAt >= ackHoldAfter && a.ackHeldAt <= leasedAt {
-		a.ackHeldAt = now
-		return
+	switch {
+	case now-leasedAt >= ackHoldAfter && a.ackHeldAt <= leasedAt:
+		a.ackHeldAt, a.ackedAt = now, 0
+	case a.ackedAt != 0 && now-a.ackedAt < ackPairWithin:
+		a.ackedAt = 0
+	default:
+		a.ackedAt = now
+		a.socket.acknowledge()
 	}
-	a.socket.acknowledge()
 }
 
 func (sh *shard) stop() {
