@@ -210,7 +210,7 @@ func (c *activeCoflow) score(now coflow.Time) bool {
 // The host's ID is passed too, because reading it from h would be a cache miss.
 func (s *coflowShard) addUpdate(h *host, hostID coflow.Host, id coflow.ID) *update {
 	queue := shardOf(s.updates, hostID)
-	*queue = append(*queue, update{to: h, terms: terms{CoflowTerms: wire.CoflowTerms{Coflow: id}}})
+	*queue = append(*queue, update{to: h, terms: unsentTerms{id: id}})
 	return &(*queue)[len(*queue)-1]
 }
 
@@ -218,17 +218,19 @@ func (c *activeCoflow) addUpdate(hc *hostCoflow) *update {
 	return c.shard.addUpdate(hc.host, hc.id, c.ticket.Coflow)
 }
 
-func (c *activeCoflow) termsOf(hc *hostCoflow) terms {
-	return terms{
-		wire.CoflowTerms{Coflow: c.ticket.Coflow, Queue: c.queue, Factor: c.factor, Rates: hc.rates},
-		wire.TenantTerms{Tenant: c.ticket.Tenant, Weight: c.weight},
+// addTerms makes an update bring the coflow's terms to its host.
+func (c *activeCoflow) addTerms(u *update, hc *hostCoflow, urgency urgency) {
+	if !hc.hasUnsentTerms {
+		u.terms.coflow, u.terms.entry = c, hc.index
 	}
+	u.urgency, hc.urged, hc.hasUnsentTerms = urgency, urgency, true
 }
 
 func (c *activeCoflow) sendTerms(hc *hostCoflow, urgency urgency) {
-	u := c.addUpdate(hc)
-	u.terms = c.termsOf(hc)
-	u.urgency = urgency
+	isScheduled := urgency == withNextLease || urgency == hc.urged && urgency != ifContended
+	if !hc.hasUnsentTerms || !isScheduled {
+		c.addTerms(c.addUpdate(hc), hc, urgency)
+	}
 }
 
 // sendTermsToAll leaves out the hosts on which the coflow has nothing open. Such a host is told when a flow opens there.

@@ -23,7 +23,7 @@ const (
 // Times are on the leader's clock unless a comment says otherwise.
 type host struct {
 	// These three wait for the host's next lease.
-	terms  []terms
+	terms  []unsentTerms
 	sealed []unsentSeal
 	ended  []wire.Ended
 
@@ -78,10 +78,20 @@ type host struct {
 
 func (h *host) portRate() coflow.Rate { return cmp.Or(h.capacity, h.configured) }
 
-// terms are what a lease says of one coflow. Terms without a Factor withdraw any of that coflow's that have not been sent.
-type terms struct {
-	wire.CoflowTerms
-	tenant wire.TenantTerms
+// unsentTerms name a coflow whose terms a host's next lease should have. A young coflow's change many times between two
+// leases, so they are looked up only when the lease is built. They are void unless the entry's hasUnsentTerms is set.
+type unsentTerms struct {
+	id     coflow.ID
+	coflow *activeCoflow
+	entry  uint32 // the host's, in the coflow's hostTable
+}
+
+// hostCoflow returns nil once the coflow has ended.
+func (t unsentTerms) hostCoflow() *hostCoflow {
+	if t.coflow.ended.Ended() {
+		return nil
+	}
+	return &t.coflow.hosts.entries[t.entry]
 }
 
 type unsentSeal struct {
@@ -92,16 +102,15 @@ type unsentSeal struct {
 // An update is a coflow shard's news of one coflow for one host.
 type update struct {
 	to           *host
-	terms        terms
+	terms        unsentTerms // Its id is always set, and the rest only if there are new terms.
 	seal         *coflow.Seal
 	ended        coflow.State
 	coflowsDelta int8 // the change in the number of coflows on the host
-	closed       bool // The coflow has nothing open on the host any more, so terms that wait for a lease need not go.
 	urgency      urgency
 }
 
-// A hostShard takes the reports of a share of the hosts, and builds their leases. In its turn it writes only to itself
-// and to those hosts.
+// A hostShard takes the reports of a share of the hosts, and builds their leases. In its turn it writes only to itself,
+// to those hosts, and to their entries in coflows' hostTables.
 type hostShard struct {
 	planner      *Planner
 	lostHosts    bool                         // A session has ended since the last sweep.
@@ -143,9 +152,8 @@ func (s *hostShard) applyUpdates(now coflow.Time, all []update) {
 
 func (u *update) apply() {
 	h := u.to
-	id := u.terms.Coflow
-	withdraws := (u.closed || u.coflowsDelta < 0) && len(h.terms) > 0
-	if u.terms.Factor != 0 || withdraws {
+	id := u.terms.id
+	if u.terms.coflow != nil {
 		h.terms = append(h.terms, u.terms)
 	}
 	if u.seal != nil {
@@ -245,22 +253,19 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 // takeTerms moves each coflow's latest terms into a lease. Terms with rates are also kept for the next lease, so that
 // every lease holds all of its host's rates and can be checked by itself.
 func (h *host) takeTerms(l *wire.Lease) {
-	all := h.terms
-	h.terms = h.terms[:0]
-	slices.SortStableFunc(all, func(a, b terms) int { return cmp.Compare(a.Coflow, b.Coflow) })
-	for i, t := range all {
-		outdated := i+1 < len(all) && all[i+1].Coflow == t.Coflow
-		if outdated || t.Factor == 0 {
-			continue
+	slices.SortFunc(h.terms, func(a, b unsentTerms) int { return cmp.Compare(a.id, b.id) })
+	h.terms = slices.DeleteFunc(slices.Compact(h.terms), func(t unsentTerms) bool {
+		c, hc := t.coflow, t.hostCoflow()
+		if hc == nil || !hc.hasUnsentTerms {
+			return true
 		}
-		l.Coflows = append(l.Coflows, t.CoflowTerms)
-		if t.Rates != [2]coflow.Rate{} {
-			h.terms = append(h.terms, t)
+		l.Coflows = append(l.Coflows, wire.CoflowTerms{Coflow: t.id, Queue: c.queue, Factor: c.factor, Rates: hc.rates})
+		if !slices.ContainsFunc(l.Tenants, func(named wire.TenantTerms) bool { return named.Tenant == c.ticket.Tenant }) {
+			l.Tenants = append(l.Tenants, wire.TenantTerms{Tenant: c.ticket.Tenant, Weight: c.weight})
 		}
-		if !slices.ContainsFunc(l.Tenants, func(named wire.TenantTerms) bool { return named.Tenant == t.tenant.Tenant }) {
-			l.Tenants = append(l.Tenants, t.tenant)
-		}
-	}
+		hc.hasUnsentTerms, hc.urged = hc.rates != [2]coflow.Rate{}, withNextLease
+		return !hc.hasUnsentTerms
+	})
 }
 
 // takeSeals appends the seals that fit one lease. The shortest go first, so that one tenant's long seals hold up no other's.

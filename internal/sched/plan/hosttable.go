@@ -12,9 +12,14 @@ type hostCoflow struct {
 	host    *host
 	id      coflow.Host
 	session uint32 // the host's session when it last reported the coflow, or 0 once the host has been dropped
+	index   uint32 // in its table
 	held    bool   // The host still takes tunnels for the coflow, or has yet to tell some of its tallies or watermarks.
-	ports   [2]wire.PortCoflow
+
+	hasUnsentTerms bool
+	urged          urgency // the last with which a lease has been scheduled for those
+
 	rates   [2]coflow.Rate // as planned
+	ports   [2]wire.PortCoflow
 	heardAt coflow.Time
 }
 
@@ -88,7 +93,7 @@ func (t *hostTable) findOrAdd(h coflow.Host, expected int, spare *spareTables) *
 	if len(t.entries) == cap(t.entries) {
 		t.grow(len(t.entries))
 	}
-	t.entries = append(t.entries, hostCoflow{id: h})
+	t.entries = append(t.entries, hostCoflow{id: h, index: uint32(len(t.entries))})
 	*t.slotOf(h) = slot{h, uint32(len(t.entries))}
 	return &t.entries[len(t.entries)-1]
 }

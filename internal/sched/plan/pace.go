@@ -39,7 +39,7 @@ type urgency uint8
 
 const (
 	withNextLease urgency = iota
-	ifContended           // like soon, but only for a host with other coflows, and only if the report gap is under youngAge
+	ifContended           // like soon, but only for a host with other coflows
 	later                 // after twice the report gap
 	soon                  // after the report gap
 	urgent                // after updateGap, whatever the cluster's size
@@ -65,7 +65,7 @@ func (s *hostShard) scheduleLease(now coflow.Time, h *host, urgency urgency) {
 		return
 	}
 	p := s.planner
-	if urgency == ifContended && (h.coflows <= 1 || p.ReportGap() >= youngAge) {
+	if urgency == ifContended && h.coflows <= 1 {
 		return
 	}
 	var wait time.Duration
@@ -165,6 +165,8 @@ func (c *activeCoflow) urgencyOfTerms(now coflow.Time, from uint8) urgency {
 		return withNextLease
 	case top && c.queue > from && c.ticket.Width == 0 && c.ports >= widePorts: // No gate can tell that the coflow is wide.
 		return urgent
+	case young && c.shard.planner.ReportGap() >= youngAge:
+		return withNextLease
 	case young:
 		return ifContended
 	case top:

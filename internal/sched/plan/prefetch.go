@@ -156,8 +156,8 @@ func (s *hostShard) prefetchHosts(updates []update) {
 	}
 	for i := range updates {
 		u, h := &updates[i], updates[i].to
-		if next := nextOf(h.terms); next != nil {
-			sum += int(next.tenant.Tenant)
+		if next := nextOf(h.terms); next != nil && u.terms.coflow != nil {
+			sum += int(next.entry)
 		}
 		if next := nextOf(h.sealed); next != nil && (u.seal != nil || u.ended.Ended()) {
 			sum += int(next.coflow)
@@ -169,10 +169,15 @@ func (s *hostShard) prefetchHosts(updates []update) {
 	s.prefetched = sum
 }
 
-// prefetchLease reads the terms that wait for a host's lease. Sorting them would miss the cache for one after the other.
+// prefetchLease is like prefetch, for what waits for a host's lease.
 func (s *hostShard) prefetchLease(h *host) {
-	for i := range h.terms {
-		s.prefetched += int(h.terms[i].Coflow)
+	for _, t := range h.terms {
+		s.prefetched += len(t.coflow.hosts.entries) + int(t.coflow.ticket.Tenant) + int(t.coflow.queue)
+	}
+	for _, t := range h.terms {
+		if hc := t.hostCoflow(); hc != nil {
+			s.prefetched += int(hc.urged)
+		}
 	}
 	for _, unsent := range h.sealed {
 		s.prefetched += middleOf(unsent.seal.Flows)

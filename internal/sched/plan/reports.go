@@ -233,15 +233,15 @@ func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
 	}
 
 	needsTerms := hc.open() > 0 && (r.full || !wasOpen) || hc.rates != oldRates
-	closed := wasOpen && hc.open() == 0
-	if !isNew && !r.full && !needsTerms && !closed {
+	if wasOpen && hc.open() == 0 && !needsTerms { // Terms that wait for a lease need not go.
+		hc.hasUnsentTerms = false
+	}
+	if !isNew && !r.full && !needsTerms {
 		return
 	}
 	u := c.addUpdate(hc)
-	u.closed = closed
 	if needsTerms {
-		u.terms = c.termsOf(hc)
-		u.urgency = c.urgencyOfTerms(now, 0)
+		c.addTerms(u, hc, c.urgencyOfTerms(now, 0))
 	}
 	if isNew || r.full {
 		u.seal = c.seal
@@ -337,5 +337,5 @@ func (c *activeCoflow) dropHost(now coflow.Time, hc *hostCoflow) {
 	}
 	c.setPorts(hc, &[2]wire.PortCoflow{}, false)
 	c.addUpdate(hc).coflowsDelta = -1
-	hc.session = 0
+	hc.session, hc.hasUnsentTerms = 0, false
 }
