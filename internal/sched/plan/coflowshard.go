@@ -49,8 +49,19 @@ type coflowShard struct {
 	prefetched int                           // the sum of the reads in prefetch, so that the compiler keeps them
 }
 
-// An activeCoflow is all that the planner knows of one coflow. The fields that reports touch come first, for the cache.
+// An activeCoflow is all that the planner knows of one coflow. The fields that every item of a report touches come first,
+// since a check for nil reads that cache line anyway.
 type activeCoflow struct {
+	received coflow.Bytes // the sum over the ingress ports of the hosts in contact
+	// The coflow is scored again when busiest, demand or moved reaches its limit here.
+	rescoreAtBusiest, rescoreAtService coflow.Bytes
+
+	awaitsScoring bool // The coflow is in its shard's toScore.
+	planned       bool // The coflow may have rates.
+	queue         uint8
+	factor        float32 // the score that a byte through one port counts for
+	lifecycle
+
 	hosts   hostTable
 	busiest coflow.Bytes // the most through one port
 	demand  coflow.Bytes // see policy.Shape
@@ -69,16 +80,6 @@ type activeCoflow struct {
 	statedHosts int
 	admittedAt  coflow.Time
 	shard       *coflowShard
-
-	received coflow.Bytes // the sum over the ingress ports of the hosts in contact
-	// The coflow is scored again when busiest, demand or moved reaches its limit here.
-	rescoreAtBusiest, rescoreAtService coflow.Bytes
-
-	awaitsScoring bool // The coflow is in its shard's toScore.
-	planned       bool // The coflow may have rates.
-	queue         uint8
-	factor        float32 // the score that a byte through one port counts for
-	lifecycle
 }
 
 func (s *coflowShard) rememberEnd(id coflow.ID, state coflow.State) {
