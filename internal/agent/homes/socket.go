@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -109,6 +110,26 @@ func (s *Service) serveSeal(token string, r *apiv1.SealRequest, reply func(bool,
 	s.Redeem(c) // The seal may have overtaken the call that asks for this.
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.agent.TellEntrances(c.core.Close(), c.core.Await()...)
+	s.closeEntrances(c, repeatCloseAfter)
 	c.delivered.after(func() { reply(c.core.Delivered() || c.complete, new(apiv1.SealResponse)) })
+}
+
+// repeatCloseAfter is the first pause between two questions to a coflow's entrances. Each later one is twice as long.
+const repeatCloseAfter = 250 * time.Millisecond
+
+// closeEntrances is called with the lock held. A question or its answer is lost if a link breaks, so it asks again for as
+// long as no leader has the seal.
+func (s *Service) closeEntrances(c *Coflow, pause time.Duration) {
+	unanswered := c.core.Await()
+	if len(unanswered) == 0 {
+		return
+	}
+	s.agent.TellEntrances(c.core.Close(), unanswered...)
+	time.AfterFunc(pause, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if c.owed.Seal != nil && s.ctx.Err() == nil {
+			s.closeEntrances(c, 2*pause)
+		}
+	})
 }

@@ -138,3 +138,20 @@ func TestAGoBlockStartsAndFinishesWithNoCoordinator(t *testing.T) {
 		t.Errorf("it ended as %+v", ended)
 	}
 }
+
+func TestAHomeAsksAgainIfItsQuestionIsLostInAnOutage(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	b := &testbed{T: t, Cluster: cluster.ForTest(t, cluster.Options{Hosts: 2, Faulty: true}), ctx: ctx}
+	b.leaveToHome(1)
+	heal := must(b.CutLinks())
+	delivered := make(chan error, 1)
+	go func(id client.ID) { delivered <- b.job.SealAndWaitDelivered(b.ctx, id, sealOfH0) }(b.coflow.ID)
+	for range 4 { // This outlasts the dial, for which the question waits.
+		b.admit(1)
+		b.expectUndelivered(sealOfH0)
+	}
+	b.check(heal())
+	b.check(<-delivered)
+}
