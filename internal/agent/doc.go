@@ -30,7 +30,7 @@
 //	evidence.go   what both tell the leader of connections; package entrances tells it which host takes them
 //
 //	link.go       a link's life; frames.go reads its frames, and stripes.go spreads it over several connections
-//	handshake.go  dialling and TLS; greeting.go is what both ends say first
+//	handshake.go  dialling and accepting; package handshake has TLS and what both ends say first
 //	linktable.go  which links there are
 //	linkpool.go   opening links ahead of need, closing idle ones, and keep-alives
 //	turns.go      when a handshake may begin, by the rotation of package turns

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/handshake"
 	"github.com/shufflefair/shufflefair/internal/auth/trust/trusttest"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
@@ -290,7 +291,7 @@ func TestLinkReachesOnlyTheHostThatWasMeant(t *testing.T) {
 	b.agents[1].Close()
 	b.nodes[1].Trust = trusttest.New(t).Agent(1)
 	b.start(1)
-	if _, err := b.agents[1].dialStripe(2, linkHeader{}); err == nil {
+	if _, err := b.agents[1].dialStripe(2, handshake.Header{}); err == nil {
 		t.Error("an agent of another cluster got a link")
 	}
 	if s := b.agents[2].Stats(); s.LinksOpened > 0 {

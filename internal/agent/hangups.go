@@ -15,7 +15,7 @@ import (
 const ParkedFor = 5 * time.Minute
 
 const (
-	// hangupHeardAfter is well beyond linkUserTimeout, after which a link that delivers nothing has broken.
+	// hangupHeardAfter is well beyond handshake.UserTimeout, after which a link that delivers nothing has broken.
 	hangupHeardAfter = 10 * time.Second
 	// maxHangups bounds those that are kept. Any further one is said only once.
 	maxHangups = 1 << 15

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/handshake"
 	"github.com/shufflefair/shufflefair/internal/agent/outbox"
 	"github.com/shufflefair/shufflefair/internal/agent/turns"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
@@ -127,7 +128,7 @@ func (a *Agent) newLink(peer coflow.Host, side coflow.Side, id uint64) *link {
 
 // dial brings up a link that has been entered in a.links.
 func (a *Agent) dial(l *link) {
-	m, err := hedge(l.ctx, &a.running, func(ctx context.Context) (*greetedConn, error) {
+	m, err := handshake.Hedge(l.ctx, &a.running, func(ctx context.Context) (*handshake.Conn, error) {
 		return a.dialAndGreet(ctx, l.peer, l)
 	}, func() (wait time.Duration, another bool) {
 		a.mu.Lock()
@@ -139,7 +140,7 @@ func (a *Agent) dial(l *link) {
 	})
 	var conn *sock.Conn
 	if err == nil { // Only the winning attempt sends a header, since the acceptor keeps the last link that sends one.
-		conn, err = a.exchangeHeader(m, coflow.Egress, &linkHeader{Link: l.id})
+		conn, err = m.ExchangeHeader(a.ctx, coflow.Egress, &handshake.Header{Link: l.id})
 	}
 	a.lock()
 	defer a.stepAndUnlock()
@@ -164,18 +165,18 @@ func (a *Agent) dial(l *link) {
 }
 
 // establish starts a fresh goroutine to read the link, which leaves the handshake's deep stack behind.
-func (a *Agent) establish(l *link, m *greetedConn, conn *sock.Conn) {
-	l.socket = m.socket
-	l.incarnation = m.incarnation
-	l.certified = m.peer
+func (a *Agent) establish(l *link, m *handshake.Conn, conn *sock.Conn) {
+	l.socket = m.Socket
+	l.incarnation = m.Incarnation
+	l.certified = m.Peer
 	l.conn = conn
 	l.outlet = outbox.Outlet{Conn: conn}
 	l.upAt = a.now
 	a.counts.LinksOpened++
-	if m.resumed {
+	if m.Resumed {
 		a.counts.LinksResumed++
 	}
-	l.protocol = m.protocol
+	l.protocol = m.Protocol
 	for i := range l.early {
 		l.early[i].payload.MoveTo(&a.payload)
 		a.transmit(l, &l.early[i].Message)

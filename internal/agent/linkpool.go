@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/handshake"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -137,15 +138,15 @@ func (a *Agent) probeSilentLinks() {
 			case l.conn == nil:
 			case hasFlows && !l.probing && a.now-l.usedAt >= maintainPeriod:
 				l.probing = true
-				changes[l.socket] = waitingKeepAlive
+				changes[l.socket] = handshake.WaitingKeepAlive
 			case !hasFlows && l.probing:
 				l.probing = false
-				changes[l.socket] = idleKeepAlive(coflow.Egress)
+				changes[l.socket] = handshake.IdleKeepAlive(coflow.Egress)
 			}
 		}
 		a.unlock()
 		for socket, silence := range changes {
-			_ = setKeepAlive(socket, silence) // It fails only if the link has just closed.
+			_ = handshake.SetKeepAlive(socket, silence) // It fails only if the link has just closed.
 		}
 	}
 }

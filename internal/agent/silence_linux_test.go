@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shufflefair/shufflefair/internal/agent/handshake"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
@@ -88,7 +89,7 @@ func TestAWriterThatWaitsInSilenceNoticesThatItsLinkIsDead(t *testing.T) {
 	b.deafenLinks()
 	cut := time.Now()
 	b.expect(errors.Join(r.Confirm(b.ctx), sent()), nil)
-	if took := time.Since(cut); took > dialerKeepAlive*2/3 {
+	if took := time.Since(cut); took > handshake.DialerKeepAlive*2/3 {
 		t.Errorf("the writer waited %v, as long as for a link with no flows", took)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/handshake"
 	"github.com/shufflefair/shufflefair/internal/agent/outbox"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
@@ -57,7 +58,7 @@ func (a *Agent) route(l *link) *outbox.Outlet {
 // dialStripes dials a link's stripes. The link does without those that fail.
 func (a *Agent) dialStripes(l *link) {
 	for stripe := range stripeCount {
-		conn, err := a.dialStripe(l.peer, linkHeader{Link: l.id, Stripe: uint8(1 + stripe)})
+		conn, err := a.dialStripe(l.peer, handshake.Header{Link: l.id, Stripe: uint8(1 + stripe)})
 		if err != nil {
 			return
 		}

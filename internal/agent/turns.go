@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/handshake"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
@@ -31,7 +32,7 @@ func (b *hedgeBackoff) allow(now coflow.Time) bool {
 	if now > b.next+2*b.gap {
 		b.gap = 0
 	}
-	b.gap = min(max(2*b.gap, rehandshakeAfter), handshakeTimeout)
+	b.gap = min(max(2*b.gap, rehandshakeAfter), handshake.Timeout)
 	b.next = now + b.gap
 	return true
 }

@@ -1,4 +1,4 @@
-package agent
+package handshake
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -21,11 +22,21 @@ import (
 //	directory            ->                         if the acceptor needs it
 //	                     <-    one byte             once it has read that
 //
-// The acceptor always speaks last. Otherwise the dialer's linkHeader, which may be sent outside TLS, could arrive together
+// The acceptor always speaks last. Otherwise the dialer's Header, which may be sent outside TLS, could arrive together
 // with earlier bytes and end up in the TLS session's buffer.
 
 // maxDirectory is several times the size of the largest cluster's.
 const maxDirectory = 32 << 20
+
+// Local is what a handshake needs of the agent at this end.
+type Local struct {
+	// Greeting returns what the agent has to tell a peer, or the reason to refuse that.
+	Greeting func(peer trust.Identity) (wire.Greeting, wire.Directory, error)
+	// Met is called before the peer's greeting is answered.
+	Met func(peer coflow.Host, incarnation uint64)
+	// TakeDirectory is given a newer one that the peer has passed on, and must check it.
+	TakeDirectory func(peer coflow.Host, encoded []byte)
+}
 
 // needsDirectory reports whether the author of g is to be sent the directory of the author of other.
 func needsDirectory(g, other wire.Greeting) bool {
@@ -33,24 +44,19 @@ func needsDirectory(g, other wire.Greeting) bool {
 }
 
 // greet exchanges greetings, and brings the end with the older directory up to date.
-func (a *Agent) greet(m *greetedConn, side coflow.Side) error {
-	a.mu.Lock()
-	directory := a.directory.Directory
-	ours := wire.Greeting{Encrypt: a.node.EncryptPayload, Leased: a.core.Leased(), Directory: directory.Version, Incarnation: a.incarnation}
-	ours.Life = a.core.Life()
-	err := a.directory.CheckRevoked(m.peer)
-	a.mu.Unlock()
+func (m *Conn) greet(local Local, side coflow.Side) error {
+	ours, directory, err := local.Greeting(m.Peer)
 	if err != nil {
 		return err
 	}
-	theirs, protocol, err := exchangeGreetings(m.secure, side, ours, func(incarnation uint64) { a.dropStaleLinks(m.peer.Host, incarnation) })
+	theirs, protocol, err := exchangeGreetings(m.secure, side, ours, func(incarnation uint64) { local.Met(m.Peer.Host, incarnation) })
 	if err != nil {
 		return err
 	}
-	m.protocol = protocol
+	m.Protocol = protocol
 	m.encrypt = ours.Encrypt || theirs.Encrypt
-	m.incarnation = theirs.Incarnation
-	m.life = theirs.Life
+	m.Incarnation = theirs.Incarnation
+	m.Life = theirs.Life
 	switch {
 	case needsDirectory(theirs, ours):
 		return sendDirectory(m.secure, side, directory)
@@ -59,7 +65,7 @@ func (a *Agent) greet(m *greetedConn, side coflow.Side) error {
 		if err != nil {
 			return err
 		}
-		a.takePeersDirectory(m.peer.Host, encoded)
+		local.TakeDirectory(m.Peer.Host, encoded)
 	}
 	return nil
 }
