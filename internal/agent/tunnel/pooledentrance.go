@@ -12,7 +12,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
-	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A pooledEntrance is a pooled connection at its entrance.
@@ -36,9 +35,6 @@ const (
 	// closingGrace is how long a connection that its owner has closed may take to finish its bindings. If its programs have
 	// read all that was sent, that takes a round trip, and its coflow has then lost nothing.
 	closingGrace = time.Second
-	// closingWork is what each other connection that is closing adds to that, up to maxClosingWork. It is over ten times what
-	// closing one takes on a busy machine.
-	closingWork, maxClosingWork = 5 * time.Millisecond, 10 * time.Second
 )
 
 // An answer waits for a binding's reverse flow.
@@ -155,15 +151,16 @@ func (m *pooledEntrance) cancelAfterGrace(why error) {
 	if q == nil { // It has just ended.
 		return
 	}
-	q.gracesBegun++
-	earlier := q.gracesOver
+	c := &q.closings
+	c.begun.Add(1)
+	earlier := c.over()
+	unwatch := context.AfterFunc(m.ctx, func() { c.finished.Add(1) })
 	time.AfterFunc(closingGrace, func() {
-		mu.Lock()
-		q.gracesOver++
-		others := q.gracesBegun - earlier - 1
-		mu.Unlock()
 		if m.ctx.Err() == nil && (client == nil || !client.progress().unread) {
-			clock.Pause(m.ctx, min(time.Duration(others)*closingWork, maxClosingWork))
+			c.awaitBacklog(m.ctx, c.begun.Load()-earlier-1)
+		}
+		if unwatch() {
+			c.givenUp.Add(1)
 		}
 		m.cancel(why)
 	})

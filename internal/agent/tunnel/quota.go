@@ -35,7 +35,7 @@ type quota struct {
 	parked list.List // of *slot, the longest parked first
 	intake intake
 
-	gracesBegun, gracesOver int // how many of its pooled connections have been given closingGrace, and have had it
+	closings closings
 }
 
 // An intake counts the bytes that an account's sockets hold only because the agent has enlarged them. See windowWatch.

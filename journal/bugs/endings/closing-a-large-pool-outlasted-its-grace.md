@@ -16,3 +16,6 @@ The tester's cases of 4,000 and 6,000 connections now complete, in 3.5 s and 5.7
 **Cost.** When thousands close at once, one whose server does not read, or whose link is cut, is reset after up to 11 s instead of 1 s. An agent that stands still for longer than the grace still fails the coflow, as before.
 
 **Test.** `TestClosingALargePoolFailsNoCoflowWhoseBytesWereAllRead` in `internal/agent/tunnel`.
+
+**Later.** That test failed once under the race detector, on crowded cores. With 16 spinning processes on its two cores from the moment of the close, both of its cases failed in the same way as K151: 5 ms was still a guess at the machine's speed.
+A connection now gets its wait again while the number of those that are closing changes, for up to 30 s. In a cut that number stands still, so those are reset as soon as before.
