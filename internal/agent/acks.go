@@ -41,7 +41,7 @@ type acksWriter struct {
 	file  *acks.File
 	copy  *acks.Copy
 	wake  chan struct{}
-	agent coreLock
+	loop  *loop
 
 	// The agent's lock guards these.
 	acks               *host.Acks
@@ -60,12 +60,6 @@ type acksWriter struct {
 	records    []byte
 }
 
-// A coreLock is the agent's lock. Its mutex alone is enough for whoever tells neither the core nor a client anything.
-type coreLock struct {
-	mu                          *sync.Mutex
-	lock, unlock, stepAndUnlock func()
-}
-
 // A waitingList has messages to clients, in order, that wait for an append.
 type waitingList struct {
 	held     []func() // for the next append
@@ -79,7 +73,7 @@ func (a *Agent) acksPath() string { return filepath.Join(a.node.Paths.Data, acks
 
 // restoreAcks gives the core what earlier agents have saved. The path is from memoryPath, and may be empty.
 func (a *Agent) restoreAcks(inMemory string) {
-	a.acks = newAcksWriter(acks.Owner{Name: a.Name(), Host: a.Host()}, a.core, coreLock{&a.mu, a.lock, a.unlock, a.stepAndUnlock})
+	a.acks = newAcksWriter(acks.Owner{Name: a.Name(), Host: a.Host()}, &a.loop)
 	saved := a.acks.open(a.acksPath(), inMemory, a.node.Trust.Lineage, a.log)
 	// A life may be newer than the saved directory. The core skips what belongs to others.
 	for _, s := range saved.Acks {
@@ -93,8 +87,8 @@ func (a *Agent) restoreAcks(inMemory string) {
 	a.acks.copy.Rewrite()
 }
 
-func newAcksWriter(owner acks.Owner, core *host.Host, agent coreLock) *acksWriter {
-	f := &acksWriter{owner: owner, wake: make(chan struct{}, 1), agent: agent, acks: core.Acks, counts: core.Counts}
+func newAcksWriter(owner acks.Owner, lp *loop) *acksWriter {
+	f := &acksWriter{owner: owner, wake: make(chan struct{}, 1), loop: lp, acks: lp.core.Acks, counts: lp.core.Counts}
 	f.initWaitingList(&f.payload, countsPatience)
 	f.initWaitingList(&f.successes, acksPatience)
 	return f
@@ -114,15 +108,15 @@ func (f *acksWriter) open(onDisk, inMemory string, lineage func() []byte, log *s
 }
 
 func (f *acksWriter) all() acks.Contents {
-	f.agent.mu.Lock()
-	defer f.agent.mu.Unlock()
+	f.loop.mu.Lock()
+	defer f.loop.mu.Unlock()
 	saved, _ := f.acks.Save()
 	return acks.Contents{Acks: saved, Marks: f.counts.All()}
 }
 
 func (f *acksWriter) version() uint64 {
-	f.agent.mu.Lock()
-	defer f.agent.mu.Unlock()
+	f.loop.mu.Lock()
+	defer f.loop.mu.Unlock()
 	_, version := f.acks.Save()
 	return version
 }
@@ -131,8 +125,8 @@ func (f *acksWriter) version() uint64 {
 func (f *acksWriter) initWaitingList(l *waitingList, patience time.Duration) {
 	l.patience = patience
 	l.timer = time.AfterFunc(math.MaxInt64, func() {
-		f.agent.lock()
-		defer f.agent.stepAndUnlock()
+		f.loop.lock()
+		defer f.loop.stepAndUnlock()
 		l.overdue = !l.isEmpty() || l.overdue
 		l.tellAll()
 	})
@@ -219,13 +213,13 @@ func (f *acksWriter) run(ctx context.Context) {
 
 // appendNews adds the new acknowledgements and watermarks to the file, and then sends the messages that have waited for them.
 func (f *acksWriter) appendNews() {
-	f.agent.mu.Lock()
+	f.loop.mu.Lock()
 	news := f.acks.TakeNew()
 	f.watermarks = f.counts.AppendUnsaved(f.watermarks[:0])
 	f.payload.beginAppend()
 	f.successes.beginAppend()
 	f.writing = true
-	f.agent.mu.Unlock()
+	f.loop.mu.Unlock()
 
 	f.records = f.owner.Encode(f.records[:0], acks.Contents{Acks: news, Marks: f.watermarks})
 	var took time.Duration
@@ -233,7 +227,7 @@ func (f *acksWriter) appendNews() {
 		took = min(f.append(f.records), 4*slowAppends) // One pause of the process says nothing of the disk.
 	}
 
-	f.agent.lock()
+	f.loop.lock()
 	f.writing = false
 	if len(f.records) > 0 {
 		f.appendTime += (took - f.appendTime) / 16
@@ -245,9 +239,9 @@ func (f *acksWriter) appendNews() {
 		f.payload.tellAll()
 	}
 	if waited {
-		f.agent.stepAndUnlock()
+		f.loop.stepAndUnlock()
 	} else {
-		f.agent.unlock()
+		f.loop.unlock()
 	}
 }
 
@@ -264,10 +258,10 @@ func (f *acksWriter) append(records []byte) time.Duration {
 // tidy writes the file anew whenever that is due, until the agent stops.
 func (f *acksWriter) tidy(ctx context.Context) {
 	for rest := acksPeriod; clock.Pause(ctx, rest); {
-		f.agent.mu.Lock()
+		f.loop.mu.Lock()
 		began := clock.Now()
 		unanswered := began-f.leasedAt > unansweredAfter
-		f.agent.mu.Unlock()
+		f.loop.mu.Unlock()
 		f.file.Tidy(unanswered)
 		rest = max(acksPeriod, 4*(clock.Now()-began)) // Millions of them must not keep the disk busy.
 	}
@@ -275,10 +269,10 @@ func (f *acksWriter) tidy(ctx context.Context) {
 
 // close follows the end of all other use of the file.
 func (f *acksWriter) close() {
-	f.agent.mu.Lock()
+	f.loop.mu.Lock()
 	f.payload.tellAll() // Their clients are gone, and their payload must be let go.
 	f.successes.tellAll()
-	f.agent.mu.Unlock()
+	f.loop.mu.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.copy.Rewrite()

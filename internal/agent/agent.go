@@ -13,11 +13,9 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/directory"
 	"github.com/shufflefair/shufflefair/internal/agent/entrances"
-	"github.com/shufflefair/shufflefair/internal/agent/outbox"
 	"github.com/shufflefair/shufflefair/internal/agent/receipt"
 	"github.com/shufflefair/shufflefair/internal/agent/turns"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/control"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
@@ -57,50 +55,32 @@ func Threads(capacity coflow.Rate, realTime bool) int {
 
 // An Agent is one host's running daemon. A process may hold several.
 type Agent struct {
+	loop
 	node         *config.Node[config.Host]
 	options      Options
 	log          *slog.Logger
-	ctx          context.Context
-	stop         context.CancelFunc
-	running      sync.WaitGroup
 	control      *control.Client
-	peerLimiter  *connlimit.Limiter    // bounds unfinished handshakes, and rate-limits the log of all refusals
-	handshakes   *connlimit.Handshakes // of the connections that are accepted
-	linkTurns    turns.Queue
+	peerLimiter  *connlimit.Limiter // bounds unfinished handshakes, and rate-limits the log of all refusals
 	tunnelTurns  turns.Queue
 	limits       limits
-	alarm        *clock.Alarm
 	leased       chan struct{} // closed by the first lease
 	startedAt    time.Time
 	caughtUp     chan struct{} // closed once the agent may serve clients
-	incarnation  uint64        // drawn at each start, to tell this agent from its predecessors
 	sharedMemory sock.SharedPool
+	links        *peerLinks
 	acks         *acksWriter
 	revocation   revocation
 	entrances    *entrances.List
 	onReceipt    atomic.Pointer[func(coflow.Host, *wire.Message)]
 
-	// mu guards all that follows.
-	mu       sync.Mutex
-	trace    trace.Sorter
-	core     *host.Host
-	now      coflow.Time // when lock was last called
-	alarmAt  coflow.Time
-	met      []*source // have heard of their readers since the last step
-	inPlace  InPlace   // nil until it has been restored
-	deferred []func()  // calls into the core that came up while it was running
-	outbox   outbox.Outbox
-	frame    []byte         // scratch: the header of the frame that is being queued
-	payload  bufchain.Chain // scratch: that frame's payload
-
+	// The loop's lock guards all that follows.
+	met       []*source // have heard of their readers since the last step
 	epochs    epochs
 	directory heldDirectory
-	links     linkTable
 	sessions  map[*session]struct{}
 	offers    offers
 	listeners map[coflow.ID]*listener
 	observer  Observer
-	hangups   []*hangup
 	windows   windowPool
 	receipts  *receipt.Signer
 	counts    Counts
@@ -139,21 +119,24 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	}
 	o.WarmLinks = cmp.Or(o.WarmLinks, DefaultWarmLinks)
 	a := &Agent{
-		node:        node,
-		options:     o,
-		log:         cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
-		leased:      make(chan struct{}),
-		startedAt:   time.Now(),
-		caughtUp:    make(chan struct{}),
-		incarnation: rand.Uint64(),
-		links:       newLinkTable(),
-		sessions:    map[*session]struct{}{},
-		offers:      offers{},
-		listeners:   map[coflow.ID]*listener{},
-		windows:     windowPool{holders: map[*source]struct{}{}},
+		node:      node,
+		options:   o,
+		log:       cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		leased:    make(chan struct{}),
+		startedAt: time.Now(),
+		caughtUp:  make(chan struct{}),
+		sessions:  map[*session]struct{}{},
+		offers:    offers{},
+		listeners: map[coflow.ID]*listener{},
+		windows:   windowPool{holders: map[*source]struct{}{}},
 	}
 	a.peerLimiter = connlimit.New(a.log)
-	a.handshakes = connlimit.NewHandshakes(strangersHandshakes)
+	incarnation := rand.Uint64() // tells this agent from its predecessors
+	a.links = &peerLinks{
+		linkTable: newLinkTable(), handshakes: connlimit.NewHandshakes(strangersHandshakes), incarnation: incarnation,
+		loop: &a.loop, owner: a, node: node, dialer: o.Dial, warmLinks: o.WarmLinks,
+		directory: &a.directory.View, counts: &a.counts, peerLimiter: a.peerLimiter, log: a.log,
+	}
 	a.limits = newLimits(connlimit.New(a.log))
 	saved, err := a.loadState()
 	if err != nil {
@@ -183,7 +166,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	}
 	a.core = host.New(clock.Now(), host.Config{
 		Host:        node.Self.Number,
-		Incarnation: a.incarnation,
+		Incarnation: incarnation,
 		Capacity:    saved.Capacity,
 		Settings:    saved.Settings,
 		Version:     saved.Version,
@@ -204,14 +187,15 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		a.log.Warn("keeping no copy of acknowledgements in memory, so only the disk has them", "error", noMemory)
 	}
 	a.restoreAcks(memory)
+	a.beforeStep, a.afterStep = a.introduceReaders, a.acks.stepped
 	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
 	a.running.Go(func() { a.control.Run(a.ctx) })
-	a.running.Go(func() { a.accept(a.handshakes.Listener(peers), a.acceptPeer) })
+	a.running.Go(func() { a.accept(a.links.handshakes.Listener(peers), a.links.accept) })
 	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveClient(c.(*net.UnixConn)) }) })
 	a.running.Go(a.catchUp)
-	a.running.Go(a.maintainLinks)
-	a.running.Go(a.probeSilentLinks)
+	a.running.Go(a.links.maintain)
+	a.running.Go(a.links.probeSilent)
 	a.running.Go(func() { a.acks.run(a.ctx) })
 	a.running.Go(func() { a.acks.file.KeepSynced(a.ctx) })
 	a.running.Go(func() { a.acks.tidy(a.ctx) })
@@ -300,6 +284,3 @@ func (a *Agent) accept(listener net.Listener, serve func(net.Conn)) {
 		}
 	}
 }
-
-// pause sleeps for d, and reports whether the agent is still running.
-func (a *Agent) pause(d time.Duration) bool { return clock.Pause(a.ctx, d) }

@@ -30,7 +30,7 @@ func TestAHandshakeThatItsCallerHasGivenUpIsNotAnswered(t *testing.T) {
 	accepted := must(backlog.Accept())
 	b.eventually("the kernel knows that the caller has hung up", func() bool { return sock.HungUp(accepted) })
 
-	b.agents[0].acceptPeer(accepted)
+	b.agents[0].links.accept(accepted)
 	_ = caller.SetReadDeadline(time.Now().Add(time.Minute))
 	if answer, _ := io.ReadAll(caller); len(answer) > 0 {
 		t.Errorf("the agent worked out an answer of %d bytes", len(answer))

@@ -38,7 +38,7 @@ func (a *Agent) catchUp() {
 	a.mu.Unlock()
 	var asking sync.WaitGroup
 	for _, peer := range peers {
-		asking.Go(func() { a.exchangeDirectories(peer) })
+		asking.Go(func() { a.links.exchangeDirectories(peer) })
 	}
 	asked := make(chan struct{})
 	a.running.Go(func() {

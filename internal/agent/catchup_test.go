@@ -33,7 +33,7 @@ func TestAnAgentTakesTheNewestDirectoryThatACoordinatorHasSigned(t *testing.T) {
 	newest := func() bool { return b.agents[0].Stats().Core.Capacity == 300*coflow.Mbps }
 	b.eventually("the newest genuine capacity was in force", newest)
 	for host := range coflow.Host(4) {
-		b.agents[0].exchangeDirectories(host)
+		b.agents[0].links.exchangeDirectories(host)
 	}
 	if !newest() {
 		t.Errorf("a stale or lying peer changed the capacity to %v", b.agents[0].Stats().Core.Capacity)

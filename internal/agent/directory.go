@@ -39,7 +39,7 @@ func (a *Agent) takeDirectory(received wire.Directory) {
 	for l := range a.links.all() {
 		impostor := l.conn != nil && d.CheckRevoked(l.certified) != nil
 		if d.IsRevoked(l.peer) || impostor || d.HasMoved(l.peer, &old) {
-			a.dropLink(l, errMoved)
+			a.links.drop(l, errMoved)
 		}
 	}
 }

@@ -29,6 +29,7 @@
 //	tunnels.go    the API for package tunnel; inplace.go is the one for package inplace
 //	evidence.go   what both tell the leader of connections; package entrances tells it which host takes them
 //
+//	peerlinks.go  the type that has all links, and what it may ask of the agent
 //	link.go       a link's life; frames.go reads its frames, and stripes.go spreads it over several connections
 //	handshake.go  dialling and accepting; package handshake has TLS and what both ends say first
 //	linktable.go  which links there are

@@ -270,7 +270,7 @@ func TestAnUnlistedHostIsRefusedUnlessItMayBeNewerThanTheDirectory(t *testing.T)
 	d.Hosts = []wire.HostEntry{{Host: 0, Name: "h0", Address: b.nodes[0].Self.Address}}
 	for _, d.NextHost = range []coflow.Host{1, 2} {
 		acceptor.takeDirectory(d)
-		m, err := b.agents[1].dialAndGreet(b.ctx, 0, nil)
+		m, err := b.agents[1].links.dialAndGreet(b.ctx, 0, nil)
 		if err == nil {
 			m.Close()
 		}
@@ -291,7 +291,7 @@ func TestLinkReachesOnlyTheHostThatWasMeant(t *testing.T) {
 	b.agents[1].Close()
 	b.nodes[1].Trust = trusttest.New(t).Agent(1)
 	b.start(1)
-	if _, err := b.agents[1].dialStripe(2, handshake.Header{}); err == nil {
+	if _, err := b.agents[1].links.dialStripe(2, handshake.Header{}); err == nil {
 		t.Error("an agent of another cluster got a link")
 	}
 	if s := b.agents[2].Stats(); s.LinksOpened > 0 {

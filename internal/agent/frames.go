@@ -20,7 +20,7 @@ type peerFrame struct {
 // A frameReader reads one of a link's connections. It puts large payloads straight into their readers' memory.
 type frameReader struct {
 	*sock.Conn
-	agent *Agent
+	owner linkOwner
 	peer  coflow.Host
 	peerFrame
 }
@@ -37,14 +37,20 @@ func (r *frameReader) read() error {
 // NextChain reads the payload of the frame whose header ReadFrame has just decoded.
 func (r *frameReader) NextChain(dst *bufchain.Chain, n int) error {
 	var arena *bufchain.Arena
-	if a := r.agent; n >= minDirectPayload {
-		a.mu.Lock()
-		if in := a.core.Receiver.Reading(r.peer, r.Key); in != nil {
-			if k, hasPayload := in.Owner.(*sink); hasPayload {
-				arena = k.session.conn.Arena()
-			}
-		}
-		a.mu.Unlock()
+	if n >= minDirectPayload {
+		arena = r.owner.arenaOf(r.peer, r.Key)
 	}
 	return r.NextChainIn(arena, dst, n)
+}
+
+// arenaOf returns the memory that a flow's reader shares with the agent, or nil.
+func (a *Agent) arenaOf(peer coflow.Host, key coflow.FlowKey) *bufchain.Arena {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if in := a.core.Receiver.Reading(peer, key); in != nil {
+		if k, hasPayload := in.Owner.(*sink); hasPayload {
+			return k.session.conn.Arena()
+		}
+	}
+	return nil
 }

@@ -35,31 +35,35 @@ func (a *Agent) HangUp(key coflow.FlowKey, to string) {
 	a.lock()
 	defer a.stepAndUnlock()
 	if peer, known := a.directory.Named(to); known && a.ctx.Err() == nil {
-		h := &hangup{peer: peer.Host, key: key, since: a.now}
-		a.say(h)
-		if len(a.hangups) < maxHangups {
-			a.hangups = append(a.hangups, h)
-		}
+		a.links.hangUp(peer.Host, key)
 	}
 }
 
-func (a *Agent) say(h *hangup) {
-	a.sendToPeer(h.peer, &wire.Message{Kind: wire.Hangup, Key: h.key})
-	h.link, h.saidAt = a.links.get(coflow.Egress, h.peer), a.now
+func (p *peerLinks) hangUp(peer coflow.Host, key coflow.FlowKey) {
+	h := &hangup{peer: peer, key: key, since: p.now}
+	p.say(h)
+	if len(p.hangups) < maxHangups {
+		p.hangups = append(p.hangups, h)
+	}
+}
+
+func (p *peerLinks) say(h *hangup) {
+	p.send(h.peer, &wire.Message{Kind: wire.Hangup, Key: h.key})
+	h.link, h.saidAt = p.get(coflow.Egress, h.peer), p.now
 }
 
 // repeatHangups says again those whose links have been replaced. It returns the peers to which any is still owed.
-func (a *Agent) repeatHangups() map[coflow.Host]bool {
+func (p *peerLinks) repeatHangups() map[coflow.Host]bool {
 	owed := map[coflow.Host]bool{}
-	a.hangups = slices.DeleteFunc(a.hangups, func(h *hangup) bool {
-		switch l := a.links.get(coflow.Egress, h.peer); {
-		case a.now-h.since > ParkedFor || a.directory.IsRevoked(h.peer):
+	p.hangups = slices.DeleteFunc(p.hangups, func(h *hangup) bool {
+		switch l := p.get(coflow.Egress, h.peer); {
+		case p.now-h.since > ParkedFor || p.directory.IsRevoked(h.peer):
 			return true
 		case !l.isUp():
-			h.saidAt = a.now
+			h.saidAt = p.now
 		case l != h.link:
-			a.say(h)
-		case a.now-h.saidAt > hangupHeardAfter:
+			p.say(h)
+		case p.now-h.saidAt > hangupHeardAfter:
 			return true
 		}
 		owed[h.peer] = true

@@ -58,7 +58,7 @@ func (a *Agent) TellEntrances(m wire.Message, hosts ...coflow.Host) {
 	defer a.stepAndUnlock()
 	for _, h := range hosts {
 		if a.ctx.Err() == nil {
-			a.sendToPeer(h, &m)
+			a.links.send(h, &m)
 		}
 	}
 }

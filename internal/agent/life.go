@@ -50,7 +50,7 @@ func (a *Agent) enterLife(life coflow.Life, epoch uint64) {
 		l.end(fmt.Errorf("%w: the cluster has been formed anew", wire.CoflowEnded))
 	}
 	for l := range a.links.all() {
-		a.dropLink(l, errOtherLife)
+		a.links.drop(l, errOtherLife)
 	}
 }
 

@@ -59,56 +59,56 @@ type link struct {
 // isUp reports whether there is a link, and its handshake is done.
 func (l *link) isUp() bool { return l != nil && l.conn != nil }
 
-// sendToPeer queues m and a.payload. A sender's message dials a link if there is none. A receiver's is dropped then,
+// send queues m and p.payload. A sender's message dials a link if there is none. A receiver's is dropped then,
 // since the sender will open its flows again.
-func (a *Agent) sendToPeer(peer coflow.Host, m *wire.Message) {
+func (p *peerLinks) send(peer coflow.Host, m *wire.Message) {
 	if !m.InRange() { // Whatever a client has done to bring that about, it must not cost the link that others share.
 		kind, key := m.Kind, m.Key
-		a.later(func() { a.core.Withdraw(a.now, kind, key, errOutOfRange) })
+		p.later(func() { p.core.Withdraw(p.now, kind, key, errOutOfRange) })
 		return
 	}
-	if m.Kind.ConcernsHome() && peer == a.Host() {
+	if m.Kind.ConcernsHome() && peer == p.node.Self.Number {
 		own := *m
-		a.running.Go(func() { a.hearHomeMessage(peer, &own) })
+		p.running.Go(func() { p.owner.hearHomeMessage(peer, &own) })
 		return
 	}
 	side := coflow.Ingress
 	if m.Kind.FromSender() {
 		side = coflow.Egress
 	}
-	l := a.links.get(side, peer)
+	l := p.get(side, peer)
 	if l == nil && side == coflow.Ingress {
 		return
 	}
 	if l == nil {
-		l = a.newLink(peer, side, rand.Uint64())
-		a.running.Go(func() { a.dial(l) })
+		l = p.newLink(peer, side, rand.Uint64())
+		p.running.Go(func() { p.dial(l) })
 	}
-	l.usedAt = a.now
-	a.counts.FramesSent++
+	l.usedAt = p.now
+	p.counts.FramesSent++
 	var waiting int
 	if l.conn != nil {
-		waiting = a.transmit(l, m)
+		waiting = p.transmit(l, m)
 	} else {
-		waiting = l.hold(m, &a.payload)
+		waiting = l.hold(m, &p.payload)
 		if l.queued != nil {
 			l.queued.List(m.Tenant, m.Key.Coflow)
 		}
 	}
 	if waiting > maxLinkQueue {
-		a.later(func() { a.dropLink(l, errLinkFull) })
+		p.later(func() { p.drop(l, errLinkFull) })
 	}
 }
 
-// transmit queues m with a.payload on a link that is up, and returns how many bytes wait on its connection.
-func (a *Agent) transmit(l *link, m *wire.Message) (waiting int) {
+// transmit queues m with p.payload on a link that is up, and returns how many bytes wait on its connection.
+func (p *peerLinks) transmit(l *link, m *wire.Message) (waiting int) {
 	if m.Kind == wire.Open {
-		a.preventSecondDial(l, m)
+		p.owner.preventSecondDial(l, m)
 	}
-	way := a.route(l)
+	way := p.route(l)
 	m.Protocol = l.protocol
-	a.frame = m.AppendFrame(a.frame[:0], &a.payload)
-	return a.queue(way, &a.payload)
+	p.frame = m.AppendFrame(p.frame[:0], &p.payload)
+	return p.queue(way, &p.payload)
 }
 
 // hold keeps m and takes its payload until the link is up, and returns how many bytes wait for that.
@@ -119,89 +119,89 @@ func (l *link) hold(m *wire.Message, payload *bufchain.Chain) (waiting int) {
 	return l.earlyBytes
 }
 
-func (a *Agent) newLink(peer coflow.Host, side coflow.Side, id uint64) *link {
-	l := &link{id: id, peer: peer, side: side, usedAt: a.now}
-	l.ctx, l.cancel = context.WithCancel(a.ctx)
-	a.links.add(l)
+func (p *peerLinks) newLink(peer coflow.Host, side coflow.Side, id uint64) *link {
+	l := &link{id: id, peer: peer, side: side, usedAt: p.now}
+	l.ctx, l.cancel = context.WithCancel(p.ctx)
+	p.add(l)
 	return l
 }
 
-// dial brings up a link that has been entered in a.links.
-func (a *Agent) dial(l *link) {
-	m, err := handshake.Hedge(l.ctx, &a.running, func(ctx context.Context) (*handshake.Conn, error) {
-		return a.dialAndGreet(ctx, l.peer, l)
+// dial brings up a link that has been entered in the table.
+func (p *peerLinks) dial(l *link) {
+	m, err := handshake.Hedge(l.ctx, &p.running, func(ctx context.Context) (*handshake.Conn, error) {
+		return p.dialAndGreet(ctx, l.peer, l)
 	}, func() (wait time.Duration, another bool) {
-		a.mu.Lock()
-		defer a.mu.Unlock()
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		if wait := l.begunAt + rehandshakeAfter - clock.Now(); l.begunAt != 0 && wait > 0 {
 			return wait, false
 		}
-		return rehandshakeAfter, l.begunAt != 0 && len(l.early) > 0 && l.queued == nil && a.links.hedges.allow(clock.Now())
+		return rehandshakeAfter, l.begunAt != 0 && len(l.early) > 0 && l.queued == nil && p.hedges.allow(clock.Now())
 	})
 	var conn *sock.Conn
 	if err == nil { // Only the winning attempt sends a header, since the acceptor keeps the last link that sends one.
-		conn, err = m.ExchangeHeader(a.ctx, coflow.Egress, &handshake.Header{Link: l.id})
+		conn, err = m.ExchangeHeader(p.ctx, coflow.Egress, &handshake.Header{Link: l.id})
 	}
-	a.lock()
-	defer a.stepAndUnlock()
+	p.lock()
+	defer p.stepAndUnlock()
 	if err == nil {
-		err = a.checkPeer(m)
+		err = p.checkPeer(m)
 		if err != nil {
 			conn.Close()
 		}
 	}
 	switch {
 	case err != nil:
-		a.counts.DialsFailed++
+		p.counts.DialsFailed++
 		if errors.Is(err, compat.ErrIncompatible) && l.ctx.Err() == nil {
-			a.core.Sender.GiveUpOn(l.peer, err)
+			p.core.Sender.GiveUpOn(l.peer, err)
 		}
-		a.dropLink(l, err)
+		p.drop(l, err)
 	case l.ctx.Err() != nil:
 		conn.Close()
 	default:
-		a.establish(l, m, conn)
+		p.establish(l, m, conn)
 	}
 }
 
 // establish starts a fresh goroutine to read the link, which leaves the handshake's deep stack behind.
-func (a *Agent) establish(l *link, m *handshake.Conn, conn *sock.Conn) {
+func (p *peerLinks) establish(l *link, m *handshake.Conn, conn *sock.Conn) {
 	l.socket = m.Socket
 	l.incarnation = m.Incarnation
 	l.certified = m.Peer
 	l.conn = conn
 	l.outlet = outbox.Outlet{Conn: conn}
-	l.upAt = a.now
-	a.counts.LinksOpened++
+	l.upAt = p.now
+	p.counts.LinksOpened++
 	if m.Resumed {
-		a.counts.LinksResumed++
+		p.counts.LinksResumed++
 	}
 	l.protocol = m.Protocol
 	for i := range l.early {
-		l.early[i].payload.MoveTo(&a.payload)
-		a.transmit(l, &l.early[i].Message)
+		l.early[i].payload.MoveTo(&p.payload)
+		p.transmit(l, &l.early[i].Message)
 	}
 	l.early = nil
-	a.tellLinked(l)
-	a.running.Go(func() { a.serveLinkConn(l, conn, func() error { return a.readLink(l) }) })
+	p.owner.tellLinked(l)
+	p.running.Go(func() { p.serve(l, conn, func() error { return p.read(l) }) })
 }
 
-// serveLinkConn reads one of a link's connections. If either the link or the connection ends, so does the other.
-func (a *Agent) serveLinkConn(l *link, conn *sock.Conn, read func() error) {
+// serve reads one of a link's connections. If either the link or the connection ends, so does the other.
+func (p *peerLinks) serve(l *link, conn *sock.Conn, read func() error) {
 	defer context.AfterFunc(l.ctx, conn.Close)()
 	err := read()
 	conn.Close()
-	a.lock()
-	a.dropLink(l, err)
-	a.stepAndUnlock()
+	p.lock()
+	p.drop(l, err)
+	p.stepAndUnlock()
 	conn.Wait()
 }
 
-// readLink feeds the core with a link's frames, until the link fails.
-func (a *Agent) readLink(l *link) error {
-	f := &frameReader{Conn: l.conn, agent: a, peer: l.peer}
+// read feeds the core with a link's frames, until the link fails.
+func (p *peerLinks) read(l *link) error {
+	f := &frameReader{Conn: l.conn, owner: p.owner, peer: l.peer}
 	defer f.payload.Reset()
-	return a.readLoop(l.conn, func() error {
+	return p.readLoop(l.conn, func() error {
 		err := f.read()
 		switch {
 		case err != nil:
@@ -214,71 +214,71 @@ func (a *Agent) readLink(l *link) error {
 			return err
 		}
 		if f.Kind.ConcernsHome() {
-			a.hearHomeMessage(l.peer, &f.Message)
+			p.owner.hearHomeMessage(l.peer, &f.Message)
 			return nil
 		}
-		a.lock()
-		defer a.unlock()
+		p.lock()
+		defer p.unlock()
 		if err := l.ctx.Err(); err != nil {
 			return err
 		}
-		a.counts.FramesReceived++
+		p.counts.FramesReceived++
 		if f.damaged {
-			a.counts.BadFrames++
-			a.peerLimiter.Refuse("asked again for payload that failed its checksum", a.directory.Host(l.peer).Name, fmt.Errorf("%v", f.Key))
-			a.core.Receiver.Damaged(a.now, l.peer, f.Key)
+			p.counts.BadFrames++
+			p.peerLimiter.Refuse("asked again for payload that failed its checksum", p.directory.Host(l.peer).Name, fmt.Errorf("%v", f.Key))
+			p.core.Receiver.Damaged(p.now, l.peer, f.Key)
 			return nil
 		}
 		if f.Kind == wire.Hangup {
-			a.hearHangup(l.peer, f.Key)
+			p.owner.hearHangup(l.peer, f.Key)
 			return nil
 		}
-		return a.receive(l.peer, &f.peerFrame)
+		return p.owner.receive(l.peer, &f.peerFrame)
 	})
 }
 
-// dropLink ends a link, unless that has been done. Its flows resume on the next.
-func (a *Agent) dropLink(l *link, why error) {
+// drop ends a link, unless that has been done. Its flows resume on the next.
+func (p *peerLinks) drop(l *link, why error) {
 	if l.ctx.Err() != nil {
 		return
 	}
 	l.cancel()
-	a.links.remove(l)
+	p.remove(l)
 	for i := range l.early {
 		l.early[i].payload.Reset()
 	}
 	l.early = nil
 	if l.conn != nil {
-		a.counts.LinksClosed++
+		p.counts.LinksClosed++
 	}
-	a.core.LinkDown(a.now, l.peer, l.side)
-	a.logLinkFailure(l, why)
+	p.core.LinkDown(p.now, l.peer, l.side)
+	p.logFailure(l, why)
 }
 
-// dropStaleLinks ends the links to a peer's earlier incarnations. A host that lost power has reset none of them.
-func (a *Agent) dropStaleLinks(peer coflow.Host, incarnation uint64) {
-	a.lock()
-	defer a.stepAndUnlock()
+// dropStale ends the links to a peer's earlier incarnations. A host that lost power has reset none of them.
+func (p *peerLinks) dropStale(peer coflow.Host, incarnation uint64) {
+	p.lock()
+	defer p.stepAndUnlock()
 	for _, side := range [...]coflow.Side{coflow.Egress, coflow.Ingress} {
-		if l := a.links.get(side, peer); l.isUp() && l.incarnation != incarnation {
-			a.dropLink(l, errRestarted)
+		if l := p.get(side, peer); l.isUp() && l.incarnation != incarnation {
+			p.drop(l, errRestarted)
 		}
 	}
 }
 
-// logLinkFailure warns of what an operator must mend, and not of hosts that come and go.
-func (a *Agent) logLinkFailure(l *link, why error) {
+// logFailure warns of what an operator must mend, and not of hosts that come and go.
+func (p *peerLinks) logFailure(l *link, why error) {
 	switch {
 	case errors.Is(why, wire.ErrMalformed):
-		a.counts.BadFrames++
-		a.peerLimiter.Refuse("broke a link that carried a bad frame", a.directory.Host(l.peer).Name, why)
+		p.counts.BadFrames++
+		p.peerLimiter.Refuse("broke a link that carried a bad frame", p.directory.Host(l.peer).Name, why)
 	case errors.Is(why, compat.ErrIncompatible):
-		a.counts.PeersRefused++
-		a.peerLimiter.Refuse("cannot talk to a peer of another release", a.directory.Host(l.peer).Name, why)
+		p.counts.PeersRefused++
+		p.peerLimiter.Refuse("cannot talk to a peer of another release", p.directory.Host(l.peer).Name, why)
 	case errors.Is(why, trust.ErrImpostor):
-		a.counts.PeersRefused++
-		a.peerLimiter.Refuse("refused a peer that is not the agent it should be", a.directory.Host(l.peer).Address, why)
+		p.counts.PeersRefused++
+		p.peerLimiter.Refuse("refused a peer that is not the agent it should be", p.directory.Host(l.peer).Address, why)
 	default:
-		a.log.Debug("a link between agents failed", "peer", l.peer, "side", l.side, "error", why)
+		p.log.Debug("a link between agents failed", "peer", l.peer, "side", l.side, "error", why)
 	}
 }

@@ -46,74 +46,74 @@ type warmBackoff struct {
 	lost bool // The link was up, and has not been dialled since.
 }
 
-// maintainLinks opens the links that should be warm and closes those that have long been idle.
-func (a *Agent) maintainLinks() {
+// maintain opens the links that should be warm and closes those that have long been idle.
+func (p *peerLinks) maintain() {
 	warm := map[coflow.Host]warmBackoff{}
-	for running := true; running; running = a.pause(maintainPeriod) {
-		a.lock()
+	for running := true; running; running = p.pause(maintainPeriod) {
+		p.lock()
 		var cold []coflow.Host
-		neighbours := a.directory.Neighbours(a.Host(), a.options.WarmLinks)
-		owed := a.repeatHangups() // Those peers are dialled too.
+		neighbours := p.directory.Neighbours(p.node.Self.Number, p.warmLinks)
+		owed := p.repeatHangups() // Those peers are dialled too.
 		neighbours = slices.DeleteFunc(neighbours, func(peer coflow.Host) bool { return owed[peer] })
 		neighbours = append(slices.Collect(maps.Keys(owed)), neighbours...)
 		rewarmed := 0
 		for _, peer := range neighbours {
 			w := warm[peer]
-			switch l := a.links.get(coflow.Egress, peer); {
+			switch l := p.get(coflow.Egress, peer); {
 			case l.isUp():
-				l.usedAt = max(l.usedAt, a.now-minIdleLife) // A warm link never counts as idle.
-				w = warmBackoff{at: a.now + rand.N(time.Duration(len(neighbours))*rewarmGap), lost: true}
+				l.usedAt = max(l.usedAt, p.now-minIdleLife) // A warm link never counts as idle.
+				w = warmBackoff{at: p.now + rand.N(time.Duration(len(neighbours))*rewarmGap), lost: true}
 			case w.lost && rewarmed >= maxRewarmed && !owed[peer]:
-			case l == nil && a.now >= w.at:
+			case l == nil && p.now >= w.at:
 				if w.lost {
 					rewarmed++
 				}
 				w.lost = false
 				w.gap = min(max(w.gap*3/2, maintainPeriod/2), maxWarmBackoff)
-				w.at = a.now + w.gap
+				w.at = p.now + w.gap
 				cold = append(cold, peer)
 			}
 			warm[peer] = w
 		}
-		maps.DeleteFunc(warm, func(peer coflow.Host, _ warmBackoff) bool { return a.directory.IsRevoked(peer) })
-		a.closeIdleLinks()
-		a.stepAndUnlock()
+		maps.DeleteFunc(warm, func(peer coflow.Host, _ warmBackoff) bool { return p.directory.IsRevoked(peer) })
+		p.closeIdle()
+		p.stepAndUnlock()
 		for _, peer := range cold {
-			a.warmUp(peer)
+			p.warmUp(peer)
 		}
 	}
 }
 
 // warmUp dials a peer that has no link, and waits briefly for the outcome.
-func (a *Agent) warmUp(peer coflow.Host) {
-	a.lock()
-	if a.links.get(coflow.Egress, peer) != nil || a.ctx.Err() != nil {
-		a.unlock()
+func (p *peerLinks) warmUp(peer coflow.Host) {
+	p.lock()
+	if p.get(coflow.Egress, peer) != nil || p.ctx.Err() != nil {
+		p.unlock()
 		return
 	}
-	l := a.newLink(peer, coflow.Egress, rand.Uint64())
-	dialling, dialled := context.WithCancel(a.ctx)
-	a.running.Go(func() {
-		a.dial(l)
+	l := p.newLink(peer, coflow.Egress, rand.Uint64())
+	dialling, dialled := context.WithCancel(p.ctx)
+	p.running.Go(func() {
+		p.dial(l)
 		dialled()
 	})
-	a.unlock()
+	p.unlock()
 	clock.Pause(dialling, warmTimeout)
 	clock.LetOthersRun(func() bool { return dialling.Err() != nil })
 }
 
-// closeIdleLinks closes the links that have long been silent, even if they have flows. Such flows merely dial again.
-func (a *Agent) closeIdleLinks() {
-	excess := len(a.links.outbound()) - maxIdleLinks
+// closeIdle closes the links that have long been silent, even if they have flows. Such flows merely dial again.
+func (p *peerLinks) closeIdle() {
+	excess := len(p.outbound()) - maxIdleLinks
 	life := idleLinkLife
 	if excess > 0 {
 		life = minIdleLife
 	}
 	var idle []*link
-	for _, l := range a.links.outbound() {
-		if l.striped && a.now-l.lastLargeAt > stripedLinkLife && a.now-l.usedAt > maintainPeriod {
-			a.dropLink(l, errLinkIdle)
-		} else if a.now-l.usedAt > life {
+	for _, l := range p.outbound() {
+		if l.striped && p.now-l.lastLargeAt > stripedLinkLife && p.now-l.usedAt > maintainPeriod {
+			p.drop(l, errLinkIdle)
+		} else if p.now-l.usedAt > life {
 			idle = append(idle, l)
 		}
 	}
@@ -122,21 +122,21 @@ func (a *Agent) closeIdleLinks() {
 		idle = idle[:min(excess, len(idle))]
 	}
 	for _, l := range idle {
-		a.dropLink(l, errLinkIdle)
+		p.drop(l, errLinkIdle)
 	}
 }
 
-// probeSilentLinks makes a link's keep-alives frequent from when its flows fall silent until they have ended. Such
+// probeSilent makes a link's keep-alives frequent from when its flows fall silent until they have ended. Such
 // flows wait for a message from the receiver. If that was lost in a partition, the receiver has given the link up and
 // cannot dial it again, so only the sender can notice.
-func (a *Agent) probeSilentLinks() {
-	for a.pause(maintainPeriod) {
+func (p *peerLinks) probeSilent() {
+	for p.pause(maintainPeriod) {
 		changes := map[sock.Socket]time.Duration{}
-		a.lock()
-		for peer, l := range a.links.outbound() {
-			switch hasFlows := a.links.hasFlowsTo(peer); {
+		p.lock()
+		for peer, l := range p.outbound() {
+			switch hasFlows := p.hasFlowsTo(peer); {
 			case l.conn == nil:
-			case hasFlows && !l.probing && a.now-l.usedAt >= maintainPeriod:
+			case hasFlows && !l.probing && p.now-l.usedAt >= maintainPeriod:
 				l.probing = true
 				changes[l.socket] = handshake.WaitingKeepAlive
 			case !hasFlows && l.probing:
@@ -144,7 +144,7 @@ func (a *Agent) probeSilentLinks() {
 				changes[l.socket] = handshake.IdleKeepAlive(coflow.Egress)
 			}
 		}
-		a.unlock()
+		p.unlock()
 		for socket, silence := range changes {
 			_ = handshake.SetKeepAlive(socket, silence) // It fails only if the link has just closed.
 		}

@@ -1,60 +1,89 @@
 package agent
 
 import (
+	"context"
+	"sync"
+	"time"
+
 	"github.com/shufflefair/shufflefair/internal/agent/outbox"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/trace"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
+// A loop is the core with its lock, its timer and the goroutines that feed it. It is all that an agent's parts need to do so.
+type loop struct {
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	alarm   *clock.Alarm
+
+	beforeStep func()
+	afterStep  func(now coflow.Time) (next coflow.Time)
+
+	// mu guards all that follows, and whatever the core's callbacks touch.
+	mu       sync.Mutex
+	core     *host.Host
+	trace    trace.Sorter
+	now      coflow.Time // when lock was last called
+	alarmAt  coflow.Time
+	inPlace  InPlace  // nil until it has been restored
+	deferred []func() // calls into the core that came up while it was running
+	outbox   outbox.Outbox
+	frame    []byte // scratch: the header of the frame that is being queued
+}
+
 // lock takes the agent's lock in order to feed the core, and reads the clock. Either stepAndUnlock or unlock must
 // follow.
-func (a *Agent) lock() {
-	a.mu.Lock()
-	a.now = clock.Now()
-	if a.inPlace != nil && a.ctx.Err() == nil && a.inPlace.HasSlept() {
-		a.inPlace.Collect()
+func (lp *loop) lock() {
+	lp.mu.Lock()
+	lp.now = clock.Now()
+	if lp.inPlace != nil && lp.ctx.Err() == nil && lp.inPlace.HasSlept() {
+		lp.inPlace.Collect()
 	}
 }
 
 // unlock releases the lock without stepping the core, so that a batch of frames costs one step. A caller that has fed
 // the core must call stepAndUnlock before it blocks.
-func (a *Agent) unlock() {
-	a.runDeferred()
-	a.mu.Unlock()
+func (lp *loop) unlock() {
+	lp.runDeferred()
+	lp.mu.Unlock()
 }
 
 // stepAndUnlock steps the core, releases the lock, and writes out what has been queued.
-func (a *Agent) stepAndUnlock() {
-	if a.ctx.Err() != nil {
-		a.mu.Unlock()
+func (lp *loop) stepAndUnlock() {
+	if lp.ctx.Err() != nil {
+		lp.mu.Unlock()
 		return
 	}
-	if a.inPlace != nil {
-		a.inPlace.Collect()
+	if lp.inPlace != nil {
+		lp.inPlace.Collect()
 	}
-	a.introduceReaders()
-	a.runDeferred()
-	next := a.core.Step(a.now)
-	for len(a.deferred) > 0 {
-		a.runDeferred()
-		next = a.core.Step(a.now)
+	lp.beforeStep()
+	lp.runDeferred()
+	next := lp.core.Step(lp.now)
+	for len(lp.deferred) > 0 {
+		lp.runDeferred()
+		next = lp.core.Step(lp.now)
 	}
-	a.trace.Flush()
-	next = min(next, a.acks.stepped(a.now))
+	lp.trace.Flush()
+	next = min(next, lp.afterStep(lp.now))
 	ended := clock.Now()
-	a.core.Stepped(ended)
-	next = min(next, a.outbox.Uncork(a.now))
-	if next != a.alarmAt {
-		a.alarmAt = next
-		a.alarm.Set(next - ended)
+	lp.core.Stepped(ended)
+	next = min(next, lp.outbox.Uncork(lp.now))
+	if next != lp.alarmAt {
+		lp.alarmAt = next
+		lp.alarm.Set(next - ended)
 	}
-	conns := a.outbox.Take(make([]*sock.Conn, 0, 16))
+	conns := lp.outbox.Take(make([]*sock.Conn, 0, 16))
 	var inject func()
-	if a.inPlace != nil {
-		inject = a.inPlace.Stepped()
+	if lp.inPlace != nil {
+		inject = lp.inPlace.Stepped()
 	}
-	a.mu.Unlock()
+	lp.mu.Unlock()
 	for _, c := range conns {
 		c.Flush()
 	}
@@ -64,42 +93,42 @@ func (a *Agent) stepAndUnlock() {
 }
 
 // onAlarm steps the core at the time that the core asked for.
-func (a *Agent) onAlarm() {
-	a.lock()
-	a.alarmAt = 0
-	a.stepAndUnlock()
+func (lp *loop) onAlarm() {
+	lp.lock()
+	lp.alarmAt = 0
+	lp.stepAndUnlock()
 }
 
 // later runs f once the core has returned, since the core's callbacks may not call it.
-func (a *Agent) later(f func()) { a.deferred = append(a.deferred, f) }
+func (lp *loop) later(f func()) { lp.deferred = append(lp.deferred, f) }
 
-func (a *Agent) runDeferred() {
-	for i := 0; i < len(a.deferred); i++ { // A deferred call may defer more.
-		a.deferred[i]()
+func (lp *loop) runDeferred() {
+	for i := 0; i < len(lp.deferred); i++ { // A deferred call may defer more.
+		lp.deferred[i]()
 	}
-	clear(a.deferred)
-	a.deferred = a.deferred[:0]
+	clear(lp.deferred)
+	lp.deferred = lp.deferred[:0]
 }
 
-// queue puts a.frame and payload on o, and returns how many bytes are waiting there.
-func (a *Agent) queue(o *outbox.Outlet, payload *bufchain.Chain) int {
-	return a.outbox.Queue(o, a.frame, payload)
+// queue puts lp.frame and payload on o, and returns how many bytes are waiting there.
+func (lp *loop) queue(o *outbox.Outlet, payload *bufchain.Chain) int {
+	return lp.outbox.Queue(o, lp.frame, payload)
 }
 
 // queueCorked is like queue, for bytes that more will follow.
-func (a *Agent) queueCorked(o *outbox.Outlet, payload *bufchain.Chain) int {
-	return a.outbox.QueueCorked(a.now, o, a.frame, payload)
+func (lp *loop) queueCorked(o *outbox.Outlet, payload *bufchain.Chain) int {
+	return lp.outbox.QueueCorked(lp.now, o, lp.frame, payload)
 }
 
 // readLoop reads a connection until it fails. Each call of feed gives one frame to the core, and the core is stepped
 // whenever the next read may block.
-func (a *Agent) readLoop(conn *sock.Conn, feed func() error) error {
+func (lp *loop) readLoop(conn *sock.Conn, feed func() error) error {
 	fed := false
 	conn.BeforeRead = func() {
 		if fed {
 			fed = false
-			a.lock()
-			a.stepAndUnlock()
+			lp.lock()
+			lp.stepAndUnlock()
 		}
 	}
 	for {
@@ -109,3 +138,6 @@ func (a *Agent) readLoop(conn *sock.Conn, feed func() error) error {
 		fed = true
 	}
 }
+
+// pause sleeps for d, and reports whether the agent is still running.
+func (lp *loop) pause(d time.Duration) bool { return clock.Pause(lp.ctx, d) }

@@ -284,7 +284,7 @@ func TestNoNumberFromAClientBreaksALink(t *testing.T) {
 	b.transfer(from, to, "h1", id+2, 10)
 	a := b.agents[0]
 	a.WithLock(func() {
-		a.sendToPeer(1, &wire.Message{Kind: wire.Ask, Key: coflow.FlowKey{Coflow: 1, Flow: 1}, Busiest: -1})
+		a.links.send(1, &wire.Message{Kind: wire.Ask, Key: coflow.FlowKey{Coflow: 1, Flow: 1}, Busiest: -1})
 	})
 	b.expect(doomed.Wait(), wire.Aborted)
 

@@ -15,10 +15,10 @@ type shell Agent
 func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 	a := (*Agent)(s)
 	if m.Kind == wire.Data {
-		out.Owner.(*source).release(m.Bytes, &a.payload)
+		out.Owner.(*source).release(m.Bytes, &a.links.payload)
 	}
-	a.sendToPeer(peer, m)
-	a.payload.Reset()
+	a.links.send(peer, m)
+	a.links.payload.Reset()
 }
 
 func (s *shell) Report(r *wire.Report) {

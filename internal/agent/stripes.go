@@ -36,44 +36,44 @@ type stripes struct {
 	arrived [stripeCount]chan peerFrame
 }
 
-// route returns where the frame with a.payload goes. If that is a stripe, it says so on the link.
-func (a *Agent) route(l *link) *outbox.Outlet {
-	if a.payload.Len() < largeFrame {
+// route returns where the frame with p.payload goes. If that is a stripe, it says so on the link.
+func (p *peerLinks) route(l *link) *outbox.Outlet {
+	if p.payload.Len() < largeFrame {
 		return &l.outlet
 	}
-	l.largeBytes += a.payload.Len()
-	l.lastLargeAt = a.now
-	if l.largeBytes >= stripeAfter && a.links.tryStripe(l) {
-		a.running.Go(func() { a.dialStripes(l) })
+	l.largeBytes += p.payload.Len()
+	l.lastLargeAt = p.now
+	if l.largeBytes >= stripeAfter && p.tryStripe(l) {
+		p.running.Go(func() { p.dialStripes(l) })
 	}
 	if len(l.outlets) == 0 {
 		return &l.outlet
 	}
 	l.turn = (l.turn + 1) % len(l.outlets)
-	a.frame = (&wire.Message{Kind: wire.Detour, Protocol: l.protocol, Offset: coflow.Bytes(l.turn)}).AppendFrame(a.frame[:0], nil)
-	a.queue(&l.outlet, nil)
+	p.frame = (&wire.Message{Kind: wire.Detour, Protocol: l.protocol, Offset: coflow.Bytes(l.turn)}).AppendFrame(p.frame[:0], nil)
+	p.queue(&l.outlet, nil)
 	return l.outlets[l.turn]
 }
 
 // dialStripes dials a link's stripes. The link does without those that fail.
-func (a *Agent) dialStripes(l *link) {
+func (p *peerLinks) dialStripes(l *link) {
 	for stripe := range stripeCount {
-		conn, err := a.dialStripe(l.peer, handshake.Header{Link: l.id, Stripe: uint8(1 + stripe)})
+		conn, err := p.dialStripe(l.peer, handshake.Header{Link: l.id, Stripe: uint8(1 + stripe)})
 		if err != nil {
 			return
 		}
-		a.lock()
-		a.addStripe(l, conn, nil)
-		a.unlock()
+		p.lock()
+		p.addStripe(l, conn, nil)
+		p.unlock()
 	}
 }
 
 // addStripe takes over conn. On the sender's side arrived is nil, and conn is read only to notice when it closes.
-func (a *Agent) addStripe(l *link, conn *sock.Conn, arrived chan peerFrame) {
+func (p *peerLinks) addStripe(l *link, conn *sock.Conn, arrived chan peerFrame) {
 	l.outlets = append(l.outlets, &outbox.Outlet{Conn: conn})
-	a.running.Go(func() {
-		f := &frameReader{Conn: conn, agent: a, peer: l.peer}
-		a.serveLinkConn(l, conn, func() error {
+	p.running.Go(func() {
+		f := &frameReader{Conn: conn, owner: p.owner, peer: l.peer}
+		p.serve(l, conn, func() error {
 			for {
 				if err := f.read(); err != nil {
 					return err

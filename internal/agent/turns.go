@@ -39,12 +39,12 @@ func (b *hedgeBackoff) allow(now coflow.Time) bool {
 
 // awaitTurn returns when it is the link's turn, or ctx has ended. The turn lasts until done is called, or at most for
 // length. What opens no link needs no turn, and l is then nil.
-func (a *Agent) awaitTurn(ctx context.Context, l *link, length time.Duration) (done func()) {
+func (p *peerLinks) awaitTurn(ctx context.Context, l *link, length time.Duration) (done func()) {
 	if l == nil {
 		return func() {}
 	}
-	t := a.linkTurns.NewTurn()
-	a.mu.Lock()
+	t := p.turns.NewTurn()
+	p.mu.Lock()
 	l.queued = t
 	if len(l.early) == 0 {
 		t.List(0, 0) // It is only being warmed.
@@ -52,11 +52,11 @@ func (a *Agent) awaitTurn(ctx context.Context, l *link, length time.Duration) (d
 	for i := range l.early {
 		t.List(l.early[i].Tenant, l.early[i].Key.Coflow)
 	}
-	a.mu.Unlock()
+	p.mu.Unlock()
 	done = t.Await(ctx, length)
 
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if l.queued == t {
 		l.queued, l.begunAt = nil, clock.Now()
 	}

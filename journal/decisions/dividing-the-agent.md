@@ -13,8 +13,10 @@ No speed was measured for this change, which adds no work to the path of a byte.
 | embed groups of fields | That shortens the struct, and hides nothing. |
 | **a package for each job that never calls the core** | `directory`, `turns`, `receipt` and `outbox`, beside `acks`. `turns` has its own lock, so a burst of tunnels no longer takes the agent's for its turns. |
 | **a type for each table that the core's callbacks use** | `linkTable`, `offers` and `epochs`. |
+| **a type for the lock, on which the jobs stand** | `loop` has the core, its lock and its timer. `acksWriter` needs nothing else. `peerLinks` also reads the directory, and reaches the agent only through the nine methods of `linkOwner`. |
 
-The agent now has 44 fields, 22 of them under its lock, where there were 32. Sessions and links stay in its package, since both feed the core and are called by it.
+The packages and the tables left 44 fields, because whatever fed the core needed the agent's lock, and so the whole agent. With `loop`, and the packages `handshake` and `entrances`, it has 27 fields and 86 methods of its own, where it had 136 methods before them.
+Links stay in its package, since they share its lock. Sessions, sources and sinks still point to the whole agent.
 
 ## Notes on disk
 
