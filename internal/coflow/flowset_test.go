@@ -37,3 +37,19 @@ func TestFlowSetAgainstAMap(t *testing.T) {
 		}
 	})
 }
+
+func TestAddSetAndOverlapsAgreeWithUnion(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		draw := func() FlowSet {
+			return SetOf(rapid.SliceOf(rapid.Map(rapid.Uint64Max(40), func(n uint64) FlowID { return FlowID(n) })).Draw(t, "flows"))
+		}
+		set, other := slices.Grow(draw(), rapid.IntRange(0, 40).Draw(t, "room")), draw()
+		want := slices.Clone(set.Union(other))
+		if set.Overlaps(other) != (want.Len() < set.Len()+other.Len()) {
+			t.Fatalf("%v overlaps %v: %v", set, other, set.Overlaps(other))
+		}
+		if set.AddSet(other); !slices.Equal(set, want) {
+			t.Fatalf("got %v, want %v", set, want)
+		}
+	})
+}

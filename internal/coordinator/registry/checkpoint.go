@@ -39,4 +39,3 @@ func (r *Registry) mergeProgress(now coflow.Time, c *record, more *plan.Progress
 	}
 	r.raiseService(now, c, progress.ServiceWith(c.openBytes))
 }
-

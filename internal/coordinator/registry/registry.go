@@ -10,7 +10,7 @@
 // A Registry reads no clock and depends on no map's order, so the same commands with the same times give the same
 // state on every member. Reads may overlap, but Apply, Replay, Snapshot, Search and List must each run alone.
 //
-// The reasons are in journal/decisions/admission.md and journal/decisions/late-requests.md.
+// The reasons are in journal/decisions/admission.md, journal/decisions/late-requests.md and journal/decisions/a-cheap-log.md.
 package registry
 
 import (

@@ -378,9 +378,9 @@ func BenchmarkHoldUp(b *testing.B) {
 	}
 	for name, read := range map[string]func(){
 		"snapshot":    func() { r.Snapshot() },
-		"list-all":    func() { r.List(Query{By: Caller{Admin: true}, Limit: 100}) },
-		"list-tenant": func() { r.List(Query{Limit: 100}) },
-		"list-active": func() { r.List(Query{By: Caller{Admin: true}, States: []coflow.State{coflow.Active}, Limit: 100}) },
+		"list-all":    func() { r.Search(Query{By: Caller{Admin: true}, Limit: 100}) },
+		"list-tenant": func() { r.Search(Query{Limit: 100}) },
+		"list-active": func() { r.Search(Query{By: Caller{Admin: true}, States: []coflow.State{coflow.Active}, Limit: 100}) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -78,13 +78,13 @@ func (o Options) Validate() error {
 }
 
 // CheckFiles fails unless a process may open as many files as one on this machine will need. A worker needs three for
-// each of its agents, and a coordinator one for each agent that connects to it.
+// each of its agents, and a coordinator one for each agent that connects to it and for each home.
 func (o Options) CheckFiles(withCoordinators bool) error {
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
 	needed := 3 * min(o.Agents, workerSize)
 	if withCoordinators {
-		needed = max(needed, o.Agents*(members-reach.Unlinked(o.Agents, members))/members)
+		needed = max(needed, o.Agents*(members-reach.Unlinked(o.Agents, members))/members+o.Agents/agentsPerHome)
 	}
 	needed += needed / 7
 	if uint64(needed) > files.Cur {
