@@ -48,7 +48,8 @@ func TestAddSetAndOverlapsAgreeWithUnion(t *testing.T) {
 		if set.Overlaps(other) != (want.Len() < set.Len()+other.Len()) {
 			t.Fatalf("%v overlaps %v: %v", set, other, set.Overlaps(other))
 		}
-		if set.AddSet(other); !slices.Equal(set, want) {
+		set.AddSet(other)
+		if !slices.Equal(set, want) {
 			t.Fatalf("got %v, want %v", set, want)
 		}
 	})

@@ -22,6 +22,7 @@ type stateMachine struct {
 	busy         atomic.Int64 // the time spent in Apply
 	arena        registry.Arena
 
+	changing sync.Mutex // comes before mu, for whoever needs the registry alone
 	mu       sync.RWMutex
 	registry *registry.Registry
 	observer observer // nil unless this member leads
@@ -54,6 +55,9 @@ func (m *stateMachine) Apply(entries ...replica.Entry) []any {
 	defer func() { m.busy.Add(int64(clock.Now() - began)) }()
 	all := m.decodeAll(entries)
 	outcomes := make([]any, len(entries))
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	m.mergeCheckpoints(all)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i, d := range all {
@@ -73,6 +77,26 @@ func (m *stateMachine) Apply(entries ...replica.Entry) []any {
 		m.observer.Applied()
 	}
 	return outcomes
+}
+
+// mergeCheckpoints does the work of those that a batch begins with, as most do, while calls can still read the registry.
+func (m *stateMachine) mergeCheckpoints(all []decodedEntry) {
+	for i := range all {
+		saved, is := all[i].command.(registry.Checkpoint)
+		if !is || all[i].err != nil || m.broken != nil {
+			return
+		}
+		all[i].command = m.registry.Merge(saved)
+	}
+}
+
+func (m *stateMachine) lock() (unlock func()) {
+	m.changing.Lock()
+	m.mu.Lock()
+	return func() {
+		m.mu.Unlock()
+		m.changing.Unlock()
+	}
 }
 
 type decodedEntry struct {
@@ -108,8 +132,7 @@ func (m *stateMachine) publishSetup() {
 }
 
 func (m *stateMachine) Snapshot() func(io.Writer) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.lock()()
 	snapshot := m.registry.Snapshot()
 	broken := m.broken
 	return func(w io.Writer) error {
@@ -129,8 +152,7 @@ func (m *stateMachine) Restore(from io.Reader) error {
 	if err != nil {
 		return err
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.lock()()
 	m.registry = restored
 	m.publishSetup()
 	return nil
@@ -144,8 +166,7 @@ func (m *stateMachine) read(look func(*registry.Registry)) {
 }
 
 func (m *stateMachine) search(q registry.Query) *registry.Search {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.lock()()
 	return m.registry.Search(q)
 }
 
@@ -185,8 +206,7 @@ func trulyOverdue(r *registry.Registry, wall coflow.Time, own registry.Reading) 
 }
 
 func (m *stateMachine) observe(o observer) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.lock()()
 	m.observer = o
 	m.registry.Replay(o)
 }

@@ -2,10 +2,16 @@ package coordinator
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
@@ -54,5 +60,44 @@ func TestAnEntryFromANewerVersionHaltsTheMemberBeforeItCanDiverge(t *testing.T) 
 	}
 	if register(m, "second").err == nil || m.Snapshot()(io.Discard) == nil {
 		t.Error("it went on without the entry")
+	}
+}
+
+// With the race detector, this also shows that a merge touches nothing that calls read.
+func TestCheckpointsGiveOneStateHoweverTheyAreBatched(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	var entries []replica.Entry
+	for i := range 3000 {
+		id := coflow.ID(max(i/10-dice.IntN(4), 0) + 1)
+		var command registry.Command = registry.Checkpoint{
+			{Coflow: id, WithSums: coflow.Bytes(dice.IntN(i + 1)), Busiest: coflow.Bytes(i), Width: dice.Uint32N(50), Exact: dice.IntN(9) == 0},
+		}
+		if i%10 == 0 {
+			command = registry.Register{Name: fmt.Sprint("app", i, "/run"), Continues: fmt.Sprint("app", i-10, "/run"), Arrival: 1}
+		} else if dice.IntN(10) == 0 {
+			command = registry.End{{Coflow: id, State: coflow.Failed}}
+		}
+		entries = append(entries, replica.Entry{Data: registry.Encode(compat.Newest, time.Duration(i)*time.Minute, command)})
+	}
+	single, batched := seededMachine(nil), seededMachine(nil)
+	for len(entries) > 0 {
+		batch := entries[:min(1+dice.IntN(12), len(entries))]
+		entries = entries[len(batch):]
+		for _, e := range batch {
+			single.Apply(e)
+		}
+		var call sync.WaitGroup
+		call.Go(func() {
+			batched.read(func(r *registry.Registry) {
+				_, _ = r.Get(registry.Caller{}, r.LastID())
+				_ = r.RoomForHosts(registry.Register{})
+			})
+		})
+		batched.Apply(batch...)
+		call.Wait()
+	}
+	var want, got bytes.Buffer
+	if err := errors.Join(single.Snapshot()(&want), batched.Snapshot()(&got)); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
+		t.Errorf("the members differ: %v", err)
 	}
 }

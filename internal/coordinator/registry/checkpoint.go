@@ -11,20 +11,52 @@ import (
 type Checkpoint []plan.Progress
 
 func (saved Checkpoint) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	return r.Merge(saved).apply(r, now)
+}
+
+// Merge does most of the work of a Checkpoint, and returns the command that does the rest. Only further merges may come before
+// that one. Reads may overlap with it, since it changes nothing that they see.
+func (r *Registry) Merge(saved Checkpoint) Command {
+	counts := make(merged, 0, len(saved))
 	for some := range slices.Chunk(saved, prefetched) {
 		records := r.prefetchProgress(some)
 		for i := range some {
-			if c := records[i]; c == nil {
-				r.raiseFinalCount(now, &some[i])
+			if c, p := records[i], &some[i]; c == nil {
+				counts = append(counts, mergedCount{ended: p.Coflow, service: p.Service(), exact: p.Exact})
 			} else if c.State == coflow.Active {
-				r.mergeProgress(now, c, &some[i])
+				counts = append(counts, r.mergeProgress(c, p))
 			}
 		}
+	}
+	return counts
+}
+
+// merged is what is left to do of a Checkpoint.
+type merged []mergedCount
+
+type mergedCount struct {
+	active  *record
+	ended   coflow.ID // if active is nil
+	service coflow.Bytes
+	wider   uint32 // by so many hosts
+	exact   bool
+}
+
+func (counts merged) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	for _, n := range counts {
+		if n.active == nil {
+			r.raiseFinalCount(now, n.ended, n.service, n.exact)
+			continue
+		}
+		if n.wider > 0 {
+			r.tenants[n.active.Tenant].width += int(n.wider)
+		}
+		r.raiseService(now, n.active, n.service)
 	}
 	return Coflow{}, nil
 }
 
-func (r *Registry) mergeProgress(now coflow.Time, c *record, more *plan.Progress) {
+func (r *Registry) mergeProgress(c *record, more *plan.Progress) mergedCount {
 	progress := &c.live.progress
 	if c.snapshots != r.snapshots {
 		*progress, c.snapshots = progress.Clone(), r.snapshots
@@ -34,8 +66,5 @@ func (r *Registry) mergeProgress(now coflow.Time, c *record, more *plan.Progress
 	if c.openBytes == 0 || len(more.Marks) > 0 || len(progress.Marks) != marks {
 		c.openBytes = progress.OpenBytes()
 	}
-	if wider := c.knownWidth() - width; wider > 0 {
-		r.tenants[c.Tenant].width += wider
-	}
-	r.raiseService(now, c, progress.ServiceWith(c.openBytes))
+	return mergedCount{active: c, service: progress.ServiceWith(c.openBytes), wider: uint32(c.knownWidth() - width)}
 }

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 // A place says where an ended coflow is kept.
@@ -45,11 +44,11 @@ func (r *Registry) amendEnded(id coflow.ID, change func(record) record) {
 	}
 }
 
-func (r *Registry) raiseFinalCount(now coflow.Time, p *plan.Progress) {
-	r.amendEnded(p.Coflow, func(c record) record {
+func (r *Registry) raiseFinalCount(now coflow.Time, id coflow.ID, service coflow.Bytes, exact bool) {
+	r.amendEnded(id, func(c record) record {
 		if c.LowerBound {
-			r.raiseService(now, &c, max(c.Service, p.Service()))
-			c.LowerBound = !p.Exact
+			r.raiseService(now, &c, max(c.Service, service))
+			c.LowerBound = !exact
 		}
 		return c
 	})

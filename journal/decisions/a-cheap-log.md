@@ -1,0 +1,85 @@
+# A cheap log
+
+2027-01-08
+
+Status: current
+
+At 20,000 hosts, [applying the log](what-a-large-leader-spends.md#where-the-time-goes) took 646 ms of each second, and would have needed about 1,200 in `peak`'s burst. Every member pays for that.
+The aim was half a second in the burst, and 4 GB for the largest member after 15 minutes.
+
+Two more problems showed only once we looked:
+
+- **Ended coflows are kept for five minutes,** and no run had lasted that long. They come to 2.2 million, which took 853 MB. Their snapshot of about 230 MB was in memory four times while it was saved, and the log grew to four times its size between two.
+- **`bench control` was easier than real use.** It registered at the leader, on one connection for 32 hosts. Most clients go through their homes, which batch nothing. The leader checked each such ticket's signature, signed another, and answered a poll each second.
+
+## The benchmarks
+
+`BenchmarkLog` in `internal/lab/controlbench` writes the log of 20,000 hosts, 400 tenants and 30,000 coflows in virtual time, and times one member that applies it.
+It leaves out the observer, the lock and the garbage collector, and so showed about half of what the running leader had.
+
+`bench control` now has a home on one host in ten, with connections of its own, the real quota's state machine and real signatures. The busiest tenants get the homes.
+The others register at the leader, as does a home that has no free slot: 15% of all coflows with 400 tenants. `--direct` sends all that way. Its figures are therefore **not comparable with earlier entries**, whose load was lighter.
+
+## Each change by itself
+
+These are real, from `BenchmarkLog` over 30 virtual seconds without huge pages. The four builds ran in turn, on three cores of a busy machine. Each row adds to the last.
+
+| | ms in a second of the burst | outside it | MB | ms to capture a snapshot |
+| --- | --- | --- | --- | --- |
+| before, `f2032f0d` | 552; 545; 590 | 324; 337; 304 | 206 | 28; 26; 23 |
+| `2c1636d1`: checkpoints are decoded into memory that is used again, and merged in place. A coflow remembers its row of the ledger. Ended coflows are packed | 490; 470; 458 | 271; 254; 243 | 126 | 9; 7; 10 |
+| `087b8450`: registrations, seals and endings are varints, and not messages. Hosts are counted only for tenants with 256 active coflows | 393; 348; 350 | 216; 214; 185 | 96 | 8; 8; 10 |
+| endings and final counts are prefetched | 377; 339; 340 | 227; 210; 180 | 92 | 9; 7; 6 |
+
+The last row is within the noise. The replay cannot show the next changes. Their figures are from single profiles of `bench control` with 500 or 2,000 agents, emulated on the same cores.
+
+| change | what it removes |
+| --- | --- |
+| A home proves that it has its quota's key | About 120 of a redemption's 200 µs |
+| A checkpoint that brings no watermark does not add up the open ones | A fifth of applying. Hosts that become crowded leave many behind, which the replay lacked |
+| A checkpoint's proposer decodes it for the leader | A fifth of the replay's time leaves the serial stage, and is still spent |
+| Checkpoints are merged before the registry's lock is taken | About half of the time for which calls could not read |
+| Late tickets share a turn of the planner | Not timed. After a failover each took a turn of its own, ahead of the next plan |
+| One entry forgets at most 8,192 coflows | Not timed. A new leader spares a minute's, and then forgot them at once |
+| Another thread touches the heap's huge pages first | Not timed. A first touch stopped its thread for about 5 ms on these virtual machines |
+
+## Ended coflows
+
+Each tenant's are packed into pages of 64, about 70 bytes each, which hold no pointers. A snapshot has the same bytes. Snapshots and lists share the pages, and the registry copies one before it changes it. So a search of millions no longer holds up the log.
+
+| minutes, simulated | 1 | 3 | 5 | 7 | 10 | 15 |
+| --- | --- | --- | --- | --- | --- | --- |
+| ended coflows, millions | 0.7 | 1.6 | 2.2 | 2.2 | 2.2 | 2.2 |
+| the registry before, MB | 314 | 619 | 853 | | | |
+| and now | 140 | 254 | 357 | 361 | 363 | 366 |
+
+    go test ./internal/lab/controlbench -run - -bench Log -benchtime 90x -v -timeout 1h
+
+The snapshot then has 164 MB, and takes 10 ms to capture and 360 to encode. It is saved with no copy, and synced by the megabyte so that the log's own writes pass it.
+By arithmetic, a member holds at most about 1.1 GB: the registry, two snapshots, and a log of 270 MB with its overhead. That was about 2.8 GB. The heap's budget at 20,000 hosts is now 3.1 GB.
+
+## Redeeming without signatures
+
+| option | why not |
+| --- | --- |
+| Trust a ticket that comes on its home's connection | The agent relays its users' calls on it. A job could make up tickets, and pass its tenant's limit |
+| A secret for each quota in the registry | Snapshots and backups would hold secrets |
+| Check signatures in batches | It saves about half, and needs a library and a queue |
+| **The home shows its key's signature of a fixed text** | |
+
+Whoever has that proof could sign any ticket of the quota, so checking one tells nothing more. Each leader checks a proof once, and the key's scope still binds the claims. A missing or wrong proof only brings the usual check.
+The answer repeats the home's ticket, unless the registration has changed its turnover.
+
+## What was not built
+
+- **A registry in partitions.** Admission, IDs and the ledger span all coflows, and a batch is a few hundred microseconds of work. Waking threads for it would cost more processor time, of which there is too much already.
+- **Keeping checkpoints as bytes until they are read.** A new leader would first have to merge seconds of them, while leases run out.
+- **Checkpoints that replace the last one** need no merge. We estimate three times the log's 17 MB a second.
+- **Several commands in one entry of Raft.** We estimate 0.3 cores in all members.
+
+## Wrong guesses
+
+- We expected far more from decoding without garbage. A merge waits for memory: its coflow was last touched 200 ms before.
+- The replay's first burst looked cheaper than its other seconds. It read its clock after writing each second, and so timed the wrong one.
+
+A leader gives out 100 quotas a second. So 2,000 homes that start together take 20 s to get theirs, and register at the leader meanwhile.
