@@ -52,6 +52,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Provisional tickets, which let flows start before the commit](decisions/starting-before-the-commit.md): **superseded**
 - 2027-01-08 [The job's own agent admits its coflows](decisions/homes.md)
 - 2027-01-08 [A punctual leader is given up sooner](decisions/a-punctual-leader.md)
+- 2027-01-08 [A released claim ends in one hop](decisions/a-shorter-ending.md)
 - 2027-01-05 [Sending the leader fewer messages](decisions/sending-less.md)
 - 2027-01-05 [Requests that arrive after their retry](decisions/late-requests.md)
 - 2027-01-05 [Recovering from restarts without an operator](decisions/coming-back.md)

@@ -96,6 +96,8 @@ These are the random runs that were made while homes were built. [Later ones](..
 | 7102, with `c005497e` | 4.3% | Passed |
 | 7102 at `be4aa4bf`, to study its stalls | 0.6% | Passed |
 
+The audit has asked for `delivered` only since `ab0704ad`. Its first such run, seed 3802 for 80 s with connections in place, passed with 60 faults and 1,247 of those answers. It was starved for 5.2%, on three cores.
+
 Four of the five wrong endings were [fault B](../measurements/auditing-the-new-endings.md), which also happened without homes, and which that commit mends. The fifth coflow shared a pooled connection with a failed one.
 The stalls left no record. Two flows between the same hosts stood still for 1.03 s just after an outage, until the receiver's agent was killed. Their reader had waited 0.115 s for a core.
 
@@ -177,7 +179,7 @@ No seal lists connections, so receipts cannot show that all have ended. The home
 | The leader takes a `Cleared` for the answer to its own question. | Not built. It would save one round trip. |
 | **Only a clean answer is sent, with how far back its evidence goes.** | Chosen. The home compares that with the ticket's age, and all else is the leader's. |
 
-An entrance also announces its first connection, so the home waits for one that the seal leaves out, unless that message is lost. A lost `Close` or `Cleared` leaves a Go job to wait for the leader.
+An entrance also announces its first connection, so the home waits for one that the seal leaves out, unless that message is lost. A lost `Close` or `Cleared` at first left a Go job to wait for the leader. Since `2d6d6fee` the home asks again while no leader has the seal.
 Two cases nearly gave wrong answers. A host forgets an unverified coflow after 5 s, and would then have called it clean. And a `Close` that came before the ticket refused a pool's older order, which the first test showed.
 
 The leader's own ending waited for two plans, one to ask and one to judge. `Inquire` now does both as the seal and the reports come, unless over 256 coflows and leases are waiting.

@@ -33,7 +33,7 @@
 //	probe.go                           the server for other hosts' doctors
 //
 // The reasons are in journal/decisions/in-place.md, journal/decisions/in-band.md, journal/decisions/what-a-claim-costs.md,
-// journal/decisions/no-way-around.md, journal/decisions/pods.md and
+// journal/decisions/no-way-around.md, journal/decisions/pods.md, journal/decisions/a-shorter-ending.md and
 // journal/decisions/promises-in-place.md.
 package inplace
 
