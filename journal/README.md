@@ -128,6 +128,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Blocks in place](decisions/blocks-in-place.md)
 - 2027-01-08 [Scheduling pods from inside their namespaces](decisions/pods.md)
 - 2027-01-08 [Connections to a Service's cluster address](decisions/services.md)
+- 2027-01-08 [Small fetches beside a giant on an unlisted port](decisions/beside-an-unlisted-giant.md)
 - 2027-01-08 [Racks: large coflows yield to delay](decisions/racks.md)
 - 2027-01-08 [Keeping the slice on an uplink that is slower than a port](decisions/slow-uplinks.md)
 - 2027-01-08 [Finding uplinks that nobody has declared](decisions/undeclared-racks.md)

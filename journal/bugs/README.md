@@ -183,6 +183,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D126, D162: A revoked claim set its connection free](in-place/a-revoked-claim-ran-free.md)
 - 2027-01-06 [K134, D175: A refused claim left the earlier one standing](in-place/a-refused-claim-left-the-earlier-one.md)
 - 2027-01-06 [D127, D163: Removing the default tenant set unclaimed connections free](in-place/removing-the-default-tenant-set-connections-free.md)
+- 2027-01-08 [G83: Connections in place behind an uplink's long queue](in-place/behind-a-long-queue.md)
 
 ## Clients and commands
 

@@ -5,6 +5,7 @@
 Status: current
 
 Cells are **mean CCT in ms; small p99 slowdown**. The workload is `racks` on 48 hosts, at 4:1 and 90% load, with `--scale 250`. Figures are simulated unless they say otherwise.
+They are older than [a mend of the simulated switch](../bugs/in-place/behind-a-long-queue.md), which then gave the marked queues less than their part.
 
 ## The problem
 

@@ -25,6 +25,21 @@ TPC-DS ran on a quiet machine, for three rounds. The rest ran once each, on thre
 
 Flink and Trino were still warming up when idle, and on three cores Trino mostly waits for those. [Runs on seven cores](../decisions/inferred-coflows.md#measured) gave 1.06 and 0.87.
 
+Two rows were measured again later, on two cores. The unlisted giant has [an entry of its own](../decisions/beside-an-unlisted-giant.md).
+
+## Pods, again
+
+Plain TCP and the scheduler took three turns each, with eight fetches a turn. Cells are medians in seconds.
+
+| | idle: plain; scheduled | plain TCP, by turn | scheduled, by turn | ratio of all 24 |
+| --- | --- | --- | --- | --- |
+| routed | 0.083; 0.087 | 0.612; 0.732; 0.597 | 0.091; 0.091; 0.089 | 0.137 |
+| VXLAN | 0.086; 0.087 | 0.622; 0.525; 0.642 | 0.098; 0.102; 0.097 | **0.163** |
+
+The wire alone needs 0.125 and 0.14 of plain TCP's time. The giant adds 4 ms routed, but 13 ms over VXLAN.
+There the agents had the same capacity, and VXLAN's headers take all of its 3% of headroom. The manual says to lower it for them.
+With 3.5% less, the turns took 0.094, 0.094 and 0.096 s, against 0.757, 0.623 and 0.614. That is **0.147**, so both meet the target, by less than plain TCP varies.
+
 ## TPC-DS
 
 `bench spark --tpcds` runs queries 3, 12, 15, 20, 42, 52 and 55 at scale 1, with broadcast joins off. Every answer equalled stock Spark's. [The manual](../../docs/performance.md#spark) has the times.

@@ -13,7 +13,7 @@ The emulated rows marked † are from `docs/results`, and older than the pace fo
 | the same, simulated on 200 hosts: small p99 | ≤ 3.5 | 4.7; 4.5; 4.7 | **Missed.** Small coflows wait in the queue by which large ones yield. |
 | the same with `dscp` | | 3.1; 3.1; 3.1 | Met. |
 | uplinks' use over TCP's, taken as its makespan over ours | ≥ 0.95 | 0.97, seed 1 † | Met. Simulated against `--policy fair`: 0.96; 0.95; 0.99. |
-| throughput within a rack over TCP's: one flow beside a full uplink, ten emulated hosts, one run | ≥ 0.95 | 0.92 | **Missed.** Agents are told of 97% of the link. We did not trace the rest. |
+| throughput within a rack over TCP's: one flow beside a full uplink, ten emulated hosts, one run | ≥ 0.95 | 0.92 | **Missed.** Agents are told of 97% of the link. The rest [is not the uplink's doing](#within-a-rack). |
 | mean CCT of the coflows within racks, simulated, over `--policy fair` | | 0.48; 0.60; 0.61 | |
 | `crowded`, emulated: mean CCT over TCP's | ≤ 0.5 | 0.62; 0.61; 0.57 † | **Missed.** It is 0.60 in the simulator too, so emulation is not the cause. Ports that wait for a partner cost [about a tenth](../decisions/bytes-that-wait.md#where-the-mechanisms-cost-goes), and only sizes give the rest. |
 | `habits`, emulated: the same | ≤ 0.7 | 0.75; 0.74; 0.72 † | **Missed.** The simulator meets it. The 3% of headroom is the likely cause: in the fluid model that costs 17%. |
@@ -63,6 +63,25 @@ Emulated on `51379363`, with ten hosts on three cores, one run each. Four large 
 | streams | 4,318 | 2,279 | 23; 64 |
 | in place | 4,351 | 2,504 | 29; 56 |
 
+## Within a rack
+
+We took the uplink's traffic away, and then moved the flow onto that traffic's ports. Ten hosts of 200 Mbps ran on two cores of a busy machine, once each. Cells are the flow's time in ms; it needs 2,000 at the link's rate, and 2,062 with the headroom.
+
+| the flow within the rack | plain CUBIC | streams | in place | simulated, with no headroom: streams; in place |
+| --- | --- | --- | --- | --- |
+| alone | 2,120 | 2,162 | 2,194 | 2,003; 2,046 |
+| beside a full uplink, on ports of its own | 2,019 | 2,279 | 2,152 | 2,003; 2,044 |
+| alone, three times as long | 6,193 | 6,604 | 6,288 | |
+| beside a full uplink, three times as long | 6,149 | 6,613 | 6,397 | |
+| sharing its receiver with a crossing flow | 2,496 | 2,752 | 2,314 | 2,238; 2,295 |
+| sharing its sender | 2,420 | 2,876 | 2,736 | 2,326; 2,403 |
+
+A flow with ports of its own loses about as much with no uplink in use: the longer runs have 0.93 by streams and 0.96 in place, and alone 0.94 and 0.98.
+Three points are the headroom. The simulator loses nothing more by streams, so the rest comes with real processes. It is probably late wake-ups, of which a gate makes up at most 1 ms.
+It is not the windows: with twice the sender's, a lone stream of 4,124 ms took 4,254, 4,528 and 4,161, against 4,286, 4,281 and 4,210.
+
+A shared sender is the worst case, at 0.84 and 0.88. The crossing flow takes a quarter of that port if it has its even share of the uplink, which would give 2,780 ms. TCP gives it less.
+
 ## Torture
 
 These are whole runs of `torture --scale 250`, on `9fe4f439`. The first two rows had [passed 153 of 160](torture-before-the-release.md), and their failures guided [the changes](../decisions/slow-uplinks.md).
@@ -74,4 +93,4 @@ These are whole runs of `torture --scale 250`, on `9fe4f439`. The first two rows
 | 2000024 on | both | 12 of 12 |
 | 5400000 on, never run before, on `51379363` | streams | 30 of 30 |
 
-The nearest miss was 2300074, with a slice of 40%, where a tenant was 0.94 s short. It was not traced. `torture` draws neither marks nor undeclared racks.
+The nearest miss was 2300074, with a slice of 40%, where a tenant was 0.94 s short. It was not traced. Marks and undeclared racks [came later](../bugs/in-place/behind-a-long-queue.md).

@@ -120,6 +120,20 @@ func TestHarshRunsInPlace(t *testing.T) {
 	playHarshWith(t, InPlace, 900000, 900001, 900010, 900014, 900018)
 }
 
+// journal/bugs/in-place/behind-a-long-queue.md says what these seeds once broke.
+func TestCreditThatAnUndeclaredUplinkHoldsUp(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	playHarshWith(t, InPlace, 10000103, 10000111)
+}
+
+func TestAnUndeclaredUplinkOfATenthOfAPort(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G83", Symptom: "promises broken: (progress|tenant_share)", Parallel: true}) {
+		return
+	}
+	playHarsh(t, 10000002)
+}
+
 func playHarsh(t *testing.T, seeds ...uint64) { playHarshWith(t, Streams, seeds...) }
 
 func playHarshWith(t *testing.T, transports Transports, seeds ...uint64) {

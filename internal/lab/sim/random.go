@@ -56,6 +56,9 @@ const FirstSeedWithRacks = 2_000_000
 // FirstSeedWithRelays is the same for the links and relays of a large cluster, which every even seed from there on has.
 const FirstSeedWithRelays = 5_000_000
 
+// FirstSeedWithFabrics is the same for switches that serve packets by their DSCP, and for racks that nobody declares.
+const FirstSeedWithFabrics = 10_000_000
+
 // Harsh draws the run that Brief does, with slow coflows added, and with faults of every kind and length.
 func Harsh(seed uint64) (Config, error) {
 	extras := seed >= FirstSeedWithExtras
@@ -77,6 +80,9 @@ func Harsh(seed uint64) (Config, error) {
 		addExtras(&c, dice)
 	}
 	c.Relays = seed >= FirstSeedWithRelays && seed%2 == 0
+	if seed >= FirstSeedWithFabrics {
+		varyFabric(&c, rand.New(rand.NewPCG(seed, 0x55)))
+	}
 	return c, nil
 }
 

@@ -45,6 +45,18 @@ func addRacks(c *Config, dice *rand.Rand) {
 	c.Name += fmt.Sprintf(" in racks of %d at %g:1", size, oversubscription)
 }
 
+// varyFabric has half of the runs mark their packets, and half leave their racks undeclared.
+func varyFabric(c *Config, dice *rand.Rand) {
+	if dice.IntN(2) == 0 {
+		c.DSCP = coflow.UsualDSCP
+		c.Name += ", with DSCP"
+	}
+	if dice.IntN(2) == 0 {
+		c.Undeclared = true
+		c.Name += ", undeclared"
+	}
+}
+
 type extras struct {
 	*Config
 	dice *rand.Rand

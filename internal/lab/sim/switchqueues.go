@@ -11,7 +11,7 @@ import (
 const guaranteedPart = 0.1
 
 // switchQueues are those of a rack's port that serves packets by their DSCP. TCP would put a connection's packets back into
-// order, so here one waits in the queue of any that is ahead of it.
+// order, so here one waits for any that is ahead of it.
 type switchQueues struct {
 	waiting [policy.Tiers][]*event
 	earned  [policy.Tiers]float64 // bytes that may pass the earlier tiers
@@ -21,18 +21,23 @@ type switchQueues struct {
 func (q *switchQueues) add(e *event) {
 	tier := slices.Index(coflow.UsualDSCP[:], e.dscp) + 1
 	for other, ahead := range q.waiting {
-		if other != tier && slices.ContainsFunc(ahead, e.sharesConnection) {
+		if other > tier && slices.ContainsFunc(ahead, e.sharesConnection) {
 			tier = other
 		}
 	}
 	q.waiting[tier] = append(q.waiting[tier], e)
 }
 
+// wouldOvertake reports whether a queue's first packet has one of its own connection ahead of it, in an earlier queue.
+func (q *switchQueues) wouldOvertake(tier int) bool {
+	return slices.ContainsFunc(q.waiting[:tier], func(earlier []*event) bool { return slices.ContainsFunc(earlier, q.waiting[tier][0].sharesConnection) })
+}
+
 // take returns the next event to leave, or nil.
 func (q *switchQueues) take() *event {
 	next := -1
 	for tier, waiting := range q.waiting {
-		if len(waiting) > 0 && (next < 0 || q.earned[tier] > float64(waiting[0].payload())) {
+		if len(waiting) > 0 && (next < 0 || q.earned[tier] > float64(waiting[0].payload()) && !q.wouldOvertake(tier)) {
 			next = tier
 		}
 	}
@@ -40,7 +45,10 @@ func (q *switchQueues) take() *event {
 		return nil
 	}
 	e := q.waiting[next][0]
-	q.waiting[next], q.earned[next] = q.waiting[next][1:], 0
+	q.waiting[next], q.earned[next] = q.waiting[next][1:], max(q.earned[next]-float64(e.payload()), 0)
+	if len(q.waiting[next]) == 0 {
+		q.earned[next] = 0
+	}
 	for later := next + 1; later < len(q.waiting); later++ {
 		if len(q.waiting[later]) > 0 {
 			q.earned[later] += guaranteedPart * float64(e.payload())

@@ -120,7 +120,7 @@ func (g *Gate) First(need Need) *Flow {
 		return q.heaps[g.weighted.pick(q.levels, g.frame)][0].entry.flow
 	}
 	first := g.firstRanked(need)
-	if need == NeedGrant && g.probes.waiting > 0 && g.probesPrecede(first) {
+	if need == NeedGrant && g.probes.waiting > 0 && !g.probes.awaitUplink() && g.probesPrecede(first) {
 		return g.firstLargeProbe()
 	}
 	return first
@@ -299,5 +299,5 @@ func (g *Gate) Tick(now coflow.Time) coflow.Time {
 	if now >= g.nextPlan {
 		g.payPlans(now)
 	}
-	return min(g.nextPlan, g.unpause(now), g.tickAside(now))
+	return min(g.nextPlan, g.unpause(now), g.tickAside(now), g.probes.resumeAt())
 }

@@ -22,6 +22,8 @@ const (
 	longestProbe = 5 * time.Millisecond
 	// probesPart is how many bytes of large probes may pass the overdue slice for each byte of it.
 	probesPart = 0.25
+	// mostProbesYield is by how many times an uplink's queue may slow them.
+	mostProbesYield = 8
 	// The probes are running out of time if a coflow could stand still for longestStill.
 	longestStill = 600 * time.Millisecond
 	// A flow's overdue bytes may then lag its share by sliceLoan, until its tenant's deficit is mostLent of the tenant's share.
@@ -35,7 +37,26 @@ type probeTurns struct {
 	byTenant bool    // the next grant goes to the tenant whose turn it is
 	earned   float64 // they pass the slice while this many bytes are over 0
 
-	now coflow.Time // of the last Tick
+	now          coflow.Time // of the last Tick
+	uplinkFreeAt coflow.Time // a token bucket, for those that cross an uplink which is slower than the port
+}
+
+func (p *probeTurns) awaitUplink() bool { return p.now < p.uplinkFreeAt }
+
+func (p *probeTurns) resumeAt() coflow.Time {
+	if p.waiting > 0 && p.awaitUplink() {
+		return p.uplinkFreeAt
+	}
+	return coflow.Never
+}
+
+// chargeUplink keeps the large probes to what the slice leaves of a slow uplink. Like overdue bytes, they give way if other
+// hosts' fill it too.
+func (g *Gate) chargeUplink(now coflow.Time, f *Flow, n coflow.Bytes) {
+	if g.side == coflow.Ingress && f.bottleneck > 0 && f.AwaitsLargeProbe() {
+		rate := f.bottleneck * coflow.Rate(1-(1+probesPart)*g.terms.Rules.Slice) / min(g.aside.paths[f.path].overload(), mostProbesYield)
+		g.probes.uplinkFreeAt = max(g.probes.uplinkFreeAt, now-longestProbe) + rate.Time(n)
+	}
 }
 
 // coflowProbes are one coflow's large probes. Invariant: the first flow, and no other, is in its tenant's queue.
@@ -161,6 +182,7 @@ func (g *Gate) firstLargeProbe() *Flow {
 
 // countForProbes comes before a grant of n bytes.
 func (g *Gate) countForProbes(now coflow.Time, f *Flow, n coflow.Bytes) {
+	g.chargeUplink(now, f, n)
 	p := &g.probes
 	switch {
 	case f.probeEntry.queued && g.probesPrecede(g.firstRanked(NeedGrant)):

@@ -44,6 +44,22 @@ func (b *bench) reserve(f *Flow, n coflow.Bytes) {
 	b.refresh(f)
 }
 
+func TestLargeProbesKeepToASlowUplink(t *testing.T) {
+	const uplink = slowPort / 4
+	b := newBench(slowPort, false)
+	b.side = coflow.Ingress
+	crowd := b.addCrowd(1, 200)
+	for _, f := range crowd {
+		b.SetPath(f, 1, uplink)
+	}
+	b.reviewAt = coflow.Never
+	var probed coflow.Bytes
+	b.runCrowd(crowd, time.Second, func(*Flow) { probed += segment })
+	if part := float64(probed) / float64(uplink); part < 0.8 || part > 0.9 {
+		t.Errorf("the probes took %.0f%% of the uplink, want nearly all that the slice leaves", 100*part)
+	}
+}
+
 func TestAFewReservedBytesTakeNoLargeProbePastTheSlice(t *testing.T) {
 	b := newBench(slowPort, false)
 	other := b.add(2, 1, coflow.TB)

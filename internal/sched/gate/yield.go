@@ -98,6 +98,12 @@ func (y *yielding) part(queue int) coflow.Rate {
 	return 1
 }
 
+// overload is the square of how many times the delay is overdueTolerated, and at least 1.
+func (y *yielding) overload() coflow.Rate {
+	late := coflow.Rate(max(y.latest.Delay, overdueTolerated)) / coflow.Rate(overdueTolerated)
+	return late * late
+}
+
 func (f *Flow) yieldsAs() int {
 	if f.rank.Level == policy.Overdue {
 		return 0
@@ -123,8 +129,7 @@ func (g *Gate) pace(f *Flow) coflow.Rate {
 	case policy.Reserved:
 		return max(rate, most*min(slicePace*g.sliceRate()/g.terms.Capacity, 1)*y.part(0))
 	case policy.Overdue:
-		late := coflow.Rate(max(y.latest.Delay, overdueTolerated)) / coflow.Rate(overdueTolerated)
-		return max(rate, min(overduePace*y.due/late/late, most))
+		return max(rate, min(overduePace*y.due/y.overload(), most))
 	default:
 		return rate
 	}

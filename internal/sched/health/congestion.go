@@ -49,6 +49,11 @@ func (p *Peer) PathDelay(now coflow.Time) (delay time.Duration, known bool) {
 	return p.typical.Median, now-p.heardAt < CongestionMemory && p.flags&wire.CPUStarved == 0 && !p.Shared
 }
 
+// QueuesFor reports whether round trips wait for longer than some time in the network, and not in a peer that lacks processor.
+func (p *Peer) QueuesFor(d time.Duration) bool {
+	return p.RTT.Smoothed-p.RTT.least > d && p.flags&(wire.Noisy|wire.CPUStarved) == 0
+}
+
 // Congestion follows the queue on the congested paths into one host, and learns which peers are behind it.
 type Congestion struct {
 	Tier policy.Tier // of the packets that wait in that queue

@@ -43,6 +43,7 @@ type peerCredit struct {
 type outstandingCredit struct {
 	live, expired coflow.Bytes
 	late          coflow.Bytes // expired, until it is lateCreditTTL old, and then 0
+	delayed       coflow.Bytes // a lane's late credit, if a queue holds that up
 	inWindow      coflow.Bytes // what live counts for against the port's window; see window.charge
 	path          gate.Path    // as inWindow was counted
 	recalled      bool         // the flow's sender has been asked to return it, and has had none since
@@ -233,12 +234,16 @@ func (s *creditScheduler) countCredit(now coflow.Time, in *Inbound, live coflow.
 	in.live = live
 	in.expired = in.credit - live
 	in.inWindow = s.window.charge(&in.flow, live, creditWindow)
-	in.late = 0
+	in.late, in.delayed = 0, 0
 	if now-in.creditAt < lateCreditTTL {
 		in.late = in.expired
 	}
+	if in.late > 0 && in.lane != nil && p.QueuesFor(creditTTL) && s.net.pauses.Flags(now) == 0 {
+		in.delayed = in.late
+	}
 	s.live += in.live - was.live
 	s.late += in.late - was.late
+	s.delayed += in.delayed - was.delayed
 	p.late += in.late - was.late
 	in.path = in.gated.Path()
 	s.inWindow[was.path] -= was.inWindow

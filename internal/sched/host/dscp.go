@@ -37,10 +37,13 @@ func (s *sendScheduler) markLink(now coflow.Time, out *Outbound, offset coflow.B
 }
 
 // markLane must precede any grant with which TCP can send.
-func (p *lanePort) markLane(f *flow) {
+func (p *lanePort) markLane(now coflow.Time, f *flow) {
 	if f.side == coflow.Egress && !p.config.DSCP.IsZero() {
 		terms := f.lane.terms
 		terms.DSCP = p.config.dscp(p.gate.Tier(&f.gated, f.offset))
+		if now-max(f.movedAt, f.backloggedAt) >= probeAllAfter { // The kernel would use a probe's credit before the agent knew what that is.
+			terms.DSCP = 0
+		}
 		f.lane.setTerms(terms)
 	}
 }

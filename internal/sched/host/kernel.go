@@ -72,6 +72,9 @@ func (k *Kernel) budget(now coflow.Time, stage lane.Stage) (b lane.Budget) {
 		for urgency, class := range [2]gate.Class{gate.BulkClass, gate.BulkClass - 1} {
 			b.Window[urgency] = max(k.ingress.creditLimit(class, true)-b.Frame[urgency], 0) - used[urgency]
 		}
+		if delayed := k.ingress.delayed; delayed > 0 { // The kernel cannot tell which senders are behind the queue.
+			b.Window = [2]coflow.Bytes{-delayed, -delayed}
+		}
 	default:
 		b, first = k.egress.gate.Lend(now, gate.NeedGrant, k.egress.lanes.held())
 	}

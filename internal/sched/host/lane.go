@@ -50,7 +50,7 @@ type lanePort struct {
 }
 
 func newLanePort(p *hostPort, book *laneBook) lanePort {
-	return lanePort{hostPort: p, book: book, reverse: p.terms.Gates()[1-p.side], standing: standingAccount{gate: p.gate, terms: p.terms, book: book}}
+	return lanePort{hostPort: p, book: book, reverse: p.terms.Gates()[1-p.side], standing: standingAccount{gate: p.gate, terms: p.terms, book: book, outside: &p.paths.Outside, side: p.side}}
 }
 
 // A laneEnd is a flow's lane.
@@ -163,7 +163,7 @@ func (p *lanePort) look(now coflow.Time, f *flow) (was lane.State) {
 	}
 	p.standing.allot(now, f, l.Moved-was.Moved)
 	p.standing.favourShortMessage(now, f)
-	p.markLane(f)
+	p.markLane(now, f)
 	return was
 }
 
@@ -207,7 +207,7 @@ func (p *lanePort) grantLane(now coflow.Time, f *flow, most coflow.Bytes) (opens
 	if opens := p.opensAt(now, f, to-from); opens > now {
 		return opens
 	}
-	p.markLane(f)
+	p.markLane(now, f)
 	if l.Raise(stage, l.Limits[stage], to) {
 		n := to - max(l.Limits[stage], f.offset)
 		p.traceGrant(now, f, n)
@@ -242,7 +242,7 @@ func (p *lanePort) held() coflow.Bytes {
 	if p.late == 0 {
 		return soon
 	}
-	return soon + min(p.late, p.gate.SpareRoom())
+	return soon + p.delayed + min(p.late-p.delayed, p.gate.SpareRoom())
 }
 
 // opensAt returns when a port has room for n bytes of a flow. The kernel cannot then spend the same room.

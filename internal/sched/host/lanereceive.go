@@ -88,6 +88,9 @@ func (s *creditScheduler) creditLane(now coflow.Time, in *Inbound) (opens coflow
 		return now
 	case probe:
 		most = in.ready
+	case s.floodsPath(now, in.peer):
+		g.SetWaiting(f, gate.NeedGrant, false) // Each review tries again.
+		return now
 	case silence > creditTTL+s.window.expectedRTT(&in.flow) && silence < now-in.askedAt:
 		g.SetWaiting(f, gate.NeedGrant, false) // Its host may be gone. Each review tries again.
 		return now
@@ -109,6 +112,12 @@ func (s *creditScheduler) creditLane(now coflow.Time, in *Inbound) (opens coflow
 		s.relayCredit(now, in, wire.Credit, wire.Probe)
 	}
 	return now
+}
+
+// floodsPath reports whether a sender's late bytes stand in a queue on their way, which more credit would only lengthen.
+func (s *creditScheduler) floodsPath(now coflow.Time, p *peer) bool {
+	delay, known := p.PathDelay(now)
+	return p.late > 0 && known && delay > overdueQueue && s.net.pauses.Flags(now) == 0
 }
 
 // hoards reports whether a sender holds much of the late credit, of which the port can keep room for little more. A sender

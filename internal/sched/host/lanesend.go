@@ -198,6 +198,7 @@ func (s *sendScheduler) hearLaneReceiver(now coflow.Time, out *Outbound, m *wire
 // reviewLane announces the flow's bytes, and repeats the signal of a lane that stands still, which may have been lost.
 func (s *sendScheduler) reviewLane(now coflow.Time, out *Outbound) {
 	l := out.lane
+	s.lanes.markLane(now, &out.flow)
 	if l.Own != l.announced {
 		s.scheduleAsk(out)
 	} else {

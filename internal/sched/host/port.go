@@ -21,7 +21,10 @@ type hostPort struct {
 	// The port has granted so much that it expects to carry soon, and so much that is overdue and may yet come. On egress
 	// only lanes have any: what TCP is about to send, and what it has failed to.
 	live, late coflow.Bytes
-	event      trace.Event // scratch, so that tracing allocates nothing
+	// delayed is the part of late that is sure to come, and perhaps all at once. So the port keeps room for all of it.
+	// See journal/bugs/in-place/behind-a-long-queue.md.
+	delayed coflow.Bytes
+	event   trace.Event // scratch, so that tracing allocates nothing
 
 	config  *Config
 	terms   *lease.Terms

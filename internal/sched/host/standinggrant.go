@@ -6,6 +6,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
+	"github.com/shufflefair/shufflefair/internal/sched/host/paths"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
@@ -27,6 +28,8 @@ const (
 var standingPools = [tiers]time.Duration{segmentTier: 2 * time.Millisecond, messageTier: 500 * time.Microsecond}
 
 const (
+	// sharedMessagePool is less than negligibleOutside.
+	sharedMessagePool = 10 * time.Millisecond
 	// shortMessage is the size of a standing grant in messageTier, and of the longest message that favourShortMessage helps.
 	shortMessage = 64 << 10
 	// A lane that has not moved for standingIdle gives way to those that lack a standing grant.
@@ -44,9 +47,20 @@ type standingAccount struct {
 	kept        coflow.Bytes // the sum over the lanes
 	shortPaidAt map[coflow.Tenant]coflow.Time
 
-	gate  *gate.Gate
-	terms *lease.Terms
-	book  *laneBook
+	gate    *gate.Gate
+	terms   *lease.Terms
+	book    *laneBook
+	outside *paths.Outside
+	side    coflow.Side
+}
+
+// pool is larger beside outside traffic. That makes a round trip for credit long, and takes the room anyway.
+// See journal/decisions/beside-an-unlisted-giant.md.
+func (a *standingAccount) pool(t tier) coflow.Bytes {
+	if t == messageTier && a.outside.Rate(a.side) > 0 && !a.terms.GatesAtFloor() {
+		return a.gate.Rate().Over(sharedMessagePool)
+	}
+	return a.gate.Rate().Over(standingPools[t])
 }
 
 // standing is one lane's part in a standingAccount.
@@ -70,7 +84,7 @@ func (a *standingAccount) allot(now coflow.Time, f *flow, moved coflow.Bytes) {
 	isNew := l.recalledAt == 0 && now >= a.scarceUntil[segmentTier]
 	if next := t + 1; l.Segment > 0 && (next == segmentTier && (isNew || moved > 0) || next == messageTier && moved > 2*l.Segment) {
 		unreturned := a.kept - a.allowed[segmentTier] - a.allowed[messageTier] - (l.kept - l.allowed)
-		if a.allowed[next]+l.sizeOf(next)+unreturned <= a.gate.Rate().Over(standingPools[next]) {
+		if a.allowed[next]+l.sizeOf(next)+unreturned <= a.pool(next) {
 			t = next
 		} else if moved > 0 {
 			a.scarceUntil[next] = now + standingIdle
@@ -103,7 +117,7 @@ func (a *standingAccount) drop(f *flow) { a.setTier(f, noStanding, 0) }
 // review lowers an idle lane by a tier if others need that. It reports whether the lane must return its standing grant.
 func (a *standingAccount) review(now coflow.Time, f *flow) (recall bool) {
 	l := f.lane
-	overdrawn := a.allowed[l.tier] > a.gate.Rate().Over(standingPools[l.tier])
+	overdrawn := a.allowed[l.tier] > a.pool(l.tier)
 	if overdrawn || now < a.scarceUntil[l.tier] && now-f.movedAt >= standingIdle {
 		a.setTier(f, l.tier-1, l.Limits[lane.Granting(f.side)]-f.ready)
 		f.publishTerms(l.terms.Window)
