@@ -435,7 +435,9 @@ func TestAFloodOfMarksKeepsToItsTenantsRate(t *testing.T) {
 					r.Marks = slices.DeleteFunc(r.Marks, func(m wire.Watermark) bool { return m.Sum && m.Subtotal == 0 })
 					c.leader.Hear(c.now, r)
 				}
-				if saved, _ := c.leader.FullCheckpoint(); saved[0].Service() != flows*rounds {
+				saved, _ := c.leader.FullCheckpoint()
+				saved = slices.DeleteFunc(saved, func(p plan.Progress) bool { return p.Coflow != ticket.Coflow })
+				if saved[0].Service() != flows*rounds {
 					t.Errorf("at a higher rate, the count is %d", saved[0].Service())
 				}
 				return
