@@ -174,6 +174,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-08 [Two writers that hung](in-place/two-writers-that-hung.md)
 - 2027-01-08 [T331: A late agent made itself later, and still left windows shut](in-place/a-late-agent-made-itself-later.md)
 - 2027-01-08 [T330: A cut was taken for a round trip](in-place/a-cut-was-taken-for-a-round-trip.md)
+- 2027-01-08 [BBR took a cut for a rate](in-place/bbr-took-a-cut-for-a-rate.md)
 - 2027-01-08 [A flow was confirmed by an old size](in-place/a-flow-was-confirmed-by-an-old-size.md)
 - 2027-01-08 [A receiver did not count its sender's last bytes](in-place/a-receiver-did-not-count-its-senders-last-bytes.md)
 - 2027-01-08 [Bytes were dated when their agent looked](in-place/bytes-were-dated-when-their-agent-looked.md)

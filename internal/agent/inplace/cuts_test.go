@@ -76,3 +76,38 @@ func TestACutIsNotTakenForARoundTrip(t *testing.T) {
 		})
 	}
 }
+
+// BBR could otherwise go on at the few segments that the whole cut has delivered.
+func TestBBRForgetsItsRateInACut(t *testing.T) {
+	movesLittle(t)
+	s := newLossySwitch(t, cluster.Options{Hosts: 2})
+	p, bystander := s.claim(s.connect(0, 1), s.register()), s.connect(0, 1)
+	hasRate := func(conn *net.TCPConn) (has bool) {
+		must(conn.SyscallConn()).Control(func(fd uintptr) {
+			has = must(unix.GetsockoptTCPCCBBRInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_CC_INFO)).Bw_lo > 0
+		})
+		return has
+	}
+	ends := map[*net.TCPConn]*net.TCPConn{p.client: p.server, bystander.client: bystander.server}
+	for client, server := range ends {
+		var err error
+		must(client.SyscallConn()).Control(func(fd uintptr) { err = netns.SetCongestionControl(fd, "bbr") })
+		if err != nil {
+			t.Skip("this kernel has no BBR:", err)
+		}
+		s.transfer(client, server, 100*coflow.KB)
+	}
+	s.drop(1, fmt.Sprint("tcp sport ", serverPort))
+	for client, server := range ends {
+		s.transfer(client, server, coflow.KB)
+	}
+	s.eventually("BBR has started afresh", func() bool { return !hasRate(p.client) && tcpInfo(bystander.client).Retransmits > 2 })
+	if !hasRate(bystander.client) {
+		t.Error("a connection that nobody has claimed was changed")
+	}
+	s.heal()
+	s.eventually("BBR has a rate again", func() bool {
+		s.transfer(p.client, p.server, 100*coflow.KB)
+		return hasRate(p.client)
+	})
+}

@@ -263,6 +263,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer s.kernel.StopWaiting()
 	helpers.Go(func() { s.serveProbes(ctx) })
 	helpers.Go(s.listen)
+	helpers.Go(func() { s.restartBBR(ctx) })
 	for clock.Pause(ctx, sweepPeriod) {
 		idle := false
 		s.agent.WithLock(func() {

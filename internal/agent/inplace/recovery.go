@@ -1,10 +1,12 @@
 package inplace
 
 import (
+	"context"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 const (
@@ -79,4 +81,18 @@ func (c *connection) recoverFromLoss(st clamp.State) {
 	}
 	c.recovery.dueAt = now + recoveryPeriod
 	c.recovery.acked = st.Acked
+}
+
+// restartBBR keeps BBR from pacing a connection too slowly for the promise of progress. Each pass visits every socket, so they are spaced.
+func (s *Service) restartBBR(ctx context.Context) {
+	for warned := false; clock.Pause(ctx, recoveryPeriod); {
+		select {
+		case <-s.kernel.MisledBBR():
+		case <-ctx.Done():
+		}
+		if err := s.kernel.RestartBBR(); err != nil && !warned {
+			warned = true
+			s.log.Warn("cannot restart BBR, so a connection may crawl after a cut", "error", err)
+		}
+	}
 }

@@ -4,6 +4,7 @@
 
 #pragma once
 
+#include "bbr.h"
 #include "intercept.h"
 
 // describe is not inlined, so that the object says how a socket_info is laid out.
@@ -12,6 +13,7 @@ static __noinline void describe(struct socket_info *info, struct tcp_sock *tp)
 	info->found = 1;
 	info->rcv_nxt = tp->rcv_nxt;
 	info->snd_una = tp->snd_una;
+	info->bbr_misled = is_bbr_misled(tp);
 	struct inet_connection_sock *icsk = (void *)tp;
 	if (icsk->icsk_retransmits && !wants_errors((void *)tp))
 		info->backoff = icsk->icsk_backoff;

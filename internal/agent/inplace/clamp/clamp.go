@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -46,6 +47,8 @@ type Kernel struct {
 	ring     *ringbuf.Reader
 	record   ringbuf.Record
 	ringFile *os.File
+	misled   chan struct{}
+	misledIn sync.Map // Its keys are the pods in which RestartBBR is due, or nil for the host.
 }
 
 // Open takes over the maps and programs that are pinned in a directory, or loads them, and attaches to the named interfaces
@@ -54,7 +57,7 @@ func Open(pins string, interfaces []string, pods string) (*Kernel, error) {
 	if runtime.GOOS != "linux" {
 		return nil, errors.New("the agent needs Linux")
 	}
-	k := &Kernel{pins: pins}
+	k := &Kernel{misled: make(chan struct{}, 1), pins: pins}
 	err := errors.Join(k.findDevices(interfaces), k.pods.open(pods))
 	if err == nil {
 		err = k.load()

@@ -169,6 +169,10 @@ func (c *Conn) inspect() (info bpfSocketInfo, err error) {
 	if err == nil {
 		_, err = binary.Decode(packet[ethernetHeader:], binary.NativeEndian, &info)
 	}
+	if info.BbrMisled != 0 {
+		c.kernel.misledIn.Store(c.Pod, nil)
+		clock.Wake(c.kernel.misled)
+	}
 	if err == nil && info.Handshaking != 0 {
 		err = ErrHandshaking
 	}

@@ -280,6 +280,7 @@ type bpfSocketInfo struct {
 	RcvNxt      uint32
 	SndUna      uint32
 	Backoff     uint32
+	BbrMisled   uint32
 }
 
 type bpfTag struct {
@@ -332,6 +333,7 @@ const (
 	bpfProgOnState     = "on_state"
 	bpfProgPrompt      = "prompt"
 	bpfProgReadSignal  = "read_signal"
+	bpfProgRestartBbr  = "restart_bbr"
 	bpfProgWriteSignal = "write_signal"
 )
 
@@ -389,6 +391,7 @@ type bpfProgramSpecs struct {
 	OnState     *ebpf.ProgramSpec `ebpf:"on_state"`
 	Prompt      *ebpf.ProgramSpec `ebpf:"prompt"`
 	ReadSignal  *ebpf.ProgramSpec `ebpf:"read_signal"`
+	RestartBbr  *ebpf.ProgramSpec `ebpf:"restart_bbr"`
 	WriteSignal *ebpf.ProgramSpec `ebpf:"write_signal"`
 }
 
@@ -486,6 +489,7 @@ type bpfPrograms struct {
 	OnState     *ebpf.Program `ebpf:"on_state"`
 	Prompt      *ebpf.Program `ebpf:"prompt"`
 	ReadSignal  *ebpf.Program `ebpf:"read_signal"`
+	RestartBbr  *ebpf.Program `ebpf:"restart_bbr"`
 	WriteSignal *ebpf.Program `ebpf:"write_signal"`
 }
 
@@ -503,6 +507,7 @@ func (p *bpfPrograms) Close() error {
 		p.OnState,
 		p.Prompt,
 		p.ReadSignal,
+		p.RestartBbr,
 		p.WriteSignal,
 	)
 }

@@ -8,6 +8,7 @@
 
 #define AF_INET 2
 #define SOCK_DONE (1ul << 1) // TCP has taken the peer's FIN.
+#define CONGESTION_NAME 16
 #define LEAST_REACH 16384
 #define REACH_MICROSECONDS 2048
 #define MOST_REACH (32 << 20)
@@ -69,7 +70,12 @@ struct inet_sock {
 	__u8 recverr : 1; // Linux 6.6 moved this to inet_flags.
 } __attribute__((preserve_access_index));
 
+struct tcp_congestion_ops {
+	char name[CONGESTION_NAME];
+} __attribute__((preserve_access_index));
+
 struct inet_connection_sock {
+	struct tcp_congestion_ops *icsk_ca_ops;
 	void *icsk_ulp_ops;
 	__u8 icsk_retransmits, icsk_backoff;
 	__u32 icsk_user_timeout;
