@@ -33,3 +33,12 @@ func TestAnOutsiderSlowsOnlyWhatSharesItsLink(t *testing.T) {
 		t.Errorf("a flow took %g ms alone, %g with an outsider elsewhere, and %g with one on its link", alone, apart, sharing)
 	}
 }
+
+// A port has more standing grants then, which it must take back in time when its lease ends.
+func TestLanesBesideOutsidersKeepThePromises(t *testing.T) {
+	t.Parallel()
+	c := scenario(t, "peak", 4, 5*time.Second, 1, "kill-coordinators@2s+2s")
+	c.Workload.ScaleDown(80)
+	c.Transports, c.Outside = InPlace, []coflow.Host{0, 1, 2, 3}
+	play(t, c)
+}

@@ -18,7 +18,7 @@ The change for 10000111 has two halves. Room alone gave 104.9% and 1.9 s, and st
 
 **What failed.** Cancelling the probes beyond a fifth of the uplink kept the shares, but left a coflow still for 3.5 s.
 
-**Fresh seeds.** With all changes, 10000500 to 10000506 passed in place, and 10000600 to 10000605 by streams. Three of those 13 have undeclared racks. Before the changes, 37 of 10000000 to 10000039 passed by streams.
+**Fresh seeds.** With all changes, 10000500 to 10000512 passed in place, and 10000600 to 10000626 by streams. Of those, 2 and 13 have undeclared racks. The next of each was cut off for lack of time. Before the changes, 37 of 10000000 to 10000039 passed by streams.
 
 **Still open.** 10000105 stalls for 1.2 s, and 10000306 for 2.2 s. They have two and four times the coflows that [a port of their uplinks' speed](../../../docs/in-place.md#port-capacity) can keep moving, which is T91.
 
