@@ -32,10 +32,10 @@ test:
 	SHUFFLEFAIR_TEST_TIMED=skip $(GO_TEST) -short -p $$(($(CORES) / 2 + 2)) -parallel 4 $(call ALL_BUT,$(AUDITED))
 	$(GO_TEST) -short -count=1 -p $(CLUSTERS_AT_ONCE) -parallel 4 $(AUDITED)
 
-test-all: lint test
+test-all: lint
 	@$(MAKE) --no-print-directory test-long
 
-# test-long is what test-all adds to lint and test. ONLY may be a regular expression, for the names of the stages to run.
+# test-long runs the quick tests and the long ones. ONLY may be a regular expression, for the names of the stages to run.
 test-long:
 	go run ./tools/stages -only '$(ONLY)' test/stages
 

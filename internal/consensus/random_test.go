@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus"
 	"github.com/shufflefair/shufflefair/internal/lab/raftsim"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 var seeds = flag.Uint64("seeds", 20, "how many schedules TestRandomSchedules tries at each size")
@@ -112,6 +113,7 @@ func (w *world) mend() {
 }
 
 func TestRandomSchedules(t *testing.T) {
+	testenv.Long(t)
 	for _, test := range []struct {
 		size        int
 		reconfigure bool

@@ -70,6 +70,20 @@ Most stages of real clusters use 13 to 45% of their cores, and that slack is wha
 `make test` at `81cdceb4` took 520 s on two cores, as root, with a partly warm build cache, and passed. It used 851 s of processor time, so no order of packages brings it below 425 s, and the two audited packages must have 103 s to themselves.
 The largest parts are 131 s of processor time in place, 110 for tunnels and 85 for the simulator. Profiles of samples showed no waste, except that loading the BPF programs is 41% of a short test in place.
 
+## Each test once
+
+Three later runs took 889, 901 and 870 s. A model of the runner, given their stages' times, reproduces those to within a second, so we used it to choose.
+
+| change | gain |
+| --- | --- |
+| **CI no longer runs `make test`,** all of whose tests are in other stages. | In the model: 836, 844 and 807 s. The price is that most quick tests now run in CI only under the race detector, and that nothing there tries the recipe itself. |
+| **`sched/host` and `consensus` run without the race detector.** Neither they nor their tests start a goroutine. | They had taken 515 and 168 s of a stage whose cores were three quarters full. Their new stage fits a gap. The gain is not measured. |
+| **The network of `sched/host`'s tests reuses its list of packets.** A quarter of one test's profile was that list's growth, and more its garbage. | The package went from 74 to 25 s, but the first run was serial and shared its cores. |
+| **Seven tests are now `Long`,** as the rule for that asks: five of the simulator, one of consensus and one of tunnels. | About 55 s of processor time in `make test`. |
+| another order | Under 10 s again. Not adopted. |
+
+The two halves of `make test` then took 370 and 103 s on two cores, as root, with packages compiled already. They were run apart, since one test failed in the first, by a bug that a later commit mended.
+
 ## Marks
 
 | bug | what was done | it showed in |

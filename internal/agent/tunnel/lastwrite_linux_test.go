@@ -11,6 +11,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // raceResets has many pooled clients act at random moments around their resets, which follow a close. It returns how the
@@ -66,6 +67,7 @@ func TestAWriteThatMeetsAResetMakesNoCompleteCoflow(t *testing.T) {
 
 // K153
 func TestACloseThatMeetsAResetFailsNoCoflow(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if states := raceResets(t, "server", (*net.TCPConn).Close); states[client.Failed]+states[client.Active] > 0 {
 		t.Errorf("the coflows have lost nothing, and are %v", states)

@@ -46,6 +46,7 @@ func TestManySendersInPlaceWhoseCreditHasExpired(t *testing.T) {
 }
 
 func TestManyStarvedCoflowsInPlaceOnASlowPort(t *testing.T) {
+	testenv.Long(t)
 	for _, starved := range []int{100, 1000} {
 		for _, slice := range []float64{0.1, 0.4} {
 			for _, faults := range [][]fault.Fault{nil, {{Kind: fault.KillCoordinators, Start: 3 * time.Second, Length: 8 * time.Second}}} {
@@ -135,6 +136,7 @@ func crowdBesideASlice(link coflow.Rate, width int) Config {
 
 // A segment a second for each coflow takes 29% of the port.
 func TestEachCoflowOfACrowdMovesBesideASlice(t *testing.T) {
+	testenv.Long(t)
 	outage := []fault.Fault{{Kind: fault.KillCoordinators, Start: 5 * time.Second, Length: 8 * time.Second}}
 	for name, test := range map[string]struct {
 		width  int

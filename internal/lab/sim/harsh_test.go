@@ -88,7 +88,10 @@ func TestHarshRunsThatOnceFailed(t *testing.T) {
 	playHarsh(t, 1465, 1714, 2207, 2245, 3549, 5692, 10101)
 }
 
-func TestHarshRuns(t *testing.T) { playHarsh(t, 0, 1, 2) }
+func TestHarshRuns(t *testing.T) {
+	testenv.Long(t)
+	playHarsh(t, 0, 1, 2)
+}
 
 func TestHarshRunsWithExtras(t *testing.T) {
 	t.Parallel()
@@ -98,6 +101,7 @@ func TestHarshRunsWithExtras(t *testing.T) {
 
 // The seed has racks of three hosts behind uplinks of 15 and 30% of one port, and a slice of 40%.
 func TestTheShareOfAnUplinkThatIsFarSlowerThanAPort(t *testing.T) {
+	testenv.Long(t)
 	playHarsh(t, 2100033)
 }
 

@@ -39,6 +39,7 @@ func TestSmallShufflesPassAGiant(t *testing.T) {
 }
 
 func TestPeakBeatsEveryBaseline(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	c := scenario(t, "peak", 20, 15*time.Second, 1, "")
 	ours := play(t, c)

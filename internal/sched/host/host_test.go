@@ -27,6 +27,7 @@ type testNet struct {
 	now      coflow.Time
 	hosts    []*testHost
 	inFlight []packet
+	spare    []packet // memory for the next inFlight
 
 	// These are of the next flow.
 	tenant   coflow.Tenant
@@ -116,15 +117,17 @@ func (a *testHost) Ended(coflow.ID, coflow.State)         { a.endings++ }
 func (s *testNet) run(span time.Duration) {
 	for end := s.now + span; s.now < end; s.now += 100 * time.Microsecond {
 		packets := s.inFlight
-		s.inFlight = nil
-		for _, l := range packets {
+		s.inFlight, s.spare = s.spare[:0], nil
+		for i := range packets {
+			l := &packets[i]
 			if a := s.hosts[l.to]; a.paused || l.arrives > s.now {
-				s.inFlight = append(s.inFlight, l)
+				s.inFlight = append(s.inFlight, *l)
 			} else if in := a.Receive(s.now, l.from, &l.message); in != nil {
 				a.got += l.message.Bytes
 				a.hand(in, l.message.Bytes)
 			}
 		}
+		s.spare = packets
 		for _, a := range s.hosts {
 			if !a.paused {
 				a.answer()
