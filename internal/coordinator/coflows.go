@@ -194,11 +194,11 @@ func hostsNamed(s *registry.Setup, names []string) ([]coflow.Host, error) {
 	}
 	hosts := make([]coflow.Host, len(names))
 	for i, name := range names {
-		h, known := s.HostNamed(name)
+		id, known := s.HostID(name)
 		if !known {
 			return nil, invalid("hosts: there is none named %.64q; `shufflefair status --hosts` lists them", name)
 		}
-		hosts[i] = h.ID
+		hosts[i] = id
 	}
 	return hosts, nil
 }

@@ -22,7 +22,8 @@ type stateMachine struct {
 	busy         atomic.Int64 // the time spent in Apply
 	arena        registry.Arena
 
-	changing sync.Mutex // comes before mu, for whoever needs the registry alone
+	written  atomic.Pointer[chan struct{}] // closed by the end of the latest write; see registrylock.go
+	changing sync.Mutex                    // comes before mu, for whoever needs the registry alone
 	mu       sync.RWMutex
 	registry *registry.Registry
 	observer observer // nil unless this member leads
@@ -48,8 +49,7 @@ func newStateMachine(reconfigured func(), halt func(error)) *stateMachine {
 	return m
 }
 
-// Apply takes the lock once for all the entries. Each time that Apply unlocks, every waiting reader goes first, and
-// must have run before the log can go on. Locking for each entry would therefore slow the log as calls pile up.
+// Apply takes the lock once for all the entries, since each release wakes every waiting reader.
 func (m *stateMachine) Apply(entries ...replica.Entry) []any {
 	began := clock.Now()
 	defer func() { m.busy.Add(int64(clock.Now() - began)) }()
@@ -58,8 +58,7 @@ func (m *stateMachine) Apply(entries ...replica.Entry) []any {
 	m.changing.Lock()
 	defer m.changing.Unlock()
 	m.mergeCheckpoints(all)
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.excludeReaders()()
 	for i, d := range all {
 		if d.err != nil && m.broken == nil {
 			m.broken = fmt.Errorf("log entry %d: %w", entries[i].Index, d.err)
@@ -87,15 +86,6 @@ func (m *stateMachine) mergeCheckpoints(all []decodedEntry) {
 			return
 		}
 		all[i].command = m.registry.Merge(saved)
-	}
-}
-
-func (m *stateMachine) lock() (unlock func()) {
-	m.changing.Lock()
-	m.mu.Lock()
-	return func() {
-		m.mu.Unlock()
-		m.changing.Unlock()
 	}
 }
 
@@ -160,7 +150,7 @@ func (m *stateMachine) Restore(from io.Reader) error {
 
 // read calls look under the lock, and so holds up the log for as long as look takes.
 func (m *stateMachine) read(look func(*registry.Registry)) {
-	m.mu.RLock()
+	m.lockForReading()
 	defer m.mu.RUnlock()
 	look(m.registry)
 }
@@ -171,7 +161,7 @@ func (m *stateMachine) search(q registry.Query) *registry.Search {
 }
 
 func (m *stateMachine) lookUp(look lookUp) (registry.Coflow, registry.Command, error) {
-	m.mu.RLock()
+	m.lockForReading()
 	defer m.mu.RUnlock()
 	return look(m.registry)
 }

@@ -29,6 +29,11 @@ const (
 
 func isUsual(p *plan.Progress) bool { return len(p.Counts)+len(p.Retries)+len(p.Tallies) == 0 }
 
+// estimateProgress is seldom below what appendProgress appends.
+func estimateProgress(p *plan.Progress) int {
+	return 40 + 4*(len(p.Acked)+len(p.Folded)) + 14*(len(p.Marks)+len(p.Sinks))
+}
+
 func appendProgress(dst []byte, p *plan.Progress) []byte {
 	flags := bitsOf(p.Exact, p.Idle.Sealed, slices.Equal(p.Folded, p.Acked))
 	dst = appendNumbers(dst, uint64(p.Coflow), flags, uint64(p.Width), uint64(p.Busiest), uint64(p.FoldedBytes), uint64(p.WithSums),

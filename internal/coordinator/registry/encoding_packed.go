@@ -142,14 +142,14 @@ func (u *unpacker) end() End {
 // appendCheckpoint appends a message with the unusual coflows, how many others there are, and those.
 func appendCheckpoint(dst []byte, saved Checkpoint) []byte {
 	var unusual storev1.Checkpoint
-	items := 0
+	size := 0
 	for i := range saved {
-		items += 3 + len(saved[i].Marks) + len(saved[i].Sinks) + len(saved[i].Acked)
+		size += estimateProgress(&saved[i])
 		if !isUsual(&saved[i]) {
 			unusual.Coflows = append(unusual.Coflows, encodeProgress(saved[i]))
 		}
 	}
-	dst = slices.Grow(dst, 10*items) // That is an estimate.
+	dst = slices.Grow(dst, size)
 	dst = appendNumbers(protowire.AppendBytes(dst, appendMessage(nil, &unusual)), uint64(len(saved)-len(unusual.Coflows)))
 	for i := range saved {
 		if isUsual(&saved[i]) {

@@ -92,11 +92,11 @@ type Setup struct {
 	life     coflow.Life
 
 	// The method index derives these.
-	weight      float64 // of all tenants
-	callers     map[TokenHash]Caller
-	expiries    map[TokenHash]int64
-	tenantNames map[string]int
-	hostNames   map[string]int
+	weight    float64 // of all tenants
+	callers   map[TokenHash]Caller
+	expiries  map[TokenHash]int64
+	tenantIDs map[string]coflow.Tenant
+	hostIDs   map[string]coflow.Host
 	// takesWork says by number which hosts exist and are not draining, apart from very high numbers. It stays in the cache, unlike Hosts.
 	takesWork []bool
 }
@@ -111,10 +111,26 @@ func (s *Setup) Tenant(id coflow.Tenant) (Tenant, bool) { return lookUp(s.Tenant
 func (s *Setup) Host(id coflow.Host) (Host, bool) { return lookUp(s.Hosts, id) }
 
 // TenantNamed looks a tenant up by name.
-func (s *Setup) TenantNamed(name string) (Tenant, bool) { return named(s.Tenants, s.tenantNames, name) }
+func (s *Setup) TenantNamed(name string) (Tenant, bool) {
+	if id, known := s.tenantIDs[name]; known {
+		return s.Tenant(id)
+	}
+	return Tenant{}, false
+}
 
 // HostNamed looks a host up by name.
-func (s *Setup) HostNamed(name string) (Host, bool) { return named(s.Hosts, s.hostNames, name) }
+func (s *Setup) HostNamed(name string) (Host, bool) {
+	if id, known := s.HostID(name); known {
+		return s.Host(id)
+	}
+	return Host{}, false
+}
+
+// HostID is a faster HostNamed for a caller that needs only the number.
+func (s *Setup) HostID(name string) (coflow.Host, bool) {
+	id, known := s.hostIDs[name]
+	return id, known
+}
 
 // Observes reports whether a host is in observe mode.
 func (s *Setup) Observes(h Host) bool { return s.Settings.On(h.Mode).Mode == coflow.Observe }
@@ -302,7 +318,7 @@ func (s *Setup) index() error {
 	if err != nil {
 		return err
 	}
-	s.tenantNames, err = indexNames("tenant", s.Tenants)
+	s.tenantIDs, err = indexNames("tenant", s.Tenants)
 	if err != nil {
 		return err
 	}
@@ -312,7 +328,7 @@ func (s *Setup) index() error {
 			s.takesWork[h.ID] = !h.Draining
 		}
 	}
-	s.hostNames, err = indexNames("host", s.Hosts)
+	s.hostIDs, err = indexNames("host", s.Hosts)
 	if err != nil {
 		return err
 	}
@@ -421,13 +437,6 @@ func lookUp[ID ~uint32, E entry[ID]](sorted []E, id ID) (e E, found bool) {
 	return e, false
 }
 
-func named[E any](entries []E, names map[string]int, name string) (e E, found bool) {
-	if i, found := names[name]; found {
-		return entries[i], true
-	}
-	return e, false
-}
-
 // unused returns an ID that is higher than any present or former one.
 func unused[ID ~uint32, E entry[ID]](sorted []E, former []ID) (next ID) {
 	if len(sorted) > 0 {
@@ -467,10 +476,17 @@ func amend[ID ~uint32, E entry[ID]](sorted, put []E, remove []ID) []E {
 	return sorted
 }
 
-func indexNames[ID ~uint32, E entry[ID]](kind string, entries []E) (map[string]int, error) {
-	names := make(map[string]int, len(entries))
-	for i, e := range entries {
+// indexNames keeps its keys side by side, so that they stay in the cache. A registration looks up dozens.
+func indexNames[ID ~uint32, E entry[ID]](kind string, entries []E) (map[string]ID, error) {
+	var keys strings.Builder
+	for _, e := range entries {
 		_, name := e.identity()
+		keys.WriteString(name)
+	}
+	names, rest := make(map[string]ID, len(entries)), keys.String()
+	for _, e := range entries {
+		id, name := e.identity()
+		name, rest = rest[:len(name)], rest[len(name):]
 		err := e.validate()
 		if _, taken := names[name]; taken {
 			err = fmt.Errorf("another %s has that name", kind)
@@ -480,7 +496,7 @@ func indexNames[ID ~uint32, E entry[ID]](kind string, entries []E) (map[string]i
 		if err != nil {
 			return nil, fmt.Errorf("%w %s %q: %w", ErrInvalid, kind, name, err)
 		}
-		names[name] = i
+		names[name] = id
 	}
 	return names, nil
 }

@@ -95,8 +95,7 @@ func (s *Snapshot) estimateSize() int {
 	for _, c := range s.live {
 		size += 256 + len(c.Name) + len(c.Job)
 		if l := c.live; l != nil {
-			p := &l.progress
-			size += 4*(len(l.hosts)+len(l.seal.Flows)+len(p.Acked)+len(p.Folded)) + 16*(len(p.Marks)+len(p.Sinks))
+			size += 4*(len(l.hosts)+len(l.seal.Flows)) + estimateProgress(&l.progress)
 		}
 	}
 	for _, run := range s.archives {
@@ -250,8 +249,13 @@ func encodeRecord(r *record) *storev1.Coflow {
 	}
 	if l := r.live; l != nil {
 		out.Unfinished = &storev1.Unfinished{
-			Hosts: convert[uint32](l.hosts), Idle: int64(l.idle), Seal: encodeSeal(l.seal), Progress: encodeProgress(l.progress),
+			Hosts: convert[uint32](l.hosts), Idle: int64(l.idle), Seal: encodeSeal(l.seal),
 			Asked: each(l.asked, encodeReading), Turnover: uint64(r.Turnover), SoleCallers: each(l.soleCallers, encodeSoleCaller), Revived: l.revived,
+		}
+		if p := &l.progress; isUsual(p) {
+			out.Unfinished.PackedProgress = appendProgress(make([]byte, 0, estimateProgress(p)), p)
+		} else {
+			out.Unfinished.Progress = encodeProgress(*p)
 		}
 	}
 	return out
@@ -268,6 +272,10 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 	}}
 	if u := in.Unfinished; u != nil {
 		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}
+		if packed := (&unpacker{data: u.PackedProgress}); packed.more() {
+			packed.progress(&r.live.progress, new(Arena))
+			d.require(!packed.failed && !packed.more())
+		}
 		r.live.asked, r.live.revived = each(u.Asked, decodeReading), u.Revived
 		r.Turnover, r.live.soleCallers = plan.Turnover(u.Turnover), each(u.SoleCallers, decodeSoleCaller)
 		r.HasEntrance = namesEntrance(len(r.entrances), r.live.soleCallers)

@@ -34,14 +34,14 @@ type jobHome struct {
 	account home.Account
 }
 
-// startHomes returns once every home has a quota. The busiest tenants get the homes. Any others register at the leader, as
-// a job's first coflow does.
-func (c *worker) startHomes(ctx context.Context) {
+// startHomes returns what waits until every home has a quota. The busiest tenants get the homes. Any others register at
+// the leader, as a job's first coflow does.
+func (c *worker) startHomes(ctx context.Context) (await func()) {
+	var leased sync.WaitGroup
 	c.homesOf = make([][]*jobHome, len(c.traffic.tenants))
 	if c.Direct {
-		return
+		return leased.Wait
 	}
-	var leased sync.WaitGroup
 	busiest := c.traffic.busiestTenants()
 	for i, h := range c.homes {
 		h.host, h.tenant, h.core = c.First+coflow.Host(i), busiest[i%len(busiest)], home.New()
@@ -50,7 +50,7 @@ func (c *worker) startHomes(ctx context.Context) {
 		leased.Add(1)
 		go h.keepQuota(ctx, sync.OnceFunc(leased.Done))
 	}
-	leased.Wait()
+	return leased.Wait
 }
 
 func (t *traffic) busiestTenants() []int {

@@ -164,7 +164,7 @@ func (c *worker) prepare(ctx context.Context) (err error) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	c.result.Started = clock.Now() - c.dialledAt
-	c.startHomes(ctx)
+	awaitQuotas := c.startHomes(ctx)
 	var starts errgroup.Group
 	starts.SetLimit(8)
 	for _, s := range c.traffic.longLived {
@@ -177,6 +177,7 @@ func (c *worker) prepare(ctx context.Context) (err error) {
 			return err
 		})
 	}
+	awaitQuotas()
 	return starts.Wait()
 }
 

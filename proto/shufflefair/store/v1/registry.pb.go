@@ -3844,17 +3844,19 @@ func (x *Coflow) GetExpected() int64 {
 }
 
 type Unfinished struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hosts         []uint32               `protobuf:"varint,1,rep,packed,name=hosts" json:"hosts,omitempty"`
-	Idle          int64                  `protobuf:"varint,2,opt,name=idle" json:"idle,omitempty"`
-	Seal          *Seal                  `protobuf:"bytes,3,opt,name=seal" json:"seal,omitempty"`
-	Progress      *Progress              `protobuf:"bytes,4,opt,name=progress" json:"progress,omitempty"`
-	Asked         []*Reading             `protobuf:"bytes,5,rep,name=asked" json:"asked,omitempty"`
-	Turnover      uint64                 `protobuf:"varint,6,opt,name=turnover" json:"turnover,omitempty"`
-	SoleCallers   []*SoleCaller          `protobuf:"bytes,7,rep,name=sole_callers,json=soleCallers" json:"sole_callers,omitempty"`
-	Revived       bool                   `protobuf:"varint,8,opt,name=revived" json:"revived,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Hosts       []uint32               `protobuf:"varint,1,rep,packed,name=hosts" json:"hosts,omitempty"`
+	Idle        int64                  `protobuf:"varint,2,opt,name=idle" json:"idle,omitempty"`
+	Seal        *Seal                  `protobuf:"bytes,3,opt,name=seal" json:"seal,omitempty"`
+	Progress    *Progress              `protobuf:"bytes,4,opt,name=progress" json:"progress,omitempty"`
+	Asked       []*Reading             `protobuf:"bytes,5,rep,name=asked" json:"asked,omitempty"`
+	Turnover    uint64                 `protobuf:"varint,6,opt,name=turnover" json:"turnover,omitempty"`
+	SoleCallers []*SoleCaller          `protobuf:"bytes,7,rep,name=sole_callers,json=soleCallers" json:"sole_callers,omitempty"`
+	Revived     bool                   `protobuf:"varint,8,opt,name=revived" json:"revived,omitempty"`
+	// Takes the place of progress where it can; as Checkpoint.packed.
+	PackedProgress []byte `protobuf:"bytes,9,opt,name=packed_progress,json=packedProgress" json:"packed_progress,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Unfinished) Reset() {
@@ -3941,6 +3943,13 @@ func (x *Unfinished) GetRevived() bool {
 		return x.Revived
 	}
 	return false
+}
+
+func (x *Unfinished) GetPackedProgress() []byte {
+	if x != nil {
+		return x.PackedProgress
+	}
+	return nil
 }
 
 type SoleCaller struct {
@@ -4326,7 +4335,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\vlower_bound\x18\x1e \x01(\bR\n" +
 	"lowerBound\x12\x10\n" +
 	"\x03job\x18( \x01(\tR\x03job\x12\x1a\n" +
-	"\bexpected\x18) \x01(\x03R\bexpected\"\xd2\x02\n" +
+	"\bexpected\x18) \x01(\x03R\bexpected\"\xfb\x02\n" +
 	"\n" +
 	"Unfinished\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x12\n" +
@@ -4336,7 +4345,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05asked\x18\x05 \x03(\v2\x1d.shufflefair.store.v1.ReadingR\x05asked\x12\x1a\n" +
 	"\bturnover\x18\x06 \x01(\x04R\bturnover\x12C\n" +
 	"\fsole_callers\x18\a \x03(\v2 .shufflefair.store.v1.SoleCallerR\vsoleCallers\x12\x18\n" +
-	"\arevived\x18\b \x01(\bR\arevived\"8\n" +
+	"\arevived\x18\b \x01(\bR\arevived\x12'\n" +
+	"\x0fpacked_progress\x18\t \x01(\fR\x0epackedProgress\"8\n" +
 	"\n" +
 	"SoleCaller\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x16\n" +
