@@ -47,10 +47,11 @@ type term struct {
 	began   coflow.Time
 	workers sync.WaitGroup
 
-	planning sync.Mutex
-	planner  *plan.Planner // nil once the term is over
-	load     plannerLoad
-	endings  chan struct{} // holds a token for each proposal in flight
+	planning   sync.Mutex
+	planner    *plan.Planner // nil once the term is over
+	turnsBegun atomic.Uint64
+	load       plannerLoad
+	endings    chan struct{} // holds a token for each proposal in flight
 
 	// Whoever takes the planner empties the inbox before any report, so a coflow is always admitted before a report that names it.
 	inbox       inbox
@@ -177,13 +178,13 @@ func (t *term) Started(s plan.Start) {
 }
 
 func (t *term) Admit(a plan.Admission) {
-	t.inbox.change(plan.Change{Kind: plan.Admit, Coflow: a.Ticket.Coflow, Admission: a})
+	t.inbox.change(plan.Change{Kind: plan.Admit, Coflow: a.Ticket.Coflow, Admission: &a})
 	t.noteChange(a.Ticket.Coflow)
 }
 
 func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 	t.recorder.recordSeal(id, s)
-	t.inbox.change(plan.Change{Kind: plan.Seal, Coflow: id, Seal: s})
+	t.inbox.change(plan.Change{Kind: plan.Seal, Coflow: id, Seal: &s})
 	if !t.deferReports.Load() {
 		clock.Wake(t.wakePlanner) // The coflow's flows may all be acknowledged already.
 	}
@@ -216,41 +217,48 @@ func (t *term) Applied() {
 	}
 }
 
-// withPlanner takes the planner's lock, empties the inbox, and passes on one batch of reports. It then calls use,
-// unless that is nil, and proposes any endings that the planner has found.
+// withPlanner calls use under the planner's lock, once a turn has begun and ended since the call. Callers that wait together
+// share that turn. With one each, a crowd of them would keep the planner from its plans.
 func (t *term) withPlanner(use plannerTask) {
+	before := t.turnsBegun.Load()
 	t.planning.Lock()
 	defer t.planning.Unlock()
-	t.runPlanner(use, false)
+	if t.turnsBegun.Load() == before {
+		t.takeTurn(false)
+	}
+	t.usePlanner(use)
 }
 
-// runPlanner is withPlanner for a caller that holds the lock.
-func (t *term) runPlanner(use plannerTask, beforePlan bool) {
+// usePlanner calls use unless the term is over, and proposes what the planner has found. The caller holds the lock.
+func (t *term) usePlanner(use plannerTask) {
 	if t.planner == nil {
 		return
 	}
-	t.backlogLock.Lock()
-	reports, more := t.backlog.Next()
-	t.backlogLock.Unlock()
-	t.load.countBatch(reports, more)
-	if more {
-		clock.Wake(t.wakePlanner)
-	}
 	now := clock.Now()
-	changes := t.inbox.deliver(
-		func(earlier []plan.Change) { t.take(now, plan.Turn{Changes: earlier}) },
-		func(task plannerTask) { task(t.planner, now) })
-	t.take(now, plan.Turn{Changes: changes, Reports: reports, BeforePlan: beforePlan})
-	heard := clock.Now()
-	t.planner.Inquire(heard, t.leaseSender(heard))
+	use(t.planner, now)
 	t.proposeStarts()
 	t.proposeEndings()
-	if use != nil {
-		use(t.planner, clock.Now())
-		t.proposeStarts()
-		t.proposeEndings()
-	}
 	t.load.busy += clock.Now() - now
+}
+
+// takeTurn empties the inbox, and passes on one batch of reports. The caller holds the planner's lock.
+func (t *term) takeTurn(beforePlan bool) {
+	t.turnsBegun.Add(1)
+	t.usePlanner(func(p *plan.Planner, _ coflow.Time) {
+		t.backlogLock.Lock()
+		reports, more := t.backlog.Next()
+		t.backlogLock.Unlock()
+		t.load.countBatch(reports, more)
+		if more {
+			clock.Wake(t.wakePlanner)
+		}
+		changes := t.inbox.deliver(
+			func(earlier []plan.Change) { t.take(clock.Now(), plan.Turn{Changes: earlier}) },
+			func(task plannerTask) { task(p, clock.Now()) })
+		t.take(clock.Now(), plan.Turn{Changes: changes, Reports: reports, BeforePlan: beforePlan})
+		heard := clock.Now()
+		p.Inquire(heard, t.leaseSender(heard))
+	})
 }
 
 func (t *term) take(now coflow.Time, turn plan.Turn) {
@@ -316,7 +324,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	switch {
 	case t.deferReports.Load():
 	case t.planning.TryLock(): // Reading the reports here spares an acknowledgement a wake-up.
-		t.runPlanner(nil, false)
+		t.takeTurn(false)
 		t.planning.Unlock()
 	default:
 		clock.Wake(t.wakePlanner)
@@ -341,16 +349,19 @@ func (t *term) plan() {
 		select {
 		case <-tick.C:
 			t.planning.Lock()
-			t.runPlanner(func(p *plan.Planner, now coflow.Time) {
+			t.takeTurn(true)
+			t.usePlanner(func(p *plan.Planner, now coflow.Time) {
 				p.Plan(now, t.leaseSender(now))
 				took := clock.Now() - now
 				tick.Reset(max(t.planPeriod()-took, min(2*took, maxPlanPause))) // Slow plans must leave time for reports.
 				t.load.planned(took)
 				t.options.Timed(Planning, took)
-			}, true)
+			})
 			t.planning.Unlock()
 		case <-t.wakePlanner:
-			t.withPlanner(nil)
+			t.planning.Lock()
+			t.takeTurn(false)
+			t.planning.Unlock()
 		case <-t.ctx.Done():
 			return
 		}

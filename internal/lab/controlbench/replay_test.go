@@ -174,7 +174,7 @@ func (r *replay) register(w *replayWorker, s shuffle) {
 	}
 	a.Ticket.Width = uint32(len(a.Hosts))
 	seal := coflow.Seal{Flows: coflow.FirstFlows(len(s.Flows))}
-	r.committed = append(r.committed, plan.Change{Kind: plan.Admit, Coflow: r.lastID, Admission: a}, plan.Change{Kind: plan.Seal, Coflow: r.lastID, Seal: seal})
+	r.committed = append(r.committed, plan.Change{Kind: plan.Admit, Coflow: r.lastID, Admission: &a}, plan.Change{Kind: plan.Seal, Coflow: r.lastID, Seal: &seal})
 	w.started[r.lastID] = s
 }
 

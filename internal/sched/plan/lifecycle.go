@@ -55,12 +55,12 @@ type lifecycle struct {
 	proposedService coflow.Bytes  // the least in any ending that has been found
 }
 
-func (c *activeCoflow) takeSeal(now coflow.Time, s coflow.Seal) {
+func (c *activeCoflow) takeSeal(now coflow.Time, s *coflow.Seal) {
 	if c.revived { // The lost history may have had other callers, so none is known to be a host's only one.
 		s.Vouched = nil
 	}
 	again := c.seal != nil
-	c.seal = &s
+	c.seal = s
 	c.shard.sealed = append(c.shard.sealed, c)
 	if again {
 		c.list()

@@ -21,13 +21,14 @@ const (
 type Change struct {
 	Kind   ChangeKind
 	Coflow coflow.ID
-	State  coflow.State
+
+	Admission *Admission
+	Seal      *coflow.Seal // The planner takes it over.
+	State     coflow.State
+
 	// Spent is set by Take, for an End: the coflow's last NetworkTime.
 	Spent   NetworkTime
 	changed *activeCoflow // that has been admitted or has ended, if one has
-
-	Seal      coflow.Seal
-	Admission Admission
 }
 
 // A Turn is what has come for the planner since its last one.
@@ -74,7 +75,7 @@ func (s *coflowShard) applyChanges(now coflow.Time) {
 		case change.Kind == Admit && c != nil: // An adopted ticket has been redeemed.
 			c.turnover = max(c.turnover, change.Admission.Turnover)
 		case change.Kind == Admit:
-			change.changed = s.admit(now, &change.Admission)
+			change.changed = s.admit(now, change.Admission)
 		case c == nil:
 		case change.Kind == Seal:
 			c.takeSeal(now, change.Seal)
@@ -111,12 +112,12 @@ func (p *Planner) joinChanges(changes []Change) {
 
 // Admit starts to schedule a coflow. Like Seal, End and Hear, it is a turn of its own.
 func (p *Planner) Admit(now coflow.Time, a Admission) {
-	p.Take(now, Turn{Changes: []Change{{Kind: Admit, Coflow: a.Ticket.Coflow, Admission: a}}})
+	p.Take(now, Turn{Changes: []Change{{Kind: Admit, Coflow: a.Ticket.Coflow, Admission: &a}}})
 }
 
 // Seal tells the planner which flows complete a coflow. A second call can only change what the job accepts or vouches for.
 func (p *Planner) Seal(now coflow.Time, id coflow.ID, s coflow.Seal) {
-	p.Take(now, Turn{Changes: []Change{{Kind: Seal, Coflow: id, Seal: s}}})
+	p.Take(now, Turn{Changes: []Change{{Kind: Seal, Coflow: id, Seal: &s}}})
 }
 
 // End forgets a coflow whose end is durable, and lets its hosts know.
