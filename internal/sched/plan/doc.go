@@ -6,13 +6,13 @@
 //
 // The work goes in three steps:
 //
-//   - Hear applies reports to the coflows that they mention (reports.go, marks.go, retry.go).
+//   - Take applies the log's changes, and then reports to the coflows that they mention (turn.go, reports.go, marks.go, retry.go).
 //   - Plan scores the coflows that have changed, plans rates, and emits the leases that are due (coflowshard.go, rates.go,
 //     hostshard.go). The pace of leases and reports is set in pace.go.
 //   - Starts, Endings and Checkpoint return what the leader must commit (starts.go, lifecycle.go, answers.go, checkpoint.go).
 //
-// Coflows are divided among coflow shards, and hosts among host shards. A host shard splits its reports into one batch
-// for each coflow shard. A coflow shard applies its batches, and queues updates for hosts. The host shards then turn those
+// Coflows are divided among coflow shards, and hosts among host shards. Whoever reads reports sorts their items
+// by shard (bundle.go). A coflow shard applies its own, and queues updates for hosts. The host shards then turn those
 // updates into leases. The two kinds of shard take turns, and no two shards of one kind write to the same memory. So each
 // turn can run on several threads without a lock, and has the same result on any number of threads.
 //

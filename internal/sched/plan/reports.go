@@ -318,13 +318,15 @@ func (p *Planner) sweepLostHosts(now coflow.Time) {
 	if !anyLost {
 		return
 	}
-	for _, c := range p.active {
-		for hc := range c.hosts.all {
-			if hc.session != hc.host.session {
-				c.dropHost(now, hc)
+	p.runShards(len(p.active)*rowsPerCoflow, func(shard int) {
+		for c := range p.coflowShards[shard].coflows.all {
+			for hc := range c.hosts.all {
+				if hc.session != hc.host.session {
+					c.dropHost(now, hc)
+				}
 			}
 		}
-	}
+	})
 }
 
 // dropHost forgets the coflow's state on one host. Its watermarks stay.

@@ -33,7 +33,7 @@ type Change struct {
 
 // A Turn is what has come for the planner since its last one.
 type Turn struct {
-	Changes []Change // in the log's order. They are taken before the reports.
+	Changes []Change // in the log's order. They are taken before the reports' items.
 	Reports []*Bundle
 	// BeforePlan says that Plan comes next. Each shard then scores its coflows at once, while they are in its cache.
 	BeforePlan bool
