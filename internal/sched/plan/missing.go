@@ -48,12 +48,14 @@ func (p *Planner) findMissing(now coflow.Time) {
 	if len(missing) > maxMissing {
 		missing = nil
 	}
-	p.hasNewMissing = p.hasNewMissing || slices.ContainsFunc(missing, func(id coflow.Host) bool { return !slices.Contains(p.missing, id) })
+	p.newMissing = slices.DeleteFunc(slices.Clone(missing), func(id coflow.Host) bool {
+		return slices.Contains(p.missing, id) && !slices.Contains(p.newMissing, id)
+	})
 	p.missing = missing
-	if !p.hasNewMissing || now < p.nextMissingLeases {
+	if len(p.newMissing) == 0 || now < p.nextMissingLeases {
 		return
 	}
-	p.hasNewMissing = false
+	p.newMissing = nil
 	p.nextMissingLeases = now + time.Duration(len(p.sortedHosts))*missingGapPerHost
 	for _, h := range p.sortedHosts {
 		if h.crowded {

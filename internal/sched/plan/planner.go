@@ -60,7 +60,7 @@ type Planner struct {
 	nextRates          coflow.Time
 	nextUplinks        coflow.Time
 	nextMissingLeases  coflow.Time
-	hasNewMissing      bool // of which no round of leases has told yet
+	newMissing         []coflow.Host // those of which no round of leases has told yet
 	nextMissing        coflow.Time
 	housekeepingRounds uint64
 	checkpoints        uint64 // how many times a shard has been saved
