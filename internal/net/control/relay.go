@@ -165,23 +165,12 @@ func (s *Server) ServeRelay(ctx context.Context, conn net.Conn) error {
 		}
 		return dst
 	}
-	reports := &batch{server: s, via: r}
-	return r.run(ctx, appendLeadership, func(frameType byte, body []byte) error {
-		if frameType == frameKeepAlive {
-			reports.deliver()
-			return nil
-		}
-		host, body, err := cutHost(body)
-		if err != nil {
-			return err
-		}
-		if err := s.takeRelayed(reports, frameType, host, body); err != nil {
-			s.refuse(conn.RemoteAddr(), err) // One agent's fault must not cost the others their relay.
-		}
-		return nil
-	})
+	decoders := s.startDecoders(r)
+	defer decoders.stop()
+	return r.run(ctx, appendLeadership, decoders.take)
 }
 
+// takeRelayed may be called for several hosts at once.
 func (s *Server) takeRelayed(reports *batch, frameType byte, host coflow.Host, body []byte) (err error) {
 	switch leading := s.own.Load().Leading; {
 	case frameType == frameGone:

@@ -176,34 +176,6 @@ func (s *Server) DirectoryChanged() {
 	clock.Wake(s.outdated)
 }
 
-// Send sends a lease to its host, or drops it if the host is not connected. The planner waits for Send, so Send only copies l.
-func (s *Server) Send(l *wire.Lease) { s.shardOf(l.Host).queueLease(l) }
-
-// moveToOutboxes encodes leases into their agents' outboxes, or their relays'. It appends to due the agents that were on none
-// of the writer's lists.
-func (s *Server) moveToOutboxes(leases []wire.Lease, due []*agentConn) []*agentConn {
-	s.leases.Add(uint64(len(leases)))
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	now := clock.Now()
-	relayed := false
-	for i := range leases {
-		l := &leases[i]
-		if via := s.routes.of(l.Host).via; via != nil {
-			relayed = true
-			if !via.offer(frameLease, l.Host, l.Append) {
-				s.leasesDropped.Add(1)
-			}
-		} else if a := s.offerLease(l.Host, l.Append, now); a != nil && !a.due.Swap(true) {
-			due = append(due, a)
-		}
-	}
-	if relayed {
-		s.routes.wakeAll()
-	}
-	return due
-}
-
 // offerLease puts a lease into the outbox of its host's preferred connection, and returns that, or nil if there is none.
 // The caller holds mu.
 func (s *Server) offerLease(host coflow.Host, appendLease func([]byte) []byte, now coflow.Time) *agentConn {

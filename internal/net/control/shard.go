@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,10 +15,9 @@ import (
 )
 
 const (
-	hostsPerShard   = 2048
-	maxShards       = 8
-	maxQueuedLeases = 16 << 10
-	readBudget      = 64 << 10 // for one agent in one round
+	hostsPerShard = 2048
+	maxShards     = 8
+	readBudget    = 64 << 10 // for one agent in one round
 
 	// Waking a reader costs more than reading a report, so a token bucket limits its rounds. The gap between rounds
 	// grows with the agents that are connected, and a small cluster's reports never wait.
@@ -75,7 +73,9 @@ type shard struct {
 	poller *poller            // nil until the first agent comes
 	agents map[int]*agentConn // by descriptor; nil again once the reader has stopped
 	due    []*agentConn
-	leases []wire.Lease // not yet in outboxes; the elements beyond its length keep their slices for reuse
+
+	leases    [leaseQueues]leaseQueue
+	hasLeases atomic.Bool // Some have been queued since the last Flush.
 
 	// Only the shard's reader uses the remaining fields.
 	reports batch
@@ -248,28 +248,11 @@ func (a *agentConn) wakeWriter() {
 	clock.Wake(a.shard.wake)
 }
 
-func (sh *shard) queueLease(l *wire.Lease) {
-	sh.mu.Lock()
-	waiting := len(sh.leases)
-	if waiting < maxQueuedLeases {
-		sh.leases = slices.Grow(sh.leases, 1)[:waiting+1]
-		sh.leases[waiting].Set(l)
-	}
-	sh.mu.Unlock()
-	switch waiting {
-	case 0:
-		clock.Wake(sh.wake)
-	case maxQueuedLeases:
-		sh.server.leasesDropped.Add(1)
-	}
-}
-
 // write sends leases and changes of state until the server stops. An agent whose socket is full is tried again later.
 func (sh *shard) write() {
 	var (
 		due, stuck []*agentConn
 		retry      <-chan time.Time
-		leases     []wire.Lease
 		out        []byte
 	)
 	for {
@@ -277,9 +260,8 @@ func (sh *shard) write() {
 		case <-sh.wake:
 			sh.mu.Lock()
 			due, sh.due = sh.due, due[:0]
-			leases, sh.leases = sh.leases, leases[:0]
 			sh.mu.Unlock()
-			due = sh.server.moveToOutboxes(leases, due)
+			due = sh.moveToOutboxes(due)
 		case <-retry:
 			due, stuck = stuck, due[:0]
 			retry = nil
