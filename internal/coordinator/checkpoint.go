@@ -27,11 +27,6 @@ const (
 // Until the hosts have been heard, each checkpoint is a full one, since the term may not last for a round of the shards.
 func (t *term) checkpoint() {
 	inFlight := make(chan struct{}, maxCheckpoints)
-	type taking struct {
-		progress []plan.Progress
-		caughtUp bool
-	}
-	taken := make(chan taking, 1)
 	buffers := sync.Pool{New: func() any { return new(plan.CheckpointBuffer) }}
 	var caughtUp bool
 	var fullSaves sync.WaitGroup
@@ -40,29 +35,22 @@ func (t *term) checkpoint() {
 			continue
 		}
 		full, buffer := !caughtUp, buffers.Get().(*plan.CheckpointBuffer)
-		t.inbox.post(func(p *plan.Planner, now coflow.Time) {
+		var progress []plan.Progress
+		t.withPlanner(func(p *plan.Planner, now coflow.Time) {
 			if !full {
-				taken <- taking{p.CheckpointIn(buffer), true}
+				progress = p.CheckpointIn(buffer)
 				return
 			}
-			progress, heardAll := p.FullCheckpoint()
-			taken <- taking{progress, heardAll || now >= t.began+failoverBacklog}
+			progress, caughtUp = p.FullCheckpoint()
+			caughtUp = caughtUp || now >= t.began+failoverBacklog
 		})
-		clock.Wake(t.wakePlanner)
-		var next taking
-		select {
-		case next = <-taken:
-		case <-t.ctx.Done():
-			return
-		}
-		caughtUp = next.caughtUp
-		pieces := cut(next.progress)
+		pieces, taken := cut(progress), clock.Now()
 		if full {
 			fullSaves.Add(len(pieces))
 		}
 		var saved atomic.Int32
 		for i, piece := range pieces {
-			at := due + plan.CheckpointPeriod*time.Duration(i)/time.Duration(len(pieces))
+			at := taken + plan.CheckpointPeriod*time.Duration(i)/time.Duration(len(pieces))
 			inFlight <- struct{}{}
 			t.workers.Go(func() {
 				if clock.Pause(t.ctx, at-clock.Now()) {

@@ -27,6 +27,8 @@ const (
 	planPeriodPerHost = 4 * time.Microsecond
 	maxPlanPause      = 50 * time.Millisecond
 	maxPlanPeriod     = 8 * time.Millisecond
+	// The largest clusters' turns are spread over many threads, and each wait for all of those costs about a millisecond.
+	spreadPeriodPerHost, maxSpreadPeriod = time.Microsecond, 16 * time.Millisecond
 
 	// manyChanges is the number of changed coflows whose waiters take longer to answer than starting a goroutine does.
 	manyChanges = 16
@@ -221,6 +223,9 @@ func (t *term) Applied() {
 // share that turn. With one each, a crowd of them would keep the planner from its plans.
 func (t *term) withPlanner(use plannerTask) {
 	before := t.turnsBegun.Load()
+	if t.deferReports.Load() { // The next plan's turn will do.
+		clock.Pause(t.ctx, t.planPeriod())
+	}
 	t.planning.Lock()
 	defer t.planning.Unlock()
 	if t.turnsBegun.Load() == before {
@@ -238,6 +243,7 @@ func (t *term) usePlanner(use plannerTask) {
 	use(t.planner, now)
 	t.proposeStarts()
 	t.proposeEndings()
+	t.agentServer.Flush()
 	t.load.busy += clock.Now() - now
 }
 
@@ -369,9 +375,10 @@ func (t *term) plan() {
 }
 
 // planPeriod grows with the cluster. A large cluster's leases wait far longer for the report gap anyway, and each plan
-// wakes the planner's goroutine and the writers.
+// wakes the planner's threads and the writers.
 func (t *term) planPeriod() time.Duration {
-	return min(max(time.Duration(len(t.Setup().Hosts))*planPeriodPerHost, plan.Period), maxPlanPeriod)
+	hosts := time.Duration(len(t.Setup().Hosts))
+	return max(plan.Period, min(hosts*planPeriodPerHost, maxPlanPeriod), min(hosts*spreadPeriodPerHost, maxSpreadPeriod))
 }
 
 func (t *term) leaseSender(now coflow.Time) func(*wire.Lease) {
@@ -386,7 +393,7 @@ func (t *term) leaseSender(now coflow.Time) func(*wire.Lease) {
 		l.KeepMarks = l.KeepMarks || t.savesAreLate()
 		t.renewals.noteLease(now, l)
 		if lag == 0 {
-			t.agentServer.Send(l)
+			t.agentServer.Queue(l)
 		} else if late := new(wire.Lease); late.Decode(l.Append(nil)) == nil {
 			time.AfterFunc(lag, func() { t.agentServer.Send(late) })
 		}
