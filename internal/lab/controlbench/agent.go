@@ -50,6 +50,7 @@ type schedule struct {
 	drains     coflow.Time // when its ingress port next has no flow left, which may be what completes the coflow
 	started    bool
 	open       [2]bool // by side
+	flows      uint32  // that are open
 }
 
 func (c *schedule) refresh() {
@@ -57,6 +58,7 @@ func (c *schedule) refresh() {
 	c.changes = coflow.Never
 	c.drains = coflow.Never
 	c.open = [2]bool{u.ports[0].open > 0, u.ports[1].open > 0}
+	c.flows = u.ports[0].open + u.ports[1].open
 	if len(u.script) > 0 {
 		c.changes = u.script[0].at
 	}
@@ -251,7 +253,7 @@ func (a *agent) send(now coflow.Time, jitter float64, to func(*wire.Report)) {
 	a.nextReport.Store(int64(beat))
 	var flows uint32
 	for _, c := range a.schedules {
-		flows += c.hostCoflow.ports[coflow.Egress].open + c.hostCoflow.ports[coflow.Ingress].open
+		flows += c.flows
 	}
 	r.Crowded = a.markBudget > 0 && flows > a.markBudget
 	for i := range a.schedules {
@@ -259,6 +261,9 @@ func (a *agent) send(now coflow.Time, jitter float64, to func(*wire.Report)) {
 		changed := c.changes <= now
 		if changed {
 			a.catchUp(now, c)
+		} else if !counts && !r.Full {
+			a.scheduleReport(c)
+			continue
 		}
 		grown := c.open[coflow.Ingress] || c.open[coflow.Egress] && a.pace.CountsSent(c.id) // Every open coflow makes some progress.
 		if u := c.hostCoflow; u.ports[coflow.Ingress].total > 0 && (changed || counts && c.open[coflow.Ingress]) {

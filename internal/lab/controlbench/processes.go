@@ -37,7 +37,7 @@ func startWorkers(ctx context.Context, o Options, layout config.Layout, share Sh
 	end := total * (share.Index + 1) / share.Parts
 	// The load gets a part of the machine, and leaves the rest to the coordinators. Each garbage collection would hold
 	// up all of a worker's agents and jobs for a tenth of a second, so a worker has as few as memory allows.
-	cores := min(max(runtime.NumCPU()*2/3/(end-first), 1), 12)
+	cores := min(max((runtime.NumCPU()*2/3-1)/(end-first), 0)+1, 12)
 	env := []string{"GOMAXPROCS=" + strconv.Itoa(cores), "GOGC=2000", fmt.Sprintf("GOMEMLIMIT=%d", memory/2/uint64(end-first))}
 	for i := first; i < end; i++ {
 		worker, err := startWorker(ctx, env, log)
