@@ -57,7 +57,7 @@ func (l *byShard[T]) of(shard int) []item[T] {
 }
 
 // set is a counting sort of one list of each report.
-func (l *byShard[T]) set(shards int, reports []*wire.Report, listOf func(*wire.Report) []T, keyOf func(*T) int) {
+func (l *byShard[T]) set(shards int, reports []*wire.Report, listOf func(*wire.Report) []T, coflowOf func(*T) coflow.ID) {
 	total := 0
 	for _, r := range reports {
 		total += len(listOf(r))
@@ -71,7 +71,7 @@ func (l *byShard[T]) set(shards int, reports []*wire.Report, listOf func(*wire.R
 	for _, r := range reports {
 		list := listOf(r)
 		for i := range list {
-			starts[keyOf(&list[i])&(shards-1)]++
+			starts[shardAmong(shards, coflowOf(&list[i]))]++
 		}
 	}
 	for shard := range shards {
@@ -80,7 +80,7 @@ func (l *byShard[T]) set(shards int, reports []*wire.Report, listOf func(*wire.R
 	for report, r := range slices.Backward(reports) { // Each shard is filled from its end.
 		list := listOf(r)
 		for i := len(list) - 1; i >= 0; i-- {
-			at := &starts[keyOf(&list[i])&(shards-1)]
+			at := &starts[shardAmong(shards, coflowOf(&list[i]))]
 			*at--
 			l.items[*at].report = report
 			l.items[*at].value = list[i]
@@ -114,10 +114,10 @@ func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
 		b.rows += Rows(r)
 	}
 	n := cmp.Or(b.shards, shards)
-	b.coflows.set(n, reports, func(r *wire.Report) []wire.HostCoflow { return r.Coflows }, func(c *wire.HostCoflow) int { return int(c.Coflow) })
-	b.acks.set(n, reports, func(r *wire.Report) []wire.Acked { return r.Acks }, func(a *wire.Acked) int { return int(a.Coflow) })
-	b.marks.set(n, reports, func(r *wire.Report) []wire.Watermark { return r.Marks }, func(m *wire.Watermark) int { return int(m.Coflow) })
-	b.tallies.set(n, reports, func(r *wire.Report) []wire.CoflowTally { return r.Tallies }, func(t *wire.CoflowTally) int { return int(t.Coflow) })
+	b.coflows.set(n, reports, func(r *wire.Report) []wire.HostCoflow { return r.Coflows }, func(c *wire.HostCoflow) coflow.ID { return c.Coflow })
+	b.acks.set(n, reports, func(r *wire.Report) []wire.Acked { return r.Acks }, func(a *wire.Acked) coflow.ID { return a.Coflow })
+	b.marks.set(n, reports, func(r *wire.Report) []wire.Watermark { return r.Marks }, func(m *wire.Watermark) coflow.ID { return m.Coflow })
+	b.tallies.set(n, reports, func(r *wire.Report) []wire.CoflowTally { return r.Tallies }, func(t *wire.CoflowTally) coflow.ID { return t.Coflow })
 	return b
 }
 

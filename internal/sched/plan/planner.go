@@ -93,12 +93,23 @@ func New(now coflow.Time, c Config) *Planner {
 // Shards is the number that a Backlog must sort reports for.
 func (p *Planner) Shards() int { return len(p.coflowShards) }
 
-// shardOf returns the element that belongs to a coflow or a host, of a list that has one for each shard.
-func shardOf[T any, K coflow.ID | coflow.Host](list []T, key K) *T {
-	return &list[int(key)&(len(list)-1)]
+// shardOf returns the element that belongs to a host, of a list that has one for each shard.
+func shardOf[T any](list []T, h coflow.Host) *T {
+	return &list[int(h)&(len(list)-1)]
 }
 
-func (p *Planner) coflowShardOf(id coflow.ID) *coflowShard { return *shardOf(p.coflowShards, id) }
+// shardAmong picks a coflow's shard. Quotas begin a multiple of the shards apart, so the ID alone gives the first coflows of
+// all homes to the same few. Only a cluster that needs further shards would wait for those.
+func shardAmong(count int, id coflow.ID) int {
+	if count > shards {
+		id += id / coflow.QuotaIDs
+	}
+	return int(id) & (count - 1)
+}
+
+func (p *Planner) coflowShardOf(id coflow.ID) *coflowShard {
+	return p.coflowShards[shardAmong(len(p.coflowShards), id)]
+}
 
 func (p *Planner) hostShardOf(h coflow.Host) *hostShard { return *shardOf(p.hostShards, h) }
 
