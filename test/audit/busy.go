@@ -10,10 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const occupied = "AUDIT_CORES_ARE_OCCUPIED"
+
 // occupyCores ties a process that spins to each of this one's cores. They die with the run. Stories that run side by side
 // share them.
 func occupyCores() {
-	const occupied = "AUDIT_CORES_ARE_OCCUPIED"
 	if os.Getenv(occupied) != "" {
 		return
 	}
@@ -25,6 +26,20 @@ func occupyCores() {
 		if cores.IsSet(core) {
 			left--
 			check(exec.Command("taskset", "-c", fmt.Sprint(core), "nice", "-n", setting("SPINNER_NICE", "0"), "sh", "-c", "while :; do :; done").Start())
+		}
+	}
+}
+
+var allocated []byte
+
+// watchAllocations reports each time that an allocation has taken longer than buffering. Go's collector holds up whoever allocates,
+// as a reader does and the probe does not, for as long as its own threads are short of a core.
+func watchAllocations(waited func(from, to int64)) {
+	for ; ; sleep(step) {
+		began := now()
+		allocated = make([]byte, 32<<10)
+		if ended := now(); ended-began > buffering {
+			waited(began, ended)
 		}
 	}
 }

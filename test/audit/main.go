@@ -183,6 +183,8 @@ func (c *cluster) gather() {
 				switch a := byTask[e.Task]; {
 				case e.Kind == evStall:
 					c.Stalls[name] = append(c.Stalls[name], e)
+				case e.Kind == evCollecting:
+					c.Collecting[name] = append(c.Collecting[name], e)
 				case a == nil:
 					c.Notes = append(c.Notes, finding{"exactly_once", fmt.Sprintf("at %.3f s: %s accepted a connection or a flow twice", s(e.From-c.Start), name)})
 				case e.Kind == evWrite:

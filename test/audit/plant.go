@@ -246,7 +246,7 @@ func plant(r *record, honest *verdict) (missed []string) {
 			continue
 		}
 		planted++
-		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Faults: r.Faults, Deaths: r.Deaths, Returns: r.Returns, Seals: r.Seals, Stalls: r.Stalls, Notes: r.Notes}
+		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Faults: r.Faults, Deaths: r.Deaths, Returns: r.Returns, Seals: r.Seals, Stalls: r.Stalls, Collecting: r.Collecting, Notes: r.Notes}
 		d.spoil(spoiled)
 		if !slices.ContainsFunc(judge(spoiled, d.promise).found[d.promise], func(text string) bool {
 			return !slices.Contains(honest.found[d.promise], text)
