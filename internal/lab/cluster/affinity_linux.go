@@ -14,16 +14,29 @@ import (
 // The zero affinity leaves placement to the kernel. So does any system call here that the kernel refuses.
 type affinity struct{ agents, others []int }
 
-func newAffinity(hosts int) affinity {
+func allowedCores() (cores []int) {
 	var allowed unix.CPUSet
-	if unix.SchedGetaffinity(os.Getpid(), &allowed) != nil || allowed.Count() < 8 {
-		return affinity{}
-	}
-	var cores []int
+	_ = unix.SchedGetaffinity(os.Getpid(), &allowed)
 	for core := 0; len(cores) < allowed.Count(); core++ {
 		if allowed.IsSet(core) {
 			cores = append(cores, core)
 		}
+	}
+	return cores
+}
+
+// Confine divides this process's cores into so many parts, and keeps another process to one of them. With fewer cores than
+// parts it does nothing.
+func Confine(pid, part, parts int) {
+	if cores := allowedCores(); len(cores) >= parts {
+		pinProcess(pid, cores[part*len(cores)/parts:(part+1)*len(cores)/parts])
+	}
+}
+
+func newAffinity(hosts int) affinity {
+	cores := allowedCores()
+	if len(cores) < 8 {
+		return affinity{}
 	}
 	split := min(len(cores)*25/32, (hosts+2)/3) // three busy agents leave a core time to spare
 	return affinity{cores[:split], cores[split:]}
@@ -51,12 +64,12 @@ func (s affinity) forAgents(n int) func() {
 
 func (s affinity) forOthers() { pinThread(0, s.others...) }
 
-func (s affinity) pinCaller() { pinProcess(s.others) }
+func (s affinity) pinCaller() { pinProcess(os.Getpid(), s.others) }
 
-func (s affinity) release() { pinProcess(slices.Concat(s.agents, s.others)) }
+func (s affinity) release() { pinProcess(os.Getpid(), slices.Concat(s.agents, s.others)) }
 
-func pinProcess(cores []int) {
-	threads, _ := os.ReadDir("/proc/self/task")
+func pinProcess(pid int, cores []int) {
+	threads, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
 	for _, thread := range threads {
 		if id, err := strconv.Atoi(thread.Name()); err == nil {
 			pinThread(id, cores...)

@@ -20,3 +20,6 @@ func (affinity) forAgents(int) func() { return func() {} }
 func (affinity) forOthers()           {}
 func (affinity) pinCaller()           {}
 func (affinity) release()             {}
+
+// Confine does nothing here.
+func Confine(pid, part, parts int) {}

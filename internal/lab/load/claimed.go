@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 )
@@ -47,6 +48,9 @@ type claimedSender struct {
 	stream Stream
 }
 
+// agentRetryGap is how often a job asks an agent that it cannot reach, or whose peer is down.
+const agentRetryGap = 50 * time.Millisecond
+
 // tellAgent repeats a claim or a release until it has been taken or refused for good.
 func (s claimedSender) tellAgent(op tunnel.Op) error {
 	local, remote := s.socket.LocalAddr().(*net.TCPAddr), s.socket.RemoteAddr().(*net.TCPAddr)
@@ -56,7 +60,7 @@ func (s claimedSender) tellAgent(op tunnel.Op) error {
 	}
 	for {
 		err := s.route.orders.give(s.ctx, s.route.Agent, order)
-		if err == nil || isFinalRefusal(err) || !sleep(s.ctx, shortageGap) {
+		if err == nil || isFinalRefusal(err) || !sleep(s.ctx, agentRetryGap) {
 			return err
 		}
 	}

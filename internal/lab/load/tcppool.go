@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
@@ -37,9 +36,6 @@ const (
 	markFlush = -2
 )
 
-// shortageGap is how often a task tries again what has failed for want of a file or of an agent.
-const shortageGap = 50 * time.Millisecond
-
 // NewTCPPool makes a pool that lasts until ctx ends.
 func NewTCPPool(ctx context.Context, dial func(dst coflow.Host) (*net.TCPConn, error)) *TCPPool {
 	return &TCPPool{life: ctx, dial: dial, idle: map[coflow.Host][]*pooledConn{}, meeting: map[coflow.FlowKey]chan net.Conn{}}
@@ -57,16 +53,25 @@ func (t *TCPPool) Warm(hosts []coflow.Host) error {
 	return nil
 }
 
-// Serve takes the other hosts' connections until the pool ends.
-func (t *TCPPool) Serve(listener net.Listener) {
+// Serve takes the other hosts' connections, and returns nil when the pool ends.
+func (t *TCPPool) Serve(listener net.Listener) error {
 	context.AfterFunc(t.life, func() { listener.Close() })
 	for {
-		if conn, err := listener.Accept(); err == nil {
-			t.take(sock.Direct(conn))
-		} else if !sleep(t.life, shortageGap) {
-			return
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		} else if err != nil {
+			return withAdvice(err)
 		}
+		t.take(sock.Direct(conn))
 	}
+}
+
+func withAdvice(err error) error {
+	if errors.Is(err, syscall.EMFILE) {
+		return fmt.Errorf("%w: each flow under way takes one at each end, so raise ulimit -n or use a lighter workload", err)
+	}
+	return err
 }
 
 func (t *TCPPool) take(conn net.Conn) {
@@ -152,10 +157,8 @@ func (t *TCPPool) borrow(dst coflow.Host) (*pooledConn, error) {
 	}
 	t.mu.Unlock()
 	socket, err := t.dial(dst)
-	if errors.Is(err, syscall.EMFILE) {
-		return nil, fmt.Errorf("%w: each flow under way takes one at each end, so raise ulimit -n or use a lighter workload", err)
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, withAdvice(err)
 	}
 	context.AfterFunc(t.life, func() { socket.Close() })
 	conn := &pooledConn{pool: t, socket: sock.Direct(socket).(*sock.DirectConn), dst: dst}

@@ -84,7 +84,22 @@ func (s *session) startExecutors(network *netns.Network, c *cluster.Cluster, reg
 	}
 	s.executors.Lost = s.stop
 	s.warmUp(0)
-	return s.adopt(s.executors.NewPlayer(w, registry))
+	err = s.adopt(s.executors.NewPlayer(w, registry))
+	if err == nil && s.BusyCores {
+		s.executors.divideCores(c)
+	}
+	return err
+}
+
+// divideCores gives each host cores of its own, as a real one has. The kernel would crowd many hosts' processes onto the
+// same cores, and leave others to the spinners.
+func (e *executorProcesses) divideCores(c *cluster.Cluster) {
+	for h, executor := range e.daemons {
+		cluster.Confine(executor.PID(), h, len(e.daemons))
+		if c != nil {
+			cluster.Confine(c.AgentPID(h), h, len(e.daemons))
+		}
+	}
 }
 
 func listenerOn(network *netns.Network, host int, address netip.AddrPort) (file *os.File, err error) {
@@ -153,11 +168,15 @@ func RunChild() {
 	if len(os.Args) < 2 || os.Args[1] != executorArgument {
 		return
 	}
-	if err := runExecutor(); err != nil {
+	exitOn(runExecutor())
+	os.Exit(0)
+}
+
+func exitOn(err error) {
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
-	os.Exit(0)
 }
 
 func runExecutor() (err error) {
@@ -202,7 +221,7 @@ func (config executorConfig) route(ctx context.Context) (load.Route, error) {
 	pool := load.NewTCPPool(ctx, func(dst coflow.Host) (*net.TCPConn, error) {
 		return dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, config.Servers[dst])
 	})
-	go pool.Serve(listener)
+	go func() { exitOn(pool.Serve(listener)) }() // A reader that cannot get its connection would pass for a stalled flow.
 	if config.Transport == load.InPlace {
 		return &load.ClaimedTCP{TCPPool: pool, Agent: cluster.LocalCaller(config.Socket)}, pool.Warm(config.Peers)
 	}
