@@ -35,10 +35,11 @@ type Options struct {
 	BusyCores  bool             // Another process spins on each core meanwhile.
 
 	// These are for an unmodified TCP program.
-	Connections []int  // other numbers of connections to measure
-	Idle        int    // how many silent connections to open in one more case
-	Listed      int    // how many hosts the cluster lists
-	Congestion  string // the congestion control in place, or empty for the machine's
+	Connections []int    // other numbers of connections to measure
+	Idle        int      // how many silent connections to open in one more case
+	Cases       []string // If there are any, only the cases with these names are measured.
+	Listed      int      // how many hosts the cluster lists
+	Congestion  string   // the congestion control in place, or empty for the machine's
 }
 
 func (o Options) measures(t load.Transport) bool {
@@ -62,6 +63,11 @@ func (o Options) Validate() error {
 		return errors.New("the duration and the number of rounds must be above 0")
 	case o.Peers < 0 || o.Peers > 0 && o.Open < o.Peers:
 		return fmt.Errorf("%d streams cannot reach %d peers: open at least one for each", o.Open, o.Peers)
+	}
+	for _, name := range o.Cases {
+		if all := o.traffics(); !slices.ContainsFunc(all, func(t Traffic) bool { return t.String() == name }) {
+			return fmt.Errorf("there is no case %q: these options give %q", name, all)
+		}
 	}
 	return nil
 }

@@ -78,6 +78,9 @@ func measureProgram(ctx context.Context, o Options, with rigger) (*Program, erro
 		return nil, err
 	}
 	for _, traffic := range o.traffics() {
+		if len(o.Cases) > 0 && !slices.Contains(o.Cases, traffic.String()) {
+			continue
+		}
 		c := Connections{Traffic: traffic}
 		if err := with(ctx, o, func(r rig) error { return c.measure(ctx, o, r) }); err != nil {
 			return nil, fmt.Errorf("with %v: %w", traffic, err)

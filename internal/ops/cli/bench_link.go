@@ -56,6 +56,7 @@ With --peers it also measures one agent's memory while it has --open streams to 
 	f.IntSliceVar(&o.Connections, "connections", []int{1, 2000}, "other numbers of a program's connections to measure; 0 for none")
 	f.IntVar(&o.Idle, "idle", 2000, "silent connections to keep open in one more case; 0 for none")
 	f.IntVar(&o.Listed, "listed-hosts", 2000, "hosts that the cluster lists while a program is measured")
+	f.StringArrayVar(&o.Cases, "case", nil, `measure only this row of a program's table, such as "8 bulk"; may be repeated`)
 	busyCoresFlag(cmd, &o.BusyCores)
 	priorityFlag(cmd, &o.Prioritize)
 	f.StringVar(&o.Congestion, "congestion", "cubic", "TCP congestion control of the connections in place; empty for this machine's")
