@@ -258,7 +258,7 @@ func (c *pooled) send(l *binding, out *stream.Writer) error {
 	}
 	for {
 		c.socket.conn.SetReadDeadline(time.Time{})
-		n, err := c.nextStretch(l)
+		n, err := c.nextStretch(l, out)
 		if n == 0 && err == nil {
 			break
 		}
@@ -290,9 +290,9 @@ func (c *pooled) send(l *binding, out *stream.Writer) error {
 }
 
 // nextStretch returns how many more of the program's bytes certainly belong to the binding. It returns 0 only at its end.
-func (c *pooled) nextStretch(l *binding) (uint64, error) {
+func (c *pooled) nextStretch(l *binding, out *stream.Writer) (uint64, error) {
 	if l.current.Err() == nil {
-		n, err := c.socket.awaitBytes()
+		n, err := c.socket.awaitBytes(out)
 		if err != nil {
 			return 0, err
 		}
@@ -409,12 +409,13 @@ func peek(fd uintptr) (int, error) {
 }
 
 // awaitBytes waits until a read would not block, and returns how many bytes it could have.
-func (s *socket) awaitBytes() (uint64, error) {
+func (s *socket) awaitBytes(out *stream.Writer) (uint64, error) {
 	raw, err := s.conn.SyscallConn()
 	if err != nil {
 		return 0, err
 	}
 	closed := raw.Read(func(fd uintptr) (done bool) {
+		out.Gather(fd, stream.MaxRelayBatch)
 		_, err = peek(fd)
 		return err != syscall.EAGAIN
 	})

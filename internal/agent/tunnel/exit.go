@@ -139,7 +139,7 @@ func (s *Service) dialTarget(ctx context.Context, port uint16, in *intake) *targ
 	d := &targetDial{done: make(chan struct{}), stop: stop}
 	dialer := &net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
 		d.latest.Store(&raw)
-		return resetOnClose(network, address, raw)
+		return prepareSocket(network, address, raw)
 	}}
 	go func() {
 		defer close(d.done)

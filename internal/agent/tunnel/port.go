@@ -66,7 +66,7 @@ func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error
 		p.dropped = flagFIN
 	}
 	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
-		return errors.Join(resetOnClose(network, address, raw), dropSegments(raw, p.dropped|flagSYN), saveSYNs(raw))
+		return errors.Join(prepareSocket(network, address, raw), dropSegments(raw, p.dropped|flagSYN), saveSYNs(raw))
 	}}
 	config.SetMultipathTCP(false) // Such a socket takes no filter.
 	listener, err := config.Listen(s.ctx, "tcp", net.JoinHostPort(s.loopback.String(), strconv.Itoa(int(number))))

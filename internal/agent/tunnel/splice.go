@@ -12,8 +12,14 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 )
+
+// prepareSocket is for the agent's end of a program's connection. The gate has paced the bytes that it sends.
+func prepareSocket(network, address string, raw syscall.RawConn) error {
+	return errors.Join(resetOnClose(network, address, raw), sock.Unpaced(network, address, raw))
+}
 
 // resetOnClose makes the kernel reset a socket, or those that it accepts, unless it is told otherwise first.
 // Left alone, it would close the sockets of a killed agent cleanly, and a cut stream would pass for a whole one.

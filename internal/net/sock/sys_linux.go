@@ -87,9 +87,9 @@ func HungUp(conn net.Conn) (hungUp bool) {
 	return hungUp
 }
 
-// unpaced picks CUBIC, or else Reno, which every user may have. It must run before the connection opens: BBR turns on
+// Unpaced picks CUBIC, or else Reno, which every user may have. It must run before the connection opens: BBR turns on
 // the socket's pacing as it starts, and a later choice leaves pacing on.
-func unpaced(_, _ string, socket syscall.RawConn) error {
+func Unpaced(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(fd uintptr) {
 		if unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
 			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")

@@ -68,7 +68,8 @@ func TuneLink(syscall.RawConn, time.Duration) error { return nil }
 // HungUp cannot tell here.
 func HungUp(net.Conn) bool { return false }
 
-func unpaced(string, string, syscall.RawConn) error { return nil }
+// Unpaced does nothing here.
+func Unpaced(string, string, syscall.RawConn) error { return nil }
 
 func (*Conn) cork(bool) {}
 

@@ -1,11 +1,13 @@
 package stream
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,6 +16,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A writer whose session has a budget may always hold minHeld. It then waits for an acknowledgement, which must come if
@@ -24,9 +28,23 @@ const (
 	PromptAck coflow.Bytes = 8 << 10
 )
 
+// A relay that read each segment of a long write as it came would pass each on as a frame, which costs the two agents many
+// wake-ups. So it lets a program write on for as long as each relayPause brings longWrite, which is nearly a segment of
+// the loopback interface. See journal/decisions/what-one-link-costs.md.
+const (
+	longWrite  = 60 << 10
+	relayPause = 200 * time.Microsecond
+
+	// MaxRelayBatch is the most that a relay reads at once.
+	MaxRelayBatch = wire.MaxPayload
+)
+
 // Bound charges what the session's writers hold to their tenants' part of a pool. It is for a session that writes for
 // programs whom it does not trust, and its readers at the far end must use Forwards. Call it before the first stream.
-func (s *Session) Bound(pool *budget.Pool) { s.pool = pool }
+func (s *Session) Bound(pool *budget.Pool) {
+	s.pool = pool
+	s.pauses = clock.NewCoalescer()
+}
 
 func (s *Session) claimFor(flow Flow) *budget.Claim {
 	if s.pool == nil {
@@ -65,12 +83,8 @@ func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readEr
 		if room <= 0 {
 			return true
 		}
-		wanted = int(min(uint64(room), most-total, bufchain.MaxPiece))
-		readErr = batch.Fill(wanted, func(p []byte) (int, error) { return readOnce(fd, p) })
-		left = 0
-		if batch.Len() == wanted {
-			left = sock.Unread(fd)
-		}
+		wanted = int(min(uint64(room), most-total, MaxRelayBatch))
+		left, readErr = readBatch(fd, &batch, w.Gather(fd, wanted), wanted)
 		return readErr != syscall.EAGAIN
 	}
 	for readErr == nil && writeErr == nil && total < most {
@@ -86,6 +100,29 @@ func (w *Writer) RelayUpTo(from syscall.Conn, most uint64) (total uint64, readEr
 		}
 	}
 	return total, readErr, writeErr
+}
+
+// Gather waits while a program is in the middle of a long write, at most until its socket holds the wanted bytes. It returns
+// how many that holds, or 0 if that is not known.
+func (w *Writer) Gather(fd uintptr, wanted int) (unread int) {
+	unread = sock.Unread(fd)
+	for had := 0; unread-had >= longWrite && unread < wanted; had, unread = unread, sock.Unread(fd) {
+		w.session.pauses.Nap(relayPause)
+	}
+	return unread
+}
+
+// readBatch reads from a socket that holds so many bytes, until the batch has the wanted ones. It returns how many are left.
+func readBatch(fd uintptr, batch *bufchain.Chain, unread, wanted int) (left int, err error) {
+	for left = cmp.Or(unread, wanted); left > 0 && batch.Len() < wanted; left = sock.Unread(fd) {
+		err = batch.Fill(min(left, wanted-batch.Len()), func(p []byte) (int, error) { return readOnce(fd, p) })
+		if err == syscall.EAGAIN && batch.Len() > 0 {
+			return 0, nil
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return left, nil
 }
 
 // A flow cannot mark a byte as urgent. Whether such a byte is part of the stream is its reader's choice, so both dropping it

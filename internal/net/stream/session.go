@@ -27,6 +27,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 const (
@@ -68,7 +69,8 @@ func Unix(path string) Dialer {
 type Session struct {
 	connect    func() (*sock.Conn, error)
 	timeout    time.Duration
-	pool       *budget.Pool // or nil; see Bound
+	pool       *budget.Pool     // or nil; see Bound
+	pauses     *clock.Coalescer // likewise
 	closed     chan struct{}
 	running    sync.WaitGroup
 	socketTurn sync.Mutex // lets one delayed writer at a time wait for room in the socket
@@ -121,6 +123,7 @@ func (s *Session) Close() {
 	s.mu.Lock()
 	if !s.isClosed() {
 		close(s.closed)
+		s.pauses.Close()
 	}
 	conn := s.conn
 	s.repeat(math.MaxInt)

@@ -54,7 +54,15 @@ func Nap(d time.Duration) {
 		return
 	}
 	defer a.Close()
+	a.sleep(d)
+}
+
+// sleep is for an alarm that has no Run. Calls must not overlap.
+func (a *Alarm) sleep(d time.Duration) {
 	a.Set(d)
-	var expiries [8]byte
-	_, _ = a.file.Read(expiries[:]) // A failure only cuts the nap short.
+	_ = a.raw.Read(func(fd uintptr) (done bool) { // A failure only cuts the sleep short.
+		var expiries uint64
+		_, _, errno := syscall.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&expiries)), unsafe.Sizeof(expiries))
+		return errno != syscall.EAGAIN
+	})
 }

@@ -37,3 +37,5 @@ func (a *Alarm) Close() { close(a.closed) }
 
 // Nap sleeps as precisely as an Alarm.
 func Nap(d time.Duration) { time.Sleep(d) }
+
+func (*Alarm) sleep(d time.Duration) { time.Sleep(d) }
