@@ -91,6 +91,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Overload must end](decisions/overload.md)
 - 2027-01-08 [A core for the agent](decisions/a-core-for-the-agent.md)
 - 2027-01-08 [Thousands of tunnels, and a small stream beside a crowd](decisions/thousands-of-tunnels.md)
+- 2027-01-08 [What one link costs, and what was tried against that](decisions/what-one-link-costs.md)
 
 ### Operations and security
 
