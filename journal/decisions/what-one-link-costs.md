@@ -39,6 +39,8 @@ So most frames had 64 KB, and the two agents made ten calls of `futex` for each.
 
 Now a relay *gathers*: it naps for 0.2 ms for as long as each nap brings another segment, and then reads up to 1 MB. All relays share one timer. A write of under 60 KB never waits, and a longer one loses about a nap at its end.
 
+In turn with the old code, 8 tunnels then carried 8.3, 9.6 and 10.6 Gbps, against 4.4, 4.5 and 5.5. With 2,000 tunnels neither finished in 40 s. Each real-time agent may have half of a machine, so the two left the program 0.3 of these 4 cores.
+
 ### Each change by itself
 
 Each figure is one run. On 32 cores the port was always full, and the same variant gave 7.55, 7.72 and 7.88 cores.
