@@ -37,3 +37,21 @@ A server that answered at once made it worse. Its host had not heard of the rele
 The last would matter on an idle network. There the bytes are through before the seal is committed, which is 0.8 to 1.1 ms after the last read. The leader's question then takes 0.5 ms, and the ending's commit 0.9.
 
 A connection whose signals do not pass is released as before, since the floor then needs both of its ends held.
+
+## Results
+
+These are emulated, at `f785806f` with each change switched off or on, in turn. They had six of 32 virtual cores (AMD EPYC), and Spark ran on the others. The first round overlapped its start. Cells are ms, for each of three rounds.
+
+| | before | the early release | and the empty way back | streams |
+| --- | --- | --- | --- | --- |
+| beside the giant: the ending's median | 6.86; 5.79; 5.17 | 5.95; 4.07; 4.29 | 3.66; 3.23; 3.77 | 2.45; 2.40; 2.04 |
+| its p99 | 15.5; 12.2; 12.2 | 12.6; 7.06; 7.79 | 7.96; 7.75; 7.68 | 5.74; 5.59; 4.22 |
+| the shuffles' mean CCT | 20.7; 17.1; 17.3 | 22.1; 14.9; 16.7 | 15.7; 15.3; 15.8 | 12.4; 12.2; 11.7 |
+| with no giant: the ending's median | 5.14; 2.68; 3.11 | 3.74; 2.35; 2.66 | 3.06; 2.19; 2.49 | |
+| `peak --hosts 10`, one round: its median and p99 | 5.86 and 31.4 | | 2.98 and 8.72 | |
+
+In that last round the small p99 slowdown went from 16.0 to 7.30. Of the 3.8 ms that are left beside the giant, 1.0 is the Done, 0.9 the report, 1.5 the commit and 0.3 the answer.
+
+```console
+shufflefair bench run w.jsonl --scale 250 --links 1 --headroom 0.03 --transports in-place --congestion cubic
+```

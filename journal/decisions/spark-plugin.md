@@ -51,6 +51,8 @@ for `maxWait`, so a server that hangs is still found out.
 - `PluginContext.hostname()` throws on an executor. We called it only to complain of a wait of over 2 seconds, so the first
   test that killed an agent for 3 killed the executor too, and got three stage retries.
 - Spark's retrying listener cannot be nested in another. `direct` hung for ever on its first block.
+- A stage that ended at once could repeat its registration before the first call had arrived, which hung one test on crowded cores.
+  `6d0ffb28` makes the ending wait, and a test now holds that first call back.
 - One test was wrong itself: Spark lists an executor before its plugins have started, so a short job could run wholly on
   the other one. An application now counts as ready when a barrier task has run on each.
 

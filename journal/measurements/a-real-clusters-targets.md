@@ -15,7 +15,7 @@ TPC-DS ran on a quiet machine, for three rounds. The rest ran once each, on thre
 | HDFS | ≤ 1.5 | 1.36 (0.48 s) | |
 | a small shuffle in pods beside a giant, over plain TCP's time: routed; VXLAN | ≤ 0.15 | **0.17; 0.16** | Its idle time alone is 0.16 and 0.14 of plain TCP's. [Earlier runs](../decisions/pods.md#measured) had a slower TCP, and 0.12 to 0.16. |
 | the part of Spark's shuffle bytes in pods that is scheduled, at `338c8a99` | ≥ 99% | 100% in four jobs | |
-| TPC-DS queries beside a sort: p95 over stock Spark's, at `3a298349` | ≤ 0.7 | **0.84** | Their idle p95 is already 0.76 of that. |
+| TPC-DS queries beside a sort: p95 over stock Spark's, at `3a298349` | ≤ 0.7 | **0.84** | Their idle p95 is already 0.76 of that, and [their fetches wait no longer than when idle](#what-part-is-ours). |
 | that p95 over their idle p95 | ≤ 1.2 | 1.11 | |
 | that sort over stock Spark's | ≤ 1.03 | **1.06** (1.11; 1.00; 1.01) | The capacity leaves 3% of headroom, and the queries go first. Stock Spark's own rounds differ by 8%. |
 | partial roll-outs, over no scheduler: the queries' p95 if only the sort has the plugin; only they, at `5d3582b3` | ≤ 1 | 0.78; 0.85 | |
@@ -47,6 +47,21 @@ The runs at `5d3582b3` had that option added, and the change of `534a5d3f`.
 
 The queries first ran back to back. Their p95 was then 0.79 of stock Spark's and 1.03 of their idle one, and the sort took 1.15 times as long.
 But that is not the same work: 103 queries fitted beside the scheduled sorts, and 75 beside the stock ones. The table has a query every 3 s on both sides, and later code.
+
+### What part is ours
+
+Spark's event logs give each query's wait for fetches. Cells are means for one executor, in ms, from one round each.
+
+| | stock: idle; beside the sort | with the plugin | the sort, over stock Spark's | the queries' p95, likewise |
+| --- | --- | --- | --- | --- |
+| two workers, 100 Mbps, three busy cores, at `d081ef2b` | 534; 1,338 | 531; 550 | 1.14 | 0.80 |
+| four workers, 300 Mbps, seven cores, **0.5% of headroom**, at `f785806f` | 107; 307 | 101; 90 | 0.95 | 1.15 |
+
+The scheduler removes all of the sort's effect on the fetches. But that is 0.2 s of a query of 1.5 s, so no order on the network can reach 0.7. What the sort still adds lies outside the fetches, probably in waiting for cores.
+The second row's p95 is the slowest of 11 queries. Its median was 0.87 of stock Spark's.
+
+In the first row the links carried 9.65 MB/s with the plugin, whether or not queries ran, so the sort lost just the time of their bytes. It met 25 of them, and stock Spark's sort only 19, since those fell behind.
+The headroom is ours. With less of it the sort met its target in the second row, but one round proves little where rounds differ by 8%, and the output of its twin with 3% was lost. The benchmark keeps 3%.
 
 ## HDFS
 

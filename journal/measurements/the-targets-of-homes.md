@@ -13,10 +13,10 @@ These are the targets that [homes](../decisions/homes.md) were built for. Figure
 | emulated, 100 hosts, until complete, three runs | 3 | **6.71; 6.02; 5.71** | Until delivered it is 4.66, 3.96 and 3.37. The ending takes 2 ms at the median and 16 to 20 at p99, on 32 cores that were up to 80% busy. |
 | simulated arrivals in the 2 s after the leader is killed, paused or cut off, until delivered, over the 3.32 with no fault | 1.5 | 0.92, 0.92 and 0.90 | |
 | simulated, no coordinator for 10 s, until delivered | 7 | 5.71 | |
-| a tiny Spark query over stock Spark, real, through tunnels and in place | 1.02 | **1.056 and 1.086** | It takes 152 ms against 144, and 165 against 152. It waits for no commit, and the rest was not profiled. |
+| a tiny Spark query over stock Spark, real, through tunnels and in place | 1.02 | **1.07; 1.06** and **1.07**; 1.01 | Through tunnels its two fetches wait 6 ms longer. In place they no longer do, and [about 4 ms](#a-tiny-spark-query) are spread over tasks and driver. |
 
 - The runs of 400 hosts are of `deaa051b` with the change of `b4f75747`. They were stopped at 32 s, or at 16.5 s after the loss of a leader, and so were not audited. That of 2,000 hosts is older, from `0a975b3f`.
-- The emulated runs and Spark's are of `843f91cd`, on 32 virtual cores (AMD EPYC) that ran nothing else. No promise broke in the former. Spark had one round of 40 queries each way.
+- The emulated runs are of `843f91cd`, on 32 virtual cores (AMD EPYC) that ran nothing else. No promise broke.
 - After the pause, the p99 until complete is 24.9. It was 46.2 with [the longer timeout](../decisions/a-punctual-leader.md).
 
 ```console
@@ -51,3 +51,25 @@ Only the narrow window would meet the target at 400 hosts, and it costs busy por
 
 We had also expected peers' news to stand in for the leader's. It did worse than none, probably because one port that finishes early promotes a whole large coflow.
 Prompt leases win back about half of what the pace costs. They would lift the bound on a large cluster's leases, and still miss the target.
+
+## The ending
+
+[In place it is now shorter](../decisions/a-shorter-ending.md): a median of 3.2 to 3.8 ms beside a giant, from 5.2 to 6.9. For streams we found nothing to remove.
+In a trace of the 100 hosts at `f785806f`, the leader had its verdict 0.05 ms after the last read, the commit at 1.56 and the job its answer at 1.87. Those are medians of the 1,125 coflows of up to 100 MB. At p90 they are 1.04, 4.61 and 5.23.
+One write of the log took 0.65 ms, and 4.74 at p99, on a disk that the three members share. The target is missed even until delivered, which follows the last read by 0.08 ms.
+
+**That run's p99 was 776 ms,** because over 1% of its registrations were committed that late. We do not know why, and the run was stopped before its report. Until delivered, the p99 was 1.74 ms.
+
+## A tiny Spark query
+
+Spark's event log showed that each of the query's two fetching stages waited for a claim or a move. Since `4cf9eeb0` an executor gives those orders while the stage's first task is still starting.
+These are real runs at `f785806f`, on six cores each. Three applications took turns in random order, for two rounds of 70 timed queries. The parts are trimmed means from the event logs, in ms.
+
+| | stock | in place, before | after | stock | tunnels, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| the query's median, in each round | 152; 156 | 168; 161 | 163; 157 | 159; 155 | 165; 167 | 170; 165 |
+| its execution | 131.5 | 141.3 | 135.9 | 131.2 | 143.0 | 143.7 |
+| of that, waiting for fetches | 2.9 | 9.0 | 3.1 | 2.7 | 11.4 | 9.1 |
+
+So the execution in place went from 1.07 to 1.03 of stock Spark's. No single part of the rest exceeds 1 ms. It is probably the plugin's own work, in JVMs that are still compiling.
+Tunnels gained nothing overall: a request and its answer still pass through two agents. Rounds differ by more than the target's 2%.
