@@ -85,7 +85,7 @@ func (c *Coordinator) redeemedByHome(ticket string, found registry.Coflow, err e
 // earlyService returns what the flows of a late ticket have moved, so that no answer about its coflow shows less.
 func (t *term) earlyService(id coflow.ID) (service coflow.Bytes, err error) {
 	if err = t.awaitCounts(); err == nil {
-		t.questions.run(t.withPlanner, func(p *plan.Planner, _ coflow.Time) { service = p.EarlyService(id) })
+		t.withPlanner(func(p *plan.Planner, _ coflow.Time) { service = p.EarlyService(id) })
 	}
 	return service, err
 }
@@ -94,7 +94,7 @@ func (t *term) earlyService(id coflow.ID) (service coflow.Bytes, err error) {
 // which of them came before it, since a request may be delayed for any time.
 func (t *term) checkStarts(known plan.Turnover) error {
 	missed := new(apiv1.MissedStarts)
-	t.questions.run(t.withPlanner, func(p *plan.Planner, now coflow.Time) {
+	t.withPlanner(func(p *plan.Planner, now coflow.Time) {
 		for _, s := range p.MissedStarts(now, known) {
 			missed.Starts = append(missed.Starts, &apiv1.MissedStart{Turnover: s.Turnover, Uptime: durationpb.New(s.Uptime)})
 		}

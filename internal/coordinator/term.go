@@ -80,7 +80,6 @@ type term struct {
 	changed      []registry.Coflow // since the last call of Applied; guarded by the registry's lock
 	reserve      registry.Reserve  // goes with each command that takes an ID
 	turnover     atomic.Pointer[turnover]
-	questions    sharedTurn // about provisional tickets
 	quotasGiven  atomic.Int64
 	redeeming    sync.Map // from the ID of each provisional ticket that is on its way into the log, to a channel; see isRedeeming
 	checks       leadershipChecks

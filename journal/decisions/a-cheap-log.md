@@ -41,7 +41,6 @@ The last row is within the noise. The replay cannot show the next changes. Their
 | Checkpoints are merged before the registry's lock is taken | About half of the time for which calls could not read |
 | A reader waits for a write's end outside the lock, which `sync.RWMutex` would hand to it while it sleeps | In one run of 20,000 agents on 32 contended cores, the applier was at work for 67% of the time and ran for 45% |
 | Hosts' names lie side by side, and snapshots pack progress as checkpoints do | Not timed |
-| Late tickets share a turn of the planner | Not timed. After a failover each took a turn of its own, ahead of the next plan |
 | One entry forgets at most 8,192 coflows | Not timed. A new leader spares a minute's, and then forgot them at once |
 | Another thread touches the heap's huge pages first | Not timed. A first touch stopped its thread for about 5 ms on these virtual machines |
 
