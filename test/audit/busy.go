@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,14 +31,15 @@ func occupyCores() {
 	}
 }
 
-var allocated []byte
+// allocated keeps the allocation on the heap.
+var allocated atomic.Pointer[[32 << 10]byte]
 
 // watchAllocations reports each time that an allocation has taken longer than buffering. Go's collector holds up whoever allocates,
 // as a reader does and the probe does not, for as long as its own threads are short of a core.
 func watchAllocations(waited func(from, to int64)) {
 	for ; ; sleep(step) {
 		began := now()
-		allocated = make([]byte, 32<<10)
+		allocated.Store(new([32 << 10]byte))
 		if ended := now(); ended-began > buffering {
 			waited(began, ended)
 		}
