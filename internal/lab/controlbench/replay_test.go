@@ -18,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
+	"github.com/shufflefair/shufflefair/internal/sys/hugepages"
 )
 
 const (
@@ -27,18 +28,20 @@ const (
 
 // BenchmarkPlanner plays the load of `bench control` to a planner alone, on a simulated clock. It runs the planner's shards
 // one after the other and times each, so a small machine can tell what a large one would wait for. Give -v for each
-// second's figures, and -tagfocus=stage=. to pprof to leave out the load.
+// second's figures, and -tagfocus=stage=. to pprof to leave out the load. It takes 10 GB.
 func BenchmarkPlanner(b *testing.B) {
+	const heap = 10 << 30
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // Most of the heap is the load's, so collections run between the seconds.
+	region := hugepages.Prefer(heap)
 	for _, hosts := range []int{2000, 20_000} {
 		b.Run(fmt.Sprint(hosts, "hosts"), func(b *testing.B) {
 			var busiest cost
 			for b.Loop() {
 				r := newReplay(b, hosts)
 				for second := range replayLength / time.Second {
-					runtime.GC() // Most of the heap is the load's, so no collection runs during the measurement.
-					percent := debug.SetGCPercent(-1)
+					runtime.GC()
+					region.Populate(heap, heap) // as a leader does
 					spent := r.play(time.Second)
-					debug.SetGCPercent(percent)
 					if testing.Verbose() {
 						b.Logf("second %d: %v", second, spent)
 					}

@@ -23,7 +23,7 @@ const (
 // Work is estimated in rows, to choose a number of threads. A row is the cost of applying one line of a report.
 const (
 	rowsPerThread = 768 // This much work takes several times as long as waking a thread.
-	rowsPerReport = 2   // to note who has sent one
+	rowsPerReport = 3   // to note who has sent one
 	rowsPerLease  = 12  // to build one lease
 	rowsPerSave   = 16  // to save one coflow
 	rowsPerCoflow = 4   // to score one coflow, or to update its hosts
