@@ -3,9 +3,13 @@
 package main
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
+	"strconv"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -44,4 +48,24 @@ func watchAllocations(waited func(from, to int64)) {
 			waited(began, ended)
 		}
 	}
+}
+
+// wellLeaderByProxy has a fresh process ask. On busy cores the driver's own goroutines can take longer than a member is given.
+func (c *cluster) wellLeaderByProxy() int {
+	args := []string{"well", c.dir, c.tokens["small"]}
+	for _, n := range c.coords {
+		args = append(args, n.ip)
+	}
+	return must(strconv.Atoi(string(must(exec.Command(must(os.Executable()), args...).Output()))))
+}
+
+func wellMain(dir, token string, members []string) {
+	pool := x509.NewCertPool()
+	pool.AppendCertsFromPEM(must(os.ReadFile(dir + "/ca.pem")))
+	c := &cluster{tokens: map[string]string{"small": token}}
+	c.https = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: pool}}}
+	for _, ip := range members {
+		c.coords = append(c.coords, &node{ip: ip})
+	}
+	fmt.Print(c.wellLeader())
 }

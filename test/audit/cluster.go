@@ -347,24 +347,36 @@ func (c *cluster) post(n *node, tenant, method, body string, patience time.Durat
 // well waits until there is one leader and no member has a problem, and returns the leader, or nil.
 func (c *cluster) well(patience int64) *node {
 	for until := now() + patience; now() < until; sleep(100 * ms) {
-		var leaders []*node
-		healthy := 0
-		for _, n := range c.coords {
-			var a struct {
-				Member struct{ Role, Problem string }
-			}
-			if c.post(n, "small", "AdminService/GetMember", "{}", time.Second, &a) == 200 && a.Member.Problem == "" {
-				healthy++
-				if a.Member.Role == "leader" {
-					leaders = append(leaders, n)
-				}
-			}
+		ask := c.wellLeader
+		if c.Plan.BusyCores {
+			ask = c.wellLeaderByProxy
 		}
-		if healthy == len(c.coords) && len(leaders) == 1 {
-			return leaders[0]
+		if leader := ask(); leader >= 0 {
+			return c.coords[leader]
 		}
 	}
 	return nil
+}
+
+// wellLeader asks each member once. It returns the leader's index if there is one and no member has a problem, or else -1.
+func (c *cluster) wellLeader() int {
+	var leaders []int
+	healthy := 0
+	for i, n := range c.coords {
+		var a struct {
+			Member struct{ Role, Problem string }
+		}
+		if c.post(n, "small", "AdminService/GetMember", "{}", time.Second, &a) == 200 && a.Member.Problem == "" {
+			healthy++
+			if a.Member.Role == "leader" {
+				leaders = append(leaders, i)
+			}
+		}
+	}
+	if healthy == len(c.coords) && len(leaders) == 1 {
+		return leaders[0]
+	}
+	return -1
 }
 
 // A worker is an application's process, from the outside.

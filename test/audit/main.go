@@ -57,6 +57,10 @@ func main() {
 		workerMain(args[1], args[2], args[3], args[4], args[5] == "true")
 		return
 	}
+	if args[0] == "well" {
+		wellMain(args[1], args[2], args[3:])
+		return
+	}
 	if path := os.Getenv("AUDIT_JUDGE"); path != "" {
 		r := loadRecord(path)
 		if name := os.Getenv("AUDIT_TRACE"); name != "" {
