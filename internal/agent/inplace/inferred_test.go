@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,6 +90,58 @@ func TestAnUnclaimedBurstPassesAGiantAndIsShown(t *testing.T) {
 		return slices.ContainsFunc(overview.Largest, func(c *apiv1.ActiveCoflow) bool { return c.Inferred && c.Id == uint64(running.ID) })
 	})
 	b.finish(long)
+}
+
+// A remote shuffle service, such as Celeborn, has a few servers, to which the writers of all jobs push. Here the giant has eight
+// times the small job's connections, so sharing by connection would let it move eight times as much.
+func TestManyWritersPushToAFewServers(t *testing.T) {
+	testenv.Long(t)
+	const servers, writers, part = 2, 4, 300 * coflow.KB
+	const size = servers * writers * part
+	b := newTestbed(t, scaled(intercepting(servers+writers), steepQueues))
+	var giant []*stream
+	var small []pair
+	for writer := servers; writer < servers+writers; writer++ {
+		for server := range servers {
+			small = append(small, b.connect(writer, server))
+			for range 8 {
+				p := b.connectAsStranger(writer, server)
+				giant = append(giant, flood(p.client, p.server))
+			}
+		}
+	}
+	moved := func() (sum coflow.Bytes) {
+		for _, s := range giant {
+			sum += coflow.Bytes(s.received.Load())
+		}
+		return sum
+	}
+	b.eventually("the giant has sunk", func() bool { return moved() > 20*coflow.MB })
+	b.expectLoadsUnder(promised)
+
+	before := moved()
+	for _, p := range small {
+		go io.CopyN(p.client, noise(), int64(part))
+	}
+	var readers sync.WaitGroup
+	for _, p := range small {
+		readers.Go(func() {
+			var count atomic.Int64
+			if err := verify(io.LimitReader(p.server, int64(part)), &count); err != io.EOF || count.Load() != int64(part) {
+				t.Errorf("%d of %d bytes arrived: %v", count.Load(), part, err)
+			}
+		})
+	}
+	readers.Wait()
+	meanwhile := moved() - before
+	t.Logf("the giant moved %v while the small job pushed %v", meanwhile.Rounded(), size.Rounded())
+	if meanwhile > 4*size {
+		t.Error("the small job has not passed the giant")
+	}
+	if cf := b.awaitInferred(client.Unverified, size*9/10); coflow.Bytes(cf.Service) > size {
+		t.Errorf("its pushes are shown as %+v", cf)
+	}
+	b.finish(giant...)
 }
 
 // A rank needs neither a leader nor an agent's memory, and no byte is lost with them.
