@@ -5,11 +5,11 @@
 Status: current
 
 All figures are emulated, by `bench link --case ...` with ports of 25 Gbps. "32 cores" is a quiet virtual machine (AMD EPYC, Linux 6.18), and "4 cores" are part of a crowded one (Linux 7.3). Both default to BBR.
-The variants were switches in one throwaway build. [The targets' page](../measurements/targets-of-the-kernel-path.md) has the repeated runs of what was kept.
+The variants were switches in one throwaway build. [The targets' page](../measurements/targets-of-the-kernel-path.md#one-link) has the repeated runs of what was kept.
 
 ## The problem
 
-Most targets for one link were missed, and several had no known cause. **Only tunnels changed. The other attempts gained nothing, but found the causes.**
+Most targets for one link were missed, and several had no known cause. **Only tunnels changed. The other attempts gained nothing, but found most of the causes.**
 
 ## Tunnels
 
@@ -37,7 +37,7 @@ Only [`splice`](thousands-of-tunnels.md#why-not-splice) goes lower, and it would
 On 4 cores, 8 tunnels carried only 4 to 5 Gbps, but 14 with `--priority=false`. A trace of system calls showed why. A real-time agent takes the core from the writing program as soon as one segment has come.
 So most frames had 64 KB, and the two agents made ten calls of `futex` for each. Without the priority, the mean write had 1.1 MB.
 
-Now a relay *gathers*: it naps for 0.2 ms for as long as each nap brings another segment, and then reads up to 1 MB. All relays share one timer. A write of under 60 KB never waits, and a longer one loses about a nap at its end.
+Now a relay *gathers*: it naps for 0.2 ms for as long as each nap brings another segment, and then reads up to 1 MB. All relays share one timer. A write of under 60 KB never waits, and a longer one loses about a nap at its end. That is its price: one fetching tunnel on 32 cores fell from about 6.0 Gbps to 5.3, while its cores fell from 2.9 to 1.7.
 
 In turn with the old code, 8 tunnels then carried 8.3, 9.6 and 10.6 Gbps, against 4.4, 4.5 and 5.5. With 2,000 tunnels neither finished in 40 s. Each real-time agent may have half of a machine, so the two left the program 0.3 of these 4 cores.
 
@@ -96,7 +96,7 @@ Alone, on 32 cores, it takes 7.5 ms: 0.6 to register, 5.5 until the last byte, a
 On 4 cores the first byte came 1.3 ms after the registration. It waits for two tickets' signatures, the flow's opening and its first credit. Sending before that credit would break `port_capacity`.
 
 Beside 1,000 streams, with a port of 8 Gbps on 4 cores, the first byte came after 3.5 ms and not 1.7, and the first megabyte took 2.5 ms more and not 0.5. The other nine took 10.7 ms and not 8.1.
-A link is one ordered stream, so each round trip of the start waits behind bulk frames that have been granted already.
+A link is one ordered stream, so each round trip of the start probably waits behind bulk frames that have been granted already.
 
 | 32 cores, median ms, one run each | alone | beside 1,000 |
 | --- | --- | --- |

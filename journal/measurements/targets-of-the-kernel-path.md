@@ -8,24 +8,40 @@ All figures are emulated, on 32 virtual cores (AMD EPYC), by `go run ./tools/mea
 
 ## The targets
 
-Only the last two rows date from after [signals were charged their own length](../decisions/signals-charged-as-data.md). Rows marked † are from [the design's first runs](../decisions/in-band.md#measured), some on fewer cores.
+Only the last two rows date from after [signals were charged their own length](../decisions/signals-charged-as-data.md).
 
 | | target | figure | commit | verdict, and the cause of a miss |
 | --- | --- | --- | --- | --- |
-| 8 bulk connections, Gbps | ≥ 24 | 25.0; 25.0; 25.0 | `569e2d2a` | Met. |
-| 2,000 fetching | ≥ 24 | 24.2; 24.3; 24.2 | `569e2d2a` | Met. |
-| 2,000 bulk; 8 beside 2,000 idle | ≥ 24 | 22.8 to 24.3; 23.8 to 24.6 | † | **Missed in some runs,** on a machine that was short of cores. |
-| both agents' cores, 8 connections | ≤ 1.2 | 1.05; 0.89; 1.04 | `569e2d2a` | Met. |
-| the same with 2,000 | ≤ 1.2 | 1.72; 1.65; 1.77 | `569e2d2a` | **Missed.** Signals cost about 0.3 cores more than the prototype's header field. The rest was not traced. |
-| another tenant's 10 MB beside 2,000, median ms | ≤ 6 | 5.29; 5.48; 6.48 | `569e2d2a` | **Missed once.** Plain TCP was slower in that run too. |
-| one fetching connection, over plain TCP | ≥ 0.85 | 0.64; 0.69; 0.73 | `569e2d2a` | **Missed.** Plain TCP has no cap, and reaches 28 to 32 Gbps. Of the port's 25 the figure is 0.80 to 0.87. |
-| a lone fetch of 50 KB, over plain TCP | ≤ 1.5 | 2.19; 1.98; 0.81 | `569e2d2a` | **Missed twice.** It takes 0.14 to 0.16 ms, and plain TCP 0.07 to 0.18. Not traced. |
-| 100 Gbps with 8 connections, Gbps | ≥ 0.95 of plain TCP's best | 52 to 57, against 63 to 91 | † | **Missed.** TCP waited for its window. Another machine gave 99.1. |
-| the same with 200 | the same | 92 to 98 | † | Met against that 91. |
-| busy cores: one link, Gbps | ≥ 24 | 20.6 to 24.5 in one run; two were stopped | † | **Missed.** Not traced. |
 | busy cores: `crowded`'s mean CCT over plain TCP's | ≤ 0.7 | 3.64; 3.17; 3.80 | `0a975b3f` | **Missed.** The one process that plays all jobs [gets 3 cores and needs 5](../decisions/what-a-claim-costs.md#where-that-leaves-it). |
 | `peak` on 50 hosts: small p99 | ≤ 3.5 | 17.9; 16.6; 27.7 | `558c7803` | **Missed.** It was 81, and streams have 8. A small coflow's ending alone takes 6 ms, and TCP takes a held segment for congestion. Their shares were not measured. |
 | its makespan over plain TCP's | ≤ 1.02 | 1.11; 1.10; 1.11 | `558c7803` | **Missed.** It was 1.21, and streams have 1.07. Headroom explains 0.03. The rest was not traced. |
+
+## One link
+
+`5a06c6cd` (old) and `6a4e5b4f` (new) took turns on a quiet machine with Linux 6.18, by `bench link --duration 1500ms`. **The machine's time ran out during the third new run,** so that code has two.
+The old code ran only the rows that have figures, with 25 rounds against the new code's 100. Rows marked * had 10 rounds, by `--case` with `--capacity 100Gbps` or `--busy-cores` as needed.
+Only tunnels were changed for these targets. [The attempts and their profiles](../decisions/what-one-link-costs.md) give the causes.
+
+| | target | old | new | verdict, and the cause of a miss |
+| --- | --- | --- | --- | --- |
+| 8 bulk connections in place, Gbps | ≥ 24 | 25.0; 25.0; 25.0 | 25.0; 25.0 | Met. |
+| 2,000 fetching | ≥ 24 | 24.5; 24.5; 24.2 | 24.3; 24.4 | Met. |
+| 2,000 bulk | ≥ 24 | | 24.3; 24.4 | Met. |
+| 8 beside 2,000 idle * | ≥ 24 | | 24.7; 24.7 | Met. |
+| both agents' cores, 8 connections | ≤ 1.2 | 0.81; 1.02; 1.03 | 1.05; 1.07 | Met. |
+| the same with 2,000 fetching | ≤ 1.2 | 1.51; 1.64; 1.70 | 1.75; 1.60 | **Missed.** Three tenths are the call after a grant, in which TCP itself sends. |
+| another tenant's 10 MB beside those, median ms | ≤ 6 | 5.79; 5.65; 7.73 | 6.40; 5.35 | **Missed in two runs of five.** Beside 8 it takes 3.4 to 4.0. The difference was not traced. |
+| one fetching connection, over plain TCP | ≥ 0.85 | 0.65; 0.58; 0.61 | 0.66; 0.66 | **Missed.** Plain TCP has no cap and reaches 31 to 34 Gbps, so a full port would be 0.74 to 0.80. The rest is holds, and the gaps between fetches. |
+| a lone fetch of 50 KB, over plain TCP | ≤ 1.5 | 2.43; 3.08; 2.46 | 1.41; 1.17 | **Met only in these two runs,** and no change aimed at it. Its signals double its packets. A run of 200 rounds an hour before gave 1.6. |
+| 100 Gbps with 8; with 200 * | ≥ 0.95 of plain TCP's best | | 100.0, 99.9; 99.9, 99.9 | Met as far as the cap allows: the port is full. Plain TCP has over 200 with no cap. |
+| busy cores: 8 bulk; 2,000 fetching * | ≥ 24 | | 24.8, 24.2; 24.3, 24.3 | **Met narrowly.** Single runs an hour before gave 23.9 and 24.0, and **21.4 with 8 fetching.** The 10 MB beside 2,000 take 14 to 16 ms. |
+| 8 bulk tunnels, both agents' cores | ≤ 4 | 9.14; 9.46; 9.20 | 8.35; 8.30 | **Missed.** Four copies and TCP take 4.5, Go's scheduler 1.6, and the program's BBR 1.5. |
+| 2,000 fetching tunnels, Gbps | ≥ 20 | 21.5; 16.0; 16.0 | 15.2; 17.7 | **Missed in most runs.** In bulk the new code had 16.0 and 20.0. The spread was not traced. |
+| one fetching tunnel: Gbps on cores | | 6.3 on 2.9; 5.8 on 2.9; 5.9 on 2.9 | 5.1 on 1.7; 5.5 on 1.7 | Gathering costs it a tenth of its speed, and saves two fifths of the cores. |
+| a lone stream of 10 MB, median ms | ≤ 5.5 | 6.80; 7.40; 7.11 | 6.49; 7.13 | **Missed.** Registering, direct TCP and the commit take 5.5. The opening and the first credit add over 1. |
+| the same beside 1,000 streams | ≤ 8 | 11.2; 12.4; 12.0 | 12.1; 12.4 | **Missed.** Its first megabyte is slow, probably because its round trips wait behind the link's bulk frames. |
+
+No port in place carried more than 103.3% in 100 ms in the cases whose peak was printed.
 
 ## Before and after the mend of signals
 
