@@ -54,7 +54,8 @@ dscp, [in_place] and [[coordinators]]. A key that you have edited on this host k
 	j := &joiner{cmd: cmd}
 	flags := cmd.Flags()
 	flags.StringVar(&j.dir, "dir", config.DefaultDir, "the `directory` for this host's credentials and configuration")
-	flags.StringVar(&j.wanted.Name, "name", hostname, "this host's `name`")
+	flags.StringVar(&j.wanted.Name, "name", hostname, "this host's `name`; by default, the machine's")
+	flags.Lookup("name").DefValue = "" // The reference is generated from the help, and must be the same on every machine.
 	flags.StringVar(&j.wanted.Address, "address", "", "where other agents reach this host, as `HOST[:PORT]`")
 	flags.Var(&j.wanted.Capacity, "capacity", "the payload that this host can send, and receive, such as 25Gbps; by default, what the link with that address can carry")
 	fromEnvironment(flags, "capacity")
