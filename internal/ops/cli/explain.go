@@ -20,7 +20,7 @@ func newExplainCommand() *cobra.Command {
 		Use:     "explain COFLOW",
 		GroupID: groupJobs,
 		Short:   "Say why a coflow goes no faster",
-		Long: `Explain watches a coflow, given by ID or name, for up to a second. It says what limits it: the network, an uplink, a path between hosts,
+		Long: `Explain watches a coflow, given by ID or name, for 0.5 to 2.5 s. It says what limits it: the network, an uplink, a path between hosts,
 its own sender, receiver or job, its tenant's allowance, or a host at the floor. It also gives the coflow's queue and why it is there,
 whether it is flagged as wide, its bottleneck port, and who is ahead of it there.
 
