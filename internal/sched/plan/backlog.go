@@ -6,7 +6,8 @@ import "slices"
 const (
 	maxBacklog     = 2 << 20
 	backlogPerHost = 512      // replaces maxBacklog in a large cluster. It is about two seconds of a burst.
-	rowsPerTurn    = 32 << 10 // This much takes the least number of shards a few milliseconds.
+	rowsPerTurn    = 32 << 10 // This much takes the planner's threads a few milliseconds.
+	turnPerHost    = 16       // replaces rowsPerTurn in a large cluster, whose turns each cost milliseconds of waiting for threads
 	keptRows       = 4096     // A bundle that has grown beyond this is not used again.
 )
 
@@ -55,7 +56,7 @@ func (b *Backlog) Next() (reports []*Bundle, more bool) {
 		}
 	}
 	b.inUse = emptied(b.inUse)
-	for before := b.rows; len(b.inUse) < len(b.queue) && before-b.rows < rowsPerTurn*max(b.Shards/shards, 1); {
+	for before := b.rows; len(b.inUse) < len(b.queue) && before-b.rows < max(rowsPerTurn, b.Hosts*turnPerHost); {
 		bundle := b.queue[len(b.inUse)]
 		b.inUse = append(b.inUse, bundle)
 		b.rows -= bundle.rows
@@ -65,7 +66,7 @@ func (b *Backlog) Next() (reports []*Bundle, more bool) {
 }
 
 // FarBehind reports whether so many reports wait that hosts should shed some of their counts.
-func (b *Backlog) FarBehind() bool { return b.rows >= maxBacklog/2 }
+func (b *Backlog) FarBehind() bool { return b.rows >= max(maxBacklog/2, b.Hosts*backlogPerHost/4) }
 
 // Full reports whether further reports should be left where they are.
 func (b *Backlog) Full() bool {
