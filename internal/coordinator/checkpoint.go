@@ -42,7 +42,7 @@ func (t *term) checkpoint() {
 				return
 			}
 			progress, caughtUp = p.FullCheckpoint()
-			caughtUp = caughtUp || now >= t.began+failoverBacklog
+			caughtUp = caughtUp || !awaitsHosts(now-t.began, p.HostsKeepComing(now))
 		})
 		pieces, taken := cut(progress), clock.Now()
 		if full {

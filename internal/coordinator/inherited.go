@@ -13,8 +13,14 @@ import (
 // that. So a new leader shows the count of a coflow that it has inherited only once it has heard the hosts, and saved
 // what they say.
 
-// countsPatience bounds a call's wait for that. It is reached only if the log stalls in the term's first second.
+// countsPatience bounds a call's wait for that. It is reached only if the log stalls in the term's first seconds.
 const countsPatience = 5 * time.Second
+
+// awaitsHosts reports whether a term of some age still waits for the hosts that it has not heard. The first reports of a
+// very large cluster can take longer than failoverBacklog.
+func awaitsHosts(age time.Duration, keepComing bool) bool {
+	return age < failoverBacklog || keepComing && age < countsPatience-failoverBacklog
+}
 
 var errCountsUnsaved = errors.New("the new leader has yet to save the coflows' counts")
 

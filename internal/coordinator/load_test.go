@@ -4,6 +4,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 func TestTheBackoffFollowsTheBacklog(t *testing.T) {
@@ -47,6 +51,27 @@ func TestSpreadDoesEveryPartOnce(t *testing.T) {
 		spread(threads, 8, func(part int) { done.Add(1 << (4 * part)) })
 		if done.Load() != 0x11111111 {
 			t.Errorf("%d threads did %08x", threads, done.Load())
+		}
+	}
+}
+
+func TestANewLeaderWaitsForFirstReportsWhileTheyKeepComingButNotForEver(t *testing.T) {
+	const gap = 100 * time.Millisecond
+	for living, want := range map[coflow.Host]time.Duration{2: failoverBacklog, 21: 20*gap + wire.Heartbeat, 99: countsPatience - failoverBacklog} {
+		p := plan.New(0, plan.Config{})
+		cluster := plan.Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
+		for h := range living + 1 {
+			cluster.Hosts[h] = coflow.Mbps
+		}
+		p.Configure(0, cluster)
+		var now coflow.Time
+		for ; awaitsHosts(now, p.HostsKeepComing(now)); now += gap {
+			if h := coflow.Host(now / gap); h < living {
+				p.Hear(now, &wire.Report{Host: h, Seq: 1, Full: true})
+			}
+		}
+		if now != want {
+			t.Errorf("for %d hosts it waited %v, want %v", living, now, want)
 		}
 	}
 }

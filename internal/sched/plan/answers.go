@@ -320,11 +320,15 @@ func isDoubtful(h verdict.Host) bool { return h.Stage != verdict.Answered || h.O
 // exit, and only the last leader knew which exits had flows open. But a clean entrance has answered for its exits, and then
 // the wait is only for as long as hosts keep finding this leader, one of which the seal may have left out.
 func (p *Planner) isCatchingUp(now coflow.Time, isClean bool) bool {
-	hasNewSession := func(s *hostShard) bool { return now < s.sessionAt+wire.Heartbeat }
-	if isClean && !slices.ContainsFunc(p.hostShards, hasNewSession) {
+	if isClean && !p.HostsKeepComing(now) {
 		return false
 	}
 	return now < p.startedAt+ackGracePeriod && slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
+}
+
+// HostsKeepComing reports whether some host's first report has been taken within a heartbeat.
+func (p *Planner) HostsKeepComing(now coflow.Time) bool {
+	return slices.ContainsFunc(p.hostShards, func(s *hostShard) bool { return now < s.sessionAt+wire.Heartbeat })
 }
 
 // missingEvidence says what an abandoned coflow was waiting for, as the end of a sentence.
