@@ -7,6 +7,8 @@ Status: current
 At 20,000 hosts, [applying the log](what-a-large-leader-spends.md#where-the-time-goes) took 646 ms of each second, and would have needed about 1,200 in `peak`'s burst. Every member pays for that.
 The aim was half a second in the burst, and 4 GB for the largest member after 15 minutes.
 
+**In a replay, applying now takes about 40% less time, and the registry under half the memory. The running leader gains much less, and its burst is still seconds behind.** See [the results](#results).
+
 Two more problems showed only once we looked:
 
 - **Ended coflows are kept for five minutes,** and no run had lasted that long. They come to 2.2 million, which took 853 MB. Their snapshot of about 230 MB was in memory four times while it was saved, and the log grew to four times its size between two.
@@ -70,6 +72,29 @@ By arithmetic, a member holds at most about 1.1 GB: the registry, two snapshots,
 
 Whoever has that proof could sign any ticket of the quota, so checking one tells nothing more. Each leader checks a proof once, and the key's scope still binds the claims. A missing or wrong proof only brings the usual check.
 The answer repeats the home's ticket, unless the registration has changed its turnover.
+
+## Results
+
+These are emulated, with `--agents 20000 --coflows 30000 --tenants 400 --duration 12s` on a virtual machine of 32 cores. The columns ran in turn. The later commit also has the planner's changes of that day.
+The machine's host was contended: its processors waited for 16 to 25% of their running time in the first round, 5 to 25% in the second, and 3 to 6% in the third. The first two runs through homes also had `--failover`, which lengthens the burst.
+
+| | `5a06c6cd` | `2e290c90`, `--direct` | through homes | target |
+| --- | --- | --- | --- | --- |
+| the applier at work, % | 71; 77; 79 | 57; 61; 63 | 55; 66; 62 | |
+| in its busiest second | 136; 159; 105 | 92; 114; 101 | 84; 141; 99 | 50: missed |
+| all members' cores | 12.4; 12.7; 14.7 | 12.2; 14.0; 14.1 | 13.3; 14.2; 13.7 | 10: missed |
+| registration p99, ms | 8,372; 3,126; 1,497 | 8,126; 1,958; 1,302 | 6,336; 5,458; 4,341 | 25: missed |
+| p99 age of saved counts, ms | 6,793; 6,660; 3,702 | 4,892; 2,438; 1,621 | 792; 1,067; 769 | 1,000: met in two |
+| the leader's memory, GB | 4.1; 4.4; 4.7 | 3.6; 3.5; 3.5 | 3.5; 3.4; 3.5 | 4, after 15 minutes |
+| leases that expired | 5,087; 19; 0 | 13,751; 0; 0 | 0; 13; 0 | 0: met in four |
+| the load's own lag, p99, ms | 966; 521; 333 | 496; 449; 311 | 279; 245; 226 | |
+
+A share above 100% comes from a status that was answered late. 14,889 coflows did not finish in the old commit's second run, and all did in the others.
+
+In one profile through homes, the leader's 9.7 cores had 2.4 in jobs' calls, 0.46 in applying, 0.3 in the collector's workers, 0.1 in signing and 0.07 in snapshots. So applying costs twice what the replay says.
+The whole leader was never run for 15 minutes. Its live heap was 1.15 GB before a burst and up to 2.3 in one, so with a full registry a burst may still take it past 4 GB.
+
+We do not know why registration is slower through homes. The load itself ran late, and is a part of every figure.
 
 ## What was not built
 
