@@ -95,6 +95,8 @@ In one profile through homes, the leader's 9.7 cores had 2.4 in jobs' calls, 0.4
 The whole leader was never run for 15 minutes. Its live heap was 1.15 GB before a burst and up to 2.3 in one, so with a full registry a burst may still take it past 4 GB.
 
 We do not know why registration is slower through homes. The load itself ran late, and is a part of every figure.
+Registrations stayed seconds behind while checkpoints, which go first, did not. In an earlier run commits took 25 to 150 ms. The log had room for 1,024 entries in flight, which allows 7,000 to 41,000 a second, and the burst needs 68,000.
+It now has room for 6,144 small ones. That follows from arithmetic, and came after these runs.
 
 ## What was not built
 

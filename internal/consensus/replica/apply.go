@@ -59,7 +59,7 @@ func (a *applier) enqueue(j job) {
 // machine's lock, which under load costs more than a few entries do, so an applier that is behind makes fewer calls.
 func (j *job) canTake(next job) bool {
 	onlyEntries := func(j *job) bool { return j.restore == nil && j.capture == nil && j.lost == nil && j.lead == nil }
-	return onlyEntries(j) && onlyEntries(&next) && len(j.committed)+len(next.committed) <= maxProposals
+	return onlyEntries(j) && onlyEntries(&next) && len(j.committed)+len(next.committed) <= fewProposals
 }
 
 func (a *applier) take() []job {
@@ -130,8 +130,9 @@ func (r *Replica) do(j job) {
 		r.tasks.Go(func() { r.saveSnapshot(j.capture, encode) })
 	}
 	fail(j.lost, ErrLeadershipLost)
-	if answered := len(j.proposed) + len(j.lost); answered > 0 {
-		r.unapplied.Add(-int64(answered))
+	if len(j.proposed)+len(j.lost) > 0 {
+		r.countUnapplied(j.proposed, -1)
+		r.countUnapplied(j.lost, -1)
 		r.queue.resume()
 	}
 	if j.lead != nil {

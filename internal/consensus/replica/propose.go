@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	// maxProposals bounds the entries that are in the log and not yet applied.
-	maxProposals = 1024
-	// maxBatch is a part of maxProposals, so that under a backlog one batch is replicated while another is applied.
-	maxBatch = maxProposals / 4
+	// maxProposals bounds the entries that are in the log and not yet applied. No more commit in one round trip, so the burst of
+	// 20,000 hosts needs that to take under 90 ms. Entries of over maxProposedBytes in all are held to fewProposals.
+	maxProposals, fewProposals, maxProposedBytes = 6144, 1024, 16 << 20
+	// maxBatch is a part of fewProposals, so that under a backlog one batch is replicated while another is applied.
+	maxBatch = fewProposals / 4
 	// maxWaiting bounds each of the two queues of proposals. Callers have tighter bounds of their own.
 	maxWaiting = 1 << 16
 
@@ -170,7 +171,11 @@ func (r *Replica) admit(node *consensus.Node, now time.Duration) (refused []*Pro
 	}
 	var admitted []*Proposal
 	var entries [][]byte
-	room := max(maxProposals-int(r.unapplied.Load()), 0)
+	window := maxProposals
+	if r.unappliedBytes.Load() > maxProposedBytes {
+		window = fewProposals
+	}
+	room := max(window-int(r.unapplied.Load()), 0)
 	for _, p := range r.queue.take(min(room, maxBatch)) {
 		if p.leadership == r.current {
 			admitted = append(admitted, p)
@@ -200,5 +205,14 @@ func (r *Replica) track(at Position, proposals ...*Proposal) {
 		at.Index++
 	}
 	r.current.proposed = append(r.current.proposed, proposals...)
-	r.unapplied.Add(int64(len(proposals)))
+	r.countUnapplied(proposals, +1)
+}
+
+func (r *Replica) countUnapplied(proposals []*Proposal, sign int) {
+	size := 0
+	for _, p := range proposals {
+		size += len(p.Entry)
+	}
+	r.unappliedBytes.Add(int64(sign * size))
+	r.unapplied.Add(int64(sign * len(proposals)))
 }

@@ -92,3 +92,26 @@ func TestAnApplierThatIsBehindJoinsEntriesButNeverAcrossASnapshot(t *testing.T) 
 		t.Errorf("the jobs have %v entries, want %v", sizes, want)
 	}
 }
+
+func TestMoreSmallEntriesThanLargeOnesWaitForOneCommit(t *testing.T) {
+	for size, want := range map[int]int32{100: maxProposals, maxProposedBytes/(fewProposals-maxBatch) + 1: fewProposals} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
+				c.part(leader, others...)
+				var inLog atomic.Int32
+				entry := make([]byte, size)
+				for range 2 * maxProposals {
+					leader.Submit(Proposal{Entry: entry, Done: func(_ any, err error) {
+						if errors.Is(err, ErrLeadershipLost) {
+							inLog.Add(1)
+						}
+					}})
+				}
+				time.Sleep(time.Second)
+				if inLog.Load() != want {
+					c.Errorf("the log took %d entries of %d bytes, and not %d", inLog.Load(), size, want)
+				}
+			})
+		})
+	}
+}

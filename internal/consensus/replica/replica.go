@@ -110,7 +110,8 @@ type Replica struct {
 	writes         chan write // The node has at most one write in progress.
 	queue          proposalQueue
 	applier        applier
-	unapplied      atomic.Int64  // proposals that are in the log and not yet answered
+	unapplied      atomic.Int64 // proposals that are in the log and not yet answered
+	unappliedBytes atomic.Int64
 	sent, received atomic.Uint64 // messages
 
 	ctx     context.Context // ends with Close
