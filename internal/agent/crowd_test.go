@@ -129,7 +129,7 @@ func TestIdleLinksThatAreLostTogetherComeBackOneByOne(t *testing.T) {
 
 // All agents share one thread, so that they starve no other test. They have no links, as after a reset, and each pair has a coflow.
 func TestCoflowsMoveWhileCrowdedAgentsOpenAllTheirLinks(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T343", Symptom: "coflows have had no byte", Parallel: true}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A89", Symptom: "coflows have had no byte", Parallel: true}) {
 		return
 	}
 	const limit = 2 * time.Second // The promise excuses the first second after a fault.

@@ -50,7 +50,7 @@ Of the 6.6 s, system calls took 36% of the processor time and TLS 22%. A handsha
 
 ## What is left
 
-The marked test still fails, and would with no handshake at all: one thread cannot start 3,136 coflows within its limit. That is T343, so the test now bears that mark, and is otherwise the same.
+The marked test still fails, and would with no handshake at all: one thread cannot start 3,136 coflows within its limit. So it bore the mark of T343 for a while. But opening links is still [most of its stall](../measurements/the-tests-that-changed-since-0.2.0.md#the-fourth-reading), so A89 stays open.
 Its harness had also held one lock across all dials, which hid the first change's gain until we found it.
 
 **Cost.** After a fault that ends all of its 2,000 links, an agent needs 17 minutes until the idle ones are warm again. Until then, the first flow to each peer waits for one resumed handshake.

@@ -29,4 +29,4 @@ The table's last row helps with that, but was not taken: 32 paused peers would t
 
 **Test.** In `internal/agent`: `TestSlowHandshakesDoNotMultiply`, `TestHedgesGrowRareUntilNoLinkAsksForOne` and `TestAHandshakeThatWaitsInSilenceNoticesThatItsConnectionIsDead`. `TestCoflowsMoveWhileCrowdedAgentsOpenAllTheirLinks` is expected to fail.
 
-**Later.** Handshakes were not the main cost. [A later decision](../../decisions/reopening-all-links.md) closes A89.
+**Later.** Handshakes were not the main cost. [A later decision](../../decisions/reopening-all-links.md) narrows A89.
