@@ -163,6 +163,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Every run of the outside audit up to release 0.2.0](measurements/the-audits-of-release-0.2.0.md)
 - 2027-01-08 [The outside audit of the new endings](measurements/auditing-the-new-endings.md)
 - 2027-01-08 [Auditing connections in place again, and on busy cores](measurements/auditing-in-place-again.md)
+- 2027-01-08 [Who starves in the busy audit](measurements/who-starves-in-the-busy-audit.md)
 - 2027-01-08 [Connections in place, in the simulator](measurements/in-place-in-the-simulator.md)
 - 2027-01-08 [Probes by coflow, and the bound that whole segments set](decisions/probes-by-coflow.md)
 - 2027-01-08 [Torture on fresh seeds, before release 0.3.0](measurements/torture-before-the-release.md)

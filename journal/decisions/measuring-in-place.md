@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current
+Status: current, except that [each host now has a process](a-process-for-each-host.md)
 
 ## The problem
 

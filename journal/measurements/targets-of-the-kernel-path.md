@@ -91,4 +91,4 @@ These rounds ran at `c27a6e29` on a third machine. Only the second is trusted, a
 So `racks` fell from 1.13 of plain TCP's mean to 0.62, and just misses its target of 0.6. Nothing suggests that the mend helps on busy cores.
 
 Three later runs of `5349e0db` on busy cores, on Linux 7.3, confirm that: means of 3,647, 3,537 and 3,610 ms, against plain TCP's 1,026 to 1,041. Each ran out of open files, and none broke `complete_after_ack`.
-One run of an experimental build, with 32 hosts on 8 cores, did break it. There a coflow *failed* with no injected fault, for one byte that its program had not read. The benchmark closes a connection whose release fails, which would explain that. It was not confirmed.
+One run of an experimental build, with 32 hosts on 8 cores, did break it. There a coflow *failed* with no injected fault, for one byte that its program had not read. The benchmark closes a connection whose release fails, which [was the cause](../decisions/a-process-for-each-host.md).
