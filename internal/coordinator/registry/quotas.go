@@ -33,7 +33,7 @@ type Quota struct {
 
 	turnover plan.Turnover  // when it was committed
 	redeemed coflow.FlowSet // IDs, counted from First
-	revived  bool           // It has come from a backup.
+	revived  bool           // It has come from a backup, so its coflows of connections end unverified.
 }
 
 // Delegate ends some of a home's quotas, and gives it a new one of up to Slots if there is room.
@@ -141,7 +141,7 @@ func (r *Registry) News(clock coflow.Arrival, t coflow.Tenant, id coflow.ID) hom
 		if c := r.live[id]; c != nil {
 			hosts = c.live.hosts
 		}
-		news.Recalled = len(r.tenants[t].queued) > 0 || r.held() >= limit-limit/4 || !r.hasRoom(tenant, hosts) ||
+		news.Recalled = q.revived || len(r.tenants[t].queued) > 0 || r.held() >= limit-limit/4 || !r.hasRoom(tenant, hosts) ||
 			r.RoomForHosts(Register{Tenant: t, Hosts: hosts}) != nil
 	}
 	return news

@@ -275,3 +275,16 @@ func TestAnAdoptedCoflowKeepsItsEntrance(t *testing.T) {
 		}
 	}
 }
+
+// Its home would otherwise go on giving out tickets whose connections can only end unverified.
+func TestAQuotaFromABackupIsRecalled(t *testing.T) {
+	r := newCluster(t, Limits{}, 3, 1)
+	old := delegate(t, r, Quota{Slots: 8})
+	r.revive()
+	if !r.News(0, old.Tenant, old.First).Recalled {
+		t.Error("the backup's quota is still in use")
+	}
+	if next := delegate(t, r, Quota{Slots: 8}); r.News(0, next.Tenant, next.First).Recalled {
+		t.Error("a quota from after the restore is recalled")
+	}
+}

@@ -32,7 +32,7 @@ type Quota struct {
 
 // News is what a leader says of a quota, in each answer that concerns it.
 type News struct {
-	Recalled bool // The quota must admit no more, since its room is needed or it is gone.
+	Recalled bool // The quota must admit no more, since its room is needed, it is from before a restore, or it is gone.
 	Clock    coflow.Arrival
 
 	Turnover, HostsGone uint32 // as in coflow.Ticket
