@@ -11,41 +11,57 @@ import (
 const guaranteedPart = 0.1
 
 // switchQueues are those of a rack's port that serves packets by their DSCP. TCP would put a connection's packets back into
-// order, so here one waits for any that is ahead of it.
+// order, so here one waits for any that is ahead of it. It does so in its own queue, and holds up no other connection.
 type switchQueues struct {
-	waiting [policy.Tiers][]*event
-	earned  [policy.Tiers]float64 // bytes that may pass the earlier tiers
-	busy    bool
+	waiting  [policy.Tiers][]*queuedPacket
+	earned   [policy.Tiers]float64 // bytes that may pass the earlier tiers
+	arrivals uint64
+	busy     bool
+}
+
+type queuedPacket struct {
+	*event
+	arrival uint64
+	blocked bool
+	next    *queuedPacket // of its connection
 }
 
 func (q *switchQueues) add(e *event) {
-	tier := slices.Index(coflow.UsualDSCP[:], e.dscp) + 1
-	for other, ahead := range q.waiting {
-		if other > tier && slices.ContainsFunc(ahead, e.sharesConnection) {
-			tier = other
+	var last *queuedPacket
+	for _, waiting := range q.waiting {
+		for _, p := range waiting {
+			if e.sharesConnection(p.event) && (last == nil || p.arrival > last.arrival) {
+				last = p
+			}
 		}
 	}
-	q.waiting[tier] = append(q.waiting[tier], e)
-}
-
-// wouldOvertake reports whether a queue's first packet has one of its own connection ahead of it, in an earlier queue.
-func (q *switchQueues) wouldOvertake(tier int) bool {
-	return slices.ContainsFunc(q.waiting[:tier], func(earlier []*event) bool { return slices.ContainsFunc(earlier, q.waiting[tier][0].sharesConnection) })
+	q.arrivals++
+	p := &queuedPacket{event: e, arrival: q.arrivals, blocked: last != nil}
+	if last != nil {
+		last.next = p
+	}
+	tier := slices.Index(coflow.UsualDSCP[:], e.dscp) + 1
+	q.waiting[tier] = append(q.waiting[tier], p)
 }
 
 // take returns the next event to leave, or nil.
 func (q *switchQueues) take() *event {
-	next := -1
+	next, place := -1, 0
 	for tier, waiting := range q.waiting {
-		if len(waiting) > 0 && (next < 0 || q.earned[tier] > float64(waiting[0].payload()) && !q.wouldOvertake(tier)) {
-			next = tier
+		first := slices.IndexFunc(waiting, func(p *queuedPacket) bool { return !p.blocked })
+		if first >= 0 && (next < 0 || q.earned[tier] > float64(waiting[first].payload())) {
+			next, place = tier, first
 		}
 	}
 	if next < 0 {
 		return nil
 	}
-	e := q.waiting[next][0]
-	q.waiting[next], q.earned[next] = q.waiting[next][1:], max(q.earned[next]-float64(e.payload()), 0)
+	p := q.waiting[next][place]
+	if p.next != nil {
+		p.next.blocked = false
+	}
+	e := p.event
+	q.waiting[next], q.earned[next] = slices.Delete(q.waiting[next], place, place+1), max(q.earned[next]-float64(e.payload()), 0)
 	if len(q.waiting[next]) == 0 {
 		q.earned[next] = 0
 	}
