@@ -174,8 +174,9 @@ func (c *connection) setMode() {
 	}
 	c.SetMode(mode)
 	if was == clamp.Watched { // This cannot wait in the injector's queue, since the program writes as soon as its claim is answered.
-		c.Prompt(clamp.Prompting{Narrow: true})
-	} else if was == clamp.BothWays {
+		c.Prompt(clamp.Prompting{Narrow: true, Silent: true})
+	}
+	if was == clamp.BothWays {
 		c.resume()
 	} else {
 		c.inject(prompt)

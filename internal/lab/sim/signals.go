@@ -52,7 +52,8 @@ func isWorthASignal(more, unused coflow.Bytes) bool {
 }
 
 func (s *socket) hasNews() bool {
-	if now := s.compose(); now.limit != s.told.limit || now.epoch != s.told.epoch {
+	now := s.compose()
+	if now.limit > s.told.limit || now.epoch != s.told.epoch && (s.side == coflow.Egress || now.limit > s.moved) {
 		return true
 	}
 	if s.side == coflow.Egress && s.acked > s.told.ready {

@@ -23,6 +23,9 @@ const (
 	leastWindow = 256 << 10
 )
 
+// By default, Linux tunes a send buffer to between these two sizes.
+const leastSendBuffer, largestSendBuffer = 64 << 10, 4 << 20
+
 // A socket is one end of a connection, with its program, and with what the kernel and the agent keep of it.
 type socket struct {
 	key        coflow.FlowKey // by which the programs and the audit know the flow
@@ -30,6 +33,7 @@ type socket struct {
 	peer       coflow.Host
 	other      *socket // Only the peer's machine may look into it.
 	size       coflow.Bytes
+	sendBuffer coflow.Bytes
 	signalLoss float64
 
 	moved                coflow.Bytes // sent, or received
@@ -57,12 +61,12 @@ const (
 
 // A slot is the kernel's state of one end of a lane.
 type slot struct {
-	limits                [lane.Stages]coflow.Bytes
-	ready, segment        coflow.Bytes
-	spent, returned       coflow.Bytes
-	busiest, theirBusiest coflow.Bytes
-	terms                 lane.Terms
-	epoch                 int64
+	limits                              [lane.Stages]coflow.Bytes
+	ready, segment                      coflow.Bytes
+	spent, returned                     coflow.Bytes
+	busiest, theirBusiest, theirBacklog coflow.Bytes
+	terms                               lane.Terms
+	epoch                               int64
 
 	told             signal
 	toldAt, pingedAt coflow.Time
@@ -111,13 +115,16 @@ func (m *machine) dial(writer *source) {
 	s := &socket{key: writer.key, side: coflow.Egress, peer: writer.spec.Dst, size: writer.spec.Bytes, writer: writer}
 	s.segment, s.signalLoss = segment, m.drawSignalLoss(s.peer)
 	s.other = &socket{key: s.key, side: coflow.Ingress, peer: m.id, other: s, size: s.size, signalLoss: s.signalLoss}
-	s.edge = m.receiveWindow()
+	s.edge, s.sendBuffer = m.receiveWindow(), max(coflow.Bytes(largestSendBuffer/m.Workload.Scale), leastSendBuffer)
 	m.emit(s, tcpPacket{kind: synPacket})
 	m.kernel.sockets = append(m.kernel.sockets, s)
 	m.markChanged(s)
 }
 
 func (m *machine) receiveWindow() coflow.Bytes { return max(m.buffer(), leastWindow) }
+
+// buffered is how far a program has really written, since its socket takes no more than a buffer.
+func (s *socket) buffered() coflow.Bytes { return min(s.written, s.acked+s.sendBuffer) }
 
 // writeSocket takes a program's bytes. The kernel sees them only if TCP tries to send.
 func (m *machine) writeSocket(s *socket, upTo coflow.Bytes) {

@@ -31,7 +31,7 @@ func (t *tenure) sight() lane.State {
 		state.Limits[stage] = limit - t.origin
 	}
 	if s.side == coflow.Egress {
-		state.Own = state.Moved
+		state.Own, state.Written = state.Moved, s.buffered()-t.origin
 	} else {
 		state.Limits[lane.Send] = state.Limits[lane.Credit]
 	}

@@ -31,6 +31,7 @@ type Gate struct {
 	windows   windows
 
 	hasHadLanes bool
+	headroom    headroomUse
 
 	waiting [needs]pifo
 	probes  probeTurns
@@ -252,9 +253,6 @@ func (g *Gate) Refund(f *Flow, n coflow.Bytes) {
 
 // Arrived tells a gate that bytes which it had granted have passed: any on an ingress port, and a lane's on either.
 func (g *Gate) Arrived(now coflow.Time, n coflow.Bytes) { g.windows.payload.add(now, n) }
-
-// Overhead tells a gate of bytes that have passed its port without a grant: the agents' own messages.
-func (g *Gate) Overhead(now coflow.Time, n coflow.Bytes) { g.windows.overhead.add(now, n) }
 
 // KeepRoom has the gate leave n bytes of the capacity limit unused in every 100 ms, until the next call.
 // Of those, certain have passed or are about to. The rest may never come, and so must leave room for the slice.

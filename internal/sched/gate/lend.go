@@ -46,10 +46,11 @@ func (g *Gate) Align(f *Flow, granted, segment coflow.Bytes) {
 // Spent charges n bytes that the kernel has granted. It has taken their tokens itself.
 func (g *Gate) Spent(now coflow.Time, f *Flow, n coflow.Bytes) { g.account(now, f, n) }
 
-// Taken says by how much the kernel has moved the bucket's FreeAt.
-func (g *Gate) Taken(by [2]time.Duration) {
+// Taken begins a step. It says by how much the kernel has moved the bucket's FreeAt.
+func (g *Gate) Taken(now coflow.Time, by [2]time.Duration) {
 	g.bucket.free += by[0]
 	g.bucket.urgentFree += by[1]
+	g.payOverhead(now)
 }
 
 // Lend returns what a kernel may do for a need, with no limit on its Window, and the first flow that waits. Held is as for OpensAt.

@@ -173,8 +173,8 @@ func (s *creditScheduler) grantCredit(now coflow.Time, in *Inbound, n coflow.Byt
 		s.recallCredit(now)
 	}
 	in.recalled = false
-	if !probe && !in.gated.InSlice() && now-in.askedAt > staleAsk+s.gate.Stretch() {
-		in.want = in.offset + in.credit + n // Its sender has turned to other flows, and would not use a whole window.
+	if !probe && s.isStale(now, in) {
+		in.want = in.offset + in.credit + n
 	}
 	s.traceBytes(now, trace.Granted, &in.flow, 0, n)
 	s.grant(now, &in.flow, n)
@@ -192,6 +192,11 @@ func (s *creditScheduler) grantCredit(now coflow.Time, in *Inbound, n coflow.Byt
 	}
 	s.net.transmit(now, in.Peer, in.peer, m, nil)
 	s.refresh(now, in)
+}
+
+// isStale reports whether a flow's sender has turned to other flows since it asked, and so would not use a whole window.
+func (s *creditScheduler) isStale(now coflow.Time, in *Inbound) bool {
+	return !in.gated.InSlice() && now-in.askedAt > staleAsk+s.gate.Stretch()
 }
 
 // watchCredit comes before a flow gets live credit, which may expire.

@@ -28,7 +28,7 @@ func (k *Kernel) collectTokens(now coflow.Time) {
 	if k.book.kernel != nil {
 		k.KeepRoomForFloor(now, 0)
 		for side, g := range k.terms.Gates() {
-			g.Taken(k.book.kernel.Taken(coflow.Side(side)))
+			g.Taken(now, k.book.kernel.Taken(coflow.Side(side)))
 		}
 	}
 }

@@ -70,6 +70,8 @@ type laneEnd struct {
 	probeDue bool            // The sender is to ask for a probe, or has asked this receiver for one.
 	relayDue bool            // The flow's next message is to carry a signal.
 
+	isTried bool // This receiver has answered a stale ask with one frame, and gives no more until that is used.
+
 	// These are a sender's.
 	unsent, stuck coflow.Bytes // its parts of the port's live and late
 	dismissed     bool         // See DismissLane.

@@ -167,6 +167,18 @@ func TestManySendersThatBecomeFreeTogetherKeepToThePort(t *testing.T) {
 	s.expectFullPort(0, 0.5)
 }
 
+func TestAStaleAskIsAnsweredWithOneFrame(t *testing.T) {
+	s := newLaneNet(t, 3)
+	s.connect(large(1), 1, 0, port.Over(10*ms))
+	s.carry(2*ms, 0)
+	waiting := s.connect(large(2), 2, 0, port.Over(10*ms))
+	waiting.Limits[lane.Ask], waiting.cut = port.Over(3*ms), true
+	s.carry(13*ms, 0)
+	if got, frame := waiting.Limits[lane.Credit], s.hosts[0].gates[coflow.Ingress].Frame(&waiting.in.gated); got != frame {
+		t.Errorf("its credit is %v, and a frame %v", got, frame)
+	}
+}
+
 // Room that grew with the backlog made a port carry less than arrived, so the backlog never drained.
 func TestWaitingAndIdleLanesKeepLittleOfAPort(t *testing.T) {
 	s := newLaneNet(t, 2)

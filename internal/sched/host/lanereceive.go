@@ -52,6 +52,9 @@ func (s *creditScheduler) lookIn(now coflow.Time, in *Inbound) {
 	if moved || l.Limits[lane.Ask] != was.Limits[lane.Ask] {
 		in.askedAt = now
 	}
+	if l.isTried = l.isTried && !moved && in.credit > 0; l.isTried {
+		in.want = in.offset + in.credit
+	}
 	live := in.credit
 	if !moved && l.Returned == 0 {
 		live = max(live-in.expired, 0)
@@ -101,11 +104,12 @@ func (s *creditScheduler) creditLane(now coflow.Time, in *Inbound) (opens coflow
 	default:
 		return coflow.Never
 	}
+	isStale := !probe && in.credit == 0 && s.isStale(now, in)
 	opens = s.lanes.grantLane(now, &in.flow, min(most, max(in.limit, in.offset+in.least())))
 	if opens > now {
 		return opens
 	}
-	in.lane.probeDue = false
+	in.lane.probeDue, in.lane.isTried = false, isStale
 	probe = probe && in.probing
 	s.lookIn(now, in)
 	if probe {

@@ -80,7 +80,7 @@ SEC("tc") int inject(struct __sk_buff *skb)
 	return bpf_clone_redirect(skb, interface, BPF_F_INGRESS);
 }
 
-enum prompt_option { PROMPT_NARROW = 1 << 16, PROMPT_PING = 1 << 17, PROMPT_ACK = 1 << 18 }; // These go with the slot's number.
+enum prompt_option { PROMPT_NARROW = 1 << 16, PROMPT_PING = 1 << 17, PROMPT_ACK = 1 << 18, PROMPT_SILENT = 1 << 19 }; // These go with the slot's number.
 
 // prompt does what the connection's next packet would, and brings TCP's window up to date. TCP does its sending during the call.
 SEC("tc") int prompt(struct __sk_buff *skb)
@@ -103,7 +103,8 @@ SEC("tc") int prompt(struct __sk_buff *skb)
 		known_edge += FRESH(tp->snd_wnd);
 	}
 	bpf_sk_release(sk);
-	pump(skb, ETH_HLEN, number, (options & PROMPT_PING ? PING : 0) | (options & PROMPT_ACK ? ACK_NOW : 0), true);
+	if (!(options & PROMPT_SILENT))
+		pump(skb, ETH_HLEN, number, (options & PROMPT_PING ? PING : 0) | (options & PROMPT_ACK ? ACK_NOW : 0), true);
 	__u64 newest = FRESH(slot->ack_and_edge);
 	__u32 edge = newest + (repeated_window(slot, number, newest) << slot->scale[EGRESS]);
 	bool narrower = options & PROMPT_NARROW && after(known_edge, edge);

@@ -48,6 +48,7 @@ func (c *Conn) lastAck() segment {
 
 // A Prompting says what else a Prompt is for.
 type Prompting struct {
+	Silent bool // Only TCP is to hear, since another prompt follows.
 	Narrow bool // TCP's window may be too wide.
 	Ping   bool // The other host must send a signal in return.
 	Ack    bool // Its TCP must not delay its ACK.
@@ -59,6 +60,9 @@ func (c *Conn) Prompt(p Prompting) {
 	options := bpfPromptOption(c.Number)
 	if p.Narrow {
 		options |= bpfPromptOptionPROMPT_NARROW
+	}
+	if p.Silent {
+		options |= bpfPromptOptionPROMPT_SILENT
 	}
 	if p.Ack {
 		options |= bpfPromptOptionPROMPT_ACK

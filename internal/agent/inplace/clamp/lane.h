@@ -106,7 +106,11 @@ static __always_inline __u32 both_epochs(struct lanes *l) { return epoch_of(l->c
 static __always_inline bool has_news(struct slot *slot)
 {
 	struct lanes *l = &slot->lanes;
-	if (l->limit[ASK] != l->told_want || l->limit[CREDIT] != l->told_credit || both_epochs(l) != l->told_epochs)
+	if (l->limit[ASK] != l->told_want || after(l->limit[CREDIT], l->told_credit))
+		return true;
+	// The peer's new epoch voids the credit that was told in the last, and needs no answer if none is left.
+	__u32 new_epochs = both_epochs(l) ^ l->told_epochs;
+	if (new_epochs >> 16 || (new_epochs && after(l->limit[CREDIT], slot->peer_seq)))
 		return true;
 	if (after(earlier(slot->ack_and_edge, l->ready), l->told_ready) && owner_of(l, l->ready)) // A standing grant took those bytes.
 		return true;

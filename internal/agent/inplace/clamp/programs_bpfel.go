@@ -180,6 +180,7 @@ const (
 	bpfPromptOptionPROMPT_NARROW bpfPromptOption = 65536
 	bpfPromptOptionPROMPT_PING   bpfPromptOption = 131072
 	bpfPromptOptionPROMPT_ACK    bpfPromptOption = 262144
+	bpfPromptOptionPROMPT_SILENT bpfPromptOption = 524288
 )
 
 type bpfRank struct {
