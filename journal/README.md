@@ -126,6 +126,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [What a claim costs](decisions/what-a-claim-costs.md)
 - 2027-01-08 [A process for each host's tasks](decisions/a-process-for-each-host.md)
 - 2027-01-08 [Signals were charged as data](decisions/signals-charged-as-data.md)
+- 2027-01-08 [What a slow port wastes on connections in place](decisions/what-a-slow-port-wastes.md)
 - 2027-01-08 [Blocks in place](decisions/blocks-in-place.md)
 - 2027-01-08 [Scheduling pods from inside their namespaces](decisions/pods.md)
 - 2027-01-08 [Connections to a Service's cluster address](decisions/services.md)

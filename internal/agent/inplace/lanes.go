@@ -189,6 +189,9 @@ func (s *Service) HasSlept() bool {
 
 // noticeChange does the least that a packet calls for.
 func (c *connection) noticeChange() {
+	if c.AwaitsPrompt() {
+		c.inject(prompt)
+	}
 	st := c.State()
 	if st.Events != c.events || !c.isSettled() {
 		c.update()

@@ -61,12 +61,12 @@ const (
 
 // A slot is the kernel's state of one end of a lane.
 type slot struct {
-	limits                              [lane.Stages]coflow.Bytes
-	ready, segment                      coflow.Bytes
-	spent, returned                     coflow.Bytes
-	busiest, theirBusiest, theirBacklog coflow.Bytes
-	terms                               lane.Terms
-	epoch                               int64
+	limits                [lane.Stages]coflow.Bytes
+	ready, segment        coflow.Bytes
+	spent, returned       coflow.Bytes
+	busiest, theirBusiest coflow.Bytes
+	terms                 lane.Terms
+	epoch                 int64
 
 	told             signal
 	toldAt, pingedAt coflow.Time

@@ -8,7 +8,7 @@ import (
 
 // Messages and signals pass without a grant. On a slow port with short connections in place they need more than the link's
 // headroom, and would fill a queue in which nothing has priority. So the rest takes tokens from payload.
-// See journal/decisions/a-short-queue-in-place.md.
+// See journal/decisions/what-a-slow-port-wastes.md.
 
 const (
 	// The link is taken to carry freeOverhead more than the capacity, and to make up for freeOverheadDepth in which that lay unused.

@@ -52,7 +52,8 @@ func (s *creditScheduler) lookIn(now coflow.Time, in *Inbound) {
 	if moved || l.Limits[lane.Ask] != was.Limits[lane.Ask] {
 		in.askedAt = now
 	}
-	if l.isTried = l.isTried && !moved && in.credit > 0; l.isTried {
+	l.isTried = l.isTried && !moved && in.credit > 0
+	if l.isTried {
 		in.want = in.offset + in.credit
 	}
 	live := in.credit

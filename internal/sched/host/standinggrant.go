@@ -108,9 +108,9 @@ func (a *standingAccount) setTier(f *flow, t tier, holds coflow.Bytes) {
 	}
 	a.kept += max(l.allowed, holds) - l.kept
 	l.kept = max(l.allowed, holds)
-	if holds = max(holds, 0); holds != l.held {
-		a.held += holds - l.held
-		l.held = holds
+	if held := max(holds, 0); held != l.held {
+		a.held += held - l.held
+		l.held = held
 		a.keepRoom()
 	}
 }

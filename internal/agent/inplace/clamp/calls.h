@@ -90,6 +90,8 @@ SEC("tc") int prompt(struct __sk_buff *skb)
 	skb->mark = 0;
 	if (!slot || !slot->mss || slot->events & GONE)
 		return 0;
+	if (slot->held & HELD_UNSEEN)
+		__sync_fetch_and_and(&slot->held, ~HELD_UNSEEN);
 	struct tuple tuple = slot->tuple;
 	struct bpf_sock *sk = find_socket(skb, &tuple, false);
 	if (!sk)

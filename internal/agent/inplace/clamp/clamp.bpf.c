@@ -7,6 +7,7 @@
 #include "calls.h"
 #include "dscp.h"
 #include "endings.h"
+#include "gentle.h"
 #include "intercept.h"
 #include "lane.h"
 #include "stale.h"
@@ -175,7 +176,7 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 	__u32 ack = bpf_ntohl(s.tcp.ack);
 	__u64 now = bpf_ktime_get_ns();
 	if (is_held(&s, slot)) {
-		__sync_fetch_and_or(&slot->held, ack == slot->last_ack[INGRESS] ? HELD_BYTES : HELD_BYTES | HELD_ACK);
+		note_held(slot, &s, 0);
 		if (pump(skb, link_header, number, 0, can_copy(skb, link_header, &s)))
 			show_window(skb, link_header, slot, number, false);
 		if (is_held(&s, slot))

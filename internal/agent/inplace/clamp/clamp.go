@@ -47,6 +47,7 @@ type Kernel struct {
 	ring     *ringbuf.Reader
 	record   ringbuf.Record
 	ringFile *os.File
+	holds    gentleHolds
 	misled   chan struct{}
 	misledIn sync.Map // Its keys are the pods in which RestartBBR is due, or nil for the host.
 }
@@ -72,6 +73,7 @@ func Open(pins string, interfaces []string, pods string) (*Kernel, error) {
 		k.Close()
 		return nil, explain(err)
 	}
+	k.holds = k.attachGentleHolds()
 	if pods != "" {
 		k.nat.open()
 	}
@@ -97,6 +99,7 @@ func (k *Kernel) load() error {
 	if err != nil {
 		return err
 	}
+	dropGentleHoldIfUnsupported(spec)
 	for _, m := range spec.Maps {
 		m.Pinning = ebpf.PinByName
 	}
@@ -213,6 +216,7 @@ func (k *Kernel) Close() {
 	k.StopWaiting()
 	k.pods.close()
 	k.nat.close()
+	k.holds.close()
 	if k.ring != nil {
 		k.ring.Close()
 	}

@@ -263,6 +263,11 @@ func (c *Conn) Intercept(user uint32) {
 // IsHeld reports whether the kernel has held a segment back since TCP was last told of its window.
 func (c *Conn) IsHeld() bool { return bpfHeld(atomic.LoadUint32(&c.slot.Held))&bpfHeldHELD_BYTES != 0 }
 
+// AwaitsPrompt reports whether the kernel has held a segment back where it could not ask for credit.
+func (c *Conn) AwaitsPrompt() bool {
+	return bpfHeld(atomic.LoadUint32(&c.slot.Held))&bpfHeldHELD_UNSEEN != 0
+}
+
 // OwesAck reports whether the peer lacks an ACK. Either the segment that had it was held back, or the last one had a
 // lowered window that no longer applies.
 func (c *Conn) OwesAck() bool {

@@ -44,6 +44,7 @@ type Pod struct {
 	foundAt  time.Time
 	lookAt   time.Time
 	fault    error // The last look failed for this.
+	holds    gentleHolds
 	latest   atomic.Pointer[podNetwork]
 	attached atomic.Bool
 	cutOff   atomic.Bool
@@ -116,6 +117,7 @@ func (p *Pod) restAt(now time.Time) time.Duration {
 
 // Close lets go of the namespace of a pod that has gone. Nothing can look at its sockets afterwards.
 func (p *Pod) Close() {
+	p.holds.close()
 	p.file.Close()
 	close(p.gone)
 }
@@ -307,6 +309,9 @@ func (k *Kernel) attachIn(p *Pod) error {
 	was := p.latest.Swap(&found)
 	if p.fault == nil && slices.EqualFunc(was.devices, found.devices, func(a, b net.Interface) bool { return a.Index == b.Index }) {
 		return nil
+	}
+	if p.holds == nil {
+		p.holds = k.attachGentleHolds()
 	}
 	return errors.Join(k.listInterfaces(p.cookie, hooks), attachAll(hooks), k.detachAllBut(p.pinPrefix(), hooks))
 }

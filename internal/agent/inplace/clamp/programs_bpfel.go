@@ -75,9 +75,10 @@ const (
 type bpfHeld uint32
 
 const (
-	bpfHeldHELD_BYTES bpfHeld = 1
-	bpfHeldHELD_ACK   bpfHeld = 2
-	bpfHeldHELD_ROOM  bpfHeld = 4
+	bpfHeldHELD_BYTES  bpfHeld = 1
+	bpfHeldHELD_ACK    bpfHeld = 2
+	bpfHeldHELD_ROOM   bpfHeld = 4
+	bpfHeldHELD_UNSEEN bpfHeld = 8
 )
 
 type bpfInterface struct {
@@ -323,6 +324,7 @@ const (
 	bpfMapSlots        = "slots"
 	bpfMapTags         = "tags"
 	bpfProgFindServer  = "find_server"
+	bpfProgHoldGently  = "hold_gently"
 	bpfProgInject      = "inject"
 	bpfProgInspect     = "inspect"
 	bpfProgOnDestroy   = "on_destroy"
@@ -381,6 +383,7 @@ type bpfSpecs struct {
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfProgramSpecs struct {
 	FindServer  *ebpf.ProgramSpec `ebpf:"find_server"`
+	HoldGently  *ebpf.ProgramSpec `ebpf:"hold_gently"`
 	Inject      *ebpf.ProgramSpec `ebpf:"inject"`
 	Inspect     *ebpf.ProgramSpec `ebpf:"inspect"`
 	OnDestroy   *ebpf.ProgramSpec `ebpf:"on_destroy"`
@@ -479,6 +482,7 @@ type bpfVariables struct {
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfPrograms struct {
 	FindServer  *ebpf.Program `ebpf:"find_server"`
+	HoldGently  *ebpf.Program `ebpf:"hold_gently"`
 	Inject      *ebpf.Program `ebpf:"inject"`
 	Inspect     *ebpf.Program `ebpf:"inspect"`
 	OnDestroy   *ebpf.Program `ebpf:"on_destroy"`
@@ -497,6 +501,7 @@ type bpfPrograms struct {
 func (p *bpfPrograms) Close() error {
 	return _BpfClose(
 		p.FindServer,
+		p.HoldGently,
 		p.Inject,
 		p.Inspect,
 		p.OnDestroy,

@@ -51,6 +51,7 @@ struct sock {
 	struct sock_common __sk_common;
 	struct dst_entry *sk_dst_cache;
 	int sk_rx_dst_ifindex;
+	__u16 sk_protocol;
 	unsigned long sk_pacing_rate;
 	struct {
 		__u32 val;
@@ -95,7 +96,7 @@ struct minmax {
 
 struct tcp_sock {
 	struct minmax rtt_min;
-	__u32 snd_una, snd_nxt, snd_wnd, write_seq, rcv_nxt, rcv_wnd, copied_seq, mss_cache, tsoffset;
+	__u32 snd_una, snd_nxt, snd_wnd, snd_cwnd, write_seq, rcv_nxt, rcv_wnd, copied_seq, mss_cache, tsoffset;
 	__u64 bytes_acked, bytes_received;
 	struct tcp_options_received rx_opt;
 	__u8 repair : 1;

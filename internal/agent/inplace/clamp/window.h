@@ -97,6 +97,12 @@ static __always_inline bool is_held(struct segment *s, struct slot *slot)
 	return is_limited(slot) && after(end, slot->sent) && after(end, FRESH(slot->lanes.limit[SEND]));
 }
 
+// note_held follows the refusal of a segment, and returns the slot's flags from before that.
+static __always_inline __u32 note_held(struct slot *slot, struct segment *s, __u32 flags)
+{
+	return __sync_fetch_and_or(&slot->held, flags | (bpf_ntohl(s->tcp.ack) == slot->last_ack[INGRESS] ? HELD_BYTES : HELD_BYTES | HELD_ACK));
+}
+
 static __always_inline bool limits_receiving(struct agent *agent, struct slot *slot, __u64 now)
 {
 	return is_limited(slot) && (slot->mode == BOTH_WAYS || is_alone(agent, slot, now));
