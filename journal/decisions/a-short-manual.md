@@ -15,6 +15,8 @@ Cutting alone would have lost reasons and limits that still hold, and shortening
 | gives a reason or a proof | the decisions: [recovery](why-recovery-is-safe.md), [the limits](limits-of-the-promises.md), [the scheduler](the-scheduler-in-detail.md), and below |
 | tells what happened | the measurements: [the audits](../measurements/the-audits-of-release-0.2.0.md), [changes and issues](../measurements/changes-and-issues-of-release-0.2.0.md) |
 
+The aim is about 900 words for the README, and 23,000 for `cat docs/*.md CHANGELOG.md | wc -w`.
+
 The sections below are as the manual of release 0.2.0 had them. Counts no longer delay an ending, and the rule for endings has changed.
 
 ## Troubles known from other shuffle services

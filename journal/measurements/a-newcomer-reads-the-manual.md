@@ -51,3 +51,40 @@ The upgrade gained four steps: TCP option 253, the new systemd unit, `delivered_
 The pages in `docs/` and the changelog had 26,084 words, and lost about 2,600. Most of those **moved and were not deleted**:
 to three new pages in `docs/reference`, to its bounds and its agent's API, and to [the scheduler's details](../decisions/the-scheduler-in-detail.md).
 The alerts' advice moved too, so the two tests that read it now read `docs/reference/monitoring.md`. Their checks are the same.
+
+## A second newcomer
+
+Another model, also new to the project, read the whole manual at `2e290c90`, and then the changes that followed.
+
+**The two decisions** took five files together, and about a minute: the README, the architecture, `policy/rank.go`, `host/doc.go` and `verdict/verdict.go`. Two pointers misled, and are mended.
+In place it is the kernel's `has_turn` that hands out most bytes, and not `Gate.First`. And `Decide` is only told whether all flows have arrived, which `allAcked` works out.
+
+**The README's commands** ran once, at `fc38b095`, in a fresh clone, as a new ordinary user with empty caches, on two cores of a busy virtual machine. All are real, and all passed.
+
+| in this order | seconds |
+| --- | --- |
+| `demo`, with downloading and compiling | 103 |
+| `make build` | 71 |
+| the first transfer, whose copy was identical | 0.5 |
+| `make test`, whose aim is 480 | 432 |
+
+`demo` had compiled the product for `make test`. Such a user skips the tests in place.
+
+**`make test` would have failed on any machine with another name.** The generated reference gave this machine's name as the default of `join --name`, and a test compares that page with the help. Reading found that; no run here could.
+
+| page | what was false or misleading |
+| --- | --- |
+| security | `encrypt_payload` does not cover connections in place. The nftables rule caps those too. The chart opens the metrics beyond loopback. A join token can replace a named host. Administrators' rules go first. A standing ticket is ended by revoking its token. Port 7407 was missing. |
+| runbook, files | Only some members refuse a log that has lost its end. A large state is not saved every 16 MiB. |
+| operations, `explain`'s help | Tunnels need up to five cores of a host, and not two. `explain` can watch for 2.5 s. |
+| bounds | Standing grants take up to 12% of a port beside unscheduled traffic, and not 2.5%. |
+| promises | P47, P51, P53, P56, P71 and P140 left out known issues. P119 called all `sh` blocks tested, where tests run those of two pages. |
+| known issues, contributing | D121 could be lifted at a price. Not every such limit keeps its mark. G84 had no row. |
+| changelog | We found no runs for "a fifth less processor time" in the leader. The nearest call the difference noise. |
+| deploy | A node that has lost its disk is also admitted once its name has expired. |
+| in place | It did not say that no recorded run had Linux 6.6. |
+
+The runbook was compared with the code of the guard, moves, recovery and lives, and security with that of JWTs, joining, revocation and `deploy/`. Other pages were compared with a list of all constants, the help, the code's comments, and the code of ranks, verdicts and homes.
+**Not traced:** the measured figures, the audits' verdicts, what was once run by hand, the rules for Python's sockets, Spark's and Flink's behaviour under faults, "no log holds a secret", and some rows of the bounds. No procedure of the runbook was run by hand.
+
+`wc -w` gave 23,594 words for `docs/*.md` and the changelog, and about 23,000 afterwards. Nothing moved to an uncounted file. Three examples that stood twice are gone, one of them the call by curl that the test of operations ran; the API's test still runs one.
