@@ -92,6 +92,47 @@ replace_agents_in_shuffle() {
 
 has_served() { test "$(of_coordinators "tenant_received_bytes_total{tenant=\"$1\"")" -ge "$fetched"; }
 
+# start_pod takes a namespace, an application's name, a node and a command.
+start_pod() {
+	kubectl apply -f - <<-END
+		apiVersion: v1
+		kind: Pod
+		metadata: {namespace: $1, name: $2-$3, labels: {app: $2}}
+		spec:
+		  nodeName: $3
+		  terminationGracePeriodSeconds: 1
+		  containers:
+		    - name: $2
+		      image: registry.example.com/spark:1
+		      command: [sh, -c, "$4"]
+		      volumeMounts: [{name: usr, mountPath: /usr, readOnly: true}, {name: files, mountPath: /files, readOnly: true}]
+		  volumes: [{name: usr, hostPath: {path: /usr}}, {name: files, hostPath: {path: $WORK/files}}]
+	END
+	kubectl wait --namespace "$1" --for condition=Ready --timeout 60s "pod/$2-$3"
+}
+
+in_client() { kubectl exec --namespace analysts client-h3 -- sh -ec "$1"; }
+download() { in_client 'for i in 1 2 3 4; do curl -sfm 30 server.default.svc.cluster.local:7101/noise | cmp - /files/noise; done'; }
+
+check_service() {
+	local escapes
+	escapes=$(of_agents in_place_escapes_total)
+	mkdir files
+	head -c 10000000 /dev/urandom >files/noise
+	for n in $nodes; do start_proxy $n; done
+	for node in h0 h1; do start_pod default server $node "python3 -m http.server -d /files 7102" >/dev/null; done
+	start_pod analysts client h3 "sleep 3600" >/dev/null
+	kubectl create service clusterip server --namespace default --tcp 7101:7102 >/dev/null
+	eventually download
+	fetched=$(($(of_coordinators 'tenant_received_bytes_total{tenant="adhoc"') + 80000000))
+	expect "downloads from two backends are right" download
+	kubectl delete pod --namespace default server-h0 >/dev/null
+	expect "they are right once a backend has gone" download
+	eventually has_served adhoc
+	echo "ok: the client's tenant has had their bytes scheduled"
+	expect "no connection has escaped" test "$(of_agents in_place_escapes_total)" = "$escapes"
+}
+
 echo "== installing the chart"
 kubectl taint node h3 dedicated=drivers:NoSchedule >/dev/null
 kubectl label node h2 h3 example.com/rack=east >/dev/null
@@ -121,6 +162,9 @@ shuffle under-faults "${plugin[@]}"
 expect "the agents have been replaced" grep -q deleted replaced.log
 expect "no task has failed" test "$(cat events-under-faults/* | grep SparkListenerTaskEnd | grep -vc '"Reason":"Success"')" = 0
 kubectl rollout status daemonset/agent --timeout 180s >/dev/null
+
+echo "== a Service, through kube-proxy"
+check_service
 
 echo "== turning it off"
 set_values --set scheduleInPlace=false

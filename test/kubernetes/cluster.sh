@@ -24,7 +24,7 @@ make_network() {
 	ip link set lo up
 	ip link add hub address 02:00:00:00:00:01 up type bridge
 	ip addr add $hub/16 dev hub
-	ip addr add $api/32 dev hub # In place of kube-proxy.
+	ip addr add $api/32 dev hub # kube-proxy starts only for the check of Services.
 	local bucket="root tbf rate 300mbit burst 75000 limit 450000"
 	for n in $nodes; do
 		touch /run/nodes/h$n
@@ -154,6 +154,12 @@ start_node() {
 		for group in $CGROUPS; do echo $BASHPID >"$group/h$1/cgroup.procs"; done
 		on "$1" unshare --mount --uts --cgroup bash -ec "$(declare -f address boot); boot $1"
 	) >"h$1.log" 2>&1 &
+}
+
+# The zeros keep kube-proxy from changing the machine's settings.
+start_proxy() {
+	on "$1" kube-proxy --kubeconfig "$KUBECONFIG" --hostname-override "h$1" --proxy-mode nftables --cluster-cidr 10.88.0.0/16 --oom-score-adj 0 \
+		--conntrack-max-per-core 0 --conntrack-tcp-timeout-established 0 --conntrack-tcp-timeout-close-wait 0 >"h$1/proxy.log" 2>&1 &
 }
 
 echo "== starting Kubernetes, with $NETWORK pods"
