@@ -31,8 +31,8 @@ type Path struct {
 
 func (p Path) isCongested() bool { return p.Delay >= wire.CongestedDelay }
 
-// pathsInto leaves out those of which a full port leaves any doubt.
-func (p *Summary) pathsInto(receiver plan.HostView) (paths []Path) {
+// pathsInto sets apart the slow ones that a host's full port could explain.
+func (p *Summary) pathsInto(receiver plan.HostView) (paths, doubtful []Path) {
 	to := p.Hosts[receiver.Host]
 	for _, d := range receiver.Delays {
 		from, path := p.Hosts[d.From], Path{d.From, receiver.Host, d.Delay}
@@ -42,11 +42,15 @@ func (p *Summary) pathsInto(receiver plan.HostView) (paths []Path) {
 		if to.isFull(coflow.Ingress) || from.isFull(coflow.Egress) {
 			path.Delay -= fullPortDelay
 		}
-		if from.Live && to.Live && (path.isCongested() || d.Delay < wire.CongestedDelay) {
+		switch {
+		case !from.Live || !to.Live:
+		case path.isCongested() || d.Delay < wire.CongestedDelay:
 			paths = append(paths, path)
+		default:
+			doubtful = append(doubtful, Path{d.From, receiver.Host, d.Delay})
 		}
 	}
-	return paths
+	return paths, doubtful
 }
 
 func (h Host) isFull(side coflow.Side) bool { return h.Moved[side] >= FullPart*h.Capacity }
@@ -64,17 +68,35 @@ func (p *Summary) locateCongestion(hosts []plan.HostView, racks []registry.Rack)
 		}
 	}
 	all := evidence{clear: map[RackPort]int{}, involved: map[string]int{}}
+	var suspects []route
+	quick := [2]map[coflow.Host]bool{{}, {}} // By side, these hosts have a clear path to or from another rack.
 	for _, receiver := range hosts {
-		paths := p.pathsInto(receiver)
+		paths, doubtful := p.pathsInto(receiver)
 		isNear := func(path Path) bool { return rackOf[path.From] == rackOf[path.To] }
 		// If bytes from its own rack queue too, the cause is on this side of the uplinks.
 		isLocal := slices.ContainsFunc(paths, func(path Path) bool { return isNear(path) && path.isCongested() })
-		for _, path := range paths {
+		for i, path := range append(paths, doubtful...) {
 			up, down := RackPort{rackOf[path.From], coflow.Egress}, RackPort{rackOf[path.To], coflow.Ingress}
-			if isLocal || isNear(path) {
-				all.add(path)
-			} else if !full[up] && !full[down] {
-				all.add(path, up, down)
+			if !isNear(path) && !path.isCongested() {
+				quick[coflow.Egress][path.From], quick[coflow.Ingress][path.To] = true, true
+			}
+			switch isSure, isFar := i < len(paths), !isLocal && !isNear(path); {
+			case isSure && !isFar:
+				all.add(route{Path: path})
+			case isSure && !full[up] && !full[down]:
+				all.add(route{Path: path, ports: []RackPort{up, down}})
+			case isFar:
+				suspects = append(suspects, route{Path: path, ports: []RackPort{up, down}})
+			}
+		}
+	}
+	// One end of each of these has a full port. If another path from there is clear, the queue is at the other end.
+	for _, r := range suspects {
+		ends := [2]coflow.Host{coflow.Egress: r.From, coflow.Ingress: r.To}
+		for _, port := range r.ports {
+			hasRoom := !full[port] && !p.Hosts[ends[port.Side]].isFull(port.Side)
+			if far := 1 - port.Side; hasRoom && quick[far][ends[far]] {
+				all.add(route{r.Path, []RackPort{port}, true})
 			}
 		}
 	}
@@ -98,16 +120,17 @@ type evidence struct {
 
 type route struct {
 	Path
-	ports []RackPort
+	ports       []RackPort
+	hasFullPort bool // It counts against an uplink, but is never shown by itself.
 }
 
-func (e *evidence) add(path Path, ports ...RackPort) {
-	ports = slices.DeleteFunc(ports, func(port RackPort) bool { return port.Rack == "" })
-	if path.isCongested() {
-		e.congested = append(e.congested, route{path, ports})
+func (e *evidence) add(r route) {
+	r.ports = slices.DeleteFunc(r.ports, func(port RackPort) bool { return port.Rack == "" })
+	if r.isCongested() {
+		e.congested = append(e.congested, r)
 	}
-	for _, port := range ports {
-		if path.isCongested() {
+	for _, port := range r.ports {
+		if r.isCongested() {
 			e.involved[port.Rack]++
 		} else {
 			e.clear[port]++
@@ -148,7 +171,9 @@ func (e *evidence) explainBy(ports []RackPort) {
 
 func (e *evidence) unexplained() (paths []Path) {
 	for _, r := range e.congested {
-		paths = append(paths, r.Path)
+		if !r.hasFullPort {
+			paths = append(paths, r.Path)
+		}
 	}
 	slices.SortStableFunc(paths, func(a, b Path) int { return cmp.Compare(b.Delay, a.Delay) })
 	return paths

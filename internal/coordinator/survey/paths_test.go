@@ -17,8 +17,8 @@ import (
 func TestWhereCongestionIsFound(t *testing.T) {
 	const capacity = 1000 * coflow.Mbps
 	for name, test := range map[string]struct {
-		slow, quick, want string
-		third             Host
+		slow, yielding, quick, want string
+		third                       Host
 	}{
 		"one rack sends to two":          {slow: "02 14", want: "a up"},
 		"two racks send to one":          {slow: "02 43", want: "b down"},
@@ -31,6 +31,10 @@ func TestWhereCongestionIsFound(t *testing.T) {
 		"a full port":                    {slow: "02 42", third: Host{Moved: [2]coflow.Rate{coflow.Ingress: capacity}}},
 		"one slow peer of a full port":   {slow: "02", quick: "42", third: Host{Moved: [2]coflow.Rate{coflow.Ingress: capacity}}, want: "a up"},
 		"an uplink that is plainly full": {slow: "02", third: Host{Crossed: [2]coflow.Rate{coflow.Ingress: capacity / 2}}},
+		"one slow rack of a full uplink": {slow: "02", quick: "42", third: Host{Crossed: [2]coflow.Rate{coflow.Ingress: capacity / 2}}, want: "a up"},
+		"all yield before a full port":   {yielding: "02 42", third: Host{Moved: [2]coflow.Rate{coflow.Ingress: capacity}}},
+		"one rack yields before it":      {yielding: "02 12", quick: "42", third: Host{Moved: [2]coflow.Rate{coflow.Ingress: capacity}}, want: "a up"},
+		"one host yields before it":      {yielding: "02", quick: "12 42", third: Host{Moved: [2]coflow.Rate{coflow.Ingress: capacity}}},
 	} {
 		p := &Summary{Hosts: map[coflow.Host]Host{2: test.third}}
 		views := make([]plan.HostView, 8)
@@ -39,10 +43,10 @@ func TestWhereCongestionIsFound(t *testing.T) {
 			h.Live, h.Capacity = true, capacity
 			p.Hosts[id], views[id].Host = h, id
 		}
-		for i, paths := range []string{test.quick, test.slow} {
+		for delay, paths := range map[time.Duration]string{0: test.quick, wire.CongestedDelay: test.yielding, 3 * time.Millisecond: test.slow} {
 			for path := range strings.FieldsSeq(paths) {
 				to := &views[path[1]-'0']
-				to.Delays = append(to.Delays, wire.PathDelay{From: coflow.Host(path[0] - '0'), Delay: time.Duration(i) * 3 * time.Millisecond})
+				to.Delays = append(to.Delays, wire.PathDelay{From: coflow.Host(path[0] - '0'), Delay: delay})
 			}
 		}
 		var racks []registry.Rack
