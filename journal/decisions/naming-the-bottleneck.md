@@ -36,6 +36,7 @@ These are emulated, in place, with six hosts in three racks on two cores. One up
 | With another program on those cores, up to 26 of 30 paths were named, also within racks. | A host leaves out a delay that its own late timers could explain. With the cores nearly full from the agents alone, 7 of 9 answers in declared racks then blamed the hosts. The other two named an uplink, once although it was whole. |
 | After some seconds a lone giant had fallen to a queue that yields at 0.6 ms. Its uplink was then no longer named. | A flow whose pace has fallen by a quarter counts as congested, whatever its delay. The uplink was named in 6 of 6 answers, for 4 of 6. |
 | Where each rack sends to the next, both neighbours of the slow rack were blamed with it. | A lost link slows both directions, so a tie goes to the rack with more congested paths either way. |
+| [A halved uplink looked clear](../measurements/a-reader-of-services-and-uplinks.md#uplinks) while the far hosts' ports were full. That was on seven cores. | If the full end has a clear path to another rack, a slow one counts against the uplink at its other end. |
 
 ## Limits
 

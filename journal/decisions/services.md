@@ -34,7 +34,7 @@ A Service whose backend is on the client's own node is left alone, and is no lon
 ## Checked
 
 `TestAServiceIsScheduledThroughItsAgentsRestarts` writes kube-proxy's kind of rule with nftables: routed, masqueraded with random ports, and IPv6 over VXLAN. Flooded through each agent's restart, ports then carried 0.98 to 0.99 of their capacity (emulated).
-Neither kube-proxy itself nor IPVS was run.
+kube-proxy itself [was run later](../measurements/a-reader-of-services-and-uplinks.md), in nftables mode only.
 
 ## Not built
 
