@@ -82,6 +82,7 @@ type Client struct {
 	directoryCopy directoryCopy
 
 	unheard  map[string]bool // the members that may have a newer directory than the agent started with
+	quorum   int             // how many more of them must answer for a majority
 	caughtUp chan struct{}   // closed once unheard is empty
 }
 
@@ -117,6 +118,7 @@ func NewClient(config ClientConfig) *Client {
 	for _, address := range slices.Concat(config.Members, config.Directory.Members) {
 		c.unheard[address] = true
 	}
+	c.quorum = len(c.unheard)/2 + 1
 	if len(c.unheard) == 0 {
 		close(c.caughtUp)
 	}

@@ -2,6 +2,8 @@ package control
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -10,6 +12,10 @@ import (
 
 // An agent takes the leader's directory whatever its version, since the cluster may have been founded anew. From anyone
 // else it takes only a newer one. Members apply nothing that is not committed, so a member that is behind does no harm.
+
+// minorityPatience is how long a member may stay silent after a majority has answered, before it counts as unreachable.
+// A restarted agent's flows stand still meanwhile. See journal/bugs/scheduling/a-silent-member-held-up-a-restarted-agent.md.
+const minorityPatience = 100 * time.Millisecond
 
 // CaughtUp is closed once every member has either proved unreachable, or has no newer directory than the agent.
 func (c *Client) CaughtUp() <-chan struct{} { return c.caughtUp }
@@ -63,9 +69,35 @@ func (c *Client) askFollowers() {
 		switch {
 		case s.offered == nil:
 		case !s.offered.Version.After(c.directoryCopy.directory.Version):
-			c.heard(s.address)
+			c.answered(s.address)
 		case c.leader.Load() == nil && s.claim == wire.Fence{} && s.base == nil:
 			c.sendHello(s)
+		}
+	}
+}
+
+// answered notes that a member has said that it has no newer directory.
+func (c *Client) answered(address string) {
+	if !c.unheard[address] {
+		return
+	}
+	c.heard(address)
+	c.quorum--
+	if c.quorum == 0 && len(c.unheard) > 0 {
+		c.running.Go(c.giveUpOnSilent)
+	}
+}
+
+// giveUpOnSilent leaves only the connected members to be waited for. Those may be sending a newer directory.
+func (c *Client) giveUpOnSilent() {
+	if !clock.Pause(c.ctx, minorityPatience) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for address := range c.unheard {
+		if !slices.ContainsFunc(c.sessions, func(s *session) bool { return s.address == address }) {
+			c.heard(address)
 		}
 	}
 }
