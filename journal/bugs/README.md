@@ -299,6 +299,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T224: A copy to a slow pipe was abandoned](streams/a-copy-to-a-slow-pipe-was-abandoned.md)
 - 2027-01-06 [S50: A cancelled context passed for a flow's end](streams/a-cancelled-context-passed-for-a-flows-end.md)
 - 2027-01-06 [S60: A reader failed a flow that was acknowledged](streams/a-reader-failed-a-flow-that-was-acknowledged.md)
+- 2027-01-08 [T343, open: Readers got bursts from a paced port](streams/readers-got-bursts-from-a-paced-port.md)
 
 ## The log and the disks
 
@@ -462,6 +463,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-05 [G66: A few flows kept a tenant waiting](scheduling/a-few-flows-kept-a-tenant-waiting.md)
 - 2027-01-06 [C67: An observing host hung up on a paused reader](scheduling/an-observing-host-hung-up-on-a-paused-reader.md)
 - 2027-01-06 [N124: Senders that came in turn overfilled an observing host](scheduling/senders-that-came-in-turn-overfilled-an-observing-host.md)
+- 2027-01-08 [A silent member held up a restarted agent](scheduling/a-silent-member-held-up-a-restarted-agent.md)
 
 ## Counts and endings of coflows
 
@@ -508,6 +510,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D124: A renewal voided a resting reader's receipt](counts/a-renewal-voided-a-resting-readers-receipt.md)
 - 2027-01-06 [C117a: A retry was refused although its coflow was kept](counts/a-retry-was-refused-though-its-coflow-was-kept.md)
 - 2027-01-06 [C135: A ticket that was redeemed late showed no count at first](counts/a-late-redemption-showed-no-count.md)
+- 2027-01-08 [T346, open: Two reboots lost the count of the last bytes in place](counts/two-reboots-lost-the-last-bytes-in-place.md)
 
 ## Tests
 

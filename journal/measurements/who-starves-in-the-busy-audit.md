@@ -31,6 +31,6 @@ Seeds 919, 928 and 935 were runs of half a minute, for diagnosis, and had no vio
 
 ## What is open
 
-- **`port_capacity` in 937 and 939** was not traced. As always, only the bytes *read* were too many. Those both written and read within a window never passed 0.998 of a port.
-- **In 941 a count lacked 0.8 MB,** about an eighth of a second of its connection's sending. Both its hosts had rebooted together with the leader, and marks are saved every 100 ms. That fits, but was not confirmed.
-- **In 943 two coflows of streams stood still for 1.02 and 1.08 s** with no excuse, after their sender's agent had restarted while the leader was cut off. Their reader waited 0.28 s for a core. It was not traced.
+- **`port_capacity` in 937 and 939** [followed pauses of one session](../bugs/streams/readers-got-bursts-from-a-paced-port.md). As always, only the bytes *read* were too many. Those both written and read within a window never passed 0.998 of a port.
+- **In 941 a count lacked 0.8 MB,** which [neither host had saved when both rebooted](../bugs/counts/two-reboots-lost-the-last-bytes-in-place.md) (T346).
+- **In 943 two coflows of streams stood still for 1.02 and 1.08 s** with no excuse, after their sender's agent had restarted while the leader was cut off. Their reader waited 0.28 s for a core. The agent had [waited for that leader's answer](../bugs/scheduling/a-silent-member-held-up-a-restarted-agent.md), which is mended.
