@@ -175,6 +175,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [A reader of pods and racks](measurements/a-reader-of-pods-and-racks.md)
 - 2027-01-08 [A reader of Services and uplinks](measurements/a-reader-of-services-and-uplinks.md)
 - 2027-01-08 [A reader of blocks and homes](measurements/a-reader-of-blocks-and-homes.md)
+- 2027-01-08 [A reader of releases and the registry](measurements/a-reader-of-releases-and-the-registry.md)
 - 2027-01-08 [A newcomer reads the manual](measurements/a-newcomer-reads-the-manual.md)
 - 2027-01-08 [The targets for a real cluster](measurements/a-real-clusters-targets.md)
 - 2027-01-08 [Against release 0.2.0](measurements/against-release-0.2.0.md)
