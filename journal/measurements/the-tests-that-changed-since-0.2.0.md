@@ -135,7 +135,7 @@ The runs were real, on three cores of a busy machine. What this reader changed l
 | There, a slow allocation counts as its reader's stall. | **Looser, after failures.** Accepted: bytes that pile up before a stalled reader say nothing about grants, and the check of bytes that were both written and read has no allowance. Seeds 937 and 939 still fail the check of reads, and 933 fails `progress`. |
 | There, a fresh process asks whether the members are well. | **Changed after failures, but the test was wrong:** it timed its own driver. The question and its limits are the same, and now include a handshake. |
 | The simulated DSCP switch serves by deficit round robin, and keeps a packet in the queue that its mark names. | **A fault test's model changed twice after failures, but it was wrong both times.** It gave less than the tenth that operators are told to set, and no switch moves a packet to its predecessor's queue. No seed, load or limit changed. |
-| G83 has a new mark. | New seeds found it. **But seed 10000301 in place failed `complete_after_ack`, and got neither a mark nor an entry.** |
+| G83 has a new mark. | New seeds found it. **Seed 10000301 in place still fails `complete_after_ack`, with no mark** (simulated). Its coflow is unverified because of its own host h0, whose agent was paused for 348 s. The promises allow that ending, so the check asks too much. It got no excuse. |
 | `ARunningFlowResumesAheadOfOldConfirmations` lets a reader pass other flows' confirmations. | Yes. The old order was C90 itself. Its own flow's must come first, and all 100,000 must still come. |
 | `AFloodOfMarksKeepsToItsTenantsRate` finds its coflow by ID. | Yes. It had relied on the order of a checkpoint. Its load and its count are the same. |
 | `PodsAndHostsReachEachOther` translates at the server's host. The registry's property test lost one counter. | Yes. The old case is now scheduled, and a new test compares the counts with naive ones. |
