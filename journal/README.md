@@ -46,8 +46,9 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [What a job sent before, and how little to trust it](decisions/what-a-job-sent-before.md)
 - 2027-01-08 [Twenty thousand hosts on one leader](decisions/twenty-thousand-hosts.md)
 - 2027-01-08 [Leases do not wait for plans](decisions/leases-do-not-wait-for-plans.md)
-- 2027-01-08 [What a large leader spends](decisions/what-a-large-leader-spends.md)
+- 2027-01-08 [What a large leader spends](decisions/what-a-large-leader-spends.md): **superseded**
 - 2027-01-08 [A cheap log](decisions/a-cheap-log.md)
+- 2027-01-08 [A planner in turns](decisions/a-planner-in-turns.md)
 - 2027-01-08 [Counts stay current at scale](decisions/counts-stay-current-at-scale.md)
 - 2027-01-05 [Provisional tickets, which let flows start before the commit](decisions/starting-before-the-commit.md): **superseded**
 - 2027-01-08 [The job's own agent admits its coflows](decisions/homes.md)

@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current
+Status: superseded by [A planner in turns](a-planner-in-turns.md)
 
 [One leader of 20,000 hosts](twenty-thousand-hosts.md) did not keep up with all of `peak`'s arrivals. We profiled it at that size, and removed work where that was cheap.
 

@@ -18,7 +18,7 @@
 //
 // uplinks.go divides the slices of racks.
 //
-// What all this costs at 20,000 hosts is in journal/decisions/what-a-large-leader-spends.md.
+// What all this costs at 20,000 hosts is in journal/decisions/a-planner-in-turns.md.
 //
 // Counts go on after an ending (finalcounts.go): see journal/decisions/a-count-rises-after-the-end.md.
 //
