@@ -78,8 +78,8 @@ In place it is the kernel's `has_turn` that hands out most bytes, and not `Gate.
 | runbook, files | Only some members refuse a log that has lost its end. A large state is not saved every 16 MiB. |
 | operations, `explain`'s help | Tunnels need up to five cores of a host, and not two. `explain` can watch for 2.5 s. |
 | bounds | Standing grants take up to 12% of a port beside unscheduled traffic, and not 2.5%. |
-| promises | P47, P51, P53, P56, P71 and P140 left out known issues. P119 called all `sh` blocks tested, where tests run those of two pages. |
-| known issues, contributing | D121 could be lifted at a price. Not every such limit keeps its mark. G84 had no row. |
+| promises | P17, P47, P51, P53, P56, P69, P71, P90, P102, P103, P140 and P157 left out known issues. P119 called all `sh` blocks tested, where tests run those of two pages. |
+| known issues, contributing | D121 could be lifted at a price. Not every such limit keeps its mark. |
 | changelog | We found no runs for "a fifth less processor time" in the leader. The nearest call the difference noise. |
 | deploy | A node that has lost its disk is also admitted once its name has expired. |
 | in place | It did not say that no recorded run had Linux 6.6. |

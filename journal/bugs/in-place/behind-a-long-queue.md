@@ -25,6 +25,6 @@ The change for 10000111 has two halves. Room alone gave 104.9% and 1.9 s, and st
 G83 is the rest: 10000002 and 10000007 by streams, and 10000114, 10000116 and 10000300 in place. Each has an undeclared uplink of under half of one port, at least while it is halved. Windows, probes and the slice are in time of the port, so its queue reaches 0.4 s.
 Two of those seeds also fail the audit's check of shares, on that uplink and in one run on a host's port. Agents would have to estimate the uplink's capacity.
 
-In the whole run of 10000301, one coflow ends unverified as its host's agent wakes from a pause of 348 s. The audit finds no fault on its connections, and fails `complete_after_ack`. That is G84, and was not traced.
+In the whole run of 10000301, one coflow ends unverified as its host's agent wakes from a pause of 348 s. The audit finds no fault on its connections, and fails `complete_after_ack`. [The promises allow that ending](../../measurements/the-tests-that-changed-since-0.2.0.md#the-fourth-reading).
 
 **Tests.** `TestLargeProbesKeepToASlowUplink`, `TestCreditThatAnUndeclaredUplinkHoldsUp`, and for G83 `TestAnUndeclaredUplinkOfATenthOfAPort`.
