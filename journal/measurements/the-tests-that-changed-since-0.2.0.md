@@ -121,20 +121,21 @@ With a part of its mend undone, the tests of each of K61, T210, T320 and T331 fa
 
 ## The fourth reading
 
-A fourth reader, who wrote none of them, read the changes to tests, audits, models, benchmarks and CI from `5a06c6cd` to `3332e710`. No test in Go was removed. Most changed lines only follow new names.
+A fourth reader, who wrote none of them, read the changes to tests, audits, models, benchmarks and CI from `5a06c6cd` to `32051c3a`. No test in Go was removed. Most changed lines only follow new names.
 The runs were real, on three cores of a busy machine. What this reader changed lacks a second reader.
 
 | change | as strict? |
 | --- | --- |
 | A89's test still failed, but got the mark of T343, and A89 left the known issues. | **No. The mark and the entry are back.** Its limit of 2 s is out of reach even with open links, which take 2.4, 2.8 and 4.0 s. But without them its load takes 9.2, 10.0 and 11.8 s, so opening them is most of the stall. The run that found the bug was not repeated. |
-| CI no longer ran `make test`. | **No. That stage is back,** for about a minute. Nothing else tried the README's command, or ran most quick tests without the race detector. `make test-all` still leaves it out. |
+| CI no longer ran `make test`. | **No. That stage is back,** for about a minute. Nothing else tried the README's command, or ran most quick tests without the race detector. `make test-all` still leaves it out. It passed at `338eada5`, in 473 s. |
 | The outside audit judges `delivered` as it does `complete`. | Stricter. But any broken path of the home or the receiver excused an unheard retry. **Now only the path between them does.** Eight kept records, with 12,226 such answers, pass that check. |
 | Part of C10 became the limit C140. | Yes. C10 keeps its test and its mark. Four of five cannot rule out that two of them have old disks and the fifth has the entry, and the promises bear two old disks. P30 is still listed as broken. |
 | `sched/host` and `consensus` run without the race detector, and seven tests are `Long`. | Yes. Neither package nor its tests has a `go` statement or imports `sync`, and their subpackages keep the detector. CI runs all seven, but `make test` no longer compares `peak` with every baseline. |
 | On busy cores, the audit's daemons have a nice value of -10. | **Easier, after failures.** Accepted: both systemd units already had it. Daemons of ordinary priority on busy cores are no longer audited. |
 | There, a slow allocation counts as its reader's stall. | **Looser, after failures.** Accepted: bytes that pile up before a stalled reader say nothing about grants, and the check of bytes that were both written and read has no allowance. Seeds 937 and 939 still fail the check of reads, and 933 fails `progress`. |
 | There, a fresh process asks whether the members are well. | **Changed after failures, but the test was wrong:** it timed its own driver. The question and its limits are the same, and now include a handshake. |
-| The simulated DSCP switch serves by deficit round robin, and keeps a packet in the queue that its mark names. | **A fault test's model changed twice after failures, but it was wrong both times.** It gave less than the tenth that operators are told to set, and no switch moves a packet to its predecessor's queue. No seed, load or limit changed. |
+| The simulated DSCP switch serves by deficit round robin, and keeps a packet in the queue that its mark names. | **A fault test's model changed twice after failures, but it was wrong both times.** It gave less than the tenth that operators are told to set, and no switch moves a packet to its predecessor's queue. No seed, load or limit changed. It now has two tests, and each older model fails one or both. |
+| Simulated sockets show what waits in them, and send fewer signals. | Yes. The real agent sees those bytes too, and the kernel's program changed alike. |
 | G83 has a new mark. | New seeds found it. **Seed 10000301 in place still fails `complete_after_ack`, with no mark** (simulated). Its coflow is unverified because of its own host h0, whose agent was paused for 348 s. The promises allow that ending, so the check asks too much. It got no excuse. |
 | `ARunningFlowResumesAheadOfOldConfirmations` lets a reader pass other flows' confirmations. | Yes. The old order was C90 itself. Its own flow's must come first, and all 100,000 must still come. |
 | `AFloodOfMarksKeepsToItsTenantsRate` finds its coflow by ID. | Yes. It had relied on the order of a checkpoint. Its load and its count are the same. |
