@@ -50,6 +50,15 @@ Four smaller changes go with it. The folds' noise hides their gains. These runs 
 | and overhead beyond 2% of a port takes tokens | 345; 501 | In two folds, small coflows' endings fell from 4.8 and 4.6 ms to 3.6 and 3.5. The simulated wire has no overhead. |
 | a claim's first prompt is silent, and an empty epoch gets no answer | | Not timed apart. |
 
+## On 32 and 50 hosts
+
+On one quiet machine with Linux 7.3, one run each, `habits` went from a mean of 1,695 ms and a stall of 1.5 s to 720 ms and 0.4 s.
+At `573cb85e`, in turn with plain TCP, its mean was 0.80 to 0.85 of that. `crowded` had 0.69 to 0.71, and 0.68 to 0.73 on busy cores. None of those nine runs stalled for over 0.4 s.
+
+**The small p99 on `peak` was 148, 14.9 and 99.6, which is worse than before.** We do not know whether these changes, the benchmark's new processes or something else caused that. The runs with short frames below had the four small changes too, and a longer tail.
+
+**The first of those runs broke `port_capacity`,** and only the verdict was kept. As a precaution, a port again keeps room for all standing grants that are allowed. The figures above are from before that.
+
 ## What did not help
 
 None of these is in the code.

@@ -8,13 +8,13 @@ All figures are emulated, on 32 virtual cores (AMD EPYC), by `go run ./tools/mea
 
 ## The targets
 
-Only the last two rows date from after [signals were charged their own length](../decisions/signals-charged-as-data.md).
+These runs had Linux 6.18, and follow [the change to how segments are held](../decisions/what-a-slow-port-wastes.md).
 
 | | target | figure | commit | verdict, and the cause of a miss |
 | --- | --- | --- | --- | --- |
-| busy cores: `crowded`'s mean CCT over plain TCP's | ≤ 0.7 | 3.64; 3.17; 3.80 | `0a975b3f` | **Missed.** The one process that plays all jobs [gets 3 cores and needs 5](../decisions/what-a-claim-costs.md#where-that-leaves-it). |
-| `peak` on 50 hosts: small p99 | ≤ 3.5 | 17.9; 16.6; 27.7 | `558c7803` | **Missed.** It was 81, and streams have 8. A small coflow's ending alone takes 6 ms, and TCP takes a held segment for congestion. Their shares were not measured. |
-| its makespan over plain TCP's | ≤ 1.02 | 1.11; 1.10; 1.11 | `558c7803` | **Missed.** It was 1.21, and streams have 1.07. Headroom explains 0.03. The rest was not traced. |
+| busy cores: `crowded`'s mean CCT over plain TCP's | ≤ 0.7 | 0.71; 0.73; 0.68 | `573cb85e` | **Missed twice,** by as much as on idle cores. It was 3.6, mostly because of [the benchmark's one process](../decisions/a-process-for-each-host.md). |
+| `peak` on 50 hosts: small p99 | ≤ 3.5 | 148; 14.9; 99.6 | `573cb85e` | **Missed, and worse** than the 17.9, 16.6 and 27.7 of `558c7803`, which were mostly claims and endings. The rise is not traced. The first run broke `port_capacity`. |
+| its makespan over plain TCP's | ≤ 1.02 | 1.10; 1.09; 1.10 | `573cb85e` | **Missed.** Streams have 1.07. Headroom explains 0.03. The rest was not traced. |
 
 ## One link
 
