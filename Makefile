@@ -127,13 +127,13 @@ bin/$(RELEASED):
 test-install:
 	test/releases/install.sh
 
-release-binaries:
-	for platform in linux-amd64 linux-arm64 darwin-amd64 darwin-arm64; do \
-		GOOS=$${platform%-*} GOARCH=$${platform#*-} $(BUILD) -o dist/shufflefair-$$platform ./cmd/shufflefair || exit 1; \
-	done
+release-binaries: $(addprefix release-binary-,linux-amd64 linux-arm64 darwin-amd64 darwin-arm64)
+
+release-binary-%:
+	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(BUILD) -o dist/shufflefair-$* ./cmd/shufflefair
 
 # image needs no container engine. deploy/README.md says how to push the file.
-IMAGE ?= registry.example.com/shufflefair:$(or $(VERSION),0.3.0-dev)
+IMAGE ?= registry.example.com/shufflefair:$(or $(VERSION),0.3.0)
 ARCH ?= $(shell go env GOARCH)
 image:
 	GOOS=linux GOARCH=$(ARCH) $(BUILD) -o dist/shufflefair-linux-$(ARCH) ./cmd/shufflefair

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,6 +80,7 @@ func (c *Client) admit(ctx context.Context, request *apiv1.RegisterRequest) (Cof
 // A pendingCommit turns a provisional answer into a durable registration, in the background.
 type pendingCommit struct {
 	by      *Client
+	name    string
 	over    chan struct{}
 	durable Coflow
 	err     error
@@ -110,7 +112,7 @@ func (r *pendingCommit) await(ctx context.Context) (Coflow, error) {
 func (c *Client) redeem(first *apiv1.RegisterRequest, provisional Coflow, asked time.Time) *pendingCommit {
 	request := proto.CloneOf(first)
 	request.ProvisionalTicket = provisional.Ticket
-	r := &pendingCommit{by: c, over: make(chan struct{})}
+	r := &pendingCommit{by: c, name: request.Name, over: make(chan struct{})}
 	c.router.pendingCommits.Store(provisional.ID, r)
 	c.router.pendingCommits.Store(request.Name, r)
 	go func() {
@@ -171,14 +173,26 @@ func (c *Client) awaitCommits(ctx context.Context) error {
 }
 
 // callAbout makes a call about one coflow. If the coflow is provisional and the leader does not know it, the call is
-// repeated once the coflow is durable.
+// repeated once the coflow is durable. If the leader has only adopted its ticket, the answer waits until it has its name.
 func (c *Client) callAbout(ctx context.Context, id ID, procedure string, request proto.Message, response coflowResponse) (Coflow, error) {
-	pending, provisional := c.router.pendingCommits.Load(id)
+	found, provisional := c.router.pendingCommits.Load(id)
+	pending, _ := found.(*pendingCommit)
+	if seal, _ := request.(*apiv1.SealRequest); provisional && seal.GetTunnels() {
+		_, _ = pending.await(ctx) // Until then the leader may doubt agents that are older than the ticket.
+	}
 	cf, err := c.callForCoflow(ctx, procedure, request, response)
+	if provisional && err == nil && cf.Name != pending.name {
+		if _, err := pending.await(ctx); err != nil && !cf.State.Ended() || ctx.Err() != nil { // An end says more than a void ticket.
+			return Coflow{}, cmp.Or(err, ctx.Err())
+		}
+		if pending.err == nil {
+			cf.Name = pending.name
+		}
+	}
 	if !provisional || !errors.Is(err, ErrNotFound) {
 		return cf, err
 	}
-	if _, err := pending.(*pendingCommit).await(ctx); err != nil {
+	if _, err := pending.await(ctx); err != nil {
 		return Coflow{}, err
 	}
 	return c.callForCoflow(ctx, procedure, request, response)

@@ -49,14 +49,18 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [What a large leader spends](decisions/what-a-large-leader-spends.md): **superseded**
 - 2027-01-08 [A cheap log](decisions/a-cheap-log.md)
 - 2027-01-08 [A planner in turns](decisions/a-planner-in-turns.md)
+- 2027-01-08 [An overloaded leader](decisions/an-overloaded-leader.md)
+- 2027-01-08 [Where a registration waits](decisions/where-a-registration-waits.md)
 - 2027-01-08 [Counts stay current at scale](decisions/counts-stay-current-at-scale.md)
 - 2027-01-05 [Provisional tickets, which let flows start before the commit](decisions/starting-before-the-commit.md): **superseded**
 - 2027-01-08 [The job's own agent admits its coflows](decisions/homes.md)
+- 2027-01-08 [A restart frees its quota's slots, and keeps its tickets](decisions/a-restart-frees-its-slots.md)
 - 2027-01-08 [A punctual leader is given up sooner](decisions/a-punctual-leader.md)
 - 2027-01-08 [A released claim ends in one hop](decisions/a-shorter-ending.md)
 - 2027-01-05 [Sending the leader fewer messages](decisions/sending-less.md)
 - 2027-01-05 [Requests that arrive after their retry](decisions/late-requests.md)
 - 2027-01-05 [Recovering from restarts without an operator](decisions/coming-back.md)
+- 2027-01-08 [A coordinator that crashes, and returns in the same boot](decisions/a-crash-in-the-same-boot.md)
 - 2027-01-05 [Moving to etcd's Raft library](decisions/the-raft-library.md)
 - 2027-01-05 [What a restarted agent learns before it serves](decisions/catching-up.md)
 - 2027-01-05 [Partitions and reboots that stopped everything in silence](decisions/cuts-and-reboots.md)
@@ -135,6 +139,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Racks: large coflows yield to delay](decisions/racks.md)
 - 2027-01-08 [Keeping the slice on an uplink that is slower than a port](decisions/slow-uplinks.md)
 - 2027-01-08 [Finding uplinks that nobody has declared](decisions/undeclared-racks.md)
+- 2027-01-08 [Estimating an uplink that nobody has declared](decisions/estimating-an-uplink.md)
 - 2027-01-08 [Naming an uplink that does not look full](decisions/naming-the-bottleneck.md)
 - 2027-01-08 [Three queues in the switches](decisions/dscp.md)
 - 2027-01-08 [Coflows that nobody names](decisions/inferred-coflows.md)
@@ -146,6 +151,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-04 [Why the kernel counted more bytes than the gates](measurements/the-kernels-count.md)
 - 2027-01-04 [What runs on separate machines showed](measurements/real-machines.md)
 - 2027-01-08 [Connections in place on separate machines](measurements/in-place-on-separate-machines.md)
+- 2027-01-08 [A thousand hosts in place](measurements/a-thousand-hosts-in-place.md)
 - 2027-01-04 [Bugs that tests found only under load](measurements/tests-on-a-crowded-machine.md)
 - 2027-01-04 [A review by someone new to the code](measurements/reading-it-fresh.md)
 - 2027-01-04 [Every measurement that the documents once reported, commit by commit](measurements/measurements.md)
@@ -166,8 +172,11 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [The outside audit of the new endings](measurements/auditing-the-new-endings.md)
 - 2027-01-08 [Auditing connections in place again, and on busy cores](measurements/auditing-in-place-again.md)
 - 2027-01-08 [Who starves in the busy audit](measurements/who-starves-in-the-busy-audit.md)
+- 2027-01-08 [The tail in place on one machine](measurements/the-tail-on-one-machine.md)
 - 2027-01-08 [Connections in place, in the simulator](measurements/in-place-in-the-simulator.md)
 - 2027-01-08 [Probes by coflow, and the bound that whole segments set](decisions/probes-by-coflow.md)
+- 2027-01-08 [Probes of one unit of TCP's window](decisions/unit-probes.md)
+- 2027-01-08 [Fresh seeds in place](measurements/fresh-seeds-in-place.md)
 - 2027-01-08 [Torture on fresh seeds, before release 0.3.0](measurements/torture-before-the-release.md)
 - 2027-01-08 [The targets for racks and for the order](measurements/targets-for-racks-and-the-order.md)
 - 2027-01-08 [A second reader of the endings](measurements/a-second-reader-of-the-endings.md)
@@ -177,9 +186,11 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [A reader of Services and uplinks](measurements/a-reader-of-services-and-uplinks.md)
 - 2027-01-08 [A reader of blocks and homes](measurements/a-reader-of-blocks-and-homes.md)
 - 2027-01-08 [A reader of releases and the registry](measurements/a-reader-of-releases-and-the-registry.md)
+- 2027-01-08 [A reader's check of 0.3.0](measurements/a-readers-check-of-0.3.0.md)
 - 2027-01-08 [A newcomer reads the manual](measurements/a-newcomer-reads-the-manual.md)
 - 2027-01-08 [The targets for a real cluster](measurements/a-real-clusters-targets.md)
 - 2027-01-08 [Against release 0.2.0](measurements/against-release-0.2.0.md)
+- 2027-01-08 [The figures of release 0.3.0](measurements/release-0.3.0.md)
 - 2027-01-08 [Two tests that pass only on crowded cores](measurements/two-tests-that-pass-only-when-crowded.md)
 - 2027-01-08 [The targets of homes, and why five are missed](measurements/the-targets-of-homes.md)
 - 2027-01-08 [The targets of the kernel's path](measurements/targets-of-the-kernel-path.md)

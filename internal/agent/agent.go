@@ -215,7 +215,10 @@ func (a *Agent) Close() error {
 	}
 	a.running.Wait()
 	if first {
-		a.mu.Lock()
+		a.lock()
+		if a.inPlace != nil {
+			a.inPlace.UpdateCounts()
+		}
 		a.trace.Flush()
 		a.mu.Unlock()
 		a.acks.close()

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -21,6 +22,9 @@ const (
 	catchUpPeers = 16
 	// catchUpTimeout bounds the wait for those that do not answer. It is within the second that a restart may cost.
 	catchUpTimeout = 700 * time.Millisecond
+	// stragglerPatience is how long the others have to connect once a peer has answered. Flows stand still meanwhile, and
+	// need most of that second to resume. See journal/bugs/scheduling/a-silent-member-held-up-a-restarted-agent.md.
+	stragglerPatience = 150 * time.Millisecond
 	// quietStart is the window of the promise port_capacity. The previous agent may have filled that window, and its gates'
 	// counts died with it, so a new agent lets one window pass.
 	quietStart = 100 * time.Millisecond
@@ -33,20 +37,8 @@ func (a *Agent) catchUp() {
 	defer close(a.caughtUp)
 	quietUntil := time.Now().Add(quietStart)
 	defer func() { a.pause(time.Until(quietUntil)) }()
-	a.mu.Lock()
-	peers := a.directory.Neighbours(a.Host(), catchUpPeers)
-	a.mu.Unlock()
-	var asking sync.WaitGroup
-	for _, peer := range peers {
-		asking.Go(func() { a.links.exchangeDirectories(peer) })
-	}
-	asked := make(chan struct{})
-	a.running.Go(func() {
-		asking.Wait()
-		close(asked)
-	})
 	timeout := time.After(catchUpTimeout)
-	for _, answered := range []<-chan struct{}{asked, a.control.CaughtUp()} {
+	for _, answered := range []<-chan struct{}{a.askPeers(), a.control.CaughtUp()} {
 		select {
 		case <-answered:
 		case <-a.leased:
@@ -57,6 +49,38 @@ func (a *Agent) catchUp() {
 			return
 		}
 	}
+}
+
+// askPeers returns a channel that is closed once each peer has answered, refused, or proved silent.
+func (a *Agent) askPeers() <-chan struct{} {
+	a.mu.Lock()
+	peers := a.directory.Neighbours(a.Host(), catchUpPeers)
+	a.mu.Unlock()
+	patience, giveUp := context.WithCancel(a.ctx)
+	awaitStragglers := sync.OnceFunc(func() {
+		a.pause(stragglerPatience)
+		a.control.GiveUpOnSilent()
+		giveUp()
+	})
+	var asking sync.WaitGroup
+	for _, peer := range peers {
+		asking.Add(1)
+		done := sync.OnceFunc(asking.Done)
+		keepWaiting := context.AfterFunc(patience, done)
+		a.running.Go(func() {
+			err := a.links.exchangeDirectories(peer, func() { keepWaiting() })
+			done()
+			if err == nil {
+				awaitStragglers()
+			}
+		})
+	}
+	asked := make(chan struct{})
+	a.running.Go(func() {
+		asking.Wait()
+		close(asked)
+	})
+	return asked
 }
 
 // learnSetup gives the core what the directory says of this host and of the tenants.

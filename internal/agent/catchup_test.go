@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"net"
 	"os"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/auth/trust/trusttest"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
@@ -33,7 +35,7 @@ func TestAnAgentTakesTheNewestDirectoryThatACoordinatorHasSigned(t *testing.T) {
 	newest := func() bool { return b.agents[0].Stats().Core.Capacity == 300*coflow.Mbps }
 	b.eventually("the newest genuine capacity was in force", newest)
 	for host := range coflow.Host(4) {
-		b.agents[0].links.exchangeDirectories(host)
+		_ = b.agents[0].links.exchangeDirectories(host, func() {})
 	}
 	if !newest() {
 		t.Errorf("a stale or lying peer changed the capacity to %v", b.agents[0].Stats().Core.Capacity)
@@ -72,5 +74,19 @@ func TestARestartedAgentLetsItsPredecessorsWindowPass(t *testing.T) {
 	b.transfer(b.client(0), b.client(1), "h1", 0, 1)
 	if took := time.Since(stopped); took < 100*time.Millisecond {
 		t.Errorf("a byte left %v after the last agent had stopped, which may have filled that window", took)
+	}
+}
+
+// A listener that accepts nobody is like a paused agent (T345).
+func TestAStartingAgentGivesUpOnASilentPeerOnceAnotherHasAnswered(t *testing.T) {
+	b := newTestbed(t, 3)
+	b.agents[2].Close()
+	silent := must(net.Listen("tcp", b.nodes[2].Self.Address))
+	defer silent.Close()
+	<-b.agents[0].askPeers()
+	visit := must(silent.Accept())
+	defer visit.Close()
+	if sock.HungUp(visit) {
+		t.Error("the agent waited until its handshake had timed out")
 	}
 }

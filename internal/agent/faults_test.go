@@ -270,7 +270,7 @@ func TestAnUnlistedHostIsRefusedUnlessItMayBeNewerThanTheDirectory(t *testing.T)
 	d.Hosts = []wire.HostEntry{{Host: 0, Name: "h0", Address: b.nodes[0].Self.Address}}
 	for _, d.NextHost = range []coflow.Host{1, 2} {
 		acceptor.takeDirectory(d)
-		m, err := b.agents[1].links.dialAndGreet(b.ctx, 0, nil)
+		m, err := b.agents[1].links.dialAndGreet(b.ctx, 0, nil, b.agents[1].links.local())
 		if err == nil {
 			m.Close()
 		}

@@ -27,23 +27,30 @@ const (
 
 // dialStripe opens a further connection for a link.
 func (p *peerLinks) dialStripe(host coflow.Host, header handshake.Header) (*sock.Conn, error) {
-	m, err := p.dialAndGreet(p.ctx, host, nil)
+	m, err := p.dialAndGreet(p.ctx, host, nil, p.local())
 	if err != nil {
 		return nil, err
 	}
 	return m.ExchangeHeader(p.ctx, coflow.Egress, &header)
 }
 
-// exchangeDirectories exchanges greetings with a peer, and so directories, without opening a link.
-func (p *peerLinks) exchangeDirectories(host coflow.Host) {
-	m, err := p.dialAndGreet(p.ctx, host, nil)
+// exchangeDirectories exchanges greetings with a peer, and so directories, without opening a link. It calls connected
+// once the peer has proved who it is.
+func (p *peerLinks) exchangeDirectories(host coflow.Host, connected func()) error {
+	local := p.local()
+	local.Greeting = func(peer trust.Identity) (wire.Greeting, wire.Directory, error) {
+		connected()
+		return p.greeting(peer)
+	}
+	m, err := p.dialAndGreet(p.ctx, host, nil, local)
 	if err == nil {
 		m.Close()
 	}
+	return err
 }
 
 // dialAndGreet dials a peer and exchanges greetings with it. If that is to open a link, it waits for its turns.
-func (p *peerLinks) dialAndGreet(ctx context.Context, host coflow.Host, opening *link) (*handshake.Conn, error) {
+func (p *peerLinks) dialAndGreet(ctx context.Context, host coflow.Host, opening *link, local handshake.Local) (*handshake.Conn, error) {
 	p.mu.Lock()
 	peer := p.directory.Host(host)
 	p.mu.Unlock()
@@ -62,7 +69,7 @@ func (p *peerLinks) dialAndGreet(ctx context.Context, host coflow.Host, opening 
 	if !p.node.EncryptPayload { // The keys then guard no secret, so the post-quantum exchange would only add to the cost.
 		security.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	}
-	return p.shakeHands(ctx, tls.Client(conn, security), coflow.Egress)
+	return handshake.Greet(ctx, tls.Client(conn, security), coflow.Egress, local)
 }
 
 // accept takes a connection that a peer has dialled.
@@ -78,7 +85,7 @@ func (p *peerLinks) accept(socket net.Conn) {
 	var conn *sock.Conn
 	endTurn := func() {}
 	security := p.handshakes.Pace(p.node.Trust.PeersTLS(), func(end func()) { endTurn = end })
-	m, err := p.shakeHands(p.ctx, tls.Server(socket, security), coflow.Ingress)
+	m, err := handshake.Greet(p.ctx, tls.Server(socket, security), coflow.Ingress, p.local())
 	if err == nil {
 		endTurn()
 		conn, err = m.ExchangeHeader(p.ctx, coflow.Ingress, &header)
@@ -124,9 +131,8 @@ func (p *peerLinks) checkPeer(m *handshake.Conn) error {
 	return p.owner.checkPeersLife(m.Life)
 }
 
-// shakeHands takes a new connection through TLS and the greetings, or closes it.
-func (p *peerLinks) shakeHands(ctx context.Context, secure *tls.Conn, side coflow.Side) (*handshake.Conn, error) {
-	return handshake.Greet(ctx, secure, side, handshake.Local{Greeting: p.greeting, Met: p.dropStale, TakeDirectory: p.owner.takePeersDirectory})
+func (p *peerLinks) local() handshake.Local {
+	return handshake.Local{Greeting: p.greeting, Met: p.dropStale, TakeDirectory: p.owner.takePeersDirectory}
 }
 
 func (p *peerLinks) greeting(peer trust.Identity) (wire.Greeting, wire.Directory, error) {

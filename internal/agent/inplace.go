@@ -17,10 +17,12 @@ import (
 // InPlaceHeader starts the header of every flow in place.
 const InPlaceHeader = "in-place "
 
-// InPlace keeps the flows in place. Its methods, a Valve's and a Meter's may use Locked, except for Run.
+// InPlace keeps the flows in place. Its methods, a Valve's and a Meter's may use Locked, except for Prepare and Run.
 type InPlace interface {
 	// Restore comes before the agent's first report, so that this can hold the coflows that an earlier agent held.
 	Restore(*Agent, *Locked)
+	// Prepare follows Restore, and comes before the agent is said to have started.
+	Prepare(context.Context)
 	// Run starts once the agent has caught up, and returns when the context ends.
 	Run(context.Context)
 	// Offered tells of a flow in place that has no reader. It should be accepted or refused.
@@ -31,6 +33,8 @@ type InPlace interface {
 	HasSlept() bool
 	// Stepped returns what must be done once the lock is released, or nil.
 	Stepped() (afterUnlock func())
+	// UpdateCounts comes before a stopping agent saves its watermarks, since a reboot may follow.
+	UpdateCounts()
 }
 
 // A Valve is the Owner of an outbound flow in place.
@@ -142,6 +146,7 @@ func (a *Agent) startInPlace() {
 	p.Restore(a, (*Locked)(a))
 	a.inPlace = p
 	a.unlock()
+	p.Prepare(a.ctx)
 	a.running.Go(func() {
 		<-a.caughtUp
 		p.Run(a.ctx)

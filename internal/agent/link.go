@@ -129,7 +129,7 @@ func (p *peerLinks) newLink(peer coflow.Host, side coflow.Side, id uint64) *link
 // dial brings up a link that has been entered in the table.
 func (p *peerLinks) dial(l *link) {
 	m, err := handshake.Hedge(l.ctx, &p.running, func(ctx context.Context) (*handshake.Conn, error) {
-		return p.dialAndGreet(ctx, l.peer, l)
+		return p.dialAndGreet(ctx, l.peer, l, p.local())
 	}, func() (wait time.Duration, another bool) {
 		p.mu.Lock()
 		defer p.mu.Unlock()

@@ -52,7 +52,7 @@ func TestAHandshakeThatWaitsInSilenceNoticesThatItsConnectionIsDead(t *testing.T
 	b := newTestbed(t, 2)
 	void := b.detourToVoid(1)
 	ended := inBackground(func() error {
-		_, err := b.agents[0].links.dialAndGreet(b.ctx, 1, nil)
+		_, err := b.agents[0].links.dialAndGreet(b.ctx, 1, nil, b.agents[0].links.local())
 		return err
 	})
 	stuck := must(void.Accept())
@@ -73,7 +73,7 @@ func TestALinkIsDroppedWhenItsPeerGreetsAsANewIncarnation(t *testing.T) {
 	old := sender.links.get(coflow.Egress, 1)
 	sender.mu.Unlock()
 	b.restart(1)
-	b.agents[1].links.exchangeDirectories(0)
+	_ = b.agents[1].links.exchangeDirectories(0, func() {})
 	if old.ctx.Err() == nil {
 		t.Error("the link to the old incarnation still stands")
 	}

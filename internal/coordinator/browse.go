@@ -47,7 +47,11 @@ func (s insightService) Search(ctx context.Context, request *apiv1.SearchRequest
 		answer.Tenants = append(answer.Tenants, t.Name)
 		if request.Tenant == "" || request.Tenant == t.Name {
 			query.By = registry.Caller{Tenant: t.ID}
-			found = append(found, s.Coflows(query)...)
+			more, err := call.term.currentCoflows(query)
+			if err != nil {
+				return nil, err
+			}
+			found = append(found, more...)
 		}
 	}
 	slices.SortFunc(found, func(a, b registry.Coflow) int { return cmp.Compare(b.ID, a.ID) })

@@ -36,17 +36,24 @@ func (t *term) checkpoint() {
 		}
 		full, buffer := !caughtUp, buffers.Get().(*plan.CheckpointBuffer)
 		var progress []plan.Progress
+		var upTo coflow.Time
 		t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+			t.backlogLock.Lock()
+			upTo = t.backlog.TakenUpTo(now)
+			t.backlogLock.Unlock()
 			if !full {
 				progress = p.CheckpointIn(buffer)
 				return
 			}
 			progress, caughtUp = p.FullCheckpoint()
-			caughtUp = caughtUp || !awaitsHosts(now-t.began, p.HostsKeepComing(now))
+			caughtUp = caughtUp || !awaitsHosts(now-t.ready, p.HostsKeepComing(now)) && !t.lacksLivingHosts(p, now)
 		})
 		pieces, taken := cut(progress), clock.Now()
 		if full {
 			fullSaves.Add(len(pieces))
+		}
+		if len(pieces) == 0 && len(inFlight) == 0 {
+			t.intake.noteSaved(upTo)
 		}
 		var saved atomic.Int32
 		for i, piece := range pieces {
@@ -61,6 +68,7 @@ func (t *term) checkpoint() {
 				}
 				if int(saved.Add(1)) == len(pieces) {
 					buffers.Put(buffer)
+					t.intake.noteSaved(upTo)
 				}
 				<-inFlight
 			})

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"sync"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -16,38 +15,17 @@ const (
 // leadershipChecks lets any number of reads share one check that this member still leads, and one goroutine.
 type leadershipChecks struct {
 	confirm func() error
-	pacer   clock.Pacer // Only the goroutine of run uses the pacer.
-
-	mu      sync.Mutex
-	waiting []func(error) // The bounds on calls limit this list.
-	running bool
+	pacer   clock.Pacer // Only check uses the pacer.
+	reads   batches[func(error)]
 }
 
 // after has read called with the outcome of a check that begins later than this call. It does not wait for the check.
-func (c *leadershipChecks) after(read func(error)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.waiting = append(c.waiting, read)
-	if !c.running {
-		c.running = true
-		go c.run()
-	}
-}
+func (c *leadershipChecks) after(read func(error)) { c.reads.add(read, c.check) }
 
-func (c *leadershipChecks) run() {
-	for {
-		c.mu.Lock()
-		reads := c.waiting
-		c.waiting = nil
-		c.running = len(reads) > 0
-		c.mu.Unlock()
-		if len(reads) == 0 {
-			return
-		}
-		err := c.confirm()
-		for _, read := range reads {
-			read(err)
-		}
-		time.Sleep(c.pacer.Take(clock.Now()))
+func (c *leadershipChecks) check(reads []func(error)) {
+	err := c.confirm()
+	for _, read := range reads {
+		read(err)
 	}
+	time.Sleep(c.pacer.Take(clock.Now()))
 }

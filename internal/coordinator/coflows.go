@@ -99,7 +99,23 @@ func (c call) write(command registry.Command, done reply) {
 	}
 }
 
+// submit sends registrations through the intake, and with them the seals that must not overtake them.
 func (c call) submit(command registry.Command, done reply) {
+	paced := false
+	switch command := command.(type) {
+	case registry.Register, registry.Redeem:
+		paced = true
+	case registry.Seal:
+		paced = c.term.isRedeeming(command.Coflow)
+	}
+	if paced {
+		c.term.intake.pass(func() { c.submitNow(command, done) })
+	} else {
+		c.submitNow(command, done)
+	}
+}
+
+func (c call) submitNow(command registry.Command, done reply) {
 	c.term.replica.Submit(replica.Proposal{Entry: registry.Encode(c.term.Setup().Protocol(), wallTime(), command), Done: func(result any, err error) {
 		o, _ := result.(outcome)
 		done(o.coflow, cmp.Or(err, o.err))
@@ -401,13 +417,9 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 			query.States = append(query.States, coflow.State(state))
 		}
 	}
-	lagged := call.term.countsLag()
-	found := s.Coflows(query)
-	if lagged && slices.ContainsFunc(found, call.term.hasInherited) {
-		if err := call.term.awaitCounts(); err != nil {
-			return nil, err
-		}
-		found = s.Coflows(query)
+	found, err := call.term.currentCoflows(query)
+	if err != nil {
+		return nil, err
 	}
 	page := new(apiv1.ListResponse)
 	if len(found) > size {

@@ -44,7 +44,7 @@ type Options struct {
 	Logger *slog.Logger
 	// TrustDisk is an operator's assurance that the data directory is neither empty by accident nor old.
 	TrustDisk bool
-	// OwnsProcess lets the member steer the garbage collector.
+	// OwnsProcess lets the member steer the garbage collector and the threads' timers.
 	OwnsProcess bool
 	// Timed is told how long each operation took. It is called concurrently, and must not block.
 	Timed func(Operation, time.Duration)
@@ -146,9 +146,11 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	c.running.Go(c.readClocks)
 	c.running.Go(c.refreshDirectory)
 	c.running.Go(c.relayToLeader)
+	c.running.Go(c.bridgeLeases)
 	c.running.Go(func() { c.serveRelays(forRelays) })
 	if options.OwnsProcess {
 		c.running.Go(c.keepHeapToBudget)
+		c.running.Go(c.relaxTimers)
 	}
 	c.running.Go(func() { c.issuers.Run(c.ctx) })
 	c.running.Go(func() { c.agentServer.Serve(c.ctx, listeners[1]) })
@@ -175,6 +177,7 @@ func (c *Coordinator) replicaConfig() replica.Config {
 	return replica.Config{
 		Cluster: c.node.Name, Name: c.node.Self.Name, Dir: c.node.Paths.Data, MemoDir: c.node.Paths.Credentials, Members: members, Dial: c.dialRaft,
 		Logger: c.log, TrustDisk: c.options.TrustDisk, BeforeWrite: c.options.BeforeWrite, WrittenIn: registry.WrittenIn,
+		MemoryDir: "/dev/shm",
 	}
 }
 

@@ -40,5 +40,11 @@ func (c *Coordinator) StallPlanner() (resume func()) {
 	}
 }
 
+// StallLog keeps the member from applying any entry until the result is called.
+func (c *Coordinator) StallLog() (resume func()) {
+	c.state.changing.Lock()
+	return c.state.changing.Unlock
+}
+
 // LeasesSent takes no lock that StallPlanner holds.
 func (c *Coordinator) LeasesSent() uint64 { return c.agentServer.Stats().Leases }

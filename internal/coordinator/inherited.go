@@ -2,24 +2,33 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 // The last leader may have saved no count for many seconds, as when its log took no entries, and nothing in the log shows
 // that. So a new leader shows the count of a coflow that it has inherited only once it has heard the hosts, and saved
 // what they say.
 
-// countsPatience bounds a call's wait for that. It is reached only if the log stalls in the term's first seconds.
+// countsPatience bounds a call's wait for that. The call then fails, and is safe to repeat.
 const countsPatience = 5 * time.Second
 
-// awaitsHosts reports whether a term of some age still waits for the hosts that it has not heard. The first reports of a
+// awaitsHosts reports whether a term of some age still waits for hosts of which it knows nothing. The first reports of a
 // very large cluster can take longer than failoverBacklog.
 func awaitsHosts(age time.Duration, keepComing bool) bool {
 	return age < failoverBacklog || keepComing && age < countsPatience-failoverBacklog
+}
+
+// lacksLivingHosts reports whether a first report is still on its way: from an agent that some member hears, in a socket
+// that has been left unread, or in the backlog. The term waits for those however long its own load makes that take.
+func (t *term) lacksLivingHosts(p *plan.Planner, now coflow.Time) bool {
+	deafAt := coflow.Time(t.backlogFullAt.Load())
+	return deafAt != 0 && now < deafAt+failoverBacklog || p.LacksFirstReport(now, t.renewals.appendHosts(t.agentServer.Bridged()))
 }
 
 var errCountsUnsaved = errors.New("the new leader has yet to save the coflows' counts")
@@ -47,6 +56,18 @@ func (t *term) awaitCounts() error {
 	case <-time.After(countsPatience):
 		return unavailable(errCountsUnsaved)
 	}
+}
+
+// currentCoflows is like Coflows, but waits for any count that may lag.
+func (t *term) currentCoflows(q registry.Query) ([]registry.Coflow, error) {
+	lagged := t.countsLag()
+	if found := t.Coflows(q); !lagged || !slices.ContainsFunc(found, t.hasInherited) {
+		return found, nil
+	}
+	if err := t.awaitCounts(); err != nil {
+		return nil, err
+	}
+	return t.Coflows(q), nil
 }
 
 // withCurrentCount returns a reply that holds back a coflow whose count may lag, and then passes it on with its new count.

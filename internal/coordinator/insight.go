@@ -69,6 +69,9 @@ func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainRespon
 		if !clock.Pause(ctx, max(watchFor, e.CountedWithin+wire.Heartbeat/2)) {
 			return nil, ctx.Err()
 		}
+		if err := t.awaitCounts(); err != nil {
+			return nil, err
+		}
 		err = c.gather(&e, id)
 	}
 	if err != nil {
@@ -117,14 +120,15 @@ func (t *term) coflowsOn(h coflow.Host) (onHost []plan.HostCoflowView) {
 	return onHost
 }
 
-// describe converts active coflows for the API. It leaves out those that have ended, or that the caller may not see.
+// describe converts active coflows for the API. It leaves out those that have ended, that the caller may not see,
+// or whose counts may lag.
 func (c call) describe(ids []coflow.ID) (shown []*apiv1.ActiveCoflow) {
 	for _, id := range ids {
 		var cf registry.Coflow
 		var view plan.CoflowView
 		if found, ok := c.term.inferrer.get(c.by, id); ok {
 			cf, view = asRegistered(found), asPlanned(found)
-		} else if found := c.term.coflowsByID(c.by, []coflow.ID{id}); len(found) > 0 {
+		} else if found := c.term.coflowsByID(c.by, []coflow.ID{id}); len(found) > 0 && !(c.term.countsLag() && c.term.hasInherited(found[0])) {
 			cf = found[0]
 			c.term.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { view, _ = p.Coflow(id) })
 		}

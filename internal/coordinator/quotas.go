@@ -144,6 +144,10 @@ func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequ
 	if !s.isMember(agent) {
 		return nil, errNotItsHome
 	}
+	if q := request.Quota; q != nil {
+		_, err := c.term.propose(ctx, registry.ShrinkQuota{First: coflow.ID(q.FirstId), Home: agent.Host, Slots: int(q.Unredeemed)})
+		return new(apiv1.HandOverResponse), err
+	}
 	ticket, err := s.node.Trust.CheckTicket(registration.GetProvisionalTicket(), time.Time{})
 	isItsToken := func(e registry.Expiry) bool { return bytes.Equal(e.Token[:], request.TokenHash) }
 	if err != nil || ticket.Origin.Quota == 0 || ticket.Origin.Home != agent.Host || slices.ContainsFunc(s.Setup().Revoked, isItsToken) {

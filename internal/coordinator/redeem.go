@@ -6,9 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
@@ -18,10 +15,7 @@ import (
 
 // redemptionPatience is how long a call about a provisional coflow waits for its registration. By then the leader has
 // adopted the ticket, if that is in use.
-const redemptionPatience = plan.AdoptAfter + time.Second
-
-// lateAfter is the age from which a ticket is registered with its count. A younger one has nothing that a failover must keep.
-const lateAfter = 500 * time.Millisecond
+const redemptionPatience = plan.AdoptAfter + 2*time.Second
 
 // redeem registers the coflow of a provisional ticket.
 func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
@@ -53,22 +47,20 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 		}
 		return registry.Coflow{}, registry.Redeem(reg), nil
 	}
-	mayHaveMissed := request.AskOfStarts && c.term.news(tenant, reg.ID).Turnover > claims.Turnover
+	mayHaveMissed := request.AskOfStarts && c.term.state.turnover.Load() > claims.Turnover
 	if now := arrivalNow(); now < claims.Arrival.Add(lateAfter) && claims.Arrival < now.Add(lateAfter) && !mayHaveMissed {
 		c.readOrWrite(done, look)
 		return
 	}
-	go func() {
-		reg.Service, err = c.term.earlyService(reg.ID)
-		if err == nil && mayHaveMissed {
-			err = c.term.checkStarts(reg.Turnover)
-		}
+	proceed := func(service coflow.Bytes, err error) {
+		reg.Service = service
 		if err != nil {
 			done(registry.Coflow{}, err)
 		} else {
 			c.readOrWrite(done, look)
 		}
-	}()
+	}
+	c.term.lateTickets.add(lateTicket{reg.ID, reg.Turnover, mayHaveMissed, proceed}, c.term.askOfLateTickets)
 }
 
 // redeemedByHome is like registered, but signs no ticket if the home's own says as much.
@@ -80,29 +72,6 @@ func (c *Coordinator) redeemedByHome(ticket string, found registry.Coflow, err e
 	shown, _ := c.show(found, nil)
 	shown.Ticket = ticket
 	return &apiv1.RegisterResponse{Coflow: shown, News: c.news(found.Tenant, found.ID)}, nil
-}
-
-// earlyService returns what the flows of a late ticket have moved, so that no answer about its coflow shows less.
-func (t *term) earlyService(id coflow.ID) (service coflow.Bytes, err error) {
-	if err = t.awaitCounts(); err == nil {
-		t.withPlanner(func(p *plan.Planner, _ coflow.Time) { service = p.EarlyService(id) })
-	}
-	return service, err
-}
-
-// checkStarts returns an error that lists the starts which a ticket's home has missed. Only the ticket's holder can tell
-// which of them came before it, since a request may be delayed for any time.
-func (t *term) checkStarts(known plan.Turnover) error {
-	missed := new(apiv1.MissedStarts)
-	t.withPlanner(func(p *plan.Planner, now coflow.Time) {
-		for _, s := range p.MissedStarts(now, known) {
-			missed.Starts = append(missed.Starts, &apiv1.MissedStart{Turnover: s.Turnover, Uptime: durationpb.New(s.Uptime)})
-		}
-	})
-	if len(missed.Starts) == 0 {
-		return nil
-	}
-	return detailed(connect.CodeAborted, errors.New("the ticket's home has missed the starts of some agents"), missed)
 }
 
 // submitRedemption lets the coflow's seal follow at once, so that the two share a commit.
@@ -153,7 +122,11 @@ func (c call) afterRedemption(id coflow.ID, isSeal bool, done reply, start func(
 	w.done = func(registry.Coflow, error) {
 		go func() {
 			leave()
-			if abandon := start(); abandon != nil {
+			next := start
+			if !isSeal && abandoned.Err() == nil && t.ctx.Err() == nil && t.isRedeeming(id) { // The intake holds it back.
+				next = func() func() { return c.afterRedemption(id, isSeal, done, start) }
+			}
+			if abandon := next(); abandon != nil {
 				context.AfterFunc(abandoned, abandon)
 			}
 		}()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	connectrpc "connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/homes"
@@ -145,6 +146,21 @@ func TestTheLeaderAdoptsATicketThatNobodyRedeems(t *testing.T) {
 	if ended := must(job.SealAndWait(ctx, orphan.ID, client.FirstFlows(1)))(t); ended.Service != 5 || ended.Name != fmt.Sprint("ticket-", orphan.ID) {
 		t.Errorf("it ended as %+v", ended)
 	}
+}
+
+func TestAnAdoptedCoflowGetsItsIdleTimeOutLater(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	ctx := patient(t)
+	startAgents(t, c)
+	orphan, job := unredeemed(t, c), connect(t, c, "ads")
+	must(0, newPath(t, c, job).carry(ctx, orphan.Ticket, 0, []byte("early")))(t)
+	coordinatortest.Eventually(t, "an adoption", func() bool {
+		_, err := job.Get(ctx, orphan.ID)
+		return err == nil
+	})
+	must(redeem(t, job, &apiv1.RegisterRequest{Name: "late", IdleTimeout: durationpb.New(time.Second), ProvisionalTicket: orphan.Ticket}))(t)
+	coordinatortest.Eventually(t, "a failure", func() bool { return must(job.Get(ctx, orphan.ID))(t).State == client.Failed })
 }
 
 // C110 and C131. The second rival is sealed, and so would take no further entrance.

@@ -2,9 +2,11 @@ package coordinator_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/coordinator/reach"
@@ -13,10 +15,11 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// Only some of the hosts run an agent, but so many that each member is left out by a few.
-func TestALargeClustersAgentsAreLedThroughARollingRestart(t *testing.T) {
+// Only some of a large cluster's hosts run an agent, but so many that each member is left out by a few.
+const running = 40
+
+func startLargeCluster(t *testing.T) *cluster {
 	testenv.Long(t)
-	const running = 40
 	c := coordinatortest.New(t, 3, func(c *config.Cluster) {
 		for h := coflow.Host(len(c.Hosts)); h <= reach.LargeCluster; h++ {
 			address := fmt.Sprint(strings.Split(c.Hosts[0].Address, ":")[0], ":", 22_000+h)
@@ -27,6 +30,34 @@ func TestALargeClustersAgentsAreLedThroughARollingRestart(t *testing.T) {
 	if err := c.StartAgents(); err != nil {
 		t.Fatal(err)
 	}
+	return c
+}
+
+func TestLeasesOutlastANewLeaderThatIsSlowToApplyTheLog(t *testing.T) {
+	c := startLargeCluster(t)
+	old := c.Leader(t)
+	const leases = 8 // They come about a heartbeat apart, so every agent has sent its keep-alives since the first.
+	eventually(t, "every host to be led", func() bool {
+		return !slices.ContainsFunc(c.Agents, func(a *agent.Agent) bool { return a.Stats().Core.Floor })
+	})
+	wanted := c.Members[old].LeasesSent() + leases*running
+	eventually(t, "further leases", func() bool { return c.Members[old].LeasesSent() >= wanted })
+	one, other := c.Members[(old+1)%3], c.Members[(old+2)%3]
+	defer one.StallLog()()
+	defer other.StallLog()()
+	const renewals = 5 // They come a third of a lease apart, on two in three of the connections that agents had.
+	wanted = one.LeasesSent() + other.LeasesSent() + renewals*running*2*2/3
+	must(0, c.Stop(old))(t)
+	eventually(t, "the renewals", func() bool { return one.LeasesSent()+other.LeasesSent() >= wanted })
+	for h, a := range c.Agents {
+		if a.Stats().Core.Floor {
+			t.Errorf("host %d has lost its lease", h)
+		}
+	}
+}
+
+func TestALargeClustersAgentsAreLedThroughARollingRestart(t *testing.T) {
+	c := startLargeCluster(t)
 	allAreLed := func() bool {
 		status := c.Members[c.Leader(t)].Status(t.Context(), registry.Caller{Admin: true}, false)
 		return status.HostsLive == running && status.HostsAtFloor == 0

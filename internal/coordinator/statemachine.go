@@ -18,6 +18,7 @@ type stateMachine struct {
 	reconfigured func()
 	halt         func(error)
 	setup        atomic.Pointer[registry.Setup] // the registry's setup, for reading without the lock
+	turnover     atomic.Uint32                  // likewise
 	clockJumps   clockJumps
 	busy         atomic.Int64 // the time spent in Apply
 	arena        registry.Arena
@@ -49,7 +50,8 @@ func newStateMachine(reconfigured func(), halt func(error)) *stateMachine {
 	return m
 }
 
-// Apply takes the lock once for all the entries, since each release wakes every waiting reader.
+// Apply takes the lock once for all the entries between two checkpoints, since each release wakes every waiting reader.
+// Checkpoints are half of its work, and are merged while calls can read the registry.
 func (m *stateMachine) Apply(entries ...replica.Entry) []any {
 	began := clock.Now()
 	defer func() { m.busy.Add(int64(clock.Now() - began)) }()
@@ -57,35 +59,43 @@ func (m *stateMachine) Apply(entries ...replica.Entry) []any {
 	outcomes := make([]any, len(entries))
 	m.changing.Lock()
 	defer m.changing.Unlock()
-	m.mergeCheckpoints(all)
-	defer m.excludeReaders()()
-	for i, d := range all {
-		if d.err != nil && m.broken == nil {
-			m.broken = fmt.Errorf("log entry %d: %w", entries[i].Index, d.err)
-			m.halt(m.broken)
+	for i := 0; i < len(all); {
+		m.mergeCheckpoints(all[i:])
+		admitReaders := m.excludeReaders()
+		for ; i < len(all) && !m.mayMerge(all[i]); i++ {
+			outcomes[i] = m.apply(entries[i].Index, all[i])
 		}
-		o := outcome{err: m.broken}
-		if m.broken == nil {
-			m.clockJumps.see(d.now, clock.Now())
-			o.coflow, o.err = m.registry.Apply(d.now, d.command)
-			m.publishSetup()
+		if m.observer != nil {
+			m.observer.Applied()
 		}
-		outcomes[i] = o
-	}
-	if m.observer != nil {
-		m.observer.Applied()
+		admitReaders()
 	}
 	return outcomes
 }
 
-// mergeCheckpoints does the work of those that a batch begins with, as most do, while calls can still read the registry.
+func (m *stateMachine) apply(index uint64, d decodedEntry) (o outcome) {
+	if d.err != nil && m.broken == nil {
+		m.broken = fmt.Errorf("log entry %d: %w", index, d.err)
+		m.halt(m.broken)
+	}
+	if m.broken != nil {
+		return outcome{err: m.broken}
+	}
+	m.clockJumps.see(d.now, clock.Now())
+	o.coflow, o.err = m.registry.Apply(d.now, d.command)
+	m.publish()
+	return o
+}
+
+func (m *stateMachine) mayMerge(d decodedEntry) bool {
+	_, isCheckpoint := d.command.(registry.Checkpoint)
+	return isCheckpoint && d.err == nil && m.broken == nil
+}
+
+// mergeCheckpoints replaces those that some entries begin with by the commands that finish them.
 func (m *stateMachine) mergeCheckpoints(all []decodedEntry) {
-	for i := range all {
-		saved, is := all[i].command.(registry.Checkpoint)
-		if !is || all[i].err != nil || m.broken != nil {
-			return
-		}
-		all[i].command = m.registry.Merge(saved)
+	for i := 0; i < len(all) && m.mayMerge(all[i]); i++ {
+		all[i].command = m.registry.Merge(all[i].command.(registry.Checkpoint))
 	}
 }
 
@@ -114,7 +124,10 @@ func (m *stateMachine) decodeAll(entries []replica.Entry) []decodedEntry {
 	return all
 }
 
-func (m *stateMachine) publishSetup() {
+func (m *stateMachine) publish() {
+	if n := uint32(m.registry.Turnover()); n != m.turnover.Load() {
+		m.turnover.Store(n)
+	}
 	if s := m.registry.Setup(); s != m.setup.Load() {
 		m.setup.Store(s)
 		m.reconfigured()
@@ -122,7 +135,8 @@ func (m *stateMachine) publishSetup() {
 }
 
 func (m *stateMachine) Snapshot() func(io.Writer) error {
-	defer m.lock()()
+	m.changing.Lock()
+	defer m.changing.Unlock()
 	snapshot := m.registry.Snapshot()
 	broken := m.broken
 	return func(w io.Writer) error {
@@ -144,7 +158,7 @@ func (m *stateMachine) Restore(from io.Reader) error {
 	}
 	defer m.lock()()
 	m.registry = restored
-	m.publishSetup()
+	m.publish()
 	return nil
 }
 

@@ -126,16 +126,15 @@ func (c *Coordinator) askMember(ctx context.Context, m replica.Member) (*apiv1.G
 }
 
 func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {
-	views := map[coflow.Host]plan.HostView{}
-	setup := c.Setup()
-	c.Inspect(func(p *plan.Planner, now coflow.Time) {
-		for _, view := range p.Hosts(now) {
-			if h, _ := setup.Host(view.Host); h.Draining { // A drain need not wait for coflows that have finished here.
-				view.Coflows = view.Busy
-			}
-			views[view.Host] = view
+	var all []plan.HostView
+	c.Inspect(func(p *plan.Planner, now coflow.Time) { all = p.Hosts(now) })
+	setup, views := c.Setup(), make(map[coflow.Host]plan.HostView, len(all))
+	for _, view := range all {
+		if h, _ := setup.Host(view.Host); h.Draining { // A drain need not wait for coflows that have finished here.
+			view.Coflows = view.Busy
 		}
-	})
+		views[view.Host] = view
+	}
 	return views
 }
 

@@ -47,6 +47,7 @@ type term struct {
 	ctx     context.Context
 	number  uint64
 	began   coflow.Time
+	ready   coflow.Time // when it began to take reports
 	workers sync.WaitGroup
 
 	planning   sync.Mutex
@@ -77,11 +78,13 @@ type term struct {
 	inferrer     inferrer
 	usage        usageMeter
 	waiters      waiters
+	intake       intake
 	changed      []registry.Coflow // since the last call of Applied; guarded by the registry's lock
 	reserve      registry.Reserve  // goes with each command that takes an ID
 	turnover     atomic.Pointer[turnover]
 	quotasGiven  atomic.Int64
 	redeeming    sync.Map // from the ID of each provisional ticket that is on its way into the log, to a channel; see isRedeeming
+	lateTickets  batches[lateTicket]
 	checks       leadershipChecks
 	configuring  sync.Mutex // allows one change of the setup at a time
 	joins        turns      // by token, for configuring
@@ -133,12 +136,15 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	context.AfterFunc(ctx, t.waiters.failAll)
 	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), t.reserve), First: true, Done: func(any, error) {}})
 	t.setTicketClock()
+	t.ready = clock.Now()
+	t.intake.noteSaved(t.ready)
 	c.install(t)
 	c.agentServer.Lead(c.Setup().Life(), epoch, number)
-	c.log.Info("leading", "term", number, "prepared_in", clock.Now()-t.began)
+	c.log.Info("leading", "term", number, "prepared_in", t.ready-t.began)
 
 	t.workers.Go(func() { t.renewLeases(epoch) })
 	t.workers.Go(t.checkpoint)
+	t.workers.Go(t.paceIntake)
 	t.workers.Go(t.housekeeping)
 	t.workers.Go(t.adjustBackoff)
 	t.workers.Go(t.survey)
@@ -319,10 +325,10 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	t.backlogLock.Lock()
 	bundle := t.backlog.Spare()
 	t.backlogLock.Unlock()
-	bundle.Set(reports...)
+	bundle.Set(reports...).CameAt = clock.Now()
 	t.backlogLock.Lock()
 	t.backlog.Hosts = len(t.Setup().Hosts)
-	t.backlog.AwaitsHosts = clock.Now()-t.began < coflow.DefaultSettings().Lease
+	t.backlog.AwaitsHosts = clock.Now()-t.ready < coflow.DefaultSettings().Lease
 	t.backlog.Add(bundle)
 	backlogFull := t.backlog.Full()
 	t.backlogLock.Unlock()

@@ -175,16 +175,21 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-08 [T331: A late agent made itself later, and still left windows shut](in-place/a-late-agent-made-itself-later.md)
 - 2027-01-08 [T330: A cut was taken for a round trip](in-place/a-cut-was-taken-for-a-round-trip.md)
 - 2027-01-08 [BBR took a cut for a rate](in-place/bbr-took-a-cut-for-a-rate.md)
+- 2027-01-08 [A lost SYN-ACK slowed every repeat](in-place/a-lost-syn-ack-slowed-every-repeat.md)
+- 2027-01-08 [A full queue cost half a second (T310)](in-place/a-full-queue-cost-half-a-second.md)
 - 2027-01-08 [A flow was confirmed by an old size](in-place/a-flow-was-confirmed-by-an-old-size.md)
 - 2027-01-08 [A receiver did not count its sender's last bytes](in-place/a-receiver-did-not-count-its-senders-last-bytes.md)
 - 2027-01-08 [Bytes were dated when their agent looked](in-place/bytes-were-dated-when-their-agent-looked.md)
 - 2027-01-08 [Late sweeps stretched every rest (T310)](in-place/late-sweeps-stretched-every-rest.md)
+- 2027-01-08 [A coflow waited for a vanished pod's ACK (T344)](in-place/a-coflow-waited-for-a-vanished-pods-ack.md)
 - 2027-01-06 [A110: A second agent removed the programs of the first](in-place/a-second-agent-removed-the-programs-of-the-first.md)
 - 2027-01-06 [K94: A corked tail never left](in-place/a-corked-tail-never-left.md)
 - 2027-01-06 [D126, D162: A revoked claim set its connection free](in-place/a-revoked-claim-ran-free.md)
 - 2027-01-06 [K134, D175: A refused claim left the earlier one standing](in-place/a-refused-claim-left-the-earlier-one.md)
 - 2027-01-06 [D127, D163: Removing the default tenant set unclaimed connections free](in-place/removing-the-default-tenant-set-connections-free.md)
 - 2027-01-08 [G83: Connections in place behind an uplink's long queue](in-place/behind-a-long-queue.md)
+- 2027-01-08 [A reset hit the server's listener](in-place/a-reset-hit-the-listener.md)
+- 2027-01-08 [A close was not traced](in-place/a-close-was-not-traced.md)
 
 ## Clients and commands
 
@@ -258,6 +263,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T206: Each close searched a forked child](clients/each-close-searched-a-forked-child.md)
 - 2027-01-06 [D122, C134: The doctor passed a cluster of one that looked like three](clients/the-doctor-counted-non-members.md)
 - 2027-01-06 [T255: Python's connect tried again after a reset](clients/python-connected-again-after-a-reset.md)
+- 2027-01-08 [A sealed coflow had no name yet](clients/a-sealed-coflow-had-no-name.md)
 
 ## Streams and files
 
@@ -464,6 +470,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C67: An observing host hung up on a paused reader](scheduling/an-observing-host-hung-up-on-a-paused-reader.md)
 - 2027-01-06 [N124: Senders that came in turn overfilled an observing host](scheduling/senders-that-came-in-turn-overfilled-an-observing-host.md)
 - 2027-01-08 [A silent member held up a restarted agent](scheduling/a-silent-member-held-up-a-restarted-agent.md)
+- 2027-01-08 [A real-time thread waited for Go's monitor](scheduling/a-real-time-thread-waited-for-the-monitor.md)
 
 ## Counts and endings of coflows
 
@@ -510,7 +517,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D124: A renewal voided a resting reader's receipt](counts/a-renewal-voided-a-resting-readers-receipt.md)
 - 2027-01-06 [C117a: A retry was refused although its coflow was kept](counts/a-retry-was-refused-though-its-coflow-was-kept.md)
 - 2027-01-06 [C135: A ticket that was redeemed late showed no count at first](counts/a-late-redemption-showed-no-count.md)
-- 2027-01-08 [T346, open: Two reboots lost the count of the last bytes in place](counts/two-reboots-lost-the-last-bytes-in-place.md)
+- 2027-01-08 [T346: Two reboots lost the count of the last bytes in place](counts/two-reboots-lost-the-last-bytes-in-place.md)
 
 ## Tests
 

@@ -43,6 +43,7 @@ The agent's profile is flat. Injected packets take about 14%, claims and release
 
 **The monitor is the largest gain for users.** Each append of acknowledgements woke it, and a real-time thread has no timer slack, so it polled every 20 µs. The agents' cores fell from 3.3 to 2.1, and the small p99 from 107 and 111 to 15 and 13.
 A thread that the monitor starts inherits its class, so the agent looks for new threads every 100 ms. Without that the means were 570 and 612.
+**That change was undone,** since it [stalled agents for most of a second](../bugs/scheduling/a-real-time-thread-waited-for-the-monitor.md).
 
 **The kernel crowded the executors onto few cores,** where one that was always runnable got about a quarter of a spinner's share. Without the division, 32 hosts in place had 3,654, 2,710 and 3,853 ms, and broke `progress`.
 

@@ -25,7 +25,7 @@ Only the last was built. The directory now holds the settings, each host's capac
 - Every member tells its agents its version. An agent with no leader fetches the pages that differ from a follower that is ahead.
 - Two agents compare versions in every handshake, and the one that is behind and has no lease is sent the other's directory.
 - A starting agent calls on the 16 hosts after its own, and hears no client until it has a lease, or all those and the members have answered or refused, or 0.7 s have passed.
-  Once a majority of the members has answered, [the silent ones get 0.1 s](../bugs/scheduling/a-silent-member-held-up-a-restarted-agent.md).
+  Once a majority of the members has answered, [the silent ones get 0.1 s](../bugs/scheduling/a-silent-member-held-up-a-restarted-agent.md). Once a peer has, all who are silent get 0.15 s.
 
 All three cases of `TestAnAgentWithAnOldOrEmptyDiskKeepsToTheNewestCapacity` (an empty disk; an old one beside a stale peer; only a follower knows) ran at 390 to 392% before, and keep within the capacity now.
 

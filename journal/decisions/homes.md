@@ -30,7 +30,7 @@ The home signs a ticket at once, and **redeems** it at the leader. Only the answ
 
 | fault | what happens |
 | --- | --- |
-| The home dies. | The Go client redeems the ticket itself. Failing that, the leader adopts a ticket that hosts have reported for 1.5 s. |
+| The home dies. | The Go client redeems the ticket itself. Failing that, the leader adopts a ticket that hosts have reported for 0.4 s. [1.5 s was too long](../measurements/fresh-seeds-in-place.md). |
 | Its agent restarts, even with an old disk. | The next one [goes on](#outlasting-a-restart) from the host's memory. A quota is never on a disk. |
 | It is paused or cut off. | The client asks the leader after 250 ms. The leader fences the quota after 11 minutes of its own clock. |
 | The name turns out to be taken. | The ticket is void, and its flows fail. That is why a chosen name needs `provisional`, while a registration with no name gets a home by default. |
@@ -131,7 +131,7 @@ A home lost two things with its agent: the seals that it had yet to commit, so t
 | Wait until a job shows that token again. | Not built for seals, since the job may be gone. It is how a quota is found again. |
 | **Small files in the host's memory, and a call under the agent's own pass.** | Chosen. `HandOver` also serves a token that has expired in the outage. |
 
-The next agent uses an inherited quota only until its first lease, and counts its predecessor's tickets against the slots. It never releases that quota, since it may not know of every ticket.
+The next agent uses an inherited quota only until its first lease, and counts its predecessor's tickets against the slots. It never releases that quota, since it may not know of every ticket, but [frees its slots](a-restart-frees-its-slots.md).
 A reboot of the home's host still loses both. Closing that needs a second host's disk, which is the commit that `delivered` is there to skip.
 
 Spark's fallback then went, in `cef78424`. The standing ticket now only parks its claims. A retried stage, which `continues` another, is admitted in an outage without its inheritance.
@@ -160,7 +160,8 @@ No chain of messages leads from such a start to the ticket, so only a duration c
 | **The leader states the agents' uptimes, and the ticket's holder compares them with its age.** | Chosen. Any delay only adds doubt, and no two clocks are compared. |
 
 It costs a round trip, and only when the log has a start that the ticket lacks. The holder's answer is not signed, since a job may say `received` anyway.
-Seed 804 passed at `5e1aae0d`, in its one run there, with 4.3% of starvation. Doubt remains if the leader adopts the ticket and judges it before its holder is heard, or has yet to hear the agent itself.
+Seed 804 passed at `5e1aae0d`, in its one run there, with 4.3% of starvation. Doubt remains if another client seals an adopted ticket before its holder is heard, or if the leader has yet to hear the agent itself.
+The holder's own seal could overtake that round trip too, as it probably did in [seed 970](../measurements/who-starves-in-the-busy-audit.md). So its seal of connections now waits for the registration. Such a coflow that is shorter than a commit then takes two to complete. It is delivered no later.
 
 ## IDs are no clock
 

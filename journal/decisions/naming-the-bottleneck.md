@@ -38,6 +38,12 @@ These are emulated, in place, with six hosts in three racks on two cores. One up
 | Where each rack sends to the next, both neighbours of the slow rack were blamed with it. | A lost link slows both directions, so a tie goes to the rack with more congested paths either way. |
 | [A halved uplink looked clear](../measurements/a-reader-of-services-and-uplinks.md#uplinks) while the far hosts' ports were full. That was on seven cores. | If the full end has a clear path to another rack, a slow one counts against the uplink at its other end. |
 
+## Behind full uplinks (G85)
+
+If all other racks' uplinks are full, every path through a halved one passes a full one too. Yielding keeps all those paths at much the same delay, and half the load could be half the demand. So nothing shows the lost link, and it was listed as clear.
+
+An uplink is now **unknown** if another port has the blame, and its slow paths outnumber its quick ones by over two to one. `explain` names the busiest such uplink beside the full one. No alert fires, since any uplink beyond a full one looks so.
+
 ## Limits
 
 If two racks talk only to each other, nothing tells their uplinks apart, and both are named. Traffic that no agent schedules congests an uplink just as a lost link does.

@@ -23,7 +23,7 @@ Real sockets reach about half of the bound, since a window counts in units of 1 
 
 Beyond the bound a crowd takes turns, and harms nobody else. `TestACrowdThatNoOrderCanServeTakesTurnsAndHarmsNobodyElse` checks that, and `torture` still fails such a seed.
 
-Two ways around it were weighed, and not built:
+Two ways around it were weighed. The first [was built later](unit-probes.md).
 
 | | against |
 | --- | --- |

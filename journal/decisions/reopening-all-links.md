@@ -55,3 +55,33 @@ Its harness had also held one lock across all dials, which hid the first change'
 
 **Cost.** After a fault that ends all of its 2,000 links, an agent needs 17 minutes until the idle ones are warm again. Until then, the first flow to each peer waits for one resumed handshake.
 A restart is not affected, and neither is the loss of a few peers. An agent keeps two encoded certificates for each peer that it has dialled.
+
+## A second look
+
+**The run that found A89 no longer shows it,** at the same links and arrivals for each core: 65 agents as processes on three cores. These emulated runs took turns, and none was in real time, which 0.2.0 lacks.
+They played `workload peak --hosts 65 --length 3s --stretch 15`, with `bench run --scale 2500 --faults break-links@15s,break-links@30s+2s`.
+
+| | longest wait for a byte, s | `progress` |
+| --- | --- | --- |
+| `e726fda` | 4.8; 7.5; 4.2 | broken in all |
+| `ff94eaec`, `--priority=false` | 0.40 (of the small coflows); 0.42; 0.32 | void, with 7.9% in stalls; held; held |
+
+In real time those cores do not carry even 43 agents, with no fault at all (T341). At `--length 4s --stretch 10`, small coflows took 2,174 and 2,963 ms on average. With the faults they took 2,716 ms in real time, and 82 ms without it.
+Go's monitor threads had a quarter of the agents' samples. One run of 65 agents in real time, with `--faults brief --seed 711`, broke `progress` and `tenant_share` with 54% in stalls.
+
+**The marked test still fails.** It gives one thread 2 s for 3,136 links and coflows, or 0.64 ms each for both agents and both programs. We timed its load to the end, on a machine whose speed halved between the columns.
+
+| | one run, s | three later runs, s |
+| --- | --- | --- |
+| the test's load | 7.4 | 21.9; 19.6; 20.2 |
+| with no check of certificates, which is the most that a cache of them could gain | | 21.6; 20.6; 20.2 |
+| with all links open already | 2.5 | 4.0; 4.3; 3.7 |
+| only the connections and their TLS, full, from the benchmark above | | 4.4 to 4.7 |
+| the same, resumed | | 2.3 to 2.8 |
+| only bare connections, and three bytes on each | 0.27 | 0.48; 0.51; 0.58 |
+
+The first run used 6.3 s of processor time: 3.2 for handshakes, 1.0 for steps and their writes, 0.3 for saving counts, and 0.2 each for tickets and dials. So little waits, and no one part is the cause.
+The slow runs also took 229 to 1,203 connections more than they had links, which we did not trace. Under the race detector, as in CI, the test's 1,024 coflows took 11.1 s, and 6.1 s with open links.
+
+So no agent that opens each link with Go's TLS can pass. That does not hold for every system: bare connections and tickets leave room for a handshake from shared keys.
+It would also need a coflow's start to cost a third of what it does. We did not put a handshake of our own into a release untried, so A89 stays open for this case.

@@ -84,6 +84,19 @@ Three later runs took 889, 901 and 870 s. A model of the runner, given their sta
 
 The two halves of `make test` then took 370 and 103 s on two cores, as root, with packages compiled already. They were run apart, since one test failed in the first, by a bug that a later commit mended.
 
+## With `make test` again
+
+`f8181492` put that stage back, since it is the README's command. A run then took 899 s: 4 to install, 55 for the first phase, and 840 for the tests, whose area is 792 s.
+
+| change | gain |
+| --- | --- |
+| **Three stages change places.** | In the model, that run's tests take 807 s and not 841. With times that vary by 3%, they take 815 s on average, and not 828. |
+| the best order that annealing found | 811 s on average. Not adopted, since it gives nearly every timed stage new neighbours. |
+| **The release's four binaries are built side by side,** while the tools of `deploy` install. | At most 22 s, by which that stage outlasted the rest of its phase. Not measured. |
+| sharding | None, since it leaves the area as it is. |
+
+That comes to about 855 s, and misses the aim of 840. Only fewer cores for some stage, or leaving `make test` out, would lower the area.
+
 ## Marks
 
 | bug | what was done | it showed in |

@@ -58,6 +58,7 @@ At `573cb85e`, in turn with plain TCP, its mean was 0.80 to 0.85 of that. `crowd
 **The small p99 on `peak` was 148, 14.9 and 99.6, which is worse than before.** We do not know whether these changes, the benchmark's new processes or something else caused that. The runs with short frames below had the four small changes too, and a longer tail.
 
 **The first of those runs broke `port_capacity`,** and only the verdict was kept. As a precaution, a port again keeps room for all standing grants that are allowed. The figures above are from before that.
+Both were later [traced to the agents' priority](../bugs/scheduling/a-real-time-thread-waited-for-the-monitor.md). So the precaution was dropped.
 
 ## What did not help
 

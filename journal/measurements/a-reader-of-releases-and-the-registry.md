@@ -5,7 +5,7 @@
 Status: current
 
 A reader who wrote none of the product tried to get a wrong answer from the shorter endings in place, and from the rebuilt registry. It found none.
-It found two defects of quotas. One is mended, and C150 stays. All runs are real processes in network namespaces, on six shared cores.
+It found two defects of quotas. One is mended, and C150 was [later](../decisions/a-restart-frees-its-slots.md). All runs are real processes in network namespaces, on six shared cores.
 
 ## What was checked
 

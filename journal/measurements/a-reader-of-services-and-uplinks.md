@@ -13,7 +13,7 @@ No promise broke beyond the known T322. A halved uplink was often not named, whi
 | --- | --- |
 | A halved uplink was listed as **clear** if the far racks' ports or uplinks were over 80% full. Every path through a full port was left out. | Mended where the full end has a clear path to another rack. Otherwise left, as G85. |
 | With six agents on two cores, declaring racks with ample uplinks cut a lone giant from 266 to 183 Mbps, and healthy uplinks were called congested. On seven cores, 273 became 277. | Left, under T341. The giant probably yields to its hosts' own delays. |
-| A server's pod goes before it has acknowledged its client's FIN. The coflow stays active although every byte was read, with or without a Service. In seed 4103 one coflow waited 50 s and two failed as abandoned, probably so. | Left, as T344. |
+| A server's pod goes before it has acknowledged its client's FIN. The coflow stays active although every byte was read, with or without a Service. In seed 4103 one coflow waited 50 s and two failed as abandoned, probably so. | T344, [since mended](../bugs/in-place/a-coflow-waited-for-a-vanished-pods-ack.md). |
 | Without racks, in an all-to-all shuffle, `explain` can list every host on both sides. The pairs are in `--json`, the metrics and the dashboard. | Left. |
 | A Service with only one of its two ports listed runs unscheduled, as the manual says, but counts as no escape. | Left. |
 

@@ -34,7 +34,7 @@ The small p99 of `peak` on 50 hosts rose from 4.6-5.8 to 7.6-8.3.
 
 ## What went wrong in these runs
 
-[Performance](../../docs/performance.md#against-plain-tcp) has all their figures.
+[The figures of release 0.3.0](release-0.3.0.md) have since replaced theirs in the manual.
 
 - In place, `port_capacity` broke in all three runs of `peak` and in one of `crowded`. `6814eeb3` has since changed how the audit dates those bytes.
 - In place, `progress` broke in two runs of `habits`, whose longest stalls were 1.5 and 1.3 s.

@@ -4,7 +4,7 @@
 
 This is the list of promises with its diary, whole, as it stood at that release. [The present list](../../docs/promises.md) has only the current verdicts.
 
-This page lists what the customer's brief, the documents and the client's `go doc` promise. An independent reader drew it up, and each row is one sentence that can be checked.
+This page lists what the requirements, the documents and the client's `go doc` promise. An independent reader drew it up, and each row is one sentence that can be checked.
 Where a document narrows a promise, the row gives it at full strength, and the narrowing in *italics*. The verdict is about the full promise.
 
 - **Never drop, weaken or renumber a row.** Add new rows at the end.

@@ -136,7 +136,7 @@ The runs were real, on three cores of a busy machine. What this reader changed l
 | There, a fresh process asks whether the members are well. | **Changed after failures, but the test was wrong:** it timed its own driver. The question and its limits are the same, and now include a handshake. |
 | The simulated DSCP switch serves by deficit round robin, and keeps a packet in the queue that its mark names. | **A fault test's model changed twice after failures, but it was wrong both times.** It gave less than the tenth that operators are told to set, and no switch moves a packet to its predecessor's queue. No seed, load or limit changed. It now has two tests, and each older model fails one or both. |
 | Simulated sockets show what waits in them, and send fewer signals. | Yes. The real agent sees those bytes too, and the kernel's program changed alike. |
-| G83 has a new mark. | New seeds found it. **Seed 10000301 in place still fails `complete_after_ack`, with no mark** (simulated). Its coflow is unverified because of its own host h0, whose agent was paused for 348 s. The promises allow that ending, so the check asks too much. It got no excuse. |
+| G83 has a new mark. | New seeds found it. **Seed 10000301 in place still fails `complete_after_ack`, with no mark** (simulated). Its coflow is unverified because of its own host h0, whose agent was paused for 348 s. The promises allow that ending, so the check asks too much. It got no excuse then, but [has one now](fresh-seeds-in-place.md#what-failed). |
 | `ARunningFlowResumesAheadOfOldConfirmations` lets a reader pass other flows' confirmations. | Yes. The old order was C90 itself. Its own flow's must come first, and all 100,000 must still come. |
 | `AFloodOfMarksKeepsToItsTenantsRate` finds its coflow by ID. | Yes. It had relied on the order of a checkpoint. Its load and its count are the same. |
 | `PodsAndHostsReachEachOther` translates at the server's host. The registry's property test lost one counter. | Yes. The old case is now scheduled, and a new test compares the counts with naive ones. |
@@ -144,6 +144,41 @@ The runs were real, on three cores of a busy machine. What this reader changed l
 | `bench run` reads `tcp_sent` in each executor. | **Looser.** From 27 hosts on its window moves by 50 ms, where it moved by 10 if a third of a core sufficed. One late sender lowers a whole port's figure. Not restored. |
 | `bench run --links` has a process for each host, which on busy cores has cores of its own. | **Easier, but nearer to real hosts,** and the same for plain TCP. Older figures cannot be compared. Its sockets make raw system calls, and it releases claims through a pool, which no client in this repository does. |
 | `bench control` registers through homes. | Yes, as clients do. It waits for the commit, and `--direct` has the old path. Its reports hold what they did. |
+
+## The fifth reading
+
+A fifth reader, who wrote none of them, read the changes to tests, audits, models, benchmarks and CI from `32051c3a` to `ec170fdb`. None had to be restored. What this reader added lacks a second reader.
+
+| change | as strict? |
+| --- | --- |
+| The built-in audit excuses `unverified` if a connection's entrance was paused for 55 s, from within a second of its end. | **No: it gained an excuse, after seed 10000301 had failed.** Accepted. The fault is one of the coflow's own host, for which the promises allow that ending. Streams and `complete` get no excuse, and four new plants bound it. |
+| The simulated TCP has a persist timer, and by default a unit of 128 bytes for probes. | **Easier than a default Linux from 6.16 on,** which has no such probes at an MTU of 1,500. Seven older tests in place, with their seven harsh seeds, still passed with whole segments forced. Three others now run that way in CI. `torture` no longer does. |
+| The simulated agent stops waiting 150 ms after a peer's answer. | Yes, as the product does. **That widens G35:** with an old disk, an agent used to wait 0.7 s for a coordinator. |
+| The test of C10 and the seed of G83 lost their marks. | Stricter. Their bodies, draws and checks are the same. |
+| `AnUplinkIsNamedWhateverTheOperatorHasSaidOfIt` expects unknown, and no longer clear, beyond a congested uplink. | **The test was wrong,** since that answer was G85. Beyond a full one it now takes either, which is looser. It still forbids full and congested. |
+| `AHomeHasAQuotaAfterEachOfManyRestarts` changed after failing. | Stricter. It had let an inherited quota pass for a new one. |
+| The model of homes stops at the first breach of two new shortcuts. | Yes. The true protocol is still searched whole, with the new step. |
+| `TheMonitorIsTheThreadThatPolls` went. | Yes, with its mechanism. Its sibling no longer excuses that thread. |
+| `bench control` checks `service_rollback`, and gives its load huge pages and a restarted member its priority. | A stricter check, under **easier conditions.** systemd gives that priority too. A lease whose agent ran late is labelled, and still fails the run. |
+| `bench run` gives no priority to over two agents for each idle core, and pairs of cores on emulated links. | **Easier, after bad runs.** Its checks are the same. Older figures cannot be compared, and T341 has the harder case. |
+| New arguments and helpers, two more timed tests, one more pinned format, and the order of CI's stages | Yes. The outside audit is unchanged. |
+
+| known issue | is its fate honest? |
+| --- | --- |
+| C10 left. | Yes, but [its price](../decisions/a-crash-in-the-same-boot.md#a-second-reader) was not listed. That is now C141, with a marked test. |
+| T344, T345 and G85 left. | Yes, each with a test. An agent that no peer answers still waits 0.7 s. A hidden uplink is now unknown, and is still not found. |
+| T310 left. | **Only probably.** A stall like it was mended, but the original had no trace. |
+| C150 and T346 became limits. | Yes: restarts and orderly reboots were mended. But what is left of each is a price and no impossibility, as the list now says. T346 still breaks `service_rollback`. |
+| C132 grew. | It now covers an overloaded leader, which the manual had admitted elsewhere. That breaks `service_rollback` too. |
+| G83 stays. | **No test shows it any more.** In place, seed 10000320 takes two minutes, stalls for 1.1 s, and leaves a tenant 21 s short (simulated). |
+| An untraced reset was only in the journal. | It is now T348. |
+
+The same reader read the product's changes for safety, and found no wrong answer besides C141. Two suspicions were tried on real processes, and both were unfounded:
+
+- **Unchecked writes to a busy log might answer differently.** With the log always taken for busy, all tests of `coordinator` passed under the race detector. `568d543f` then undid that mechanism, and its three tests went with it.
+- **An announced end might complete a coflow early.** `AnAnnouncedEndWaitsForBytesThatTheNetworkDrops` passed three runs of three.
+
+Bridged leases were only read. They revive no expired lease, and each gate still limits its own port. Beyond 3,000 hosts, one that hears only a follower can now stay off the floor for 30 s.
 
 ## A fresh clone on two cores
 

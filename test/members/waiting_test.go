@@ -10,14 +10,10 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// The README admits this one. No disk is touched, and no machine restarts: a process is killed and started again.
+// C10. No disk is touched, and no machine restarts: a process is killed and started again.
 func TestASealedCoflowEndsOnceAMajorityRuns(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C10", Symptom: "two of three members run"}) {
-		return
-	}
 	s := newSite(t, 3, 2)
 	s.start("c0", "c1", "c2", "h0", "h1")
 	s.run("doctor", "--wait", "20s")
@@ -31,6 +27,30 @@ func TestASealedCoflowEndsOnceAMajorityRuns(t *testing.T) {
 	s.must(s.transfer(s.within(10*time.Second), c, cf, "bytes"))
 	if _, err := c.Wait(s.within(15*time.Second), cf.ID); err != nil {
 		t.Errorf("two of three members run, and the flow is delivered: %v\n%s", err, lastLine(s.log("c1"), "cannot"))
+	}
+}
+
+// The machine's memory is intact, and the witness would vouch for the crash. But the disk lacks a registration.
+func TestAMemberThatCrashesAndReturnsWithAnOldDiskWaits(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 0)
+	s.start("c0", "c1", "c2")
+	s.awaitHealth(3)
+	rewind := s.copyDisk("c1")
+	s.awaitHealth(3)
+	s.kill("c0")
+	c := s.connect("ads")
+	kept := s.register(c, "kept")
+	s.kill("c1")
+	rewind()
+	s.start("c1")
+	if _, err := c.Register(s.within(3*time.Second), client.Registration{Name: "early"}); err == nil {
+		t.Error("a registration was confirmed by an old disk")
+	}
+	s.start("c0")
+	s.awaitHealth(3)
+	if again := s.register(c, "kept"); again.ID != kept.ID {
+		t.Errorf("coflow %d has come back as %d", kept.ID, again.ID)
 	}
 }
 

@@ -251,12 +251,13 @@ func control(t *table) {
 	row("Storm: the leader's cores", atMost(1.5), "leader_cores")
 	row("Storm: registration p99, ms", atMost(10), "register_p99_ms")
 	row("Storm: the leader's memory, MB", noTarget, "rss_mb")
-	row = rowsOf(t, "control-10000")
-	row("10,000 agents: the leader's cores", atMost(4), "leader_cores")
-	row("10,000 agents: registration p99, ms", atMost(15), "register_p99_ms")
-	row("10,000 agents: p99 age of the saved byte counts, ms", atMost(700), "unsaved_p99_ms")
-	row("10,000 agents: failover until all have a new lease, ms", atMost(1000), "failover_ms")
-	row("10,000 agents: leases that expired", atMost(0), "leases_expired")
+	row = rowsOf(t, "control-20000")
+	row("20,000 agents: all coordinators' cores", atMost(10), "all_cores")
+	row("20,000 agents: the leader's memory, MB", atMost(4000), "rss_mb")
+	row("20,000 agents: registration p99, ms", atMost(25), "register_p99_ms")
+	row("20,000 agents: p99 age of the saved byte counts, ms", atMost(1000), "unsaved_p99_ms")
+	row("20,000 agents: failover until all have a lease or renewal, ms", noTarget, "failover_ms")
+	row("20,000 agents: leases that expired", atMost(0), "leases_expired")
 }
 
 var sparkJobs = map[string]string{

@@ -43,7 +43,7 @@ var meanings = map[string]string{
 	"settings.lease":  "How long a lease is valid, from 1 s to 1 minute.",
 	"settings.scale":  "Divides the queues' thresholds, for experiments on slow links.",
 
-	"admission":               "These limit the coflows of the whole cluster. [Admission](../api.md#admission) gives the defaults." + seedsOnly,
+	"admission":               "These limit the coflows of the whole cluster. [Admission](bounds.md#admission) gives the defaults." + seedsOnly,
 	"admission.max_active":    "How many coflows may be active in the cluster.",
 	"admission.max_queued":    "How many coflows of each tenant may wait for admission.",
 	"admission.abandon_after": "How long a coflow may be idle before it fails.",

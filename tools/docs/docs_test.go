@@ -52,6 +52,13 @@ func TestRunsOfDifferentWorkloadsAreNotCompared(t *testing.T) {
 	}
 }
 
+func TestEveryRepeatIsComparedWithALoneRun(t *testing.T) {
+	of := func(x float64) results.Run { return results.Run{Figures: map[string]float64{"x": x}} }
+	if got := (runs{of(1), of(3)}).over(runs{of(2)}, "x"); got.String() != "0.50; 1.50" {
+		t.Errorf("the ratios are %v", got)
+	}
+}
+
 var (
 	codeBlock    = regexp.MustCompile("(?ms)^```.*?^```$")
 	markdownLink = regexp.MustCompile(`\]\(([^)\s]+)\)`)

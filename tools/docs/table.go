@@ -48,7 +48,11 @@ func (rs runs) figure(names ...string) series {
 func (rs runs) first() runs { return rs[:min(1, len(rs))] }
 
 // over divides a figure of each run by that of its counterpart among others. The two must have played the same file.
+// If others has only one run, that is the counterpart of all.
 func (rs runs) over(others runs, name string) series {
+	if len(others) == 1 {
+		others = slices.Repeat(others, len(rs))
+	}
 	s := rs[:min(len(rs), len(others))].figure(name)
 	for i, divisor := range others[:len(s)].figure(name) {
 		s[i] /= divisor

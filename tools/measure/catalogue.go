@@ -94,7 +94,7 @@ func emulations() []results.Run {
 	add("outside", "tcp", "lone --hosts 4", outside+" --plain-tcp cubic")
 	add("control-2000", "default", "", "control --agents 2000 --coflows 3000 --duration 10s")
 	add("control-storm", "default", "", "control --agents 2000 --coflows 3000 --duration 10s --report-every 10ms")
-	add("control-10000", "default", "", "control --agents 10000 --coflows 15000 --duration 8s --failover")
+	add("control-20000", "default", "", "control --agents 20000 --coflows 30000 --tenants 400 --duration 12s --failover")
 	add("link", "default", "", "link --duration 1500ms --busy 1000 --rounds 100 --idle 0")
 	return runs
 }

@@ -111,6 +111,9 @@ func trim(text []byte) (results.Run, error) {
 	case p.Agents > 0:
 		run.Hosts = p.Agents
 		pick(controlFigures)
+		if broken, _ := lookUp(tree, "service_rollback.broken"); broken > 0 {
+			run.Broken = []string{"service_rollback"}
+		}
 	case p.CapacityGbps > 0:
 		run.Hosts = 2
 		pick(linkFigures)

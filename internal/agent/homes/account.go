@@ -21,10 +21,12 @@ type account struct {
 	Credential
 	owner    owner
 	core     home.Account
-	stored   home.Revision // as the store has it
-	resumed  bool          // Its quota is the last agent's.
-	template coflow.Ticket // of its latest quota, with the token's fingerprint
-	name     string        // its tenant's
+	stored   revision        // as the store has it
+	resumed  *inheritedQuota // nil unless its quota is the last agent's
+	template coflow.Ticket   // of its latest quota, with the token's fingerprint
+	name     string          // its tenant's
+
+	unconfirmed map[coflow.ID]struct{} // Jobs may have these tickets, and the store has none of them.
 }
 
 // An owner stands for a Credential where the token may not go.
@@ -60,7 +62,7 @@ func (s *Service) accountOf(by Credential) *account {
 	}
 	a := s.accounts[by]
 	if a == nil && len(s.accounts) < maxAccounts && s.unproven < maxUnproven {
-		a = &account{Credential: Credential{strings.Clone(by.Token), strings.Clone(by.Tenant)}}
+		a = &account{Credential: Credential{strings.Clone(by.Token), strings.Clone(by.Tenant)}, unconfirmed: map[coflow.ID]struct{}{}}
 		a.owner = a.Credential.owner()
 		a.core.Use(clock.Now())
 		s.resume(a)
@@ -73,9 +75,7 @@ func (s *Service) accountOf(by Credential) *account {
 
 // keep asks the leader an account's questions until the account is closed, or its token is refused.
 func (s *Service) keep(a *account) {
-	select { // A quota must come behind this agent's start in the log, or its connections would be unverified.
-	case <-s.agent.Leased():
-	case <-s.ctx.Done():
+	if !s.await(s.agent.Leased()) { // A quota must come behind this agent's start in the log, or its connections would be unverified.
 		return
 	}
 	issuer := s.trust.Issuer()

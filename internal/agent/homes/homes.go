@@ -49,7 +49,7 @@ type Service struct {
 	unsaved   map[uint64]*Coflow     // by such a hash, those whose registrations have yet to be answered
 	seed      maphash.Seed
 	store     store
-	inherited map[string]*storedQuota // the last agent's, until their accounts are opened
+	inherited map[string]*inheritedQuota // the last agent's, until their accounts are opened
 }
 
 // A Credential says on whose behalf a call is made.
@@ -88,7 +88,7 @@ func Start(ctx context.Context, a *agent.Agent, node *trust.Node, coordinators f
 	s := &Service{
 		ctx: ctx, agent: a, trust: node, coordinators: coordinators, log: log,
 		core: home.New(), accounts: map[Credential]*account{}, unsaved: map[uint64]*Coflow{}, seed: maphash.MakeSeed(),
-		store: store{log: log}, inherited: map[string]*storedQuota{},
+		store: store{log: log}, inherited: map[string]*inheritedQuota{},
 	}
 	if dir, err := a.HomeMemory(); err != nil {
 		s.store.complain(err)
@@ -141,13 +141,17 @@ func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 	if admitted == nil {
 		return nil
 	}
-	s.storeQuota(a)
 	claims, key := admitted.Ticket()
+	a.unconfirmed[claims.Coflow] = struct{}{}
+	s.storeQuota(a)
 	ticket, err := s.trust.SignProvisional(key.(trust.QuotaKey), claims)
 	c := &Coflow{ID: claims.Coflow, Name: r.Name, Ticket: ticket, Caller: r.Caller, core: admitted, account: a, tenant: a.name, asked: asked}
 	r.ProvisionalTicket, r.Generation = ticket, 0
 	c.owed = &apiv1.HandOverRequest{Registration: r, TokenHash: a.owner.Token[:]}
 	admitted.Owner = c
+	if a.resumed != nil {
+		a.resumed.coflows = append(a.resumed.coflows, c)
+	}
 	if err != nil {
 		s.settle(c, nil)
 		return nil
@@ -186,6 +190,7 @@ func (s *Service) Redeem(c *Coflow) {
 	c.abandon = nil
 	s.unsaved[s.hash(c.account.owner, c.Name)] = c
 	s.storeOwed(c)
+	delete(c.account.unconfirmed, c.ID)
 	_, key := c.core.Ticket()
 	s.spawn(func() {
 		request, answer := proto.CloneOf(c.owed.Registration), new(apiv1.RegisterResponse)
@@ -208,6 +213,7 @@ func (s *Service) Redeem(c *Coflow) {
 func (s *Service) settle(c *Coflow, answer *apiv1.RegisterResponse) {
 	c.abandon, c.durable = nil, answer.GetCoflow()
 	if s.ctx.Err() == nil {
+		delete(c.account.unconfirmed, c.ID)
 		c.core.Settle(clock.Now(), NewsOf(answer.GetNews()))
 		s.storeQuota(c.account)
 	}
@@ -299,6 +305,9 @@ func (s *Service) Seal(token string, r *apiv1.SealRequest) *Coflow {
 		c.delivered.raise()
 	}
 	s.spawn(func() {
+		if r.Tunnels {
+			_ = s.AwaitSaved(s.ctx, c.account.Credential, c.Name, c.ID) // Until then the leader may doubt agents that are older than the ticket.
+		}
 		answer := new(apiv1.SealResponse)
 		err := s.call(c.account, apiv1.CoflowServiceSealProcedure, r, answer)
 		if errors.Is(err, client.ErrNotFound) && s.AwaitSaved(s.ctx, c.account.Credential, c.Name, c.ID) == nil {

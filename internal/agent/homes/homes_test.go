@@ -53,12 +53,13 @@ func newTestbed(t *testing.T, tenants ...config.Tenant) *testbed {
 	return b
 }
 
-func (b *testbed) awaitQuota(job *client.Client) {
+func (b *testbed) awaitQuota(job *client.Client) (ticket string) {
 	for provisional := false; !provisional; {
 		cf := must(job.Register(b.ctx, client.Registration{Provisional: true}))
 		must(job.SealAndWait(b.ctx, cf.ID, client.FirstFlows(0)))
-		provisional = cf.Provisional
+		provisional, ticket = cf.Provisional, cf.Ticket
 	}
+	return ticket
 }
 
 func (b *testbed) check(err error) {

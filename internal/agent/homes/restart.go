@@ -3,6 +3,8 @@ package homes
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
+	"math/bits"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -16,7 +18,8 @@ import (
 )
 
 // A home outlasts a restart of its agent. The next one hands the registrations and seals that no leader has answered over
-// under its own pass, and admits from the stored quotas until it hears a leader. See journal/decisions/homes.md.
+// under its own pass, and admits from the stored quotas until it hears a leader. Then it gives their slots back.
+// See journal/decisions/homes.md and journal/decisions/a-restart-frees-its-slots.md.
 
 const (
 	quotaPrefix, owedPrefix = "quota-", "owed-"
@@ -29,8 +32,24 @@ type storedQuota struct {
 	home.SavedQuota
 	Key        trust.QuotaKey
 	TenantName string
+	// Unconfirmed bounds its tickets that neither the store nor the log has.
+	Unconfirmed int
+}
 
-	running int // tickets that hold its slots
+// A revision stays the same for as long as a storedQuota need not be written again.
+type revision struct {
+	home.Revision
+	unconfirmed int
+}
+
+func (q storedQuota) revision() revision { return revision{q.Revision(), q.Unconfirmed} }
+
+// An inheritedQuota is one that the last agent has stored.
+type inheritedQuota struct {
+	storedQuota
+	running int       // tickets that held its slots then
+	coflows []*Coflow // those that were owed, and those that this agent has admitted from it
+	account *account  // nil until it is resumed
 }
 
 func (o owner) quotaName() string {
@@ -46,17 +65,25 @@ type owedCoflow struct {
 
 // storeQuota follows every change of an account.
 func (s *Service) storeQuota(a *account) {
-	saved := a.core.Save(clock.Now())
+	q := storedQuota{SavedQuota: a.core.Save(clock.Now()), TenantName: a.name, Unconfirmed: a.mostUnconfirmed()}
 	switch {
-	case saved.Revision() == a.stored:
-	case saved.Used.First == 0:
+	case q.revision() == a.stored:
+	case q.Used.First == 0:
 		s.store.remove(a.owner.quotaName())
 	default:
-		key := saved.Key.(trust.QuotaKey)
-		saved.Key = nil
-		s.store.put(a.owner.quotaName(), storedQuota{SavedQuota: saved, Key: key, TenantName: a.name})
+		q.Key, q.Quota.Key = q.Quota.Key.(trust.QuotaKey), nil
+		s.store.put(a.owner.quotaName(), q)
 	}
-	a.stored = saved.Revision()
+	a.stored = q.revision()
+}
+
+// mostUnconfirmed rounds up to a power of two, so that one registration after another costs no write.
+func (a *account) mostUnconfirmed() int {
+	most := 1 << bits.Len(uint(max(len(a.unconfirmed), 1)-1))
+	if a.resumed != nil {
+		most += a.resumed.Unconfirmed
+	}
+	return most
 }
 
 // resume gives a new account the quota that the last agent had for it.
@@ -67,7 +94,7 @@ func (s *Service) resume(a *account) {
 		q.Quota.Key = q.Key
 		a.core.Resume(q.SavedQuota, q.running)
 		a.useTemplate(q.Template, q.TenantName)
-		a.stored, a.resumed = q.Revision(), true
+		a.stored, a.resumed, q.account = q.revision(), q, a
 	}
 }
 
@@ -75,13 +102,46 @@ func (s *Service) resume(a *account) {
 func (s *Service) abandonIfLeased(a *account) {
 	select {
 	case <-s.agent.Leased():
-		if a.resumed {
-			a.resumed = false
+		if a.resumed != nil {
+			a.resumed = nil
 			a.core.Abandon()
 			s.storeQuota(a)
 		}
 	default:
 	}
+}
+
+// giveBack frees an inherited quota's slots, once no agent can admit from it and the leader has each of its known tickets.
+func (s *Service) giveBack(name string, q *inheritedQuota) {
+	if !s.await(s.agent.Leased()) {
+		return
+	}
+	s.mu.Lock()
+	if q.account != nil {
+		s.abandonIfLeased(q.account)
+	} else {
+		delete(s.inherited, name)
+		s.store.remove(name)
+	}
+	var settled []<-chan struct{}
+	for _, c := range q.coflows {
+		settled = append(settled, c.settled.channel())
+	}
+	s.mu.Unlock()
+	if s.await(settled...) {
+		s.handOver(q.Used.First, &apiv1.HandOverRequest{Quota: &apiv1.InheritedQuota{FirstId: uint64(q.Used.First), Unredeemed: uint32(q.Unconfirmed)}})
+	}
+}
+
+// await reports whether all the events have happened before the service has stopped.
+func (s *Service) await(events ...<-chan struct{}) bool {
+	for _, event := range events {
+		select {
+		case <-event:
+		case <-s.ctx.Done():
+		}
+	}
+	return s.ctx.Err() == nil
 }
 
 // storeOwed follows every change of what a coflow's job is owed.
@@ -97,12 +157,13 @@ func (s *Service) storeOwed(c *Coflow) {
 
 // inherit takes over what the last agent has stored.
 func (s *Service) inherit() {
-	byFirst := map[coflow.ID]*storedQuota{}
+	byFirst := map[coflow.ID]*inheritedQuota{}
 	for name, q := range load[storedQuota](&s.store, quotaPrefix) {
 		if clock.Now()-q.AskedAt >= q.Lifetime {
 			s.store.remove(name)
 		} else {
-			s.inherited[name], byFirst[q.Used.First] = &q, &q
+			s.inherited[name] = &inheritedQuota{storedQuota: q}
+			byFirst[q.Used.First] = s.inherited[name]
 		}
 	}
 	var handOvers []func() error
@@ -111,11 +172,14 @@ func (s *Service) inherit() {
 		_ = proto.Unmarshal(owed.Request, request) // The leader refuses what lacks a ticket.
 		r := request.GetRegistration()
 		ticket, _ := trust.ReadTicket(r.GetProvisionalTicket())
-		if q := byFirst[ticket.Origin.Quota]; q != nil && owed.HoldsSlot {
-			q.running++
-		}
 		key := s.hash(owed.Owner, r.GetName())
 		c := &Coflow{ID: ticket.Coflow, Name: r.GetName(), Ticket: r.GetProvisionalTicket(), Caller: r.GetCaller()}
+		if q := byFirst[ticket.Origin.Quota]; q != nil {
+			q.coflows = append(q.coflows, c)
+			if owed.HoldsSlot {
+				q.running++
+			}
+		}
 		s.noteName(key)
 		s.unsaved[key] = c
 		handOvers = append(handOvers, func() error {
@@ -138,6 +202,9 @@ func (s *Service) inherit() {
 		}
 		_ = all.Wait() // None returns an error.
 	})
+	for name, q := range maps.Clone(s.inherited) {
+		s.running.Go(func() { s.giveBack(name, q) })
+	}
 }
 
 func (s *Service) handOver(id coflow.ID, request *apiv1.HandOverRequest) {

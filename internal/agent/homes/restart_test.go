@@ -84,6 +84,51 @@ func TestARestartGivesAHomeNoMoreSlots(t *testing.T) {
 	}
 }
 
+// C150. There is room for only four quotas at once.
+func TestAHomeHasAQuotaAfterEachOfManyRestarts(t *testing.T) {
+	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1, MaxActive: 64})
+	quota := func() client.ID {
+		return must(trust.ReadTicket(b.awaitQuota(b.Client(cluster.DefaultTenant, 0)))).Origin.Quota
+	}
+	for range 8 {
+		inherited := quota()
+		b.restartHome(fault.KillAgent)
+		for quota() == inherited { // That one ends with the first lease.
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	token := must(b.Admin.Admin().CreateToken(b.ctx, &apiv1.CreateTokenRequest{Tenant: cluster.DefaultTenant})).Token
+	job := b.Client(cluster.DefaultTenant, 0).As(token) // It can have inherited nothing.
+	b.awaitQuota(job)
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	b.deliver(job, "in an outage")
+}
+
+// No job comes back to the home. Its two tickets must be counted before their slots go to others.
+func TestARestartedHomeFreesItsSlotsAndKeepsTheLimit(t *testing.T) {
+	const limit = 16
+	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1, MaxActive: limit})
+	b.check(b.job.Close())
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	all := []client.ID{b.post("/v1/register", nil).ID, b.post("/v1/register", nil).ID}
+	restart := must(b.Inject(b.ctx, fault.KillAgent, 0))
+	b.check(revive())
+	for len(all) <= limit {
+		answer := new(apiv1.RegisterResponse)
+		b.check(b.to.Call(b.ctx, apiv1.CoflowServiceRegisterProcedure, &apiv1.RegisterRequest{Name: fmt.Sprint("c", len(all))}, answer))
+		all = append(all, client.ID(answer.Coflow.Id))
+	}
+	b.check(restart())
+	for must(b.to.Get(b.ctx, all[limit-2])).State == client.Queued { // One slot stays, for a ticket that the agent may not have stored.
+		time.Sleep(10 * time.Millisecond)
+	}
+	for i, id := range all {
+		if state := must(b.to.Get(b.ctx, id)).State; (state == client.Active) != (i < limit-1) {
+			t.Errorf("coflow %d of %d is %v", i+1, len(all), state)
+		}
+	}
+}
+
 func TestASealOutlastsItsTokenInAnOutage(t *testing.T) {
 	b := newTestbed(t)
 	const life = 5 * time.Second
@@ -143,6 +188,34 @@ func TestAHomeThatMissedAnAgentsStartDoubtsItOnlyForOlderTickets(t *testing.T) {
 	for cf, want := range map[client.ID]client.State{older.ID: client.Unverified, newer.ID: client.Complete} {
 		if ended, err := b.job.SealAndWait(b.ctx, cf, client.Seal{Tunnels: true}); ended.State != want {
 			t.Errorf("%q is %v (%v), want %v", ended.Name, ended.State, err, want)
+		}
+	}
+}
+
+func TestAHomesSealDoesNotOvertakeTheAgeOfAnAdoptedTicket(t *testing.T) {
+	b := newTestbed(t)
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	b.check(must(b.Inject(b.ctx, fault.KillAgent, 1))())
+	time.Sleep(500 * time.Millisecond) // well over the doubt about the ticket's age
+	seal := client.FirstFlows(1)
+	seal.Tunnels, seal.Hosts = true, []string{"h1"}
+	var all []client.ID
+	for range 3 {
+		cf := b.post("/v1/register", nil)
+		b.move(client.Coflow{Ticket: cf.Ticket}, 0)()
+		b.check(b.job.SealAndWaitDelivered(b.ctx, cf.ID, seal))
+		all = append(all, cf.ID)
+	}
+	wake := must(b.Inject(b.ctx, fault.PauseAgent, 0))
+	b.check(revive())
+	b.awaitQuota(b.from) // It comes behind that agent's start.
+	for _, id := range all {
+		_, _ = b.to.Get(b.ctx, id) // This waits for the adoption.
+	}
+	b.check(wake())
+	for _, id := range all {
+		if ended, err := b.to.Wait(b.ctx, id); ended.State != client.Complete {
+			t.Errorf("%q is %v: %s (%v)", ended.Name, ended.State, ended.Reason, err)
 		}
 	}
 }

@@ -227,4 +227,9 @@ func (c *connection) check() {
 		c.attendToWait(st)
 		c.recoverFromLoss(st)
 	}
+	for _, cl := range c.claims {
+		if cl.sender != nil {
+			cl.sender.announceEnd(st)
+		}
+	}
 }

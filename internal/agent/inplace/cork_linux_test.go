@@ -43,3 +43,23 @@ func TestACorkedTailLeavesInPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestACorkedTailIsLostWithAResetWhoseChangeOfStateGoesUntraced(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	b.untrace(0, "on_state")
+	for _, tail := range []int{0, 10} {
+		cf := b.register()
+		p := b.claim(b.connect(0, 1), cf)
+		b.transfer(p.client, p.server, 1000)
+		must(p.client.SyscallConn()).Control(func(fd uintptr) { b.check(unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_CORK, 1)) })
+		b.check(p.client.SetLinger(0))
+		time.Sleep(100 * time.Millisecond) // Any packet would show what the program has written.
+		must(p.client.Write(make([]byte, tail)))
+		p.close()
+		if tail == 0 {
+			b.complete(cf)
+		} else {
+			b.expectFailure(cf, " 10 bytes")
+		}
+	}
+}

@@ -75,3 +75,18 @@ func (r *receiver) mark(st clamp.State) {
 		cl.arrived = arrived
 	}
 }
+
+// UpdateCounts implements agent.InPlace. See journal/bugs/counts/two-reboots-lost-the-last-bytes-in-place.md.
+func (s *Service) UpdateCounts() {
+	for _, c := range s.byNumber {
+		st := c.State()
+		for _, cl := range c.claims {
+			if cl.sender != nil {
+				cl.sender.mark(st, false)
+			}
+			if cl.receiver != nil {
+				cl.receiver.mark(st)
+			}
+		}
+	}
+}

@@ -66,18 +66,25 @@ func TestACrowdOfProbesStarvesNoOtherTenant(t *testing.T) {
 // A segment for each takes three quarters of a second of what the slice leaves.
 func TestEachCoflowOfASmallCrowdMovesEachSecond(t *testing.T) {
 	testenv.Long(t)
-	expectCrowdToMove(t, 160)
+	newSlowTestbed(t).expectCrowdToMove(160)
 }
 
 // A segment for each is more than the port carries in a second.
 func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
 	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: "coflows stood still for over 1 s", Parallel: true}) {
-		expectCrowdToMove(t, 2*crowd)
+		newSlowTestbed(t).expectCrowdToMove(2 * crowd)
 	}
 }
 
-func expectCrowdToMove(t *testing.T, size int) {
+// These buffers are the default before Linux 6.16. Windows then count in units of 128 bytes, and a probe needs only one.
+func TestEachCoflowOfACrowdMovesEachSecondByUnits(t *testing.T) {
+	testenv.Long(t)
 	b := newSlowTestbed(t)
+	b.allowReceiveBuffers(unitsByBuffer["6 MB"])
+	b.expectCrowdToMove(2 * crowd)
+}
+
+func (b *testbed) expectCrowdToMove(size int) {
 	p := b.connect(2, 0)
 	watches := b.startCrowd(size, 1, 0)
 	b.claim(p, must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{})))

@@ -1,9 +1,11 @@
 package inplace_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // A lossySwitch drops packets where neither host can see it.
@@ -77,6 +80,22 @@ func TestACutIsNotTakenForARoundTrip(t *testing.T) {
 	}
 }
 
+// TCP would otherwise wait three seconds before it repeats one of the connection's first segments.
+func TestALostSynAckIsNotTakenForARoundTrip(t *testing.T) {
+	movesLittle(t)
+	s := newLossySwitch(t, cluster.Options{Hosts: 2})
+	s.claim(s.connect(0, 1), s.register())
+	s.drop(1, fmt.Sprint("tcp sport ", serverPort, " tcp flags syn numgen inc mod 1000 0"))
+	p := s.claim(s.connect(0, 1), s.register())
+	if tcpInfo(p.server).Total_retrans == 0 {
+		t.Fatal("no SYN-ACK was lost")
+	}
+	if timeout := time.Duration(tcpInfo(p.client).Rto) * time.Microsecond; timeout >= time.Second {
+		t.Errorf("TCP would repeat a segment after %v", timeout)
+	}
+	s.transfer(p.client, p.server, 100*coflow.KB)
+}
+
 // BBR could otherwise go on at the few segments that the whole cut has delivered.
 func TestBBRForgetsItsRateInACut(t *testing.T) {
 	movesLittle(t)
@@ -109,5 +128,46 @@ func TestBBRForgetsItsRateInACut(t *testing.T) {
 	s.eventually("BBR has a rate again", func() bool {
 		s.transfer(p.client, p.server, 100*coflow.KB)
 		return hasRate(p.client)
+	})
+}
+
+// The route's rto_min keeps TCP from trying again by itself (T310).
+func TestASegmentThatItsHostsQueueRefusesIsSentAgain(t *testing.T) {
+	movesLittle(t)
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
+	b.run(0, "ip", "route", "add", b.network.Addr(1).String(), "dev", netns.Interface, "rto_min", "100s")
+	p := b.claim(b.connect(0, 1), b.register())
+	b.transfer(p.client, p.server, coflow.KB)
+	tc := func(object, rest string) string {
+		return b.run(0, strings.Fields(fmt.Sprint("tc ", object, " dev ", netns.Interface, " ", rest))...)
+	}
+	b.eventually("all is acknowledged", func() bool { return tcpInfo(p.client).Unacked == 0 })
+	tc("qdisc replace", "root tbf rate 1gbit burst 900 limit 100000") // It refuses any longer packet.
+	must(p.client.Write(make([]byte, 1000)))
+	b.eventually("TCP has tried five times", func() bool {
+		var queues []struct{ Drops int }
+		b.check(json.Unmarshal([]byte(tc("-json -stats qdisc show", "root")), &queues))
+		return queues[0].Drops >= 5
+	})
+}
+
+// TCP does not count time-outs behind a shut window, and so lets nobody undo their back-off.
+func TestAWindowOpensForASegmentThatHasTimedOut(t *testing.T) {
+	movesLittle(t)
+	s := newLossySwitch(t, cluster.Options{Hosts: 2, Edit: func(c *config.Cluster) { c.Hosts[0].Capacity = config.Rate(slowCapacity) }})
+	p := s.claim(s.connect(0, 1), s.register())
+	s.transfer(p.client, p.server, coflow.KB)
+	s.drop(0, fmt.Sprint("tcp dport ", serverPort, " ip length gt 300"))
+	s.eventually("all is acknowledged", func() bool { return tcpInfo(p.client).Unacked == 0 })
+	must(p.client.Write(make([]byte, 300)))
+	s.eventually("the segment has left", func() bool { return tcpInfo(p.client).Unacked > 0 })
+	s.drop(0, "ip daddr "+s.network.Addr(1).String())
+	must(p.client.Write(make([]byte, 10*coflow.KB)))
+	s.eventually("TCP counts a time-out", func() bool {
+		info := tcpInfo(p.client)
+		if info.Retransmits == 0 && info.Backoff >= 3 {
+			t.Fatalf("TCP has a window of %d, and waits for %d µs", info.Snd_wnd, info.Rto)
+		}
+		return info.Retransmits > 0
 	})
 }

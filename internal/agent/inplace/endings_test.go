@@ -3,12 +3,16 @@ package inplace_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cilium/ebpf/link"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -233,5 +237,94 @@ func TestAnEndThatComesWithANewLinkIsNoAcknowledgement(t *testing.T) {
 	p.close()
 	if counted := b.complete(cf); len(got) != int(2*coflow.KB) || counted != 2*coflow.KB {
 		t.Errorf("the server has read %d bytes, and the count is %d", len(got), counted)
+	}
+}
+
+// untraceCloses has the kernel skip the programs that see a host's sockets end.
+func (b *testbed) untrace(host int, program string) {
+	attached := must(link.LoadPinnedLink(filepath.Join(b.Config.InPlace.PinsOf(cluster.HostName(host)), "trace_"+program), nil))
+	b.check(errors.Join(attached.Unpin(), attached.Close()))
+}
+
+func (b *testbed) untraceCloses(hosts ...int) {
+	for _, host := range hosts {
+		b.untrace(host, "on_state")
+		b.untrace(host, "on_destroy")
+	}
+}
+
+func TestAnUntracedCloseLeavesNoSlotOnceItsCoflowHasFailed(t *testing.T) {
+	movesLittle(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	b.untraceCloses(0)
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	must(p.client.Write(make([]byte, 20*coflow.KB)))
+	p.client.Close()
+	must(io.ReadFull(p.server, make([]byte, 20*coflow.KB-1)))
+	time.Sleep(200 * time.Millisecond) // The FIN gets its ACK, and the reset below then takes the socket's remnant.
+	p.server.Close()
+	b.expectFailure(cf, "unread")
+	b.expectNothingLeft()
+}
+
+func TestACoflowCompletesThoughTheKernelSkipsTheTracepointsOfItsClose(t *testing.T) {
+	movesLittle(t)
+	for _, way := range []string{"fetch", "upload"} {
+		t.Run(way, func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			b.untraceCloses(0, 1)
+			cf := b.register()
+			p := b.claim(b.connect(0, 1), cf)
+			from, to := p.server, p.client
+			if way == "upload" {
+				from, to = to, from
+			}
+			must(from.Write(make([]byte, 20*coflow.KB)))
+			from.Close()
+			must(io.ReadAll(to))
+			time.Sleep(300 * time.Millisecond) // The first FIN gets an ACK of its own, which ends the closed socket.
+			p.close()
+			b.seal(cf)
+			if state := b.stateWithin(cf, 15*time.Second); state != b.bestEnd(cf) {
+				t.Errorf("all bytes were read and both sockets closed, and 15 s after the seal the coflow is %v", state)
+			}
+		})
+	}
+}
+
+// The sender's agent announces the end, since its ACK is overdue.
+func TestAnAnnouncedEndWaitsForBytesThatTheNetworkDrops(t *testing.T) {
+	movesLittle(t)
+	for writer, way := range []string{"upload", "fetch"} {
+		t.Run(way, func(t *testing.T) {
+			testenv.Long(t)
+			s := newLossySwitch(t, cluster.Options{Hosts: 2})
+			cf := s.register()
+			p := s.claim(s.connect(0, 1), cf)
+			ends := []*net.TCPConn{p.client, p.server}
+			from, to := ends[writer], ends[1-writer]
+			s.transfer(from, to, coflow.KB)
+			s.check(to.CloseWrite())
+			must(io.ReadAll(from))
+			s.drop(writer, fmt.Sprint("tcp ", []string{"dport ", "sport "}[writer], serverPort, " ip length gt 300"))
+			must(from.Write(make([]byte, 400)))
+			s.eventually("the segment has left", func() bool { return tcpInfo(from).Bytes_sent >= uint64(coflow.KB)+400 })
+			s.check(from.Close())
+			s.seal(cf)
+			if state := s.stateWithin(cf, 2*time.Second); state != client.Active {
+				t.Fatalf("with its last bytes on their way, the coflow is %v", state)
+			}
+			s.heal()
+			must(io.ReadFull(to, make([]byte, 399)))
+			s.expectActive(cf)
+			if rest := must(io.ReadAll(to)); len(rest) != 1 {
+				t.Errorf("%d bytes were left to read", len(rest))
+			}
+			p.close()
+			if state := s.stateWithin(cf, time.Minute); state != s.bestEnd(cf) {
+				t.Errorf("all bytes were read, and the coflow is %v", state)
+			}
+		})
 	}
 }

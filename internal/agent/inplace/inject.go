@@ -8,7 +8,7 @@ import (
 
 // An injection is a packet by which the agent makes a connection notice a change. Each kind is one bit, so that a
 // connection can wait for several.
-type injection uint8
+type injection uint16
 
 const (
 	prompt                 injection = 1 << iota // A limit has risen.
@@ -19,6 +19,7 @@ const (
 	resetSocket                                  // The connection must end with an error.
 	destroySocket                                // The connection ignores resets.
 	undoBackoff                                  // TCP must not wait long to retransmit.
+	retrySending                                 // This host's own queue may have refused a segment.
 )
 
 // An injector holds injections until the agent's lock is released, because TCP does its sending on the thread that injects
@@ -69,8 +70,8 @@ func deliver(c *clamp.Conn, n injection) {
 	switch {
 	case n&resetSocket != 0:
 		c.Abort()
-	case n&(prompt|narrowSendWindow|pingPeer|hurryAck) != 0:
-		c.Prompt(clamp.Prompting{Narrow: n&narrowSendWindow != 0, Ping: n&pingPeer != 0, Ack: n&hurryAck != 0})
+	case n&(prompt|narrowSendWindow|pingPeer|hurryAck|retrySending) != 0:
+		c.Prompt(clamp.Prompting{Narrow: n&narrowSendWindow != 0, Ping: n&pingPeer != 0, Ack: n&hurryAck != 0, Retry: n&retrySending != 0})
 	}
 	if n&undoBackoff != 0 {
 		c.UndoBackoff()

@@ -125,14 +125,18 @@ func Open(n *config.Node[config.Host], log *slog.Logger) *Service {
 // can take seconds. Only claims wait. It is just Open if an earlier agent has left connections, which the first report must
 // have, or if connections that nobody claims would escape meanwhile.
 func OpenInBackground(n *config.Node[config.Host], log *slog.Logger) *Service {
-	pinned, _ := os.ReadDir(n.InPlace.PinsOf(n.Self.Name)) // What cannot be listed cannot be taken over.
-	if len(pinned) > 0 || len(n.InPlace.UnclaimedPorts) > 0 {
+	if hasPins(n) || len(n.InPlace.UnclaimedPorts) > 0 {
 		return Open(n, log)
 	}
 	s := newService(n, log)
 	s.inBackground = true
 	go s.load()
 	return s
+}
+
+func hasPins(n *config.Node[config.Host]) bool {
+	pinned, _ := os.ReadDir(n.InPlace.PinsOf(n.Self.Name)) // What cannot be listed cannot be taken over.
+	return len(pinned) > 0
 }
 
 func newService(n *config.Node[config.Host], log *slog.Logger) *Service {
@@ -164,6 +168,7 @@ func (s *Service) load() {
 		}
 		return
 	}
+	first := !hasPins(n)
 	kernel, err := clamp.Open(pins, n.InPlace.Interfaces, n.InPlace.Pods)
 	if err != nil {
 		s.unavailable = fmt.Errorf("%w on %s: %w", ErrUnavailable, n.Self.Name, err)
@@ -176,6 +181,7 @@ func (s *Service) load() {
 		s.reportEscapes(uint64(dropped), errOtherLayout)
 	}
 	s.unclaimedState = newUnclaimedState(n.InPlace, log)
+	s.firstSinceBoot = first
 	kernel.NameHost(n.Name, n.Self.Number, func(port uint16) bool {
 		return n.TunnelPorts.Contains(port) || n.InPlace.UnclaimedPorts.Contains(port) || port == n.InPlace.Probe()
 	})

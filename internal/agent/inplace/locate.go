@@ -27,6 +27,7 @@ const (
 	leastLookUpPause   = 500 * time.Millisecond
 	pausePerName       = 20 * time.Millisecond // This spares the resolver of a large cluster.
 	lookUpTimeout      = 2 * time.Second
+	prepareTimeout     = 50 * time.Millisecond // The agent's start waits no longer for a resolver.
 	keptUnknown        = 4096
 )
 
@@ -81,6 +82,20 @@ func (l *locator) recognize() {
 	if len(l.unknown) == 0 || l.pause >= longestLookUpPause {
 		l.unknown, l.pause = nil, longestLookUpPause
 	}
+}
+
+// Prepare implements agent.InPlace. It tells a kernel that knows no host of those on the agent's disk. Otherwise the
+// connections that open while the agent catches up would run free.
+func (s *Service) Prepare(ctx context.Context) {
+	if s.inBackground || s.kernel == nil || !s.firstSinceBoot {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	s.locateHosts(ctx)
+	s.locator.mu.Lock()
+	defer s.locator.mu.Unlock()
+	s.locator.pause = 0 // Run looks the names up again, with more patience.
 }
 
 // locateHosts brings the addresses of the cluster's hosts up to date. It must not be called with the agent's lock.

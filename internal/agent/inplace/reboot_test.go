@@ -151,3 +151,79 @@ func TestARebootOfTheClientsHostResetsAServerThatWaitsForAnAnswer(t *testing.T) 
 		t.Errorf("the server's read ends with %v", err)
 	}
 }
+
+// rebootBoth takes a coflow's connection through a reboot of both its hosts, just after its last bytes were read.
+func (b *testbed) rebootBoth(cf client.Coflow, size coflow.Bytes, stopsAgents bool) {
+	p := b.claim(b.connect(0, 1), cf)
+	b.transfer(p.client, p.server, size)
+	if near, far := b.AgentPID(0), b.AgentPID(1); stopsAgents {
+		b.check(errors.Join(syscall.Kill(near, syscall.SIGTERM), syscall.Kill(far, syscall.SIGTERM)))
+		b.eventually("the agents have stopped", func() bool { return syscall.Kill(near, 0) != nil && syscall.Kill(far, 0) != nil })
+	}
+	restarts := []func(){b.inject(fault.RebootHost, 0), b.inject(fault.RebootHost, 1)}
+	p.close()
+	for host, restart := range restarts {
+		b.forgetKernel(host)
+		restart()
+	}
+	b.check(b.AwaitLeases(b.ctx))
+}
+
+// T346
+func TestAnOrderlyRebootOfBothHostsLosesNoByteOfACount(t *testing.T) {
+	testenv.Long(t)
+	const size = 200 * coflow.KB
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	b.rebootBoth(cf, size, true)
+	b.eventually("the coflow counts all bytes", func() bool { return must(b.job.Get(t.Context(), cf.ID)).Service == int64(size) })
+}
+
+func TestACountIsNeverExactAfterBothHostsHaveCrashed(t *testing.T) {
+	testenv.Long(t)
+	const size = 200 * coflow.KB
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	b.rebootBoth(cf, size, false)
+	must(b.job.SealAndWait(b.ctx, cf.ID, client.Seal{Tunnels: true, Received: true, AcceptBroken: true}))
+	later := b.register()
+	b.complete(later)
+	b.eventually("a later count is exact", func() bool { return !must(b.job.Get(b.ctx, later.ID)).ServiceIsLowerBound })
+	if ended := must(b.job.Get(b.ctx, cf.ID)); !ended.ServiceIsLowerBound || ended.Service > int64(size) {
+		t.Errorf("%d bytes were read, and the coflow is %+v", size, ended)
+	}
+}
+
+// Nobody answers the agent, so it takes as long as it may to catch up.
+func TestAConnectionThatOpensWhileARebootedAgentCatchesUpIsScheduled(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, intercepting(2))
+	endOutage := b.inject(fault.KillCoordinators, 0)
+	restart := must(b.Inject(b.ctx, fault.KillAgent, 0))
+	node := must(config.Read(filepath.Join(b.Layout.Host("h0"), config.FileName)))
+	b.check(os.RemoveAll(node.InPlace.PinsOf("h0")))
+	logged := len(b.log(0))
+	resume := b.inject(fault.PauseAgent, 1)
+	restarted := make(chan error, 1)
+	go func() { restarted <- restart() }()
+	for !strings.Contains(b.log(0)[logged:], "no connection to a coordinator") {
+		b.check(b.ctx.Err())
+		time.Sleep(time.Millisecond)
+	}
+	p := b.connect(0, 1)
+	began := time.Now()
+	up, down := flood(p.client, p.server), flood(p.server, p.client)
+	b.check(<-restarted)
+	resume()
+	endOutage()
+	b.await(5*coflow.MB, up, down)
+	for _, s := range []*stream{up, down} {
+		if moved, most := coflow.Bytes(s.received.Load()), capacity.Over(time.Since(began)+100*time.Millisecond); moved > most {
+			t.Errorf("%v has arrived, and the port carries only %v", moved, most)
+		}
+	}
+	b.finish(up, down)
+	if escapes := b.metric(0, "in_place_escapes_total"); escapes != "0" {
+		t.Errorf("%s connections have escaped", escapes)
+	}
+}

@@ -141,7 +141,7 @@ func (r *receiver) confirm(st clamp.State) {
 	locked := cl.conn.service.locked
 	unread := r.end() - r.ruler.offset(st.Read, st.ReceivedTotal)
 	if !r.finished {
-		if r.released && unread <= 0 {
+		if r.in.Released() && (unread <= 0 || st.Has(clamp.Gone)) {
 			locked.Core().Receiver.FinishReleased(locked.Now(), r.in)
 		}
 		return

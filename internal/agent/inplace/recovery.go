@@ -17,6 +17,10 @@ const (
 	advertisePeriod = 800 * time.Millisecond
 	// The window of a connection that waits must be shut before TCP tries to send through its last unit.
 	shutAfter = 100 * time.Millisecond
+	// TCP waits for up to 0.5 s each time that its own host's queue refuses a segment. Any ACK makes it try again, so the agent
+	// gives it a few, at doubling intervals. See journal/bugs/in-place/a-full-queue-cost-half-a-second.md.
+	firstRetry  = 50 * time.Millisecond
+	mostRetries = 6
 )
 
 // A recovery is what the agent needs in order to repeat segments that a connection has lost.
@@ -28,12 +32,19 @@ type recovery struct {
 	sent          clamp.Seq   // The connection had sent this much at the last look.
 	sentAt        coflow.Time // That last grew at this time.
 	shut          bool        // The window has been shut since then.
+	retries       int         // TCP has been told to try again so often since then.
+	retryAt       coflow.Time
 	acknowledgeAt coflow.Time
 }
 
 func (c *connection) noteSending(st clamp.State) {
 	if r := &c.recovery; st.Sent != r.sent {
-		r.sent, r.sentAt, r.shut = st.Sent, c.service.locked.Now(), false
+		now := c.service.locked.Now()
+		r.retries, r.retryAt = 0, now+firstRetry
+		if now-r.sentAt >= recoveryPeriod { // This may be a probe, which has no time to spare.
+			c.visitAt(r.retryAt)
+		}
+		r.sent, r.sentAt, r.shut = st.Sent, now, false
 		if st.Written != st.Sent {
 			c.visitAt(r.sentAt + shutAfter)
 		}
@@ -63,6 +74,12 @@ func (c *connection) attendToWait(st clamp.State) {
 // recoverFromLoss keeps a connection from waiting for its own timers after the path has healed.
 func (c *connection) recoverFromLoss(st clamp.State) {
 	now := c.service.locked.Now()
+	if r := &c.recovery; st.Acked != st.Sent && r.retries < mostRetries && c.hasCome(r.retryAt) {
+		r.retries++
+		r.retryAt = now + min(now-r.sentAt, recoveryPeriod)
+		c.visitAt(r.retryAt)
+		c.inject(retrySending)
+	}
 	if now < c.recovery.dueAt {
 		if st.Acked != st.Sent {
 			c.visitAt(c.recovery.dueAt)

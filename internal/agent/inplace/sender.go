@@ -97,6 +97,19 @@ func (s *sender) follow(st clamp.State) {
 	}
 }
 
+// announceEnd tells the other host where the flow ends, once TCP has sent all and the ACK is overdue. That host can see whether its
+// program has read so far, even if its socket will never answer, as in a pod that has gone. Such news from a judge closes the
+// claim, so a judge that has only shut down writing waits until the other direction has ended.
+func (s *sender) announceEnd(st clamp.State) {
+	cl, c := s.claim, s.claim.conn
+	sentAll := s.isSent || st.Has(clamp.Shut) && st.Sent == st.Written // A FIN waits behind bytes that have timed out.
+	cutsAnswerShort := cl.Ours && !cl.closed && (cl.receiver == nil || !cl.receiver.finished)
+	if sentAll && s.stage != finished && s.flow != nil && cl.isJudged() && !cutsAnswerShort && c.hasCome(c.recovery.sentAt+recoveryPeriod) {
+		s.drain()
+		c.service.locked.Core().Sender.ReleaseLane(c.service.locked.Now(), s.flow.out)
+	}
+}
+
 // end is what the peer must acknowledge of a sender that is draining.
 func (s *sender) end(st clamp.State) clamp.Seq {
 	if st.Has(clamp.FinSent) {
@@ -177,10 +190,15 @@ func (f *outflow) SendEnded(err error) {
 		return
 	}
 	s.flow = nil
-	if err == nil {
-		s.leave()
-	} else {
+	switch cl := s.claim; {
+	case err != nil:
 		s.failed(err)
+	case s.stage == draining && !cl.closed: // The other host has confirmed an announced end, and TCP may take minutes to give up.
+		cl.conn.interception = notIntercepted // Both directions have ended, so it needs no other claim.
+		cl.close()
+		s.leave()
+	default:
+		s.leave()
 	}
 	f.claim.conn.update()
 }

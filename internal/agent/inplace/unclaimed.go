@@ -41,6 +41,8 @@ type unclaimedState struct {
 	owners  owners
 	hosts   map[netip.Addr]coflow.Host
 	locator *locator
+	// firstSinceBoot says that no earlier agent has left the hosts' addresses in the kernel.
+	firstSinceBoot bool
 	// openingsPaidAt is a token bucket for each tenant's new connections.
 	openingsPaidAt map[coflow.Tenant]coflow.Time
 }

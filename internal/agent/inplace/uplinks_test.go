@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -51,19 +52,20 @@ func TestAnUplinkIsNamedWhateverTheOperatorHasSaidOfIt(t *testing.T) {
 				must(b.Admin.Admin().PutHost(b.ctx, &apiv1.PutHostRequest{Name: cluster.HostName(host), Rack: &rack}))
 				must(b.Admin.Admin().PutRack(b.ctx, &apiv1.PutRackRequest{Name: rack, UplinkMbps: float64(0.9 * uplink / coflow.Mbps)}))
 			}
-			only := func(state apiv1.UplinkState) func(*apiv1.GetOverviewResponse) bool {
+			const isClear, isUnknown = apiv1.UplinkState_UPLINK_STATE_CLEAR, apiv1.UplinkState_UPLINK_STATE_UNKNOWN
+			only := func(state apiv1.UplinkState, beyond ...apiv1.UplinkState) func(*apiv1.GetOverviewResponse) bool {
 				return func(o *apiv1.GetOverviewResponse) bool {
-					return o.Racks[0].Up == state && max(o.Racks[0].Down, o.Racks[1].Down, o.Racks[2].Down) == apiv1.UplinkState_UPLINK_STATE_CLEAR && len(o.CongestedPaths) == 0
+					return o.Racks[0].Up == state && o.Racks[0].Down == isClear && slices.Contains(beyond, max(o.Racks[1].Down, o.Racks[2].Down)) && len(o.CongestedPaths) == 0
 				}
 			}
 			b.check(b.network.SetUplink(0, uplink/2))
-			b.awaitNamed(cf, "uplink of rack r0: bytes queue there going up", `uplink_congested{rack="r0",side="up"} 1`, only(apiv1.UplinkState_UPLINK_STATE_CONGESTED))
+			b.awaitNamed(cf, "uplink of rack r0: bytes queue there going up", `uplink_congested{rack="r0",side="up"} 1`, only(apiv1.UplinkState_UPLINK_STATE_CONGESTED, isUnknown))
 
 			must(b.Admin.Admin().PutRack(b.ctx, &apiv1.PutRackRequest{Name: "r0", UplinkMbps: float64(uplink / 4 / coflow.Mbps)}))
-			b.awaitNamed(cf, "uplink of rack r0: coflows take", `uplink_full{rack="r0",side="up"} 1`, only(apiv1.UplinkState_UPLINK_STATE_FULL))
+			b.awaitNamed(cf, "uplink of rack r0: coflows take", `uplink_full{rack="r0",side="up"} 1`, only(apiv1.UplinkState_UPLINK_STATE_FULL, isClear, isUnknown))
 
 			must(b.job.Cancel(b.ctx, cf.ID, ""))
-			b.awaitNamed(cf, "cancelled", "paths_congested 0", only(apiv1.UplinkState_UPLINK_STATE_CLEAR))
+			b.awaitNamed(cf, "cancelled", "paths_congested 0", only(isClear, isClear))
 		})
 	}
 }

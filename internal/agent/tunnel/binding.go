@@ -131,11 +131,18 @@ func (c *pooled) carryBinding(l *binding, incoming func() (*stream.Reader, error
 
 // breakOn is fail for an error that breaks the connection, and passes the error on.
 func (c *pooled) breakOn(l *binding, err error) error {
-	if a := c.abandoned.Load(); a != nil && err != nil {
+	if a := c.abandoned.Load(); a != nil && err != nil && !c.lacksOnlyItsExit(l, err) {
 		err = a.why
 	}
 	c.announce(l, err)
 	return breakOn(err, c.breaker(l))
+}
+
+// lacksOnlyItsExit reports whether a binding is cut off after its client has moved on. What the client did next is no loss of its.
+func (c *pooled) lacksOnlyItsExit(l *binding, err error) bool {
+	c.slot.service.mu.Lock()
+	defer c.slot.service.mu.Unlock()
+	return c.orders != nil && l != c.last && isClosed(l.read) && isCutOff(err)
 }
 
 // announce comes before an error ends a binding's flows. Once the agent has reset the socket, errors say nothing of the program.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -160,4 +161,21 @@ func TestAParkedUploadWaitsForItsServerAfterTheEntrancesAgentDies(t *testing.T) 
 			}
 		})
 	}
+}
+
+// The reset belongs to the next coflow. Only the exit could have told what became of the earlier one's bytes.
+func TestAResetAfterAMoveLeavesTheEarlierCoflowUnverifiedIfItsExitHasDied(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	next := b.register()
+	near, far := b.dial(1, b.coflow)
+	must(near.Write([]byte("ab")))
+	b.orderAt(tunnel.OpMove, next, 3)
+	must(io.ReadFull(far, make([]byte, 1)))
+	b.dial(2, b.register()) // Its answer shows that the agent has read the move.
+	restart := must(b.Inject(b.ctx, fault.KillAgent, 1))
+	must(io.ReadFull(far, make([]byte, 1)))
+	b.check(errors.Join(near.SetLinger(0), near.Close(), restart()))
+	b.expectUnverified(b.coflow)
+	b.expectState(next, client.Failed, client.Unverified)
 }

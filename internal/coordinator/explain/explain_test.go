@@ -109,6 +109,10 @@ func TestWhatIsBlamed(t *testing.T) {
 			s.Setup.Uplinks[0].Capacity = 1.2 * capacity
 			s.moves(1, 1)
 		}, "NETWORK", "it fills the egress port of h0"},
+		"behind a full uplink that would hide a halved one": {func(s *scene) {
+			s.inRacks("a", "b", 0.25)
+			s.Summary.ObscuredPorts = map[survey.RackPort]bool{{Rack: "b", Side: coflow.Ingress}: true}
+		}, "UPLINK", "hide a lost link elsewhere, as in the uplink of rack b"},
 		"behind an uplink that has halved": {func(s *scene) {
 			s.inRacks("a", "b", 0.125)
 			s.waits()

@@ -20,16 +20,21 @@ type uplink struct {
 }
 
 // limitingUplinks returns the full or congested uplinks that the coflow seems to wait for, the fullest first.
-func (q *analysis) limitingUplinks() (all []*uplink) {
+func (q *analysis) limitingUplinks() []*uplink {
+	all := q.crossedUplinks(survey.Full, survey.Congested)
+	slices.SortStableFunc(all, func(a, b *uplink) int { return cmp.Compare(b.part(), a.part()) })
+	return all
+}
+
+func (q *analysis) crossedUplinks(states ...survey.UplinkState) (all []*uplink) {
 	for _, r := range q.Setup.Racks() {
 		loads := q.Summary.Crossed(r)
 		for side, state := range q.Summary.UplinkStates(r) {
-			if u := (&uplink{r, coflow.Side(side), loads[side], state}); state != survey.Clear && q.crosses(u) {
+			if u := (&uplink{r, coflow.Side(side), loads[side], state}); slices.Contains(states, state) && q.crosses(u) {
 				all = append(all, u)
 			}
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *uplink) int { return cmp.Compare(b.part(), a.part()) })
 	return all
 }
 
@@ -60,7 +65,7 @@ func (q *analysis) crosses(u *uplink) bool {
 func (q *analysis) uplinkVerdict() string {
 	u := q.uplinks[0]
 	if u.state == survey.Full {
-		return u.fullVerdict()
+		return u.fullVerdict() + q.hiddenUplink()
 	}
 	text := fmt.Sprintf("The limit is the uplink of rack %s: bytes queue there going %s, ", u.Name, survey.UplinkSides[u.side])
 	if u.Uplink > 0 {
@@ -73,6 +78,17 @@ func (q *analysis) uplinkVerdict() string {
 		text += fmt.Sprintf(" The signs point as much to the uplink of rack %s, so look at both.", q.uplinks[i].Name)
 	}
 	return text
+}
+
+// hiddenUplink names the busiest of the coflow's uplinks that may have lost a link, if there is one.
+func (q *analysis) hiddenUplink() string {
+	hidden := q.crossedUplinks(survey.Unknown)
+	if len(hidden) == 0 {
+		return ""
+	}
+	u := slices.MaxFunc(hidden, func(a, b *uplink) int { return cmp.Compare(a.load, b.load) })
+	return fmt.Sprintf(" Its queue would hide a lost link elsewhere, as in the uplink of rack %s, where coflows take %s going %s.",
+		u.Name, speed(u.load), survey.UplinkSides[u.side])
 }
 
 func (u *uplink) fullVerdict() string {

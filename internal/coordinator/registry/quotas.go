@@ -1,8 +1,8 @@
 package registry
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -45,9 +45,12 @@ type Delegate struct {
 
 func (d Delegate) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	_, _ = d.Reserve.apply(r, now) // A Reserve cannot fail.
-	r.dropQuotas(func(q Quota) bool {
-		return q.Home == d.Home && q.Tenant == d.Tenant && slices.Contains(d.Release, q.First)
-	})
+	for _, first := range d.Release {
+		if i := r.searchQuotas(first); i < len(r.quotas) && r.quotas[i].First == first && r.quotas[i].Home == d.Home && r.quotas[i].Tenant == d.Tenant {
+			r.countSlots(r.quotas[i], -1)
+			r.quotas = slices.Delete(r.quotas, i, i+1)
+		}
+	}
 	r.admitQueued(now)
 	q := d.Quota
 	q.First, q.Slots, q.turnover, q.redeemed = r.lastID+1, r.SlotsFor(q), r.turnover, nil
@@ -55,6 +58,23 @@ func (d Delegate) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		r.lastID += coflow.QuotaIDs
 		r.quotas = append(r.quotas, q)
 		r.countSlots(q, +1)
+	}
+	return Coflow{}, nil
+}
+
+// ShrinkQuota leaves a quota that admits no more with at most Slots. Its tickets stay good until it is fenced.
+type ShrinkQuota struct {
+	First coflow.ID
+	Home  coflow.Host
+	Slots int
+}
+
+func (s ShrinkQuota) apply(r *Registry, now coflow.Time) (Coflow, error) {
+	if q := r.quotaWith(s.First); q != nil && q.Home == s.Home && q.Slots > s.Slots {
+		r.countSlots(*q, -1)
+		q.Slots = s.Slots
+		r.countSlots(*q, +1)
+		r.admitQueued(now)
 	}
 	return Coflow{}, nil
 }
@@ -117,11 +137,16 @@ func (r *Registry) QuotaOf(wanted Quota) (Quota, bool) {
 
 // quotaWith returns the quota that has an ID, or nil.
 func (r *Registry) quotaWith(id coflow.ID) *Quota {
-	i, _ := slices.BinarySearchFunc(r.quotas, id, func(q Quota, id coflow.ID) int { return cmp.Compare(q.First+coflow.QuotaIDs-1, id) })
+	i := r.searchQuotas(id)
 	if i == len(r.quotas) || id < r.quotas[i].First {
 		return nil
 	}
 	return &r.quotas[i]
+}
+
+// searchQuotas returns the index of the first quota that does not end below an ID.
+func (r *Registry) searchQuotas(id coflow.ID) int {
+	return sort.Search(len(r.quotas), func(i int) bool { return r.quotas[i].First+coflow.QuotaIDs-1 >= id })
 }
 
 // Template returns all that the tickets of a quota have in common.

@@ -145,6 +145,30 @@ func TestAQueueRecallsAQuotaAndTakesItsRoom(t *testing.T) {
 	}
 }
 
+func TestAShrunkQuotaFreesItsRoomAndHonoursItsTickets(t *testing.T) {
+	r := newCluster(t, Limits{TenantActive: 16}, 2, 1)
+	q := delegate(t, r, Quota{Slots: 4})
+	for i := range 16 {
+		apply(t, r, 0, Register{Name: fmt.Sprint(i)})
+	}
+	for _, step := range []struct {
+		Command
+		active int
+	}{
+		{ShrinkQuota{First: q.First, Home: 1}, 12},
+		{ShrinkQuota{First: q.First + coflow.QuotaIDs}, 12},
+		{ShrinkQuota{First: q.First, Slots: 1}, 15},
+		{ShrinkQuota{First: q.First, Slots: 1000}, 15},
+		{Redeem{ID: q.First, Name: "late"}, 16},
+	} {
+		apply(t, r, 0, step.Command)
+		r, _ = Restore(r.Snapshot().Encode())
+		if r.Counts().Active != step.active || r.slots > q.Slots {
+			t.Errorf("after %+v, %d coflows are active beside %d slots, want %d", step.Command, r.Counts().Active, r.slots, step.active)
+		}
+	}
+}
+
 func TestAProvisionalTicketIsGoodOnceAndNotForEver(t *testing.T) {
 	r := newCluster(t, Limits{}, 1, 1, 1)
 	q := delegate(t, r, Quota{Slots: 4})

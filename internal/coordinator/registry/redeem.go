@@ -63,8 +63,8 @@ func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	c := r.record(x.ID)
 	if c != nil {
 		r.rename(a, c, reg)
-		if c.live != nil && x.Turnover > c.Turnover {
-			c.Turnover = min(x.Turnover, r.turnover)
+		if c.live != nil && (x.Turnover > c.Turnover || x.Idle != c.live.idle) {
+			c.Turnover, c.live.idle = max(c.Turnover, min(x.Turnover, r.turnover)), x.Idle
 			r.announce(c, false)
 		}
 	} else {

@@ -8,7 +8,7 @@
 // bytes in usage.go, and the operator's settings in setup.go. The leader's planner follows the changes as an Observer.
 //
 // A Registry reads no clock and depends on no map's order, so the same commands with the same times give the same
-// state on every member. Reads may overlap, but Apply, Replay, Snapshot, Search and List must each run alone.
+// state on every member. Reads may overlap, but Apply, Replay, Search and List must each run alone.
 //
 // The reasons are in journal/decisions/admission.md, journal/decisions/late-requests.md and journal/decisions/a-cheap-log.md.
 package registry
@@ -33,7 +33,7 @@ var (
 	ErrForeign = fmt.Errorf("%w", ErrNotFound)
 )
 
-// A Command is one entry of the replicated log: a Register, Redeem, Delegate, Fence,
+// A Command is one entry of the replicated log: a Register, Redeem, Delegate, ShrinkQuota, Fence,
 // Reserve, Seal, Cancel, End, Checkpoint, Starts, PutJobs, Use, Expire or Configure.
 // The registry may keep its slices.
 type Command interface {
@@ -146,6 +146,9 @@ func (r *Registry) LastID() coflow.ID { return r.lastID }
 
 // LastArrival returns an order that no coflow is above.
 func (r *Registry) LastArrival() coflow.Arrival { return r.clock.Or(r.lastID) }
+
+// Turnover counts the starts and removals of agents.
+func (r *Registry) Turnover() plan.Turnover { return r.turnover }
 
 // StateOf answers for any ID, also one that has been forgotten or has not been given out yet.
 func (r *Registry) StateOf(id coflow.ID) coflow.State {

@@ -32,10 +32,11 @@ type Snapshot struct {
 }
 
 // Snapshot copies the records of the unfinished coflows, and shares the rest, which the registry copies before it changes them.
+// Reads may overlap with it, since it changes nothing that they see.
 func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
 		setup: r.setup, lastID: r.lastID, reservingTerm: r.reservingTerm,
-		live: make([]*record, 0, len(r.live)), starts: r.sortedStarts(), turnover: r.turnover,
+		live: make([]*record, 0, len(r.live)), turnover: r.turnover,
 		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo, usage: r.ledger.all(),
 	}
 	for _, q := range r.quotas {
@@ -47,6 +48,7 @@ func (r *Registry) Snapshot() *Snapshot {
 		s.jobs = r.tenants[t.ID].jobs.appendTo(s.jobs)
 		s.fences = append(s.fences, Fence{t.ID, r.tenants[t.ID].generation})
 	}
+	s.starts = slices.AppendSeq(make([]plan.Start, 0, len(r.starts)), maps.Values(r.starts))
 	r.snapshots++
 	// The log waits for these copies. Each has a loop of its own, in which the cache misses overlap.
 	s.live = slices.AppendSeq(s.live, maps.Values(r.live))
@@ -66,6 +68,7 @@ func (r *Registry) Snapshot() *Snapshot {
 // Encode gives equal bytes for equal states.
 func (s *Snapshot) Encode() []byte {
 	slices.SortFunc(s.live, byID)
+	slices.SortFunc(s.starts, byHost)
 	data := appendMessage(appendHeader(make([]byte, 0, s.estimateSize()), s.setup.Protocol()), &storev1.Registry{
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), IntactFrom: uint64(s.intactFrom),
 		ReservingTerm: s.reservingTerm, Quotas: each(s.quotas, encodeQuota), Ended: each(s.ended, encodeRecord), Starts: each(s.starts, encodeStart),

@@ -27,8 +27,10 @@ func (news Starts) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 }
 
 func (r *Registry) sortedStarts() []plan.Start {
-	return slices.SortedFunc(maps.Values(r.starts), func(a, b plan.Start) int { return cmp.Compare(a.Host, b.Host) })
+	return slices.SortedFunc(maps.Values(r.starts), byHost)
 }
+
+func byHost(a, b plan.Start) int { return cmp.Compare(a.Host, b.Host) }
 
 func encodeStart(s plan.Start) *storev1.Start {
 	return &storev1.Start{Host: uint32(s.Host), Incarnation: s.Incarnation, Number: uint64(s.Number)}

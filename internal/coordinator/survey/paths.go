@@ -55,7 +55,7 @@ func (p *Summary) pathsInto(receiver plan.HostView) (paths, doubtful []Path) {
 
 func (h Host) isFull(side coflow.Side) bool { return h.Moved[side] >= FullPart*h.Capacity }
 
-// locateCongestion sets the Congested fields.
+// locateCongestion sets the Congested fields and ObscuredPorts.
 func (p *Summary) locateCongestion(hosts []plan.HostView, racks []registry.Rack) {
 	rackOf := map[coflow.Host]string{}
 	full := map[RackPort]bool{}
@@ -108,7 +108,28 @@ func (p *Summary) locateCongestion(hosts []plan.HostView, racks []registry.Rack)
 		p.CongestedPorts = append(p.CongestedPorts, ports...)
 		all.explainBy(ports)
 	}
-	p.CongestedPaths = all.unexplained()
+	p.CongestedPaths, p.ObscuredPorts = all.unexplained(), obscuredPorts(hosts, rackOf)
+}
+
+// obscuredPorts returns those that too few quick paths show to be clear. A queue that swings leaves some paths quick.
+func obscuredPorts(hosts []plan.HostView, rackOf map[coflow.Host]string) map[RackPort]bool {
+	slow, quick, obscured := map[RackPort]int{}, map[RackPort]int{}, map[RackPort]bool{}
+	for _, receiver := range hosts {
+		for _, d := range receiver.Delays {
+			count := quick
+			if d.Delay >= wire.CongestedDelay {
+				count = slow
+			}
+			if from, to := rackOf[d.From], rackOf[receiver.Host]; from != to {
+				count[RackPort{from, coflow.Egress}]++
+				count[RackPort{to, coflow.Ingress}]++
+			}
+		}
+	}
+	for port, n := range slow {
+		obscured[port] = n > 2*quick[port]
+	}
+	return obscured
 }
 
 // evidence is the congested paths that nothing explains yet, and what is known of the racks' ports that they pass.

@@ -67,3 +67,23 @@ func TestWhereCongestionIsFound(t *testing.T) {
 		}
 	}
 }
+
+// Each host is a rack. Rack a's uplink has halved, and the others are full.
+func TestAnUplinkBehindFullOnesIsNotCalledClear(t *testing.T) {
+	const uplink = 100 * coflow.Mbps
+	for delay, want := range map[time.Duration]UplinkState{0: Clear, wire.CongestedDelay: Unknown, 3 * time.Millisecond: Unknown} {
+		p := &Summary{Hosts: map[coflow.Host]Host{}}
+		var views []plan.HostView
+		var racks []registry.Rack
+		for i, load := range []coflow.Rate{uplink / 2, uplink, uplink} {
+			id := coflow.Host(i)
+			p.Hosts[id] = Host{Live: true, Capacity: 4 * uplink, Crossed: [2]coflow.Rate{load, load}}
+			views = append(views, plan.HostView{Host: id, Delays: []wire.PathDelay{{From: (id + 1) % 3, Delay: delay}, {From: (id + 2) % 3, Delay: delay}}})
+			racks = append(racks, registry.Rack{Name: "abc"[i : i+1], Rack: plan.Rack{Uplink: uplink, Hosts: []coflow.Host{id}}})
+		}
+		p.locateCongestion(views, racks)
+		if a, b := p.UplinkStates(racks[0]), p.UplinkStates(racks[1]); a != [2]UplinkState{want, want} || b != [2]UplinkState{Full, Full} {
+			t.Errorf("with delays of %v, the states are %v and %v; want %v and %v", delay, a, b, want, Full)
+		}
+	}
+}

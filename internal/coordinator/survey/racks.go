@@ -22,6 +22,7 @@ type UplinkState uint8
 // The states.
 const (
 	Clear     UplinkState = iota + 1
+	Unknown               // Its bytes queue somewhere. Another port explains that, and would hide a link that this one has lost.
 	Full                  // Coflows take its declared capacity.
 	Congested             // They take less, or none is declared, and yet their bytes queue there.
 )
@@ -34,6 +35,8 @@ func (p *Summary) UplinkStates(r registry.Rack) (states [2]UplinkState) {
 			states[side] = Full
 		case slices.Contains(p.CongestedPorts, RackPort{r.Name, coflow.Side(side)}):
 			states[side] = Congested
+		case p.ObscuredPorts[RackPort{r.Name, coflow.Side(side)}]:
+			states[side] = Unknown
 		default:
 			states[side] = Clear
 		}

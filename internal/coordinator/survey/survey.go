@@ -36,8 +36,9 @@ type Summary struct {
 	Shares   Shares      // on all ingress ports together
 	Totals   Shares      // the same, since the first round
 
-	CongestedPorts []RackPort // Bytes queue at these, although they are not full.
-	CongestedPaths []Path     // Bytes queue on these, and no port explains that. The slowest comes first.
+	CongestedPorts []RackPort        // Bytes queue at these, although they are not full.
+	ObscuredPorts  map[RackPort]bool // Most paths through these are slow, whatever the cause.
+	CongestedPaths []Path            // Bytes queue on these, and no port explains that. The slowest comes first.
 
 	completions [][]Completion // by round
 }

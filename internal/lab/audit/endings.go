@@ -228,7 +228,8 @@ func (m *merge) checkDoubtHasCause(s *coflowRecord, t *tally) {
 		home = cmp.Or(home, c.Home)
 	}
 	unheard := func(f flow) bool {
-		return f.isTunnel() && f.out != nil && (m.restartedDuring(f.src, home, life) || m.silentUntilIdle(f.src, life) || m.exitFellSilent(&f, life))
+		return f.isTunnel() && f.out != nil && (m.restartedDuring(f.src, home, life) || m.silentUntilIdle(f.src, life) ||
+			m.exitFellSilent(&f, life) || m.wasGivenUp(f.src, span{f.out.opened, min(f.out.ended, life.to) + recovery}, life))
 	}
 	hasConnection := slices.ContainsFunc(s.flows, func(f flow) bool { return f.isTunnel() })
 	namedUnheard := func(c record.Call) bool {
@@ -253,11 +254,15 @@ func (m *merge) exitFellSilent(f *flow, life span) bool {
 		return false
 	}
 	untold := span{f.in.opened, min(m.reportedBy(f.dst, f.in.ended), life.to)}
-	// A connection in place outlives its exit's agent, and so can end well after its entrance has given that up.
-	givenUp := slices.ContainsFunc(m.under(&flow{src: f.dst, dst: f.dst}, record.AgentPaused), func(x span) bool {
-		return x.from < untold.to && untold.from < x.to && min(x.to, life.to)-x.from >= record.LongOutage
+	return m.wasGivenUp(f.dst, untold, life) || m.silentUntilIdle(f.dst, untold)
+}
+
+// wasGivenUp reports whether an agent was paused while a connection needed it, and for so long that the other agent gave it up.
+// A connection in place can end well all the same.
+func (m *merge) wasGivenUp(host coflow.Host, needed, life span) bool {
+	return slices.ContainsFunc(m.under(&flow{src: host, dst: host}, record.AgentPaused), func(x span) bool {
+		return x.from < needed.to && needed.from < x.to && min(x.to, life.to)-x.from >= record.LongOutage
 	})
-	return givenUp || m.silentUntilIdle(f.dst, untold)
 }
 
 // reportedBy returns when a leader must have heard of what happened on a host at some time.

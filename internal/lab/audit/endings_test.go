@@ -204,7 +204,7 @@ func TestAHostsSilenceIsACauseOfDoubtOnlyIfItLasts(t *testing.T) {
 	)
 }
 
-func TestAPausedExitIsACauseOfDoubtOnceItsEntranceGivesItUp(t *testing.T) {
+func TestAPausedAgentIsACauseOfDoubtOnceTheOtherGivesItUp(t *testing.T) {
 	during := func(effect record.Effect, host coflow.Host, from, to coflow.Time) func(*scene) {
 		return func(s *scene) {
 			s.run.Idle = defaultIdle
@@ -222,6 +222,10 @@ func TestAPausedExitIsACauseOfDoubtOnceItsEntranceGivesItUp(t *testing.T) {
 		plant{"once it has told of the end", "is unverified", during(record.AgentPaused, 1, 9*sec, 75*sec)},
 		plant{"another host is paused", "is unverified", during(record.AgentPaused, 2, 1500*ms, 75*sec)},
 		plant{"it is only cut from the leader", "is unverified", during(record.AgentCut, 1, 1500*ms, 75*sec)},
+		plant{"the entrance, as the connection ends", "", during(record.AgentPaused, 0, 2020*ms, 75*sec)},
+		plant{"the entrance, for less", "is unverified", during(record.AgentPaused, 0, 2020*ms, 50*sec)},
+		plant{"the entrance, well after the end", "is unverified", during(record.AgentPaused, 0, 4*sec, 75*sec)},
+		plant{"the entrance is only cut from the leader", "is unverified", during(record.AgentCut, 0, 2020*ms, 75*sec)},
 	)
 }
 

@@ -12,7 +12,10 @@ import (
 // of times a second. Left to itself, the kernel sends each wake-up to some idle core, which in a virtual machine costs
 // more than the work. Pinned to the same cores, and never preempting each other, the agents take turns instead.
 // The zero affinity leaves placement to the kernel. So does any system call here that the kernel refuses.
-type affinity struct{ agents, others []int }
+type affinity struct {
+	agents, others []int
+	width          int // Each process of agents may use so many cores.
+}
 
 func allowedCores() (cores []int) {
 	var allowed unix.CPUSet
@@ -33,13 +36,19 @@ func Confine(pid, part, parts int) {
 	}
 }
 
-func newAffinity(hosts int) affinity {
+// newAffinity gives agents pairs of cores if they have emulated links, whose packets the kernel switches in their time. See
+// journal/measurements/the-tail-on-one-machine.md.
+func newAffinity(hosts int, hasLinks bool) affinity {
 	cores := allowedCores()
 	if len(cores) < 8 {
 		return affinity{}
 	}
+	if hasLinks {
+		split := len(cores) * 11 / 32 * 2
+		return affinity{cores[:split], cores[split:], 2}
+	}
 	split := min(len(cores)*25/32, (hosts+2)/3) // three busy agents leave a core time to spare
-	return affinity{cores[:split], cores[split:]}
+	return affinity{cores[:split], cores[split:], 1}
 }
 
 func pinThread(thread int, cores ...int) {
@@ -56,7 +65,7 @@ func pinThread(thread int, cores ...int) {
 func (s affinity) forAgents(n int) func() {
 	return func() {
 		if len(s.agents) > 0 {
-			pinThread(0, s.agents[n%len(s.agents)])
+			pinThread(0, s.agents[n*s.width%len(s.agents):][:s.width]...)
 			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH}, 0)
 		}
 	}

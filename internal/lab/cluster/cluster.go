@@ -58,7 +58,7 @@ type Options struct {
 	Metrics bool
 	// NoAgents leaves it to the caller to play the hosts, with the credentials in the Layout.
 	NoAgents bool
-	// Pin gives each process of agents a fixed core, and keeps some for the coordinators and the caller. It pays when
+	// Pin gives each process of agents fixed cores, and keeps some for the coordinators and the caller. It pays when
 	// the machine runs nothing else and has fewer cores than hosts.
 	Pin bool
 	// Prioritize gives the nodes the processor priority that the files in deploy/ do, where that is allowed.
@@ -204,7 +204,7 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if c.options.Pin {
-		c.cores = newAffinity(c.options.Hosts)
+		c.cores = newAffinity(c.options.Hosts, c.options.Network != nil)
 	}
 	for _, m := range c.Config.Coordinators {
 		c.members = append(c.members, c.newProcess(true, c.Layout.Coordinator(m.Name)))

@@ -15,7 +15,7 @@ func awaitStop(int) { time.Sleep(10 * time.Millisecond) }
 // An affinity leaves everything to the kernel.
 type affinity struct{}
 
-func newAffinity(int) affinity        { return affinity{} }
+func newAffinity(int, bool) affinity  { return affinity{} }
 func (affinity) forAgents(int) func() { return func() {} }
 func (affinity) forOthers()           {}
 func (affinity) pinCaller()           {}

@@ -17,6 +17,9 @@ import (
 
 const capacity = 25_000 * coflow.Mbps
 
+// ownDelay is how overdue a report must be for its agent to share the blame for a lease that expires.
+const ownDelay = 500 * time.Millisecond
+
 // An event is a change on one port: some flows open, or one finishes, or else the coflow crosses a threshold.
 type event struct {
 	at       coflow.Time
@@ -170,6 +173,8 @@ type agent struct {
 	termAt                  coflow.Time   // when the first live lease or renewal of that term came
 	margin                  time.Duration // the least that a lease has had left
 	expired, expiredAtStart int64
+	lateAt                  coflow.Time // when it last made a report that was ownDelay overdue
+	expiredWhileLate        int64
 }
 
 func (a *agent) expect(id coflow.ID, u *hostCoflow) {
@@ -241,6 +246,9 @@ func (a *agent) send(now coflow.Time, jitter float64, to func(*wire.Report)) {
 		a.worker.result.Lag.Add(now - due)
 	} else if a.leaseEnds != 0 && now < coflow.Time(a.worker.origin.Load()) {
 		a.worker.result.LagAtStart.Add(now - due)
+	}
+	if now-due > ownDelay {
+		a.lateAt = now
 	}
 	counts, beat := a.pace.Report(now, jitter)
 	if r.Full {
@@ -403,6 +411,9 @@ func (a *agent) endLease(now coflow.Time) {
 		a.margin = min(a.margin, a.leaseEnds-now)
 		if now >= a.leaseEnds {
 			a.expired++
+			if a.lateAt > a.leaseEnds-a.leaseLife || a.leaseEnds-coflow.Time(a.nextReport.Load()) > ownDelay {
+				a.expiredWhileLate++
+			}
 			if now < coflow.Time(a.worker.origin.Load()) {
 				a.expiredAtStart++
 			}
@@ -424,6 +435,7 @@ func (a *agent) finish(now coflow.Time, r *workerResult) {
 	a.endLease(now)
 	r.LeastMargin = min(r.LeastMargin, a.margin)
 	r.Expired = r.Expired + a.expired
+	r.ExpiredWhileLate += a.expiredWhileLate
 	r.ExpiredAtStart += a.expiredAtStart
 	if a.termAt < coflow.Time(a.worker.origin.Load())+a.worker.Duration {
 		a.termAt = now

@@ -34,6 +34,8 @@ const (
 	// failoverTail is how long the load goes on after the leader is killed.
 	failoverTail = 4 * time.Second
 	startWithin  = 5 * time.Minute
+	maxDuration  = 30 * time.Minute
+	longLife     = 10 * time.Minute
 )
 
 // Options describe the load.
@@ -49,6 +51,7 @@ type Options struct {
 	Failover       bool          // kills the leader just after the window
 	RollingRestart bool          // kills and restarts each member in turn after the window
 	DarkRack       bool          // silences rackSize agents early in the window
+	Apart          bool          // keeps the coordinators to half of the cores, and the load to the other half
 	Duration       time.Duration // of the measured window
 	Seed           uint64
 	Dir            string // keeps the coordinators' logs and disks; if empty, they are removed
@@ -71,8 +74,8 @@ func (o Options) Validate() error {
 		return errors.New("a rolling restart goes with no other fault: give it alone")
 	case o.DarkRack && o.Agents <= rackSize:
 		return fmt.Errorf("a dark rack would leave none of %d agents: give over %d", o.Agents, rackSize)
-	case o.Duration < time.Second || o.Duration > longLife/2:
-		return fmt.Errorf("a duration of %v: give 1s to %v", o.Duration, longLife/2)
+	case o.Duration < time.Second || o.Duration > maxDuration:
+		return fmt.Errorf("a duration of %v: give 1s to %v", o.Duration, maxDuration)
 	}
 	return nil
 }
@@ -104,6 +107,17 @@ func (o Options) length() time.Duration {
 	return o.Duration
 }
 
+// longLife is the time over which the flows of a long-lived coflow finish, and for which it has already run.
+func (o Options) longLife() time.Duration { return max(longLife, 2*o.Duration) }
+
+const membersHalf, loadsHalf = 0, 1
+
+func (o Options) confine(pid, half int) {
+	if o.Apart {
+		cluster.Confine(pid, half, 2)
+	}
+}
+
 // Run measures one load on a cluster of its own, and writes its steps to progress.
 func Run(ctx context.Context, o Options, progress io.Writer) (_ *Result, err error) {
 	if err := cmp.Or(o.Validate(), o.CheckFiles(true)); err != nil {
@@ -127,12 +141,19 @@ func Run(ctx context.Context, o Options, progress io.Writer) (_ *Result, err err
 		return nil, errors.Join(err, context.Cause(ctx))
 	}
 
+	for m := range members {
+		o.confine(c.MemberPID(m), membersHalf)
+	}
+	for _, worker := range workers {
+		o.confine(worker.Process.Pid, loadsHalf)
+	}
 	fmt.Fprintf(progress, "measuring for %v\n", o.Duration)
 	origin := clock.Now() + settle
 	if err := workers.begin(origin); err != nil {
 		return nil, err
 	}
 	part := Part{Options: o, Share: Share{Parts: 1}}
+	awaitBystander := startBystander(ctx, c.Admin, c.Config.Tenants[0].Name, origin, o.Duration)
 	part.Window, err = watch(ctx, c.Admin, origin, o.Duration, func(r *reading) error { return r.readProcesses(c, workers) })
 	if err != nil {
 		return nil, err
@@ -140,17 +161,25 @@ func Run(ctx context.Context, o Options, progress io.Writer) (_ *Result, err err
 	if o.Failover {
 		time.Sleep(settle)
 		fmt.Fprintln(progress, "killing the leader")
-		part.Window.KilledAt = clock.Now() - origin
-		if _, err := c.Inject(ctx, fault.KillLeader, 0); err != nil {
+		leader, err := c.Leader(ctx)
+		if err == nil {
+			part.Window.Kills = []time.Duration{clock.Now() - origin}
+			_, err = c.Inject(ctx, fault.KillMember, leader)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	if o.RollingRestart {
-		if err := restartMembers(ctx, c, origin+o.length(), progress); err != nil {
+		part.Window.Kills, err = restartMembers(ctx, c, o, origin, progress)
+		if err != nil {
 			return nil, err
 		}
 	}
 	part.Workers, err = workers.results()
+	if err == nil {
+		part.Window.Bystander, err = awaitBystander()
+	}
 	if err != nil {
 		return nil, errors.Join(err, context.Cause(ctx))
 	}

@@ -27,13 +27,13 @@ func TestEveryCoflowCompletesThroughAFailover(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.Print(t.Output())
-	if r.Unfinished > 0 {
+	if r.Unfinished > 0 || r.Rollback.Broken > 0 {
 		t.Error(r.Err())
 	}
 	for name, figure := range map[string]float64{
 		"messages": r.MessagesPerS, "leases": r.LeasesPerS, "registrations": r.RegistrationsPerS, "cores": r.LeaderCores,
 		"memory": r.LeaderRSSMB, "plan": r.Plan.P50, "staleness": r.Staleness.P50, "complete": r.Complete.P50, "failover": r.FailoverMS,
-		"unsaved": r.Unsaved.P50,
+		"unsaved": r.Unsaved.P50, "counts checked": float64(r.Rollback.Checked),
 	} {
 		if !(figure > 0) {
 			t.Errorf("%s is %v", name, figure)

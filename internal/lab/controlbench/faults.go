@@ -24,26 +24,36 @@ const (
 	returnWithin, returnPerAgent = 8 * time.Second, 150 * time.Microsecond
 )
 
-// restartMembers kills and restarts each member, and waits until it has caught up and has its agents back.
-func restartMembers(ctx context.Context, c *cluster.Cluster, loadEnds coflow.Time, progress io.Writer) error {
+// restartMembers kills and restarts each member, and waits until it has caught up and has its agents back. It returns
+// when it killed leaders, since origin.
+func restartMembers(ctx context.Context, c *cluster.Cluster, o Options, origin coflow.Time, progress io.Writer) (kills []time.Duration, _ error) {
 	agents := agentsByAddress(c.Config)
 	for m, member := range c.Config.Coordinators {
+		leader, err := c.Leader(ctx)
+		if err != nil {
+			return nil, err
+		}
 		began, wanted := clock.Now(), agents[member.Agents]
+		if m == leader {
+			kills = append(kills, began-origin)
+		}
 		restart, err := c.Inject(ctx, fault.KillMember, m)
 		if err == nil {
 			err = restart()
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
+		_ = prioritizeMembers(c) // Run has said if that is not allowed.
+		o.confine(c.MemberPID(m), membersHalf)
 		for hostsHeard(ctx, c, member.Name) < wanted {
-			if !clock.Pause(ctx, 200*time.Millisecond) || clock.Now() > loadEnds {
-				return fmt.Errorf("coordinator %s was not back with its %d agents by the end of the load", member.Name, wanted)
+			if !clock.Pause(ctx, 200*time.Millisecond) || clock.Now() > origin+o.length() {
+				return nil, fmt.Errorf("coordinator %s was not back with its %d agents by the end of the load", member.Name, wanted)
 			}
 		}
 		fmt.Fprintf(progress, "restarted %s in %v\n", member.Name, (clock.Now() - began).Round(time.Millisecond))
 	}
-	return nil
+	return kills, nil
 }
 
 // agentsByAddress counts the agents that connect to each member.

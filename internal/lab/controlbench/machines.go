@@ -93,7 +93,7 @@ func Play(ctx context.Context, o Options, layout config.Layout, share Share, sta
 		if err != nil {
 			return nil, err
 		}
-		part.Window.KilledAt = o.Duration + settle
+		part.Window.Kills = []time.Duration{o.Duration + settle}
 	}
 	part.Workers, err = workers.results()
 	return part, err

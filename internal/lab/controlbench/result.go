@@ -58,17 +58,36 @@ type Result struct {
 
 	RegisterP99BySecond []float64 `json:"register_p99_ms_by_second"` // by when the job was due
 
+	Bystander report.Summary `json:"bystander_register_ms,omitzero"` // registrations of a process that plays no load
+
 	Elections uint64 `json:"elections"`
 
 	// These cover the whole run, the failover included.
-	StartMS        float64 `json:"start_ms"`             // from when the agents began to dial, until all had their connections and a lease
-	StartLagMS     float64 `json:"load_lag_at_start_ms"` // the p99 of how late the synthetic agents were before the window
-	LeasesExpired  int64   `json:"leases_expired"`
-	ExpiredAtStart int64   `json:"leases_expired_at_start"` // those of them that did before the window, when the load is busiest
-	LeaseMarginMS  float64 `json:"lease_margin_ms"`         // the least that a lease had left when the next came
-	FailoverMS     float64 `json:"failover_ms,omitempty"`   // from the kill until every agent had a new leader's lease
-	Unfinished     int64   `json:"unfinished"`
-	FirstFailure   string  `json:"first_failure,omitempty"`
+	StartMS          float64 `json:"start_ms"`             // from when the agents began to dial, until all had their connections and a lease
+	StartLagMS       float64 `json:"load_lag_at_start_ms"` // the p99 of how late the synthetic agents were before the window
+	LeasesExpired    int64   `json:"leases_expired"`
+	ExpiredAtStart   int64   `json:"leases_expired_at_start"`   // those of them that did before the window, when the load is busiest
+	ExpiredWhileLate int64   `json:"leases_expired_while_late"` // those whose synthetic agent was itself half a second late
+	LeaseMarginMS    float64 `json:"lease_margin_ms"`           // the least that a lease had left when the next came
+	FailoverMS       float64 `json:"failover_ms,omitempty"`     // from the kill until every agent had a new leader's lease
+	Unfinished       int64   `json:"unfinished"`
+	FirstFailure     string  `json:"first_failure,omitempty"`
+
+	Rollback            Rollback  `json:"service_rollback"`
+	OldestCountBySecond []float64 `json:"oldest_count_ms_by_second"`
+}
+
+func (r *Result) judgeCounts(workers []workerResult, kills []time.Duration) {
+	for i := range workers {
+		for _, seen := range workers[i].LookUps {
+			r.Rollback.check(seen, kills)
+			second := int(seen.At / time.Second)
+			for len(r.OldestCountBySecond) <= second {
+				r.OldestCountBySecond = append(r.OldestCountBySecond, 0)
+			}
+			r.OldestCountBySecond[second] = max(r.OldestCountBySecond[second], report.MS(seen.Age))
+		}
+	}
 }
 
 func newResult(o Options, w *window, workers []workerResult) *Result {
@@ -87,6 +106,7 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		sum.Unfinished = sum.Unfinished + c.Unfinished
 		sum.Expired = sum.Expired + c.Expired
 		sum.AtHomes += c.AtHomes
+		sum.ExpiredWhileLate += c.ExpiredWhileLate
 		sum.ExpiredAtStart += c.ExpiredAtStart
 		sum.Failure = cmp.Or(sum.Failure, c.Failure)
 		sum.LeastMargin = min(sum.LeastMargin, c.LeastMargin)
@@ -104,6 +124,10 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		Register: sum.Register.Summary(), Complete: sum.Complete.Summary(), Unsaved: sum.Unsaved.Summary(), LoadLag: sum.Lag.Summary(),
 		StartMS: report.MS(sum.Started), ExpiredAtStart: sum.ExpiredAtStart, LeasesExpired: sum.Expired, LeaseMarginMS: report.MS(sum.LeastMargin), Unfinished: sum.Unfinished, FirstFailure: sum.Failure,
 	}
+	if w.Bystander != nil {
+		r.Bystander = w.Bystander.Summary()
+	}
+	r.ExpiredWhileLate = sum.ExpiredWhileLate
 	r.StartLagMS = sum.LagAtStart.Summary().P99
 	for second := range workers[0].RegisterBySecond {
 		var all report.Histogram
@@ -113,8 +137,9 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		r.RegisterP99BySecond = append(r.RegisterP99BySecond, all.Summary().P99)
 	}
 	if o.Failover {
-		r.FailoverMS = report.MS(sum.LastNewTerm - w.KilledAt)
+		r.FailoverMS = report.MS(sum.LastNewTerm - w.Kills[0])
 	}
+	r.judgeCounts(workers, w.Kills)
 
 	// A second in which the leader changed has no meaningful differences.
 	var reports, leases, toMembers, fromMembers, leader, followers, load, planning, applying float64
@@ -159,13 +184,19 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 	return r
 }
 
-// Err is nil if every lease was renewed in time and every job got its answers.
+// Err is nil if every lease was renewed in time, every job got its answers, and no count was rolled back too far.
 func (r *Result) Err() (err error) {
 	if r.LeasesExpired > 0 {
 		err = fmt.Errorf("%d leases expired", r.LeasesExpired)
 	}
+	if r.ExpiredWhileLate > 0 {
+		err = fmt.Errorf("%w, %d of them while this machine kept their agents from reporting", err, r.ExpiredWhileLate)
+	}
 	if r.Unfinished > 0 {
 		err = errors.Join(err, fmt.Errorf("%d coflows did not finish; the first: %s", r.Unfinished, r.FirstFailure))
+	}
+	if r.Rollback.Broken > 0 {
+		err = errors.Join(err, fmt.Errorf("%d counts broke service_rollback", r.Rollback.Broken))
 	}
 	return err
 }
@@ -193,12 +224,15 @@ func (r *Result) Print(w io.Writer) {
 	if r.FailoverMS != 0 {
 		fmt.Fprintf(t, "failover\tevery agent had a new lease %s after the kill\n", report.Duration(r.FailoverMS))
 	}
+	if b := r.Rollback; b.Checked > 0 {
+		fmt.Fprintf(t, "rollback\t%d of %d counts broke service_rollback; the worst lacked %s of sending\n", b.Broken, b.Checked, report.Duration(b.WorstMS))
+	}
 	fmt.Fprintln(t, "\nms\tmean\tp50\tp95\tp99")
 	for _, row := range []struct {
 		name string
 		report.Summary
 	}{
-		{"plan", r.Plan}, {"staleness", r.Staleness}, {"register", r.Register}, {"complete", r.Complete},
+		{"plan", r.Plan}, {"staleness", r.Staleness}, {"register", r.Register}, {"the same for a bystander", r.Bystander}, {"complete", r.Complete},
 		{"age of saved counts", r.Unsaved}, {"load's own lag", r.LoadLag},
 	} {
 		if row.P99 > 0 {

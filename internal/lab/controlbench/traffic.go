@@ -13,12 +13,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
-const (
-	// stretch is how many times its ideal time a coflow takes. Under the real scheduler, peak's mean is a little less.
-	stretch = 2
-	// longLife is the time over which the flows of a long-lived coflow finish, and for which it has already run.
-	longLife = 10 * time.Minute
-)
+// stretch is how many times its ideal time a coflow takes. Under the real scheduler, peak's mean is a little less.
+const stretch = 2
 
 // A shuffle is a coflow whose life is settled in advance, since no bytes move here.
 type shuffle struct {
@@ -66,13 +62,13 @@ func newTraffic(o Options) (*traffic, error) {
 		}
 	}
 	for range o.Coflows - int(meanActive(t.arrivals, length)) {
-		t.longLived = append(t.longLived, longLived(medium[rng.IntN(len(medium))], rng.Perm(hosts), rng))
+		t.longLived = append(t.longLived, longLived(medium[rng.IntN(len(medium))], rng.Perm(hosts), o.longLife(), rng))
 	}
 	for range o.Wide {
-		t.longLived = append(t.longLived, longLived(mesh(38, 40, rng.IntN(len(w.Tenants))), rng.Perm(hosts), rng))
+		t.longLived = append(t.longLived, longLived(mesh(38, 40, rng.IntN(len(w.Tenants))), rng.Perm(hosts), o.longLife(), rng))
 	}
 	for range o.Wide / 100 {
-		t.longLived = append(t.longLived, longLived(mesh(750, 750, rng.IntN(len(w.Tenants))), rng.Perm(hosts), rng))
+		t.longLived = append(t.longLived, longLived(mesh(750, 750, rng.IntN(len(w.Tenants))), rng.Perm(hosts), o.longLife(), rng))
 	}
 	return t, nil
 }
@@ -114,14 +110,14 @@ func arriving(c *workload.Coflow, link coflow.Rate) shuffle {
 }
 
 // longLived copies a coflow onto other hosts, as a long-lived one with all its flows open.
-func longLived(model *workload.Coflow, hosts []int, rng *rand.Rand) shuffle {
-	s := shuffle{Coflow: &workload.Coflow{Tenant: model.Tenant}, life: longLife, longLived: true}
+func longLived(model *workload.Coflow, hosts []int, life time.Duration, rng *rand.Rand) shuffle {
+	s := shuffle{Coflow: &workload.Coflow{Tenant: model.Tenant}, life: life, longLived: true}
 	move := func(h coflow.Host) coflow.Host { return coflow.Host(hosts[int(h)%len(hosts)]) }
 	for _, f := range model.Flows {
 		s.Flows = append(s.Flows, workload.Flow{Src: move(f.Src), Dst: move(f.Dst), Bytes: f.Bytes})
-		s.ends = append(s.ends, time.Duration(rng.Int64N(int64(longLife))))
+		s.ends = append(s.ends, time.Duration(rng.Int64N(int64(life))))
 	}
-	s.ends[0] = longLife
+	s.ends[0] = life
 	return s
 }
 
@@ -177,9 +173,9 @@ func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *p
 		for side := range u.ports {
 			p := &u.ports[side]
 			if s.longLived {
-				p.from -= longLife
+				p.from -= s.life
 				for i := range p.flows {
-					p.flows[i].from -= longLife
+					p.flows[i].from -= s.life
 				}
 			}
 			// An agent reports when its own count takes a coflow across a threshold.

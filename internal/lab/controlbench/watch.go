@@ -33,7 +33,9 @@ type reading struct {
 type window struct {
 	Readings []reading // a second apart
 	Plans    report.Histogram
-	KilledAt time.Duration // since the window opened
+	Kills    []time.Duration // of leaders, since the window opened
+
+	Bystander *report.Histogram // nil unless the load shares the coordinators' machine
 }
 
 // watch asks the leader for its status every second of the window, and has complete add to each reading.

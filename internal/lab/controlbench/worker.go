@@ -25,6 +25,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	"github.com/shufflefair/shufflefair/internal/sys/hugepages"
 )
 
 const (
@@ -34,6 +35,8 @@ const (
 	// startGap is about what an agent's handshakes cost. A real agent has a machine to itself, so its first reports do not
 	// wait behind thousands of other agents' handshakes.
 	startGap = time.Millisecond
+	// heapPerAgent lies in huge pages. Without them, much of the load's time goes to page faults and walks.
+	heapPerAgent = 2 << 20
 	// finishWithin is how long after the load's end a coflow whose flows have all finished may still complete.
 	finishWithin = 10 * time.Second
 )
@@ -60,10 +63,12 @@ type workerResult struct {
 	// The remaining fields cover the whole run.
 	Started             time.Duration // from when the agents dialled until all had their connections and a lease
 	Unfinished, Expired int64
-	ExpiredAtStart      int64         // the part of Expired that came before the window
+	ExpiredAtStart      int64 // the part of Expired that came before the window
+	ExpiredWhileLate    int64
 	LeastMargin         time.Duration // that a lease had left when the next came
 	LastNewTerm         time.Duration // from the opening of the window until the last agent got its first lease from a new leader
 	Failure             string        // the first
+	LookUps             []lookUp
 }
 
 // A worker is a process with some agents and the jobs that run among them. Its coflows use only its own hosts. That
@@ -112,6 +117,7 @@ func serveWorker(in *json.Decoder, out *json.Encoder) error {
 		}
 		os.Exit(1) // The parent has gone.
 	}()
+	hugepages.Prefer(c.Agents * heapPerAgent)
 	ctx := context.Background()
 	if err := c.prepare(ctx); err != nil {
 		return err
@@ -379,7 +385,7 @@ func (c *worker) start(ctx context.Context, s shuffle, at coflow.Time) (id coflo
 
 // register times a registration from when its job was due, so that a slow leader cannot hide by holding the load back.
 func (c *worker) register(ctx context.Context, model *workload.Coflow, due coflow.Time) (coflow.ID, error) {
-	r := client.Registration{Name: fmt.Sprintf("%d-%d", c.First, c.names.Add(1)), IdleTimeout: longLife}
+	r := client.Registration{Name: fmt.Sprintf("%d-%d", c.First, c.names.Add(1)), IdleTimeout: c.longLife()}
 	senders, receivers := model.FirstWave()
 	for _, h := range append(senders, receivers...) {
 		r.Hosts = append(r.Hosts, cluster.HostName(int(c.First+h)))

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,9 +20,10 @@ import (
 )
 
 // The players of a run on many machines speak in datagrams, so that a thousand of them need no million connections and
-// a hand-over never waits for a handshake. Datagrams carry tickets, and so are encrypted. There are three exchanges:
+// a hand-over never waits for a handshake. Datagrams carry tickets, and so are encrypted. There are four exchanges:
 //
 //   - A coflow's owner hands its ticket over to each of the coflow's other hosts, and repeats that until it is acknowledged.
+//   - If no scheduler can tell that a coflow is complete, its owner asks each receiver, likewise.
 //   - Each player sends heartbeats to host 0, the timekeeper. The answer gives the time, and says when to start and stop.
 //   - A receiver pings the senders of a coflow that delivers nothing, to learn whether the path has stalled too.
 const (
@@ -38,7 +38,8 @@ const (
 type datagram struct {
 	From      coflow.Host
 	HandOver  *handOver   `json:",omitempty"` // its Due counts from the sending, since the clocks differ
-	Ack       *int        `json:",omitempty"` // the Index of a hand-over
+	Query     *int        `json:",omitempty"` // asks to be told once the coflow of this index has been received
+	Ack       *milestone  `json:",omitempty"`
 	Heartbeat *heartbeat  `json:",omitempty"`
 	Answer    *answer     `json:",omitempty"`
 	Ping      coflow.Time `json:",omitempty"` // when it was sent
@@ -54,15 +55,15 @@ type Exchange struct {
 	tasks  sync.WaitGroup
 	paths  probe.Paths
 
-	mu             sync.Mutex
-	unacknowledged map[int][]coflow.Host // by coflow
-	opened         map[int]chan struct{} // For each coflow that was handed over, this is closed once its flows here are open.
-	finished       bool
-	latest         answer
-	answered       coflow.Time
-	readings       []Reading
-	origin         coflow.Time // by this machine's clock, once it is near
-	early          Reading     // the best until then
+	mu       sync.Mutex
+	polls    map[milestone]*poll
+	reached  map[milestone]bool // It has those of which their owners have asked.
+	finished bool
+	latest   answer
+	answered coflow.Time
+	readings []Reading
+	origin   coflow.Time // by this machine's clock, once it is near
+	early    Reading     // the best until then
 
 	timekeeper timekeeper // only host 0's is called
 }
@@ -89,10 +90,11 @@ func NewExchange(ctx context.Context, p *Player, r Roster) (*Exchange, error) {
 	_ = conn.SetReadBuffer(4 << 20) // what is dropped without it is sent again
 	c := &Exchange{
 		player: p, Roster: r, conn: conn, cipher: aead,
-		unacknowledged: map[int][]coflow.Host{}, opened: map[int]chan struct{}{},
+		polls: map[milestone]*poll{}, reached: map[milestone]bool{},
 		timekeeper: timekeeper{notBefore: clock.Now() + max(0, time.Until(r.NotBefore)), heartbeats: make([]heartbeat, len(r.Peers))},
 	}
 	p.handOver = func(q handOver) <-chan struct{} { return c.spread(ctx, q) }
+	p.askReceivers = func(index int) <-chan struct{} { return c.askReceivers(ctx, index) }
 	c.tasks.Go(func() { c.listen(ctx) })
 	c.tasks.Go(func() { c.sendHeartbeats(ctx) })
 	return c, nil
@@ -133,15 +135,20 @@ func (c *Exchange) take(ctx context.Context, d datagram, now coflow.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case d.HandOver != nil && c.latest.Origin != 0 && d.HandOver.Index >= 0 && d.HandOver.Index < len(c.player.workload.Coflows):
+	case d.HandOver != nil && c.isPlaying(d.HandOver.Index):
 		d.HandOver.Due += now
-		c.takeHandOver(ctx, d.From, *d.HandOver)
+		c.acknowledge(d.From, milestone{d.HandOver.Index, allOpened}, func() bool {
+			c.player.open(ctx, *d.HandOver)
+			return true
+		})
+	case d.Query != nil && c.isPlaying(*d.Query):
+		c.acknowledge(d.From, milestone{*d.Query, allReceived}, func() bool { return c.player.awaitReceivers(ctx, *d.Query) })
 	case d.Ping != 0:
 		c.post(d.From, c.seal(datagram{Echo: d.Ping}))
 	case d.Echo != 0:
 		c.paths.Echo(d.From, now-d.Echo)
 	case d.Ack != nil:
-		c.unacknowledged[*d.Ack] = slices.DeleteFunc(c.unacknowledged[*d.Ack], func(h coflow.Host) bool { return h == d.From })
+		c.takeAck(d.From, *d.Ack)
 	case d.Heartbeat != nil:
 		c.post(d.From, c.seal(datagram{Answer: c.timekeeper.answer(d.From, *d.Heartbeat, now)}))
 	case d.Answer != nil && d.Answer.Sent >= c.latest.Sent:
@@ -149,66 +156,8 @@ func (c *Exchange) take(ctx context.Context, d datagram, now coflow.Time) {
 	}
 }
 
-// takeHandOver opens a coflow's flows once, however often the hand-over comes, and acknowledges each copy. For a coflow of
-// connections the acknowledgement also says that they are open.
-func (c *Exchange) takeHandOver(ctx context.Context, from coflow.Host, q handOver) {
-	opened := c.opened[q.Index]
-	if opened == nil {
-		opened = make(chan struct{})
-		c.opened[q.Index] = opened
-		c.tasks.Go(func() {
-			c.player.open(ctx, q)
-			close(opened)
-		})
-	}
-	time.AfterFunc(ackDelay, func() {
-		select {
-		case <-opened:
-		default:
-			if c.player.connections.routeFor(q.Index) != nil {
-				return
-			}
-		}
-		c.post(from, c.seal(datagram{Ack: &q.Index}))
-	})
-}
-
-// spread sends a hand-over to the coflow's other hosts, and sees in the background to those that miss it. The senders come
-// first, since the receivers have nothing to do until they hear from them. The channel is closed once all have answered.
-func (c *Exchange) spread(ctx context.Context, q handOver) <-chan struct{} {
-	var hosts []coflow.Host
-	listed := make([]bool, len(c.Peers))
-	listed[c.Self] = true
-	for side := range 2 {
-		for _, f := range c.player.workload.Coflows[q.Index].Flows {
-			if h := [...]coflow.Host{f.Src, f.Dst}[side]; !listed[h] {
-				listed[h] = true
-				hosts = append(hosts, h)
-			}
-		}
-	}
-	c.mu.Lock()
-	c.unacknowledged[q.Index] = hosts
-	c.mu.Unlock()
-	tell := func() bool {
-		c.mu.Lock()
-		left := slices.Clone(c.unacknowledged[q.Index])
-		c.mu.Unlock()
-		sealed := c.seal(datagram{HandOver: &handOver{q.Index, q.Admission, q.Due - clock.Now()}})
-		for _, h := range left {
-			c.post(h, sealed)
-		}
-		return len(left) > 0
-	}
-	tell()
-	heard := make(chan struct{})
-	c.tasks.Go(func() {
-		defer close(heard)
-		for wait := firstRepeat; sleep(ctx, wait) && tell(); {
-			wait = min(2*wait, lastRepeat)
-		}
-	})
-	return heard
+func (c *Exchange) isPlaying(index int) bool {
+	return c.latest.Origin != 0 && index >= 0 && index < len(c.player.workload.Coflows)
 }
 
 // ProbePaths returns the stalls of this host's paths, once ctx has ended.

@@ -78,6 +78,8 @@ type Player struct {
 	handOver func(handOver) (heard <-chan struct{}) // tells the other players
 	driver   *Driver                                // if set, it runs the jobs
 
+	askReceivers func(index int) (received <-chan struct{}) // asks those of all players
+
 	executors   *Executors   // If set, they run the tasks.
 	connections *Connections // If set, they carry some of the coflows.
 
@@ -91,8 +93,9 @@ type job struct {
 	id                            coflow.ID
 	due, asked, admitted, learned coflow.Time
 	delivered                     coflow.Time
-	ticketAt                      coflow.Time  // when its ticket came here
-	lastByte                      atomic.Int64 // when a receiver here last finished
+	ticketAt                      coflow.Time   // when its ticket came here
+	lastByte                      atomic.Int64  // when a receiver here last finished
+	received                      chan struct{} // It is closed once every receiver here has ended well.
 }
 
 // A handOver tells a player that a coflow may send.
@@ -107,13 +110,22 @@ func NewPlayer(w *workload.Workload, carrier Carrier, apps map[coflow.Host]*reco
 	return newPlayer(w, carrier, carrier, apps)
 }
 
+// NewPooledPlayer makes a player whose flows all take a TCPPool, claimed or not.
+func NewPooledPlayer(w *workload.Workload, registry Registry, pool Route, apps map[coflow.Host]*record.App) (*Player, error) {
+	return newPlayer(w, registry, pool, apps)
+}
+
 func newPlayer(w *workload.Workload, registry Registry, route Route, apps map[coflow.Host]*record.App) (*Player, error) {
 	worker, err := newWorker(route, w.Hosts, apps)
 	if err != nil {
 		return nil, err
 	}
+	jobs := make([]job, len(w.Coflows))
+	for i := range jobs {
+		jobs[i].received = make(chan struct{})
+	}
 	return &Player{
-		worker: worker, workload: w, registry: registry, jobs: make([]job, len(w.Coflows)),
+		worker: worker, workload: w, registry: registry, jobs: jobs,
 		handOver: func(handOver) <-chan struct{} { return nil },
 	}, nil
 }
@@ -176,28 +188,73 @@ func (p *Player) runTasks(ctx context.Context, c *workload.Coflow, q handOver) e
 	}
 	heard := p.handOver(q)
 	p.open(ctx, q)
-	if p.connections.routeFor(q.Index) == nil {
+	if !p.awaitsOpening(q.Index) {
 		return p.registry.Finish(ctx, c, q.Admission)
 	}
-	// The seal would turn away a connection that another host has yet to open.
 	select {
 	case <-heard:
+	case <-ctx.Done():
 	case <-time.After(absence):
 		p.registry.Abandon(ctx, c, q.Admission)
 	}
-	scheduled := p.connections.Scheduled
-	return scheduled.sealAndWait(ctx, c, q.Admission, scheduled.tunnelsSeal(c))
+	if p.connections != nil {
+		scheduled := p.connections.Scheduled
+		return scheduled.sealAndWait(ctx, c, q.Admission, scheduled.tunnelsSeal(c))
+	}
+	if err := p.registry.Finish(ctx, c, q.Admission); !errors.Is(err, errAskReceivers) {
+		return err
+	}
+	select {
+	case <-p.askReceivers(q.Index):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// awaitsOpening reports whether a coflow uses connections. Its seal would turn away one that another host has yet to open.
+func (p *Player) awaitsOpening(index int) bool {
+	switch p.route.(type) {
+	case *ClaimedTCP, *TCPPool:
+		return true
+	}
+	return p.connections.routeFor(index) != nil
 }
 
 // open returns once the coflow's flows that have an end here are open.
 func (p *Player) open(ctx context.Context, q handOver) {
 	c, j := &p.workload.Coflows[q.Index], &p.jobs[q.Index]
 	j.ticketAt = clock.Now()
+	var receiving atomic.Int64
+	var failed atomic.Bool
+	for _, f := range c.Flows {
+		if p.hosts[f.Dst] != nil {
+			receiving.Add(1)
+		}
+	}
 	p.openStage(ctx, stage{
 		handOver: q, name: c.ID, flows: slices.All(c.Flows), route: p.connections.routeFor(q.Index),
-		received: func() { j.lastByte.Store(int64(clock.Now())) },
-		abandon:  func() { p.registry.Abandon(ctx, c, q.Admission) },
+		received: func() {
+			j.lastByte.Store(int64(clock.Now()))
+			if receiving.Add(-1) == 0 && !failed.Load() {
+				close(j.received)
+			}
+		},
+		abandon: func() {
+			failed.Store(true)
+			p.registry.Abandon(ctx, c, q.Admission)
+		},
 	})
+}
+
+// awaitReceivers reports whether a coflow's receivers here have all ended well before ctx did.
+func (p *Player) awaitReceivers(ctx context.Context, index int) bool {
+	select {
+	case <-p.jobs[index].received:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func (p *Player) isSending() bool {

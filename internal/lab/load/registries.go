@@ -10,15 +10,18 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
-// errAskReceivers is how a Registry says that it cannot tell whether a coflow is complete. Its job then waits for its Executors' word.
+// errAskReceivers is how a Registry says that it cannot tell whether a coflow is complete. Its job then waits for their word.
 var errAskReceivers = errors.New("only its receivers can tell whether it is complete")
 
 // Unscheduled is the Registry of jobs that have no scheduler.
-type Unscheduled struct{ lastID atomic.Uint64 }
+type Unscheduled struct {
+	Host   coflow.Host // It keeps apart the IDs of several players.
+	lastID atomic.Uint64
+}
 
 // Admit asks nobody.
 func (u *Unscheduled) Admit(context.Context, *workload.Coflow) (Admission, error) {
-	return Admission{ID: coflow.ID(u.lastID.Add(1))}, nil
+	return Admission{ID: coflow.ID(uint64(u.Host)<<32 + u.lastID.Add(1))}, nil
 }
 
 // Finish leaves it to the receivers.

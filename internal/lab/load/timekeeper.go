@@ -136,6 +136,11 @@ func (c *Exchange) until(ctx context.Context, done func() bool) bool {
 	return false
 }
 
+// AwaitPlayers reports whether the timekeeper has named a start before ctx ended. All who take part have then joined.
+func (c *Exchange) AwaitPlayers(ctx context.Context) bool {
+	return c.until(ctx, func() bool { return c.latest.Origin != 0 })
+}
+
 // Gather returns shortly before the start, with the workload's time 0 by this machine's clock. It waits so long in order
 // to have many readings, for the first may have taken seconds.
 func (c *Exchange) Gather(ctx context.Context) (origin coflow.Time, start Start, err error) {

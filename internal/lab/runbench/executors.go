@@ -85,14 +85,14 @@ func (s *session) startExecutors(network *netns.Network, c *cluster.Cluster, reg
 	s.executors.Lost = s.stop
 	s.warmUp(0)
 	err = s.adopt(s.executors.NewPlayer(w, registry))
-	if err == nil && s.BusyCores {
+	if err == nil {
 		s.executors.divideCores(c)
 	}
 	return err
 }
 
 // divideCores gives each host cores of its own, as a real one has. The kernel would crowd many hosts' processes onto the
-// same cores, and leave others to the spinners.
+// same cores.
 func (e *executorProcesses) divideCores(c *cluster.Cluster) {
 	for h, executor := range e.daemons {
 		cluster.Confine(executor.PID(), h, len(e.daemons))

@@ -22,6 +22,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/audit"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -35,6 +36,7 @@ type Participant struct {
 	Port uint16
 	// Transports take the coflows in turn. With none, all use streams.
 	Transports []load.Transport
+	PlainTCP   string // If set, no scheduler is used, only TCP with this congestion control.
 	Secret     string
 	NotBefore  time.Time
 	Out        string // takes this host's part of the record
@@ -57,6 +59,9 @@ type Part struct {
 	Machine  Machine
 	Problems []string
 	Wrong    bool // one of the problems is about wrong bytes
+
+	Unscheduled bool            `json:",omitempty"` // The run was of plain TCP, and has nothing to audit.
+	TCPSent     *report.Verdict `json:",omitempty"` // as in a Result, for this host's egress port
 }
 
 // A visit is a coflow's stay on one host, in microseconds of the run's clock since it was due.
@@ -118,12 +123,14 @@ func Join(ctx context.Context, t Trial, site Site, seat Participant) (*Part, err
 	}
 	joined := clock.Now()
 	part := &Part{Host: roster.Self, Workload: fingerprint(t.Workload), Run: t.describe(record.Real)}
-	roster.Secret += part.Workload + part.Run.Policy
-	s, err := site.attach(ctx, t, hosts, roster.Self)
-	if err != nil {
-		return nil, err
+	part.Run.Capacity = site.capacity(t.Workload)
+	if seat.PlainTCP != "" {
+		part.Run.Policy, part.Unscheduled = "tcp-"+seat.PlainTCP, true
 	}
-	if err := s.serveConnections(site, seat, hosts); err != nil {
+	roster.Secret += fmt.Sprint(part.Workload, part.Run.Policy, seat.Transports)
+	s := newSession(ctx, t, roster.Self)
+	pool, err := s.takeSeat(site, seat, hosts)
+	if err != nil {
 		s.close()
 		return nil, err
 	}
@@ -136,9 +143,7 @@ func Join(ctx context.Context, t Trial, site Site, seat Participant) (*Part, err
 		<-s.ctx.Done()
 		exchange.Close()
 	})
-	gathering, cancel := context.WithTimeout(s.ctx, max(0, time.Until(seat.NotBefore))+time.Minute+4*t.Patience)
-	defer cancel()
-	origin, start, err := exchange.Gather(gathering)
+	origin, start, err := s.gather(exchange, pool)
 	if err != nil {
 		s.close()
 		return nil, err
@@ -152,7 +157,14 @@ func Join(ctx context.Context, t Trial, site Site, seat Participant) (*Part, err
 	if roster.Self == 0 {
 		s.background.Go(func() { part.Leader = watchLeader(s.ctx, site.Admin.Admin(), origin, origin+t.Workload.Span()) })
 	}
-	if t.Settings.Policy == coflow.Default { // a baseline needs no excuse, and its many still coflows would pay for the pings
+	if pool != nil && !part.Unscheduled {
+		s.background.Go(func() {
+			judge := newSentJudge(site.capacity(t.Workload))
+			pool.WatchEgress(s.ctx, len(hosts), func(at coflow.Time, rate coflow.Rate) { judge.see(at, roster.Self, coflow.Egress, rate) })
+			part.TCPSent = judge.verdict(origin)
+		})
+	}
+	if t.Settings.Policy == coflow.Default && !part.Unscheduled { // a baseline needs no excuse, and its many still coflows would pay for the pings
 		s.background.Go(func() {
 			for _, stall := range exchange.ProbePaths(s.ctx) {
 				s.history.AddStall(stall)
@@ -179,6 +191,28 @@ func Join(ctx context.Context, t Trial, site Site, seat Participant) (*Part, err
 	})
 	time.Sleep(leadIn) // for the agent's record to reach its file
 	return part, s.savePart(part, local, joined, seat)
+}
+
+// takeSeat makes the session's player. The pool is nil unless all flows use one.
+func (s *session) takeSeat(site Site, seat Participant, hosts []config.Host) (*load.TCPPool, error) {
+	if seat.isPooled() {
+		return site.attachPooled(s, seat, hosts)
+	}
+	if err := site.attach(s, hosts); err != nil {
+		return nil, err
+	}
+	return nil, s.serveConnections(site, seat, hosts)
+}
+
+// gather waits for the start, and meanwhile opens the pool's connections, if there is one.
+func (s *session) gather(exchange *load.Exchange, pool *load.TCPPool) (origin coflow.Time, start load.Start, err error) {
+	ctx, cancel := context.WithTimeout(s.ctx, max(0, time.Until(exchange.NotBefore))+time.Minute+4*s.Patience)
+	defer cancel()
+	if pool != nil && exchange.AwaitPlayers(ctx) {
+		// A connection that is missing is dialled by the flow that needs it, which then tells of any error.
+		s.background.Go(func() { _ = warmPool(pool, s.Workload, exchange.Self) })
+	}
+	return exchange.Gather(ctx)
 }
 
 // ServerPortOffset is how far above its agent's port a load generator listens for TCP connections.
@@ -260,6 +294,8 @@ func (s *session) savePart(part *Part, local record.Clock, joined coflow.Time, s
 		return err
 	}
 	zipped := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(zipped).Encode(part), zipped.Close(), file.Close(),
-		s.history.Save(seat.Out, seat.Host), audit.Condense(part.Run, s.Record, local, joined, seat.Out))
+	if err := errors.Join(json.NewEncoder(zipped).Encode(part), zipped.Close(), file.Close()); err != nil || part.Unscheduled {
+		return err
+	}
+	return errors.Join(s.history.Save(seat.Out, seat.Host), audit.Condense(part.Run, s.Record, local, joined, seat.Out))
 }

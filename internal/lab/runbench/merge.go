@@ -90,7 +90,7 @@ func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault
 	if err := errors.Join(run.Save(dir), injected(faults, run.Start).Save(dir, "faults")); err != nil {
 		return nil, err
 	}
-	findings, err := audit.Dir(dir)
+	findings, err := r.auditParts(dir, parts)
 	if err != nil {
 		return nil, err
 	}
@@ -100,6 +100,27 @@ func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault
 	r.sumUpUnaffected(w)
 	r.checkVolume()
 	return r, r.Save(dir)
+}
+
+func (r *Result) auditParts(dir string, parts []*Part) (findings report.Findings, err error) {
+	if parts[0].Unscheduled {
+		return findings, nil
+	}
+	if findings, err = audit.Dir(dir); err != nil {
+		return findings, err
+	}
+	for _, part := range parts {
+		if r.TCPSent == nil {
+			r.TCPSent = part.TCPSent
+		} else if part.TCPSent != nil {
+			r.TCPSent = new(withSent(*r.TCPSent, *part.TCPSent))
+		}
+	}
+	if sent := r.TCPSent; sent != nil {
+		sent.Examples = sent.Examples[:min(3, len(sent.Examples))]
+		findings.Promises[report.PortCapacity] = withSent(findings.Promises[report.PortCapacity], *sent)
+	}
+	return findings, nil
 }
 
 func (r *Result) take(part *Part) {

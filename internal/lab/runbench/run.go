@@ -45,8 +45,10 @@ func Run(ctx context.Context, t Trial, bed Testbed) (*Result, error) {
 	w := t.Workload
 	o := cluster.Options{
 		Hosts: w.Hosts, Members: bed.Members, Capacity: w.Link * coflow.Rate(1-bed.Headroom), Settings: t.Settings, Dir: bed.Dir, Record: t.Record,
-		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network, Executable: bed.Executable, Prioritize: bed.Prioritize,
+		HostsPerProcess: bed.HostsPerProcess, Network: bed.Network, Executable: bed.Executable,
 	}
+	// Agents' budgets of real time add up, so more of them would starve the coordinators and the jobs.
+	o.Prioritize = bed.Prioritize && (t.BusyCores || w.Hosts <= 2*runtime.NumCPU())
 	if w.Hosts > maxWarmHosts && bed.Network == nil {
 		// With more to a process, or links opened before they are needed, it would run out of descriptors.
 		o.HostsPerProcess = cmp.Or(o.HostsPerProcess, min(1+w.Hosts/64, 16))

@@ -134,7 +134,7 @@ func playApart(t *testing.T, transports ...load.Transport) {
 	out := t.TempDir()
 	allowTunnels := func(c *config.Cluster) { c.TunnelPorts = config.Ports{{First: 1024, Last: 65535}} }
 	c := cluster.ForTest(t, cluster.Options{Hosts: 3, Record: whole.Record, Edit: allowTunnels})
-	site := Site{c.Admin, c.Config, func(h config.Host) string { return c.Socket(int(h.Number)) }}
+	site := Site{Admin: c.Admin, Config: c.Config, Socket: func(h config.Host) string { return c.Socket(int(h.Number)) }}
 	for _, change := range must(site.Changes(t.Context(), &whole, true)) {
 		if err := change.Apply(t.Context()); err != nil {
 			t.Fatal(err)

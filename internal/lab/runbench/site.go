@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -21,7 +22,8 @@ type Site struct {
 	Admin  *client.Client
 	Config *config.Cluster
 	// Socket is where jobs reach the agent of a host on this machine.
-	Socket func(host config.Host) string
+	Socket   func(host config.Host) string
+	Headroom float64 // as in a Testbed
 }
 
 // hosts are those with the workload's numbers.
@@ -40,16 +42,24 @@ func (site Site) hosts(count int) ([]config.Host, error) {
 	return hosts, nil
 }
 
-// attach makes the session for some or all of a site's hosts. Its jobs register with the administrator's token, each on
-// its tenant's behalf.
-func (site Site) attach(ctx context.Context, t Trial, hosts []config.Host, own ...coflow.Host) (*session, error) {
+// attach makes a player of streams for the session's hosts.
+func (site Site) attach(s *session, hosts []config.Host) error {
+	carrier, err := site.carrier(s, hosts)
+	if err != nil {
+		return err
+	}
+	return s.makePlayer(carrier)
+}
+
+// carrier makes the clients of the session's hosts. Its jobs register with the administrator's token, each on its tenant's behalf.
+func (site Site) carrier(s *session, hosts []config.Host) (*load.Scheduled, error) {
+	w, own := s.Workload, s.hosts
 	if len(own) == 0 || own[0] == 0 { // One host does it for all.
-		if err := putHistory(ctx, site.Admin, t.Workload); err != nil {
+		if err := putHistory(s.ctx, site.Admin, w); err != nil {
 			return nil, err
 		}
 	}
-	carrier := &load.Scheduled{Workload: t.Workload, Agents: make([]*client.Client, len(hosts))}
-	s := newSession(ctx, t, own...)
+	carrier := &load.Scheduled{Workload: w, Agents: make([]*client.Client, len(hosts))}
 	for _, h := range hosts {
 		carrier.Names = append(carrier.Names, h.Name)
 		if len(own) == 0 || own[0] == h.Number {
@@ -58,14 +68,15 @@ func (site Site) attach(ctx context.Context, t Trial, hosts []config.Host, own .
 			context.AfterFunc(s.ctx, func() { jobs.Close() })
 		}
 	}
-	for i := range t.Workload.Tenants {
-		carrier.Tenants = append(carrier.Tenants, cmp.Or(carrier.Agents[t.Workload.Driver(i)], site.Admin))
+	for i := range w.Tenants {
+		carrier.Tenants = append(carrier.Tenants, cmp.Or(carrier.Agents[w.Driver(i)], site.Admin))
 	}
-	if err := s.makePlayer(carrier); err != nil {
-		s.close()
-		return nil, err
-	}
-	return s, nil
+	return carrier, nil
+}
+
+// capacity is what the agents are told of.
+func (site Site) capacity(w *workload.Workload) coflow.Rate {
+	return w.Link * coflow.Rate(1-site.Headroom)
 }
 
 // Attach plays a workload on a running cluster whose agents are all on this machine.
@@ -74,12 +85,14 @@ func Attach(ctx context.Context, t Trial, site Site) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := site.attach(ctx, t, hosts)
-	if err != nil {
+	s := newSession(ctx, t)
+	if err := site.attach(s, hosts); err != nil {
+		s.close()
 		return nil, err
 	}
 	run := t.describe(record.Emulated)
 	r := new(Result)
+	run.Capacity = site.capacity(t.Workload)
 	run.Start = clock.Now() + leadIn
 	r.Machine = s.play(run.Start)
 	problems := s.close()
@@ -117,7 +130,7 @@ func (site Site) Changes(ctx context.Context, t *Trial, list bool) (changes []Ch
 				"it has no tenant %s of weight %g", tenant.Name, tenant.Weight))
 		}
 	}
-	mbps := float64(w.Link / coflow.Mbps)
+	mbps := float64(site.capacity(w) / coflow.Mbps)
 	for _, h := range status.Hosts {
 		if int(h.Id) < w.Hosts && math.Abs(h.CapacityMbps/mbps-1) > 1e-6 {
 			changes = append(changes, change(admin.PutHost, &apiv1.PutHostRequest{Name: h.Name, CapacityMbps: &mbps},

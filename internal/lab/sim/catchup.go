@@ -14,10 +14,11 @@ import (
 
 // These are as in the real agent.
 const (
-	savePeriod     = time.Second            // it writes its state to disk so often
-	catchUpPeers   = 16                     // when it starts, it asks so many peers for their directories
-	catchUpTimeout = 700 * time.Millisecond // and waits so long for those that do not answer
-	quietStart     = 100 * time.Millisecond // it grants nothing for so long
+	savePeriod        = time.Second            // it writes its state to disk so often
+	catchUpPeers      = 16                     // when it starts, it asks so many peers for their directories
+	catchUpTimeout    = 700 * time.Millisecond // and waits so long for those that do not answer
+	stragglerPatience = 150 * time.Millisecond // or so long after a peer has
+	quietStart        = 100 * time.Millisecond // it grants nothing for so long
 )
 
 // knownSetup is what an agent knows of the operator's setup. The registry's Setup, which never changes, stands for the
@@ -38,6 +39,7 @@ type question struct {
 type directoryAnswer struct {
 	question
 	directory *registry.Setup
+	ofPeer    bool
 	leased    bool // a lease comes with it, after which the agent waits for nobody else
 }
 
@@ -113,13 +115,13 @@ func (m *machine) restart() {
 
 func (m *machine) answer(q question) {
 	if m.core != nil {
-		m.post(q.from, m.now, other, 0).body = directoryAnswer{q, m.directory, false}
+		m.post(q.from, m.now, other, 0).body = directoryAnswer{q, m.directory, true, false}
 	}
 }
 
 func (c *control) answer(q question) {
 	if slices.ContainsFunc(c.members, func(m member) bool { return !m.out() && m.isolated == 0 }) {
-		c.tell(q.from, c.hop, directoryAnswer{q, c.registry.Setup(), c.leader != nil && !c.leader.isolated()})
+		c.tell(q.from, c.hop, directoryAnswer{q, c.registry.Setup(), false, c.leader != nil && !c.leader.isolated()})
 	}
 }
 
@@ -131,6 +133,8 @@ func (m *machine) hearAnswer(a directoryAnswer) {
 	m.unanswered--
 	if m.unanswered == 0 || a.leased {
 		m.caughtUp(a.question)
+	} else if a.ofPeer {
+		m.after(stragglerPatience, func() { m.caughtUp(a.question) })
 	}
 }
 

@@ -134,10 +134,14 @@ func crowdBesideASlice(link coflow.Rate, width int) Config {
 	return c
 }
 
-// A segment a second for each coflow takes 29% of the port.
+// A segment a second for each coflow takes 29% of the port, or 145% of the slower one.
 func TestEachCoflowOfACrowdMovesBesideASlice(t *testing.T) {
 	testenv.Long(t)
 	outage := []fault.Fault{{Kind: fault.KillCoordinators, Start: 5 * time.Second, Length: 8 * time.Second}}
+	ports := map[string]struct {
+		link          coflow.Rate
+		wholeSegments bool
+	}{"segments": {10 * coflow.Mbps, true}, "units": {10 * coflow.Mbps, false}, "a slower port": {2 * coflow.Mbps, false}}
 	for name, test := range map[string]struct {
 		width  int
 		slice  float64
@@ -147,21 +151,24 @@ func TestEachCoflowOfACrowdMovesBesideASlice(t *testing.T) {
 		"no lease":                 {1, 0.1, outage},
 		"coflows to each receiver": {4, 0.1, nil},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := crowdBesideASlice(10*coflow.Mbps, test.width)
-			c.Settings.Slice, c.Faults = test.slice, test.faults
-			t.Logf("the longest stall took %.2f s", play(t, c).Promises[report.Progress].Worst)
-		})
+		for kind, port := range ports {
+			t.Run(name+", "+kind, func(t *testing.T) {
+				t.Parallel()
+				c := crowdBesideASlice(port.link, test.width)
+				c.Settings.Slice, c.Faults, c.wholeSegments = test.slice, test.faults, port.wholeSegments
+				t.Logf("the longest stall took %.2f s", play(t, c).Promises[report.Progress].Worst)
+			})
+		}
 	}
 }
 
-// A segment a second for each coflow would take 145% of the port, so no order can keep the promise (T91). docs/in-place.md
-// says what holds instead.
+// A segment a second for each coflow would take 145% of the port, so no order of whole segments can keep the promise (T91).
+// docs/in-place.md says what holds instead.
 func TestACrowdThatNoOrderCanServeTakesTurnsAndHarmsNobodyElse(t *testing.T) {
 	t.Parallel()
 	const link = 2 * coflow.Mbps
 	c := crowdBesideASlice(link, 1)
+	c.wholeSegments = true
 	r, err := Run(t.Context(), c)
 	if err != nil {
 		t.Fatal(err)
@@ -201,8 +208,15 @@ func TestAFlowInPlaceKeepsToTheFloorWhenAnAgentIsBack(t *testing.T) {
 // The crowd's late credit once had the receiver withhold all credit from their common sender. Each new flow also lends to the probes.
 func TestATenantOfShortFlowsHasItsShareBesideACrowd(t *testing.T) {
 	t.Parallel()
+	t.Run("segments", func(t *testing.T) { playShortFlowsBesideACrowd(t, true) })
+	t.Run("units", func(t *testing.T) { playShortFlowsBesideACrowd(t, false) })
+}
+
+func playShortFlowsBesideACrowd(t *testing.T, wholeSegments bool) {
+	t.Parallel()
 	const link, flows, period = 2 * coflow.Mbps, 22, 3 * time.Second
 	c := crowdBesideASlice(link, 1)
+	c.wholeSegments = wholeSegments
 	w := c.Workload
 	w.Coflows = w.Coflows[1:]
 	for i := range w.Coflows {

@@ -132,10 +132,30 @@ func TestCreditThatAnUndeclaredUplinkHoldsUp(t *testing.T) {
 }
 
 func TestAnUndeclaredUplinkOfATenthOfAPort(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G83", Symptom: "promises broken: (progress|tenant_share)", Parallel: true}) {
-		return
-	}
+	t.Parallel()
+	testenv.Long(t)
 	playHarsh(t, 10000002)
+}
+
+// A fault leaves a port too slow for whole segments. See journal/decisions/unit-probes.md and
+// journal/measurements/fresh-seeds-in-place.md.
+func TestACrowdInPlaceWhosePortIsCut(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	playHarshWith(t, InPlace, 3100010, 1320078)
+}
+
+func TestConnectionsInPlaceBehindSlowUndeclaredUplinks(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	playHarshWith(t, InPlace, 10000116, 10000300)
+}
+
+// A tenant is due nearly 40% of an idle uplink, whose opposite direction queues for 40 ms.
+func TestAWideShareInPlaceWhoseCreditQueues(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	playHarshWith(t, InPlace, 3320114)
 }
 
 func playHarsh(t *testing.T, seeds ...uint64) { playHarshWith(t, Streams, seeds...) }
@@ -152,5 +172,24 @@ func playHarshWith(t *testing.T, transports Transports, seeds ...uint64) {
 			c.Workload.ScaleDown(250)
 			play(t, c)
 		})
+	}
+}
+
+// The registration is held up for as long as the old leader lives, and the next one hears neither host of the flow.
+func TestAProvisionalCoflowsCountOutlivesItsLeader(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(16) {
+		w := &workload.Workload{Hosts: 4, Link: slowLink, Scale: 250, Tenants: []workload.Tenant{{Name: "a", Weight: 1}}}
+		home := w.Driver(0)
+		src, dst := (home+1)%4, (home+2)%4
+		for i := range 8 {
+			w.Coflows = append(w.Coflows, workload.Coflow{ID: fmt.Sprint(i), At: 2 * time.Second, Flows: []workload.Flow{{Src: src, Dst: dst, Bytes: 10 * coflow.KB}}})
+		}
+		list := fmt.Sprintf("late-requests@1.9s+1.2s,kill-coordinators@3.05s+1s,mute-agent:%d@3.1s+9s,mute-agent:%d@3.1s+9s", src, dst)
+		faults, err := fault.Parse(list, seed, Members, w)
+		if err != nil {
+			t.Fatal(err)
+		}
+		play(t, Config{Workload: w, Faults: faults, Seed: seed, Threads: 1})
 	}
 }

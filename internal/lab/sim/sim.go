@@ -70,9 +70,11 @@ type Config struct {
 	Threads  int                                    // 0 to suit the machine
 	Progress func(virtual time.Duration, ended int) // optional; called now and then
 
-	longestTrip time.Duration // of a healthy path, where an impairment makes that longer than RoundTrip
-	jobRuns     int           // if not 0, it replaces maxRuns
-	eager       bool          // every thread is woken for every window, however little there is to do
+	longestTrip   time.Duration // of a healthy path, where an impairment makes that longer than RoundTrip
+	jobRuns       int           // if not 0, it replaces maxRuns
+	wholeSegments bool          // windows count in units that are too large for probes
+	eager         bool          // every thread is woken for every window, however little there is to do
+	portsOnly     bool          // the audit is told nothing of racks either, so it asks for all that the hosts' ports promise
 }
 
 // Validate says what is wrong with the settings and timings, if anything.
@@ -216,6 +218,9 @@ func (w *world) describe() record.Run {
 		Kind: record.Simulated, Workload: w.Name, Policy: w.settings.Policy.String(), Seed: w.Seed,
 		Hosts: w.Workload.Hosts, Scale: w.Workload.Scale, Capacity: w.Workload.Link, Racks: w.Workload.Racks,
 		Slice: w.settings.Slice, Lease: w.settings.Lease, Weights: map[string]float64{}, RoundTrip: w.RoundTrip, Listening: true, Start: warmUp,
+	}
+	if w.portsOnly {
+		run.Racks = workload.Racks{}
 	}
 	if w.Chaos {
 		run.RoundTrip *= 5

@@ -21,6 +21,8 @@ const (
 	// One event stands for the segments of so much of a port's time.
 	trainTime   = 250 * time.Microsecond
 	leastWindow = 256 << 10
+	// Linux rounds a timer of 200 ms up by at most timerSlack.
+	timerSlack = 12 * time.Millisecond
 )
 
 // By default, Linux tunes a send buffer to between these two sizes.
@@ -40,6 +42,7 @@ type socket struct {
 	written, acked, edge coflow.Bytes // a sender's
 	taken                coflow.Bytes // a receiver's
 	sentTill, gotTill    coflow.Time  // Its packets keep their order.
+	persistAt            coflow.Time  // when a sender's persist timer runs out, or 0
 	gone                 bool
 
 	writer  *source
@@ -146,15 +149,43 @@ func (m *machine) transmit(s *socket) {
 			n = (edge - (edge-s.acked)%windowUnit - s.moved) / mss * mss
 		}
 		if n <= 0 {
+			m.persist(s)
 			return
 		}
-		n = min(n, max(m.Workload.Link.Over(trainTime)/mss, 2)*mss)
-		m.traceLane(s, trace.Sent, n)
-		s.moved += n
-		m.countPassed(s, lane.Ask, n)
-		m.pump(s, 0)
-		m.emit(s, tcpPacket{kind: dataPacket, bytes: n})
+		m.sendBytes(s, min(n, max(m.Workload.Link.Over(trainTime)/mss, 2)*mss))
 	}
+}
+
+func (m *machine) sendBytes(s *socket, n coflow.Bytes) {
+	m.traceLane(s, trace.Sent, n)
+	s.moved, s.persistAt = s.moved+n, 0
+	m.countPassed(s, lane.Ask, n)
+	m.pump(s, 0)
+	m.emit(s, tcpPacket{kind: dataPacket, bytes: n})
+}
+
+func (s *socket) hasOneUnit() bool {
+	limit := s.limits[lane.Send]
+	return limit == s.acked+windowUnit && s.moved == s.acked && limit <= s.edge && limit < s.written && !s.gone
+}
+
+// persist starts the timer by which TCP sends through a window of one unit. Each ACK starts that anew.
+func (m *machine) persist(s *socket) {
+	if !s.hasOneUnit() {
+		s.persistAt = 0
+		return
+	}
+	if s.persistAt >= m.now {
+		return
+	}
+	wait := lane.PersistTime + 2*m.distance(m.id, s.peer) + timerSlack - m.local%timerSlack
+	at := m.now + wait
+	s.persistAt = at
+	m.after(wait, func() {
+		if s.persistAt == at && s.hasOneUnit() {
+			m.sendBytes(s, windowUnit)
+		}
+	})
 }
 
 // takePacket needs no agent.
@@ -180,7 +211,7 @@ func (m *machine) takePacket(p *tcpPacket) {
 		m.readSocket(s)
 		return
 	case ackPacket:
-		s.acked, s.edge = p.acked, p.edge
+		s.acked, s.edge, s.persistAt = p.acked, p.edge, 0
 		if p.taken == s.size {
 			m.endProgram(s, succeeded)
 		}

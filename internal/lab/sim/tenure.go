@@ -27,6 +27,9 @@ func (t *tenure) sight() lane.State {
 		Moved: s.moved - t.origin, Ready: s.ready - t.origin, Segment: s.segment,
 		Spent: s.spent, Returned: s.returned, Busiest: s.theirBusiest, InBand: s.inBand,
 	}
+	if !t.machine.wholeSegments {
+		state.Unit = windowUnit
+	}
 	for stage, limit := range s.limits {
 		state.Limits[stage] = limit - t.origin
 	}

@@ -69,16 +69,20 @@ type Client struct {
 	ctx     context.Context
 	running sync.WaitGroup
 
-	leader    atomic.Pointer[session]
-	connected atomic.Int32
+	leader     atomic.Pointer[session]
+	connected  atomic.Int32
+	reportedAt atomic.Int64
+	told       toldLease
 
 	mu            sync.Mutex // held during the callbacks
 	dialing       map[string]context.CancelFunc
 	failed        map[string]bool // the members that were not reached at the last attempt
 	sessions      []*session
-	answeredAt    coflow.Time   // when the last lease came, or the agent last chose a way to the leader
+	answeredAt    coflow.Time   // when the agent chose its way to the leader, or a lease last came that way
 	leaseLife     time.Duration // of the last lease
-	newest        wire.Fence    // the highest claim to lead that any member has made
+	plannedAt     coflow.Time   // when that came, renewals aside
+	held          heldLease
+	newest        wire.Fence // the highest claim to lead that any member has made
 	directoryCopy directoryCopy
 
 	unheard  map[string]bool // the members that may have a newer directory than the agent started with
@@ -100,6 +104,8 @@ type session struct {
 	base    *directoryCopy             // what the member's pages apply to, or nil if none are expected
 	pages   []wire.Page                // of an update that has not all arrived
 	lease   wire.Lease
+
+	runsShort atomic.Bool // A frameRunsShort waits to be written.
 }
 
 // NewClient returns a client that does nothing until Run.
@@ -137,6 +143,7 @@ func (c *Client) Run(ctx context.Context) {
 
 // Report sends r to the leader at once, or drops it if there is none. It neither blocks nor keeps r.
 func (c *Client) Report(r *wire.Report) {
+	c.reportedAt.Store(int64(clock.Now()))
 	if s := c.leader.Load(); s != nil {
 		s.outbox.offer(frameReport, r.Append)
 		clock.Wake(s.wake)
@@ -219,7 +226,7 @@ func (c *Client) serveConnection(ctx context.Context, address string) (accepted 
 	defer c.leave(s)
 	c.running.Go(func() {
 		defer hangUp()
-		s.write(ctx)
+		s.write(ctx, c.appendKeepAlive)
 	})
 	for err == nil {
 		if err = c.receive(s, frameType, body); err == nil {
@@ -262,16 +269,23 @@ func (c *Client) leave(s *session) {
 	c.askFollowers()
 }
 
-func (s *session) write(ctx context.Context) {
+// write adds a keep-alive to other frames where it can, which spares it a packet.
+func (s *session) write(ctx context.Context, appendKeepAlive func([]byte) []byte) {
+	var keptAt time.Time
 	keepAlive := time.NewTimer(0)
 	defer keepAlive.Stop()
 	for out := []byte(nil); ; out = reuse(out) {
 		select {
 		case <-s.wake:
 		case <-keepAlive.C:
-			out = wire.AppendFrame(out, frameKeepAlive, noBody)
 		case <-ctx.Done():
 			return
+		}
+		if time.Since(keptAt) >= reach.KeepAlive {
+			out, keptAt = wire.AppendFrame(out, frameKeepAlive, appendKeepAlive), time.Now()
+		}
+		if s.runsShort.Swap(false) {
+			out = wire.AppendFrame(out, frameRunsShort, appendKeepAlive)
 		}
 		if hello := s.hello.Swap(nil); hello != nil {
 			out = wire.AppendFrame(out, frameHello, hello.Append)
@@ -292,12 +306,8 @@ func (c *Client) receive(s *session, frameType byte, body []byte) error {
 		return c.takeLeadership(s, body)
 	case frameType == frameVersion:
 		return c.takeVersion(s, body)
-	case frameType == frameLease && c.leadsToLeader(s):
-		if err := s.lease.Decode(body); err != nil {
-			return err
-		}
-		c.answeredAt, c.leaseLife = clock.Now(), cmp.Or(s.lease.Settings.Lease, c.leaseLife)
-		c.config.OnLease(&s.lease)
+	case frameType == frameLease || frameType == frameBridged:
+		return c.takeLease(s, body, frameType == frameBridged)
 	case frameType == framePage && s.base != nil && c.config.OnDirectory != nil:
 		return c.takePage(s, body)
 	}

@@ -8,10 +8,11 @@
 //	           pages of the directory         <-    Page        each page that differs, now and whenever one changes
 //	Report                                    ->
 //	                                          <-    Lease
-//	KeepAlive  to any member, after a silence ->
+//	KeepAlive  to every member, each second   ->
 //
 // In a large cluster an agent connects to only a majority of the members (package reach). A follower then repeats the
 // leader's claim, and relays for the agents that have no connection to the leader (relay.go). To them it acts as the leader.
+// And all members keep their agents' leases alive from an election until the new leader has answered (bridge.go).
 //
 // An agent that has no leader also says Hello to a follower whose directory is newer than its own, and gets the pages
 // that differ once.
@@ -41,8 +42,10 @@ const (
 	frameVersion
 	frameKeepAlive
 	_
-	frameRevoked // has the version of the directory that does not allow the agent, and is the only frame that this gets
-	frameGone    // tells the leader that a relay has lost an agent
+	frameRevoked   // has the version of the directory that does not allow the agent, and is the only frame that this gets
+	frameGone      // tells the leader that a relay has lost an agent
+	frameBridged   // is a member's own renewal. To the leader it says that an agent lives on such renewals.
+	frameRunsShort // is a keep-alive that asks for one
 )
 
 const (

@@ -84,15 +84,16 @@ func (c *Client) answered(address string) {
 	c.heard(address)
 	c.quorum--
 	if c.quorum == 0 && len(c.unheard) > 0 {
-		c.running.Go(c.giveUpOnSilent)
+		c.running.Go(func() {
+			if clock.Pause(c.ctx, minorityPatience) {
+				c.GiveUpOnSilent()
+			}
+		})
 	}
 }
 
-// giveUpOnSilent leaves only the connected members to be waited for. Those may be sending a newer directory.
-func (c *Client) giveUpOnSilent() {
-	if !clock.Pause(c.ctx, minorityPatience) {
-		return
-	}
+// GiveUpOnSilent leaves only the connected members to be waited for. Those may be sending a newer directory.
+func (c *Client) GiveUpOnSilent() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for address := range c.unheard {

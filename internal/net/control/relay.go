@@ -16,7 +16,7 @@ import (
 //
 //	follower                          leader
 //	                            <-    Leadership   which the follower repeats to its agents
-//	Hello, Report or Gone       ->
+//	Hello, Report, Gone, Bridged ->
 //	                            <-    Lease
 //	KeepAlive  ends each write  <->
 //
@@ -128,6 +128,7 @@ func (s *Server) Relay(ctx context.Context, conn net.Conn) error {
 	s.uplink.Store(r)
 	defer s.uplink.Store(nil)
 	defer s.repeat(wire.Leadership{})
+	r.tellBridged(s.Bridged())
 	return r.run(ctx, noBody, func(frameType byte, body []byte) error {
 		switch frameType {
 		case frameLeadership:
@@ -176,6 +177,8 @@ func (s *Server) takeRelayed(reports *batch, frameType byte, host coflow.Host, b
 	case frameType == frameGone:
 		reports.deliver()
 		s.routes.drop(host, reports.via)
+	case frameType == frameBridged:
+		s.bridged.note(host)
 	case frameType == frameReport && leading:
 		_, err = reports.add(host, body)
 	case frameType == frameHello && leading && s.config.OnHello != nil:

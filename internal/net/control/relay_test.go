@@ -125,6 +125,16 @@ func TestAnAgentLeavesARelayThatEndsOrFallsSilent(t *testing.T) {
 	exchange(t, c.agent, 0, leader, 2)
 }
 
+func TestASilentLeaderIsSparedAFullReport(t *testing.T) {
+	c := startLargeCluster(t)
+	leader, follower := c.linked[0], c.linked[1]
+	leader.Lead(0, 0, 1)
+	expect(t, c.agent.leaders, leader.address)
+	c.relay(follower, leader)
+	// The agent goes to the relay, and only its return from there brings a full report.
+	expect(t, c.agent.leaders, leader.address)
+}
+
 func TestAnAgentPrefersTheLeadersOwnConnection(t *testing.T) {
 	c := startLargeCluster(t)
 	c.relay(c.linked[0], c.linked[1])

@@ -92,16 +92,20 @@ func (c *Client) follow(s *session) {
 func (c *Client) avoidSilence() {
 	for wait := time.Duration(0); clock.Pause(c.ctx, wait); {
 		c.mu.Lock()
-		patience := reach.Patience(cmp.Or(c.leaseLife, coflow.DefaultSettings().Lease))
+		life := cmp.Or(c.leaseLife, coflow.DefaultSettings().Lease)
+		patience := reach.Patience(life)
 		wait = c.answeredAt + patience - clock.Now()
 		if wait <= 0 {
 			c.tryNextWay()
 			wait = patience
 		}
+		wait = min(wait, c.askForBridge(clock.Now(), life))
 		c.mu.Unlock()
 	}
 }
 
+// tryNextWay calls for a full report only on leaving a relay. A silent leader is more likely slow, and every host's full report
+// would slow it further. It asks for one if any report was lost.
 func (c *Client) tryNextWay() {
 	present := c.leader.Load()
 	if present == nil {
@@ -111,7 +115,9 @@ func (c *Client) tryNextWay() {
 	for _, s := range slices.Concat(c.sessions[i+1:], c.sessions[:i]) {
 		if c.leadsToLeader(s) && (s.relays || present.relays) {
 			c.follow(s)
-			c.config.OnLeader()
+			if present.relays {
+				c.config.OnLeader()
+			}
 			return
 		}
 	}

@@ -76,8 +76,10 @@ type Server struct {
 	leadership     atomic.Pointer[wire.Leadership] // what agents are told: own, or else what the uplink has said
 	pagedDirectory atomic.Pointer[pagedDirectory]  // valid only while its leadership is the present one
 
-	uplink atomic.Pointer[relay] // to the leader, or nil
-	routes routes
+	uplink     atomic.Pointer[relay] // to the leader, or nil
+	routes     routes
+	bridged    bridgedHosts
+	bridgesFor atomic.Pointer[wire.Fence] // the leader that this member knows of, or nil
 
 	announcing sync.Mutex
 	upstream   wire.Leadership // the leader's claim, while this member relays to it

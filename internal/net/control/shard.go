@@ -52,6 +52,7 @@ type agentConn struct {
 	ackHeldAt coflow.Time  // when the reader last left a message for a lease to acknowledge
 	ackedAt   coflow.Time  // when it acknowledged the last message, or 0 if it did not
 	outbox    outbox
+	bridge    bridge
 	due       atomic.Bool                // The agent is on one of the writer's lists.
 	hello     atomic.Pointer[wire.Hello] // not yet seen by the writer
 	inOnHello sync.Mutex                 // held during OnHello
@@ -78,8 +79,9 @@ type shard struct {
 	hasLeases atomic.Bool // Some have been queued since the last Flush.
 
 	// Only the shard's reader uses the remaining fields.
-	reports batch
-	relayed bool // A report of this round waits in the uplink.
+	reports   batch
+	keepAlive wire.Lease // scratch
+	relayed   bool       // A report of this round waits in the uplink.
 }
 
 func (s *Server) shardOf(host coflow.Host) *shard {
@@ -215,6 +217,11 @@ func (sh *shard) readFrom(a *agentConn) error {
 			err = sh.server.takeHello(a, body)
 		case frameType == frameReport:
 			err = sh.takeReport(a, body)
+		case frameType == frameKeepAlive:
+			a.bridge.hear(clock.Now(), body, &sh.keepAlive)
+		case frameType == frameRunsShort:
+			a.bridge.hear(clock.Now(), body, &sh.keepAlive)
+			sh.server.answerShortLease(a)
 		}
 		if err != nil {
 			return err

@@ -246,6 +246,12 @@ func (l *Lease) Prolongs(held Fence) bool {
 	return l.Fence.Epoch == held.Epoch && l.Fence.Term >= held.Term
 }
 
+// ClockAfter returns a time that an agent's clock has surely reached, when so much has passed on a coordinator's clock
+// since it was read. It runs slower than that by less than one part in 64.
+func ClockAfter(read coflow.Time, passed time.Duration) coflow.Time {
+	return read + passed - max(passed, 0)/64
+}
+
 // Begins returns the time, on the agent's clock, from which the lease's lifetime counts.
 func (l *Lease) Begins() coflow.Time { return max(l.Answers, l.Renews) }
 

@@ -22,7 +22,8 @@ func newBenchControlCommand() *cobra.Command {
 		Long: `Starts three coordinators as processes, and loads them with agents and jobs that speak the real protocols and
 move no data. Coflows come and go as in the peak workload, and long-lived ones make up the number that --coflows asks for.
 
-It exits 1 if a lease expired or a coflow did not finish. Each coordinator needs an open file for every agent, or
+It exits 1 if a lease expired, a coflow did not finish, or a failover rolled a count back by over a second.
+Each coordinator needs an open file for every agent, or
 beyond 3,000 agents for two in three.
 For a load that takes several machines, see the commands prepare, play and merge.`,
 		Example: `  shufflefair bench control --agents 2000 --coflows 3000
@@ -49,6 +50,9 @@ For a load that takes several machines, see the commands prepare, play and merge
 	// reports. See journal/decisions/what-a-large-leader-spends.md.
 	cmd.Flags().BoolVar(&o.DarkRack, "dark-rack", false, "silence 40 agents before the burst")
 	cmd.Flags().BoolVar(&o.RollingRestart, "rolling-restart", false, "after the measurement, kill and restart each coordinator in turn under the same load")
+	// This overloads the coordinators without starving their agents. It is off because it leaves cores idle. Turn it on when the
+	// load runs late. See journal/decisions/an-overloaded-leader.md.
+	cmd.Flags().BoolVar(&o.Apart, "apart", false, "keep the coordinators to half of the cores, and the load to the other half")
 	controlLoadFlags(cmd, &o)
 	jsonFlag(cmd)
 	cmd.AddCommand(newControlPrepareCommand(), newControlPlayCommand(), newControlMergeCommand())

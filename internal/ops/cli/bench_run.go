@@ -88,7 +88,7 @@ Faults are what[:target]@start[+length], or the mixes random and brief. The kind
 	dscpFlag(cmd, &b.network.DSCP)
 	busyCoresFlag(cmd, &b.trial.BusyCores)
 	priorityFlag(cmd, &b.bed.Prioritize)
-	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links")
+	flags.StringVar(&b.tcp, "plain-tcp", "", "use no scheduler, only TCP with this congestion `control`, such as cubic; needs --links or --host")
 
 	// This measures real machines and links, and speeds up nothing. It is off because it loads a cluster that others may use.
 	// Turn it on for a cluster that is set aside for the test. See journal/measurements/real-machines.md.
@@ -135,7 +135,7 @@ func dscpFlag(cmd *cobra.Command, dscp *coflow.DSCP) {
 }
 
 func priorityFlag(cmd *cobra.Command, on *bool) {
-	cmd.Flags().BoolVar(on, "priority", true, "give the daemons the processor priority that deploy/ does, where that is allowed")
+	cmd.Flags().BoolVar(on, "priority", true, "give the daemons the processor priority that deploy/ does, where that is allowed and agents do not crowd idle cores")
 }
 
 func (b *benchRun) prepare(path string) (err error) {
@@ -168,7 +168,7 @@ func (b *benchRun) prepare(path string) (err error) {
 		return errors.New("without --host, --transports is streams or in-place: for tunnels, use --faults tunnels@0s")
 	case b.bed.InPlace && b.links == 0:
 		return errors.New("connections in place need hosts with interfaces of their own: add --links 1")
-	case b.tcp != "" && b.links == 0:
+	case b.tcp != "" && b.links == 0 && b.seat.Host == "":
 		return errors.New("plain TCP on loopback has no ports to share: add --links 1")
 	case b.links == 0 && (len(b.outside) > 0 || b.network.Congestion != "" || !b.network.DSCP.IsZero()):
 		return errors.New("--outside, --dscp and --congestion are for shaped links: add --links 1")
@@ -268,6 +268,7 @@ func (b *benchRun) play(ctx context.Context) (*runbench.Result, error) {
 // site connects to a running cluster. Only the host that leads a run makes the cluster fit the workload.
 func (b *benchRun) site(ctx context.Context, leads bool) (site runbench.Site, err error) {
 	conn := b.cluster
+	site.Headroom = b.bed.Headroom
 	site.Config, err = config.Load(cmp.Or(conn.configFile, config.DefaultFile))
 	if err != nil {
 		return site, badInput(err)
@@ -316,6 +317,7 @@ func (b *benchRun) join(cmd *cobra.Command) error {
 		return err
 	}
 	defer site.Admin.Close()
+	b.seat.PlainTCP = b.tcp
 	b.seat.Secret = b.cluster.Token
 	b.seat.NotBefore = time.Unix(b.startAt, 0)
 	b.seat.Announce = func(at time.Time) {

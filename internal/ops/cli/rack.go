@@ -56,7 +56,8 @@ func putRackCommand(cmd *cobra.Command, uplink *config.Rate) *cobra.Command {
 }
 
 var uplinkStates = map[apiv1.UplinkState]string{
-	apiv1.UplinkState_UPLINK_STATE_CLEAR: "clear", apiv1.UplinkState_UPLINK_STATE_FULL: "full", apiv1.UplinkState_UPLINK_STATE_CONGESTED: "congested",
+	apiv1.UplinkState_UPLINK_STATE_CLEAR: "clear", apiv1.UplinkState_UPLINK_STATE_UNKNOWN: "unknown",
+	apiv1.UplinkState_UPLINK_STATE_FULL: "full", apiv1.UplinkState_UPLINK_STATE_CONGESTED: "congested",
 }
 
 func showRacks(w io.Writer, racks ...*apiv1.Rack) {

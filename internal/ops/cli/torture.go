@@ -45,7 +45,7 @@ minutes or for good. Meanwhile hosts reboot, agents lose their disks, capacities
 requests arrive late. Seeds from 800000 on also draw unequal ports, flows that come in bursts, live changes of the policy, the
 weights and the slice, an agent that freezes for good, and agents that come back with old disks. Seeds from 2000000 on
 also draw racks, with uplinks that fail. Even seeds from 5000000 on link agents to members as in a large cluster, whose followers relay.
-Seeds from 10000000 on also draw switches that serve packets by their DSCP, and racks that nobody declares. Some of the latter fail (G83).
+Seeds from 10000000 on also draw switches that serve packets by their DSCP, and racks that nobody declares. Those can fail if their slices overfill them (G83).
 A seed fails if a promise breaks or a job is left unfinished, and then the command that replays it is printed.`,
 		Example: "  shufflefair torture --seed 800000 --count 100\n  shufflefair torture --seed 17 --record run17",
 		Args:    cobra.NoArgs,

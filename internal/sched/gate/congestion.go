@@ -33,7 +33,8 @@ type aside struct {
 
 type path struct {
 	waiting  pifo
-	yielding // on an ingress port
+	yielding          // on an ingress port
+	estimate estimate // likewise
 }
 
 // A route is a flow's way through the network.

@@ -37,6 +37,11 @@ func (g *Gate) LargestGrant(f *Flow) coflow.Bytes {
 	return max(g.frame, min(f.segment, g.FlowRate().Over(window)+g.frame))
 }
 
+// lacksRestOfSegment reports whether a lane is granted its segments in parts, and has had one lately.
+func (g *Gate) lacksRestOfSegment(f *Flow) bool {
+	return g.LargestGrant(f) < f.segment && g.probes.now < f.pausedUntil+window
+}
+
 // pause holds a flow at the floor to its rate, by taking it out of the queues for a while. A window holds one grant more
 // than the rate pays for, and the promise allows a frame for that. What a segment has beyond it comes off the rate.
 // So does the kernel's floor, which goes on for a moment after the other agent is back.

@@ -212,6 +212,7 @@ func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {
 // account follows a grant, whether the gate or a kernel has made it.
 func (g *Gate) account(now coflow.Time, f *Flow, n coflow.Bytes) {
 	g.Granted += n
+	g.aside.paths[f.path].estimate.carried += n
 	f.keepTier(n)
 	g.windows.credit.add(now, n)
 	if g.side == coflow.Egress && f.follower == nil {

@@ -1,9 +1,11 @@
 package gate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
@@ -29,13 +31,18 @@ const (
 	// A flow's overdue bytes may then lag its share by sliceLoan, until its tenant's deficit is mostLent of the tenant's share.
 	sliceLoan = 300 * time.Millisecond
 	mostLent  = 800 * time.Millisecond
+	// A coflow whose sender asks for a probe is placed as if it had stood still for askedLead.
+	askedLead = 10 * time.Second
+	// A port is crowded if a segment for each of its coflows takes longer than crowdedRound of what the slice leaves.
+	crowdedRound = 300 * time.Millisecond
 )
 
 // probeTurns is a gate's account of its large probes.
 type probeTurns struct {
-	waiting  int     // coflows, in all tenants' queues
-	byTenant bool    // the next grant goes to the tenant whose turn it is
-	earned   float64 // they pass the slice while this many bytes are over 0
+	backlogged int     // coflows
+	waiting    int     // coflows, in all tenants' queues
+	byTenant   bool    // the next grant goes to the tenant whose turn it is
+	earned     float64 // they pass the slice while this many bytes are over 0
 
 	now          coflow.Time // of the last Tick
 	uplinkFreeAt coflow.Time // a token bucket, for those that cross an uplink which is slower than the port
@@ -51,19 +58,23 @@ func (p *probeTurns) resumeAt() coflow.Time {
 }
 
 // chargeUplink keeps the large probes to what the slice leaves of a slow uplink. Like overdue bytes, they give way if other
-// hosts' fill it too.
+// hosts' fill it too. An estimate is too uncertain to hold them back.
 func (g *Gate) chargeUplink(now coflow.Time, f *Flow, n coflow.Bytes) {
-	if g.side == coflow.Ingress && f.bottleneck > 0 && f.AwaitsLargeProbe() {
-		rate := f.bottleneck * coflow.Rate(1-(1+probesPart)*g.terms.Rules.Slice) / min(g.aside.paths[f.path].overload(), mostProbesYield)
-		g.probes.uplinkFreeAt = max(g.probes.uplinkFreeAt, now-longestProbe) + rate.Time(n)
+	if g.side == coflow.Ingress && f.bottleneck > 0 && f.AwaitsLargeProbe() && g.Estimate(now, f.path) == 0 {
+		g.probes.uplinkFreeAt = max(g.probes.uplinkFreeAt, now-longestProbe) + g.uplinkProbeRate(f).Time(n)
 	}
+}
+
+func (g *Gate) uplinkProbeRate(f *Flow) coflow.Rate {
+	return f.bottleneck * coflow.Rate(1-(1+probesPart)*g.terms.Rules.Slice) / min(g.aside.paths[f.path].overload(), mostProbesYield)
 }
 
 // coflowProbes are one coflow's large probes. Invariant: the first flow, and no other, is in its tenant's queue.
 type coflowProbes struct {
 	waiting    []*Flow
 	backlogged int         // flows
-	stillSince coflow.Time // when a lane last moved, or else the backlog began
+	movedAt    coflow.Time // when a lane last moved, or else the backlog began
+	stillSince coflow.Time // the same, but later once a probe is on its way
 	hasMoved   bool        // in this backlog
 }
 
@@ -90,9 +101,13 @@ func (g *Gate) requeueProbe(f *Flow, waits bool) {
 	f.probeEntry.flow, f.probeEntry.waits = f, waits
 	p := &f.coflow.probes
 	g.probes.waiting -= min(len(p.waiting), 1)
-	if waits {
+	switch {
+	case waits && len(p.waiting) > 0 && g.lacksRestOfSegment(f): // Or each of many flows would get a part before any could move.
+		f.coflow.tenant.largeProbes.set(&p.waiting[0].probeEntry, policy.Rank{}, false)
+		p.waiting = slices.Insert(p.waiting, 0, f)
+	case waits:
 		p.waiting = append(p.waiting, f)
-	} else {
+	default:
 		p.waiting = without(p.waiting, f)
 		f.coflow.tenant.largeProbes.set(&f.probeEntry, policy.Rank{}, false)
 	}
@@ -109,20 +124,56 @@ func (c *Coflow) placeProbes(stillSince coflow.Time) {
 }
 
 // countBacklogged adds one of the coflow's flows to those that are backlogged, or with -1 takes one away.
-func (c *Coflow) countBacklogged(now coflow.Time, change int) {
+func (g *Gate) countBacklogged(now coflow.Time, c *Coflow, change int) {
 	if c.probes.backlogged == 0 {
-		c.probes.hasMoved = false
+		c.probes.hasMoved, c.probes.movedAt = false, now
 		c.placeProbes(now)
 	}
+	g.probes.backlogged += min(c.probes.backlogged+change, 1) - min(c.probes.backlogged, 1)
 	c.probes.backlogged += change
+}
+
+// IsCrowded reports whether the port, or a flow's uplink, has too many coflows to probe each with a segment.
+func (g *Gate) IsCrowded(f *Flow) bool {
+	return coflow.Bytes(g.probes.backlogged)*f.segment > g.probeRate(f).Over(crowdedRound)
+}
+
+// CanHurry reports whether a flow's coflow is running out of time, while so few probes wait that
+// whole segments for all would come before TCP sent a part of one.
+func (g *Gate) CanHurry(now coflow.Time, f *Flow) bool {
+	return now-f.coflow.probes.movedAt > longestStill && coflow.Bytes(g.probes.waiting)*f.segment < g.probeRate(f).Over(lane.PersistTime)
+}
+
+// probeRate is what the slice leaves of the port, or of a flow's uplink.
+func (g *Gate) probeRate(f *Flow) coflow.Rate {
+	rate := g.bucket.rate - g.sliceRate()
+	if f.bottleneck > 0 {
+		return min(rate, g.uplinkProbeRate(f))
+	}
+	return rate
 }
 
 // LaneMoved says when a lane last moved bytes that are being read. Its coflow's large probes go behind those of the others.
 func (f *Flow) LaneMoved(at coflow.Time) {
-	if c := f.coflow; c != nil && at > c.probes.stillSince {
-		c.probes.hasMoved = true
-		c.placeProbes(at)
+	if c := f.coflow; c != nil && at > c.probes.movedAt {
+		c.probes.hasMoved, c.probes.movedAt = true, at
+		c.placeProbes(max(at, c.probes.stillSince))
 	}
+}
+
+// LaneWillMove says that a lane has got a grant which its TCP will take a while to use.
+func (f *Flow) LaneWillMove(now coflow.Time) { f.coflow.placeProbes(now) }
+
+// SenderLacksProbe puts a flow's coflow before those that may be moving towards other hosts.
+func (f *Flow) SenderLacksProbe(now coflow.Time) {
+	if c := f.coflow; c != nil {
+		c.placeProbes(min(c.probes.stillSince, max(now-askedLead, 0)))
+	}
+}
+
+// IsFirstAsProbe reports whether the flow that First has returned owes its turn only to its large probe.
+func (g *Gate) IsFirstAsProbe(f *Flow) bool {
+	return f.probeEntry.queued && f != g.firstRanked(NeedGrant)
 }
 
 // LacksProbe reports whether a flow's coflow has stood still since some time, and only other coflows' large probes wait.

@@ -61,9 +61,9 @@ func (g *Gate) SetBacklog(now coflow.Time, f *Flow, health Health) {
 		g.countActive(t, h, -1)
 	}
 	if f.health == Absent {
-		f.coflow.countBacklogged(now, 1)
+		g.countBacklogged(now, f.coflow, 1)
 	} else if health == Absent {
-		f.coflow.countBacklogged(now, -1)
+		g.countBacklogged(now, f.coflow, -1)
 	}
 	f.health = health
 	f.perFlow = t.shares[health].perFlow

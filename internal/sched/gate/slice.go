@@ -123,6 +123,7 @@ func (g *Gate) Review(now coflow.Time) (tell []*Flow) {
 		}
 	}
 	g.meterAllowances(now)
+	g.reviewEstimates()
 	return tell
 }
 
@@ -139,7 +140,15 @@ func (g *Gate) listBacklog(now coflow.Time, f *Flow) {
 	g.aside.paths[f.path].due += g.Entitled(f)
 	if f.state.Reserved && now-f.matchedAt >= ReviewPeriod/2 {
 		f.state.Overdue = true
+		g.rewindClock(now, f)
 		g.refresh(f)
+	}
+}
+
+// rewindClock keeps a flow within a turn of the first on a path that cannot keep up. It may have come from one that can.
+func (g *Gate) rewindClock(now coflow.Time, f *Flow) {
+	if first := g.FirstOn(f.path); first != nil && first.state.Reserved && now-first.state.VirtualClock > sliceMemory {
+		f.state.VirtualClock = min(f.state.VirtualClock, first.state.VirtualClock+g.share(f).Time(max(g.Frame(f), f.segment)))
 	}
 }
 

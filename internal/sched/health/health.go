@@ -50,7 +50,8 @@ type Peer struct {
 	queued   time.Duration // for how long its last message queued on its way here
 	typical  QueueDelay    // of that, without the time of the message's own payload
 	back     wayBack
-	lateRuns [2]lateRun            // by side; see Uplinks
+	lateRuns [2]lateRun // by side; see Uplinks
+	long     longQueue
 	lateness [policy.Tiers]float64 // from 0 to 1; see Congestion
 
 	heardAt coflow.Time
@@ -114,7 +115,7 @@ func (p *Peer) Hear(now coflow.Time, m *wire.Message, queue *QueueDelay) {
 	}
 	p.heardAt = now
 	p.awaitedAt = 0
-	p.flags = m.Flags & (wire.Noisy | wire.CPUStarved | wire.Shared | wire.SeesUplinks)
+	p.flags = m.Flags & (wire.Noisy | wire.CPUStarved | wire.Shared | wire.SeesUplinks | wire.Congested)
 	p.skew = m.Clock - clock
 	p.echoing = m.Clock != 0
 	sample := clock.Since(m.Echo)
@@ -133,6 +134,8 @@ func (p *Peer) Hear(now coflow.Time, m *wire.Message, queue *QueueDelay) {
 	behindOwnQueue := min(p.RTT.Base(), PromisedRTT) + min(queue.Median, PromisedRTT/2)
 	if p.place == OutsideRack { // An uplink's queue is no fault, however long it stands.
 		sample = p.RTT.least
+	} else if p.MayMeetLongQueue() {
+		sample = p.long.shortest
 	}
 	p.checkPath(now, sample, gate.Faulty, max(PromisedRTT+rttTolerance, behindOwnQueue))
 }

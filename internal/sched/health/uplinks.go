@@ -49,17 +49,28 @@ type lateRun struct {
 
 // stands takes a message, and reports whether its queue stands. One hiccup can hold up many messages, but none that is sent after it.
 func (r *lateRun) stands(now coflow.Time, queued, opposite, late time.Duration) bool {
-	if queued < late || opposite > queued/4 { // A slow host delays the opposite way as much.
+	isLate := queued >= late && opposite <= queued/4 // A slow host delays the opposite way as much.
+	return r.lasts(now, isLate, max(standingTime, 2*queued))
+}
+
+// lasts takes a message, and reports whether all have been late for some time.
+func (r *lateRun) lasts(now coflow.Time, isLate bool, span time.Duration) bool {
+	if !isLate {
 		*r = lateRun{}
 		return false
 	}
 	r.messages, r.since = r.messages+1, cmp.Or(r.since, now)
-	return r.messages >= standingMessages && now-r.since >= max(standingTime, 2*queued)
+	return r.messages >= standingMessages && now-r.since >= span
 }
 
 // AreEvident reports whether the host has lately seen such a queue, in one direction.
 func (u *Uplinks) AreEvident(now coflow.Time, side coflow.Side) bool {
 	return now < u.ways[side].evidentUntil
+}
+
+// AreSeen is AreEvident in either direction.
+func (u *Uplinks) AreSeen(now coflow.Time) bool {
+	return u.AreEvident(now, coflow.Egress) || u.AreEvident(now, coflow.Ingress)
 }
 
 // Hear follows Peer.Hear, for a message whose own payload takes a port some time. Stretch is the gate's.

@@ -241,4 +241,5 @@ func (a *Account) Resume(s SavedQuota, running int) {
 }
 
 // Abandon leaves a resumed quota for the leader to fence, since jobs may yet redeem tickets of which this agent knows nothing.
+// Its owner gives back the slots that those cannot need.
 func (a *Account) Abandon() { a.quotas = nil }

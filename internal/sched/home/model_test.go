@@ -26,6 +26,8 @@ const (
 	releasesEarly           // The home gives a quota back while tickets of it are unredeemed.
 	forgetsUsedIDs          // The registry does not remember the IDs of the coflows that it has forgotten.
 	forgetsSlots            // A home that resumes its quota does not count its predecessor's tickets.
+	shrinksEarly            // It gives the slots back although a ticket may be unredeemed.
+	shrinksInUse            // It gives them back while it, or the host's memory, can still admit.
 )
 
 type modelTicket struct {
@@ -40,6 +42,7 @@ type modelState struct {
 	admits, alive bool // A dead home admits if its host's memory has the quota.
 	resumed       bool
 	open          bool // the quota, in the log
+	shrunk        bool // It has no slot there any more.
 	ordinary      int  // active coflows that the leader has admitted
 	broken        string
 }
@@ -56,7 +59,7 @@ func (s modelState) count(is func(modelTicket) bool) (n int) {
 // held is what the registry counts against the limit.
 func (s modelState) held() int {
 	n := s.ordinary + s.count(func(t modelTicket) bool { return t.active })
-	if s.open {
+	if s.open && !s.shrunk {
 		n++
 	}
 	return n
@@ -103,6 +106,9 @@ func (s modelState) successors(cut shortcut) (all []modelState) {
 			n.broken = "a ticket is void with no fault"
 		}
 	})
+	handedOver := s.count(func(t modelTicket) bool { return t.signed && !t.redeemed }) == 0
+	mayShrink := s.alive && s.resumed && (cut == noShortcut || cut >= shrinksEarly) // The other shortcuts fail without it, in fewer states.
+	step(mayShrink && (!s.admits || cut == shrinksInUse) && (handedOver || cut == shrinksEarly), func(n *modelState) { n.shrunk = true })
 	step(s.held() < modelLimit, func(n *modelState) { n.ordinary++ })
 	step(s.ordinary > 0, func(n *modelState) { n.ordinary-- })
 	for i, t := range s.tickets {
@@ -133,10 +139,13 @@ func TestTheProtocolHoldsAndNeedsEachOfItsRules(t *testing.T) {
 		releasesEarly:  {"a ticket is void with no fault"},
 		forgetsUsedIDs: {"an ended coflow returns", "over the limit"},
 		forgetsSlots:   {"over the limit"},
+		shrinksEarly:   {"over the limit"},
+		shrinksInUse:   {"over the limit"},
 	} {
 		start := modelState{admits: true, alive: true, open: true}
 		seen, breaches := map[modelState]bool{start: true}, map[string]bool{}
-		for queue := []modelState{start}; len(queue) > 0; queue = queue[1:] {
+		stopsAtBreach := shortcut(cut) >= shrinksEarly
+		for queue := []modelState{start}; len(queue) > 0 && !(stopsAtBreach && len(breaches) > 0); queue = queue[1:] {
 			for _, next := range queue[0].successors(shortcut(cut)) {
 				if next.broken != "" {
 					breaches[next.broken] = true

@@ -36,6 +36,8 @@ type peerCredit struct {
 	expired  coflow.Bytes // the part of credit that has expired
 	late     coflow.Bytes // its part of the port's
 	withheld bool         // some of its flows have been refused credit, and must be refreshed once it is no longer congested
+
+	crowdedUntil coflow.Time // until then, its port is taken to have room only for unit probes
 }
 
 // outstandingCredit is credit that a flow has been given, and has neither used nor returned. For creditTTL it counts
@@ -133,7 +135,11 @@ func (s *creditScheduler) congested(p *peer) bool {
 func (s *creditScheduler) windowLacks(in *Inbound, n coflow.Bytes) bool {
 	g, used := s.gate, s.inWindow[in.gated.Path()]
 	if in.gated.IsBottlenecked() { // All the receivers' windows can stand in that uplink's queue at once.
-		return used > 0 && used+n > g.ScaleToPath(&in.gated, s.terms.GateCapacity().Over(creditWindow))
+		window := creditWindow
+		if in.lane != nil && g.Class(&in.gated) == gate.OverdueClass { // Its credit may wait in the opposite direction's queue.
+			window *= 2
+		}
+		return used > 0 && used+n > g.ScaleToPath(&in.gated, s.terms.GateCapacity().Over(window))
 	}
 	return used > 0 && used+n > s.creditLimit(g.Class(&in.gated), s.window.isUnbraked(&in.flow))
 }
@@ -245,6 +251,9 @@ func (s *creditScheduler) countCredit(now coflow.Time, in *Inbound, live coflow.
 	}
 	if in.late > 0 && in.lane != nil && p.QueuesFor(creditTTL) && s.net.pauses.Flags(now) == 0 {
 		in.delayed = in.late
+		if p.IsBehindLongQueue(now) { // Otherwise the window would grow with that queue.
+			in.inWindow = s.window.charge(&in.flow, in.credit, creditWindow)
+		}
 	}
 	s.live += in.live - was.live
 	s.late += in.late - was.late
@@ -346,7 +355,7 @@ func (s *creditScheduler) pingCongested(now coflow.Time) coflow.Time {
 }
 
 func (s *creditScheduler) pingPath(now coflow.Time, path gate.Path, in *Inbound) coflow.Time {
-	if due := s.paths.PingDue(path); now < due {
+	if due := s.paths.PingDue(now, path, &in.peer.Peer); now < due {
 		return due
 	}
 	if in.peer.Silence(now) < creditTTL { // A peer that does not answer is left to the review.

@@ -14,7 +14,8 @@ import (
 // really passed the port. It waits at the same gates as any flow, and its messages carry all else: its opening and end, the
 // slice, and how many bytes were its own.
 //
-// TCP cannot use less than a segment. So no grant is smaller, and what is left of one counts as nothing until the next.
+// TCP cannot use less than a segment at once. So no grant is smaller, except in unitprobe.go, and what is left of one counts
+// as nothing until the next.
 
 const (
 	// lendFor is how long a kernel may go on without the core.
@@ -43,10 +44,12 @@ type laneBook struct {
 // A lanePort keeps one port's gate in step with its lanes, and with what the kernel grants them.
 type lanePort struct {
 	*hostPort
-	book     *laneBook
-	reverse  *gate.Gate // that of the host's other port
-	standing standingAccount
-	owed     coflow.Bytes // A review announces the bytes of all lanes at once, so the port keeps room for those messages.
+	book      *laneBook
+	reverse   *gate.Gate // that of the host's other port
+	standing  standingAccount
+	owed      coflow.Bytes // A review announces the bytes of all lanes at once, so the port keeps room for those messages.
+	units     coflow.Bytes // in unit probes that wait for TCP
+	lateUnits coflow.Bytes // in those that are overdue
 }
 
 func newLanePort(p *hostPort, book *laneBook) lanePort {
@@ -60,6 +63,7 @@ type laneEnd struct {
 	terms      lane.Terms
 	traced     laneTrace
 	standing
+	unit      unitProbe
 	over      bool         // the flow no longer uses it
 	announced coflow.Bytes // The sender has said that so many bytes were the flow's own.
 	foretold  coflow.Bytes // The sender has said that so many are written.
@@ -112,6 +116,7 @@ func (p *lanePort) open(f *flow, l lane.Lane) {
 func (p *lanePort) close(now coflow.Time, f *flow) {
 	p.book.open--
 	p.standing.drop(f)
+	p.setUnit(f.lane, unitProbe{})
 	p.owe(f, 0)
 	f.lane.setTerms(lane.Terms{})
 	f.lane.over = true
@@ -160,6 +165,9 @@ func (p *lanePort) look(now coflow.Time, f *flow) (was lane.State) {
 	f.want = f.offset + f.usable(lane.Ask)
 	f.credit = f.usable(lane.Credit)
 	g.Align(&f.gated, f.offset+f.usable(lane.Granting(f.side)), l.Segment)
+	if l.unit.at != 0 && (l.Moved > was.Moved || f.hasMoreThanUnit()) {
+		p.setUnit(l, unitProbe{})
+	}
 	if l.Busiest > was.Busiest { // A lane keeps the last figure, which may be an earlier burst's.
 		p.coflows.hearBusiest(f.coflow, l.Busiest)
 	}
@@ -237,14 +245,14 @@ func (l *laneEnd) relay(told lane.Stage) string {
 
 // held is what the port has granted, and may yet have to carry.
 func (p *lanePort) held() coflow.Bytes {
-	soon := p.live
+	soon := p.live + p.units
 	if p.owed > 0 {
 		soon += min(p.owed, p.gate.Rate().Over(mostOwed))
 	}
-	if p.late == 0 {
+	if p.late+p.lateUnits == 0 {
 		return soon
 	}
-	return soon + p.delayed + min(p.late-p.delayed, p.gate.SpareRoom())
+	return soon + p.delayed + min(p.late-p.delayed+p.lateUnits, p.gate.SpareRoom())
 }
 
 // opensAt returns when a port has room for n bytes of a flow. The kernel cannot then spend the same room.

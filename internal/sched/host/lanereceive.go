@@ -67,6 +67,9 @@ func (s *creditScheduler) lookIn(now coflow.Time, in *Inbound) {
 	if moved || l.Returned > 0 || in.credit == 0 && !in.gated.Probed() {
 		in.probing = false
 	}
+	if l.Returned > 0 {
+		s.noticeUnit(now, in)
+	}
 	if !l.InBand && in.linked() && l.mustRelay(lane.Credit) {
 		s.relayCredit(now, in, wire.Ack, 0)
 	}
@@ -83,6 +86,8 @@ func (s *creditScheduler) creditLane(now coflow.Time, in *Inbound) (opens coflow
 	g, f := s.gate, &in.gated
 	most, probe := in.lane.Limits[lane.Ask], f.Probed()
 	switch silence := in.peer.Silence(now); {
+	case silence <= gate.ReviewPeriod && s.lanes.prefersUnit(now, &in.flow) && (s.hoards(in.peer) || !g.CanHurry(now, f)):
+		return s.creditUnit(now, in)
 	case s.hoards(in.peer) && !f.InSlice() && !(probe && in.lane.probeDue && s.late < g.SpareRoom()):
 		in.peer.withheld = true
 		g.SetWaiting(f, gate.NeedGrant, false)
@@ -122,7 +127,11 @@ func (s *creditScheduler) creditLane(now coflow.Time, in *Inbound) (opens coflow
 // floodsPath reports whether a sender's late bytes stand in a queue on their way, which more credit would only lengthen.
 func (s *creditScheduler) floodsPath(now coflow.Time, p *peer) bool {
 	delay, known := p.PathDelay(now)
-	return p.late > 0 && known && delay > overdueQueue && s.net.pauses.Flags(now) == 0
+	longest := overdueQueue
+	if p.IsBehindLongQueue(now) { // Its path's estimate keeps to less than this.
+		longest = 6 * gate.LongQueue
+	}
+	return p.late > 0 && known && delay > longest && s.net.pauses.Flags(now) == 0
 }
 
 // hoards reports whether a sender holds much of the late credit, of which the port can keep room for little more. A sender
@@ -169,6 +178,9 @@ func (r *Receiver) takeLaneState(now coflow.Time, in *Inbound, m *wire.Message) 
 	}
 	if m.Flags&wire.Probe != 0 {
 		l.probeDue = true
+		if r.sched.lanes.isCrowded(now, &in.flow) {
+			in.gated.SenderLacksProbe(now)
+		}
 	}
 	relayed := l.relayed
 	r.sched.lookIn(now, in)
@@ -199,6 +211,7 @@ func (s *creditScheduler) closeLane(now coflow.Time, in *Inbound) {
 }
 
 func (s *creditScheduler) reviewLane(now coflow.Time, in *Inbound) {
+	s.lanes.reviewUnit(now, in.lane)
 	if now-in.movedAt > gate.ReviewPeriod { // The announcement has overtaken the bytes.
 		s.lanes.owe(&in.flow, 0)
 	}

@@ -77,7 +77,7 @@ func (out *Outbound) isStuck() bool { return out.lane != nil && out.lane.isStuck
 // hasUngrantedCredit reports whether the flow waits for its egress port.
 func (out *Outbound) hasUngrantedCredit() bool {
 	if l := out.lane; l != nil {
-		return out.credit > l.unsent && !l.isStuck
+		return out.credit > l.unsent && !l.isStuck || out.gated.Probed() && out.hasUnitCredit()
 	}
 	return out.credit > 0 && out.ready > out.offset
 }
@@ -89,6 +89,9 @@ func (s *sendScheduler) askOnLane(now coflow.Time, out *Outbound, want coflow.By
 }
 
 func (s *sendScheduler) sendOnLane(now coflow.Time, out *Outbound) (opens coflow.Time) {
+	if out.credit == 0 || s.lanes.prefersUnit(now, &out.flow) && !s.gate.CanHurry(now, &out.gated) {
+		return s.sendUnit(now, out)
+	}
 	opens = s.lanes.grantLane(now, &out.flow, out.lane.Limits[lane.Credit])
 	if opens <= now {
 		s.lookOut(now, out)
@@ -106,6 +109,7 @@ func (s *sendScheduler) returnLaneCredit(now coflow.Time, out *Outbound) {
 	case stuck:
 		kept = out.usefulLimit(out.offset)
 		out.publishTerms(kept - out.offset) // The kernel would ask again at once.
+	case out.awaitsUnit(now):
 	case out.gated.Probed() || now-out.movedAt >= probeAllAfter:
 		kept = out.offset + out.least()
 		s.gate.ProbeFor(now, &out.gated, out.Peer, out.least())
@@ -187,11 +191,16 @@ func (s *sendScheduler) hearLaneReceiver(now coflow.Time, out *Outbound, m *wire
 		out.lane.Hear(m.Text)
 	}
 	s.lookOut(now, out)
-	if m.Flags&wire.Recall != 0 {
+	isUnit := m.Flags&unitProbeFlags == unitProbeFlags
+	if m.Flags&wire.Recall != 0 && !isUnit {
 		s.returnStanding(now, out)
 	}
-	if m.Flags&wire.Probe != 0 && out.hasUngrantedCredit() {
+	if isUnit && out.lane.Limits[lane.Credit] < out.offset+out.lane.Unit { // Its receiver has missed a return of credit.
+		s.scheduleRelay(out)
+	}
+	if m.Flags&wire.Probe != 0 && !out.awaitsUnit(now) && (out.hasUngrantedCredit() || isUnit && out.hasUnitCredit()) {
 		s.gate.ProbeFor(now, &out.gated, out.Peer, out.least())
+		s.gate.SetWaiting(&out.gated, gate.NeedGrant, true)
 	}
 }
 
@@ -199,6 +208,7 @@ func (s *sendScheduler) hearLaneReceiver(now coflow.Time, out *Outbound, m *wire
 func (s *sendScheduler) reviewLane(now coflow.Time, out *Outbound) {
 	l := out.lane
 	s.lanes.markLane(now, &out.flow)
+	s.lanes.reviewUnit(now, l)
 	if l.Own != l.announced {
 		s.scheduleAsk(out)
 	} else {
@@ -220,7 +230,7 @@ func (s *sendScheduler) reviewLane(now coflow.Time, out *Outbound) {
 // coflow from those that move towards other hosts, and a crowded port has no time for each receiver's probes of them all.
 func (s *sendScheduler) mustAskForProbe(now coflow.Time, out *Outbound) bool {
 	return out.backlogged() && out.credit == 0 && out.readerState != resting && now-out.coflow.probeAskedAt >= probeAfter &&
-		s.gate.LacksProbe(&out.gated, now-probeAfter-probeAllAfter)
+		!out.awaitsUnit(now) && s.gate.LacksProbe(&out.gated, now-probeAfter-probeAllAfter)
 }
 
 // mustRepeatAsk is sparing, since nearly all lanes that stand still merely wait for their turns. One is in no hurry while

@@ -63,7 +63,7 @@ func (n *network) hear(now coflow.Time, from coflow.Host, p *peer, m *wire.Messa
 		p = n.peer(from)
 	}
 	p.Hear(now, m, queue)
-	n.paths.Hear(now, &p.Peer, m, tier)
+	n.paths.Hear(now, &p.Peer, m, tier, &n.pauses)
 }
 
 // transmit sends a message about a flow.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -37,6 +38,7 @@ type readerProgress struct {
 type progress struct {
 	readAt   coflow.Time // the last time at which the coflow is known not to have been stalled here
 	probedAt coflow.Time // when the first flow was probed after that, or 0
+	unitAt   coflow.Time // when the first got a unit probe after that, or 0
 
 	unseenUntil   coflow.Time // until then, a reader's word does not show that the coflow moves
 	couldSendAt   coflow.Time // when one of its outbound flows was last open and backlogged, or passed the meter out of turn
@@ -49,9 +51,11 @@ type progress struct {
 func (p *progress) noteRead(since coflow.Time) {
 	if since > p.readAt {
 		p.readAt = since
-		p.probedAt = 0
+		p.probedAt, p.unitAt = 0, 0
 	}
 }
+
+func (p *progress) noteUnitProbe(now coflow.Time) { p.unitAt = cmp.Or(p.unitAt, now) }
 
 // reviewReader asks a reader that has had bytes whether it has read them, and takes it for resting if it does not
 // answer.
@@ -113,7 +117,8 @@ func (in *Inbound) ReaderIsUnseen(now coflow.Time) { in.coflow.unseenUntil = now
 
 // probeIfStalled probes a coflow whose readers have had nothing for a while.
 func (pr *prober) probeIfStalled(now coflow.Time, c *hostCoflow) {
-	probeAll := c.probedAt != 0 && now-c.probedAt >= pr.probeTime()
+	needsProbe := c.probedAt != 0 && (c.unitAt == 0 || now-c.unitAt >= unitProbeTTL)
+	probeAll := needsProbe && now-c.probedAt >= pr.probeTime()
 	patience := longestIdle
 	if now < c.unseenUntil {
 		patience = probeAfter
@@ -130,7 +135,7 @@ func (pr *prober) probeIfStalled(now coflow.Time, c *hostCoflow) {
 		// The coflow may have been stalled for long before this flow was backlogged: before a fault, or at another receiver.
 		urgent = urgent || in.reopened || in.backloggedAt >= max(c.readAt, in.movedAt)
 		idle := now-max(in.movedAt, in.backloggedAt) >= patience
-		if in.probing && c.probedAt == 0 && !idle && in.gated.AwaitsLargeProbe() { // Its coflow has moved, and others need the turn.
+		if in.probing && !needsProbe && !idle && in.gated.AwaitsLargeProbe() { // Its coflow moves, and others need the turn.
 			in.probing = false
 			pr.sched.gate.CancelProbe(&in.gated)
 			pr.sched.refresh(now, in)
@@ -138,7 +143,7 @@ func (pr *prober) probeIfStalled(now coflow.Time, c *hostCoflow) {
 		switch {
 		case in.probeFallsShort(now) && !pr.mayQueueAtSender(in):
 			pr.queueProbe(now, in)
-		case in.probing || in.readTo < in.offset: // Its bytes are on their way to its reader.
+		case in.probing || in.readTo < in.offset || in.awaitsUnit(now): // Its bytes are on their way to its reader.
 		case probeAll || idle:
 			pr.queueProbe(now, in)
 		case first == nil || in.probesBefore(first):

@@ -44,7 +44,7 @@ const (
 type standingAccount struct {
 	allowed     [tiers]coflow.Bytes
 	scarceUntil [tiers]coflow.Time
-	kept        coflow.Bytes // the sum over the lanes
+	kept, held  coflow.Bytes // the sums over the lanes
 	shortPaidAt map[coflow.Tenant]coflow.Time
 
 	gate    *gate.Gate
@@ -67,7 +67,8 @@ func (a *standingAccount) pool(t tier) coflow.Bytes {
 type standing struct {
 	tier       tier
 	allowed    coflow.Bytes
-	kept       coflow.Bytes // This is allowed, or what the lane still holds if that is more.
+	kept       coflow.Bytes // It takes this much of the pools: allowed, or held if that is more.
+	held       coflow.Bytes // The lane has so much granted beyond its bytes.
 	recalledAt coflow.Time
 
 	messageFrom coflow.Bytes // The lane last had nothing to send at this offset.
@@ -105,9 +106,11 @@ func (a *standingAccount) setTier(f *flow, t tier, holds coflow.Bytes) {
 		l.tier, l.allowed = t, l.sizeOf(t)
 		a.allowed[t] += l.allowed
 	}
-	if kept := max(l.allowed, holds); kept != l.kept {
-		a.kept += kept - l.kept
-		l.kept = kept
+	a.kept += max(l.allowed, holds) - l.kept
+	l.kept = max(l.allowed, holds)
+	if held := max(holds, 0); held != l.held {
+		a.held += held - l.held
+		l.held = held
 		a.keepRoom()
 	}
 }
@@ -149,7 +152,7 @@ func (a *standingAccount) keepRoom() {
 	if a.book.floor.highest() > 0 {
 		room += min(floorSegments*max(a.book.largestSegment, usualSegment), g.SpareRoom())
 	}
-	g.KeepRoom(a.kept+room, a.kept+floor)
+	g.KeepRoom(a.held+room, a.held+floor)
 	g.KeepFloorRoom(room)
 }
 

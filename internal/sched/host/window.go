@@ -71,7 +71,8 @@ func (f *flow) RTT() time.Duration {
 	if f.gated.InSlice() {
 		rtt = max(rtt, min(f.peer.RTT.Smoothed, health.PromisedRTT)/3)
 	}
-	if f.peer.Shared {
+	// Credit may wait in the queue that estimates keep in the opposite direction.
+	if f.peer.Shared || f.gated.InSlice() && f.peer.MayMeetLongQueue() && !f.gated.IsBottlenecked() {
 		rtt = max(rtt, f.peer.RTT.Smoothed/2)
 	}
 	return min(rtt, maxRTT)

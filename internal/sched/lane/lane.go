@@ -44,13 +44,18 @@ func Granting(side coflow.Side) Stage {
 	return Send
 }
 
+// PersistTime is the least that Linux waits before it sends a part of a segment.
+const PersistTime = 200 * time.Millisecond
+
 // A State is what one host knows of a lane. Its offsets count from where the lane stood when the flow got it.
 type State struct {
 	Moved  coflow.Bytes         // The bytes up to here have passed this host's port.
 	Ready  coflow.Bytes         // The sender's TCP could send up to here.
 	Limits [Stages]coflow.Bytes // One may lie below Moved. A receiver does not know Send.
-	// TCP sends nothing but its last bytes through a window that is smaller than Segment.
+	// TCP sends only its last bytes at once through a window that is smaller than Segment.
 	Segment coflow.Bytes
+	// Windows count in this Unit. If Send is just one of them beyond Moved, TCP sends that after about PersistTime. It is 0 if unknown.
+	Unit coflow.Bytes
 	// Own is how many of the flow's bytes its sender has sent. A lane also carries those of the flows before and after it.
 	Own coflow.Bytes
 	// Written is how many of the flow's bytes its program has written, if that is known.

@@ -1,6 +1,10 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
 
 // These bounds are in Rows.
 const (
@@ -63,6 +67,14 @@ func (b *Backlog) Next() (reports []*Bundle, more bool) {
 	}
 	b.queue = slices.Delete(b.queue, 0, len(b.inUse))
 	return b.inUse, len(b.queue) > 0
+}
+
+// TakenUpTo returns a time before which no report came that still waits.
+func (b *Backlog) TakenUpTo(now coflow.Time) coflow.Time {
+	if len(b.queue) == 0 {
+		return now
+	}
+	return b.queue[0].CameAt
 }
 
 // FarBehind reports whether so many reports wait that hosts should shed some of their counts.

@@ -12,6 +12,8 @@ import (
 // planner's shards find their work laid out, and nothing goes through the reports on one thread.
 // Its memory is used again, or a planner that fell behind would make so much garbage that it fell further behind.
 type Bundle struct {
+	CameAt coflow.Time // when the reports were read; see Backlog.TakenUpTo
+
 	shards int // of the planner; 0 for the least number
 	rows   int
 

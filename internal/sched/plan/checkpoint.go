@@ -137,6 +137,15 @@ func (p *Planner) HasHeardAll() bool {
 	return !slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
 }
 
+// LacksFirstReport reports whether the planner has yet to take the first report of any of some hosts. If that was not a
+// full one, it gives the host a while to send one.
+func (p *Planner) LacksFirstReport(now coflow.Time, hosts []coflow.Host) bool {
+	return slices.ContainsFunc(hosts, func(id coflow.Host) bool {
+		h := p.hosts[id]
+		return h != nil && (h.seq == 0 || !h.synced && now < p.startedAt+ackGracePeriod)
+	})
+}
+
 func (p *Planner) checkpoint(shardsToSave int, b *CheckpointBuffer) []Progress {
 	p.ageEarlyReports()
 	var inTurn [shards]bool // Further shards share these turns.

@@ -97,8 +97,9 @@ func (p *Planner) ageEarlyReports() {
 	}
 }
 
-// AdoptAfter is how long hosts may report a provisional coflow before the leader registers it by itself.
-const AdoptAfter = 1500 * time.Millisecond
+// AdoptAfter is how long hosts may report a provisional coflow before the leader registers it by itself. No count is saved
+// before that, so this must stay well under the second by which counts may roll back.
+const AdoptAfter = 400 * time.Millisecond
 
 // maxOrphans bounds one round of adoptions.
 const maxOrphans = 256

@@ -14,8 +14,6 @@ const (
 	overdueDivisor = 3
 	// maxRenewedLives bounds how stale a host's terms can get. A planner that is silent for so many leases' lives has hung.
 	maxRenewedLives = 15
-	// An agent's clock runs slower than the leader's by less than 1/driftDivisor.
-	driftDivisor = 64
 )
 
 // Renewals keeps leases alive while the planner is behind. Gates go on ordering coflows under terms that are out of date,
@@ -31,20 +29,17 @@ type leaseHolder struct {
 	host        coflow.Host
 	incarnation uint64
 
-	// These are on the agent's clock.
-	reportedAt  coflow.Time // when its newest report was made
-	leaseBegins coflow.Time
+	leaseBegins coflow.Time // on the agent's clock
 
 	// These are on the leader's clock.
 	plannedAt coflow.Time // when the planner last gave it a lease, or else when its first report came
-	// At clockReadAt, the agent's clock had reached clock.
+	// At clockReadAt, when its newest report was read, the agent's clock had reached clock.
 	clockReadAt, clock coflow.Time
 }
 
 // clockAt returns a time that the agent's clock has surely reached.
 func (h *leaseHolder) clockAt(now coflow.Time) coflow.Time {
-	passed := now - h.clockReadAt
-	return h.clock + passed - max(passed, 0)/driftDivisor
+	return wire.ClockAfter(h.clock, now-h.clockReadAt)
 }
 
 // Hear takes a report as it comes off its socket.
@@ -62,8 +57,15 @@ func (s *Renewals) Hear(now coflow.Time, r *wire.Report) {
 	if !known || h.incarnation != r.Incarnation {
 		*h = leaseHolder{host: r.Host, incarnation: r.Incarnation, plannedAt: now, clockReadAt: now}
 	}
-	h.reportedAt = max(h.reportedAt, r.SentAt)
 	h.clock, h.clockReadAt = max(h.clockAt(now), r.SentAt), now
+}
+
+// AppendHosts appends the hosts that have reported.
+func (s *Renewals) AppendHosts(hosts []coflow.Host) []coflow.Host {
+	for i := range s.holders {
+		hosts = append(hosts, s.holders[i].host)
+	}
+	return hosts
 }
 
 // NoteLease takes each lease that the planner emits.
@@ -102,8 +104,8 @@ func (h *leaseHolder) renew(now coflow.Time, life time.Duration, deaf bool) bool
 		return false
 	case deaf:
 		h.leaseBegins = clock
-	case h.reportedAt > h.leaseBegins:
-		h.leaseBegins = h.reportedAt
+	case h.clock-h.leaseBegins >= RenewalPeriod: // A report counts from when it was read, which a busy leader does late.
+		h.leaseBegins = h.clock
 	default:
 		return false
 	}

@@ -64,6 +64,20 @@ func TestRenewalsStandInForThePlannerOnlyWhileItIsBehind(t *testing.T) {
 	}
 }
 
+func TestAReportThatIsReadLateStillRenewsItsLease(t *testing.T) {
+	const life = 2 * time.Second
+	var r Renewals
+	r.Hear(0, &wire.Report{SentAt: agentAhead})
+	r.Hear(life, &wire.Report{SentAt: agentAhead + wire.Heartbeat})
+	r.NoteLease(life, &wire.Lease{Answers: agentAhead + wire.Heartbeat})
+	if got := r.TakeDue(life, life, 0); !slices.Equal(got, []Renewal{{From: wire.ClockAfter(agentAhead, life)}}) {
+		t.Errorf("the renewals are %v", got)
+	}
+	if got := r.TakeDue(2*life, life, 0); got != nil {
+		t.Errorf("a silent host has the renewals %v", got)
+	}
+}
+
 func TestARestartedAgentIsRenewedByItsOwnClock(t *testing.T) {
 	var r Renewals
 	r.Hear(0, &wire.Report{Incarnation: 1, SentAt: agentAhead})

@@ -73,7 +73,7 @@ func (s *coflowShard) applyChanges(now coflow.Time) {
 	for _, change := range s.changes {
 		switch c := s.coflows.find(change.Coflow); {
 		case change.Kind == Admit && c != nil: // An adopted ticket has been redeemed.
-			c.turnover = max(c.turnover, change.Admission.Turnover)
+			c.turnover, c.idle = max(c.turnover, change.Admission.Turnover), change.Admission.Idle
 		case change.Kind == Admit:
 			change.changed = s.admit(now, change.Admission)
 		case c == nil:

@@ -3,6 +3,7 @@ package priority
 import (
 	"os"
 	"strconv"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,51 +15,10 @@ var attributes = [...]unix.SchedAttr{
 	realTime: {Policy: unix.SCHED_RR, Priority: 1},
 }
 
-// monitorSlack is by how many nanoseconds the sleeps of Go's monitor thread may overrun.
-const monitorSlack = "1000000"
-
-// setClass keeps Go's monitor thread out of real time. It would poll every 20 µs there, take a core from a job each time, and hand
-// the process to another thread in every longer system call.
+// setClass gives all threads one class, Go's monitor thread too. The runtime waits for its other threads by yielding in a loop,
+// and a real-time thread yields to no lower class. See journal/bugs/scheduling/a-real-time-thread-waited-for-the-monitor.md.
 func setClass(c class) error {
-	monitor := monitorThread()
-	return forEachThread(func(id int) error {
-		if id == monitor && c == realTime {
-			_ = os.WriteFile("/proc/"+strconv.Itoa(id)+"/timerslack_ns", []byte(monitorSlack), 0) // It takes CAP_SYS_NICE, and only helps.
-			return amend(id, func(attr *unix.SchedAttr) { attr.Policy = unix.SCHED_BATCH })
-		}
-		return unix.SchedSetAttr(id, new(attributes[c]), 0)
-	})
-}
-
-func amend(thread int, change func(*unix.SchedAttr)) error {
-	attr, err := unix.SchedGetAttr(thread, 0)
-	if err != nil {
-		return err
-	}
-	change(attr)
-	return unix.SchedSetAttr(thread, attr, 0)
-}
-
-// monitorThread returns the ID of the first thread that Go has started, or else 0.
-func monitorThread() int {
-	if ids, _ := threadsByAge(); len(ids) > 1 {
-		return ids[1]
-	}
-	return 0
-}
-
-func threadsByAge() (ids []int, err error) {
-	dir, err := os.Open("/proc/self/task")
-	if err != nil {
-		return nil, err
-	}
-	defer dir.Close()
-	names, err := dir.Readdirnames(0)
-	for _, name := range names {
-		id, _ := strconv.Atoi(name) // The kernel names them.
-		ids = append(ids, id)
-	}
-	return ids, err
+	return forEachThread(func(id int) error { return unix.SchedSetAttr(id, new(attributes[c]), 0) })
 }
 
 // shortSlice is the least that Linux allows.
@@ -68,8 +28,19 @@ const shortSlice = 100 * time.Microsecond
 // That takes no privilege, only short time slices, which Linux ignores before 6.12.
 func WakeFirst() error {
 	return forEachThread(func(id int) error {
-		return amend(id, func(attr *unix.SchedAttr) { attr.Runtime = uint64(shortSlice) })
+		attr, err := unix.SchedGetAttr(id, 0)
+		if err != nil {
+			return err
+		}
+		attr.Runtime = uint64(shortSlice)
+		return unix.SchedSetAttr(id, attr, 0)
 	})
+}
+
+// RelaxTimers lets every thread's sleeps end up to slack late, Go's monitor thread's too. It takes no privilege, and does
+// nothing in a program that uses cgo.
+func RelaxTimers(slack time.Duration) {
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0)
 }
 
 // forEachThread changes every thread. A new one takes after its parent, which may be yet to change, so this goes on until
@@ -78,11 +49,12 @@ func forEachThread(change func(id int) error) error {
 	moved := map[int]bool{}
 	for before := -1; len(moved) > before; {
 		before = len(moved)
-		threads, err := threadsByAge()
+		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
 			return err
 		}
-		for _, id := range threads {
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name()) // The kernel names them.
 			if moved[id] {
 				continue
 			}

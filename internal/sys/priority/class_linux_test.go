@@ -6,19 +6,18 @@ import (
 	"os"
 	"runtime"
 	"strconv"
-	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// allThreadsHave allows the monitor the batch class in place of real time.
 func allThreadsHave(policy uint32) bool {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
-		if got, err := unix.SchedGetAttr(id, 0); err == nil && got.Policy != policy && (id != monitorThread() || policy != unix.SCHED_RR || got.Policy != unix.SCHED_BATCH) {
+		if got, err := unix.SchedGetAttr(id, 0); err == nil && got.Policy != policy {
 			return false
 		}
 	}
@@ -29,9 +28,11 @@ func TestABusyProcessLeavesRealTimeUntilItRests(t *testing.T) {
 	if err := setClass(realTime); err != nil {
 		t.Skip("this user may not run in real time:", err)
 	}
+	var governing sync.WaitGroup
+	defer governing.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	go govern(ctx, budget{cores: 0.1})
+	governing.Go(func() { govern(ctx, budget{cores: 0.1}) })
 	for !allThreadsHave(unix.SCHED_NORMAL) && ctx.Err() == nil {
 		runtime.Gosched()
 	}
@@ -43,19 +44,15 @@ func TestABusyProcessLeavesRealTimeUntilItRests(t *testing.T) {
 	}
 }
 
-// The other threads wait in futex or epoll.
-func TestTheMonitorIsTheThreadThatPolls(t *testing.T) {
-	path := "/proc/self/task/" + strconv.Itoa(monitorThread()) + "/syscall"
-	for began := time.Now(); time.Since(began) < time.Minute; {
-		call, err := os.ReadFile(path)
-		if err != nil {
-			t.Skip("this kernel does not show a thread's system call:", err)
-		}
-		if strings.HasPrefix(string(call), strconv.Itoa(unix.SYS_NANOSLEEP)+" ") {
-			return
-		}
+// A thread in a lower class could keep the others spinning for 0.95 s.
+func TestNoThreadIsLeftBelowRealTime(t *testing.T) {
+	if err := setClass(realTime); err != nil {
+		t.Skip("this user may not run in real time:", err)
 	}
-	t.Error("it never slept as Go's monitor does")
+	defer setClass(ordinary)
+	if !allThreadsHave(unix.SCHED_RR) {
+		t.Error("some thread has another class")
+	}
 }
 
 func TestWakingFirstKeepsTheNiceValue(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"runtime/pprof"
 	"sync"
 	"syscall"
 	"time"
@@ -72,20 +71,18 @@ const period = 100 * time.Millisecond
 
 func govern(ctx context.Context, b budget) {
 	defer setClass(ordinary)
-	current, moved := realTime, 0
+	current := realTime
 	for at, used := time.Now(), processorTime(); clock.Pause(ctx, period); {
 		now, total := time.Now(), processorTime()
 		wanted := b.spend(total-used, now.Sub(at))
 		at, used = now, total
-		// A thread that the monitor has started takes after it.
-		threads := pprof.Lookup("threadcreate").Count()
-		if wanted == current && threads == moved || setClass(wanted) != nil { // The next period tries again.
+		if wanted == current || setClass(wanted) != nil { // The next period tries again.
 			continue
 		}
-		if wanted == ordinary && current != ordinary {
+		if wanted == ordinary {
 			update(func(s *Status) { s.Demotions++ })
 		}
-		current, moved = wanted, threads
+		current = wanted
 	}
 }
 

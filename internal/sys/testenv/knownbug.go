@@ -30,7 +30,7 @@ type Bug struct {
 
 // ExpectedToFail marks a test, or a subtest, that shows a bug which is still open. The test begins with:
 //
-//	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C10", Symptom: "cannot tell whether its disk is current"}) {
+//	if testenv.ExpectedToFail(t, testenv.Bug{ID: "X1", Symptom: "what the test then says"}) {
 //		return
 //	}
 //

@@ -1,4 +1,4 @@
-# Two reboots lost the count of the last bytes in place (T346, open)
+# Two reboots lost the count of the last bytes in place (T346)
 
 2027-01-08
 
@@ -13,10 +13,21 @@ The retry's own bytes hid the lack from the check, until a cut stopped them at 8
 **Cause.** A stream's reader gets bytes only after their watermark has been appended. In place the kernel delivers first, and the agents append afterwards, every 100 ms (`countsPeriod`).
 After a kill the kernel's maps make up for that, but a reboot takes them. If it takes both hosts', nothing knows of those bytes.
 
-**Options.** Neither was built or measured.
+An orderly reboot lost them too. A stopping agent saved the watermarks that it had, and did not look at the kernel's first.
 
-- Append a receiver's watermarks in place at least every 10 ms, or after each step, as before `ef624035`. That narrows the gap, at the cost of the wake-ups which that commit saved.
-  It cannot close it, and the check forgives no byte: [an earlier run](../../measurements/auditing-the-new-endings.md) lacked 39 KB.
-- Hold bytes back from the reader until they are on record. That closes it, but takes a tunnel. Saving the *credit* ahead would count bytes that were never sent.
+**Fix, for orderly reboots.** It now looks first. Only what moves at the floor after both agents have stopped is lost.
 
-We propose the first, and to list the rest beside N30 as a limit of the design.
+**Two crashes cannot be mended.** Take two runs in which both agents die at the same moment. In one the programs die with them, and in the other a millisecond later. The disks and the log are the same in both,
+and the sockets and maps are gone. A count that has all bytes of the second run has more than was sent in the first.
+
+| option, none built or measured | why not |
+| --- | --- |
+| Read the sockets' own counters. | They end with the kernel, as the maps do. |
+| Append every 10 ms, or after each step, as before `ef624035`. | It brings back the wake-ups that that commit saved, and only narrows the gap. The check forgives no byte: [an earlier run](../../measurements/auditing-the-new-endings.md) lacked 39 KB. A real crash also takes what is unsynced, which is up to 50 ms more (N32). |
+| Save the credit or the written bytes ahead. | It counts bytes that were never sent. The floor also moves bytes with no agent. |
+| Hold bytes back until they are on record. | That is a tunnel, which a job may choose. |
+
+So this stays, as a limit of the design. The count is never called exact, since an agent has started after the coflow did. That rule was there already.
+The audit's check is unchanged, and will report `service_rollback` as broken when a seed meets this case.
+
+**Tests,** in `agent/inplace`. `TestAnOrderlyRebootOfBothHostsLosesNoByteOfACount` fails without the fix. `TestACountIsNeverExactAfterBothHostsHaveCrashed` guards the flag.

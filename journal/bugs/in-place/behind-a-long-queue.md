@@ -20,10 +20,10 @@ The change for 10000111 has two halves. Room alone gave 104.9% and 1.9 s, and st
 
 **Fresh seeds.** With all changes, 10000500 to 10000512 passed in place, and 10000600 to 10000626 by streams. Of those, 2 and 13 have undeclared racks. The next of each was cut off for lack of time. Before the changes, 37 of 10000000 to 10000039 passed by streams.
 
-**Still open.** 10000105 stalls for 1.2 s, and 10000306 for 2.2 s. They have two and four times the coflows that [a port of their uplinks' speed](../../../docs/in-place.md#port-capacity) can keep moving, which is T91.
+**Still open.** 10000105 stalls for 1.2 s, and 10000306 for 2.2 s. They have two and four times the coflows that [a port of their uplinks' speed](../../../docs/in-place.md#port-capacity) can keep moving, which is T91. [Smaller probes](../../decisions/unit-probes.md) have since mended both.
 
 G83 is the rest: 10000002 and 10000007 by streams, and 10000114, 10000116 and 10000300 in place. Each has an undeclared uplink of under half of one port, at least while it is halved. Windows, probes and the slice are in time of the port, so its queue reaches 0.4 s.
-Two of those seeds also fail the audit's check of shares, on that uplink and in one run on a host's port. Agents would have to estimate the uplink's capacity.
+Two of those seeds also fail the audit's check of shares, on that uplink and in one run on a host's port. Agents now [estimate the uplink's capacity](../../decisions/estimating-an-uplink.md).
 
 In the whole run of 10000301, one coflow ends unverified as its host's agent wakes from a pause of 348 s. The audit finds no fault on its connections, and fails `complete_after_ack`. [The promises allow that ending](../../measurements/the-tests-that-changed-since-0.2.0.md#the-fourth-reading).
 

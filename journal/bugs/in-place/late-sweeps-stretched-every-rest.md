@@ -17,6 +17,6 @@ By reading, there was a second cause. A kernel whose agent is late gives credit 
 **What is left.** 12 of 70 runs still had such a wait. In the traces that were read, both agents ran only once in 150 to 900 ms, so that each step of a probe took as long.
 `progress` excuses a stall of the machine of over 100 ms, but this test does not look for one. With the agents in real time all 28 runs failed, by up to 17 s. The test's own programs then probably had no core left, which was not checked.
 
-So those waits break no promise. T310 stays listed for [one later stall](../../measurements/auditing-in-place-again.md#other-results), of which there is no trace.
+So those waits break no promise. One later stall had [another cause](a-full-queue-cost-half-a-second.md).
 
 **Test.** `TestALateSweepVisitsAllThatHaveBecomeDue` in `agent/inplace`. The ping has none of its own.

@@ -37,3 +37,5 @@ C10 is therefore listed as an open bug, and not as a limit.
 **Test.** `TestASealedCoflowEndsOnceAMajorityRuns` in `test/members` is expected to fail.
 
 **Later.** The part that no system could lift is now the limit C140, with `TestAfterAPowerCutFourOfFiveWaitForTheFifthAndLoseNothing`. C10 is only the quick restart.
+
+**Mended** since, by [the first idea with a witness that is fixed beforehand](../../decisions/a-crash-in-the-same-boot.md). The test has lost its mark.

@@ -23,6 +23,7 @@ The simulator takes one member's answer for all, and so could not show it.
 **Fix.** Once a majority has answered, members that have not connected get another 100 ms. The peers are waited for as before, and so is a connected member.
 The price: if neither that majority nor 16 peers know of a lowered capacity, a member that does and is 0.1 to 0.7 s late is now heard only after the first grants (G35).
 
-**What is left (T345).** Without a lease, a silent *peer* still costs the whole 0.7 s. So does a silent member where the agent reaches, or dials, no majority. The audit was not run again.
+**A silent peer (T345)** still cost the whole 0.7 s, and so did silent members without a majority. Now the first peer's answer starts 150 ms, after which the agent waits only for those that have finished TLS.
+A fixed shorter time-out would also run out on an agent that merely lacks a core, and has heard nobody. The price is as above. An agent that none of its 16 peers answers still waits 0.7 s.
 
-**Test.** `TestAnAgentStopsWaitingForASilentMemberOnlyOnceAMajorityHasAnswered` in `net/control`.
+**Tests.** `TestAnAgentStopsWaitingForASilentMemberOnlyOnceAMajorityHasAnswered` in `net/control`, and `TestAStartingAgentGivesUpOnASilentPeerOnceAnotherHasAnswered` in `agent`.

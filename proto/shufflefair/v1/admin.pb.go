@@ -28,10 +28,12 @@ type UplinkState int32
 const (
 	UplinkState_UPLINK_STATE_UNSPECIFIED UplinkState = 0
 	UplinkState_UPLINK_STATE_CLEAR       UplinkState = 1
+	// Bytes that pass it queue somewhere. Another port explains that, and would hide a link that this one has lost.
+	UplinkState_UPLINK_STATE_UNKNOWN UplinkState = 2
 	// Coflows take its declared capacity.
-	UplinkState_UPLINK_STATE_FULL UplinkState = 2
+	UplinkState_UPLINK_STATE_FULL UplinkState = 3
 	// They take less, or none is declared, and yet their bytes queue there.
-	UplinkState_UPLINK_STATE_CONGESTED UplinkState = 3
+	UplinkState_UPLINK_STATE_CONGESTED UplinkState = 4
 )
 
 // Enum value maps for UplinkState.
@@ -39,14 +41,16 @@ var (
 	UplinkState_name = map[int32]string{
 		0: "UPLINK_STATE_UNSPECIFIED",
 		1: "UPLINK_STATE_CLEAR",
-		2: "UPLINK_STATE_FULL",
-		3: "UPLINK_STATE_CONGESTED",
+		2: "UPLINK_STATE_UNKNOWN",
+		3: "UPLINK_STATE_FULL",
+		4: "UPLINK_STATE_CONGESTED",
 	}
 	UplinkState_value = map[string]int32{
 		"UPLINK_STATE_UNSPECIFIED": 0,
 		"UPLINK_STATE_CLEAR":       1,
-		"UPLINK_STATE_FULL":        2,
-		"UPLINK_STATE_CONGESTED":   3,
+		"UPLINK_STATE_UNKNOWN":     2,
+		"UPLINK_STATE_FULL":        3,
+		"UPLINK_STATE_CONGESTED":   4,
 	}
 )
 
@@ -3409,12 +3413,13 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\bfirst_at\x18\x04 \x01(\x03R\afirstAt\x12\x1d\n" +
 	"\n" +
 	"open_flows\x18\x05 \x01(\rR\topenFlows\x12\x12\n" +
-	"\x04busy\x18\x06 \x01(\x03R\x04busy*v\n" +
+	"\x04busy\x18\x06 \x01(\x03R\x04busy*\x90\x01\n" +
 	"\vUplinkState\x12\x1c\n" +
 	"\x18UPLINK_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
-	"\x12UPLINK_STATE_CLEAR\x10\x01\x12\x15\n" +
-	"\x11UPLINK_STATE_FULL\x10\x02\x12\x1a\n" +
-	"\x16UPLINK_STATE_CONGESTED\x10\x032\xe4\n" +
+	"\x12UPLINK_STATE_CLEAR\x10\x01\x12\x18\n" +
+	"\x14UPLINK_STATE_UNKNOWN\x10\x02\x12\x15\n" +
+	"\x11UPLINK_STATE_FULL\x10\x03\x12\x1a\n" +
+	"\x16UPLINK_STATE_CONGESTED\x10\x042\xe4\n" +
 	"\n" +
 	"\fAdminService\x12P\n" +
 	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12P\n" +

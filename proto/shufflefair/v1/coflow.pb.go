@@ -632,7 +632,9 @@ type HandOverRequest struct {
 	// Of the same coflow, if its job has sealed it.
 	Seal *SealRequest `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The hash of the job's token, which must not have been revoked.
-	TokenHash     []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	// In place of all the above.
+	Quota         *InheritedQuota `protobuf:"bytes,4,opt,name=quota,proto3" json:"quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +690,67 @@ func (x *HandOverRequest) GetTokenHash() []byte {
 	return nil
 }
 
+func (x *HandOverRequest) GetQuota() *InheritedQuota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+// An InheritedQuota is one that an earlier agent of the calling host has left. It admits no more.
+type InheritedQuota struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	FirstId uint64                 `protobuf:"varint,1,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	// At most so many of its tickets have yet to be redeemed. Its other slots are freed.
+	Unredeemed    uint32 `protobuf:"varint,2,opt,name=unredeemed,proto3" json:"unredeemed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InheritedQuota) Reset() {
+	*x = InheritedQuota{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritedQuota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritedQuota) ProtoMessage() {}
+
+func (x *InheritedQuota) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritedQuota.ProtoReflect.Descriptor instead.
+func (*InheritedQuota) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *InheritedQuota) GetFirstId() uint64 {
+	if x != nil {
+		return x.FirstId
+	}
+	return 0
+}
+
+func (x *InheritedQuota) GetUnredeemed() uint32 {
+	if x != nil {
+		return x.Unredeemed
+	}
+	return 0
+}
+
 type HandOverResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -696,7 +759,7 @@ type HandOverResponse struct {
 
 func (x *HandOverResponse) Reset() {
 	*x = HandOverResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +771,7 @@ func (x *HandOverResponse) String() string {
 func (*HandOverResponse) ProtoMessage() {}
 
 func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +784,7 @@ func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverResponse.ProtoReflect.Descriptor instead.
 func (*HandOverResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{7}
 }
 
 type AddEntranceRequest struct {
@@ -734,7 +797,7 @@ type AddEntranceRequest struct {
 
 func (x *AddEntranceRequest) Reset() {
 	*x = AddEntranceRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +809,7 @@ func (x *AddEntranceRequest) String() string {
 func (*AddEntranceRequest) ProtoMessage() {}
 
 func (x *AddEntranceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +822,7 @@ func (x *AddEntranceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEntranceRequest.ProtoReflect.Descriptor instead.
 func (*AddEntranceRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddEntranceRequest) GetTicket() string {
@@ -777,7 +840,7 @@ type AddEntranceResponse struct {
 
 func (x *AddEntranceResponse) Reset() {
 	*x = AddEntranceResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +852,7 @@ func (x *AddEntranceResponse) String() string {
 func (*AddEntranceResponse) ProtoMessage() {}
 
 func (x *AddEntranceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +865,7 @@ func (x *AddEntranceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEntranceResponse.ProtoReflect.Descriptor instead.
 func (*AddEntranceResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{9}
 }
 
 // A Stale says that a registration was not in its tenant's generation.
@@ -815,7 +878,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +890,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +903,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stale) GetGeneration() uint64 {
@@ -861,7 +924,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +936,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +949,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegisterResponse) GetCoflow() *Coflow {
@@ -914,7 +977,7 @@ type FlowRange struct {
 
 func (x *FlowRange) Reset() {
 	*x = FlowRange{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +989,7 @@ func (x *FlowRange) String() string {
 func (*FlowRange) ProtoMessage() {}
 
 func (x *FlowRange) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1002,7 @@ func (x *FlowRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowRange.ProtoReflect.Descriptor instead.
 func (*FlowRange) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FlowRange) GetFirst() uint64 {
@@ -985,7 +1048,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1060,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1073,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SealRequest) GetId() uint64 {
@@ -1085,7 +1148,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1160,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1173,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SealResponse) GetCoflow() *Coflow {
@@ -1130,7 +1193,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1205,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1218,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -1181,7 +1244,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1256,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1269,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CancelResponse) GetCoflow() *Coflow {
@@ -1229,7 +1292,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1304,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1317,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -1287,7 +1350,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1362,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1375,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetResponse) GetCoflow() *Coflow {
@@ -1338,7 +1401,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1413,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1426,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRequest) GetStates() []State {
@@ -1405,7 +1468,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1480,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1493,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListResponse) GetCoflows() []*Coflow {
@@ -1460,7 +1523,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1535,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1548,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WaitRequest) GetId() uint64 {
@@ -1518,7 +1581,7 @@ type WaitResponse struct {
 
 func (x *WaitResponse) Reset() {
 	*x = WaitResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1593,7 @@ func (x *WaitResponse) String() string {
 func (*WaitResponse) ProtoMessage() {}
 
 func (x *WaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1606,7 @@ func (x *WaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitResponse.ProtoReflect.Descriptor instead.
 func (*WaitResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WaitResponse) GetCoflow() *Coflow {
@@ -1563,7 +1626,7 @@ type GetStandingTicketRequest struct {
 
 func (x *GetStandingTicketRequest) Reset() {
 	*x = GetStandingTicketRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1638,7 @@ func (x *GetStandingTicketRequest) String() string {
 func (*GetStandingTicketRequest) ProtoMessage() {}
 
 func (x *GetStandingTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1651,7 @@ func (x *GetStandingTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetStandingTicketRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStandingTicketRequest) GetTenant() string {
@@ -1607,7 +1670,7 @@ type GetStandingTicketResponse struct {
 
 func (x *GetStandingTicketResponse) Reset() {
 	*x = GetStandingTicketResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1682,7 @@ func (x *GetStandingTicketResponse) String() string {
 func (*GetStandingTicketResponse) ProtoMessage() {}
 
 func (x *GetStandingTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1695,7 @@ func (x *GetStandingTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingTicketResponse.ProtoReflect.Descriptor instead.
 func (*GetStandingTicketResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStandingTicketResponse) GetTicket() string {
@@ -1665,7 +1728,7 @@ type LeaseQuotaRequest struct {
 
 func (x *LeaseQuotaRequest) Reset() {
 	*x = LeaseQuotaRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1740,7 @@ func (x *LeaseQuotaRequest) String() string {
 func (*LeaseQuotaRequest) ProtoMessage() {}
 
 func (x *LeaseQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1753,7 @@ func (x *LeaseQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseQuotaRequest.ProtoReflect.Descriptor instead.
 func (*LeaseQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaseQuotaRequest) GetPass() string {
@@ -1761,7 +1824,7 @@ type LeaseQuotaResponse struct {
 
 func (x *LeaseQuotaResponse) Reset() {
 	*x = LeaseQuotaResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1836,7 @@ func (x *LeaseQuotaResponse) String() string {
 func (*LeaseQuotaResponse) ProtoMessage() {}
 
 func (x *LeaseQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1849,7 @@ func (x *LeaseQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseQuotaResponse.ProtoReflect.Descriptor instead.
 func (*LeaseQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaseQuotaResponse) GetQuota() *Quota {
@@ -1823,7 +1886,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1898,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1911,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Quota) GetFirstId() uint64 {
@@ -1923,7 +1986,7 @@ type QuotaNews struct {
 
 func (x *QuotaNews) Reset() {
 	*x = QuotaNews{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +1998,7 @@ func (x *QuotaNews) String() string {
 func (*QuotaNews) ProtoMessage() {}
 
 func (x *QuotaNews) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2011,7 @@ func (x *QuotaNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaNews.ProtoReflect.Descriptor instead.
 func (*QuotaNews) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *QuotaNews) GetRecalled() bool {
@@ -1995,7 +2058,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2070,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2083,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Leadership) GetLeader() string {
@@ -2062,7 +2125,7 @@ type WatchLeaderRequest struct {
 
 func (x *WatchLeaderRequest) Reset() {
 	*x = WatchLeaderRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2137,7 @@ func (x *WatchLeaderRequest) String() string {
 func (*WatchLeaderRequest) ProtoMessage() {}
 
 func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2150,7 @@ func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchLeaderRequest) GetKnown() *Leadership {
@@ -2108,7 +2171,7 @@ type WatchLeaderResponse struct {
 
 func (x *WatchLeaderResponse) Reset() {
 	*x = WatchLeaderResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2183,7 @@ func (x *WatchLeaderResponse) String() string {
 func (*WatchLeaderResponse) ProtoMessage() {}
 
 func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2196,7 @@ func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchLeaderResponse) GetLeadership() *Leadership {
@@ -2205,12 +2268,18 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.shufflefair.v1.MissedStartR\x06starts\"\\\n" +
 	"\vMissedStart\x12\x1a\n" +
 	"\bturnover\x18\x01 \x01(\rR\bturnover\x121\n" +
-	"\x06uptime\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"\xa6\x01\n" +
+	"\x06uptime\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"\xdc\x01\n" +
 	"\x0fHandOverRequest\x12C\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1f.shufflefair.v1.RegisterRequestR\fregistration\x12/\n" +
 	"\x04seal\x18\x02 \x01(\v2\x1b.shufflefair.v1.SealRequestR\x04seal\x12\x1d\n" +
 	"\n" +
-	"token_hash\x18\x03 \x01(\fR\ttokenHash\"\x12\n" +
+	"token_hash\x18\x03 \x01(\fR\ttokenHash\x124\n" +
+	"\x05quota\x18\x04 \x01(\v2\x1e.shufflefair.v1.InheritedQuotaR\x05quota\"K\n" +
+	"\x0eInheritedQuota\x12\x19\n" +
+	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\x12\x1e\n" +
+	"\n" +
+	"unredeemed\x18\x02 \x01(\rR\n" +
+	"unredeemed\"\x12\n" +
 	"\x10HandOverResponse\",\n" +
 	"\x12AddEntranceRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"\x15\n" +
@@ -2344,7 +2413,7 @@ func file_shufflefair_v1_coflow_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_coflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(State)(0),                        // 0: shufflefair.v1.State
 	(*Coflow)(nil),                    // 1: shufflefair.v1.Coflow
@@ -2353,89 +2422,91 @@ var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(*MissedStarts)(nil),              // 4: shufflefair.v1.MissedStarts
 	(*MissedStart)(nil),               // 5: shufflefair.v1.MissedStart
 	(*HandOverRequest)(nil),           // 6: shufflefair.v1.HandOverRequest
-	(*HandOverResponse)(nil),          // 7: shufflefair.v1.HandOverResponse
-	(*AddEntranceRequest)(nil),        // 8: shufflefair.v1.AddEntranceRequest
-	(*AddEntranceResponse)(nil),       // 9: shufflefair.v1.AddEntranceResponse
-	(*Stale)(nil),                     // 10: shufflefair.v1.Stale
-	(*RegisterResponse)(nil),          // 11: shufflefair.v1.RegisterResponse
-	(*FlowRange)(nil),                 // 12: shufflefair.v1.FlowRange
-	(*SealRequest)(nil),               // 13: shufflefair.v1.SealRequest
-	(*SealResponse)(nil),              // 14: shufflefair.v1.SealResponse
-	(*CancelRequest)(nil),             // 15: shufflefair.v1.CancelRequest
-	(*CancelResponse)(nil),            // 16: shufflefair.v1.CancelResponse
-	(*GetRequest)(nil),                // 17: shufflefair.v1.GetRequest
-	(*GetResponse)(nil),               // 18: shufflefair.v1.GetResponse
-	(*ListRequest)(nil),               // 19: shufflefair.v1.ListRequest
-	(*ListResponse)(nil),              // 20: shufflefair.v1.ListResponse
-	(*WaitRequest)(nil),               // 21: shufflefair.v1.WaitRequest
-	(*WaitResponse)(nil),              // 22: shufflefair.v1.WaitResponse
-	(*GetStandingTicketRequest)(nil),  // 23: shufflefair.v1.GetStandingTicketRequest
-	(*GetStandingTicketResponse)(nil), // 24: shufflefair.v1.GetStandingTicketResponse
-	(*LeaseQuotaRequest)(nil),         // 25: shufflefair.v1.LeaseQuotaRequest
-	(*LeaseQuotaResponse)(nil),        // 26: shufflefair.v1.LeaseQuotaResponse
-	(*Quota)(nil),                     // 27: shufflefair.v1.Quota
-	(*QuotaNews)(nil),                 // 28: shufflefair.v1.QuotaNews
-	(*Leadership)(nil),                // 29: shufflefair.v1.Leadership
-	(*WatchLeaderRequest)(nil),        // 30: shufflefair.v1.WatchLeaderRequest
-	(*WatchLeaderResponse)(nil),       // 31: shufflefair.v1.WatchLeaderResponse
-	(*timestamppb.Timestamp)(nil),     // 32: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 33: google.protobuf.Duration
+	(*InheritedQuota)(nil),            // 7: shufflefair.v1.InheritedQuota
+	(*HandOverResponse)(nil),          // 8: shufflefair.v1.HandOverResponse
+	(*AddEntranceRequest)(nil),        // 9: shufflefair.v1.AddEntranceRequest
+	(*AddEntranceResponse)(nil),       // 10: shufflefair.v1.AddEntranceResponse
+	(*Stale)(nil),                     // 11: shufflefair.v1.Stale
+	(*RegisterResponse)(nil),          // 12: shufflefair.v1.RegisterResponse
+	(*FlowRange)(nil),                 // 13: shufflefair.v1.FlowRange
+	(*SealRequest)(nil),               // 14: shufflefair.v1.SealRequest
+	(*SealResponse)(nil),              // 15: shufflefair.v1.SealResponse
+	(*CancelRequest)(nil),             // 16: shufflefair.v1.CancelRequest
+	(*CancelResponse)(nil),            // 17: shufflefair.v1.CancelResponse
+	(*GetRequest)(nil),                // 18: shufflefair.v1.GetRequest
+	(*GetResponse)(nil),               // 19: shufflefair.v1.GetResponse
+	(*ListRequest)(nil),               // 20: shufflefair.v1.ListRequest
+	(*ListResponse)(nil),              // 21: shufflefair.v1.ListResponse
+	(*WaitRequest)(nil),               // 22: shufflefair.v1.WaitRequest
+	(*WaitResponse)(nil),              // 23: shufflefair.v1.WaitResponse
+	(*GetStandingTicketRequest)(nil),  // 24: shufflefair.v1.GetStandingTicketRequest
+	(*GetStandingTicketResponse)(nil), // 25: shufflefair.v1.GetStandingTicketResponse
+	(*LeaseQuotaRequest)(nil),         // 26: shufflefair.v1.LeaseQuotaRequest
+	(*LeaseQuotaResponse)(nil),        // 27: shufflefair.v1.LeaseQuotaResponse
+	(*Quota)(nil),                     // 28: shufflefair.v1.Quota
+	(*QuotaNews)(nil),                 // 29: shufflefair.v1.QuotaNews
+	(*Leadership)(nil),                // 30: shufflefair.v1.Leadership
+	(*WatchLeaderRequest)(nil),        // 31: shufflefair.v1.WatchLeaderRequest
+	(*WatchLeaderResponse)(nil),       // 32: shufflefair.v1.WatchLeaderResponse
+	(*timestamppb.Timestamp)(nil),     // 33: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 34: google.protobuf.Duration
 }
 var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	0,  // 0: shufflefair.v1.Coflow.state:type_name -> shufflefair.v1.State
-	32, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
-	32, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
-	32, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
-	33, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
-	33, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
+	33, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
+	33, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
+	33, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
+	34, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
+	34, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
 	5,  // 6: shufflefair.v1.MissedStarts.starts:type_name -> shufflefair.v1.MissedStart
-	33, // 7: shufflefair.v1.MissedStart.uptime:type_name -> google.protobuf.Duration
+	34, // 7: shufflefair.v1.MissedStart.uptime:type_name -> google.protobuf.Duration
 	3,  // 8: shufflefair.v1.HandOverRequest.registration:type_name -> shufflefair.v1.RegisterRequest
-	13, // 9: shufflefair.v1.HandOverRequest.seal:type_name -> shufflefair.v1.SealRequest
-	1,  // 10: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
-	28, // 11: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
-	12, // 12: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
-	33, // 13: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
-	1,  // 14: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 15: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 16: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
-	0,  // 17: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
-	1,  // 18: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
-	33, // 19: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
-	1,  // 20: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
-	33, // 21: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
-	27, // 22: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
-	28, // 23: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
-	33, // 24: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
-	29, // 25: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	29, // 26: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
-	3,  // 27: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	13, // 28: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	15, // 29: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	17, // 30: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	19, // 31: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	21, // 32: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	23, // 33: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
-	25, // 34: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
-	6,  // 35: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
-	8,  // 36: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
-	30, // 37: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	11, // 38: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	14, // 39: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	16, // 40: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	18, // 41: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	20, // 42: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	22, // 43: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	24, // 44: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
-	26, // 45: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
-	7,  // 46: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
-	9,  // 47: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
-	31, // 48: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	38, // [38:49] is the sub-list for method output_type
-	27, // [27:38] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	14, // 9: shufflefair.v1.HandOverRequest.seal:type_name -> shufflefair.v1.SealRequest
+	7,  // 10: shufflefair.v1.HandOverRequest.quota:type_name -> shufflefair.v1.InheritedQuota
+	1,  // 11: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
+	29, // 12: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
+	13, // 13: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
+	34, // 14: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
+	1,  // 15: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 16: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 17: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
+	0,  // 18: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
+	1,  // 19: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
+	34, // 20: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	1,  // 21: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
+	34, // 22: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
+	28, // 23: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
+	29, // 24: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
+	34, // 25: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
+	30, // 26: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	30, // 27: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	3,  // 28: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
+	14, // 29: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	16, // 30: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	18, // 31: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	20, // 32: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	22, // 33: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	24, // 34: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	26, // 35: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
+	6,  // 36: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
+	9,  // 37: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
+	31, // 38: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	12, // 39: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	15, // 40: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	17, // 41: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	19, // 42: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	21, // 43: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	23, // 44: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	25, // 45: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	27, // 46: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
+	8,  // 47: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
+	10, // 48: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
+	32, // 49: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	39, // [39:50] is the sub-list for method output_type
+	28, // [28:39] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_coflow_proto_init() }
@@ -2449,7 +2520,7 @@ func file_shufflefair_v1_coflow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_coflow_proto_rawDesc), len(file_shufflefair_v1_coflow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

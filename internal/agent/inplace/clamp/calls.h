@@ -80,7 +80,8 @@ SEC("tc") int inject(struct __sk_buff *skb)
 	return bpf_clone_redirect(skb, interface, BPF_F_INGRESS);
 }
 
-enum prompt_option { PROMPT_NARROW = 1 << 16, PROMPT_PING = 1 << 17, PROMPT_ACK = 1 << 18, PROMPT_SILENT = 1 << 19 }; // These go with the slot's number.
+// These go with the slot's number.
+enum prompt_option { PROMPT_NARROW = 1 << 16, PROMPT_PING = 1 << 17, PROMPT_ACK = 1 << 18, PROMPT_SILENT = 1 << 19, PROMPT_RETRY = 1 << 20 };
 
 // prompt does what the connection's next packet would, and brings TCP's window up to date. TCP does its sending during the call.
 SEC("tc") int prompt(struct __sk_buff *skb)
@@ -97,12 +98,14 @@ SEC("tc") int prompt(struct __sk_buff *skb)
 	if (!sk)
 		return 0;
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
-	__u32 known_edge = 0;
+	__u32 known_edge = 0, backoff = 0;
+	bool retries = tp && options & PROMPT_RETRY && (tp->snd_nxt != slot->sent || tp->lost_out > tp->retrans_out);
 	if (tp) {
 		record_unlocked(slot, tp, sk);
 		measure(slot, tp);
 		known_edge = FRESH(tp->snd_una);
 		known_edge += FRESH(tp->snd_wnd);
+		backoff = ((struct inet_connection_sock *)tp)->icsk_backoff;
 	}
 	bpf_sk_release(sk);
 	if (!(options & PROMPT_SILENT))
@@ -110,7 +113,14 @@ SEC("tc") int prompt(struct __sk_buff *skb)
 	__u64 newest = FRESH(slot->ack_and_edge);
 	__u32 edge = newest + (repeated_window(slot, number, newest) << slot->scale[EGRESS]);
 	bool narrower = options & PROMPT_NARROW && after(known_edge, edge);
-	if (narrower || after(edge, known_edge) || slot->held & HELD_BYTES)
+	if (is_limited(slot) && has_one_unit(slot, newest)) {
+		if (known_edge == edge && !backoff) // Each ACK starts the persist timer anew.
+			return 0;
+		if (backoff) // A wide window ends that. TCP tries a segment, which is held.
+			send_copy(skb, ETH_HLEN, number, WHOLE_WINDOW, 0);
+		narrower = true;
+	}
+	if (narrower || after(edge, known_edge) || slot->held & HELD_BYTES || (retries && edge != (__u32)newest))
 		show_window(skb, ETH_HLEN, slot, number, narrower);
 	return 0;
 }

@@ -66,8 +66,11 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	struct slot *slot = find_slot(&s.tuple, &number);
 	struct bpf_sock *sk = slot ? find_socket(skb, &s.tuple, false) : NULL;
 	if (!slot || !sk) {
-		if ((s.tcp.flags & (SYN | RST | ACK)) == (SYN | ACK))
-			intercept(skb, &s);
+		if ((s.tcp.flags & (SYN | RST | ACK)) != (SYN | ACK))
+			return NEXT_PROGRAM;
+		if (!hide_lost_syn_ack(skb, agent, &s))
+			return DROP;
+		intercept(skb, &s);
 		return NEXT_PROGRAM;
 	}
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
@@ -144,6 +147,8 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 		return purpose == SIGNAL && become_signal(skb, link_header, number, flags) ? measure_again(skb, agent) : DROP;
 	if (!parse(skb, link_header, false, &s))
 		return NEXT_PROGRAM;
+	if (s.tcp.flags & SYN && !skb->ingress_ifindex)
+		end_predecessor(skb, &s.tuple);
 	if ((s.tcp.flags & (SYN | RST | ACK)) == SYN) {
 		check_syn(skb, &s.tuple);
 		return NEXT_PROGRAM;

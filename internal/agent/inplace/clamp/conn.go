@@ -197,11 +197,20 @@ func (c *Conn) run(program string, packet []byte, mark uint32) error {
 func (c *Conn) Abandon() { atomic.OrUint32(&c.slot.Events, uint32(Gone|Abandoned)) }
 
 // Refresh looks at the socket itself. Otherwise State is as old as the connection's last packet.
+//
+// The kernel can skip a tracepoint's program. So a socket that has vanished after the ACK of its FIN counts as Gone, though
+// none has said so. See journal/bugs/in-place/a-close-was-not-traced.md.
 func (c *Conn) Refresh() {
-	if !Events(atomic.LoadUint32(&c.slot.Events)).Has(Gone) {
-		_, _ = c.inspect() // After an error the state is merely old.
+	if Events(atomic.LoadUint32(&c.slot.Events)).Has(Gone) {
+		return
+	}
+	_, err := c.inspect() // After any other error the state is merely old.
+	if errors.Is(err, ErrNoSocket) && c.State().isFinAcked() && !c.IsOutOfSight() {
+		atomic.OrUint32(&c.slot.Events, uint32(Gone))
 	}
 }
+
+func (s State) isFinAcked() bool { return s.Has(FinSent) && s.Acked == s.Sent }
 
 // Expected returns the first byte that the socket lacks. Unlike State's Received, it never lies beyond a gap.
 func (c *Conn) Expected() (next Seq, found bool) {

@@ -25,8 +25,10 @@ SEC("tp_btf/inet_sock_set_state") int on_state(__u64 *arguments)
 		return 0;
 	}
 	record_program(slot, tp, tp->write_seq, from);
-	if (shuts) // In a pod that has lost its interface, no packet will show what the program has written.
+	if (shuts) { // In a pod that has lost its interface, no packet will show what the program has written.
+		__sync_fetch_and_or(&slot->events, WRITES_SHUT);
 		return 0;
+	}
 	review_obstacle(slot, tp);
 	wake_agent(number, is_shut_for_writing(from) && tp->snd_nxt == tp->write_seq ? GONE | FIN_SENT : GONE);
 	return 0;
@@ -48,12 +50,32 @@ SEC("tp_btf/tcp_rcv_space_adjust") int on_read(__u64 *arguments)
 	return 0;
 }
 
+// end_predecessor takes a SYN or SYN-ACK of this host's own. The kernel can skip the tracepoints' programs, and a slot that has
+// outlived its socket must not follow the next one with those addresses.
+static __always_inline void end_predecessor(struct __sk_buff *skb, struct tuple *t)
+{
+	__u32 number;
+	struct slot *slot = find_slot(t, &number);
+	if (!slot || !slot->mss || slot->interface != skb->ifindex) // From another interface, a bound socket would not be found.
+		return;
+	struct bpf_sock *sk = find_socket(skb, t, false);
+	if (sk)
+		bpf_sk_release(sk);
+	else
+		wake_agent(number, GONE);
+}
+
 // on_destroy does not look at copied_seq, which TCP also moves past the bytes that it discards.
 SEC("tp_btf/tcp_destroy_sock") int on_destroy(__u64 *arguments)
 {
 	__u32 number;
-	struct slot *slot = slot_of((void *)arguments[0], &number);
-	if (slot)
-		wake_agent(number, GONE | ABANDONED);
+	struct sock *sk = (void *)arguments[0];
+	struct slot *slot = slot_of(sk, &number);
+	if (!slot)
+		return 0;
+	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
+	if (tp && !(slot->events & (GONE | WRITES_SHUT | FIN_SENT))) // on_state was skipped, and no packet may have shown the last write.
+		advance(&slot->written, tp->write_seq - (sk->__sk_common.skc_dport ? 0 : tp->max_window + 2)); // A disconnect adds that.
+	wake_agent(number, GONE | ABANDONED);
 	return 0;
 }

@@ -52,6 +52,7 @@ type Prompting struct {
 	Narrow bool // TCP's window may be too wide.
 	Ping   bool // The other host must send a signal in return.
 	Ack    bool // Its TCP must not delay its ACK.
+	Retry  bool // TCP must send again what this host's own queue has refused.
 }
 
 // Prompt makes new limits take effect at once: it sends the other host a signal, and TCP an ACK, if those have anything
@@ -66,6 +67,9 @@ func (c *Conn) Prompt(p Prompting) {
 	}
 	if p.Ack {
 		options |= bpfPromptOptionPROMPT_ACK
+	}
+	if p.Retry {
+		options |= bpfPromptOptionPROMPT_RETRY
 	}
 	if p.Ping {
 		options |= bpfPromptOptionPROMPT_PING

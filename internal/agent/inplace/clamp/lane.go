@@ -19,6 +19,7 @@ type LaneState struct {
 	Ready      Seq
 	Limits     [lane.Stages]Seq
 	Segment    coflow.Bytes
+	Unit       coflow.Bytes
 	Gossip     uint64
 	TheirKey   uint32
 	HasAccount bool // Account would return something.
@@ -30,6 +31,7 @@ func loadSeq(p *uint32) Seq { return Seq(atomic.LoadUint32(p)) }
 func (c *Conn) Lane(side coflow.Side) LaneState {
 	l := &c.slot.Lanes
 	s := LaneState{Gossip: atomic.LoadUint64(&l.TheirGossip), TheirKey: atomic.LoadUint32(&l.TheirKey)}
+	s.Unit = 1 << atomic.LoadUint32(&c.slot.Scale[side])
 	s.HasAccount = atomic.LoadUint32(&l.Spent[lane.Granting(side)]) != 0
 	if side == coflow.Ingress {
 		s.HasAccount = s.HasAccount || atomic.LoadUint32(&l.Returned) != 0

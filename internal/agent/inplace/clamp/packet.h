@@ -11,7 +11,7 @@
 #define LARGEST_HEADERS 128
 
 // A copy is to become one of these.
-enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW, OLD_BYTES, AS_IT_IS };
+enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW, OLD_BYTES, AS_IT_IS, WHOLE_WINDOW };
 
 struct bare_segment {
 	struct tcp_header tcp;

@@ -61,6 +61,15 @@ static __always_inline void review_obstacle(struct slot *slot, struct tcp_sock *
 		slot->obstacle = obstacle_now(tp, &slot->interface) ?: slot->bypassed > BYPASS_TOLERANCE ? BYPASSED : NO_OBSTACLE;
 }
 
+static __always_inline bool is_in_cluster(__u32 *address, __be16 port)
+{
+	struct endpoint e = {.port = port};
+	__builtin_memcpy(e.address, address, sizeof e.address);
+	return bpf_map_lookup_elem(&cluster, &e);
+}
+
+static __always_inline bool is_cluster_host(struct tuple *t) { return is_in_cluster(t->peer, 0); }
+
 enum listing { UNLISTED_SERVER, LISTED_SERVER, LISTED_PORT_ELSEWHERE };
 
 // classify_server says whether connections to a server must be scheduled. The cluster's own links never are.
@@ -68,14 +77,11 @@ static __always_inline enum listing classify_server(struct agent *agent, struct 
 {
 	if (!has_port(agent->ports, t->peer_port))
 		return UNLISTED_SERVER;
-	struct endpoint server = {.port = t->peer_port};
-	__builtin_memcpy(server.address, t->peer, sizeof server.address);
-	if (bpf_map_lookup_elem(&cluster, &server))
+	if (is_in_cluster(t->peer, t->peer_port))
 		return UNLISTED_SERVER;
 	if (named)
 		return named->host == agent->host ? UNLISTED_SERVER : LISTED_SERVER;
-	server.port = 0;
-	return bpf_map_lookup_elem(&cluster, &server) ? LISTED_SERVER : LISTED_PORT_ELSEWHERE;
+	return is_cluster_host(t) ? LISTED_SERVER : LISTED_PORT_ELSEWHERE;
 }
 
 static __always_inline void report(struct agent *agent, struct miss *miss)

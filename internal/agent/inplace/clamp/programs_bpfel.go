@@ -70,6 +70,7 @@ const (
 	bpfEventINTERCEPTED  bpfEvent = 16
 	bpfEventREADS_HIDDEN bpfEvent = 32
 	bpfEventRESERVED     bpfEvent = 64
+	bpfEventWRITES_SHUT  bpfEvent = 128
 )
 
 type bpfHeld uint32
@@ -182,6 +183,7 @@ const (
 	bpfPromptOptionPROMPT_PING   bpfPromptOption = 131072
 	bpfPromptOptionPROMPT_ACK    bpfPromptOption = 262144
 	bpfPromptOptionPROMPT_SILENT bpfPromptOption = 524288
+	bpfPromptOptionPROMPT_RETRY  bpfPromptOption = 1048576
 )
 
 type bpfRank struct {

@@ -88,36 +88,66 @@ func remove[K any](m *ebpf.Map, key K) {
 	_ = callMap(unix.BPF_MAP_DELETE_ELEM, m, &key, (*byte)(nil))
 }
 
-// destroyRequest is a SOCK_DESTROY message of sock_diag(7).
-type destroyRequest struct {
-	Header              unix.NlMsghdr
-	Family, Protocol    uint8
-	_                   [6]uint8
-	LocalPort, PeerPort [2]byte
-	Local, Peer         [16]byte
-	Interface           uint32
-	Cookie              uint64
-}
+// These are messages of sock_diag(7).
+type (
+	socketID struct {
+		LocalPort, PeerPort [2]byte
+		Local, Peer         [16]byte
+		Interface           uint32
+		Cookie              uint64
+	}
+	diagRequest struct {
+		Header           unix.NlMsghdr
+		Family, Protocol uint8
+		_                [6]uint8
+		ID               socketID
+	}
+	diagAnswer struct {
+		Header unix.NlMsghdr
+		_      [4]uint8
+		ID     socketID
+	}
+)
 
-// destroy has the kernel abort a socket. It needs CONFIG_INET_DIAG_DESTROY.
+// destroy has the kernel abort a connection's socket, if there still is one. It needs CONFIG_INET_DIAG_DESTROY.
+//
+// Where no connection has the addresses, the kernel takes the listener on their port. So the socket is first looked up, and
+// then named by its cookie. See journal/bugs/in-place/a-reset-hit-the-listener.md.
 func destroy(t Tuple, boundTo int) error {
 	const anyCookie = ^uint64(0)
-	request := destroyRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, Interface: uint32(boundTo), Cookie: anyCookie}
-	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DESTROY, Flags: unix.NLM_F_REQUEST}
+	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, ID: socketID{Interface: uint32(boundTo), Cookie: anyCookie}}
 	if t.Local.Addr().Is4() {
 		request.Family = unix.AF_INET
 	}
-	network.PutUint16(request.LocalPort[:], t.Local.Port())
-	network.PutUint16(request.PeerPort[:], t.Peer.Port())
-	copy(request.Local[:], t.Local.Addr().AsSlice())
-	copy(request.Peer[:], t.Peer.Addr().AsSlice())
+	network.PutUint16(request.ID.LocalPort[:], t.Local.Port())
+	network.PutUint16(request.ID.PeerPort[:], t.Peer.Port())
+	copy(request.ID.Local[:], t.Local.Addr().AsSlice())
+	copy(request.ID.Peer[:], t.Peer.Addr().AsSlice())
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(fd)
-	message, _ := binary.Append(nil, binary.NativeEndian, request) // Its size is fixed.
-	_, err = unix.Write(fd, message)
+	if err := request.send(fd, unix.SOCK_DIAG_BY_FAMILY); err != nil {
+		return err
+	}
+	var found diagAnswer
+	answer := make([]byte, binary.Size(found))
+	if _, _, err := unix.Recvfrom(fd, answer, unix.MSG_DONTWAIT); err != nil { // The kernel has answered during the write.
+		return err
+	}
+	_, _ = binary.Decode(answer, binary.NativeEndian, &found) // Its size is fixed.
+	if found.Header.Type != unix.SOCK_DIAG_BY_FAMILY || found.ID.PeerPort != request.ID.PeerPort {
+		return nil
+	}
+	request.ID.Cookie = found.ID.Cookie
+	return request.send(fd, unix.SOCK_DESTROY)
+}
+
+func (r diagRequest) send(fd int, kind uint16) error {
+	r.Header = unix.NlMsghdr{Len: uint32(binary.Size(r)), Type: kind, Flags: unix.NLM_F_REQUEST}
+	message, _ := binary.Append(nil, binary.NativeEndian, r) // Its size is fixed.
+	_, err := unix.Write(fd, message)
 	return err
 }
 

@@ -97,9 +97,10 @@ struct minmax {
 struct tcp_sock {
 	struct minmax rtt_min;
 	__u32 snd_una, snd_nxt, snd_wnd, snd_cwnd, write_seq, rcv_nxt, rcv_wnd, copied_seq, mss_cache, tsoffset;
+	__u32 lost_out, retrans_out, max_window;
 	__u64 bytes_acked, bytes_received;
 	struct tcp_options_received rx_opt;
-	__u8 repair : 1;
+	__u8 repair : 1, tcp_usec_ts : 1;
 	bool is_mptcp;
 	void *md5sig_info, *ao_info;
 } __attribute__((preserve_access_index));
@@ -184,6 +185,12 @@ static __always_inline bool wants_errors(struct inet_sock *inet)
 	return HAS_BIT(ipv6, recverr) && ipv6 && BPF_CORE_READ_BITFIELD_PROBED(ipv6, recverr);
 }
 
+// counts_microseconds reports whether the socket's timestamps do.
+static __always_inline bool counts_microseconds(struct tcp_sock *tp)
+{
+	return HAS_BIT(tp, tcp_usec_ts) && BPF_CORE_READ_BITFIELD_PROBED(tp, tcp_usec_ts);
+}
+
 // record_progress notes what TCP has sent and received. The packets have normally told all of that already. But the fate
 // of a connection's bytes must be known even if its packets go around the programs.
 static __always_inline void record_progress(struct slot *slot, struct tcp_sock *tp)
@@ -225,7 +232,8 @@ static __always_inline void measure(struct slot *slot, struct tcp_sock *tp)
 	__u64 rate = ((struct sock *)tp)->sk_pacing_rate >> 10, round_trip = tp->rtt_min.s[0].v;
 	__u64 span = REACH_MICROSECONDS + (round_trip < 1000000 ? round_trip : 0); // It is all ones until TCP has a sample.
 	slot->reach = least(LEAST_REACH + 2 * mss + (least(rate, MOST_REACH) * span >> 10), MOST_REACH);
-	slot->impatient = ((struct inet_connection_sock *)tp)->icsk_user_timeout;
+	struct inet_connection_sock *icsk = (void *)tp;
+	slot->impatient = icsk->icsk_user_timeout || (icsk->icsk_backoff && tp->snd_una != tp->snd_nxt);
 	slot->mss = mss;
 }
 

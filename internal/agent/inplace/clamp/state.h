@@ -26,7 +26,7 @@
 enum side { EGRESS, INGRESS, SIDES };
 enum stage { ASK, CREDIT, SEND, STAGES }; // Package lane describes them.
 enum mode { WATCHED, SENDING, BOTH_WAYS };
-enum event { FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16, READS_HIDDEN = 32, RESERVED = 64 };
+enum event { FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16, READS_HIDDEN = 32, RESERVED = 64, WRITES_SHUT = 128 };
 // A window is reopened if the socket has advertised zero and then more, and has received nothing since.
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
 enum owner_flag { OWNER_ENDS = 1 };
@@ -122,7 +122,7 @@ struct slot {
 	__u32 mss;          // It is 0 until the handshake has ended.
 	__u32 scale[SIDES]; // Each window counts in units of two to this power.
 	__u32 last_ack[SIDES], last_window; // These were in the last ACKs for each direction, and the last that left.
-	__u32 impatient; // The socket has a TCP_USER_TIMEOUT.
+	__u32 impatient; // The socket has a TCP_USER_TIMEOUT, or a back-off that could not be undone behind a shut window.
 	__u32 user;      // A connection that was intercepted is this user's,
 	__u64 cgroup;    // and was opened in the cgroup with this ID.
 	__u64 answered_until, trickled_until;

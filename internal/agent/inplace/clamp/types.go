@@ -36,6 +36,7 @@ type Events uint32
 
 // The events.
 const (
+	Shut        = Events(bpfEventWRITES_SHUT) // The program can write no more, although its FIN may have yet to leave.
 	FinSent     = Events(bpfEventFIN_SENT)
 	FinSeen     = Events(bpfEventFIN_SEEN)
 	Gone        = Events(bpfEventGONE)         // The connection has ended, by a close, a reset or a time-out. Its program may still read what had arrived.

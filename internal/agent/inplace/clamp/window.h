@@ -19,6 +19,13 @@ static __always_inline void lower_window(struct __sk_buff *skb, struct segment *
 	bpf_skb_store_bytes(skb, s->tcp_offset + offsetof(struct tcp_header, window), &window, sizeof window, 0);
 }
 
+// has_one_unit reports whether just one unit of a window is granted, and all else is acknowledged. TCP's persist timer sends that.
+static __always_inline bool has_one_unit(struct slot *slot, __u32 ack)
+{
+	__u32 unit = 1 << slot->scale[EGRESS], limit = FRESH(slot->lanes.limit[SEND]);
+	return limit == ack + unit && slot->sent == ack && unit < slot->mss && after(slot->written, limit);
+}
+
 // send_window returns the most units that an ACK may offer. That is more than the limit in two cases, which is_held covers.
 __noinline int send_window(__u32 number, __u32 ack)
 {
@@ -32,7 +39,7 @@ __noinline int send_window(__u32 number, __u32 ack)
 		return 0xffff;
 	if (!after(slot->written, edge)) // Only a segment shows the program's next write.
 		edge = later(edge, slot->written + segment);
-	if (since(edge, ack) >= segment)
+	if (since(edge, ack) >= segment || has_one_unit(slot, ack))
 		return least((edge - ack) >> scale, 0xffff);
 	// Through one unit, TCP tries a segment every 200 ms and never backs off. That drives the floor, and keeps a
 	// TCP_USER_TIMEOUT away. But each segment that is held shrinks the congestion window.
@@ -43,11 +50,16 @@ __noinline int send_window(__u32 number, __u32 ack)
 	return !repeated && 1 << scale < slot->mss;
 }
 
+static __always_inline __u32 whole_window(struct slot *slot, __u64 ack_and_edge)
+{
+	__u32 ack = ack_and_edge;
+	return least((later(ack_and_edge >> 32, ack) - ack) >> slot->scale[EGRESS], 0xffff);
+}
+
 // repeated_window is the window with which the peer's newest ACK is to be repeated.
 static __always_inline __u32 repeated_window(struct slot *slot, __u32 number, __u64 ack_and_edge)
 {
-	__u32 ack = ack_and_edge;
-	return least((later(ack_and_edge >> 32, ack) - ack) >> slot->scale[EGRESS], send_window(number, ack));
+	return least(whole_window(slot, ack_and_edge), send_window(number, ack_and_edge));
 }
 
 // become_ack repeats the newest ACK that has arrived. The socket itself may not have got to that yet, and would afterwards
@@ -61,6 +73,8 @@ __noinline int become_ack(struct __sk_buff *skb, __u32 link_header, __u32 number
 	struct tcp_header tcp = {.seq = bpf_htonl(slot->peer_seq), .ack = bpf_htonl(newest), .words = sizeof tcp / 4 << 4};
 	if (purpose == WINDOW_UPDATE)
 		tcp.window = bpf_htons(repeated_window(slot, number, newest));
+	else if (purpose == WHOLE_WINDOW)
+		tcp.window = bpf_htons(whole_window(slot, newest));
 	return rebuild(skb, link_header, slot, true, &tcp, sizeof tcp);
 }
 

@@ -23,6 +23,7 @@ type Peer struct {
 	health.Peer
 
 	path       gate.Path   // on which its flows wait, while that is congested
+	apart      gate.Path   // replaces that behind a long queue, since nothing says which peers share one
 	bottleneck coflow.Rate // the slowest uplink between the two hosts, or 0
 
 	toldCongestedUntil coflow.Time               // It has said that the path to it is congested.
@@ -39,6 +40,7 @@ type Table struct {
 	tiered    bool                     // Packets carry a DSCP, so each tier meets queues of its own.
 	locations map[coflow.Host]location // of the hosts that have a rack, if this one has
 	uplinks   health.Uplinks
+	long      health.LongQueues
 	queues    [gate.Paths]queue
 }
 
@@ -87,7 +89,7 @@ func (t *Table) HasRacks() bool { return t.locations != nil }
 
 // Locate tells a peer's record where that host is.
 func (t *Table) Locate(id coflow.Host, p *Peer) {
-	p.path, p.bottleneck = gate.Paths-1, 0
+	p.path, p.apart, p.bottleneck = gate.Paths-1, 1+gate.Path(id%coflow.Host(gate.Paths-2)), 0
 	switch there, known := t.locations[id]; {
 	case t.locations == nil:
 		p.SetPlace(health.Anywhere)
@@ -101,7 +103,7 @@ func (t *Table) Locate(id coflow.Host, p *Peer) {
 }
 
 // Hear takes any message from a peer, and the tier in which it has probably come.
-func (t *Table) Hear(now coflow.Time, p *Peer, m *wire.Message, tier policy.Tier) {
+func (t *Table) Hear(now coflow.Time, p *Peer, m *wire.Message, tier policy.Tier, pauses *health.Pauses) {
 	p.toldCongestedUntil = 0
 	if m.Flags&wire.Congested != 0 {
 		p.toldCongestedUntil = now + health.CongestionMemory
@@ -115,9 +117,15 @@ func (t *Table) Hear(now coflow.Time, p *Peer, m *wire.Message, tier policy.Tier
 		return
 	}
 	t.uplinks.Hear(now, &p.Peer, own, t.ingress.Stretch())
-	path := t.pathOf(p, tier)
+	delay, isLong := t.long.Hear(now, &p.Peer, own, pauses, &t.uplinks)
+	path := t.pathOf(now, p, tier)
+	if isLong {
+		t.ingress.PathQueued(now, path, delay)
+	}
 	if delay, counts := t.queues[path].Hear(now, &p.Peer, own, &t.uplinks); counts {
 		t.ingress.PathDelayed(now, path, gate.Sample{Delay: delay, Undeclared: p.Place() == health.Anywhere})
+	} else if isLong && now-t.queues[path].SampledAt() > gate.ReviewPeriod { // Its paces must not stay as the last sample left them.
+		t.ingress.PathDelayed(now, path, gate.Sample{Undeclared: true})
 	}
 }
 
@@ -128,10 +136,10 @@ func (t *Table) Flags(now coflow.Time, p *Peer) (flags wire.Flags) {
 	if t.Outside.Shared() {
 		flags |= wire.Shared
 	}
-	if t.isDelayed(now, p) {
+	if t.isDelayed(now, p) || p.IsBehindLongQueue(now) {
 		flags |= wire.Congested
 	}
-	if t.uplinks.AreEvident(now, coflow.Egress) || t.uplinks.AreEvident(now, coflow.Ingress) {
+	if t.uplinks.AreSeen(now) {
 		flags |= wire.SeesUplinks
 	}
 	return flags
@@ -139,7 +147,7 @@ func (t *Table) Flags(now coflow.Time, p *Peer) (flags wire.Flags) {
 
 // isDelayed reports whether the path from a peer to this host is congested.
 func (t *Table) isDelayed(now coflow.Time, p *Peer) bool {
-	for path := t.pathOf(p, 0); path <= t.pathOf(p, policy.Tiers-1); path++ {
+	for path := t.pathOf(now, p, 0); path <= t.pathOf(now, p, policy.Tiers-1); path++ {
 		if t.queues[path].Delays(now, &p.Peer) {
 			return true
 		}
@@ -149,19 +157,24 @@ func (t *Table) isDelayed(now coflow.Time, p *Peer) bool {
 
 // Route returns the arguments of gate.SetPath for a flow. An uplink that is slower than the port always counts as congested.
 func (t *Table) Route(now coflow.Time, side coflow.Side, p *Peer, tier policy.Tier) (path gate.Path, bottleneck coflow.Rate) {
-	path = t.pathOf(p, tier)
+	path = t.pathOf(now, p, tier)
 	switch {
 	case p.bottleneck > 0 && p.bottleneck < t.terms.Capacity() && t.matters():
 		return path, p.bottleneck
+	case side == coflow.Ingress && p.IsBehindLongQueue(now) && t.matters():
+		return path, t.ingress.Estimate(now, path)
 	case side == coflow.Egress && now < p.toldCongestedUntil, side == coflow.Ingress && t.queues[path].Delays(now, &p.Peer):
 		return path, 0
 	}
 	return gate.Clear, 0
 }
 
-// PingDue is when a congested path needs another sample.
-func (t *Table) PingDue(path gate.Path) coflow.Time {
+// PingDue is when a congested path needs another sample from a peer. An estimate needs none, and its peer may be a slow host after all.
+func (t *Table) PingDue(now coflow.Time, path gate.Path, p *Peer) coflow.Time {
 	q := &t.queues[path]
+	if p.IsBehindLongQueue(now) && !q.Delays(now, &p.Peer) {
+		return coflow.Never
+	}
 	return max(q.SampledAt(), q.pingedAt) + q.pingGap
 }
 

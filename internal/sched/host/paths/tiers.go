@@ -27,9 +27,13 @@ func (p *Peer) LinkTier(now coflow.Time, tier policy.Tier) policy.Tier {
 }
 
 // pathOf returns the path of a peer's packets of some tier.
-func (t *Table) pathOf(p *Peer, tier policy.Tier) gate.Path {
-	if !t.tiered {
-		return p.path
+func (t *Table) pathOf(now coflow.Time, p *Peer, tier policy.Tier) gate.Path {
+	path := p.path
+	if p.IsBehindLongQueue(now) {
+		path = p.apart
 	}
-	return 1 + p.path*gate.Path(policy.Tiers)%(gate.Paths-1) + gate.Path(tier)
+	if !t.tiered {
+		return path
+	}
+	return 1 + path*gate.Path(policy.Tiers)%(gate.Paths-1) + gate.Path(tier)
 }
