@@ -60,7 +60,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Sending the leader fewer messages](decisions/sending-less.md)
 - 2027-01-05 [Requests that arrive after their retry](decisions/late-requests.md)
 - 2027-01-05 [Recovering from restarts without an operator](decisions/coming-back.md)
-- 2027-01-08 [A coordinator that crashes, and returns in the same boot](decisions/a-crash-in-the-same-boot.md)
+- 2027-01-08 [A coordinator that crashes, and returns in the same boot](decisions/a-crash-in-the-same-boot.md): **superseded**
 - 2027-01-05 [Moving to etcd's Raft library](decisions/the-raft-library.md)
 - 2027-01-05 [What a restarted agent learns before it serves](decisions/catching-up.md)
 - 2027-01-05 [Partitions and reboots that stopped everything in silence](decisions/cuts-and-reboots.md)

@@ -154,9 +154,6 @@ func (n *Node) proveHorizon(self Answer, heard []Answer) (horizon, error) {
 	if notice := witnessed(heard); notice != nil {
 		return horizon{max(h.term, notice.Term), notice.Last}, nil
 	}
-	if n.onlyCrashed(self, heard) {
-		return horizon{self.Term, self.Last}, nil
-	}
 	if n.cfg.TrustDisk && self.Last != (Position{}) {
 		return horizon{self.Term, self.Last}, n.awaitNoticeExpiry(heard)
 	}

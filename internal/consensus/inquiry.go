@@ -40,9 +40,6 @@ func (n *Node) answer(from *peer, m Message) {
 		n.raft.ReportSnapshot(RaftID(from.Name), raft.SnapshotFailure)
 		n.raft.ReportUnreachable(RaftID(from.Name))
 	}
-	if restarted {
-		n.askRestartedWitness(from.Name)
-	}
 	a := n.describe()
 	a.Address = m.To.Address // The configuration may have another way to write it.
 	a.Asked = m.Inquiry.Asked

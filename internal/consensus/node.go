@@ -46,7 +46,6 @@ type Node struct {
 	leading       *leaderState // nil unless this member is the leader
 	starvingUntil coflow.Time  // This member does not stand before then, since its entries have not been getting through.
 
-	recorder   recorder
 	memo       Memo
 	memoRoster Roster     // the roster that reviseMemo saw last
 	loneStart  *loneStart // nil unless this run began as the only voter
@@ -62,7 +61,6 @@ type Node struct {
 // A peer is what a member remembers of another for the length of its own run.
 type peer struct {
 	Member
-	heardAt coflow.Time
 	// The peer's latest request for a vote was for this term, and came from this incarnation, at this time on its clock.
 	campaignTerm, campaigner uint64
 	campaignAsked            coflow.Time
@@ -124,7 +122,6 @@ func (n *Node) Tick(now coflow.Time) {
 	case n.raft != nil:
 		n.tickElection()
 	}
-	n.askWitnesses()
 	n.advance()
 }
 
@@ -135,7 +132,6 @@ func (n *Node) Receive(now coflow.Time, m Message) {
 		return
 	}
 	from := n.peer(m.From)
-	from.heardAt = now
 	if n.guard != nil {
 		n.guard.calledAt[m.To.Address] = true
 	}
@@ -153,9 +149,6 @@ func (n *Node) Receive(now coflow.Time, m Message) {
 	case n.shutdown != nil && m.Answer != nil:
 		n.shutdown.take(n.now, m)
 		n.tickShutdown()
-	case n.raft != nil && m.Answer != nil:
-		n.recorder.take(n.now, m)
-		n.recorder.reviseAt = n.now
 	case n.raft != nil && m.Resigned != 0:
 		n.leaderResigned(m.Resigned)
 	case n.raft != nil && m.Raft != nil:
@@ -192,7 +185,6 @@ func (n *Node) Output() Output {
 		n.out.Capture = &Snapshot{Position: n.log.position(n.applied), Origin: n.log.snapshot.Origin, Roster: n.log.rosterAt(n.applied)}
 	}
 	out := n.out
-	out.CrashRecord = n.reviseCrashRecord()
 	out.Write = n.log.beginWrite(n.now)
 	if out.Write != nil {
 		out.Memo = n.reviseMemo()
@@ -301,7 +293,6 @@ func (n *Node) send(to Member, m Message) {
 
 // startRaft ends the guard's phase.
 func (n *Node) startRaft() {
-	n.recorder.answers = n.guard.answers
 	n.guard = nil
 	n.raft = newRawNode(n.id, raftStorage{&n.log})
 	n.election = election{ledTerm: n.log.state.Term}

@@ -480,3 +480,32 @@ func TestAWipedLeaderDoesNotWaitForEntriesThatItNeverCommitted(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// C141. A copy that is trusted asks nobody, so the member that was cut off sees no more than a brief crash.
+func TestAMemberWaitsAfterACopyOfItHasRun(t *testing.T) {
+	err := play(3, 0, func(w *world) {
+		members := w.byRole()
+		witness, m, third := members[0], members[1], members[2]
+		w.cut(third)
+		w.wait(2 * time.Second)
+		original := m.CopyDisk()
+		w.cutOnly(witness)
+		m.Kill()
+		m.TrustDisk = true
+		m.Start()
+		m.TrustDisk = false
+		w.wait(time.Second)
+		w.put()
+		w.cutOnly(third)
+		m.ReplaceDisk(original)
+		m.Start()
+		if w.commits(2 * time.Second) {
+			w.failf("it went on without the absent member")
+		}
+		clear(w.side)
+		w.converge()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

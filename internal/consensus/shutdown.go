@@ -34,7 +34,7 @@ type ShutdownNotice struct {
 	Nonce       Nonce // from the recipient's Answer
 }
 
-// A Nonce ties a notice or a CrashRecord to an Answer from its witness, so that it cannot outlive the next run.
+// A Nonce ties a notice to an Answer from its witness, so that a notice which is delayed cannot outlive the next run.
 type Nonce struct {
 	Runs   uint64      // how many runs of the asker the witness had seen
 	Issued coflow.Time // on the witness's clock

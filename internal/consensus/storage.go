@@ -28,8 +28,7 @@ type storage struct {
 	snapshot *Snapshot
 	state    HardState
 	last     Position
-	saved    horizon // the term and the log's end that are on the disk
-	grown    int64   // bytes appended since the last snapshot was asked for
+	grown    int64 // bytes appended since the last snapshot was asked for
 
 	changes []Entry // the entries after the snapshot that change the roster
 	roster  Roster  // as of state.Commit
@@ -44,7 +43,6 @@ type storage struct {
 // A batch is a write, and what waits for it.
 type batch struct {
 	Write
-	last    Position // of the log, once this is written
 	waiting []func()
 }
 
@@ -59,7 +57,6 @@ func (s *storage) load(disk Disk) {
 		s.state.Term = s.last.Term
 		s.state.Vote = raft.None
 	}
-	s.saved = horizon{s.state.Term, s.last}
 	s.next = nil
 }
 
@@ -203,7 +200,7 @@ func (s *storage) beginWrite(now coflow.Time) *Write {
 	}
 	s.writing = s.next
 	s.next = nil
-	s.writing.State, s.writing.last = s.state, s.last
+	s.writing.State = s.state
 	s.began = now
 	return &s.writing.Write
 }
@@ -212,7 +209,6 @@ func (s *storage) endWrite() {
 	done := s.writing
 	s.writing = nil
 	s.failure = nil
-	s.saved = horizon{done.State.Term, done.last}
 	for _, do := range done.waiting {
 		do()
 	}

@@ -4,10 +4,10 @@
 //
 // The protocol is go.etcd.io/raft's. This package adds what that library leaves to its user: when to stand for
 // election (election.go, patience.go), what waits for the disk (storage.go), and a guard that keeps a member out of Raft until its
-// disk is known to be current (guard.go, inquiry.go, growth.go, origin.go, moves.go, shutdown.go, crash.go). What only a leader does is in leader.go.
+// disk is known to be current (guard.go, inquiry.go, growth.go, origin.go, moves.go, shutdown.go). What only a leader does is in leader.go.
 //
 // The reasons are in journal/decisions/the-raft-library.md, journal/decisions/failover.md,
-// journal/decisions/forgetful-members.md, journal/decisions/coming-back.md and journal/decisions/a-crash-in-the-same-boot.md.
+// journal/decisions/forgetful-members.md and journal/decisions/coming-back.md.
 package consensus
 
 import (
@@ -54,8 +54,6 @@ type Config struct {
 	LostEnd bool
 	// Memo is the last one that Output gave, in any run.
 	Memo Memo
-	// CrashRecord is the last one that Output gave in this boot of the machine, or else empty. If it is nil, Output gives none.
-	CrashRecord *CrashRecord
 	// Started is the wall time of this run's start.
 	Started time.Time
 }
@@ -115,9 +113,7 @@ func (m *Message) Bulky() bool {
 
 // Output is what a Node wants done. The last three fields concern the state machine, in this order.
 type Output struct {
-	// CrashRecord, if set, must replace the last one before any of Messages is sent or Committed is applied.
-	CrashRecord *CrashRecord
-	Messages    []Message
+	Messages []Message
 	// Write must be made durable, and then reported with Written. There is one at a time.
 	Write *Write
 	// Memo, if set, must be made durable before Write.

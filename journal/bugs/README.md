@@ -362,6 +362,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D110: A restart of a recovered leader kept a member out](log/a-restart-kept-a-member-from-a-recovered-cluster.md)
 - 2027-01-06 [C115, D161: A member could not catch up with a large registry](log/a-large-copy-outlasted-its-own-time-out.md)
 - 2027-01-06 [C133: The runbook's remedy for a moved member lacked a step](log/a-remedy-for-a-moved-member-lacked-a-step.md)
+- 2027-01-09 [A crash record could lose log entries (C141)](log/a-crash-record-lost-entries.md)
 
 ## Identity and security
 

@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current
+Status: superseded by [the return of the wait](../bugs/log/a-crash-record-lost-entries.md)
 
 Of three members, C is dead. B's process is killed, and its supervisor starts it again. A and B then waited for C or for an operator (C10), since B could not tell its disk from an old copy.
 [The first look](../bugs/log/one-dead-and-one-crashed.md) demanded that a fix lose nothing even if any number of machines are rewound with their memory, and proved that none exists.

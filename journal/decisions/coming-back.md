@@ -14,7 +14,7 @@ not survive. The rule for this work was that nothing which is safe may become un
 | the mark, and a count of each member's runs on the others' disks | It brings back four of five after an orderly shutdown, if only a minority is rewound. But four disks restored from one night's copies would then go on without the fifth, which has all that they lost. Today they wait, and lose nothing. It does nothing for a power cut |
 | committing on four of five | One dead and two rewound then leave a copy. But two members may be down, so there must be a mode with three, and the record of entering that mode can be rewound like any other. And two slow disks would slow every commit |
 | the same, with the agents as witnesses of that mode | Sound, if a majority of agents has it on disk before the first such commit. Then three members without most of their agents could not commit, which the promises require. And the agents' disks can be old as well |
-| a witness in the machine's memory, such as a file in `/run` | It covers a crash of the process, and no power cut. It is wrong once the member has run on another machine in between. [Later built](a-crash-in-the-same-boot.md), with other members to rule that out |
+| a witness in the machine's memory, such as a file in `/run` | It covers a crash of the process, and no power cut. It is wrong once the member has run on another machine in between. [Later built](a-crash-in-the-same-boot.md), with other members to rule that out, and then removed |
 | **a farewell, kept in the memory of the rest of a bare majority** | chosen |
 
 The farewell is exact, so it also covers a disk that is wiped or rewound during the restart. The difficulty is to make sure that it is never

@@ -16,7 +16,7 @@ Raft is safe if every member follows two rules. It votes at most once in a term,
 A returning member therefore looks for a **horizon**: a term and a log position that bound every vote and acknowledgement of its own on which others may still rely.
 Once it has a horizon, it copies a log that reaches that position, adopts that term, and marks its vote in that term as used. It saves all of this, and only then starts Raft.
 
-There are four ways to prove a horizon.
+There are three ways to prove a horizon.
 
 **1. Every other member answers.** A vote matters only to its candidate, which saved the term before it asked. An acknowledgement matters only to the leader and to the majority that committed the entry.
 If all of those have answered, the highest term and the newest log among the answers are a horizon.
@@ -35,8 +35,6 @@ That notice is exactly its horizon, provided that the member has not taken part 
 - All of them must repeat it. Proofs 1 and 2 each ask at least one of them, so a restart that used those proofs has used up the notice too.
 - A change of membership needs at least one of them, and cancels the notice.
 - `--trust-disk` needs no proof, so it waits until one of them answers or the notice has expired by the wall clock.
-
-**4. Its machine's memory says that the disk is current,** and the rest of a majority have seen no run of it since. [That proof](a-crash-in-the-same-boot.md) covers a brief crash of the process.
 
 ## When the cluster has grown
 
@@ -83,7 +81,7 @@ With three members, suppose that B crashes while C is absent. A cannot know whet
 
 Nothing that A and B keep, on disk or in memory, settles that, even if only B's process has crashed. Take an image of both machines at that moment, with their memory and clocks. Let B restart and C return, and commit more entries.
 Then let C be absent again, and rewind both machines to the images. They cannot tell this from the first time. Waiting loses nothing, since C has those entries, and going on would lose them.
-No promise covers two rewound machines, so after a quick restart that wait was [a choice](../bugs/log/one-dead-and-one-crashed.md), and proof 4 now goes on. After a reboot or a long downtime the wait stays.
+No promise covers two rewound machines, so after a quick restart this wait is a choice of safety. [The journal](../bugs/log/one-dead-and-one-crashed.md) has what was tried.
 
 Only an operator who knows that the disks are current can settle these cases, and `--trust-disk` is how to say so.
 If that word is wrong, or a lone member's disk is put back unnoticed, a coflow that had failed may be active again, and complete. After `restore` or `recover` it cannot. So use those when in doubt.

@@ -10,10 +10,14 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // C10. No disk is touched, and no machine restarts: a process is killed and started again.
 func TestASealedCoflowEndsOnceAMajorityRuns(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C10", Symptom: "two of three members run"}) {
+		return
+	}
 	s := newSite(t, 3, 2)
 	s.start("c0", "c1", "c2", "h0", "h1")
 	s.run("doctor", "--wait", "20s")
@@ -30,7 +34,7 @@ func TestASealedCoflowEndsOnceAMajorityRuns(t *testing.T) {
 	}
 }
 
-// The machine's memory is intact, and the witness would vouch for the crash. But the disk lacks a registration.
+// To the running member this looks like C10, but the disk lacks a registration.
 func TestAMemberThatCrashesAndReturnsWithAnOldDiskWaits(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, 0)

@@ -76,8 +76,6 @@ type Config struct {
 	Dir     string   // created if need be
 	MemoDir string   // another directory, which is not emptied or rolled back with Dir. It takes the consensus.Memo.
 	Members []Member // the members to look for. Once the cluster has formed, its own roster counts.
-	// MemoryDir is a tmpfs that takes the consensus.CrashRecord. Other users may share it. If it is empty, none is kept.
-	MemoryDir string
 
 	// Listener yields connections from other members, and is closed with the Replica. Dial makes them.
 	// Both must have checked that the far end is a coordinator of this cluster by the time a read succeeds.
@@ -124,13 +122,12 @@ type Replica struct {
 	leading chan struct{} // holds a token while Lead runs
 
 	// stepping guards the node and the fields below it. It is never held while waiting. See step.
-	stepping  sync.Mutex
-	node      *consensus.Node
-	crashFile *crashFile // nil if there is none
-	tickAt    time.Duration
-	disowned  bool // saveDisowned has been called
-	links     map[route]*link
-	current   *leadership // nil unless the node leads
+	stepping sync.Mutex
+	node     *consensus.Node
+	tickAt   time.Duration
+	disowned bool // saveDisowned has been called
+	links    map[route]*link
+	current  *leadership // nil unless the node leads
 
 	// mu guards what callers read often, so that they need not wait for a step. It is taken after stepping.
 	mu      sync.Mutex
@@ -176,16 +173,9 @@ func Open(cfg Config, sm StateMachine) (*Replica, error) {
 		changed:     make(chan struct{}),
 	}
 	r.applier.applied.Store(disk.Snapshot.Index)
-	var record *consensus.CrashRecord
-	if cfg.MemoryDir != "" {
-		r.crashFile, record, err = cfg.openCrashFile()
-		if err != nil && len(cfg.Members) > 1 {
-			cfg.Logger.Warn("after a crash, this member will wait for any absent one", "because", err)
-		}
-	}
 	r.node = consensus.New(0, consensus.Config{
 		Self: cfg.self(), Members: cfg.Members, Incarnation: r.incarnation, TrustDisk: cfg.TrustDisk, Started: r.started,
-		Memo: cfg.readMemo(), LostEnd: dir.lostEnd != nil, CrashRecord: record,
+		Memo: cfg.readMemo(), LostEnd: dir.lostEnd != nil,
 		// The logs grow alike, so without this jitter all members' disks would be busy with snapshots at once.
 		SnapshotBytes: cfg.snapshotBytes - rand.N(cfg.snapshotBytes/4),
 	}, disk)
@@ -232,9 +222,6 @@ func (r *Replica) step(use func(node *consensus.Node, now time.Duration)) {
 	use(r.node, now)
 	for again := true; again; {
 		out := r.node.Output()
-		if out.CrashRecord != nil && r.crashFile != nil {
-			r.crashFile.replace(out.CrashRecord)
-		}
 		for i := range out.Messages {
 			r.send(&out.Messages[i])
 		}
@@ -335,19 +322,13 @@ func (r *Replica) saveDisowned(why error) {
 	}, func(error) {}, time.Second)
 }
 
-// Close stops the member as abruptly as a power cut, and waits for Lead to return. To stop gracefully, call Transfer
+// Close stops the member as abruptly as a crash, and waits for Lead to return. To stop gracefully, call Transfer
 // and Leave first.
 func (r *Replica) Close() error { return r.close() }
 
-func (r *Replica) shutDown() (err error) {
+func (r *Replica) shutDown() error {
 	r.stop()
 	_ = r.cfg.Listener.Close() // The listener's owner may have closed it already.
 	r.tasks.Wait()
-	r.stepping.Lock()
-	if r.crashFile != nil {
-		err = r.crashFile.remove()
-		r.crashFile = nil
-	}
-	r.stepping.Unlock()
-	return errors.Join(err, r.dir.close())
+	return r.dir.close()
 }

@@ -30,8 +30,6 @@ type Member struct {
 	DiskFull  bool
 	DiskLag   time.Duration
 	Memo      *consensus.Memo // This outlives ReplaceDisk. If it is nil, the member keeps none.
-	// CrashRecord is like Memo. It outlives Kill too, which then stands for a crash of the process.
-	CrashRecord *consensus.CrashRecord
 
 	cluster   *Cluster
 	disk      Disk
@@ -122,7 +120,7 @@ func (m *Member) Start() {
 	m.node = consensus.New(now, consensus.Config{
 		Memo: *cmp.Or(m.Memo, new(consensus.Memo)),
 		Self: m.Member, Members: c.configured, Incarnation: m.incarnation, SnapshotBytes: c.cfg.SnapshotBytes,
-		TrustDisk: m.TrustDisk, Started: wallStart.Add(now), CrashRecord: m.CrashRecord,
+		TrustDisk: m.TrustDisk, Started: wallStart.Add(now),
 	}, m.disk.clone().log)
 	c.restore(m, &m.disk.snapshot)
 	m.tickAt = coflow.Never
@@ -188,7 +186,6 @@ func (m *Member) Do(use func(node *consensus.Node, now coflow.Time)) {
 	node := m.node
 	use(node, c.cfg.Clock.Now())
 	out := node.Output()
-	m.CrashRecord = cmp.Or(out.CrashRecord, m.CrashRecord)
 	for _, message := range out.Messages {
 		c.send(m, message)
 	}

@@ -38,4 +38,4 @@ C10 is therefore listed as an open bug, and not as a limit.
 
 **Later.** The part that no system could lift is now the limit C140, with `TestAfterAPowerCutFourOfFiveWaitForTheFifthAndLoseNothing`. C10 is only the quick restart.
 
-**Mended** since, by [the first idea with a witness that is fixed beforehand](../../decisions/a-crash-in-the-same-boot.md). The test has lost its mark.
+**Mended** since, by [the first idea with a witness that is fixed beforehand](../../decisions/a-crash-in-the-same-boot.md). That could [lose entries](a-crash-record-lost-entries.md), and was undone on 2027-01-09. C10 is open again.

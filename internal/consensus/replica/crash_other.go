@@ -1,5 +1,0 @@
-//go:build !linux
-
-package replica
-
-func isInMemory(string) bool { return false }
