@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 # The range of protocols that this release speaks. The agent refuses one that it does not share.
-PROTOCOLS = "12"
+PROTOCOLS = "12-13"
 # The agent answers every call within a few seconds, even when no coordinator does.
 ANSWER_TIMEOUT = 15.0
 # An agent that refuses connections for this long is not merely restarting.

@@ -25,8 +25,11 @@ type Protocol uint8
 // The protocols that this build speaks.
 const (
 	Oldest Protocol = 12
-	Newest Protocol = 12
+	Newest Protocol = 13
 )
+
+// Committed is the first protocol in which whatever can change a verdict is committed before it starts.
+const Committed Protocol = 13
 
 // OldestStored is the oldest protocol whose data directories this build opens. Older ones come over by a backup.
 const OldestStored Protocol = 11

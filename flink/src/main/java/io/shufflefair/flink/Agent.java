@@ -21,7 +21,7 @@ import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.ObjectMap
 /** The HTTP API of the agent on this host. docs/reference/agent-api.md describes it. */
 final class Agent {
   /** The range of protocols that this release speaks. The agent refuses one that it does not share. */
-  private static final String PROTOCOLS = "12";
+  private static final String PROTOCOLS = "12-13";
 
   /** An agent that is away for this long is not merely restarting. */
   static final Duration RESTART = Duration.ofSeconds(5);
