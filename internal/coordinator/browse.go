@@ -32,9 +32,13 @@ func (s insightService) Search(ctx context.Context, request *apiv1.SearchRequest
 	if len(request.Text) > registry.MaxName {
 		return nil, invalid("search: give at most %d bytes", registry.MaxName)
 	}
+	before, err := s.state.cursorOf(call.by, request.Before)
+	if err != nil {
+		return nil, err
+	}
 	setup := s.Setup()
 	answer := new(apiv1.SearchResponse)
-	query := registry.Query{Named: strings.ToLower(request.Text), Before: coflow.ID(request.Before), Limit: searchPage + 1}
+	query := registry.Query{Named: strings.ToLower(request.Text), Before: before, Limit: searchPage + 1}
 	if request.State != apiv1.State_STATE_UNSPECIFIED {
 		query.States = []coflow.State{coflow.State(request.State)}
 	}
@@ -54,10 +58,10 @@ func (s insightService) Search(ctx context.Context, request *apiv1.SearchRequest
 			found = append(found, more...)
 		}
 	}
-	slices.SortFunc(found, func(a, b registry.Coflow) int { return cmp.Compare(b.ID, a.ID) })
+	slices.SortFunc(found, func(a, b registry.Coflow) int { return cmp.Compare(b.Cursor(), a.Cursor()) })
 	if len(found) > searchPage {
 		found = found[:searchPage]
-		answer.Next = uint64(found[searchPage-1].ID)
+		answer.Next = uint64(found[searchPage-1].Cursor())
 	}
 	for _, cf := range found {
 		shown, _ := s.show(cf, nil)

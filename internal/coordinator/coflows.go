@@ -402,7 +402,11 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 		return nil, err
 	}
 	size := int(min(cmp.Or(request.Limit, defaultPage), maxPage))
-	query := registry.Query{By: call.by, Before: coflow.ID(request.Before), Limit: size + 1}
+	before, err := s.state.cursorOf(call.by, request.Before)
+	if err != nil {
+		return nil, err
+	}
+	query := registry.Query{By: call.by, Before: before, Limit: size + 1}
 	if request.Tenant != "" {
 		tenant, err := call.tenant(s.Setup(), request.Tenant)
 		if err != nil {
@@ -423,7 +427,7 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 	}
 	page := new(apiv1.ListResponse)
 	if len(found) > size {
-		page.Next = uint64(found[size-1].ID)
+		page.Next = uint64(found[size-1].Cursor())
 		found = found[:size]
 	}
 	for _, c := range found {

@@ -174,6 +174,11 @@ func (m *stateMachine) search(q registry.Query) *registry.Search {
 	return m.registry.Search(q)
 }
 
+func (m *stateMachine) cursorOf(by registry.Caller, number uint64) (c registry.Cursor, err error) {
+	m.read(func(r *registry.Registry) { c, err = r.CursorOf(by, number) })
+	return c, err
+}
+
 func (m *stateMachine) lookUp(look lookUp) (registry.Coflow, registry.Command, error) {
 	m.lockForReading()
 	defer m.mu.RUnlock()

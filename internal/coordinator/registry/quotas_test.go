@@ -280,7 +280,7 @@ func TestCoflowsAreListedAndDoubtedByAgeAndNotByID(t *testing.T) {
 	second := apply(t, r, 0, Redeem{Name: "second", ID: q.First, Arrival: now + 5})
 	apply(t, r, 0, Register{Name: "third", Arrival: 1}) // The clock has been set back.
 	var names []string
-	for page := r.List(Query{Limit: 1}); len(page) > 0; page = r.List(Query{Limit: 1, Before: page[0].ID}) {
+	for page := r.List(Query{Limit: 1}); len(page) > 0; page = r.List(Query{Limit: 1, Before: page[0].Cursor()}) {
 		names = append(names, page[0].Name)
 	}
 	if closed := r.ClosedUpTo(); !slices.Equal(names, []string{"third", "second", "first"}) || closed < first.Arrival || closed >= second.Arrival {

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -13,14 +14,34 @@ type Query struct {
 	By     Caller
 	States []coflow.State // An empty list matches every state.
 	Named  string         // a part of the name, in lower case
-	Before coflow.ID      // Only older coflows match. 0 starts from the newest.
+	Before Cursor         // Only older coflows match. 0 starts from the newest.
 	Limit  int
+}
+
+// A Cursor is a place in the order of coflows by age. It stays true after the coflow at that place is forgotten.
+type Cursor uint64
+
+// cursorMark is far above any registered coflow's ID, so that one field can take either.
+const cursorMark Cursor = 1 << 62
+
+// Cursor returns the place after which older coflows follow.
+func (c *Coflow) Cursor() Cursor { return cursorMark | Cursor(c.order()) }
+
+// CursorOf reads a caller's number as a Cursor, or as the ID of a coflow. A forgotten coflow's ID is an error, since IDs show no age.
+func (r *Registry) CursorOf(by Caller, number uint64) (Cursor, error) {
+	if number == 0 || Cursor(number) >= cursorMark && !coflow.ID(number).Inferred() {
+		return Cursor(number), nil
+	}
+	c, err := r.Get(by, coflow.ID(number))
+	if err != nil {
+		return 0, fmt.Errorf("before: %w; pass the last page's next", err)
+	}
+	return c.Cursor(), nil
 }
 
 // A Search is a query of the registry at one moment. It may be finished while further commands are applied.
 type Search struct {
 	query    Query
-	before   coflow.Arrival // the order of the query's Before, or 0 if that coflow is not kept
 	archives []archiveView
 	found    []Coflow       // at most two pages
 	cutoff   coflow.Arrival // Coflows up to this order are too old for the page.
@@ -32,9 +53,6 @@ func (r *Registry) List(q Query) []Coflow { return r.Search(q).Finish() }
 // Search goes through the unfinished coflows, and leaves the many ended ones to Finish.
 func (r *Registry) Search(q Query) *Search {
 	s := &Search{query: q}
-	if last := r.record(q.Before); last != nil {
-		s.before = last.order()
-	}
 	wantsEnded := len(q.States) == 0 || slices.ContainsFunc(q.States, coflow.State.Ended)
 	for t, a := range r.tenants {
 		if !q.By.Owns(t) {
@@ -65,13 +83,13 @@ func (s *Search) Finish() []Coflow {
 }
 
 func (s *Search) wants(state coflow.State, order coflow.Arrival) bool {
-	return order > s.cutoff && (s.before == 0 || order < s.before) && (len(s.query.States) == 0 || slices.Contains(s.query.States, state))
+	older := s.query.Before == 0 || cursorMark|Cursor(order) < s.query.Before
+	return order > s.cutoff && older && (len(s.query.States) == 0 || slices.Contains(s.query.States, state))
 }
 
 func (s *Search) offer(c *Coflow) {
 	q := &s.query
-	older := s.before != 0 || q.Before == 0 || c.ID < q.Before
-	if s.wants(c.State, c.order()) && older && (q.Named == "" || strings.Contains(strings.ToLower(c.Name), q.Named)) {
+	if s.wants(c.State, c.order()) && (q.Named == "" || strings.Contains(strings.ToLower(c.Name), q.Named)) {
 		s.found = append(s.found, *c)
 		if len(s.found) > 2*q.Limit {
 			s.trim()

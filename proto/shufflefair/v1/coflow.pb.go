@@ -1391,7 +1391,7 @@ type ListRequest struct {
 	States []State `protobuf:"varint,1,rep,packed,name=states,proto3,enum=shufflefair.v1.State" json:"states,omitempty"`
 	// For an administrator, only this tenant's.
 	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// Only the coflows that are older than the one with this id, to get the next page.
+	// Only older coflows: the last page's next, or the id of a coflow that is not yet forgotten.
 	Before uint64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	// 100 if unset, and 1000 at most.
 	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -1460,7 +1460,7 @@ func (x *ListRequest) GetLimit() uint32 {
 type ListResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Coflows []*Coflow              `protobuf:"bytes,1,rep,name=coflows,proto3" json:"coflows,omitempty"`
-	// The next page's before, or 0 if this is the last.
+	// The next page's before, or 0 if this is the last. It is no coflow's id.
 	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1363,7 +1363,7 @@ type SearchRequest struct {
 	Text   string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	State  State  `protobuf:"varint,3,opt,name=state,proto3,enum=shufflefair.v1.State" json:"state,omitempty"`
-	// Only ids below this one, to get the next page.
+	// As in ListRequest.
 	Before        uint64 `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1430,7 +1430,7 @@ func (x *SearchRequest) GetBefore() uint64 {
 type SearchResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Coflows []*Coflow              `protobuf:"bytes,1,rep,name=coflows,proto3" json:"coflows,omitempty"`
-	// The next page's before, or 0 if this is the last.
+	// The next page's before, or 0 if this is the last. It is no coflow's id.
 	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	// The first 20 whose name or address has the text.
 	Hosts []string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
