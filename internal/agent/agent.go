@@ -193,6 +193,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.running.Go(func() { a.control.Run(a.ctx) })
 	a.running.Go(func() { a.accept(a.links.handshakes.Listener(peers), a.links.accept) })
 	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveClient(c.(*net.UnixConn)) }) })
+	a.running.Go(a.followCoordinators)
 	a.running.Go(a.catchUp)
 	a.running.Go(a.links.maintain)
 	a.running.Go(a.links.probeSilent)
@@ -235,14 +236,20 @@ func (a *Agent) Name() string { return a.node.Self.Name }
 // Host returns the host's number.
 func (a *Agent) Host() coflow.Host { return a.node.Self.Number }
 
-func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
-	var members []string
-	for _, c := range a.node.Coordinators {
-		members = append(members, c.Agents)
+// followCoordinators takes up each change to the configuration's list of members, until the agent closes.
+func (a *Agent) followCoordinators() {
+	watch := a.node.WatchCoordinators()
+	for clock.Pause(a.ctx, time.Second) {
+		if cluster, changed := watch(); changed {
+			a.control.SetMembers(cluster.AgentsAddresses())
+		}
 	}
+}
+
+func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 	noteLeased := sync.OnceFunc(func() { close(a.leased) })
 	return control.NewClient(control.ClientConfig{
-		Host: a.Host(), Members: members, TLS: a.node.Trust.CoordinatorTLS(""), Address: a.node.Self.Address, Build: version.String(),
+		Host: a.Host(), Members: a.node.AgentsAddresses(), TLS: a.node.Trust.CoordinatorTLS(""), Address: a.node.Self.Address, Build: version.String(),
 		Directory: saved, OnDirectory: a.takeDirectory, Dial: a.options.Dial, Log: a.log,
 		OnLife: func(life coflow.Life, epoch uint64) {
 			a.lock()

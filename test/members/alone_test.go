@@ -20,6 +20,14 @@ import (
 // prepareToGrow does what 'member add' asks of a cluster of one. It restarts all that runs.
 func (s *site) prepareToGrow(newcomers ...string) {
 	s.describeNewcomers(s.config("c0"), newcomers...)
+	s.moveFoundersPorts()
+	nodes := slices.DeleteFunc([]string{"c0", "c1", "h0", "h1"}, func(node string) bool { return s.Node(node).PID() == 0 })
+	s.stop(nodes...)
+	s.start(nodes...)
+}
+
+// moveFoundersPorts gives c0 other ports for clients and agents, in the file that all nodes share.
+func (s *site) moveFoundersPorts() {
 	text := s.read(s.config("c0"))
 	old := map[int]string{apiPort: s.address("c0", apiPort), agentsPort: s.address("c0", agentsPort)}
 	s.portShift += 10
@@ -27,9 +35,6 @@ func (s *site) prepareToGrow(newcomers ...string) {
 		text = bytes.ReplaceAll(text, []byte(address), []byte(s.address("c0", port)))
 	}
 	s.must(os.WriteFile(s.config("c0"), text, 0o600))
-	nodes := slices.DeleteFunc([]string{"c0", "c1", "h0", "h1"}, func(node string) bool { return s.Node(node).PID() == 0 })
-	s.stop(nodes...)
-	s.start(nodes...)
 }
 
 // withoutNewcomers returns the configuration as it is now, with c0 as the only coordinator.

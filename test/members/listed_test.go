@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // The founder is replaced as the runbook says, and no agent is restarted once it has added a member.
@@ -49,6 +51,28 @@ func TestRunningNodesTakeUpANewListOfMembers(t *testing.T) {
 		return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
 	}) {
 		t.Error("the agent relays no registration to the new member")
+	}
+}
+
+// O2
+func TestRunningAgentsFindAClusterThatIsRestoredElsewhere(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1)
+	s.start("c0", "h0")
+	s.run("doctor", "--wait", "30s")
+	backup := filepath.Join(s.dir, "backup")
+	s.run("backup", backup)
+	s.kill("c0")
+	s.must(os.RemoveAll(s.disk("c0")))
+	s.moveFoundersPorts()
+	s.run("restore", backup, "--yes", "--config", s.config("c0"))
+	s.start("c0")
+	admin := s.connect("admin").Admin()
+	if !eventually(30*time.Second, func() bool {
+		status, _ := admin.GetStatus(s.within(5*time.Second), &apiv1.GetStatusRequest{})
+		return status.GetHostsLive() == 1
+	}) {
+		t.Errorf("the agent has not found the restored cluster:\n%s", s.log("h0"))
 	}
 }
 

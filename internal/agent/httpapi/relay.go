@@ -8,8 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -274,17 +272,12 @@ func (s *Server) useCoordinators(addresses []string) error {
 // followCoordinators takes up each change to the configuration's list of members, until the service closes.
 func (s *Server) followCoordinators(a *agent.Agent) {
 	defer func() { s.coordinators.Load().Close() }()
-	listed := s.node.APIAddresses()
-	var read os.FileInfo
+	watch := s.node.WatchCoordinators()
 	for clock.Pause(s.ctx, time.Second) {
-		s.hangUpIfIdle(clock.Now(), func() int { return len(a.Hosts()) }, listed)
-		file, err := os.Stat(s.node.File)
-		if err != nil || read != nil && os.SameFile(file, read) && file.ModTime().Equal(read.ModTime()) && file.Size() == read.Size() {
-			continue
-		}
-		read = file
-		if now := s.node.Current().APIAddresses(); !slices.Equal(now, listed) && s.useCoordinators(now) == nil {
-			listed = now
+		cluster, changed := watch()
+		now := cluster.APIAddresses()
+		s.hangUpIfIdle(clock.Now(), func() int { return len(a.Hosts()) }, now)
+		if changed && s.useCoordinators(now) == nil {
 			s.log.Info("the configuration lists other coordinators now", "addresses", now)
 		}
 	}

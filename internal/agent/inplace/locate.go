@@ -119,7 +119,7 @@ func (s *Service) locateHosts(ctx context.Context) {
 	for _, entry := range entries {
 		servers = append(servers, entry.Address)
 	}
-	for _, c := range s.node.Coordinators {
+	for _, c := range s.node.Current().Coordinators {
 		servers = append(servers, c.API, c.Raft, c.Agents)
 	}
 	found := s.lookUp(ctx, servers)

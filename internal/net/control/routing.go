@@ -24,6 +24,14 @@ func (c *Client) wantedMembers() []string {
 	return slices.Concat(c.config.Members, d.Members)
 }
 
+// SetMembers replaces the Members of the client's configuration.
+func (c *Client) SetMembers(addresses []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.config.Members = addresses
+	c.dialMembers()
+}
+
 // dialMembers starts and stops connections to match wantedMembers.
 func (c *Client) dialMembers() {
 	if c.ctx == nil || c.ctx.Err() != nil {

@@ -201,3 +201,11 @@ func (c *Cluster) APIAddresses() []string {
 	}
 	return addresses
 }
+
+// AgentsAddresses lists where agents reach the coordinators.
+func (c *Cluster) AgentsAddresses() (addresses []string) {
+	for _, member := range c.Coordinators {
+		addresses = append(addresses, member.Agents)
+	}
+	return addresses
+}
