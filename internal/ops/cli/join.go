@@ -46,7 +46,8 @@ address that is given, and the cluster follows when the agent starts. A host joi
 damaged or have expired, or if it has missed a replacement of the authority.
 
 With --config, it also brings this host's configuration up to date with that file: its tunnel_ports, max_tunnels, encrypt_payload,
-dscp, [in_place] and [[coordinators]]. A key that you have edited on this host keeps its value until that file changes it.`,
+dscp, [in_place] and [[coordinators]]. A key that you have edited on this host keeps its value until that file changes it,
+also if the host joins anew. Only [[coordinators]] then comes from the leader.`,
 		Example: "  shufflefair join --coordinators c1.example.com:7400 --ca ca.pem --token-file join.token --address 10.0.1.17",
 		Args:    cobra.NoArgs,
 	}
@@ -127,9 +128,11 @@ func (j *joiner) followClusterFile() error {
 		return badInputf("%s describes cluster %q, and this host belongs to %q: pass another --config or --dir", path, now.Name, own.Name)
 	}
 	was, err := config.Read(j.followedFile())
-	if err != nil { // The host has its list of coordinators from the leader, and the file's may be older.
+	if errors.Is(err, fs.ErrNotExist) { // The host has its list of coordinators from the leader, and the file's may be older.
 		was = config.Default(now.Name)
 		was.Coordinators = now.Coordinators
+	} else if err != nil {
+		return badInputf("%w; if you delete that file, each key that %s sets replaces this host's", err, path)
 	}
 	if changed := own.Follow(was, now); len(changed) > 0 {
 		if err := saveConfig(j.file(), own); err != nil {
@@ -217,7 +220,7 @@ func (j *joiner) missedNewAuthority(ctx context.Context, node *config.Node[confi
 	return false
 }
 
-// join enrols the host. The files of a former host are replaced, but only once the cluster has admitted the new one.
+// join enrols the host. A former host's credentials and state are replaced, but only once the cluster has admitted the new one.
 func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, err error) {
 	// An unwritable directory must be found before the cluster has given out the name.
 	if err := errors.Join(os.MkdirAll(j.dir, 0o755), unix.Access(j.dir, unix.W_OK)); err != nil {
@@ -229,6 +232,8 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 			running.Close()
 			return "", fmt.Errorf("an agent runs from %s, and would write the former host's state back: stop it, and join again", j.dir)
 		}
+	} else if !errors.Is(noFormer, fs.ErrNotExist) {
+		return "", badInputf("%w; mend that file, or delete it to start from the cluster's configuration", noFormer)
 	}
 	outcome = "has joined"
 	capacity := j.wanted.Capacity
@@ -253,10 +258,10 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 		}
 	}
 	// The certificate goes first and comes last, so that a crash leaves a host that joins again, and never a mixture.
-	if err := errors.Join(os.RemoveAll(filepath.Join(j.dir, trust.NodeFile)), os.RemoveAll(j.followedFile())); err != nil {
+	if err := os.RemoveAll(filepath.Join(j.dir, trust.NodeFile)); err != nil {
 		return "", err
 	}
-	if err := durable.WriteFile(j.file(), []byte(answer.Configuration), 0o644); err != nil {
+	if err := j.takeConfiguration(answer.Configuration); err != nil {
 		return "", err
 	}
 	if err := applicant.Credentials(issuanceOf(answer.Grant)).Save(j.dir); err != nil {
@@ -264,6 +269,22 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 	}
 	// The cluster will not certify this name twice, so the files must outlast a power loss.
 	return outcome, durable.SyncFileSystem(j.dir)
+}
+
+// takeConfiguration saves what the leader has given to a host that joins. A host that returns to its cluster keeps its own keys.
+func (j *joiner) takeConfiguration(text string) error {
+	given, err := config.Parse([]byte(text))
+	if err != nil {
+		return fmt.Errorf("the leader's configuration: %w", err)
+	}
+	former, err := config.Read(j.file())
+	if err != nil || former.Name != given.Name {
+		return errors.Join(os.RemoveAll(j.followedFile()), saveConfig(j.file(), given))
+	}
+	if kept := given.KeepOwn(former); len(kept) > 0 {
+		fmt.Fprintf(j.cmd.ErrOrStderr(), "Kept this host's own %s.\n", strings.Join(kept, ", "))
+	}
+	return saveConfig(j.file(), given)
 }
 
 func issuanceOf(g *apiv1.Grant) trust.Issuance {

@@ -18,6 +18,21 @@ func (c *Cluster) Follow(was, now *Cluster) (changed []string) {
 	return changed
 }
 
+// KeepOwn carries over, into the configuration of a host that joins anew, what the host's former one has set. Only the host's
+// identity, the settings and the coordinators stay as the leader has given them. It returns the agents' keys that differ from the leader's.
+func (c *Cluster) KeepOwn(former *Cluster) (kept []string) {
+	given, own := *c, *former
+	own.Coordinators = given.Coordinators
+	c.Paths.Data, c.Paths.Socket = own.Paths.Data, own.Paths.Socket
+	self := &c.Hosts[0]
+	for _, was := range own.Hosts {
+		if was.Name == self.Name || len(own.Hosts) == 1 {
+			self.Listen, self.Metrics, self.TunnelAPI = was.Listen, was.Metrics, was.TunnelAPI
+		}
+	}
+	return c.Follow(&given, &own)
+}
+
 // An agentKey is a key that all agents take from the cluster's file.
 type agentKey struct {
 	name  string

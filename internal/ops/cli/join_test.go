@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// O3
+func TestAHostThatJoinsAnewKeepsItsEdits(t *testing.T) {
+	t.Parallel()
+	d := newRunbookTest(t)
+	invitation, err := enrolment(d.Admin).Invite(d.ctx, &apiv1.InviteRequest{ValidFor: durationpb.New(time.Hour)})
+	d.must(err)
+	token := filepath.Join(t.TempDir(), "token")
+	d.must(os.WriteFile(token, []byte(invitation.Token), 0o600))
+	for name, way := range map[string][]string{
+		"following": {"--address", "127.0.0.1:1", "--config", d.Layout.File()},
+		"alone":     {"--address", "127.0.0.1:2", "--coordinators", d.Config.Coordinators[0].API},
+	} {
+		dir := t.TempDir()
+		file := filepath.Join(dir, config.FileName)
+		join := append([]string{"join", "--dir", dir, "--name", name, "--capacity", "1Gbps", "--ca", d.Layout.CA(), "--token-file", token}, way...)
+		d.exits(exitOK, "has joined", join...)
+		edited, err := config.Read(file)
+		d.must(err)
+		edited.EncryptPayload, edited.MaxTunnels, edited.TunnelPorts = true, 7, nil
+		edited.Paths.Socket, edited.Hosts[0].TunnelAPI = "other.sock", "127.0.0.1:404"
+		d.must(edited.Write(file))
+		want, err := config.Read(file)
+		d.must(err)
+
+		d.exits(exitOK, "", d.asAdmin("host", "remove", name)...)
+		d.exits(exitOK, "joins anew", join...)
+		got, err := config.Read(file)
+		d.must(err)
+		want.Hosts[0].Number++
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("host %s has %+v, want %+v", name, got, want)
+		}
+
+		d.exits(exitOK, "", d.asAdmin("host", "remove", name)...)
+		d.must(os.Remove(filepath.Join(dir, trust.NodeFile)))
+		d.must(os.WriteFile(file, []byte("encrypt_payload = ture\n"), 0o600))
+		d.exits(exitUsage, "mend that file", join...)
+	}
+}
