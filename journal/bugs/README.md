@@ -264,6 +264,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D122, C134: The doctor passed a cluster of one that looked like three](clients/the-doctor-counted-non-members.md)
 - 2027-01-06 [T255: Python's connect tried again after a reset](clients/python-connected-again-after-a-reset.md)
 - 2027-01-08 [A sealed coflow had no name yet](clients/a-sealed-coflow-had-no-name.md)
+- 2027-01-09 [A list repeated coflows, and left out active ones (M8, O6)](clients/a-list-lost-its-place.md)
 
 ## Streams and files
 
@@ -363,6 +364,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C115, D161: A member could not catch up with a large registry](log/a-large-copy-outlasted-its-own-time-out.md)
 - 2027-01-06 [C133: The runbook's remedy for a moved member lacked a step](log/a-remedy-for-a-moved-member-lacked-a-step.md)
 - 2027-01-09 [A crash record could lose log entries (C141)](log/a-crash-record-lost-entries.md)
+- 2027-01-09 [Running agents never found a cluster that was restored elsewhere (O2)](log/agents-missed-a-cluster-restored-elsewhere.md)
 
 ## Identity and security
 
@@ -440,6 +442,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D102: A configured copy of a member's disk answered for that member](security/a-configured-copy-answered-for-its-member.md)
 - 2027-01-06 [D123: A rotation voided what agents kept in memory](security/a-rotation-voided-what-agents-kept-in-memory.md)
 - 2027-01-06 [D125: A member that had moved kept a certificate for its old address](security/a-moved-member-kept-its-old-certificate.md)
+- 2027-01-09 [A host that joined anew lost its edits, with encrypt_payload (O3)](security/joining-anew-dropped-a-hosts-edits.md)
+- 2027-01-09 [`init --from` kept another cluster's tokens](security/init-kept-another-clusters-tokens.md)
+- 2027-01-09 [`certs admin-token` left a token that nobody held](security/an-admin-token-that-nobody-held.md)
 
 ## Scheduling
 

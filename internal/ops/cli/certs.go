@@ -146,7 +146,7 @@ func newAuthority(_ context.Context, n *localNode, args []string) error {
 	if err != nil {
 		return err
 	}
-	return writeSecret(args[0], authority.Secret())
+	return writeSecret(args[0], func() ([]byte, error) { return authority.Secret(), nil })
 }
 
 func recoverAdminToken(ctx context.Context, n *localNode, args []string) error {
@@ -161,18 +161,21 @@ func recoverAdminToken(ctx context.Context, n *localNode, args []string) error {
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
-	answer, err := c.Admin().CreateToken(ctx, &apiv1.CreateTokenRequest{Admin: true})
-	if err != nil {
-		return err
-	}
-	return writeSecret(args[0], []byte(answer.Token+"\n"))
+	return writeSecret(args[0], func() ([]byte, error) {
+		answer, err := c.Admin().CreateToken(ctx, &apiv1.CreateTokenRequest{Admin: true})
+		return []byte(answer.GetToken() + "\n"), err
+	})
 }
 
-// writeSecret never replaces a file, which might be the only copy of another secret.
-func writeSecret(path string, secret []byte) error {
+// writeSecret never replaces a file, which might be the only copy of another secret. It draws the secret only once it has the file.
+func writeSecret(path string, draw func() ([]byte, error)) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return badInput(err)
+	}
+	secret, err := draw()
+	if err != nil {
+		return errors.Join(err, file.Close(), os.Remove(path))
 	}
 	_, err = file.Write(secret)
 	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))

@@ -38,7 +38,9 @@ func newInitCommand() *cobra.Command {
 		Long: `Init writes all that a new cluster needs into DIR, with a directory for each machine that holds only its own secrets.
 
 A coordinator takes three ports: clients use the one given (7400), other coordinators the next, and agents the one after.
-An agent takes one (7403). More hosts can join later, with 'shufflefair join'.`,
+An agent takes one (7403). More hosts can join later, with 'shufflefair join'.
+
+All tokens are new. No token whose hash is in the file of --from works in the new cluster.`,
 		Example: `  shufflefair init cluster --cluster prod --capacity 25Gbps \
     --coordinator c1=10.0.0.1,c2=10.0.0.2,c3=10.0.0.3 --host h1=10.0.1.1,h2=10.0.1.2 --tenant etl=2,adhoc=1`,
 		Args: cobra.ExactArgs(1),

@@ -196,3 +196,24 @@ func BenchmarkInitTenThousandHosts(b *testing.B) {
 		}
 	}
 }
+
+func TestANewClusterAcceptsNoTokenOfTheOneThatItCopies(t *testing.T) {
+	c, err := Parse([]byte(example))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		dir := t.TempDir()
+		secrets, err := Init(dir, c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if c, err = Read(Layout(dir).File()); err != nil {
+			t.Fatal(err)
+		}
+		want := []trust.TokenHash{trust.HashToken(secrets.AdminToken), trust.HashToken(secrets.TenantTokens["etl"])}
+		if got := append(c.AdminTokens, c.Tenants[0].Tokens...); !reflect.DeepEqual(got, want) {
+			t.Errorf("the cluster has the tokens %v, want %v", got, want)
+		}
+	}
+}

@@ -51,7 +51,7 @@ type Secrets struct {
 	TenantTokens map[string]string // by name
 }
 
-// Init generates an authority, certificates and tokens for c, adds the tokens' hashes to c, and writes it all to a Layout in dir.
+// Init generates an authority, certificates and tokens for c, replaces the hashes of tokens in c, and writes it all to a Layout in dir.
 // It never overwrites a cluster.
 func Init(dir string, c *Cluster) (*Secrets, error) {
 	l := Layout(dir)
@@ -72,7 +72,7 @@ func Init(dir string, c *Cluster) (*Secrets, error) {
 	writes.SetLimit(runtime.GOMAXPROCS(0))
 	drawToken := func(file string, hashes *[]trust.TokenHash) string {
 		token := trust.NewToken()
-		*hashes = append(*hashes, trust.HashToken(token))
+		*hashes = []trust.TokenHash{trust.HashToken(token)}
 		writes.Go(func() error { return os.WriteFile(file, []byte(token+"\n"), 0o600) })
 		return token
 	}
