@@ -5,8 +5,8 @@
 // [Client.Receive]. The driver then calls [Client.SealAndWait]. A program that has its own sockets and servers wraps its
 // work in [Client.Coflow] instead.
 //
-// The agent on the job's host admits a coflow that has no name. Every other call goes straight to the leader, and is repeated
-// through a failover until its context ends.
+// What a call confirms is committed, unless it has asked for a provisional ticket. Calls go straight to the leader, and are
+// repeated through a failover until their contexts end.
 // A Client is safe for concurrent use, and one is enough for a process.
 package client
 
@@ -32,9 +32,9 @@ type Config struct {
 	CA           []byte   // the cluster's certificate authority, as PEM
 	Agent        string   // the local agent's socket; streams and provisional tickets need it
 
-	// WaitForCommits has Register give a provisional ticket only to a Registration that asks for one. Its other answers then
-	// acknowledge the registration, with no call of Coflow.Durable. It is off because each costs a commit, and waits through
-	// failovers. Turn it on in a program that passes drawn names to other processes. See journal/decisions/homes.md.
+	// WaitForCommits has a block with no name wait for its registration's commit before its job starts, unless it is Unshared.
+	// It is off because that costs a commit, and no block succeeds before the commit anyway. Turn it on if no byte may move
+	// for a coflow that the coordinators do not know yet. See journal/decisions/only-the-log-confirms.md.
 	WaitForCommits bool
 
 	// CurrentToken, if set, replaces Token and is asked at each call, so that the client outlives a token. See TokenFile.
@@ -101,12 +101,9 @@ func (c *Client) OnHost(agentSocket string) *Client { return c.derive(c.token, a
 // As returns a client that calls with another token. It shares c's connections like one from OnHost.
 func (c *Client) As(token string) *Client { return c.derive(fixed(token), c.agent) }
 
-// Close ends the client's calls and streams. It first gives the agent a moment to take over any provisional registrations.
+// Close ends the client's calls and streams.
 func (c *Client) Close() error {
 	if c.session != nil {
-		brief, cancel := context.WithTimeout(c.home.ctx, admissionPatience)
-		defer cancel()
-		_ = c.awaitCommits(brief)
 		c.home.hangUp()
 		c.session.Close()
 	}

@@ -100,13 +100,13 @@ type Registration struct {
 	Continues string
 	// Tenant is for an administrator, who registers on a tenant's behalf.
 	Tenant string
-	// Provisional says that the name is new and this caller's alone, which Register assumes of a drawn one. This host's agent may
+	// Provisional says that the name is new and this caller's alone, or is to be drawn. This host's agent may
 	// then admit the coflow by itself, at once and even with no coordinator. Such an answer has Coflow.Provisional set: its
 	// ticket and ID can be used, but only Coflow.Durable or a later answer acknowledges the registration.
 	//
-	// It saves a round trip and a commit, and hides failovers. It is off because only the leader knows who else uses a
-	// chosen name: if that is taken, the ticket is void. Turn it on for every name that is neither shared
-	// nor registered again by a restarted job. See journal/decisions/homes.md.
+	// It saves a round trip and a commit, and lets flows start during an outage. It is off because the answer acknowledges
+	// nothing: the ticket is void if its name is taken, and a reboot of this host can lose the registration. Turn it on in a
+	// job that reports no success before its seal has returned. See journal/decisions/only-the-log-confirms.md.
 	Provisional bool
 }
 
@@ -134,9 +134,8 @@ func (r Registration) request() *apiv1.RegisterRequest {
 // If ctx ends while the coflow is queued, it is returned with the error, and keeps its place until it is cancelled.
 // If the name belongs to a coflow that has ended, it returns that one, with no ticket, and an *EndedError.
 //
-// With no name, the ticket may be provisional, which acknowledges nothing: see Coflow.Provisional and Coflow.Durable.
+// The registration is committed, unless r has asked for a Provisional ticket and the answer says that it has got one.
 func (c *Client) Register(ctx context.Context, r Registration) (Coflow, error) {
-	r.Provisional = r.Provisional || r.Name == "" && !c.router.config.WaitForCommits
 	request := r.request()
 	for {
 		cf, err := c.admit(ctx, request)
@@ -241,12 +240,6 @@ func (s Seal) request(id ID, wait *durationpb.Duration) *apiv1.SealRequest {
 		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
 	}
 	return request
-}
-
-// Cancel ends a coflow and its flows. If it has ended already, the result tells how.
-func (c *Client) Cancel(ctx context.Context, id ID, reason string) (Coflow, error) {
-	request := &apiv1.CancelRequest{Id: uint64(id), Reason: reason}
-	return c.callAbout(ctx, id, apiv1.CoflowServiceCancelProcedure, request, new(apiv1.CancelResponse))
 }
 
 // Get looks a coflow up. It reflects every change that was acknowledged before the call.

@@ -86,7 +86,7 @@ func ExampleCoflow_Durable() {
 	mapper, reducer, _ := connect()
 	defer mapper.Close()
 	defer reducer.Close()
-	cf, err := mapper.Register(ctx, client.Registration{})
+	cf, err := mapper.Register(ctx, client.Registration{Provisional: true})
 	check(err)
 	go sendText(mapper, cf.Ticket, client.Flow{}, "at once")
 

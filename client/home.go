@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
@@ -62,12 +61,7 @@ func (c *Client) callHome(ctx context.Context, procedure string, request, respon
 // admit asks the home for a provisional ticket where the request allows that, and otherwise the leader.
 func (c *Client) admit(ctx context.Context, request *apiv1.RegisterRequest) (Coflow, error) {
 	if isNew := c.router.generations.noteName(c.token(), request); isNew && request.Provisional && len(c.router.members) > 0 {
-		asked := time.Now()
-		brief, cancel := context.WithTimeout(ctx, admissionPatience)
-		defer cancel()
-		if answer := new(apiv1.RegisterResponse); c.callHome(brief, apiv1.CoflowServiceRegisterProcedure, request, answer) {
-			cf := coflowOf(answer.Coflow)
-			cf.commit = c.redeem(request, cf, asked)
+		if cf, admitted := c.admitAtHome(ctx, request); admitted {
 			return cf, nil
 		}
 	}
@@ -75,6 +69,43 @@ func (c *Client) admit(ctx context.Context, request *apiv1.RegisterRequest) (Cof
 		return Coflow{}, err
 	}
 	return c.register(ctx, request)
+}
+
+// admitAtHome gives a ticket only once the home has stored its registration, so the program may exit at once.
+// Without that word the home may still register the ticket, so the client does too, and the name leads to one coflow.
+func (c *Client) admitAtHome(ctx context.Context, request *apiv1.RegisterRequest) (_ Coflow, admitted bool) {
+	asked, answer := time.Now(), new(apiv1.RegisterResponse)
+	if !c.callHomeBriefly(ctx, apiv1.CoflowServiceRegisterProcedure, request, answer) {
+		return Coflow{}, false
+	}
+	cf := coflowOf(answer.Coflow)
+	arrived := &apiv1.HandOverRequest{Registration: &apiv1.RegisterRequest{ProvisionalTicket: cf.Ticket}}
+	brief, cancel := context.WithTimeout(ctx, homePatience)
+	defer cancel()
+	admitted = c.callHome(brief, apiv1.CoflowServiceHandOverProcedure, arrived, new(apiv1.HandOverResponse))
+	cf.commit = c.redeem(request, cf, asked)
+	return cf, admitted
+}
+
+func (c *Client) callHomeBriefly(ctx context.Context, procedure string, request, response proto.Message) bool {
+	brief, cancel := context.WithTimeout(ctx, admissionPatience)
+	defer cancel()
+	return c.callHome(brief, procedure, request, response)
+}
+
+// Cancel ends a coflow and its flows. If it has ended already, the result tells how. If no leader answers before ctx ends,
+// nothing is confirmed, but this host's agent goes on trying.
+func (c *Client) Cancel(ctx context.Context, id ID, reason string) (Coflow, error) {
+	request := &apiv1.CancelRequest{Id: uint64(id), Reason: reason}
+	leaveWithHome := sync.OnceFunc(func() {
+		c.callHomeBriefly(context.WithoutCancel(ctx), apiv1.CoflowServiceCancelProcedure, request, new(apiv1.CancelResponse))
+	})
+	defer time.AfterFunc(homePatience, leaveWithHome).Stop() // The program may be killed while it waits.
+	cf, err := c.callAbout(ctx, id, apiv1.CoflowServiceCancelProcedure, request, new(apiv1.CancelResponse))
+	if err != nil && expired(ctx) {
+		leaveWithHome()
+	}
+	return cf, err
 }
 
 // A pendingCommit turns a provisional answer into a durable registration, in the background.
@@ -198,38 +229,12 @@ func (c *Client) callAbout(ctx context.Context, id ID, procedure string, request
 	return c.callForCoflow(ctx, procedure, request, response)
 }
 
-// SealAndWaitDelivered is like SealAndWait, but returns as soon as every flow and connection that s covers has been taken whole
-// by its receiver. If the coflow had a provisional ticket, this host's agent can tell that from the other agents, before any commit
-// and with no coordinator. Otherwise it comes when the coflow is complete, as it does for Tunnels without Hosts, and after any
-// loss or doubt.
-//
-// A nil error acknowledges neither the registration nor the seal. The agent sees to both, and the coflow completes as usual
-// unless that agent's host is lost first. A job that needs to know calls SealAndWait afterwards.
+// SealAndWaitDelivered is like SealAndWait, but succeeds only if the coflow is Complete. AcceptBroken does not make an
+// Unverified one delivered.
 func (c *Client) SealAndWaitDelivered(ctx context.Context, id ID, s Seal) error {
-	atLeader, delivered := context.WithCancelCause(ctx)
-	defer delivered(nil)
-	homeIsDone := make(chan struct{})
-	go func() {
-		defer close(homeIsDone)
-		if c.callHome(atLeader, apiv1.CoflowServiceSealProcedure, s.request(id, durationpb.New(homePatience)), new(apiv1.SealResponse)) {
-			delivered(errDelivered)
-		}
-	}()
-	select {
-	case <-homeIsDone:
-	case <-time.After(homePatience):
-	}
-	err := atLeader.Err()
-	if err == nil {
-		var ended Coflow
-		if ended, err = c.SealAndWait(atLeader, id, s); ended.State == Unverified { // AcceptBroken does not make it delivered.
-			err = &EndedError{ended}
-		}
-	}
-	if context.Cause(atLeader) == errDelivered {
-		return nil
+	ended, err := c.SealAndWait(ctx, id, s)
+	if ended.State == Unverified {
+		return &EndedError{ended}
 	}
 	return err
 }
-
-var errDelivered = errors.New("the home has every receipt")

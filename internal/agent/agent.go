@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/directory"
@@ -71,7 +70,6 @@ type Agent struct {
 	acks         *acksWriter
 	revocation   revocation
 	entrances    *entrances.List
-	onReceipt    atomic.Pointer[func(coflow.Host, *wire.Message)]
 
 	// The loop's lock guards all that follows.
 	met       []*source // have heard of their readers since the last step

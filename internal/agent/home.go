@@ -35,50 +35,6 @@ func (a *Agent) HasLease() bool {
 	return a.core.Leased()
 }
 
-// OnReceipt has hear called, without the agent's lock, for each message that a receiver or an entrance sends to this home.
-func (a *Agent) OnReceipt(hear func(coflow.Host, *wire.Message)) { a.onReceipt.Store(&hear) }
-
-func (a *Agent) hearHomeMessage(from coflow.Host, m *wire.Message) {
-	if m.Kind == wire.Close {
-		a.letObserverCatchUp()
-		a.lock()
-		defer a.stepAndUnlock()
-		a.core.Connections.HearClose(a.now, from, m)
-	} else if hear := a.onReceipt.Load(); hear != nil {
-		(*hear)(from, m)
-	}
-}
-
-// TellEntrances sends a home's message to some hosts, which may include this one.
-func (a *Agent) TellEntrances(m wire.Message, hosts ...coflow.Host) {
-	if len(hosts) == 0 {
-		return
-	}
-	a.lock()
-	defer a.stepAndUnlock()
-	for _, h := range hosts {
-		if a.ctx.Err() == nil {
-			a.links.send(h, &m)
-		}
-	}
-}
-
-// HostsNamed returns the hosts' numbers in order, and whether the directory has them all.
-func (a *Agent) HostsNamed(names []string) (hosts []coflow.Host, known bool) {
-	a.mu.Lock()
-	d := a.directory
-	a.mu.Unlock()
-	for _, name := range names {
-		e, known := d.Named(name)
-		if !known {
-			return nil, false
-		}
-		hosts = append(hosts, e.Host)
-	}
-	slices.Sort(hosts)
-	return slices.Compact(hosts), true
-}
-
 // Admits reports whether the directory allows a new coflow with such a ticket, which states these hosts.
 // A ticket's ID can tell of no entrance but this host.
 func (a *Agent) Admits(t coflow.Ticket, hosts, entrances []string) bool {

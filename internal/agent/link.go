@@ -67,11 +67,6 @@ func (p *peerLinks) send(peer coflow.Host, m *wire.Message) {
 		p.later(func() { p.core.Withdraw(p.now, kind, key, errOutOfRange) })
 		return
 	}
-	if m.Kind.ConcernsHome() && peer == p.node.Self.Number {
-		own := *m
-		p.running.Go(func() { p.owner.hearHomeMessage(peer, &own) })
-		return
-	}
 	side := coflow.Ingress
 	if m.Kind.FromSender() {
 		side = coflow.Egress
@@ -213,8 +208,7 @@ func (p *peerLinks) read(l *link) error {
 		if err != nil {
 			return err
 		}
-		if f.Kind.ConcernsHome() {
-			p.owner.hearHomeMessage(l.peer, &f.Message)
+		if f.Kind.IsIgnored() {
 			return nil
 		}
 		p.lock()

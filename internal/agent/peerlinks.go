@@ -45,7 +45,6 @@ type linkOwner interface {
 
 	// These are called without it.
 	arenaOf(peer coflow.Host, key coflow.FlowKey) *bufchain.Arena
-	hearHomeMessage(from coflow.Host, m *wire.Message)
 	tellUnreachable(peer wire.HostEntry, why error)
 	takePeersDirectory(peer coflow.Host, encoded []byte)
 }

@@ -1,10 +1,8 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -135,9 +133,10 @@ func (c *Coordinator) isMember(id trust.Identity) bool {
 	return id.Role == trust.Agent && listed && host.Name == id.Name
 }
 
-var errNotItsHome = connect.NewError(connect.CodePermissionDenied, errors.New("only a ticket's home may hand it over, unless its token has been revoked"))
+var errNotItsHome = connect.NewError(connect.CodePermissionDenied, errors.New("only a ticket's home may hand it over"))
 
 // HandOver acts for the ticket's tenant. That gives an agent nothing new, since it has seen that tenant's token.
+// A revocation ends the token's quotas, so the registry then takes only what concerns a coflow that it has already.
 func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequest) (*apiv1.HandOverResponse, error) {
 	c, registration := callOf(ctx), request.Registration
 	agent := s.node.Trust.CheckPass(c.pass)
@@ -149,8 +148,7 @@ func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequ
 		return new(apiv1.HandOverResponse), err
 	}
 	ticket, err := s.node.Trust.CheckTicket(registration.GetProvisionalTicket(), time.Time{})
-	isItsToken := func(e registry.Expiry) bool { return bytes.Equal(e.Token[:], request.TokenHash) }
-	if err != nil || ticket.Origin.Quota == 0 || ticket.Origin.Home != agent.Host || slices.ContainsFunc(s.Setup().Revoked, isItsToken) {
+	if err != nil || ticket.Origin.Quota == 0 || ticket.Origin.Home != agent.Host {
 		return nil, errNotItsHome
 	}
 	c.by, registration.Tenant = registry.Caller{Tenant: ticket.Tenant}, ""

@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current
+Status: superseded by [Only the log confirms](only-the-log-confirms.md) for seals, `delivered` and the default; quotas are current
 
 A small shuffle waited for a round trip to the leader before its first byte, and for a report and a commit after its last. With no leader, none could start: a simulated outage of 10 s took the small p99 slowdown to about 2,700.
 [The leader's provisional tickets](starting-before-the-commit.md) saved only the first commit, and only for Go. Spark fell back on a standing ticket, whose bytes rank last.

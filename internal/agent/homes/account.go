@@ -1,7 +1,6 @@
 package homes
 
 import (
-	"crypto/subtle"
 	"strings"
 	"time"
 
@@ -40,10 +39,6 @@ func (by Credential) owner() owner { return owner{trust.HashToken(by.Token), by.
 func (a *account) useTemplate(t coflow.Ticket, tenantName string) {
 	a.template, a.name = t, tenantName
 	a.template.Token = a.owner.Token.Fingerprint()
-}
-
-func (a *account) isOpenedBy(token string) bool {
-	return subtle.ConstantTimeCompare([]byte(a.Token), []byte(token)) == 1
 }
 
 // Expect leases a quota for a job that is about to register, unless the home has one.
@@ -110,7 +105,7 @@ func (s *Service) ask(a *account) error {
 	s.mu.Unlock()
 	call := NewQuotaCall(s.trust, question)
 	call.Request.Tenant = a.Tenant
-	if err := s.call(a, apiv1.CoflowServiceLeaseQuotaProcedure, call.Request, call.Answer); err != nil {
+	if err := s.call(s.ctx, a.Token, apiv1.CoflowServiceLeaseQuotaProcedure, call.Request, call.Answer); err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.ctx.Err() == nil {

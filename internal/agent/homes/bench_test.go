@@ -27,19 +27,30 @@ func reportTimes(b *testing.B, took []time.Duration) {
 func BenchmarkEnding(b *testing.B) {
 	ctx := b.Context()
 	job := cluster.ForTest(b, cluster.Options{Hosts: 2}).Client(cluster.DefaultTenant, 0)
-	for _, until := range []string{"delivered", "complete"} {
-		b.Run(until, func(b *testing.B) {
+	var took []time.Duration
+	for b.Loop() {
+		cf := must(must(job.Register(ctx, client.Registration{Provisional: true})).Durable(ctx))
+		time.Sleep(5 * time.Millisecond) // as between real jobs, threads have gone to sleep
+		began := time.Now()
+		must(job.SealAndWait(ctx, cf.ID, sealOfTwo))
+		took = append(took, time.Since(began))
+	}
+	reportTimes(b, took)
+}
+
+// BenchmarkRegister times the wait for a ticket.
+func BenchmarkRegister(b *testing.B) {
+	ctx := b.Context()
+	job := cluster.ForTest(b, cluster.Options{Hosts: 2}).Client(cluster.DefaultTenant, 0)
+	for _, provisional := range []bool{false, true} {
+		b.Run(fmt.Sprint("provisional=", provisional), func(b *testing.B) {
 			var took []time.Duration
 			for b.Loop() {
-				cf := must(must(job.Register(ctx, client.Registration{Provisional: true})).Durable(ctx))
-				time.Sleep(5 * time.Millisecond) // as between real jobs, threads have gone to sleep
+				time.Sleep(5 * time.Millisecond)
 				began := time.Now()
-				if until == "delivered" {
-					must(0, job.SealAndWaitDelivered(ctx, cf.ID, sealOfTwo))
-				} else {
-					must(job.SealAndWait(ctx, cf.ID, sealOfTwo))
-				}
+				cf := must(job.Register(ctx, client.Registration{Provisional: provisional}))
 				took = append(took, time.Since(began))
+				must(job.SealAndWait(ctx, cf.ID, client.FirstFlows(0)))
 			}
 			reportTimes(b, took)
 		})

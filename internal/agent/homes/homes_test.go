@@ -1,12 +1,14 @@
 package homes_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"testing"
@@ -102,14 +104,14 @@ func (b *testbed) expectComplete(cf client.Coflow) {
 }
 
 // There are more shuffles than slots, and their job is gone before the coordinators are back.
-func TestShufflesAreDeliveredWithNoCoordinatorAndCompleteLater(t *testing.T) {
+func TestShufflesRunWithNoCoordinatorAndCompleteLater(t *testing.T) {
 	b := newTestbed(t)
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	var all []client.Coflow
 	for i := range 100 {
 		cf := b.provisional(fmt.Sprint("stage-", i))
 		b.move(cf, 0)()
-		b.check(b.job.SealAndWaitDelivered(b.ctx, cf.ID, client.FirstFlows(1)))
+		b.sealInVain(cf.ID)
 		all = append(all, cf)
 	}
 	brief, cancel := context.WithTimeout(b.ctx, 100*time.Millisecond)
@@ -133,15 +135,15 @@ func TestDeliveredWaitsForTheLastReceiver(t *testing.T) {
 	go func() { delivered <- b.job.SealAndWaitDelivered(b.ctx, cf.ID, client.FirstFlows(2)) }()
 	for !must(b.job.Get(b.ctx, cf.ID)).Sealed {
 	}
-	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	if len(delivered) > 0 {
 		t.Fatalf("before its last flow was confirmed, the answer was %v", <-delivered)
 	}
 	confirmLast()
+	b.check(revive())
 	b.check(<-delivered)
 }
 
-// expectUndelivered seals with no coordinator, so that only the home can answer.
 func (b *testbed) expectUndelivered(id client.ID, seal client.Seal) {
 	b.t.Helper()
 	brief, cancel := context.WithTimeout(b.ctx, 500*time.Millisecond)
@@ -151,28 +153,32 @@ func (b *testbed) expectUndelivered(id client.ID, seal client.Seal) {
 	}
 }
 
+// M2. The retry may have either of the coflow's two tickets.
 func TestDeliveredWaitsForARetryOfADeliveredFlow(t *testing.T) {
 	b := newTestbed(t)
-	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	cf := b.provisional("")
-	b.move(cf, 0)()
-	retry := client.Flow{Attempt: 1}
-	must(io.WriteString(must(b.from.Send(b.ctx, cf.Ticket, retry, "h2")), payload))
-	must(must(b.to.Receive(b.ctx, cf.Ticket, retry)).Read(make([]byte, 1)))
-	b.move(cf, 1)() // Its receipt follows the news of the retry.
-	b.expectUndelivered(cf.ID, client.FirstFlows(2))
+	for _, leaders := range []bool{false, true} {
+		cf := b.provisional("")
+		b.move(cf, 0)()
+		ticket := cf.Ticket
+		if leaders {
+			ticket = must(b.job.Get(b.ctx, cf.ID)).Ticket
+		}
+		retry := client.Flow{Attempt: 1}
+		must(io.WriteString(must(b.job.Send(b.ctx, ticket, retry, "h0")), payload))
+		must(must(b.job.Receive(b.ctx, ticket, retry)).Read(make([]byte, 1)))
+		b.move(cf, 1)()
+		b.expectUndelivered(cf.ID, client.FirstFlows(2))
+	}
 }
 
 func TestDeliveredWaitsForARetryOfWhichTheHomeHasNotHeard(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C113", Symptom: "is delivered after", Parallel: true}) {
-		return
-	}
+	testenv.Long(t)
 	b := newTestbed(t)
 	cf := b.provisional("")
 	b.move(cf, 0)()
 	later := b.provisional("")
 	b.move(later, 0)()
-	b.check(b.job.SealAndWaitDelivered(b.ctx, later.ID, client.FirstFlows(1))) // Its receipt follows the first.
+	b.check(b.job.SealAndWaitDelivered(b.ctx, later.ID, client.FirstFlows(1)))
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	must(b.CutLinks())
 	must(b.to.Receive(b.ctx, cf.Ticket, client.Flow{Attempt: 1}))
@@ -189,24 +195,28 @@ func TestAHomeLeavesToTheLeaderWhatOnlyThatCanRecordOrRefuse(t *testing.T) {
 		t.Error("the home has admitted an entrance on another host")
 	}
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	first := b.post("/v1/register", map[string]any{"caller": 1})
+	first := b.post("/v1/register", map[string]any{"caller": 1, "provisional": true})
 	if second := b.post("/v1/register", map[string]any{"name": first.Name, "provisional": true, "caller": 3}); second.Ticket != "" {
 		t.Error("a second caller has a ticket, and the first one's word would cover its connections")
 	}
-	if b.post("/v1/seal", map[string]any{"id": first.ID, "hosts": []string{"nowhere"}, "provisional": true}).Provisional {
+	if b.post("/v1/seal", map[string]any{"id": first.ID, "hosts": []string{"nowhere"}, "provisional": true}).Error == "" {
 		t.Error("the home has taken a seal that names an unknown host")
 	}
 }
 
+// M4, U3.
 func TestRegisterAcknowledgesUnlessItsCallerAllowsLess(t *testing.T) {
 	b := newTestbed(t)
 	cf := must(b.job.Register(b.ctx, client.Registration{}))
 	if named := must(b.to.Find(b.ctx, "", cf.Name)); cf.Provisional || named.ID != cf.ID {
 		t.Errorf("the answer was %+v, and another host finds %+v", cf, named)
 	}
+	if got := b.post("/v1/register", nil); got.Provisional || must(b.to.Find(b.ctx, "", got.Name)).ID != got.ID {
+		t.Errorf("over HTTP the answer was %+v", got)
+	}
 }
 
-func TestOnlyAChosenNameWaitsForTheLeader(t *testing.T) {
+func TestOnlyACallerThatAsksStartsWithoutTheLeader(t *testing.T) {
 	b := newTestbed(t)
 	job := must(client.New(client.Config{
 		Coordinators: b.Config.APIAddresses(), Token: b.Secrets.TenantTokens[cluster.DefaultTenant], CA: b.Secrets.Authority.PEM(), Agent: b.Socket(0),
@@ -217,7 +227,7 @@ func TestOnlyAChosenNameWaitsForTheLeader(t *testing.T) {
 		t.Errorf("the name of coflow %d gave %+v", shared.ID, again)
 	}
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	cf := must(job.Register(b.ctx, client.Registration{}))
+	cf := must(job.Register(b.ctx, client.Registration{Provisional: true}))
 	if !cf.Provisional {
 		t.Errorf("with no coordinator, %+v was acknowledged", cf)
 	}
@@ -285,31 +295,52 @@ type answer struct {
 	Provisional                bool
 }
 
-func (b *testbed) post(path string, body map[string]any) (a answer) {
-	request := must(http.NewRequestWithContext(b.ctx, http.MethodPost, "http://"+must(b.TunnelAPI(0))+path, bytes.NewReader(must(json.Marshal(body)))))
+var atOnce = map[string]any{"provisional": true}
+
+func (b *testbed) post(path string, body map[string]any) answer { return b.exchange(path, body, false) }
+
+// exchange makes a call. An impatient caller stops sending, so the agent waits for no leader.
+func (b *testbed) exchange(path string, body map[string]any, impatient bool) (a answer) {
+	request := must(http.NewRequest(http.MethodPost, "http://"+must(b.TunnelAPI(0))+path, bytes.NewReader(must(json.Marshal(body)))))
 	request.Header.Set("Authorization", "Bearer "+b.Secrets.TenantTokens[cluster.DefaultTenant])
-	response := must(http.DefaultClient.Do(request))
+	conn := must(net.Dial("tcp", request.Host)).(*net.TCPConn)
+	defer conn.Close()
+	deadline, _ := b.ctx.Deadline()
+	b.check(errors.Join(conn.SetDeadline(deadline), request.Write(conn)))
+	if impatient {
+		b.check(conn.CloseWrite())
+	}
+	response := must(http.ReadResponse(bufio.NewReader(conn), request))
 	defer response.Body.Close()
 	b.check(json.NewDecoder(response.Body).Decode(&a))
 	return a
 }
 
+// inVain makes a call during an outage, which must not confirm it.
+func (b *testbed) inVain(path string, body map[string]any) {
+	b.t.Helper()
+	if got := b.exchange(path, body, true); got.Error != "no_coordinator" {
+		b.t.Fatalf("with no coordinator, %s gave %+v", path, got)
+	}
+}
+
+func (b *testbed) sealInVain(id client.ID) {
+	b.t.Helper()
+	b.inVain("/v1/seal", map[string]any{"id": id, "hosts": []string{}, "received": true, "provisional": true})
+}
+
 func TestTheHTTPAPISaysWhatItHasAcknowledged(t *testing.T) {
 	b := newTestbed(t)
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	first := b.post("/v1/register", nil)
+	first := b.post("/v1/register", atOnce)
 	if again := b.post("/v1/register", map[string]any{"name": first.Name, "provisional": true}); !first.Provisional || again != first {
 		t.Fatalf("in an outage the answer was %+v, and then %+v", first, again)
 	}
 	if refusal := b.post("/v1/register", map[string]any{"name": first.Name}); refusal.Error != "no_coordinator" {
 		t.Errorf("in an outage it was acknowledged: %+v", refusal)
 	}
-	if held := b.post("/v1/seal", map[string]any{"id": first.ID, "hosts": []string{}, "provisional": true}); !held.Provisional {
-		t.Errorf("the seal's answer was %+v", held)
-	}
-	if early := b.post("/v1/wait", map[string]any{"id": first.ID, "until": "delivered"}); early.State != "delivered" {
-		t.Errorf("the wait's answer was %+v", early)
-	}
+	b.sealInVain(first.ID)
+	b.inVain("/v1/wait", map[string]any{"id": first.ID, "until": "delivered"})
 	if refusal := b.post("/v1/wait", map[string]any{"id": first.ID, "until": "noon"}); refusal.Error != "bad_request" {
 		t.Errorf("a wait until noon gave %+v", refusal)
 	}

@@ -17,7 +17,7 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// A home outlasts a restart of its agent. The next one hands the registrations and seals that no leader has answered over
+// A home outlasts a restart of its agent. The next one hands the registrations that no leader has answered over
 // under its own pass, and admits from the stored quotas until it hears a leader. Then it gives their slots back.
 // See journal/decisions/homes.md and journal/decisions/a-restart-frees-its-slots.md.
 
@@ -56,7 +56,7 @@ func (o owner) quotaName() string {
 	return fmt.Sprintf("%s%x", quotaPrefix, sha256.Sum256(append(o.Token[:], o.Tenant...)))
 }
 
-// An owedCoflow is one whose registration or seal has yet to be committed.
+// An owedCoflow is one whose registration has yet to be committed. An agent of protocol 12 may have stored a seal with it.
 type owedCoflow struct {
 	Owner     owner
 	Request   []byte // a HandOverRequest
@@ -72,7 +72,9 @@ func (s *Service) storeQuota(a *account) {
 		s.store.remove(a.owner.quotaName())
 	default:
 		q.Key, q.Quota.Key = q.Quota.Key.(trust.QuotaKey), nil
-		s.store.put(a.owner.quotaName(), q)
+		if !s.store.put(a.owner.quotaName(), q) { // From the older record, the next agent would give IDs out again.
+			s.store.remove(a.owner.quotaName())
+		}
 	}
 	a.stored = q.revision()
 }
@@ -144,15 +146,11 @@ func (s *Service) await(events ...<-chan struct{}) bool {
 	return s.ctx.Err() == nil
 }
 
-// storeOwed follows every change of what a coflow's job is owed.
-func (s *Service) storeOwed(c *Coflow) {
-	name := fmt.Sprint(owedPrefix, c.ID)
-	if c.settled.raised && c.owed.Seal == nil {
-		s.store.remove(name)
-		return
-	}
+func owedName(id coflow.ID) string { return fmt.Sprint(owedPrefix, id) }
+
+func (s *Service) storeOwed(c *Coflow) (stored bool) {
 	request, _ := proto.Marshal(c.owed) // Its parts have been decoded, or checked.
-	s.store.put(name, owedCoflow{c.account.owner, request, c.core.HoldsSlot()})
+	return s.store.put(owedName(c.ID), owedCoflow{c.owner, request, c.core.HoldsSlot()})
 }
 
 // inherit takes over what the last agent has stored.
@@ -173,7 +171,7 @@ func (s *Service) inherit() {
 		r := request.GetRegistration()
 		ticket, _ := trust.ReadTicket(r.GetProvisionalTicket())
 		key := s.hash(owed.Owner, r.GetName())
-		c := &Coflow{ID: ticket.Coflow, Name: r.GetName(), Ticket: r.GetProvisionalTicket(), Caller: r.GetCaller()}
+		c := &Coflow{ID: ticket.Coflow, Name: r.GetName(), Ticket: r.GetProvisionalTicket(), Caller: r.GetCaller(), owner: owed.Owner, stored: true}
 		if q := byFirst[ticket.Origin.Quota]; q != nil {
 			q.coflows = append(q.coflows, c)
 			if owed.HoldsSlot {
@@ -181,7 +179,7 @@ func (s *Service) inherit() {
 			}
 		}
 		s.noteName(key)
-		s.unsaved[key] = c
+		s.unsaved[key], s.unsettled[c.ID] = c, c
 		handOvers = append(handOvers, func() error {
 			s.handOver(c.ID, request)
 			s.mu.Lock()
@@ -189,8 +187,7 @@ func (s *Service) inherit() {
 			if s.ctx.Err() == nil {
 				s.store.remove(name)
 			}
-			delete(s.unsaved, key)
-			c.settled.raise()
+			s.forget(c)
 			return nil
 		})
 	}

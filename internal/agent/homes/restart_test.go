@@ -35,11 +35,26 @@ func (b *testbed) homeListens() bool {
 func (b *testbed) deliver(job *client.Client, name string) client.Coflow {
 	cf := must(job.Register(b.ctx, client.Registration{Name: name, Provisional: true}))
 	b.move(cf, 0)()
-	b.check(job.SealAndWaitDelivered(b.ctx, cf.ID, client.FirstFlows(1)))
 	return cf
 }
 
-// Each job is gone before its agent is, so only the home has its seals.
+// finishElsewhere seals a coflow from another host, once its home has brought the leader its name.
+func (b *testbed) finishElsewhere(cf client.Coflow) {
+	b.awaitName(cf.Name)
+	must(b.to.Seal(b.ctx, cf.ID, client.FirstFlows(1)))
+	b.expectComplete(cf)
+}
+
+func (b *testbed) awaitName(name string) client.Coflow {
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		if cf, err := b.to.Find(b.ctx, "", name); !errors.Is(err, client.ErrNotFound) {
+			b.check(err)
+			return cf
+		}
+	}
+}
+
+// Each job is gone before its agent is, so only the home has its registrations.
 func TestAHomeOutlastsRestartsOfItsAgentInAnOutage(t *testing.T) {
 	for _, kind := range []fault.Kind{fault.KillAgent, fault.WipeAgent, fault.RewindAgent} {
 		t.Run(string(kind), func(t *testing.T) {
@@ -51,6 +66,7 @@ func TestAHomeOutlastsRestartsOfItsAgentInAnOutage(t *testing.T) {
 				job := b.Client(cluster.DefaultTenant, 0)
 				for i := range 12 { // more than the quota has slots
 					cf := b.deliver(job, fmt.Sprint("stage-", round, "-", i))
+					b.sealInVain(cf.ID)
 					all[cf.ID] = cf
 				}
 				b.check(job.Close())
@@ -58,7 +74,7 @@ func TestAHomeOutlastsRestartsOfItsAgentInAnOutage(t *testing.T) {
 			}
 			b.check(revive())
 			for _, cf := range all {
-				b.expectComplete(cf)
+				b.finishElsewhere(cf)
 			}
 			if len(all) != 36 {
 				t.Errorf("36 coflows had %d IDs", len(all))
@@ -73,7 +89,7 @@ func TestARestartGivesAHomeNoMoreSlots(t *testing.T) {
 	tickets := 0
 	for range 2 {
 		for range 3 {
-			if b.post("/v1/register", nil).Provisional {
+			if b.post("/v1/register", atOnce).Provisional {
 				tickets++
 			}
 		}
@@ -110,7 +126,7 @@ func TestARestartedHomeFreesItsSlotsAndKeepsTheLimit(t *testing.T) {
 	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1, MaxActive: limit})
 	b.check(b.job.Close())
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	all := []client.ID{b.post("/v1/register", nil).ID, b.post("/v1/register", nil).ID}
+	all := []client.ID{b.post("/v1/register", atOnce).ID, b.post("/v1/register", atOnce).ID}
 	restart := must(b.Inject(b.ctx, fault.KillAgent, 0))
 	b.check(revive())
 	for len(all) <= limit {
@@ -129,7 +145,7 @@ func TestARestartedHomeFreesItsSlotsAndKeepsTheLimit(t *testing.T) {
 	}
 }
 
-func TestASealOutlastsItsTokenInAnOutage(t *testing.T) {
+func TestARegistrationOutlastsItsTokenInAnOutage(t *testing.T) {
 	b := newTestbed(t)
 	const life = 5 * time.Second
 	token := must(b.Admin.Admin().CreateToken(b.ctx, &apiv1.CreateTokenRequest{Tenant: cluster.DefaultTenant, ValidFor: durationpb.New(life)})).Token
@@ -141,7 +157,7 @@ func TestASealOutlastsItsTokenInAnOutage(t *testing.T) {
 	b.check(job.Close())
 	<-expired
 	b.check(revive())
-	b.expectComplete(cf)
+	b.finishElsewhere(cf)
 }
 
 func TestOnlyATicketsHomeMayHandItOver(t *testing.T) {
@@ -150,37 +166,40 @@ func TestOnlyATicketsHomeMayHandItOver(t *testing.T) {
 	passOf := func(host string) string {
 		return must(config.LoadAgent(config.Overrides{File: b.Layout.Host(host) + "/" + config.FileName})).Trust.Pass()
 	}
-	handOver := func(as, ticket string, token trust.TokenHash) error {
+	handOver := func(as, ticket string) error {
 		return b.to.As(as).Call(b.ctx, apiv1.CoflowServiceHandOverProcedure, &apiv1.HandOverRequest{
-			Registration: &apiv1.RegisterRequest{Name: cf.Name, ProvisionalTicket: ticket}, Seal: new(apiv1.SealRequest), TokenHash: token[:],
+			Registration: &apiv1.RegisterRequest{Name: cf.Name, ProvisionalTicket: ticket}, Seal: new(apiv1.SealRequest),
 		}, new(apiv1.HandOverResponse))
 	}
 	revoked := must(b.Admin.Admin().CreateToken(b.ctx, &apiv1.CreateTokenRequest{Tenant: cluster.DefaultTenant}))
+	b.awaitQuota(b.job.As(revoked.Token))
+	unredeemed := b.takeTicket(revoked.Token)
 	must(b.Admin.Admin().RevokeToken(b.ctx, &apiv1.RevokeTokenRequest{Id: revoked.Id}))
-	var good trust.TokenHash
+	if err := handOver(passOf("h0"), unredeemed); !errors.Is(err, client.ErrConflict) { // U29: the agent has not said whose it is.
+		t.Errorf("a revoked token's ticket: %v", err)
+	}
 	for who, err := range map[string]error{
-		"a stranger":        handOver("", cf.Ticket, good),
-		"a tenant":          handOver(b.Secrets.TenantTokens[cluster.DefaultTenant], cf.Ticket, good),
-		"another agent":     handOver(passOf("h1"), cf.Ticket, good),
-		"a leader's ticket": handOver(passOf("h0"), must(b.job.Register(b.ctx, client.Registration{})).Ticket, good),
-		"no ticket":         handOver(passOf("h0"), "", good),
-		"a revoked token":   handOver(passOf("h0"), cf.Ticket, trust.HashToken(revoked.Token)),
+		"a stranger":        handOver("", cf.Ticket),
+		"a tenant":          handOver(b.Secrets.TenantTokens[cluster.DefaultTenant], cf.Ticket),
+		"another agent":     handOver(passOf("h1"), cf.Ticket),
+		"a leader's ticket": handOver(passOf("h0"), must(b.job.Register(b.ctx, client.Registration{})).Ticket),
+		"no ticket":         handOver(passOf("h0"), ""),
 	} {
 		if !errors.Is(err, client.ErrDenied) {
 			t.Errorf("%s: %v", who, err)
 		}
 	}
-	b.check(handOver(passOf("h0"), cf.Ticket, good))
+	b.check(handOver(passOf("h0"), cf.Ticket))
 	must(b.to.Wait(b.ctx, cf.ID))
 }
 
 func TestAHomeThatMissedAnAgentsStartDoubtsItOnlyForOlderTickets(t *testing.T) {
 	b := newTestbed(t)
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	older := b.post("/v1/register", nil)
+	older := b.post("/v1/register", atOnce)
 	b.check(must(b.Inject(b.ctx, fault.KillAgent, 1))())
 	time.Sleep(500 * time.Millisecond) // well over the doubt about the ticket's age
-	newer := b.post("/v1/register", nil)
+	newer := b.post("/v1/register", atOnce)
 	wake := must(b.Inject(b.ctx, fault.PauseAgent, 0))
 	b.check(revive())
 	b.awaitQuota(b.from) // It comes behind that agent's start.
@@ -197,13 +216,11 @@ func TestAHomesSealDoesNotOvertakeTheAgeOfAnAdoptedTicket(t *testing.T) {
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	b.check(must(b.Inject(b.ctx, fault.KillAgent, 1))())
 	time.Sleep(500 * time.Millisecond) // well over the doubt about the ticket's age
-	seal := client.FirstFlows(1)
-	seal.Tunnels, seal.Hosts = true, []string{"h1"}
 	var all []client.ID
 	for range 3 {
-		cf := b.post("/v1/register", nil)
+		cf := b.post("/v1/register", atOnce)
 		b.move(client.Coflow{Ticket: cf.Ticket}, 0)()
-		b.check(b.job.SealAndWaitDelivered(b.ctx, cf.ID, seal))
+		b.inVain("/v1/seal", map[string]any{"id": cf.ID, "hosts": []string{"h1"}})
 		all = append(all, cf.ID)
 	}
 	wake := must(b.Inject(b.ctx, fault.PauseAgent, 0))
@@ -233,7 +250,7 @@ func TestARestartedHomeRemembersTheStartsThatItHadHeardOf(t *testing.T) {
 	}
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	b.restartHome(fault.KillAgent)
-	if got := must(agent.Trust.CheckTicket(b.post("/v1/register", nil).Ticket, time.Time{})).Turnover; got < heard {
+	if got := must(agent.Trust.CheckTicket(b.post("/v1/register", atOnce).Ticket, time.Time{})).Turnover; got < heard {
 		t.Errorf("the home had heard of %d starts, and its next ticket knows of %d", heard, got)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,12 +16,13 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// The Go client makes four calls here, in package rpc's framing and with the coordinators' messages:
+// The Go client makes five calls here, in package rpc's framing and with the coordinators' messages:
 //
 //	LeaseQuota                         is answered at once, and only says that registrations will follow
 //	Register                           is answered at once, with a provisional ticket
+//	HandOver                           says that the ticket has arrived, and is answered once its registration is stored
 //	Register, with provisional_ticket  is answered once the registration is durable
-//	Seal                               is answered once the coflow is delivered
+//	Cancel                             is answered at once, and confirms nothing
 //
 // Every failure is a bare status 503. The client then asks the leader, which explains whatever is wrong.
 
@@ -57,13 +57,19 @@ func (s *Service) serve(call *wire.Call, answer rpc.Answer) (abandon func(), tak
 			token = strings.TrimPrefix(h.Value, "Bearer ")
 		}
 	}
-	registration, seal := new(apiv1.RegisterRequest), new(apiv1.SealRequest)
+	registration, arrived, cancel := new(apiv1.RegisterRequest), new(apiv1.HandOverRequest), new(apiv1.CancelRequest)
 	switch {
 	case call.Path == apiv1.CoflowServiceLeaseQuotaProcedure:
 		s.Expect(Credential{Token: token})
 		reply(true, new(apiv1.LeaseQuotaResponse))
-	case call.Path == apiv1.CoflowServiceSealProcedure && proto.Unmarshal(call.Body, seal) == nil:
-		s.serveSeal(token, seal, reply)
+	case call.Path == apiv1.CoflowServiceHandOverProcedure && proto.Unmarshal(call.Body, arrived) == nil:
+		s.mu.Lock()
+		c := s.holderOf(token, arrived.Registration.GetProvisionalTicket())
+		s.mu.Unlock()
+		reply(c != nil && s.Redeem(c), new(apiv1.HandOverResponse))
+	case call.Path == apiv1.CoflowServiceCancelProcedure && proto.Unmarshal(call.Body, cancel) == nil:
+		s.PursueCancel(strings.Clone(token), cancel)
+		reply(true, new(apiv1.CancelResponse))
 	case call.Path != apiv1.CoflowServiceRegisterProcedure || proto.Unmarshal(call.Body, registration) != nil:
 		reply(false, nil)
 	case registration.ProvisionalTicket != "":
@@ -87,9 +93,8 @@ func (s *Service) serveAdmission(token string, r *apiv1.RegisterRequest, reply f
 }
 
 func (s *Service) serveRedemption(token, ticket string, reply func(bool, proto.Message)) {
-	claims, _ := trust.ReadTicket(ticket) // A bad one names no coflow.
 	s.mu.Lock()
-	c := s.find(token, claims.Coflow)
+	c := s.holderOf(token, ticket)
 	if c != nil {
 		c.settled.after(func() { reply(c.durable != nil, &apiv1.RegisterResponse{Coflow: c.durable}) })
 	}
@@ -101,35 +106,7 @@ func (s *Service) serveRedemption(token, ticket string, reply func(bool, proto.M
 	}
 }
 
-func (s *Service) serveSeal(token string, r *apiv1.SealRequest, reply func(bool, proto.Message)) {
-	c := s.Seal(token, r)
-	if c == nil {
-		reply(false, nil)
-		return
-	}
-	s.Redeem(c) // The seal may have overtaken the call that asks for this.
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.closeEntrances(c, repeatCloseAfter)
-	c.delivered.after(func() { reply(c.core.Delivered() || c.complete, new(apiv1.SealResponse)) })
-}
-
-// repeatCloseAfter is the first pause between two questions to a coflow's entrances. Each later one is twice as long.
-const repeatCloseAfter = 250 * time.Millisecond
-
-// closeEntrances is called with the lock held. A question or its answer is lost if a link breaks, so it asks again for as
-// long as no leader has the seal.
-func (s *Service) closeEntrances(c *Coflow, pause time.Duration) {
-	unanswered := c.core.Await()
-	if len(unanswered) == 0 {
-		return
-	}
-	s.agent.TellEntrances(c.core.Close(), unanswered...)
-	time.AfterFunc(pause, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if c.owed.Seal != nil && s.ctx.Err() == nil {
-			s.closeEntrances(c, 2*pause)
-		}
-	})
+func (s *Service) holderOf(token, ticket string) *Coflow {
+	claims, _ := trust.ReadTicket(ticket) // A bad one names no coflow.
+	return s.find(token, claims.Coflow)
 }

@@ -1,6 +1,7 @@
 package homes
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -12,8 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// A store keeps small records for the host's next agent, each in a file in memory. It has no token. A record that cannot be
-// written is removed, so none is ever out of date. Missing ones cost what a reboot would.
+// A store keeps small records for the host's next agent, each in a file in memory. It has no token.
 type store struct {
 	dir  string // empty if the host has no such place
 	log  *slog.Logger
@@ -26,15 +26,23 @@ type stored[T any] struct {
 	Record T
 }
 
-func (s *store) put(name string, record any) {
+// draftName is that of a record until it is whole. The service's lock lets one be written at a time.
+const draftName = "draft"
+
+// put replaces a record. After a failure, or a kill at any moment, the older one is still whole.
+func (s *store) put(name string, record any) (done bool) {
 	if s.dir == "" {
-		return
+		return false
 	}
+	draft := filepath.Join(s.dir, draftName)
 	text, err := json.Marshal(stored[any]{clock.Name(), record})
-	if err = errors.Join(err, os.WriteFile(filepath.Join(s.dir, name), text, 0o600)); err != nil {
-		s.remove(name)
+	if err = errors.Join(err, os.WriteFile(draft, text, 0o600)); err == nil {
+		err = os.Rename(draft, filepath.Join(s.dir, name))
+	}
+	if err != nil {
 		s.complain(err)
 	}
+	return err == nil
 }
 
 func (s *store) remove(name string) {
@@ -48,7 +56,7 @@ func (s *store) remove(name string) {
 
 func (s *store) complain(err error) {
 	s.warn.Do(func() {
-		s.log.Warn("cannot keep quotas and seals in memory, so a restart of this agent would lose those that no leader has", "error", err)
+		s.log.Warn("cannot keep registrations in memory for this host's next agent, so they will wait for the leader", "error", err)
 	})
 }
 
@@ -62,7 +70,10 @@ func load[T any](s *store, prefix string) map[string]T {
 	for _, name := range names {
 		var found stored[T]
 		text, err := os.ReadFile(filepath.Join(s.dir, name))
-		if err != nil || json.Unmarshal(text, &found) != nil || found.Clock != clock.Name() {
+		if err = cmp.Or(err, json.Unmarshal(text, &found)); err != nil {
+			s.log.Warn("dropped a record of the last agent that cannot be read", "record", name, "error", err)
+		}
+		if err != nil || found.Clock != clock.Name() {
 			s.remove(name)
 		} else {
 			records[name] = found.Record

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -80,7 +81,7 @@ type registration struct {
 	Continues string `json:"continues"`
 	IdleMs    uint32 `json:"idle_ms"`
 	Caller    uint64 `json:"caller"`
-	// Provisional is off for a given name: client.Registration says why, and when to turn it on.
+	// Provisional is off by default: client.Registration says why, and when to turn it on.
 	Provisional bool `json:"provisional"`
 }
 
@@ -97,15 +98,13 @@ func credentialOf(ctx context.Context) homes.Credential {
 
 // register states this host, since the caller may share its name with programs on others.
 func (s *Server) register(ctx context.Context, caller *client.Client, r registration) (any, error) {
-	if r.Name == "" {
-		r.Name, r.Provisional = rand.Text(), true
-	}
+	r.Name = cmp.Or(r.Name, rand.Text())
 	by, idle, here := credentialOf(ctx), time.Duration(r.IdleMs)*time.Millisecond, []string{s.node.Self.Name}
 	young := cmp.Or(s.home.Unsaved(by, r.Name, 0), s.home.Admit(by, &apiv1.RegisterRequest{
 		Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: durationpb.New(idle), Entrances: here, Caller: r.Caller, Provisional: r.Provisional,
 	}))
-	if young != nil && r.Provisional && young.Caller == r.Caller { // The log must know of a second caller before that has the ticket.
-		s.home.Redeem(young)
+	// The log must know of a second caller before that has the ticket.
+	if young != nil && r.Provisional && young.Caller == r.Caller && s.home.Redeem(young) {
 		return admission{young.ID, young.Ticket, r.Name, true}, nil
 	}
 	if err := s.home.AwaitSaved(ctx, by, r.Name, 0); err != nil {
@@ -132,8 +131,7 @@ type sealing struct {
 	AcceptBroken bool   `json:"accept_broken"`
 	Received     bool   `json:"received"`
 	Caller       uint64 `json:"caller"`
-	// Provisional lets the coflow's home answer at once, and take the seal to the leader by itself. It is off because such a
-	// seal is lost with the agent's host. Turn it on in a job that must end during an outage. See journal/decisions/homes.md.
+	// Provisional would let the agent answer before the commit, which it never does.
 	Provisional bool `json:"provisional"`
 }
 
@@ -143,19 +141,22 @@ func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (an
 		r.Hosts = append(r.Hosts, s.node.Self.Name)
 	}
 	by := credentialOf(ctx)
-	if r.Provisional || s.home.Unsaved(by, "", r.ID) != nil { // In an outage, this frees the coflow's slot.
-		held := s.home.Seal(by.Token, &apiv1.SealRequest{
-			Id: uint64(r.ID), Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller,
-		})
-		if held != nil && r.Provisional {
-			return object{"provisional": true}, nil
-		}
+	if r.Received {
+		s.home.FreeSlot(by.Token, r.ID)
 	}
-	if err := s.home.AwaitSaved(ctx, by, "", r.ID); err != nil {
-		return nil, err
+	request := &apiv1.SealRequest{Id: uint64(r.ID), Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller}
+	err := s.home.AwaitSaved(ctx, by, "", r.ID)
+	if err == nil {
+		err = caller.Call(ctx, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
 	}
-	_, err := caller.Seal(ctx, r.ID, client.Seal{Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller})
+	if isUnanswered(err) {
+		s.home.PursueSeal(by.Token, request)
+	}
 	return object{}, err
+}
+
+func isUnanswered(err error) bool {
+	return err != nil && tunnel.WithCode(relayed(err)).Code == tunnel.NoCoordinator
 }
 
 type waiting struct {
@@ -163,34 +164,11 @@ type waiting struct {
 	Until string    `json:"until"`
 }
 
-// awaitCoflow is awaitEnd, but for a caller that will take the home's word that the coflow is delivered, if that comes first.
+// awaitCoflow answers when the coflow has ended, or else with its present state in time for relayTimeout.
 func (s *Server) awaitCoflow(ctx context.Context, caller *client.Client, r waiting) (any, error) {
-	switch r.Until {
-	case "", "complete":
-		return s.awaitEnd(ctx, caller, r)
-	case "delivered":
-	default:
+	if !slices.Contains([]string{"", "complete", "delivered"}, r.Until) { // Only a complete coflow is known to be delivered.
 		return nil, &tunnel.Error{Code: tunnel.BadRequest, Message: `until must be "complete" or "delivered"`}
 	}
-	ctx, stop := context.WithCancel(ctx)
-	delivered := make(chan bool, 1)
-	go func() {
-		found := s.home.AwaitDelivered(ctx, credentialOf(ctx).Token, r.ID)
-		if found {
-			stop()
-		}
-		delivered <- found
-	}()
-	outcome, err := s.awaitEnd(ctx, caller, r)
-	stop()
-	if <-delivered && (err != nil || outcome["state"] == client.Active) {
-		return object{"state": "delivered"}, nil
-	}
-	return outcome, err
-}
-
-// awaitEnd answers when the coflow has ended, or else with its present state in time for relayTimeout.
-func (s *Server) awaitEnd(ctx context.Context, caller *client.Client, r waiting) (object, error) {
 	brief, stop := context.WithTimeout(ctx, relayTimeout*2/3)
 	defer stop()
 	if err := s.home.AwaitSaved(ctx, credentialOf(ctx), "", r.ID); err != nil {
@@ -212,8 +190,18 @@ type cancellation struct {
 	Reason string    `json:"reason"`
 }
 
-func (s *Server) cancelCoflow(ctx context.Context, caller *client.Client, r cancellation) (any, error) {
-	if err := s.home.AwaitSaved(ctx, credentialOf(ctx), r.Name, r.ID); err != nil {
+// cancelCoflow has a cancel pursued only by ID. By the end of an outage, a name may be another run's.
+func (s *Server) cancelCoflow(ctx context.Context, caller *client.Client, r cancellation) (_ any, err error) {
+	by := credentialOf(ctx)
+	if young := s.home.Unsaved(by, r.Name, 0); young != nil && r.ID == 0 {
+		r.ID = young.ID
+	}
+	defer func() {
+		if isUnanswered(err) && r.ID != 0 {
+			s.home.PursueCancel(by.Token, &apiv1.CancelRequest{Id: uint64(r.ID), Reason: r.Reason})
+		}
+	}()
+	if err := s.home.AwaitSaved(ctx, by, r.Name, r.ID); err != nil {
 		return nil, err
 	}
 	if r.ID == 0 && r.Name != "" {

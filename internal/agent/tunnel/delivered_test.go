@@ -15,11 +15,16 @@ import (
 
 var sealOfH0 = client.Seal{Tunnels: true, Hosts: []string{"h0"}}
 
-// leaveToHome moves the job to a host, and kills the coordinators, so that only that host's agent can answer it.
-func (b *testbed) leaveToHome(host int) (revive func() error) {
+// moveHome moves the job to a host, whose agent admits its next coflow.
+func (b *testbed) moveHome(host int) {
 	b.job = b.Client(cluster.DefaultTenant, host)
 	for b.admit(host); !b.coflow.Provisional; b.admit(host) { // until its home has a quota
 	}
+}
+
+// leaveToHome also kills the coordinators.
+func (b *testbed) leaveToHome(host int) (revive func() error) {
+	b.moveHome(host)
 	return must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 }
 
@@ -36,11 +41,11 @@ func (b *testbed) expectUndelivered(seal client.Seal) {
 	}
 }
 
-func TestATunnelIsDeliveredWithNoCoordinatorOnceItHasBeenRead(t *testing.T) {
+func TestATunnelIsDeliveredOnceItHasBeenRead(t *testing.T) {
 	t.Parallel()
 	for home := range 2 {
 		b := newTestbed(t)
-		revive := b.leaveToHome(home)
+		b.moveHome(home)
 		port := b.open(b.request())
 		near, far := b.connect(port, b.listen(allowedPort))
 		must(near.Write(make([]byte, 100)))
@@ -58,7 +63,6 @@ func TestATunnelIsDeliveredWithNoCoordinatorOnceItHasBeenRead(t *testing.T) {
 		must(io.ReadAll(far))
 		must(io.ReadAll(near))
 		b.check(<-delivered)
-		b.check(revive())
 		if ended := must(b.job.Wait(b.ctx, b.coflow.ID)); ended.Service != 102 {
 			t.Errorf("it ended as %+v", ended)
 		}
@@ -68,7 +72,7 @@ func TestATunnelIsDeliveredWithNoCoordinatorOnceItHasBeenRead(t *testing.T) {
 func TestNoSealMakesAnOpenOrBrokenTunnelDelivered(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
-	b.leaveToHome(1)
+	b.moveHome(1)
 	target := b.listen(allowedPort)
 	for _, seal := range []client.Seal{
 		client.FirstFlows(0), {Tunnels: true}, {Tunnels: true, Hosts: []string{"h1"}},
@@ -77,28 +81,34 @@ func TestNoSealMakesAnOpenOrBrokenTunnelDelivered(t *testing.T) {
 		b.admit(1)
 		b.connect(b.open(b.request()), target) // Its bytes follow the news of its entrance.
 		b.expectUndelivered(seal)
+		b.admit(1)
+		b.coflow = must(b.job.Get(b.ctx, b.coflow.ID)) // M2: this ticket is the leader's.
+		b.connect(b.open(b.request()), target)
+		b.expectUndelivered(seal)
 	}
-	b.admit(1)
-	port := b.open(b.request())
-	near, far := b.connect(port, target)
-	must(near.Write([]byte{1}))
-	b.awaitUnread(far, 1)
-	b.check(far.Close())
-	b.expect(port, tunnel.Broken, tunnel.TargetFailed)
-	b.expectUndelivered(client.Seal{Tunnels: true, Hosts: []string{"h0"}, Received: true, AcceptBroken: true})
+	for _, word := range []bool{false, true} { // Only both words together say that the job has made up for a loss.
+		b.admit(1)
+		port := b.open(b.request())
+		near, far := b.connect(port, target)
+		must(near.Write([]byte{1}))
+		b.awaitUnread(far, 1)
+		b.check(far.Close())
+		b.expect(port, tunnel.Broken, tunnel.TargetFailed)
+		b.expectUndelivered(client.Seal{Tunnels: true, Hosts: []string{"h0"}, Received: word, AcceptBroken: !word})
+	}
 }
 
 func TestARestartedEntranceVouchesOnlyForNewerTickets(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
-	b.check(b.leaveToHome(1)())
+	b.moveHome(1)
 	near, far := b.connect(b.open(b.request()), b.listen(allowedPort))
 	must(near.Write([]byte{1}))
 	b.awaitUnread(far, 1)
 	b.restart(0)
-	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	older := b.coflow
-	b.admit(1)
+	b.moveHome(0) // Its quota comes behind the new agent's start.
+	b.moveHome(1)
 	b.check(b.job.SealAndWaitDelivered(b.ctx, b.coflow.ID, sealOfH0))
 	b.coflow = older
 	b.expectUndelivered(sealOfH0)
@@ -109,7 +119,7 @@ func TestDeliveredDoesNotOvertakeAPoolsOrder(t *testing.T) {
 	b := newPoolbed(t, 0)
 	near, far := b.dial(1, b.coflow)
 	b.park(1, b.coflow)
-	b.leaveToHome(0)
+	b.moveHome(0)
 	for range 50 {
 		b.admit(0)
 		b.order(tunnel.OpMove, 1, b.coflow)
@@ -124,34 +134,16 @@ func TestDeliveredDoesNotOvertakeAPoolsOrder(t *testing.T) {
 	}
 }
 
-func TestAGoBlockStartsAndFinishesWithNoCoordinator(t *testing.T) {
+func TestAGoBlockStartsWithNoCoordinator(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	b.serveSink()
 	revive := b.leaveToHome(0)
 	cf := must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 		_, err := must(s.Connect("h1", allowedPort)).Write([]byte("early"))
-		return err
+		return errors.Join(err, revive())
 	}, client.UntilDelivered()))
-	b.check(revive())
-	if ended := must(b.job.Wait(b.ctx, cf.ID)); ended.Service != 5 {
+	if ended := must(b.job.Get(b.ctx, cf.ID)); ended.State != client.Complete || ended.Service != 5 {
 		t.Errorf("it ended as %+v", ended)
 	}
-}
-
-func TestAHomeAsksAgainIfItsQuestionIsLostInAnOutage(t *testing.T) {
-	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	b := &testbed{T: t, Cluster: cluster.ForTest(t, cluster.Options{Hosts: 2, Faulty: true}), ctx: ctx}
-	b.leaveToHome(1)
-	heal := must(b.CutLinks())
-	delivered := make(chan error, 1)
-	go func(id client.ID) { delivered <- b.job.SealAndWaitDelivered(b.ctx, id, sealOfH0) }(b.coflow.ID)
-	for range 4 { // This outlasts the dial, for which the question waits.
-		b.admit(1)
-		b.expectUndelivered(sealOfH0)
-	}
-	b.check(heal())
-	b.check(<-delivered)
 }

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,19 +32,55 @@ func (b *testbed) serveSink() {
 	}()
 }
 
-// There are more blocks than a quota has slots.
+// The blocks run one after another, and more of them wait at their ends than a quota has slots.
 const pythonBlocks = `
-import shufflefair
-for _ in range(40):
+import concurrent.futures, threading
+sent = threading.Semaphore(0)
+def block():
     with shufflefair.Client().coflow(until="delivered") as c:
-        c.connect("h1", 8080).sendall(bytes(1000))
-    print(c.id)
+        with c.connect("h1", 8080) as s:
+            s.sendall(bytes(1000))
+            s.shutdown(socket.SHUT_WR)
+            s.recv(1)
+        sent.release()
+    return c.id
+pool, blocks = concurrent.futures.ThreadPoolExecutor(40), []
+for _ in range(40):
+    blocks.append(pool.submit(block))
+    sent.acquire()
 try:
     with shufflefair.Client().coflow(timeout=0.1) as c:
         print(c.id)  # Nobody has acknowledged it.
 except TimeoutError:
     pass
+assert not any(b.done() for b in blocks)
+cue()
+for b in blocks:
+    print(b.result())
 `
+
+// runCued runs a script whose calls of cue() each wait for the next of some steps.
+func (b *testbed) runCued(script string, steps ...func() error) ([]byte, error) {
+	cues := must(net.Listen("tcp", "127.0.0.1:0"))
+	var failed error
+	var stepping sync.WaitGroup
+	stepping.Go(func() {
+		for _, step := range steps {
+			if conn, err := cues.Accept(); err == nil {
+				failed = errors.Join(failed, step(), conn.Close())
+			}
+		}
+	})
+	out, err := b.runBlocks(fmt.Sprintf(`
+import shufflefair, socket
+def cue(wait=True):
+    with socket.create_connection(("127.0.0.1", %d)) as s:
+        wait and s.recv(1)
+%s`, cues.Addr().(*net.TCPAddr).Port, script))
+	cues.Close()
+	stepping.Wait()
+	return out, errors.Join(err, failed)
+}
 
 func (b *testbed) runBlocks(script string) ([]byte, error) {
 	if _, err := exec.LookPath("python3"); err != nil {
@@ -87,19 +124,18 @@ with shufflefair.Client().coflow() as c, contextlib.suppress(OSError):
 	}
 }
 
-func TestPythonBlocksStartAndFinishWithNoCoordinator(t *testing.T) {
+func TestPythonBlocksRunWithNoCoordinatorAndEndWithOne(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	b.serveSink()
 	for !must(b.job.Register(b.ctx, client.Registration{Provisional: true})).Provisional { // until its home has a quota
 	}
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	out, err := b.runBlocks(pythonBlocks)
+	out, err := b.runCued(pythonBlocks, revive)
 	ids := strings.Fields(string(out))
 	if err != nil || len(ids) != 40 {
 		t.Fatalf("%v: %s", err, out)
 	}
-	b.check(revive())
 	for _, id := range ids {
 		if ended, err := b.job.Wait(b.ctx, client.ID(must(strconv.ParseUint(id, 10, 64)))); ended.State != client.Complete || ended.Service != 1000 {
 			t.Errorf("coflow %s ended as %+v: %v", id, ended, err)
@@ -125,19 +161,33 @@ func TestAPythonBlockKeepsItsRankThroughAFailoverAndAnOutage(t *testing.T) {
 		if kind == fault.KillCoordinators {
 			time.Sleep(coflow.DefaultSettings().Lease) // Hosts are then at the floor.
 		}
-		share, err := rival.ShareOf(func() (err error) {
-			out, err = b.runBlocks(fmt.Sprintf(`
-import shufflefair
+		sent, measured, ended := make(chan error, 2), make(chan struct{}), make(chan error, 1)
+		run := func() {
+			var err error
+			out, err = b.runCued(fmt.Sprintf(`
 with shufflefair.Client().coflow(until="delivered") as c, c.connect("h1", 8080) as s:
     s.sendall(bytes(%d))
-print(c.id, end="")`, size))
-			return err
+    s.shutdown(socket.SHUT_WR)
+    s.recv(1)
+    cue()
+print(c.id, end="")`, size), func() error {
+				sent <- nil
+				<-measured
+				return undo()
+			})
+			sent <- err
+			ended <- err
+		}
+		share, err := rival.ShareOf(func() error {
+			go run()
+			return <-sent
 		})
+		close(measured)
+		err = errors.Join(err, <-ended)
 		t.Logf("%s: the block had %.2f of the port's traffic", kind, share)
 		if err != nil || share < cluster.AheadOfRival {
 			t.Fatalf("it was not ahead of its rival (%v): %s", err, out)
 		}
-		b.check(undo())
 		if ended, err := b.job.Wait(b.ctx, client.ID(must(strconv.ParseUint(string(out), 10, 64)))); ended.State != client.Complete || ended.Service != size {
 			t.Errorf("%s: it ended as %+v: %v", kind, ended, err)
 		}
@@ -171,24 +221,17 @@ func TestAPythonBlockSitsOutARestartOfItsAgentInAnOutage(t *testing.T) {
 	b.serveSink()
 	for !must(b.job.Register(b.ctx, client.Registration{Provisional: true})).Provisional { // until its home has a quota
 	}
-	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	restart := must(b.Inject(b.ctx, fault.KillAgent, 0))
-	started := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer started.Close()
-	restarted := make(chan error, 1)
-	go func() {
-		if conn, err := started.Accept(); err == nil {
-			restarted <- errors.Join(conn.Close(), restart())
-		}
-	}()
-	out, err := b.runBlocks(fmt.Sprintf(`
-import shufflefair, socket
-socket.create_connection(("127.0.0.1", %d))
-with shufflefair.Client().coflow(until="delivered") as c:
-    c.connect("h1", 8080).sendall(b"later")
-`, started.Addr().(*net.TCPAddr).Port))
+	out, err := b.runCued(`
+cue(wait=False)
+with shufflefair.Client().coflow(until="delivered") as c, c.connect("h1", 8080) as s:
+    s.sendall(b"later")
+    s.shutdown(socket.SHUT_WR)
+    s.recv(1)
+    cue()
+`, restart, revive)
 	if err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	b.check(<-restarted)
 }

@@ -41,7 +41,6 @@ func TestHomesKeepTheLimitAndEveryTicketIsHonoured(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := newCluster(t, Limits{TenantActive: limit}, 3, 1)
 		var accounts [3]home.Account
-		core := home.New()
 		var tickets []*ticket
 		ask := func(host, step int) {
 			question := accounts[host].Question(0)
@@ -64,7 +63,7 @@ func TestHomesKeepTheLimitAndEveryTicketIsHonoured(t *testing.T) {
 			}
 			switch kind := (step*7 + rapid.IntRange(0, 19).Draw(t, "kind")) % 20; {
 			case kind < 5 || some == nil:
-				if young := core.Admit(0, &accounts[host], home.Registration{}); young != nil {
+				if young := accounts[host].Admit(0, home.Registration{}); young != nil {
 					claims, _ := young.Ticket()
 					tickets = append(tickets, &ticket{Redeem: Redeem{ID: claims.Coflow, Name: name}, young: young})
 				}

@@ -15,7 +15,7 @@ import (
 // Tests hold each registration to the promises of an acknowledged one, unless it asks for less.
 func (c *Cluster) connect() (err error) {
 	dial := func(addresses ...string) *client.Client {
-		made, bad := client.New(client.Config{Coordinators: addresses, Token: c.Secrets.AdminToken, CA: c.Secrets.Authority.PEM(), WaitForCommits: true})
+		made, bad := client.New(client.Config{Coordinators: addresses, Token: c.Secrets.AdminToken, CA: c.Secrets.Authority.PEM()})
 		if err = errors.Join(err, bad); bad == nil {
 			c.clients = append(c.clients, made)
 		}

@@ -249,7 +249,7 @@ func (s *Site) ClientConfig(who string, members ...string) client.Config {
 	if who == "admin" {
 		token = s.Path("admin.token")
 	}
-	config := client.Config{CA: s.Read(s.Path("ca.pem")), Token: strings.TrimSpace(string(s.Read(token))), WaitForCommits: true}
+	config := client.Config{CA: s.Read(s.Path("ca.pem")), Token: strings.TrimSpace(string(s.Read(token)))}
 	for _, name := range members {
 		config.Coordinators = append(config.Coordinators, s.Address(name, APIPort))
 	}

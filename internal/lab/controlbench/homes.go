@@ -30,7 +30,6 @@ type jobHome struct {
 	tenant  int
 
 	mu      sync.Mutex
-	core    *home.Home
 	account home.Account
 }
 
@@ -44,7 +43,7 @@ func (c *worker) startHomes(ctx context.Context) (await func()) {
 	}
 	busiest := c.traffic.busiestTenants()
 	for i, h := range c.homes {
-		h.host, h.tenant, h.core = c.First+coflow.Host(i), busiest[i%len(busiest)], home.New()
+		h.host, h.tenant = c.First+coflow.Host(i), busiest[i%len(busiest)]
 		c.homesOf[h.tenant] = append(c.homesOf[h.tenant], h)
 		h.account.Use(clock.Now())
 		leased.Add(1)
@@ -90,7 +89,7 @@ func (c *worker) registerDurably(ctx context.Context, tenant int, r client.Regis
 		h := own[rand.N(len(own))]
 		width := len(slices.Compact(slices.Sorted(slices.Values(r.Hosts))))
 		h.mu.Lock()
-		admitted := h.core.Admit(clock.Now(), &h.account, home.Registration{Width: width})
+		admitted := h.account.Admit(clock.Now(), home.Registration{Width: width})
 		h.mu.Unlock()
 		if admitted != nil {
 			id, err := h.redeem(ctx, admitted, r)

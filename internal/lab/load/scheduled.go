@@ -163,8 +163,8 @@ func (s *Scheduled) admit(ctx context.Context, c *workload.Coflow, entrances []s
 	return Admission{ID: cf.ID, Ticket: cf.Ticket}, nil
 }
 
-// Finish seals and waits. A small coflow leaves the seal to its home, and notes when it is delivered. The others seal at the
-// leader, or the audit would never see an acknowledged seal that a failover could lose.
+// Finish seals and waits. A small coflow does both in one call, and notes when it is delivered. The others seal
+// first, or the audit would never see an acknowledged seal that a failover could lose.
 func (s *Scheduled) Finish(ctx context.Context, c *workload.Coflow, admission Admission) error {
 	return s.sealAndWait(ctx, c, admission, client.FirstFlows(len(c.Flows)))
 }
@@ -201,7 +201,7 @@ func (s *Scheduled) sealAndWait(ctx context.Context, c *workload.Coflow, admissi
 }
 
 func (s *Scheduled) awaitDelivery(ctx context.Context, jobs *client.Client, admission Admission, flows client.Seal, seal record.Call) error {
-	seal.Start, seal.Result, seal.Reason = clock.Now(), record.Errored, "provisional" // The answer acknowledges no seal.
+	seal.Start, seal.Result, seal.Reason = clock.Now(), record.Errored, "provisional" // The call does not tell when the seal was committed.
 	err := jobs.SealAndWaitDelivered(ctx, admission.ID, flows)
 	seal.End, seal.Delivered = clock.Now(), err == nil
 	s.History.AddCall(seal)

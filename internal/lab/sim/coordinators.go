@@ -98,8 +98,6 @@ func (c *control) hear(body any) {
 		c.hearTask(body)
 	case writerEnded:
 		body.model.ended(body.err)
-	case receipt:
-		c.hearReceipt(body)
 	case question:
 		c.answer(body)
 	}

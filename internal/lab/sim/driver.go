@@ -50,7 +50,6 @@ type run struct {
 
 	home          *tenantHome
 	young         *home.Coflow // nil unless that has admitted it
-	delivered     bool         // as its home has said
 	provisional   bool         // its registration is not yet known to be durable
 	sealedTooSoon bool         // a leader that did not know it has turned its seal down
 

@@ -9,13 +9,12 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 // Each tenant's drivers run on one host, whose agent is the home of their coflows. A home's core runs on the jobs' node,
-// since a call within a host takes no time here. It shares its agent's faults, and its receipts cross the network.
+// since a call within a host takes no time here. It shares its agent's faults.
 // A job outlives its driver's host, so that it can always be judged.
 
 // homePatience is how long the real client leaves a redemption to the home, before it asks the leader itself.
@@ -25,18 +24,8 @@ const homePatience = time.Second
 type tenantHome struct {
 	tenant  coflow.Tenant
 	host    coflow.Host
-	core    *home.Home
 	account home.Account
 }
-
-// A receipt is on its way to a home.
-type receipt struct {
-	from    coflow.Host
-	message wire.Message
-}
-
-// A closing is on its way from a home to an entrance.
-type closing receipt
 
 // arrival is the leaders' clock. Like a real one, it is far above all IDs.
 func (c *control) arrival() coflow.Arrival { return coflow.Arrival(1 << 50).Add(c.now) }
@@ -48,7 +37,7 @@ func (c *control) homeOf(tenant coflow.Tenant) *tenantHome {
 		return nil
 	}
 	if c.homes[tenant] == nil {
-		c.homes[tenant] = &tenantHome{tenant: tenant, host: host, core: home.New()}
+		c.homes[tenant] = &tenantHome{tenant: tenant, host: host}
 		c.homes[tenant].account.Use(c.now)
 		c.ask(c.homes[tenant])
 	}
@@ -68,7 +57,7 @@ func (c *control) admitAtHome(r *run, reg registry.Register) bool {
 	if r.home == nil {
 		return false
 	}
-	r.young = r.home.core.Admit(c.now, &r.home.account, home.Registration{Width: len(reg.Hosts)})
+	r.young = r.home.account.Admit(c.now, home.Registration{Width: len(reg.Hosts)})
 	if r.young == nil {
 		return false
 	}
@@ -89,7 +78,7 @@ func (c *control) admitAtHome(r *run, reg registry.Register) bool {
 
 // viaHome makes a call that a run leaves to its home, or makes itself if that is cut off from the leader.
 func (c *control) viaHome(r *run, call func()) {
-	if r.young != nil && c.hosts[r.home.host].muted > 0 {
+	if c.hosts[r.home.host].muted > 0 {
 		c.after(homePatience, call)
 	} else {
 		call()
@@ -198,47 +187,6 @@ func (c *control) awaitTurnover(q home.Question, until coflow.Time, answer func(
 	}
 	c.agenda.add(until, release)
 	c.awaitingStart[q.Held] = release
-}
-
-// sealAtHome has a run's home tell when it is delivered.
-func (c *control) sealAtHome(r *run, seal coflow.Seal) {
-	if r.young != nil {
-		r.young.Seal(seal)
-		c.closeEntrances(r, r.young.Await()...)
-		c.noteDelivery(r)
-	}
-}
-
-func (c *control) homeLives(r *run) bool {
-	return !c.isDown(r.home.host) && c.homes[r.home.tenant] == r.home
-}
-
-func (c *control) closeEntrances(r *run, hosts ...coflow.Host) {
-	for _, h := range hosts {
-		if c.homeLives(r) {
-			c.tell(h, c.hop, closing{r.home.host, r.young.Close()})
-		}
-	}
-}
-
-func (c *control) hearReceipt(got receipt) {
-	if r := c.runs[got.message.Key.Coflow]; r != nil && c.homeLives(r) {
-		if r.young.Hear(got.from, &got.message, c.now-r.start) {
-			c.closeEntrances(r, got.from)
-		}
-		c.noteDelivery(r)
-	}
-}
-
-func (c *control) noteDelivery(r *run) {
-	if r.delivered || !r.young.Delivered() {
-		return
-	}
-	r.delivered = true
-	r.job.outcome.Delivered = c.now - warmUp - r.job.spec.At
-	c.history.AddCall(record.Call{
-		Op: record.Seal, Coflow: r.id, Flows: r.sealedFlows(), Start: c.now, End: c.now, Result: record.Errored, Reason: "provisional", Delivered: true,
-	})
 }
 
 // takeOver adopts the tickets that nobody has redeemed, and fences the quotas that nobody has released.

@@ -275,7 +275,6 @@ func (c *control) admitted(r *run, got registry.Coflow, err error) {
 
 func (c *control) launchRun(r *run, ticket coflow.Ticket) {
 	r.id = ticket.Coflow
-	r.job.outcome.Delivered = 0
 	c.runs[r.id] = r
 	c.tickets.add(ticket)
 	c.wave(r)
@@ -308,8 +307,7 @@ func (c *control) sealIfReady(r *run) {
 	if r.tunnels {
 		seal = coflow.Seal{Tunnels: len(r.entrances) > 0, Hosts: slices.Sorted(maps.Keys(r.entrances))}
 	}
-	c.sealAtHome(r, seal)
-	c.viaHome(r, func() { c.seal(r, call, seal) })
+	c.seal(r, call, seal)
 }
 
 // sealedFlows is how many flows a run's seal lists. A seal lists no tunnels, and is empty if all of them were refused.

@@ -252,10 +252,6 @@ func (m *machine) hear(body any) {
 			m.learn(body.directory)
 			m.core.Lease(m.local, &body.Lease)
 		}
-	case closing:
-		if m.core != nil {
-			m.core.Connections.HearClose(m.local, body.from, &body.message)
-		}
 	case question:
 		m.answer(body)
 	case directoryAnswer:
@@ -314,10 +310,6 @@ func (m *machine) post(to coflow.Host, leaves coflow.Time, kind eventKind, conn 
 func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbound) {
 	l := &m.links[peer]
 	leaves := m.processor.pass(m.now, peer, payloadOf(message))
-	if message.Kind.ConcernsHome() {
-		m.tellControl(m.heldUntil(max(leaves, l.sentTill), m.id, peer)+m.distance(m.id, peer)-m.now, receipt{m.id, *message})
-		return
-	}
 	if !message.Kind.FromSender() {
 		if l.serving {
 			m.post(peer, leaves, peerMessage, l.accepted).message = *message

@@ -57,44 +57,18 @@ const (
 	AbortReceive
 	Reopen
 	Hangup // never shown to the scheduler: the pooled connection whose last forward flow this was has been closed
-	Taken  // never shown to the scheduler: a receipt, from a flow's receiver to its coflow's home
-	// These three pass between a coflow's home and its entrances; see package host. Their Key has only the coflow.
+	// A peer of protocol 12 may send these four, to or from a coflow's home. With no answer, that home waits for the leader.
+	Taken
 	Entered
 	Cleared
 	Close
 )
 
-// ConcernsHome reports whether messages of this kind go to or from a coflow's home, and belong to no flow's conversation.
-func (k Kind) ConcernsHome() bool { return k >= Taken }
-
-// ClearedAfter returns the Cleared of an entrance that has lost no evidence for so long.
-func ClearedAfter(t coflow.Tenant, id coflow.ID, memory time.Duration) Message {
-	return Message{Kind: Cleared, Key: coflow.FlowKey{Coflow: id}, Tenant: t, Offset: coflow.Bytes(memory.Microseconds())}
-}
-
-// Memory returns how far back the evidence behind a Cleared goes.
-func (m *Message) Memory() time.Duration { return time.Duration(m.Offset) * time.Microsecond }
+// IsIgnored reports whether messages of this kind are dropped on arrival.
+func (k Kind) IsIgnored() bool { return k >= Taken && k <= Close }
 
 // FromSender reports whether messages of this kind travel in the direction of a link's payload.
 func (k Kind) FromSender() bool { return k < Resume || k >= Hangup }
-
-// receiptFlags are those with which a Taken tells of a retry that is not delivered.
-var receiptFlags = map[Stage]Flags{Begun: More, Failed: Stalled}
-
-// TakenAt returns the Taken that tells of an attempt's stage.
-func TakenAt(tenant coflow.Tenant, attempt coflow.FlowKey, stage Stage) Message {
-	return Message{Kind: Taken, Key: attempt, Tenant: tenant, Flags: receiptFlags[stage]}
-}
-
-// Stage returns the one that a Taken tells of.
-func (m *Message) Stage() Stage {
-	for stage, flag := range receiptFlags {
-		if m.Flags&flag != 0 {
-			return stage
-		}
-	}
-	return Delivered
-}
 
 // Flags qualify a Message.
 type Flags uint16

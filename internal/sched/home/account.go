@@ -56,6 +56,8 @@ type quota struct {
 	askedAt coflow.Time
 	retired bool
 
+	hasLostSlots bool // see Coflow.Drop
+
 	news    News
 	heardAt coflow.Time // when news.Clock was right
 
@@ -170,7 +172,7 @@ func (a *Account) Question(now coflow.Time) Question {
 	ask := Question{askedAt: now}
 	if q := a.current(now); q != nil {
 		ask.Held, ask.Wait, ask.Turnover = q.id(), a.period(now), q.news.Turnover
-		if now-q.askedAt >= replaceAfter || q.issued() >= coflow.FirstEntranceID/2 || wanted >= q.wanted*3/2 {
+		if now-q.askedAt >= replaceAfter || q.issued() >= coflow.FirstEntranceID/2 || wanted >= q.wanted*3/2 || q.hasLostSlots {
 			ask.Slots = wanted
 		}
 	} else if now-a.usedAt < closeAfter {

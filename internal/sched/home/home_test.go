@@ -5,10 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // grant answers an account's question with the quota that it wants, if any.
@@ -22,68 +19,37 @@ func grant(a *Account, now coflow.Time, first coflow.ID) Question {
 	return asked
 }
 
-func TestDeliveredMeansSealedAndEveryFlowReceived(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var a Account
-		grant(&a, 0, 1)
-		c := New().Admit(0, &a, Registration{})
-		flows := rapid.SliceOf(rapid.Map(rapid.IntRange(0, 8), func(n int) coflow.FlowID { return coflow.FlowID(n) }))
-		named, early, late := flows.Draw(t, "named"), flows.Draw(t, "early"), flows.Draw(t, "late")
-		for _, flow := range early {
-			c.Receipt(coflow.FlowKey{Flow: flow}, wire.Delivered)
-		}
-		if c.Delivered() {
-			t.Fatal("it is delivered before its seal")
-		}
-		c.Seal(coflow.Seal{Flows: coflow.SetOf(named)})
-		for _, flow := range append(late, named...) {
-			whole := !slices.ContainsFunc(named, func(f coflow.FlowID) bool { return !slices.Contains(early, f) })
-			if c.Delivered() != whole {
-				t.Fatalf("with the receipts %v of %v, delivered is %v", early, named, c.Delivered())
-			}
-			c.Receipt(coflow.FlowKey{Flow: flow}, wire.Delivered)
-			early = append(early, flow)
-		}
-		if !c.Delivered() {
-			t.Fatal("it is not delivered")
-		}
-	})
-}
-
-func TestInAnOutageOnlyDeliveryFreesASlotAndOnlyUntilTheQuotaEnds(t *testing.T) {
+func TestInAnOutageOnlyTheJobsWordFreesASlotAndOnlyUntilTheQuotaEnds(t *testing.T) {
 	var a Account
 	grant(&a, 0, 1)
-	h := New()
-	var other, last *Coflow
+	var last *Coflow
 	for range minSlots {
-		other, last = last, h.Admit(0, &a, Registration{})
+		last = a.Admit(0, Registration{})
 	}
-	other.Seal(coflow.Seal{Tunnels: true})
-	if h.Admit(0, &a, Registration{}) != nil {
-		t.Fatal("a seal of connections has freed a slot without the receivers' word")
+	if a.Admit(0, Registration{}) != nil {
+		t.Fatal("it admits more than its slots")
 	}
-	last.Seal(coflow.Seal{Tunnels: true, Received: true})
-	next := h.Admit(time.Second, &a, Registration{})
+	last.FreeSlot()
+	next := a.Admit(time.Second, Registration{})
 	if ticket, _ := next.Ticket(); ticket.Coflow != 1+minSlots || ticket.Arrival != 2e6 {
 		t.Fatalf("a second later the freed slot gave %+v", ticket)
 	}
 	last.Settle(time.Second, News{})
-	if h.Admit(time.Second, &a, Registration{}) != nil {
+	if a.Admit(time.Second, Registration{}) != nil {
 		t.Fatal("one coflow has freed two slots")
 	}
-	next.Seal(coflow.Seal{})
-	if h.Admit(coflow.QuotaLifetime, &a, Registration{}) != nil {
+	next.FreeSlot()
+	if a.Admit(coflow.QuotaLifetime, Registration{}) != nil {
 		t.Error("the quota has outlasted its lifetime")
 	}
 }
 
 func TestAnAccountFollowsDemandAndGivesEverythingBack(t *testing.T) {
 	var a Account
-	h := New()
 	grant(&a, 0, 1)
-	straggler := h.Admit(0, &a, Registration{})
+	straggler := a.Admit(0, Registration{})
 	for range 99 {
-		h.Admit(0, &a, Registration{}).Settle(0, News{})
+		a.Admit(0, Registration{}).Settle(0, News{})
 	}
 	if asked := grant(&a, time.Second, 10_000); asked.Slots != 100 {
 		t.Fatalf("after 100 registrations it asked for %d slots", asked.Slots)
@@ -94,10 +60,6 @@ func TestAnAccountFollowsDemandAndGivesEverythingBack(t *testing.T) {
 	straggler.Settle(0, News{})
 	if asked := grant(&a, closeAfter, 0); !slices.Equal(asked.Release, []coflow.ID{1, 10_000}) || !a.Closed(closeAfter) {
 		t.Errorf("long unused, it asked %+v", asked)
-	}
-	h.Sweep(closeAfter)
-	if len(h.byID)+len(h.byTenant) > 0 {
-		t.Errorf("it still has %d coflows", len(h.byID))
 	}
 }
 
@@ -115,53 +77,27 @@ func TestARecalledQuotaIsGivenBackAtOnce(t *testing.T) {
 	}
 }
 
-func TestASealThatCoversConnectionsIsNotDeliveredByItself(t *testing.T) {
+func TestAnIDTellsOfItsEntrance(t *testing.T) {
 	var a Account
 	grant(&a, 0, 1)
-	for _, seal := range []coflow.Seal{{}, {Tunnels: true}, {Tunnels: true, Received: true}} {
-		c := New().Admit(0, &a, Registration{IsEntrance: true})
-		c.Seal(seal)
-		if ticket, _ := c.Ticket(); c.Delivered() || ticket.Coflow < 1+coflow.FirstEntranceID {
-			t.Errorf("after %+v, delivered is %v for coflow %d", seal, c.Delivered(), ticket.Coflow)
-		}
+	if ticket, _ := a.Admit(0, Registration{IsEntrance: true}).Ticket(); ticket.Coflow < 1+coflow.FirstEntranceID {
+		t.Errorf("it is %d", ticket.Coflow)
 	}
 }
 
-func TestARunningRetryHoldsUpDelivered(t *testing.T) {
+// M5.
+func TestADroppedTicketCostsOnlyItsSlotAndOnlyUntilALeaderAnswers(t *testing.T) {
 	var a Account
 	grant(&a, 0, 1)
-	for _, end := range []wire.Stage{wire.Delivered, wire.Failed} {
-		c := New().Admit(0, &a, Registration{})
-		c.Receipt(coflow.FlowKey{}, wire.Delivered)
-		c.Receipt(coflow.FlowKey{Attempt: 1}, wire.Begun)
-		c.Seal(coflow.Seal{Flows: coflow.FirstFlows(1)})
-		early := c.Delivered()
-		c.Receipt(coflow.FlowKey{Attempt: 1}, end)
-		if early || !c.Delivered() {
-			t.Errorf("delivered was %v during the retry, and %v after its stage %v", early, c.Delivered(), end)
-		}
+	a.Admit(0, Registration{}).Drop()
+	var others []*Coflow
+	for c := a.Admit(0, Registration{}); c != nil; c = a.Admit(0, Registration{}) {
+		others = append(others, c)
 	}
-}
-
-func TestEachEntranceMustRememberAllOfTheTicketsLife(t *testing.T) {
-	var a Account
-	grant(&a, 0, 1)
-	c := New().Admit(0, &a, Registration{IsEntrance: true})
-	answer := func(h coflow.Host, memory time.Duration) {
-		c.Hear(h, new(wire.ClearedAfter(0, 0, memory)), time.Second)
+	for _, c := range others {
+		c.Settle(0, News{})
 	}
-	c.Hear(3, &wire.Message{Kind: wire.Entered}, 0)
-	c.Seal(coflow.Seal{Tunnels: true, Hosts: []coflow.Host{2}})
-	if asked := c.Await(); !slices.Equal(asked, []coflow.Host{0, 2, 3}) || !c.Hear(4, &wire.Message{Kind: wire.Entered}, 0) {
-		t.Fatalf("it asks %v, and must also ask one that enters later", asked)
-	}
-	answer(0, time.Hour)
-	answer(2, time.Hour)
-	answer(3, time.Hour)
-	answer(4, time.Second)
-	early := c.Delivered()
-	answer(4, time.Hour)
-	if early || !c.Delivered() || c.HoldsSlot() {
-		t.Errorf("delivered was %v on a younger agent's word, and then %v", early, c.Delivered())
+	if asked := grant(&a, 0, 10_000); len(others) != minSlots-1 || asked.Slots == 0 || !slices.Equal(a.Question(0).Release, []coflow.ID{1}) {
+		t.Errorf("it admitted %d more, and asked %+v and then %+v", len(others), asked, a.Question(0))
 	}
 }

@@ -11,7 +11,7 @@ import (
 const Unproved coflow.Bytes = -1
 
 // Acks are a host's acknowledgements, which say that flows have been delivered or are being retried. They go to the
-// leader (package acklog), to a coflow's home, and to this host's next agent (saved.go).
+// leader (package acklog) and to this host's next agent (saved.go).
 type Acks struct {
 	self    coflow.Host
 	logs    *acklog.Keeper
@@ -21,7 +21,6 @@ type Acks struct {
 
 	counts  *Counts
 	coflows *Coflows
-	net     *network
 	timer   *pace.Timer
 }
 
@@ -29,22 +28,6 @@ type Acks struct {
 func (a *Acks) acknowledge(now coflow.Time, c *hostCoflow, key coflow.FlowKey, receiver coflow.Host, size coflow.Bytes, writer coflow.Writer) {
 	ack := wire.Acked{Coflow: c.id, Flow: key.Flow, Attempt: key.Attempt, Receiver: receiver, Bytes: max(size, 0), Unproved: size == Unproved}
 	a.log(now, c, acklog.Entry{Acked: ack, Writer: writer})
-	if receiver == a.self {
-		a.sendReceipt(c, key, wire.Delivered)
-	}
-}
-
-// maxReceipts bounds what one host sends for a coflow, so that a wide shuffle does not swamp its home. Its job hears that
-// it is delivered when it is complete.
-const maxReceipts = 1024
-
-// sendReceipt tells a coflow's home what the leader is told of an attempt that is received here. None is repeated.
-func (a *Acks) sendReceipt(c *hostCoflow, key coflow.FlowKey, stage wire.Stage) {
-	hasRoom := c.receipts < maxReceipts || stage == wire.Begun
-	if origin := c.ticket.Origin; origin.Quota != 0 && key.Flow < coflow.FirstTunnelFlow && !c.state.Ended() && hasRoom {
-		c.receipts++
-		a.net.tellHome(origin.Home, wire.TakenAt(c.ticket.Tenant, key, stage))
-	}
 }
 
 // noteRetry tells the leader that a later attempt has begun or failed, since its coflow waits for it meanwhile.
@@ -56,7 +39,6 @@ func (a *Acks) noteRetry(now coflow.Time, f *flow, stage wire.Stage) {
 	if f.side == coflow.Ingress {
 		ack.Receiver = a.self
 		a.timer.ReportUrgently(now)
-		a.sendReceipt(f.coflow, f.Key, stage)
 	}
 	a.log(now, f.coflow, acklog.Entry{Acked: ack})
 }

@@ -24,12 +24,10 @@ type hostCoflow struct {
 	ports        [2]portCoflow // by side
 	holds        int           // calls of Hold that have not been released
 	dismissed    uint32        // open outbound flows that the leader is not told of; see DismissLane
-	receipts     int           // that have been sent to its home
 	busiestKnown coflow.Bytes  // see gossip.go
 	acks         acklog.Coflow
 	restored     map[uint32]coflow.FlowSet // by attempt: the flows that an earlier agent has received, with proved sizes
 	tally        tally.Coflow
-	closing      closing
 	counts       counts.Coflow
 	burst        *burst.Tracker // nil unless the coflow is inferred, and has its ticket
 	untold       coflow.Bytes   // what a standing coflow has received since the last review

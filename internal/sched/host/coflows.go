@@ -49,7 +49,6 @@ func (cs *Coflows) of(now coflow.Time, id coflow.ID) *hostCoflow {
 		c = &hostCoflow{id: id, since: now, progress: progress{readAt: now}}
 		c.counts = counts.NewCoflow(id, &c.ticket)
 		c.state = cs.closed.StateOf(id)
-		c.tally = cs.pastTallies.NewCoflow()
 		cs.byID[id] = c
 		cs.all = append(cs.all, c)
 		cs.reviewSoon(now)
@@ -257,10 +256,10 @@ func (cs *Coflows) forgetStanding(now coflow.Time, c *hostCoflow) (forgotten boo
 }
 
 // forgetAll follows the end of a life.
-func (cs *Coflows) forgetAll(now coflow.Time) {
+func (cs *Coflows) forgetAll() {
 	cs.all = nil
 	clear(cs.byID)
 	cs.oldDeliveries = outcome.Deliveries{}
 	cs.closed = outcome.Coflows{}
-	cs.pastTallies.Forget(now)
+	cs.pastTallies.Forget()
 }

@@ -18,16 +18,12 @@ const talliesPerReport = 1 << 14
 // Connections keeps a coflow from completing while this host may still take, or still has, connections for it. How they
 // ended goes into the coflow's tally (package tally), and from there to the leader.
 type Connections struct {
-	queued       []*hostCoflow // those whose tallies belong in the next reports
-	unread       tally.Unread  // see DelaySeals
-	refused      tally.Refused
-	closingsWait bool              // Some answer to a home waits for unread orders.
-	formerHolds  map[coflow.ID]int // holds on coflows of earlier lives that have not been released
-	startedAt    coflow.Time
+	queued      []*hostCoflow // those whose tallies belong in the next reports
+	unread      tally.Unread  // see DelaySeals
+	refused     tally.Refused
+	formerHolds map[coflow.ID]int // holds on coflows of earlier lives that have not been released
 
-	sealed  func(coflow.ID, coflow.Seal) // Shell.Sealed
 	coflows *Coflows
-	net     *network
 	terms   *lease.Terms
 	timer   *pace.Timer
 }
@@ -41,7 +37,7 @@ func (cn *Connections) Hold(now coflow.Time, t coflow.Ticket) error {
 	switch {
 	case c.state.Ended():
 		return fmt.Errorf("coflow %d: %w", c.id, c.endError())
-	case c.isClosed():
+	case c.seal != nil:
 		return fmt.Errorf("coflow %d takes no more tunnels: %w", c.id, ErrNotSealed)
 	}
 	c.holds++
@@ -82,7 +78,6 @@ func (cn *Connections) ForgivesLosses(now coflow.Time, t coflow.Ticket) bool {
 // reportIfOver reports at once that a coflow with tunnels has nothing left here, since its completion may wait for
 // that.
 func (cn *Connections) reportIfOver(now coflow.Time, c *hostCoflow) {
-	cn.answerHome(now, c)
 	if c.holds == 0 && c.awaited() == 0 {
 		cn.timer.ReportUrgently(now)
 	}
@@ -120,10 +115,7 @@ func (cn *Connections) Begin(now coflow.Time, conn *Connection) {
 		return
 	}
 	conn.stage = connectionBegun
-	first := c.tally.Begin()
-	if first {
-		cn.announceEntrance(c)
-	}
+	c.tally.Begin()
 	if c.tally.Open() == 1 {
 		cn.queueTally(c)
 		cn.timer.ReportUrgently(now)

@@ -54,7 +54,7 @@
 //	hostPort         keeping one gate in step with its flows (port.go)
 //	window           fitting its windows to RTTs and queues (window.go)
 //
-//	Connections      tallies and holds (connections.go), pools' orders (pools.go), answers to a home (closing.go)
+//	Connections      tallies and holds (connections.go), pools' orders (pools.go)
 //	Acks             delivered flows and retries (acks.go), and what the next agent takes over (saved.go)
 //	Counts           attained service (counts.go)
 //	Coflows          the table of coflows (coflows.go), and their ranks (gossip.go, inferred.go)

@@ -17,7 +17,7 @@ func (h *Host) endCoflow(now coflow.Time, c *hostCoflow, state coflow.State) {
 	if c.state == coflow.Forgotten && c.outlived {
 		c.state = coflow.Complete
 	}
-	h.Coflows.pastTallies.Keep(&c.tally, c.id, c.since, c.state)
+	h.Coflows.pastTallies.Keep(&c.tally, c.id, c.state)
 	c.endedAt = now
 	c.activeAt = now
 	c.terms.Rates = [2]coflow.Rate{}

@@ -132,11 +132,8 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 	h.Coflows = newCoflows(h.terms, h.timer, &h.usage)
 
 	h.Counts = &Counts{keeper: counts.New(c.Host, c.Incarnation, c.MaxMarks), coflows: h.Coflows}
-	h.Acks = &Acks{self: c.Host, logs: acklog.New(c.Host, c.MaxFinished), counts: h.Counts, coflows: h.Coflows, net: h.net, timer: h.timer}
-	h.Connections = &Connections{
-		startedAt: now, formerHolds: map[coflow.ID]int{}, sealed: s.Sealed,
-		coflows: h.Coflows, net: h.net, terms: h.terms, timer: h.timer,
-	}
+	h.Acks = &Acks{self: c.Host, logs: acklog.New(c.Host, c.MaxFinished), counts: h.Counts, coflows: h.Coflows, timer: h.timer}
+	h.Connections = &Connections{formerHolds: map[coflow.ID]int{}, coflows: h.Coflows, terms: h.terms, timer: h.timer}
 	h.reporter = &reporter{
 		full: true, connections: h.Connections, acks: h.Acks, counts: h.Counts,
 		coflows: h.Coflows, usage: &h.usage, terms: h.terms, timer: h.timer,

@@ -48,7 +48,7 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	}
 	for _, s := range l.Sealed {
 		if c := h.Coflows.byID[s.Coflow]; c != nil && c.seal == nil {
-			h.Connections.noteUnreadOrders(c)
+			c.sealedBehind = h.Connections.unread.Any()
 			c.seal = &coflow.Seal{Flows: slices.Clone(s.Seal.Flows), Tunnels: s.Seal.Tunnels, AcceptBroken: s.Seal.AcceptBroken}
 			h.failFlows(now, c, ErrNotSealed, func(f *flow) bool { return !c.allows(f.Key.Flow) })
 			h.shell.Sealed(c.id, *c.seal)

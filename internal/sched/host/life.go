@@ -29,7 +29,7 @@ func (h *Host) EnterLife(now coflow.Time, life coflow.Life) (forgot bool) {
 		h.closeEnded(now, c)
 	}
 	h.Connections.forgetLife()
-	h.Coflows.forgetAll(now)
+	h.Coflows.forgetAll()
 	h.Sender.doubts.forgetLife()
 	h.Acks.forgetLife()
 	h.reporter.forgetLife(now)

@@ -84,9 +84,3 @@ func (n *network) takeHeaders() (sent coflow.Bytes) {
 	sent, n.headers = n.headers, 0
 	return sent
 }
-
-func (n *network) tellHome(home coflow.Host, m wire.Message) {
-	n.message = m
-	n.headers += wire.PeerHeader
-	n.shell.Send(home, &n.message, nil)
-}

@@ -15,7 +15,6 @@ func (cn *Connections) DelaySeals() wire.Fence {
 func (cn *Connections) ResumeSeals(now coflow.Time, delay wire.Fence) {
 	last := cn.unread.Remove(delay)
 	if last {
-		cn.answerHomes(now)
 		cn.timer.ReportUrgently(now)
 	}
 }
@@ -26,7 +25,7 @@ func (cn *Connections) HoldForOrder(now coflow.Time, t coflow.Ticket) error {
 		return cn.Hold(now, t)
 	}
 	c := cn.coflows.forTicket(now, t)
-	if c.state.Ended() || !c.isClosed() || !cn.takesOrders(c) {
+	if c.state.Ended() || c.seal == nil || !cn.takesOrders(c) {
 		return cn.Hold(now, t)
 	}
 	c.holds++
@@ -55,7 +54,7 @@ func (cn *Connections) coflowForOrder(now coflow.Time, t coflow.Ticket) *hostCof
 
 // takesOrders reports whether an order that is read now may have been given before the coflow's seal.
 func (cn *Connections) takesOrders(c *hostCoflow) bool {
-	return !c.isClosed() || c.awaitedOrders > 0 || c.sealedBehind && cn.unread.Any()
+	return c.seal == nil || c.awaitedOrders > 0 || c.sealedBehind && cn.unread.Any()
 }
 
 // AwaitOrder does for one coflow what DelaySeals does for all. If it returns true, OrderApplied must follow.

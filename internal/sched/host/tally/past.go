@@ -15,18 +15,10 @@ const maxPastLosses = 1 << 10
 type Past struct {
 	losses []wire.CoflowTally
 	due    bool
-	// No tally that was in doubt, and has been forgotten, belonged to a ticket newer than wholeSince.
-	wholeSince coflow.Time
 }
 
-// NewCoflow returns a blank tally.
-func (p *Past) NewCoflow() Coflow { return Coflow{wholeSince: p.wholeSince} }
-
-// Keep takes the tally of a coflow that came to this host at some time, and has now ended.
-func (p *Past) Keep(c *Coflow, id coflow.ID, since coflow.Time, state coflow.State) {
-	if c.used && state != coflow.Complete {
-		p.wholeSince = max(p.wholeSince, since)
-	}
+// Keep takes the tally of a coflow that has ended.
+func (p *Past) Keep(c *Coflow, id coflow.ID, state coflow.State) {
 	keep := func(t wire.CoflowTally) {
 		if t.Outcome == coflow.Lost && !state.Finished() {
 			p.losses = append(p.losses[max(len(p.losses)+1-maxPastLosses, 0):], t)
@@ -62,4 +54,4 @@ func (p *Past) Take() []wire.CoflowTally {
 }
 
 // Forget follows the loss of all tallies.
-func (p *Past) Forget(now coflow.Time) { p.losses, p.wholeSince = nil, now }
+func (p *Past) Forget() { p.losses = nil }

@@ -21,8 +21,6 @@ type Coflow struct {
 	open   int  // connections that have begun, and not ended
 	used   bool // There is something to tell of its own connections.
 	atExit []exit
-
-	wholeSince coflow.Time
 }
 
 // An exit has the worst outcome of the tunnels that have come here from one entrance.
@@ -31,12 +29,10 @@ type exit struct {
 	reported bool
 }
 
-// Begin counts a connection to which a program may write from now on. It reports whether the tally was blank.
-func (c *Coflow) Begin() (first bool) {
-	first = !c.used
+// Begin counts a connection to which a program may write from now on.
+func (c *Coflow) Begin() {
 	c.used = true
 	c.open++
-	return first
 }
 
 // End undoes Begin. All of the coflow's connections have carried so many bytes by now.
@@ -50,9 +46,6 @@ func (c *Coflow) Open() int { return c.open }
 
 // IsClean reports whether every connection that has ended was read to its end.
 func (c *Coflow) IsClean() bool { return c.own.Outcome == coflow.Clean }
-
-// WholeSince returns a time. The coflow may have had an earlier tally, if its ticket is older than that.
-func (c *Coflow) WholeSince() coflow.Time { return c.wholeSince }
 
 // Worsen keeps the first cause of the worst outcome, and reports whether that is this one.
 func (c *Coflow) Worsen(to coflow.Outcome, cause string) (news bool) {
