@@ -3,12 +3,14 @@
 package disks
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -292,5 +294,23 @@ func TestWhatACommandHasWrittenSurvivesAPowerCut(t *testing.T) {
 		if text, err := os.ReadFile(filepath.Join(d.home, file)); len(text) == 0 {
 			t.Errorf("%s is empty or gone: %v", file, err)
 		}
+	}
+}
+
+// U7
+func TestDamageAfterAPowerCutIsNotTakenForATornWrite(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 0)
+	s.onDrive("c0", 64<<20)
+	s.start("c0")
+	const name = "the-last-acknowledged"
+	s.register(s.connect("ads"), name)
+	s.powerCut("c0")
+	segments, _ := filepath.Glob(filepath.Join(s.disk("c0"), "log", "*.wal"))
+	text := s.read(segments[0])
+	clear(text[bytes.Index(text, []byte(name)):])
+	s.must(os.WriteFile(segments[0], text, 0o600))
+	if out, err := s.try("recover", "--yes", "--config", s.config("c0")); err == nil || !strings.Contains(out, "damaged") {
+		t.Errorf("a log that lacks an acknowledged registration passed for whole: %v\n%s", err, out)
 	}
 }

@@ -12,7 +12,7 @@
 For the end of the log, `log/synced` holds the number of the last frame that was synced. It is written after the sync, so it is never ahead. A log that stops short of it is refused, untouched, by a lone member,
 by `recover` and with `--trust-disk`. In a larger cluster it is like an old copy, and catches up once a majority runs without it. A snapshot with no segment beside it is refused too.
 
-**What remains.** The mark is not synced, which would double the cost of a commit. So damage that takes every frame to the end, all of them written in the last 30 s before a loss of power, still looks torn. The other members make up for it.
+**What remains.** The mark is not synced, which would double the cost of a commit. So damage that takes every frame to the end, all of them written in the last 30 s before a loss of power, still looks torn. The other members make up for it. The mark [is synced now](damage-after-a-power-cut-passed-for-a-torn-write.md).
 
 **Cost.** One write of 12 bytes to the page cache for each commit. Segments have new names, which earlier builds refuse.
 
