@@ -12,6 +12,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/auth/issuer"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -62,7 +63,7 @@ func (c *Coordinator) reauthenticate(ctx context.Context, token string, refusal 
 			return registry.Caller{}, unavailable(errors.New("the issuer's keys are being fetched"))
 		}
 		defer leave()
-		c.issuers.AwaitRefresh(ctx)
+		c.issuers.AwaitRefresh(ctx, refusal)
 	}
 	if err := c.replica.Confirm(ctx); err != nil {
 		return registry.Caller{}, err
@@ -81,6 +82,17 @@ func (c call) checkToken() error {
 		return unavailable(errors.New("the token has just come to stand for another caller"))
 	}
 	return err
+}
+
+// whileTokenHolds keeps an active coflow, and so its ticket, from a call that has outlasted its token. The caller is told to
+// try again, since it may have a newer token by now.
+func (c call) whileTokenHolds(done reply) reply {
+	return func(found registry.Coflow, err error) {
+		if err == nil && found.State == coflow.Active && c.checkToken() != nil {
+			found, err = registry.Coflow{}, unavailable(errors.New("the token has been revoked, or has expired, during the wait"))
+		}
+		done(found, err)
+	}
 }
 
 func hasExpired(s *registry.Setup, token registry.TokenHash) bool {

@@ -25,16 +25,9 @@ import (
 	"github.com/go-jose/go-jose/v4/jwt"
 
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-const (
-	// refreshPeriod is how long a key that its issuer has withdrawn may still work.
-	refreshPeriod = 5 * time.Minute
-	// leastRefreshGap keeps forged tokens from making a coordinator flood the issuer.
-	leastRefreshGap = 2 * time.Second
-	maxRemembered   = 16_384
-)
+const maxRemembered = 16_384
 
 // These errors may go away with the next refresh of the keys.
 var (
@@ -48,11 +41,11 @@ func IsJWT(token string) bool { return strings.Count(token, ".") == 2 }
 // Issuers are those that one coordinator trusts. The methods are safe for concurrent use.
 type Issuers struct {
 	log     *slog.Logger
-	wanted  chan struct{} // asks for a refresh
+	changed chan struct{} // tells Run of new feeds
 	current atomic.Pointer[issuerSet]
 
-	mu        sync.Mutex
-	refreshed chan struct{} // closed at the end of the next refresh that begins
+	mu    sync.Mutex
+	feeds map[string]*feed // by URL
 }
 
 // An issuerSet is one version of the issuers and their keys, with a cache of the tokens that they have admitted.
@@ -71,7 +64,7 @@ type admission struct {
 
 // New trusts no issuer yet.
 func New(log *slog.Logger) *Issuers {
-	s := &Issuers{log: log, wanted: make(chan struct{}, 1), refreshed: make(chan struct{})}
+	s := &Issuers{log: log, changed: make(chan struct{}, 1)}
 	s.current.Store(new(issuerSet))
 	return s
 }
@@ -87,7 +80,7 @@ func (s *Issuers) Set(issuers []registry.Issuer) {
 	next := &issuerSet{issuers: issuers, verifiers: make([]*oidc.IDTokenVerifier, len(issuers))}
 	next.takeVerifiers(old)
 	s.current.Store(next)
-	clock.Wake(s.wanted)
+	s.setFeeds(issuers)
 }
 
 // takeVerifiers fills each missing verifier from another set, if an issuer there differs in nothing but its rules.
@@ -102,61 +95,6 @@ func (t *issuerSet) takeVerifiers(from *issuerSet) {
 	}
 }
 
-// Run keeps the keys fresh until ctx ends.
-func (s *Issuers) Run(ctx context.Context) {
-	for {
-		select {
-		case <-s.wanted:
-		case <-time.After(refreshPeriod):
-		case <-ctx.Done():
-			return
-		}
-		s.refresh(ctx)
-		clock.Pause(ctx, leastRefreshGap)
-	}
-}
-
-func (s *Issuers) refresh(ctx context.Context) {
-	s.mu.Lock()
-	defer close(s.refreshed)
-	s.refreshed = make(chan struct{})
-	issuers := s.current.Load().issuers
-	s.mu.Unlock()
-
-	fetched := &issuerSet{issuers: issuers, verifiers: make([]*oidc.IDTokenVerifier, len(issuers))}
-	var fetching sync.WaitGroup
-	for n, i := range issuers {
-		fetching.Go(func() {
-			var err error
-			fetched.verifiers[n], err = verifierFor(ctx, i)
-			if err != nil && ctx.Err() == nil {
-				s.log.Warn("cannot refresh an issuer's keys, so any earlier ones stay in use", "error", err)
-			}
-		})
-	}
-	fetching.Wait()
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	old := s.current.Load() // The set may have changed during the fetch.
-	next := &issuerSet{issuers: old.issuers, verifiers: make([]*oidc.IDTokenVerifier, len(old.issuers))}
-	next.takeVerifiers(fetched)
-	next.takeVerifiers(old)
-	s.current.Store(next)
-}
-
-// AwaitRefresh returns once the keys have been fetched again, or could not be, or ctx has ended.
-func (s *Issuers) AwaitRefresh(ctx context.Context) {
-	s.mu.Lock()
-	refreshed := s.refreshed
-	s.mu.Unlock()
-	clock.Wake(s.wanted)
-	select {
-	case <-refreshed:
-	case <-ctx.Done():
-	}
-}
-
 // Identify says whose JWT this is. Its errors quote nothing secret.
 func (s *Issuers) Identify(token string) (registry.Caller, error) {
 	t := s.current.Load()
@@ -168,10 +106,8 @@ func (s *Issuers) Identify(token string) (registry.Caller, error) {
 		return a.as, nil
 	}
 	a, err := t.admit(token)
-	if errors.Is(err, ErrNoKeys) || errors.Is(err, ErrSignature) {
-		clock.Wake(s.wanted)
-	}
 	if err != nil {
+		s.askForKeys(err)
 		return registry.Caller{}, err
 	}
 	t.mu.Lock()
@@ -229,12 +165,12 @@ func signatureAlgorithms() []jose.SignatureAlgorithm {
 
 func admitBy(i registry.Issuer, verifier *oidc.IDTokenVerifier, token string) (admission, error) {
 	if verifier == nil {
-		return admission{}, fmt.Errorf("%w (%s)", ErrNoKeys, i.Name)
+		return admission{}, staleError{fmt.Errorf("%w (%s)", ErrNoKeys, i.Name), i.URL}
 	}
 	verified, err := verifier.Verify(context.Background(), token)
 	var claims map[string]any
 	if err != nil || verified.Claims(&claims) != nil {
-		return admission{}, fmt.Errorf("%w (%s)", ErrSignature, i.Name)
+		return admission{}, staleError{fmt.Errorf("%w (%s)", ErrSignature, i.Name), i.URL}
 	}
 	if confirmed := claims["email_verified"]; confirmed == false || confirmed == "false" {
 		delete(claims, "email") // Anyone may have entered an unverified address.
