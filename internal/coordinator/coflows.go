@@ -473,7 +473,7 @@ func (c call) wait(request *apiv1.WaitRequest, done reply) (abandon func()) {
 		done(registry.Coflow{}, err)
 		return nil
 	}
-	return c.startWait(&waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, maxDelay: maxDelay}, c.term.withCurrentCount(done))
+	return c.startWait(&waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, maxDelay: maxDelay}, c.term.withCurrentCount(c.whileTokenHolds(done)))
 }
 
 func waitTimeout(timeout *durationpb.Duration) (time.Duration, error) {

@@ -48,3 +48,14 @@ func (c *Coordinator) StallLog() (resume func()) {
 
 // LeasesSent takes no lock that StallPlanner holds.
 func (c *Coordinator) LeasesSent() uint64 { return c.agentServer.Stats().Leases }
+
+// IsAwaited reports whether a call waits for a coflow at this member.
+func (c *Coordinator) IsAwaited(id coflow.ID) bool {
+	t := c.leading()
+	if t == nil {
+		return false
+	}
+	t.waiters.mu.Lock()
+	defer t.waiters.mu.Unlock()
+	return t.waiters.byCoflow[id] != nil
+}

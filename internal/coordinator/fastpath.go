@@ -25,7 +25,8 @@ func (a *apiServer) fastPath(slot *connlimit.Slot, from string) rpc.FastPath {
 			return nil, false
 		}
 		var err error
-		c.by, err = a.authenticate(bearerToken(h[1].Value))
+		c.secret = bearerToken(h[1].Value)
+		c.by, err = a.authenticate(c.secret)
 		if err != nil {
 			return nil, false
 		}

@@ -148,3 +148,26 @@ func TestAnExpiredTokenStandsInForNoAdministrator(t *testing.T) {
 		t.Errorf("revoking the last token that works gave %v", err)
 	}
 }
+
+// GA8
+func TestAWaitThatOutlastsItsTokenGetsNoTicket(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	ctx, admin, ads := patient(t), connect(t, c, "admin").Admin(), connect(t, c, "ads")
+	must(admin.PutTenant(ctx, &apiv1.PutTenantRequest{Name: "ads", MaxActive: new(uint32(1))}))(t)
+	first := must(ads.Register(ctx, client.Registration{Name: "first"}))(t)
+	second := must(ads.TryRegister(ctx, client.Registration{Name: "second"}))(t)
+	leaked := must(admin.CreateToken(ctx, &apiv1.CreateTokenRequest{Tenant: "ads"}))(t)
+	c.TenantTokens["thief"] = leaked.Token
+	thief := connect(t, c, "thief")
+	var waiting sync.WaitGroup
+	waiting.Go(func() {
+		if cf, err := thief.Register(ctx, client.Registration{Name: "second"}); err == nil {
+			t.Errorf("a revoked token got %+v", cf)
+		}
+	})
+	coordinatortest.Eventually(t, "the thief waits", func() bool { return c.Members[0].IsAwaited(second.ID) })
+	must(admin.RevokeToken(ctx, &apiv1.RevokeTokenRequest{Id: leaked.Id}))(t)
+	must(ads.Cancel(ctx, first.ID, ""))(t)
+	waiting.Wait()
+}
