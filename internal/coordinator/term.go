@@ -110,7 +110,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 			return
 		}
 	}
-	for t.regainAgents() != nil || t.skipLostNumbers() != nil {
+	for t.takeLeap() != nil || t.regainAgents() != nil || t.skipLostNumbers() != nil {
 		if !clock.Pause(ctx, time.Second) {
 			return
 		}

@@ -56,6 +56,29 @@ func checkUpgraded(status *apiv1.GetStatusResponse) error {
 		registry.ErrConflict, compat.Supported(), strings.Join(others, ", "))
 }
 
+func (m *stateMachine) noteProtocol(stored []byte) {
+	if !m.spoken.Load() && len(stored) > 0 && registry.WrittenIn(stored) >= compat.Oldest {
+		m.spoken.Store(true)
+	}
+}
+
+// leap returns the newest protocol if the registry comes straight from a release that shares none with this build, and else 0.
+// No node can roll back to that release, so the upgrade has nothing to finish.
+func (m *stateMachine) leap() compat.Protocol {
+	if m.spoken.Load() {
+		return 0
+	}
+	return compat.Newest
+}
+
+// takeLeap must come before any other entry of the term.
+func (t *term) takeLeap() (err error) {
+	if protocol := t.state.leap(); protocol != 0 {
+		_, err = t.propose(t.ctx, registry.Configure{Revision: t.Setup().Revision, Protocol: protocol})
+	}
+	return err
+}
+
 // foundingProtocol is the newest protocol that all members of a new cluster are known to speak.
 func foundingProtocol(members []*apiv1.Member) compat.Protocol {
 	protocol := compat.Newest

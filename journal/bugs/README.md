@@ -365,6 +365,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C133: The runbook's remedy for a moved member lacked a step](log/a-remedy-for-a-moved-member-lacked-a-step.md)
 - 2027-01-09 [A crash record could lose log entries (C141)](log/a-crash-record-lost-entries.md)
 - 2027-01-09 [Running agents never found a cluster that was restored elsewhere (O2)](log/agents-missed-a-cluster-restored-elsewhere.md)
+- 2027-01-09 [Damage after a power cut passed for a torn write (U7)](log/damage-after-a-power-cut-passed-for-a-torn-write.md)
 
 ## Identity and security
 
@@ -445,6 +446,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A host that joined anew lost its edits, with encrypt_payload (O3)](security/joining-anew-dropped-a-hosts-edits.md)
 - 2027-01-09 [`init --from` kept another cluster's tokens](security/init-kept-another-clusters-tokens.md)
 - 2027-01-09 [`certs admin-token` left a token that nobody held](security/an-admin-token-that-nobody-held.md)
+- 2027-01-09 [A new tenant read a removed namesake's usage (GA2)](security/a-new-tenant-read-a-namesakes-usage.md)
+- 2027-01-09 [A revoked token's wait was handed a ticket (GA8)](security/a-wait-outlasted-its-token.md)
+- 2027-01-09 [A hung issuer held up the others' JWTs (GA6)](security/a-hung-issuer-held-up-the-others.md)
 
 ## Scheduling
 
@@ -524,6 +528,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C117a: A retry was refused although its coflow was kept](counts/a-retry-was-refused-though-its-coflow-was-kept.md)
 - 2027-01-06 [C135: A ticket that was redeemed late showed no count at first](counts/a-late-redemption-showed-no-count.md)
 - 2027-01-08 [T346: Two reboots lost the count of the last bytes in place](counts/two-reboots-lost-the-last-bytes-in-place.md)
+- 2027-01-09 [`usage` left out coflows from before an upgrade (O4)](counts/usage-left-out-coflows-from-before-an-upgrade.md)
 
 ## Tests
 

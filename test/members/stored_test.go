@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -17,13 +18,14 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // The binaries of these commits wrote the files in testdata/stored, by write.sh. Never write them again with a later build.
-const release020 = "e726fda"
+const release020, protocol12 = "e726fda", "70aa5d5f"
 
-var storingReleases = []string{"8d5730e", "089a240", release020}
+var storingReleases = []string{"8d5730e", "089a240", release020, protocol12}
 
 func stored(release, file string) string { return filepath.Join("testdata", "stored", release, file) }
 
@@ -38,6 +40,7 @@ func TestAReleasesBackupRestoresWhole(t *testing.T) {
 			s.expectAllThatWasShownBy(release)
 			s.start("h0", "h1", "h2")
 			s.finishStoredCoflows()
+			s.expectLaterBytesInUsage(release)
 		})
 	}
 }
@@ -56,13 +59,20 @@ func (s *site) restoreOnItsDay(backup []byte) {
 
 func TestAReleasesDisksOpenWhole(t *testing.T) {
 	t.Parallel()
-	s := newSuccessorOf(t, release020)
-	s.must(exec.Command("tar", "-xzf", stored(release020, "disks.tar.gz"), "--no-same-owner", "-C", s.Path()).Run())
+	for _, release := range []string{release020, protocol12} {
+		t.Run(release, func(t *testing.T) { openDisksOf(t, release) })
+	}
+}
+
+func openDisksOf(t *testing.T, release string) {
+	t.Parallel()
+	s := newSuccessorOf(t, release)
+	s.must(exec.Command("tar", "-xzf", stored(release, "disks.tar.gz"), "--no-same-owner", "-C", s.Path()).Run())
 	s.start("c0")
-	s.expectAllThatWasShownBy(release020)
+	s.expectAllThatWasShownBy(release)
 	s.kill("c0")
 	s.start("c0") // Its log now has entries of both releases.
-	s.expectAllThatWasShownBy(release020)
+	s.expectAllThatWasShownBy(release)
 
 	s.start("h0", "h1", "h2")
 	if end := s.awaitEnd("stream-unreported"); end.State != "complete" {
@@ -72,6 +82,7 @@ func TestAReleasesDisksOpenWhole(t *testing.T) {
 		t.Errorf("the count that only the agents had saved is lost: %+v", s.awaitEnd("stream-unreported"))
 	}
 	s.finishStoredCoflows()
+	s.expectLaterBytesInUsage(release)
 	for _, host := range []string{"h0", "h1"} {
 		if log := s.log(host); strings.Contains(log, "ignoring") {
 			t.Errorf("%s has not read all of its files:\n%s", host, log)
@@ -82,13 +93,19 @@ func TestAReleasesDisksOpenWhole(t *testing.T) {
 // The certificates expire, so they are read by a clock that shows when they were written.
 func TestAReleasesConfigurationAndCredentialsOpenWhole(t *testing.T) {
 	t.Parallel()
+	for _, release := range []string{release020, protocol12} {
+		t.Run(release, func(t *testing.T) { openLayoutOf(t, release) })
+	}
+}
+
+func openLayoutOf(t *testing.T, release string) {
 	layout := config.Layout(t.TempDir())
-	if err := exec.Command("tar", "-xzf", stored(release020, "init.tar.gz"), "--no-same-owner", "-C", string(layout)).Run(); err != nil {
+	if err := exec.Command("tar", "-xzf", stored(release, "init.tar.gz"), "--no-same-owner", "-C", string(layout)).Run(); err != nil {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
 		s := &site{T: t}
-		time.Sleep(time.Until(time.Date(2027, time.January, 9, 0, 0, 0, 0, time.UTC)))
+		time.Sleep(time.Until(time.Date(2027, time.January, 10, 0, 0, 0, 0, time.UTC)))
 		member, err := config.LoadCoordinator(config.Overrides{File: filepath.Join(layout.Coordinator("c0"), config.FileName)})
 		s.must(err)
 		host, err := config.LoadAgent(config.Overrides{File: filepath.Join(layout.Host("h2"), config.FileName)})
@@ -125,6 +142,14 @@ func (s *site) expectAllThatWasShownBy(release string) {
 	var shown map[string]any
 	s.must(json.Unmarshal(s.read(stored(release, "shown.json")), &shown))
 	s.awaitHealth(1)
+	wanted := compat.Newest // No node can roll back to the older releases.
+	if release == protocol12 {
+		wanted = 12
+		if now, then := s.run("usage", "--from", "2027-01-01", "--csv"), string(s.read(stored(release, "usage.csv"))); strings.TrimSpace(now) != strings.TrimSpace(then) {
+			s.Errorf("the usage is\n%s\nand was\n%s", now, then)
+		}
+	}
+	shown["status"] = map[string]any{"protocol": float64(wanted)}
 	for command, then := range shown {
 		var now any
 		s.must(json.Unmarshal([]byte(s.run(strings.Fields(command+" --json")...)), &now))
@@ -174,6 +199,28 @@ func (s *site) finishStoredCoflows() {
 		}
 	}
 	s.awaitEnd("tunnel-unanswered")
+}
+
+// expectLaterBytesInUsage demands the file that finishStoredCoflows has sent in stream-sealed (O4).
+func (s *site) expectLaterBytesInUsage(release string) {
+	total := func(table string) (sum int) {
+		for line := range strings.Lines(table) {
+			bytes, _ := strconv.Atoi(strings.TrimSpace(line[strings.LastIndexByte(line, ',')+1:]))
+			sum += bytes
+		}
+		return sum
+	}
+	want := len(s.read(s.config("h0")))
+	if release == protocol12 {
+		want += total(string(s.read(stored(release, "usage.csv"))))
+	}
+	var table string
+	if !eventually(30*time.Second, func() bool {
+		table = s.run("usage", "--from", "2027-01-01", "--csv")
+		return total(table) >= want
+	}) {
+		s.Errorf("the usage has less than %d bytes:\n%s", want, table)
+	}
 }
 
 func (s *site) sendAsAds(coflow, flow string) {

@@ -253,6 +253,7 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		r.closedUpTo = max(r.clock, coflow.Arrival(0).Add(now)) // The tickets of lost coflows may be in use.
 	}
 	r.noteDepartures(c)
+	r.clearNamesakes(next)
 	r.setSetup(next)
 	r.dropQuotas(func(q Quota) bool { return !next.allows(q) })
 	r.observer.Configure(r.cluster())

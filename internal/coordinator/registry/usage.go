@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
@@ -81,6 +82,30 @@ func (l *ledger) dropOldestDay() {
 	delete(l.days, oldest)
 }
 
+// setAside moves the rows of a removed tenant to a name that no tenant can have.
+func (l *ledger) setAside(tenant string) {
+	for day, tenants := range l.days {
+		for application, row := range tenants[tenant] {
+			l.add(Usage{day, tenant + " (former)", application, row.bytes})
+			l.rows--
+			row.dropped = true
+		}
+		delete(tenants, tenant)
+	}
+}
+
+// clearNamesakes keeps the tenants that a setup adds from inheriting the rows of removed ones.
+func (r *Registry) clearNamesakes(next *Setup) {
+	if r.setup.Protocol() < compat.Committed {
+		return
+	}
+	for _, t := range next.Tenants {
+		if _, known := r.setup.Tenant(t.ID); !known {
+			r.ledger.setAside(t.Name)
+		}
+	}
+}
+
 func (l *ledger) appendDay(rows []Usage, day Day, wanted func(tenant string) bool) []Usage {
 	for tenant, applications := range l.days[day] {
 		if wanted(tenant) {
@@ -148,7 +173,7 @@ func (r *Registry) charge(now coflow.Time, tenant coflow.Tenant, application str
 func (r *Registry) raiseService(now coflow.Time, c *record, to coflow.Bytes) {
 	switch row := c.charged; {
 	case to <= c.Service:
-	case c.Arrival == 0: // It is of protocol 11, of whose entries each member replays a different number.
+	case c.Arrival == 0 && r.setup.Protocol() < compat.Committed: // The entry may be of protocol 11, of which each member replays a different number.
 	case row != nil && row.day == DayOf(now) && !row.dropped:
 		row.bytes += to - c.Service
 	default:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
 
 const day = 24 * time.Hour
@@ -57,5 +58,26 @@ func TestTheLedgerIsBoundedAndNoClockEmptiesIt(t *testing.T) {
 	}
 	if rows := usageOf(r, Caller{}); len(rows) != maxDays || r.ledger.rows != maxDays || rows[0].Day != 3 {
 		t.Errorf("it has %d rows, and first %v", len(rows), rows[0])
+	}
+}
+
+// GA2
+func TestANewTenantInheritsNoRowsOfANamesake(t *testing.T) {
+	r := newCluster(t, Limits{}, 1, 1)
+	apply(t, r, 0, Configure{Revision: r.setup.Revision, Protocol: compat.Newest})
+	for id := range coflow.Tenant(2) {
+		apply(t, r, day, Use{{Tenant: id, Application: "secret", Bytes: 5}})
+		apply(t, r, day, Configure{Revision: r.setup.Revision, RemoveTenants: []coflow.Tenant{id}})
+		apply(t, r, day, Configure{Revision: r.setup.Revision, Tenants: []Tenant{{ID: id + 1, Name: "t0", Weight: 1}}})
+	}
+	apply(t, r, day, Use{{Tenant: 2, Application: "own", Bytes: 1}})
+	apply(t, r, day, Configure{Revision: r.setup.Revision, Tenants: []Tenant{{ID: 2, Name: "t0", Weight: 3}}})
+
+	want := []Usage{{1, "t0", "own", 1}, {1, "t0 (former)", "secret", 10}}
+	if got := usageOf(r, Caller{Tenant: 2}); !slices.Equal(got, want[:1]) {
+		t.Errorf("the new tenant sees %v", got)
+	}
+	if got := usageOf(r, Caller{Admin: true}); !slices.Equal(got, want) || r.ledger.rows != len(want) {
+		t.Errorf("the ledger counts %d rows, and has %v", r.ledger.rows, got)
 	}
 }

@@ -73,8 +73,9 @@ tunnel tunnel-sealed hold && kill $forward
 kill -KILL "${agents[2]}"
 register tunnel-unanswered && "$sf" seal tunnel-unanswered --tunnels
 if "$sf" forward --help | grep -q accept-broken; then
+	"$sf" list --state unverified >/dev/null 2>&1 && accepted=unverified || accepted=complete
 	tunnel tunnel-failed reset && kill $forward && await is tunnel-failed failed
-	tunnel tunnel-accepted reset --accept-broken && kill $forward && await is tunnel-accepted complete
+	tunnel tunnel-accepted reset --accept-broken && kill $forward && await is tunnel-accepted "$accepted"
 fi
 await is stream-failed failed
 sleep 3 # for a checkpoint of the counts
@@ -86,6 +87,7 @@ setup = {key: status[key] for key in ("settings", "limits", "tenants")}
 setup["hosts"] = [{key: host[key] for key in ("id", "name", "address", "capacity_mbps")} for host in status["hosts"]]
 print(json.dumps({"list": coflows, "token list": tokens, "host list": setup}))
 END
+admin usage --from 2027-01-01 --csv >"$out/usage.csv" 2>/dev/null || rm "$out/usage.csv"
 admin backup "$out/backup"
 cp c/admin.token c/tenants/ads.token "$out"
 "$sf" upgrade --help >/dev/null 2>&1 || exit 0
