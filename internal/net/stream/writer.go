@@ -47,8 +47,10 @@ type Writer struct {
 	left    coflow.Bytes // the bytes below it have left the host, as far as the agent has said
 	flushAt coflow.Bytes // what Flush waits for
 
-	more bool // RelayUpTo has probably left bytes in its socket
+	copies int  // how many calls of ReadFrom have not returned
+	more   bool // RelayUpTo has probably left bytes in its socket
 
+	cutShort bool // the last write was a copy that failed
 	closed   bool // the application has ended the flow
 	vacating bool // vacate is running
 	delayed  bool // a goroutine waits to pass more bytes
@@ -226,6 +228,7 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 		}
 		part := max(0, min(len(p)-n, int(w.room()), bufchain.MaxPiece))
 		w.keep(p[n : n+part])
+		w.cutShort = w.cutShort && part == 0
 		w.unlock()
 		n += part
 		if n == len(p) {
@@ -235,16 +238,28 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 }
 
 // ReadFrom writes all that r has. If that is a file, the agent is told that the rest of it waits.
+// If r fails, Close aborts the flow, unless a later write has succeeded.
 func (w *Writer) ReadFrom(r io.Reader) (int64, error) {
-	w.lookAhead(restOfFile(r))
-	defer w.lookAhead(0)
-	return io.CopyBuffer(struct{ io.Writer }{w}, struct{ io.Reader }{r}, make([]byte, bufchain.MaxPiece))
+	w.beginCopy(restOfFile(r))
+	whole := false
+	defer func() { w.endCopy(whole) }() // also if r panics
+	n, err := io.CopyBuffer(struct{ io.Writer }{w}, struct{ io.Reader }{r}, make([]byte, bufchain.MaxPiece))
+	whole = err == nil
+	return n, err
 }
 
-func (w *Writer) lookAhead(n coflow.Bytes) {
+func (w *Writer) beginCopy(waiting coflow.Bytes) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.ahead = w.written + min(n, wire.MaxStart)
+	w.copies++
+	w.ahead = w.written + min(waiting, wire.MaxStart)
+}
+
+func (w *Writer) endCopy(whole bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.copies--
+	w.ahead, w.cutShort = w.written, !whole
 }
 
 // restOfFile is how many bytes a regular file has left to read, and 0 for any other reader.
@@ -350,8 +365,10 @@ func (w *Writer) Close() error {
 	// A deferred Close must not pass a part off as the whole, if it comes before the abort that is on its way.
 	if w.ctx.Err() != nil {
 		w.giveUp(whyEnded(w.ctx))
-	} else if w.ready > w.written {
+	} else if w.ready > w.written || w.copies > 0 && !w.closed {
 		w.giveUp(&Error{wire.Aborted, "the writer was closed in the middle of a Write"})
+	} else if w.cutShort && !w.closed {
+		w.giveUp(&Error{wire.Aborted, "the writer was closed after a copy whose source had failed"})
 	}
 	if !w.closed && !w.over {
 		w.closed = true

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
@@ -59,4 +60,40 @@ func TestARelayTellsItsAgentWhatItHasLeftUnread(t *testing.T) {
 	if got := a.hear(wire.OpData).Limit; got != size {
 		t.Errorf("bytes wait up to %d, want %d", got, size)
 	}
+}
+
+func TestCloseAbortsAFlowWhoseCopyDidNotFinish(t *testing.T) {
+	resting, typed := io.Pipe()
+	defer typed.Close()
+	for name, begin := range map[string]func(*Writer){
+		"its source failed": func(w *Writer) { io.Copy(w, iotest.ErrReader(io.ErrUnexpectedEOF)) },
+		"its source panicked": func(w *Writer) {
+			defer func() { _ = recover() }()
+			w.ReadFrom(nil)
+		},
+		"it is under way": func(w *Writer) {
+			go io.Copy(w, resting)
+			must(typed.Write(nil))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, s := newScript(t)
+			w := must(s.Send(t.Context(), Flow{}, "there", ""))
+			a.hear(wire.OpSend)
+			begin(w)
+			go w.Close()
+			a.hear(wire.OpAbort)
+		})
+	}
+}
+
+func TestAFailedCopyCanBeResumed(t *testing.T) {
+	a, s := newScript(t)
+	w := must(s.Send(t.Context(), Flow{}, "there", ""))
+	a.hear(wire.OpSend)
+	io.Copy(w, iotest.ErrReader(os.ErrDeadlineExceeded))
+	must(io.WriteString(w, "the rest"))
+	a.hear(wire.OpData)
+	go w.Close()
+	a.hear(wire.OpEnd)
 }
