@@ -77,6 +77,7 @@ func (c *Client) Send(ctx context.Context, ticket string, flow Flow, to string) 
 func (w *Writer) Write(p []byte) (int, error) { return w.w.Write(p) }
 
 // ReadFrom writes all that r has, and is what io.Copy calls. The rest of a file counts as one Write.
+// If r fails, Close aborts the flow, unless a later write has succeeded. So it does if the copy is still under way.
 func (w *Writer) ReadFrom(r io.Reader) (int64, error) { return w.w.ReadFrom(r) }
 
 // Flush waits until all that has been written has left this host. Bytes leave without it, as soon as it is their turn.
@@ -136,6 +137,9 @@ func (r *Reader) WriteTo(w io.Writer) (int64, error) { return r.r.WriteTo(w) }
 // Confirm acknowledges a flow that has been read to io.EOF, and waits until the agent knows. Keep the bytes even if it
 // fails, since the flow may count as delivered all the same.
 func (r *Reader) Confirm(ctx context.Context) error { return r.r.Confirm(ctx) }
+
+// Wait returns once the flow is acknowledged, or has failed. It tells of a failure while nothing is being read.
+func (r *Reader) Wait() error { return r.r.Wait() }
 
 // Abort fails the flow at both ends, and tells the writer why. It does nothing to a flow that is acknowledged.
 func (r *Reader) Abort(reason string) { r.r.Abort(reason) }

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/shufflefair/shufflefair/client"
 )
 
 // Ctrl-C reaches every command of a pipeline. The one before send dies of it, which ends send's input. Here send stands
@@ -42,6 +44,65 @@ func TestAnInterruptedPipelineEndsNoFlowCleanly(t *testing.T) {
 		read := <-drain(r)
 		if sent := cmd.Wait(); sent == nil || read == nil {
 			t.Fatalf("after signal %d, send gave %v and its reader %v, want errors", signal, sent, read)
+		}
+	}
+}
+
+// shell runs a script in which $0 is the program, and which has a coflow's ticket.
+func (s site) shell(ticket, script string) *exec.Cmd {
+	self, err := os.Executable()
+	s.check(err)
+	cmd := exec.CommandContext(s.ctx, "sh", "-c", script, self)
+	cmd.Env = append(os.Environ(), asBinary+"=1", "SHUFFLEFAIR_TICKET="+ticket)
+	return cmd
+}
+
+func TestSendEndsAFlowCleanlyOnlyIfItsProducerHasNotFailed(t *testing.T) {
+	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
+	var major, minor int
+	if fmt.Sscanf(string(release), "%d.%d", &major, &minor); major*100+minor < 615 {
+		t.Skip("before Linux 6.15, only its parent learns how a process has ended")
+	}
+	s := newSite(t)
+	for ending, whole := range map[string]bool{"kill -9 $$": false, "exit 3": false, "exit 0": true, "grep none /dev/null || true": true} {
+		ticket := s.register("ann").Ticket
+		cmd := s.shell(ticket, fmt.Sprintf(`sh -c 'printf part; read line; %s' | "$0" send --quiet --to h1 --agent %s`, ending, s.Socket(0)))
+		input, err := cmd.StdinPipe()
+		s.check(err)
+		s.check(cmd.Start())
+		r := s.receive(s.on(1), ticket, 0)
+		_, err = io.ReadFull(r, make([]byte, len("part")))
+		s.check(err)
+		s.check(input.Close())
+		read := <-drain(r)
+		if sent := cmd.Wait(); (sent == nil) != whole || (read == nil) != whole {
+			t.Errorf("after %q, send gave %v and its reader %v", ending, sent, read)
+		}
+	}
+}
+
+func TestRecvEndsThoughItsPipeIsFull(t *testing.T) {
+	s := newSite(t)
+	for name, end := range map[string]func(*exec.Cmd, *client.Writer){
+		"SIGTERM":            func(cmd *exec.Cmd, _ *client.Writer) { s.check(cmd.Process.Signal(syscall.SIGTERM)) },
+		"the sender's abort": func(_ *exec.Cmd, w *client.Writer) { w.Abort("the task has failed") },
+	} {
+		ticket := s.register("ann").Ticket
+		output, pipe, err := os.Pipe()
+		s.check(err)
+		defer output.Close()
+		cmd := s.shell(ticket, `exec "$0" recv --quiet --agent `+s.Socket(1))
+		cmd.Stdout = pipe
+		s.check(cmd.Start())
+		s.check(pipe.Close())
+		w := s.send(s.on(0), ticket, 0, nil)
+		go w.Write(make([]byte, 64<<20))
+		_, err = output.Read(make([]byte, 1))
+		s.check(err)
+		settle()
+		end(cmd, w)
+		if ended, err := within(20*time.Second, start(cmd.Wait)); !ended || err == nil {
+			t.Errorf("after %s, recv has ended: %v, with %v", name, ended, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -24,15 +25,15 @@ type destination struct {
 var descriptorPath = regexp.MustCompile(`^(?:/dev|/proc/(\d+)(?:/task/\d+)?)/fd/(\d+)$`)
 
 // openDestination replaces only a regular file, and never a link to one. All else is written in place.
-func openDestination(path string) (destination, error) {
-	d, err := openBehindLinks(path)
+func openDestination(ctx context.Context, path string) (destination, error) {
+	d, err := openBehindLinks(ctx, path)
 	if err != nil {
 		return d, fmt.Errorf("cannot write %s: %w", path, err)
 	}
 	return d, nil
 }
 
-func openBehindLinks(path string) (destination, error) {
+func openBehindLinks(ctx context.Context, path string) (destination, error) {
 	info, err := os.Stat(path) // This also fails for a link that the kernel would refuse to follow.
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return destination{}, err
@@ -46,7 +47,7 @@ func openBehindLinks(path string) (destination, error) {
 	case open != nil && (open[1] == "" || open[1] == ownProcess()):
 		file, err = duplicate(open[2], path)
 	case open != nil, info != nil && !info.Mode().IsRegular():
-		file, err = os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+		file, err = unlessEnded(ctx, func() (*os.File, error) { return os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0) })
 	default:
 		draft, err := durable.CreateForUser(target)
 		if err != nil {

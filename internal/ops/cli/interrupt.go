@@ -11,6 +11,23 @@ import (
 	"time"
 )
 
+// unlessEnded makes a call that cannot be interrupted, such as one that opens or writes a pipe. It leaves the call behind if ctx ends first.
+func unlessEnded[T any](ctx context.Context, call func() (T, error)) (none T, _ error) {
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, context.Cause(ctx)
+	}
+}
+
 // watchInterrupts returns a function that reports whether an interrupt has been sent to this process, even if that has yet
 // to end ctx. It may be called once. A signal passes from the kernel to some thread, and from there to Go's queue.
 func watchInterrupts(ctx context.Context) (interrupted func() bool, stop func()) {

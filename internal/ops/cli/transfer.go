@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,11 +82,19 @@ func (t *transfer) progress(verb string, size int64) (bar io.Writer, finish func
 	return shown, func() { _ = shown.Close() }
 }
 
-// receive copies a flow to its output.
-func (t *transfer) receive(dst io.Writer, src io.Reader) (int64, error) {
+// receive copies a flow to its output. A pipe or a device may block for good, so the flow's end is awaited beside it.
+func (t *transfer) receive(out destination, r *client.Reader, started func()) (int64, error) {
 	bar, finish := t.progress("receiving", -1)
 	defer finish()
-	return io.CopyBuffer(io.MultiWriter(dst, bar), src, make([]byte, 256<<10))
+	write := func() (int64, error) {
+		return io.CopyBuffer(io.MultiWriter(&firstWrite{out.Writer, started}, bar), out.pace(r), make([]byte, 256<<10))
+	}
+	if _, inPlace := out.Writer.(*os.File); !inPlace {
+		return write()
+	}
+	flow, end := context.WithCancelCause(context.Background())
+	go func() { end(r.Wait()) }()
+	return unlessEnded(flow, write)
 }
 
 // send copies an input to a flow, and calls started once its first byte has left the host, which takes a reader.
@@ -176,7 +185,10 @@ func newSendCommand() *cobra.Command {
 		Use:   "send [FILE] --to HOST",
 		Short: "Send a file or standard input as one flow",
 		Long: `Send streams a file, or standard input, to a recv on another host. Either may start first. It exits 0 only once the
-receiver has acknowledged the last byte. A broken link or a restarted agent only delays it.`,
+receiver has acknowledged the last byte. A broken link or a restarted agent only delays it.
+
+On Linux 6.15 or later, the flow fails if the command that writes to its pipe dies or exits with an error. Send cannot see
+one that is another user's, is further up the pipeline, or has ended before it starts. Where that matters, send a file.`,
 		Example: `  shufflefair send backup.tar --to h1 --coflow backup-7 --seal
   sort words | shufflefair send --to h2 --flow 3    # with $SHUFFLEFAIR_TICKET`,
 	}
@@ -192,7 +204,7 @@ receiver has acknowledged the last byte. A broken link or a restarted agent only
 		in := cmd.InOrStdin()
 		size := int64(-1)
 		if namesFile(args) {
-			file, err := os.Open(args[0])
+			file, err := unlessEnded(ctx, func() (*os.File, error) { return os.Open(args[0]) })
 			if err != nil {
 				return badInput(err)
 			}
@@ -204,6 +216,7 @@ receiver has acknowledged the last byte. A broken link or a restarted agent only
 			}
 			in = file
 		}
+		producersFailure := watchProducers(in)
 		ticket, id, err := t.ticket(ctx, c)
 		if err == nil && *seal {
 			_, err = c.Seal(ctx, id, client.Flows(t.flow.ID))
@@ -220,7 +233,7 @@ receiver has acknowledged the last byte. A broken link or a restarted agent only
 		defer started()
 		// A read of a pipe cannot be interrupted, so the flow's end is awaited beside it.
 		go func() {
-			if err := t.send(w, in, size, started); err != nil {
+			if err := cmp.Or(t.send(w, in, size, started), producersFailure()); err != nil {
 				w.Abort(err.Error())
 			} else if size < 0 && interrupted() { // A signal to a whole pipeline also ends the input.
 				w.Abort("send was interrupted")
@@ -252,7 +265,7 @@ written in place, and may have had part of a flow that then fails, so check the 
 		out := destination{Writer: cmd.OutOrStdout(), discard: func() {}}
 		if namesFile(args) {
 			var err error
-			if out, err = openDestination(args[0]); err != nil {
+			if out, err = openDestination(ctx, args[0]); err != nil {
 				return badInput(err)
 			}
 		}
@@ -270,7 +283,7 @@ written in place, and may have had part of a flow that then fails, so check the 
 			return markBadInput(err)
 		}
 		started := t.hint("Nothing has arrived yet. Waiting for 'shufflefair send' to send flow %d of coflow %d to this host.", t.flow.ID, id)
-		n, err := t.receive(&firstWrite{out.Writer, started}, out.pace(r))
+		n, err := t.receive(out, r, started)
 		started()
 		if err == nil {
 			err = out.commit()
