@@ -1,25 +1,41 @@
 package client
 
 import (
-	"errors"
-	"os"
-	"sync"
-	"sync/atomic"
+	"bytes"
+	"net"
+	"runtime"
+	"strings"
+	"syscall"
 	"time"
 )
 
-// alertDelay is how long an alert waits for the Close that would show it to be tls.Conn.Close's.
-const alertDelay = 100 * time.Millisecond
+// A server takes TLS's closing message, close_notify, for a clean end. tls.Conn.CloseWrite writes it to say that the stream is
+// whole, but tls.Conn.Close writes it whether or not the job has failed. The two make the same calls with the same bytes, so only
+// the caller tells them apart.
 
-// maxTLSTrailer bounds what a TLS server sends that is no answer: session tickets, and its own closing message.
-const maxTLSTrailer = 16 << 10
+// A tlsClosing is the method of a tls.Conn that writes the closing message.
+type tlsClosing string
 
-// A heldAlert is TLS's closing message, close_notify, while it is kept back together with TCP's end. tls.Conn.Close writes
-// it whether or not the job has failed, and a server takes it for a clean end.
-type heldAlert struct {
-	held atomic.Bool
-	mu   sync.Mutex
-	rest []byte
+const (
+	notClosing    tlsClosing = ""
+	tlsClose      tlsClosing = "Close"
+	tlsCloseWrite tlsClosing = "CloseWrite"
+)
+
+// closingMethod returns the method for which p is being written, if p is the closing message.
+func closingMethod(p []byte) tlsClosing {
+	if !mayBeAlert(p) {
+		return notClosing
+	}
+	var callers [64]uintptr
+	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])])
+	for frame, more := frames.Next(); more; frame, more = frames.Next() {
+		_, name, _ := strings.Cut(frame.Function, "tls.(*Conn).")
+		if method := tlsClosing(name); method == tlsClose || method == tlsCloseWrite {
+			return method
+		}
+	}
+	return notClosing
 }
 
 // mayBeAlert reports whether p looks like a TLS record that holds an alert. In TLS 1.3, two bytes of data look the same.
@@ -32,30 +48,48 @@ func mayBeAlert(p []byte) bool {
 	return p[0] == alert || p[0] == data && p[4] == sealedAlert
 }
 
-func (a *heldAlert) hold(p []byte) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.rest = append(a.rest, p...)
-	a.held.Store(true)
+// closeTLS treats the closing message as the Conn's own method of that name treats TCP's end.
+func (c *Conn) closeTLS(method tlsClosing, alert []byte) (int, error) {
+	if c.closed.Load() {
+		return 0, net.ErrClosed
+	}
+	c.locked(func() { c.underTLS = true })
+	if method == tlsClose {
+		c.locked(func() { c.alert = bytes.Clone(alert) })
+		return len(alert), nil
+	}
+	if err := c.declareWhole(); err != nil {
+		return 0, err
+	}
+	n, err := c.TCPConn.Write(alert)
+	if err != nil {
+		c.locked(func() { c.stream = cutShort })
+	}
+	return n, err
 }
 
-// send writes the alert, if one is held.
-func (a *heldAlert) send(to descriptor) error {
-	if !a.held.Load() {
+func (c *Conn) dropAlert() { c.locked(func() { c.alert = nil }) }
+
+// sendAlert writes the closing message, if one is kept back. Nobody would read it if the server has answered and hung up.
+func (c *Conn) sendAlert(d descriptor) error {
+	c.mu.Lock()
+	alert, answered := c.alert, c.answer != unanswered
+	c.mu.Unlock()
+	if alert == nil || answered && hasHungUp(d) {
 		return nil
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for tries := 0; len(a.rest) > 0; tries++ {
-		n, err := to.Write(a.rest)
-		a.rest = a.rest[n:]
-		if tries == 0 && errors.Is(err, os.ErrDeadlineExceeded) { // After its alert, TLS sets the deadline to the past.
-			err = to.SetWriteDeadline(time.Time{})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	a.held.Store(false)
-	return nil
+	_ = d.SetWriteDeadline(time.Time{}) // After its alert, TLS sets the deadline to the past.
+	_, err := d.Write(alert)
+	return err
+}
+
+// hasHungUp discards a trailer that has arrived, and reports whether the server's end is behind it.
+func hasHungUp(d descriptor) (ended bool) {
+	control(d, func(fd int) {
+		trailer := make([]byte, maxTrailer)
+		_, _ = syscall.Read(fd, trailer)
+		n, _ := syscall.Read(fd, trailer)
+		ended = n == 0
+	})
+	return ended
 }

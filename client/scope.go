@@ -1,27 +1,16 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net"
-	"net/http"
-	"net/netip"
-	"os"
-	"strconv"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"github.com/shufflefair/shufflefair/internal/net/compat"
-	"github.com/shufflefair/shufflefair/internal/net/sock"
-	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // cancelTimeout is how long Coflow tries to cancel after a failure. A coflow that is not cancelled expires.
@@ -56,10 +45,11 @@ func UntilDelivered() CoflowOption {
 // but their ports must be among the operator's tunnel_ports. If name is empty, one is drawn.
 // Calls on several hosts may share a name. The first to finish seals the coflow, which then waits for the others' connections.
 //
-// When job returns nil, Coflow half-closes the sockets that are still open, discards what their servers still send, and
-// waits until those have closed too. Then it seals the coflow, and waits until it has Succeeded. If job fails, a
-// connection breaks or ctx ends, it cancels the coflow, also one that is still queued. It then resets every socket on
-// which the job has not called CloseWrite, even those that the job has closed: see Conn.
+// When job returns nil and no connection is known to have broken, Coflow half-closes the sockets that are still open, discards
+// what their servers still send, and waits until those have closed too. Then it seals the coflow, and waits until it has
+// Succeeded. If job fails, a connection breaks or ctx ends, it cancels the coflow, also one that is still queued. It then resets
+// every socket on which the job has not called CloseWrite, even those that the job has closed. A job that makes several
+// connections must call CloseWrite on each upload that gets no answer: see Conn.
 func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error, options ...CoflowOption) (result Coflow, _ error) {
 	entrance, err := c.hostName(ctx)
 	if err != nil {
@@ -74,7 +64,7 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	if err != nil {
 		return cf, err
 	}
-	s := &Scope{client: c, ticket: cf.Ticket, open: map[*Conn]struct{}{}}
+	s := &Scope{client: c, ticket: cf.Ticket, open: map[*Conn]struct{}{}, unjudged: map[*Conn]struct{}{}}
 	var stop context.CancelFunc
 	s.ctx, stop = context.WithCancel(ctx)
 	defer stop()
@@ -147,6 +137,7 @@ type Scope struct {
 	client   *Client
 	ticket   string
 	ctx      context.Context
+	dials    sync.WaitGroup
 	watchers sync.WaitGroup // one for each connection, until the agent has said how it ended
 
 	job          context.Context // ends with the job, and with errSucceeded if that has gone well
@@ -155,218 +146,25 @@ type Scope struct {
 	acceptBroken atomic.Bool
 	received     atomic.Bool
 
-	mu      sync.Mutex
-	open    map[*Conn]struct{} // those that the job has not closed
-	failure error              // of the first connection that broke
+	mu       sync.Mutex
+	open     map[*Conn]struct{} // those that the job has not closed
+	unjudged map[*Conn]struct{} // those of which the agent has yet to say how they ended
+	tried    int                // So many connections have been asked for.
+	returned bool               // The job has returned nil.
+	failure  error              // of the first connection that broke
 }
 
-// A TunnelError says why a connection was refused or broke. docs/reference/agent-api.md lists the codes.
-type TunnelError struct {
-	Code    string `json:"error"`
-	Message string `json:"message"`
-}
-
-func (e *TunnelError) Error() string { return e.Code + ": " + e.Message }
-
-// A tunnelEvent is a line of the agent's answer to a request for a tunnel.
-type tunnelEvent struct {
-	Event string
-	Host  string
-	Port  int
-	From  string
-	TunnelError
-}
-
-func nextEvent(events *json.Decoder) (e tunnelEvent, err error) {
-	if err := events.Decode(&e); err != nil {
-		return e, fmt.Errorf("%w: %v", ErrAgentLost, err)
-	}
-	if e.Code != "" {
-		return e, &e.TunnelError
-	}
-	return e, nil
-}
-
-// awaitAccepted passes over the refusals of other users' connections, which are no fault of the one from this address.
-func awaitAccepted(events *json.Decoder, own string) error {
-	for {
-		if e, err := nextEvent(events); e.Event != "refused" || e.From == own {
-			return err
-		}
-	}
-}
-
-var toAgent = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-
-// tunnelAPI returns the address of the local agent's tunnel API. It reads the agent's file each time, since an agent
-// that shares its machine draws a new port when it restarts.
-func (c *Client) tunnelAPI() string {
-	text, _ := os.ReadFile(c.agent + ".tunnel-api")
-	return cmp.Or(string(bytes.TrimSpace(text)), "127.0.0.1:7404")
-}
-
-// restartPatience is how long an agent may refuse connections, and still be taken to be restarting.
-const restartPatience = 5 * time.Second
-
-// callAgent sits out a restart of the agent, which leaves its socket behind.
-func (c *Client) callAgent(ctx context.Context, path string, fields map[string]any) (*http.Response, error) {
-	body, _ := json.Marshal(fields)
-	for began := time.Now(); ; {
-		answer, err := c.postToAgent(ctx, path, body)
-		gone := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
-		if !gone || time.Since(began) > restartPatience {
-			return answer, err
-		}
-		if _, noSocket := os.Stat(c.agent); noSocket != nil || !clock.Pause(ctx, 20*time.Millisecond) {
-			return nil, err
-		}
-	}
-}
-
-func (c *Client) postToAgent(ctx context.Context, path string, body []byte) (*http.Response, error) {
-	api := c.tunnelAPI()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+api+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	answer, err := toAgent.Do(request)
-	if err != nil {
-		return nil, fmt.Errorf("no agent takes tunnels at %s: check that it runs, and that tunnel_ports is set in its configuration: %w", api, err)
-	}
-	if err := compat.CheckAgent(api, answer.Header.Get(compat.Header)); err != nil {
-		_ = answer.Body.Close()
-		return nil, err
-	}
-	return answer, nil
-}
-
-// hostName asks the local agent what the cluster calls this host.
-func (c *Client) hostName(ctx context.Context) (string, error) {
-	answer, err := c.callAgent(ctx, "/v1/hello", map[string]any{})
-	if err != nil {
-		return "", err
-	}
-	defer answer.Body.Close()
-	hello, err := nextEvent(json.NewDecoder(answer.Body))
-	return hello.Host, err
-}
-
-// Connect returns a connection to a port on another host, whose bytes in both directions belong to the coflow. The
-// host is given by its name in the cluster, its address or its DNS name. If the server refuses, the first read or
-// write fails, or at times Connect itself.
-func (s *Scope) Connect(host string, port uint16) (*Conn, error) { return s.connect(host, port, false) }
-
-func (s *Scope) connect(host string, port uint16, library bool) (*Conn, error) {
-	if s.withheld.Load() >= maxWithheld {
-		return nil, fmt.Errorf("%d closed connections wait for the job to return: call CloseWrite on each that is whole", maxWithheld)
-	}
-	conn, err := s.request(host, port, library, true)
-	if errors.Is(err, errNotDirect) {
-		return s.request(host, port, library, false)
-	}
-	return conn, err
-}
-
-// directPatience allows for one lost SYN.
-const directPatience = 2 * time.Second
-
-// errNotDirect says that the server has not seen the connection, so that a tunnel may be tried.
-var errNotDirect = errors.New("the server cannot be reached directly")
-
-// request leaves the choice of the way to the agent, if direct is set.
-func (s *Scope) request(host string, port uint16, library, direct bool) (_ *Conn, err error) {
-	answer, err := s.client.callAgent(s.ctx, "/v1/tunnel", map[string]any{"ticket": s.ticket, "host": host, "port": port, "once": true, "direct": direct})
-	if err != nil {
-		return nil, err
-	}
-	defer func() {
-		if err != nil {
-			_ = answer.Body.Close()
-		}
-	}()
-	events := json.NewDecoder(answer.Body)
-	listening, err := nextEvent(events)
-	if err != nil {
-		return nil, err
-	}
-	broke := func(why error) error {
-		if refusal, is := errors.AsType[*TunnelError](why); is && refusal.Code == "stale" && listening.Event == "direct" {
-			return errNotDirect
-		}
-		s.fail(fmt.Errorf("the connection to %s broke: %w", net.JoinHostPort(host, strconv.Itoa(int(port))), why))
-		return why
-	}
-	from, _ := netip.ParseAddrPort(listening.From) // A tunnel has none.
-	dialer := sock.DialerFrom(from)
-	if from.IsValid() {
-		dialer.Timeout = directPatience
-	}
-	dialled, err := dialer.DialContext(s.ctx, "tcp", net.JoinHostPort(listening.Host, strconv.Itoa(listening.Port)))
-	if errors.Is(err, syscall.ECONNRESET) { // The connection was made, and broke before the dial had returned.
-		return nil, broke(whyBroken(events, err))
-	} else if err != nil && from.IsValid() {
-		return nil, errNotDirect
-	} else if err != nil {
-		return nil, err
-	}
-	tcp := dialled.(*net.TCPConn)
-	conn := &Conn{TCPConn: tcp, tcpMethods: tcp, scope: s, library: library}
-	// The job must not have the socket before the agent has accepted it, since the agent cannot tell who owned a closed one.
-	if err := awaitAccepted(events, dialled.LocalAddr().String()); err != nil {
-		_ = dialled.Close()
-		return nil, broke(err)
-	}
+func (s *Scope) fail(server string, why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.job.Err() != nil {
-		_ = dialled.Close()
-		return nil, errors.New("the coflow's job has returned")
+	if s.failure == nil {
+		s.failure = fmt.Errorf("the connection to %s broke: %w", server, why)
 	}
-	s.open[conn] = struct{}{}
-	s.watchers.Go(func() {
-		defer answer.Body.Close()
-		if _, err := nextEvent(events); err != nil {
-			_ = broke(conn.explain(err))
-		}
-	})
-	return conn, nil
-}
-
-// whyBroken returns the agent's word on a connection that has been reset, or else symptom.
-func whyBroken(events *json.Decoder, symptom error) error {
-	for range 2 { // It may first say that it has accepted the connection.
-		if _, err := nextEvent(events); err != nil {
-			return err
-		}
-	}
-	return symptom
-}
-
-// DialContext is Connect for a library that takes a dialer, such as http.Transport. The coflow's context governs.
-// Such a library never calls CloseWrite, so its Close ends a connection at once if it has read an answer to its last write,
-// in HTTP/1 or under TLS. Its protocol must then mark the ends of its requests. Otherwise the end is kept back, as Conn describes.
-func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
-	host, digits, _ := net.SplitHostPort(address)
-	port, err := strconv.ParseUint(digits, 10, 16)
-	if err != nil {
-		return nil, fmt.Errorf("address %q: write it as host:port", address)
-	}
-	conn, err := s.connect(host, uint16(port), true)
-	if err != nil {
-		return nil, err
-	}
-	return conn, nil
-}
-
-func (s *Scope) fail(err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.failure = cmp.Or(s.failure, err)
 }
 
 // AcceptBroken says that the job has its answers, or has retried what broke. Connections that have broken, or break
-// later, then fail neither the call nor the coflow, but leave it Unverified. A job that speaks TLS needs this or ConfirmReceived:
-// TLS's closing message to a peer that has already closed cannot be told from a lost upload.
+// later, then fail neither the call nor the coflow, but leave it Unverified. A job that puts TLS on top of Connect needs this or
+// ConfirmReceived if its server hangs up first: TLS's closing message to a peer that has gone cannot be told from a lost upload.
 //
 // It is off until called, because the call can then succeed although bytes were lost. How many failures it spares was not
 // measured. See journal/bugs/clients/https-failed-after-a-whole-exchange.md.
@@ -385,11 +183,16 @@ func (s *Scope) giveWord(seal *Seal) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seal.AcceptBroken = s.acceptBroken.Load()
-	if s.failure != nil && !seal.AcceptBroken {
-		return fmt.Errorf("%w; a job that has all its answers, as after an exchange in TLS, says so with ConfirmReceived", s.failure)
-	}
 	seal.Received = s.failure == nil || s.received.Load()
-	return nil
+	return s.unexcused()
+}
+
+// unexcused is called with the lock held.
+func (s *Scope) unexcused() error {
+	if s.failure == nil || s.acceptBroken.Load() {
+		return nil
+	}
+	return fmt.Errorf("%w; a job that has all its answers, as after an exchange in TLS, says so with ConfirmReceived", s.failure)
 }
 
 func (s *Scope) forget(conn *Conn) {
@@ -398,25 +201,60 @@ func (s *Scope) forget(conn *Conn) {
 	delete(s.open, conn)
 }
 
-// finish ends every connection cleanly, and waits until their servers have too.
+// finish ends every connection cleanly, unless a failure is known by then, and waits until their servers have too.
 func (s *Scope) finish() error {
 	s.mu.Lock()
-	s.endJob(errSucceeded)
-	if context.Cause(s.job) != errSucceeded { // A job may return nil because its context has ended.
-		s.mu.Unlock()
-		return s.ctx.Err()
+	s.returned = true
+	s.mu.Unlock()
+	s.dials.Wait() // A library may have begun a connection that it then had no use for.
+	err := s.review()
+	if err == nil {
+		err = s.succeed()
+	}
+	if err == nil {
+		s.watchers.Wait()
+	}
+	return cmp.Or(s.ctx.Err(), err) // A job may return nil because its context has ended.
+}
+
+var errUnended = errors.New("may have been given up: call CloseWrite on each upload that is whole, and SetLinger(0) on one that is not")
+
+// review finds the failures that this process can know of before its agent tells them.
+func (s *Scope) review() error {
+	s.mu.Lock()
+	conns, several := slices.Collect(maps.Keys(s.unjudged)), s.tried > 1
+	s.mu.Unlock()
+	var unended error
+	deadline := time.Now().Add(writePatience)
+	for _, conn := range conns {
+		conn.awaitWrites(deadline)
+		if conn.isResetByPeer() {
+			<-conn.judged // The agent knows why.
+		} else if why := conn.whyGivenUp(); why != nil {
+			s.fail(conn.server, &TunnelError{Code: "client_failed", Message: why.Error()})
+		} else if several && conn.isUnendedUpload() { // Returning nil does not say which of several tries has succeeded.
+			unended = fmt.Errorf("the upload to %s %w", conn.server, errUnended)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return cmp.Or(s.unexcused(), unended)
+}
+
+// succeed is the one place where a job's success lets ends go.
+func (s *Scope) succeed() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.endJob(cmp.Or(s.unexcused(), errSucceeded))
+	if why := context.Cause(s.job); why != errSucceeded {
+		return why
 	}
 	for conn := range s.open {
-		s.watchers.Go(func() {
-			conn.awaitWrites()
-			if !conn.closed.Swap(true) {
-				conn.finish(conn.TCPConn)
-			}
-		})
+		if !conn.closed.Swap(true) {
+			s.watchers.Go(func() { conn.finish(conn.TCPConn, unbounded) })
+		}
 	}
-	s.mu.Unlock()
-	s.watchers.Wait()
-	return s.ctx.Err()
+	return nil
 }
 
 // abandon resets the connections that have not ended, so that no server mistakes part of a stream for the whole.

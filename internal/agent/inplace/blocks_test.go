@@ -49,6 +49,10 @@ func runGoBlock() {
 	jobs := must(client.New(client.Config{
 		Coordinators: []string{os.Getenv(goBlockVariable)}, CA: []byte(os.Getenv("TEST_CA")), Token: os.Getenv("SHUFFLEFAIR_TOKEN"), Agent: os.Getenv("SHUFFLEFAIR_AGENT"),
 	}))
+	if job := goJobs[os.Args[len(os.Args)-1]]; job != nil {
+		fmt.Println(must(jobs.Coflow(context.Background(), "", job)).State)
+		os.Exit(0)
+	}
 	if len(os.Args) > 1 {
 		goUploads(jobs, os.Args[1])
 		os.Exit(0)

@@ -78,6 +78,7 @@ func TestTheGoClientsCoflow(t *testing.T) {
 			go serve()
 			conn := must(s.Connect("h1", allowedPort))
 			must(conn.Write(payload))
+			must(0, conn.CloseWrite())
 			if i == 0 {
 				conn.Close()
 			}

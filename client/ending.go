@@ -1,0 +1,228 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"syscall"
+	"time"
+)
+
+// This file decides whether a Conn's server is shown a clean end or a reset. See journal/decisions/explicit-ends-in-go.md.
+
+// writePatience is how long a write may go on after its job has returned. Its connection is then reset.
+const writePatience = time.Second
+
+// maxTrailer bounds what a server sends that is no answer: TLS's session tickets and closing message, or HTTP/2's last frames.
+const maxTrailer = 16 << 10
+
+const unbounded = math.MaxInt64 - 1
+
+// A descriptor is one of those that this package has of a connection's socket.
+type descriptor interface {
+	io.ReadWriteCloser
+	syscall.Conn
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
+}
+
+// control ignores a descriptor that is closed, and a socket that is broken. The agent tells what became of those.
+func control(d descriptor, f func(fd int)) {
+	if raw, err := d.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+	}
+}
+
+func closeCleanly(d descriptor) error {
+	control(d, func(fd int) {
+		_ = syscall.SetsockoptLinger(fd, syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{})
+	})
+	return d.Close()
+}
+
+// An ending is what a connection's server may be shown at the moment.
+type ending uint8
+
+const (
+	endCleanly     ending = iota
+	endWithJob            // cleanly, if that succeeds
+	endWithServer         // likewise, or once the server hangs up, since its protocol marks the ends of requests
+	endAfterWrites        // as those under way turn out
+	endInReset
+)
+
+func (c *Conn) ending() ending {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.abortive, c.stream == cutShort:
+		return endInReset
+	case c.stream == whole:
+		return endCleanly
+	case c.writing > 0:
+		return endAfterWrites
+	case c.library && (c.answer == answeredInHTTP || c.answer == answeredOtherwise && c.underTLS):
+		return endCleanly
+	case c.answer == answeredInHTTP, c.library && c.answer == answeredOtherwise:
+		return endWithServer
+	}
+	return endWithJob
+}
+
+// trailer is how much the server may still send after Close, without that being an answer which nobody reads.
+func (c *Conn) trailer() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.underTLS || c.library && c.isHTTP2 {
+		return maxTrailer
+	}
+	return 0
+}
+
+// Close ends the job's use of the connection. Closing it with an answer unread breaks it, as in TCP.
+func (c *Conn) Close() error {
+	if c.closed.Swap(true) {
+		return net.ErrClosed
+	}
+	defer c.scope.forget(c)
+	ending := c.ending()
+	if c.isResetByPeer() || ending == endInReset {
+		return c.reset(c.TCPConn)
+	} else if ending == endCleanly && c.trailer() == 0 {
+		return closeCleanly(c.TCPConn)
+	}
+	// Closing the job's descriptor wakes its readers and writers. Another keeps the socket open.
+	kept, err := c.TCPConn.File()
+	if err != nil {
+		c.locked(func() { c.abortive = true })
+		return errors.Join(err, c.reset(c.TCPConn))
+	}
+	err = c.TCPConn.Close()
+	c.scope.withheld.Add(1)
+	go func() {
+		defer c.scope.withheld.Add(-1)
+		defer context.AfterFunc(c.scope.ctx, func() { _ = c.reset(kept) })()
+		switch {
+		case ending == endCleanly:
+			c.dropAlert() // It would race the server's own close, and the requests have marked their ends.
+			c.finish(kept, maxTrailer)
+		case c.awaitVerdict(kept):
+			c.finish(kept, unbounded)
+		default:
+			_ = c.reset(kept)
+		}
+	}()
+	return err
+}
+
+// awaitVerdict reports whether a connection that the job has closed may end cleanly. It may not if it breaks first, or
+// brings an answer that nobody will read.
+func (c *Conn) awaitVerdict(kept descriptor) bool {
+	job := c.scope.job
+	if !c.copied.Load() {
+		woken := make(chan struct{})
+		defer context.AfterFunc(job, func() {
+			defer close(woken)
+			_ = kept.SetReadDeadline(time.Unix(1, 0))
+		})()
+		if err := c.discard(kept, c.trailer()); err == io.EOF && c.ending() == endWithServer {
+			return true
+		} else if err != io.EOF && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return false
+		}
+		<-woken
+	}
+	<-job.Done()
+	return context.Cause(job) == errSucceeded
+}
+
+var errUnread = errors.New("it was closed with an answer unread")
+
+// discard reads until that fails, or until more than so many bytes have come.
+func (c *Conn) discard(d descriptor, most int64) error {
+	if _, err := io.CopyN(io.Discard, d, most+1); err != nil {
+		c.noteReset(err)
+		return err
+	}
+	c.locked(func() { c.unread = true })
+	return errUnread
+}
+
+// awaitWrites gives the connection up if a write outlasts its job. One may have sent everything, and be about to return.
+func (c *Conn) awaitWrites(deadline time.Time) {
+	for ; c.ending() == endAfterWrites; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.locked(func() { c.stream, c.abortive = cutShort, true })
+		}
+	}
+}
+
+// finish ends a stream for which the job has vouched, and discards up to so much of what the server still sends.
+func (c *Conn) finish(d descriptor, most int64) {
+	c.awaitWrites(time.Now().Add(writePatience))
+	control(d, func(fd int) { _ = syscall.SetNonblock(fd, true) }) // A copy's Fd makes all descriptors block.
+	if c.ending() == endInReset || c.sendAlert(d) != nil {
+		_ = c.reset(d)
+		return
+	}
+	control(d, func(fd int) { _ = syscall.Shutdown(fd, syscall.SHUT_WR) })
+	_ = d.SetReadDeadline(time.Time{})
+	if c.discard(d, most) == errUnread {
+		_ = c.reset(d)
+		return
+	}
+	_ = closeCleanly(d)
+}
+
+// reset closes one descriptor of the connection, and resets it even if the job has left a copy open.
+func (c *Conn) reset(d descriptor) error {
+	if c.copied.Load() && c.ending() != endCleanly {
+		control(d, func(fd int) { disconnect(uintptr(fd)) })
+	}
+	return d.Close()
+}
+
+// isResetByPeer also asks the kernel, and remembers its answer. A socket that has sent no end loses its peer in no other way.
+func (c *Conn) isResetByPeer() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	control(c.TCPConn, func(fd int) {
+		_, err := syscall.Getpeername(fd)
+		c.wasReset = c.wasReset || err != nil && c.stream != whole
+	})
+	return c.wasReset
+}
+
+// whyGivenUp returns this end's reason to reset the connection, if it has one.
+func (c *Conn) whyGivenUp() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.stream == cutShort:
+		return errCutShort
+	case c.unread:
+		return errUnread
+	case c.abortive && c.stream != whole:
+		return errors.New("the job has given it up")
+	}
+	return nil
+}
+
+// isUnendedUpload reports whether the job has written bytes, and done nothing since that shows them to be all.
+func (c *Conn) isUnendedUpload() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.library && c.stream != whole && (c.copied.Load() || c.stream == sound && c.answer == unanswered)
+}
+
+// explain adds this end's reason, if it has one, to the agent's word that the connection broke.
+func (c *Conn) explain(broken error) error {
+	if why := c.whyGivenUp(); why != nil {
+		return fmt.Errorf("%w (%w)", broken, why)
+	}
+	return broken
+}

@@ -1,0 +1,179 @@
+package tunnel_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http/httptest"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+)
+
+// uploadPart returns both ends of a connection from Connect, whose server has read a part.
+func (b *testbed) uploadPart(s *client.Scope, target net.Listener) (*client.Conn, *net.TCPConn) {
+	near := must(s.Connect("h1", allowedPort))
+	far := b.own(must(target.Accept()))
+	must(near.Write(make([]byte, part)))
+	must(io.ReadFull(far, make([]byte, part)))
+	return near, far
+}
+
+// endOf has a server read on, and tells how its stream ended.
+func endOf(far net.Conn) <-chan error {
+	ended := make(chan error, 1)
+	go func() {
+		_, err := io.Copy(io.Discard, far)
+		far.Close()
+		ended <- err
+	}()
+	return ended
+}
+
+func TestAGoBlockThatKnowsOfAFailureEndsNothingCleanly(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for name, spoil := range map[string]func(near *client.Conn, far *net.TCPConn){
+		"its server resets it": func(near *client.Conn, far *net.TCPConn) {
+			must(0, errors.Join(far.SetLinger(0), far.Close()))
+			b.expectReset("the job", near.TCPConn)
+		},
+		"the job gives it up": func(near *client.Conn, _ *net.TCPConn) { must(0, errors.Join(near.SetLinger(0), near.Close())) },
+		"its copy fails":      func(near *client.Conn, _ *net.TCPConn) { _, _ = io.Copy(near, iotest.ErrReader(errJob)) },
+	} {
+		var ends []<-chan error
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			_, leftOpen := b.sendPart(s, target)
+			near, closed := b.sendPart(s, target)
+			near.Close()
+			ends = append(ends, endOf(leftOpen), endOf(closed))
+			spoil(b.uploadPart(s, target))
+			return nil
+		})
+		for _, end := range ends {
+			if read := <-end; err == nil || !errors.Is(read, syscall.ECONNRESET) {
+				t.Errorf("%s: the call gave %v, and another server read to %v", name, err, read)
+			}
+		}
+	}
+}
+
+func TestATryThatAGoJobHasLeftBehindDoesNotEndCleanly(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for _, closes := range []bool{true, false} {
+		var first <-chan error
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near, far := b.uploadPart(s, target)
+			if first = endOf(far); closes {
+				near.Close()
+			}
+			near, far = b.uploadPart(s, target)
+			endOf(far)
+			s.AcceptBroken()
+			return near.CloseWrite()
+		})
+		if read := <-first; err == nil || !strings.Contains(err.Error(), "call CloseWrite") || !errors.Is(read, syscall.ECONNRESET) {
+			t.Errorf("with Close %v the call gave %v, and the first server read to %v", closes, err, read)
+		}
+	}
+}
+
+func TestSeveralFetchesOfAGoJobNeedNoCloseWrite(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		for range 3 {
+			near, far := b.uploadPart(s, target)
+			defer near.Close()
+			must(far.Write([]byte{1}))
+			must(near.Read(make([]byte, 1)))
+			endOf(far)
+		}
+		return nil
+	}))
+}
+
+func TestGosCloseWriteDoesNotEndAStreamThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for name, cut := range map[string]func(near *client.Conn, far *net.TCPConn){
+		"a copy that failed": func(near *client.Conn, _ *net.TCPConn) { _, _ = io.Copy(near, iotest.ErrReader(errJob)) },
+		"a write that is blocked": func(near *client.Conn, far *net.TCPConn) {
+			go near.Write(make([]byte, tooMuch))
+			must(far.Read(make([]byte, 1)))
+		},
+	} {
+		var end <-chan error
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near, far := b.uploadPart(s, target)
+			cut(near, far)
+			if near.CloseWrite() == nil {
+				t.Errorf("after %s, CloseWrite gave no error", name)
+			}
+			end = endOf(far)
+			return nil
+		})
+		if read := <-end; err == nil || !errors.Is(read, syscall.ECONNRESET) {
+			t.Errorf("after %s the call gave %v, and the server read to %v", name, err, read)
+		}
+	}
+}
+
+func TestAFailedGoJobResetsAServerThatHasAnsweredAndReadsOn(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	var end <-chan error
+	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.uploadPart(s, target)
+		must(far.Write([]byte("go on")))
+		must(0, far.CloseWrite())
+		must(io.ReadAll(near))
+		end = endOf(far)
+		near.Close()
+		time.Sleep(300 * time.Millisecond) // A clean end would reach the server in this time.
+		return errJob
+	})
+	if read := <-end; !errors.Is(read, syscall.ECONNRESET) {
+		t.Errorf("the server read to %v, want a reset", read)
+	}
+}
+
+// A stalling connection stands for a process that loses its core within tls.Conn.Close.
+type stalling struct{ net.Conn }
+
+func (c stalling) Close() error {
+	time.Sleep(500 * time.Millisecond)
+	return c.Conn.Close()
+}
+
+func TestAStallInTheCloseOfTLSEndsNoFailedUploadCleanly(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		var end <-chan error
+		_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			conn := tls.Client(stalling{must(s.Connect("h1", allowedPort))}, &tls.Config{InsecureSkipVerify: true, MaxVersion: version})
+			defer conn.Close()
+			end = endOf(tls.Server(b.own(must(target.Accept())), certified.TLS))
+			must(conn.Write(make([]byte, part)))
+			return errJob
+		})
+		if <-end == nil {
+			t.Errorf("%s: the server read a clean end", tls.VersionName(version))
+		}
+	}
+}
