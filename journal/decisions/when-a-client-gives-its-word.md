@@ -33,6 +33,8 @@ A descriptor that goes anywhere else is *handed out*. Unless the program then en
 asyncio has no hook. The block finds the transport in the loop's private table, and wraps five methods of it and its protocol, and the writers' finalizer.
 This is the most fragile part that is left. A loop without that table counts as having been handed the descriptor.
 
+[A later entry](explicit-ends-in-go.md) supersedes the rest of this section for Go.
+
 **Go** must hold back TLS's closing message, since a deferred `Close` sends it after a failure too. `Conn` now knows it as a record of an alert's shape
 that directly follows `SetWriteDeadline`. In TLS 1.3 two bytes of data look the same, so a held record leaves with the next write, or after 100 ms without a `Close`.
 Taking data for the alert thus costs only time. A process that stalls for 100 ms within `tls.Conn.Close` lets the alert through, though its server still gets the reset.
