@@ -265,6 +265,14 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [T255: Python's connect tried again after a reset](clients/python-connected-again-after-a-reset.md)
 - 2027-01-08 [A sealed coflow had no name yet](clients/a-sealed-coflow-had-no-name.md)
 - 2027-01-09 [A list repeated coflows, and left out active ones (M8, O6)](clients/a-list-lost-its-place.md)
+- 2027-01-09 [Q8: A Go block that had failed ended its other streams cleanly](clients/a-failed-go-block-ended-its-other-streams-cleanly.md)
+- 2027-01-09 [Q4: A library's spare dial failed a Go block](clients/a-spare-dial-failed-a-go-block.md)
+- 2027-01-09 [T300: A timer let TLS's closing message go](clients/a-timer-let-the-closing-message-of-tls-go.md)
+- 2027-01-09 [U2: A try that a Go job gave up ended cleanly](clients/a-try-that-a-go-job-gave-up-ended-cleanly.md)
+- 2027-01-09 [U14: HTTPS and gRPC failed Go blocks that had all their answers](clients/a-late-frame-failed-a-go-block.md)
+- 2027-01-09 [A stream's writer forgot that its copy had failed](clients/a-writer-forgot-that-its-copy-had-failed.md)
+- 2027-01-09 [U2: The death of its producer ended `send`'s flow cleanly](clients/the-death-of-a-producer-ended-a-flow-cleanly.md)
+- 2027-01-09 [`recv` ignored a signal behind a full pipe](clients/recv-ignored-a-signal-behind-a-full-pipe.md)
 
 ## Streams and files
 
