@@ -17,29 +17,20 @@ import (
 const cancelTimeout = 5 * time.Second
 
 // A CoflowOption says how Client.Coflow registers its coflow, or ends it.
-type CoflowOption struct{ apply func(*blockOptions) }
-
-type blockOptions struct {
-	Registration
-	untilDelivered bool
-}
+type CoflowOption struct{ apply func(*Registration) }
 
 // RunOf names the job of which the coflow is a run; see Registration.Job.
 func RunOf(job string) CoflowOption {
-	return CoflowOption{func(r *blockOptions) { r.Job = job }}
+	return CoflowOption{func(r *Registration) { r.Job = job }}
 }
 
 // Unshared says that the block's name is new and its own, so that it starts as soon as one with no name; see Registration.Provisional.
 func Unshared() CoflowOption {
-	return CoflowOption{func(r *blockOptions) { r.Provisional = true }}
+	return CoflowOption{func(r *Registration) { r.Provisional = true }}
 }
 
-// UntilDelivered ends a block with Client.SealAndWaitDelivered, and so with a coflow that is still active. It applies to a provisional
-// coflow, unless the job has called AcceptBroken. It saves a commit, and lets the block end during an outage. It is off because nothing
-// is then acknowledged. Turn it on wherever that does not matter. See journal/decisions/homes.md.
-func UntilDelivered() CoflowOption {
-	return CoflowOption{func(r *blockOptions) { r.untilDelivered = true }}
-}
+// UntilDelivered ends a block once its coflow is delivered. Only a commit shows that, so every block ends at that moment.
+func UntilDelivered() CoflowOption { return CoflowOption{func(*Registration) {}} }
 
 // Coflow registers a coflow for the time of job, whose sockets from Scope.Connect it schedules. The servers need no change,
 // but their ports must be among the operator's tunnel_ports. If name is empty, one is drawn.
@@ -56,11 +47,11 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 		return Coflow{}, err
 	}
 	here, caller := []string{entrance}, NewCaller()
-	wanted := blockOptions{Registration: Registration{Name: name, Entrances: here, Caller: caller}}
+	wanted := Registration{Name: name, Entrances: here, Caller: caller}
 	for _, option := range options {
 		option.apply(&wanted)
 	}
-	cf, err := c.registerOrWithdraw(ctx, wanted.Registration)
+	cf, err := c.registerOrWithdraw(ctx, wanted)
 	if err != nil {
 		return cf, err
 	}
@@ -90,11 +81,6 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	if err := s.giveWord(&seal); err != nil {
 		return cf, err
 	}
-	if wanted.untilDelivered && cf.Provisional && !seal.AcceptBroken {
-		err := c.SealAndWaitDelivered(ctx, cf.ID, seal)
-		completed = err == nil
-		return cf, err
-	}
 	ended, err := c.SealAndWait(ctx, cf.ID, seal)
 	if errors.Is(err, ErrConflict) { // Another caller with this name has sealed it, and the registration covers this host.
 		ended, err = c.Wait(ctx, cf.ID)
@@ -109,7 +95,7 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 // registerOrWithdraw is Register for a caller that will not come back. If ctx ends first, it cancels the coflow, which
 // would otherwise be admitted later, and hold one of its tenant's places until it was abandoned.
 func (c *Client) registerOrWithdraw(ctx context.Context, r Registration) (Coflow, error) {
-	r.Name, r.Provisional = cmp.Or(r.Name, rand.Text()), r.Provisional || r.Name == ""
+	r.Name, r.Provisional = cmp.Or(r.Name, rand.Text()), r.Provisional || r.Name == "" && !c.router.config.WaitForCommits
 	cf, err := c.Register(ctx, r)
 	if err == nil || !expired(ctx) {
 		return cf, err

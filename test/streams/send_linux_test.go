@@ -60,7 +60,8 @@ func (s site) shell(ticket, script string) *exec.Cmd {
 func TestSendEndsAFlowCleanlyOnlyIfItsProducerHasNotFailed(t *testing.T) {
 	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
 	var major, minor int
-	if fmt.Sscanf(string(release), "%d.%d", &major, &minor); major*100+minor < 615 {
+	fmt.Sscanf(string(release), "%d.%d", &major, &minor)
+	if major*100+minor < 615 {
 		t.Skip("before Linux 6.15, only its parent learns how a process has ended")
 	}
 	s := newSite(t)

@@ -72,7 +72,8 @@ func TestATryThatAGoJobHasLeftBehindDoesNotEndCleanly(t *testing.T) {
 		var first <-chan error
 		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 			near, far := b.uploadPart(s, target)
-			if first = endOf(far); closes {
+			first = endOf(far)
+			if closes {
 				near.Close()
 			}
 			near, far = b.uploadPart(s, target)
