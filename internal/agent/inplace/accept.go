@@ -51,8 +51,9 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 			return fmt.Errorf("%s has lost its bytes, or its record of them, as after a reboot", s.node.Self.Name)
 		case badTicket != nil:
 			return badTicket
-		case h.Reserved && s.node.EncryptPayload:
-			return fmt.Errorf("%w on %s, which has encrypt_payload", ErrUnavailable, s.node.Self.Name)
+		}
+		if err := s.checkClearText(h.membership, h.Tuple); err != nil {
+			return err
 		}
 		if h.Ours && !s.node.TunnelPorts.Contains(port) && !s.node.InPlace.UnclaimedPorts.Contains(port) && port != s.node.InPlace.Probe() {
 			return fmt.Errorf("%w: %s takes no claims on port %d; ask the operator to add it to tunnel_ports", ErrPort, s.node.Self.Name, port)

@@ -188,6 +188,9 @@ func (s *Service) withLock(f func() error) error {
 }
 
 func (s *Service) claim(r Request, ticket coflow.Ticket) (*claim, error) {
+	if err := s.checkClearText(membership{Ticket: r.Ticket}, r.Tuple); err != nil {
+		return nil, err
+	}
 	c, err := s.adopt(r.Tuple)
 	if err != nil {
 		return nil, err

@@ -133,6 +133,7 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 	} else {
 		cl.closed = false
 		cl.start()
+		c.mustReset = c.mustReset || c.service.checkClearText(cl.membership, c.Tuple) != nil // The setting is newer than the claim.
 	}
 	c.serial = max(c.serial, cl.Serial)
 	c.mode = clamp.Sending

@@ -37,7 +37,9 @@ func (s *Service) CheckServer(ctx context.Context, pod *inplace.Pod, host string
 	if !s.node.TunnelPorts.Contains(number) {
 		return &Error{PortNotAllowed, fmt.Sprintf("%s takes no tunnels to port %s, since tunnel_ports is %v", self, port, s.node.TunnelPorts)}
 	}
-	if pod != nil {
+	if pod != nil && s.node.EncryptPayload {
+		return &Error{NotInPlace, self + " has encrypt_payload, so it takes no claims, and a pod has no tunnels: run on the host's network"}
+	} else if pod != nil {
 		return nil
 	}
 	if name, _ := s.names.resolve(ctx, host, s.agent.Hosts()); name != self {
