@@ -87,6 +87,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-04 [Shared memory between a client and its agent](decisions/lending-memory.md)
 - 2027-01-04 [A thousand streams from one process](decisions/a-thousand-streams.md)
 - 2027-01-04 [Carrying a TCP connection over flows](decisions/tunnels.md)
+- 2027-01-09 [A tunnel's address is its identity](decisions/a-tunnels-address-is-its-identity.md)
 - 2027-01-04 [How the plugin gets between Spark and the network](decisions/spark-plugin.md)
 - 2027-01-08 [Connectors for Dask and Flink](decisions/connectors.md)
 - 2027-01-05 [Keeping Spark's connections open from stage to stage](decisions/warm-connections.md)

@@ -130,6 +130,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K130: The next agent of an exit dialled a connection again](tunnels/a-restarted-exit-dialled-again.md)
 - 2027-01-06 [K131, K150: An exit dialled two addresses of its name at once](tunnels/an-exit-dialled-both-families-at-once.md)
 - 2027-01-06 [D128, D160: A retired ticket hid a refused move](tunnels/a-retired-ticket-hid-a-refused-move.md)
+- 2027-01-09 [A late dial reached another worker (E1)](tunnels/a-late-dial-reached-another-worker.md)
 
 ## Connections in place
 
@@ -273,6 +274,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A stream's writer forgot that its copy had failed](clients/a-writer-forgot-that-its-copy-had-failed.md)
 - 2027-01-09 [U2: The death of its producer ended `send`'s flow cleanly](clients/the-death-of-a-producer-ended-a-flow-cleanly.md)
 - 2027-01-09 [`recv` ignored a signal behind a full pipe](clients/recv-ignored-a-signal-behind-a-full-pipe.md)
+- 2027-01-09 [Dask answered a repeat before it had stored the first copy (E9)](clients/dask-answered-a-repeat-before-it-had-stored-the-first.md)
 
 ## Streams and files
 
@@ -457,6 +459,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A new tenant read a removed namesake's usage (GA2)](security/a-new-tenant-read-a-namesakes-usage.md)
 - 2027-01-09 [A revoked token's wait was handed a ticket (GA8)](security/a-wait-outlasted-its-token.md)
 - 2027-01-09 [A hung issuer held up the others' JWTs (GA6)](security/a-hung-issuer-held-up-the-others.md)
+- 2027-01-09 [A claim passed by `encrypt_payload` (E2)](security/a-claim-passed-by-encrypt-payload.md)
 
 ## Scheduling
 

@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sync/singleflight"
 )
 
-// handshakes are the clients that are connecting, by port.
-type handshakes = map[uint16][]netip.AddrPort
+// handshakes are the clients that are connecting, by the address and port that they have dialled.
+type handshakes = map[netip.AddrPort][]netip.AddrPort
 
 // To list handshakes, the kernel walks its whole table of sockets, which holds up the agent's thread for milliseconds. So walks
 // get one part in censusShare of the time, once they have used up censusBurst. See journal/decisions/overload.md.
@@ -17,7 +17,7 @@ const (
 	censusBurst = 20 * time.Millisecond
 )
 
-// A census lists the handshakes at an agent's ports. Ports that close together share one walk.
+// A census lists the handshakes at an agent's ports, for IPv4 or for IPv6. Ports that close together share one walk.
 type census struct {
 	walks  singleflight.Group
 	paidAt time.Time // The walks so far will have had only their share by then.

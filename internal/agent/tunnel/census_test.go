@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"net/netip"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -21,10 +22,10 @@ func TestPortsThatCloseOneAfterAnotherShareFewWalks(t *testing.T) {
 				found, _ := c.take(func() (handshakes, error) {
 					began = append(began, time.Now())
 					time.Sleep(walkTime)
-					return handshakes{uint16(len(began) - 1): nil}, nil
+					return handshakes{netip.AddrPortFrom(netip.Addr{}, uint16(len(began)-1)): nil}, nil
 				})
 				for walk := range found {
-					got[port] = int(walk)
+					got[port] = int(walk.Port())
 				}
 			})
 			time.Sleep(walkTime * 3 / 4)

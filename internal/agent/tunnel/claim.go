@@ -22,10 +22,11 @@ type Claim struct {
 }
 
 func (c Claim) tuple() clamp.Tuple {
-	plain := func(a netip.AddrPort) netip.AddrPort {
-		return netip.AddrPortFrom(a.Addr().Unmap().WithZone(""), a.Port())
-	}
-	return clamp.Tuple{Local: plain(c.Local), Peer: plain(c.Remote)}
+	return clamp.Tuple{Local: unmapped(c.Local), Peer: unmapped(c.Remote)}
+}
+
+func unmapped(a netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(a.Addr().Unmap().WithZone(""), a.Port())
 }
 
 // A Claimant is a Unix user of the host, or a pod. A pod's users count as one, since it chooses them itself.

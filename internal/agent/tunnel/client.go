@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/netip"
 	"strconv"
 	"time"
 
@@ -19,7 +20,6 @@ import (
 // A Tunnel is an entrance, as the program that asked for it sees it.
 type Tunnel struct {
 	Address  string // to connect to
-	Port     uint16
 	Entrance string // the name of its host
 	request  net.Conn
 	body     io.Closer
@@ -76,7 +76,6 @@ func (c Caller) Open(ctx context.Context, r Request) (*Tunnel, error) {
 	first, err := t.Next()
 	if err == nil && first.Kind == Listening {
 		t.Address = net.JoinHostPort(first.Host, strconv.Itoa(first.Port))
-		t.Port = uint16(first.Port)
 		t.Entrance = first.Entrance
 		return t, nil
 	}
@@ -85,6 +84,12 @@ func (c Caller) Open(ctx context.Context, r Request) (*Tunnel, error) {
 		return nil, fmt.Errorf("%s answered %s, and not as an agent would", c.API, answer.Status)
 	}
 	return nil, &first.Error
+}
+
+// APIHost is the address at which its agent has answered.
+func (t *Tunnel) APIHost() netip.Addr {
+	api, _ := netip.ParseAddrPort(t.request.RemoteAddr().String())
+	return api.Addr()
 }
 
 // Next waits for an event. It returns io.EOF when all is over, and another error if the agent is lost.

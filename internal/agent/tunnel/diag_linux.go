@@ -232,21 +232,21 @@ func hiddenUnlessBrief(err error) error {
 	return errHidden
 }
 
-// handshakesAt returns, for each port of an address, the callers whose SYNs have been answered and whose ACKs have yet to come.
+// listHandshakes returns the callers whose SYNs have been answered and whose ACKs have yet to come.
 // It fails as lookUp does.
-func handshakesAt(own netip.Addr) (map[uint16][]netip.AddrPort, error) {
+func listHandshakes(ipv4 bool) (handshakes, error) {
 	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: 1 << unix.BPF_TCP_SYN_RECV}
 	request.Header = unix.NlMsghdr{Len: uint32(unsafe.Sizeof(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
-	own = own.Unmap()
-	if own.Is4() {
-		request.Family = unix.AF_INET
+	size := net.IPv6len
+	if ipv4 {
+		request.Family, size = unix.AF_INET, net.IPv4len
 	}
 	fd, err := sendDiag(request)
 	if err != nil {
 		return nil, hiddenUnlessBrief(err)
 	}
 	defer unix.Close(fd)
-	callers := map[uint16][]netip.AddrPort{}
+	callers := handshakes{}
 	buffer := make([]byte, 8<<10) // The kernel sends no more at once, unless it is offered more.
 	for {
 		length, err := unix.Read(fd, buffer)
@@ -271,11 +271,10 @@ func handshakesAt(own netip.Addr) (map[uint16][]netip.AddrPort, error) {
 			if _, err := binary.Decode(m.Data, binary.NativeEndian, &found); err != nil {
 				return nil, err
 			}
-			at, _ := netip.AddrFromSlice(found.ID.Own[:own.BitLen()/8])
-			from, _ := netip.AddrFromSlice(found.ID.Peer[:own.BitLen()/8])
-			if port := binary.BigEndian.Uint16(found.ID.OwnPort[:]); at == own {
-				callers[port] = append(callers[port], netip.AddrPortFrom(from, binary.BigEndian.Uint16(found.ID.PeerPort[:])))
-			}
+			at, _ := netip.AddrFromSlice(found.ID.Own[:size])
+			from, _ := netip.AddrFromSlice(found.ID.Peer[:size])
+			port := unmapped(netip.AddrPortFrom(at, binary.BigEndian.Uint16(found.ID.OwnPort[:])))
+			callers[port] = append(callers[port], netip.AddrPortFrom(from, binary.BigEndian.Uint16(found.ID.PeerPort[:])))
 		}
 	}
 }

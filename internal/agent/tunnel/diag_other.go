@@ -37,7 +37,7 @@ func hasDropped(*net.TCPConn) bool { return false }
 
 func dropsOf(syscall.Conn) (uint32, error) { return 0, nil }
 
-func handshakesAt(netip.Addr) (map[uint16][]netip.AddrPort, error) { return nil, errHidden }
+func listHandshakes(bool) (handshakes, error) { return nil, errHidden }
 
 func bytesWaiting(syscall.RawConn) int { return 0 }
 

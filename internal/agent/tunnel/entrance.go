@@ -1,10 +1,12 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -129,6 +131,9 @@ func (e *entrance) prepare() (err error) {
 	if r.Listen != 0 && r.Listen < firstUserPort {
 		return &Error{BadRequest, fmt.Sprintf("local port %d is reserved for the system: use %d or above", r.Listen, firstUserPort)}
 	}
+	if r.ListenHost.IsValid() && (r.Listen == 0 || !r.ListenHost.IsLoopback()) {
+		return &Error{BadRequest, fmt.Sprintf("listen_host is %v: leave it out, or give a loopback address together with listen", r.ListenHost)}
+	}
 	e.to, err = e.names.resolve(e.open, r.Host, e.agent.Hosts())
 	if err != nil {
 		return err
@@ -140,7 +145,7 @@ func (e *entrance) prepare() (err error) {
 	if r.AnyUser {
 		owner = nil
 	}
-	e.port, err = e.listenLocally(r.Listen, owner)
+	e.port, err = e.listenLocally(netip.AddrPortFrom(cmp.Or(r.ListenHost, e.loopback), r.Listen), owner)
 	if err != nil {
 		return err
 	}

@@ -76,8 +76,8 @@ func TestForwardsOnTwoHostsShareAName(t *testing.T) {
 
 func TestAForwardThatCannotStartLeavesANamedCoflowOpen(t *testing.T) {
 	b := newTestbed(t)
-	address, interrupt := b.forward("h0", client.Complete)
-	_, taken, _ := net.SplitHostPort(address)
+	const taken = "9000"
+	_, interrupt := b.forward("h0", client.Complete, "--listen", taken)
 	if cli.Run(b.ctx, append(b.forwardArgs("h0"), "--listen", taken), nil, io.Discard, io.Discard) == 0 {
 		t.Error("it opened a port that was taken")
 	}

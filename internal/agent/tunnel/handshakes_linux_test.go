@@ -120,7 +120,9 @@ func TestAHandshakeWithAnExtensionHeaderIsNotMissed(t *testing.T) {
 	if err != nil {
 		t.Skip("there is no IPv6:", err)
 	}
+	spare := must(net.Listen("tcp", "[::1]:0"))
 	free.Close()
+	spare.Close()
 	b := startTestbed(t, 0, false, func(c *config.Cluster) { c.Hosts[0].TunnelAPI = free.Addr().String() })
 	withOptions := &net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
 		const padding = "\x00\x00\x01\x04\x00\x00\x00\x00"
@@ -129,7 +131,9 @@ func TestAHandshakeWithAnExtensionHeaderIsNotMissed(t *testing.T) {
 		})
 		return smartDialer.Control(network, address, raw)
 	}}
-	b.uploadAndResetInHandshake(withOptions, b.open(b.request()).Address)
+	r := b.request()
+	r.Listen = uint16(spare.Addr().(*net.TCPAddr).Port) // Only a port that its program chooses is at the API's address.
+	b.uploadAndResetInHandshake(withOptions, b.open(r).Address)
 	b.expectUnverified(b.coflow)
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
@@ -52,7 +53,7 @@ func (p *pool) dial(m *pooledEntrance, l *binding, o Order, counted *agent.Conne
 
 // accept gives the owner a port, and waits for its one connection. Other users are turned away.
 func (p *pool) accept(m *pooledEntrance, id uint64, counted *agent.Connection) error {
-	port, err := p.listenLocally(0, &p.owner.User)
+	port, err := p.listenLocally(netip.AddrPort{}, &p.owner.User)
 	if err != nil {
 		return err
 	}

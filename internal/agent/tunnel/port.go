@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"os"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -59,9 +58,9 @@ const (
 	flagSYN
 )
 
-// listenLocally opens a port, which is any that is free if number is 0. Each of its connections must pass through admit.
-func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error) {
-	p := &localPort{census: &s.census, callers: &s.callers, owner: owner, unguard: func() {}}
+// listenLocally opens a port, at a fresh address if the given one's port is 0. Each of its connections must pass through admit.
+func (s *Service) listenLocally(at netip.AddrPort, owner *uint32) (*localPort, error) {
+	p := &localPort{callers: &s.callers, owner: owner, unguard: func() {}}
 	if owner != nil {
 		p.dropped = flagFIN
 	}
@@ -69,13 +68,15 @@ func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error
 		return errors.Join(prepareSocket(network, address, raw), dropSegments(raw, p.dropped|flagSYN), saveSYNs(raw))
 	}}
 	config.SetMultipathTCP(false) // Such a socket takes no filter.
-	listener, err := config.Listen(s.ctx, "tcp", net.JoinHostPort(s.loopback.String(), strconv.Itoa(int(number))))
-	if err != nil && number == 0 {
-		return nil, &Error{AgentFull, err.Error()}
-	} else if err != nil {
-		return nil, &Error{BadRequest, err.Error()}
+	listener, err := s.bind(config, at)
+	if err != nil {
+		return nil, err
 	}
 	p.listener = listener.(*net.TCPListener)
+	p.census = &s.census4
+	if p.address().IP.To4() == nil {
+		p.census = &s.census6
+	}
 	p.file, err = p.listener.File()
 	if err != nil {
 		listener.Close()
@@ -91,6 +92,18 @@ func (s *Service) listenLocally(number uint16, owner *uint32) (*localPort, error
 		return nil, &Error{AgentFull, err.Error()}
 	}
 	return p, nil
+}
+
+func (s *Service) bind(config net.ListenConfig, at netip.AddrPort) (listener net.Listener, err error) {
+	listen := func(at netip.AddrPort) (net.Listener, error) { return config.Listen(s.ctx, "tcp", at.String()) }
+	if at.Port() == 0 {
+		if listener, err = s.addresses.listen(s.loopback, listen); err != nil {
+			return nil, &Error{AgentFull, err.Error()}
+		}
+	} else if listener, err = listen(at); err != nil {
+		return nil, &Error{BadRequest, err.Error()}
+	}
+	return listener, nil
 }
 
 func (p *localPort) address() *net.TCPAddr { return p.listener.Addr().(*net.TCPAddr) }
@@ -187,12 +200,12 @@ func (p *localPort) awaitHandshakes() (waiting bool) {
 // hasHandshakes reports whether a program that may use the port could be in its handshake. Other users' are not waited for,
 // but they may have filled the kernel's queue, so that the owner's got a cookie.
 func (p *localPort) hasHandshakes() bool {
-	port := p.address().AddrPort()
-	all, err := p.census.take(func() (handshakes, error) { return handshakesAt(port.Addr()) })
+	port := unmapped(p.address().AddrPort())
+	all, err := p.census.take(func() (handshakes, error) { return listHandshakes(port.Addr().Is4()) })
 	if err != nil {
 		return err != errHidden
 	}
-	callers := all[port.Port()]
+	callers := all[port]
 	owners := slices.ContainsFunc(callers, func(from netip.AddrPort) bool { return mayBeOwners(from, port, p.owner) })
 	p.mayHaveMissed = p.mayHaveMissed || len(callers) > 0 && !owners
 	return owners

@@ -21,7 +21,9 @@ type Request struct {
 	Ticket string `json:"ticket"`
 	Host   string `json:"host"` // the target's: a host's name, its address or its DNS name
 	Port   uint16 `json:"port"`
-	Listen uint16 `json:"listen,omitempty"` // the local port; 0 for any
+	Listen uint16 `json:"listen,omitempty"` // the local port; 0 for an address that no tunnel has had
+	// ListenHost goes with Listen, to open a tunnel again at the address that it had. By default it is the API's.
+	ListenHost netip.Addr `json:"listen_host,omitzero"`
 	// With Once, a thief who shares the owner's Unix user breaks the owner's connection, and so shows; that was not measured.
 	// It is off because most programs connect many times. Turn it on for a port that is opened for one connection. See
 	// journal/decisions/tunnels.md.

@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"strings"
 	"sync"
 	"time"
@@ -47,18 +48,19 @@ const lookupTimeout = 3 * time.Second
 
 // A Service is one agent's entrances and exits. Package httpapi lets programs open them.
 type Service struct {
-	agent    *agent.Agent
-	inPlace  *inplace.Service
-	session  *stream.Session
-	node     *config.Node[config.Host]
-	log      *slog.Logger
-	names    resolver
-	callers  callers
-	census   census
-	limiter  *connlimit.Limiter
-	loopback net.IP       // where ports are opened
-	answers  *budget.Pool // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
-	moves    *budget.Pool // by tenant, the bindings that a pooled connection has open beyond usualBindings
+	agent            *agent.Agent
+	inPlace          *inplace.Service
+	session          *stream.Session
+	node             *config.Node[config.Host]
+	log              *slog.Logger
+	names            resolver
+	callers          callers
+	census4, census6 census
+	limiter          *connlimit.Limiter
+	loopback         netip.Addr // where a port is opened whose number a program has chosen
+	addresses        freshAddresses
+	answers          *budget.Pool // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
+	moves            *budget.Pool // by tenant, the bindings that a pooled connection has open beyond usualBindings
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -85,8 +87,9 @@ type Service struct {
 // Start serves tunnels for a running agent, with their ports on a loopback address. Where the operator allows no ports, it only refuses them.
 func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host], loopback net.IP, log *slog.Logger) *Service {
 	s := &Service{
-		agent: a, inPlace: inPlace, session: a.Session(), node: n, loopback: loopback, log: log, limiter: connlimit.New(log),
+		agent: a, inPlace: inPlace, session: a.Session(), node: n, loopback: netip.MustParseAddr(loopback.String()), log: log, limiter: connlimit.New(log),
 		answers: budget.NewPool(backlogSize, backlogReserve), moves: budget.NewPool(backlogSize, backlogReserve),
+		addresses:       freshAddresses{startedIn: periodNow()},
 		entrances:       map[coflow.ID]map[*entrance]bool{},
 		flowPairs:       map[coflow.FlowKey]*flowPair{},
 		exits:           map[coflow.FlowKey]bool{},

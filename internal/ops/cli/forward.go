@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"strconv"
 	"strings"
@@ -160,7 +161,7 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 	} else if err != nil {
 		return err
 	}
-	f.request.Listen = t.Port
+	f.keepAddress(t)
 	f.seal = client.Seal{Tunnels: true, Hosts: []string{t.Entrance}, AcceptBroken: f.acceptBroken}
 	err = emit(cmd, map[string]string{"address": t.Address}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s leads to %s:%d\n", t.Address, f.request.Host, f.request.Port)
@@ -185,6 +186,16 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 			}
 		}
 		fmt.Fprintf(notes, "%s is open again\n", t.Address)
+	}
+}
+
+// keepAddress has the tunnel come back at the same address. An agent of protocol 12 gives only that of its API, and takes no
+// request that names one.
+func (f *forwarder) keepAddress(t *tunnel.Tunnel) {
+	at, _ := netip.ParseAddrPort(t.Address)
+	f.request.Listen = at.Port()
+	if at.Addr() != t.APIHost() {
+		f.request.ListenHost = at.Addr()
 	}
 }
 

@@ -30,7 +30,7 @@ class Run:
         self.hosts: set[str] = set()  # They have been given the ticket.
         self._client = client
         self._name = name
-        self.admission = asyncio.ensure_future(self._call("/v1/register", name=name, job=job, idle_ms=IDLE_MS, provisional=True))
+        self.admission = asyncio.ensure_future(self._call("/v1/register?entrances=any", name=name, job=job, idle_ms=IDLE_MS, provisional=True))
 
     async def _call(self, path: str, **body: Any) -> dict[str, Any]:
         return await patiently(functools.partial(self._client._call_once, path, body))

@@ -3,24 +3,19 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import functools
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 from distributed import Worker, WorkerPlugin
-from distributed.comm import (
-    Comm,
-    connect,
-    get_address_host_port,
-    parse_address,
-    unparse_host_port,
-)
+from distributed.comm import Comm, connect, get_address_host_port, unparse_host_port
 from distributed.core import PooledRPCCall
 from distributed.shuffle._exceptions import ShuffleClosedError
 
-from .._agent import RESTART_PATIENCE, Agent, Answer, Error
+from .._agent import RESTART_PATIENCE, Agent, Error
 from ._patience import patiently
+from ._receipts import answer_only_what_is_stored
+from ._tunnel import Tunnel
 
 # A run keeps this many unused connections, and closes the oldest.
 MAX_IDLE = 256
@@ -39,12 +34,13 @@ class Senders(WorkerPlugin):
         runs = worker.plugins["shuffle"].shuffle_runs
         refresh = runs._refresh
 
-        async def refresh_and_schedule(**which: Any) -> Any:
-            run = await refresh(**which)
+        async def refresh_and_schedule(*args: Any, **which: Any) -> Any:
+            run = await refresh(*args, **which)
             if run.rpc is worker.rpc:
                 run.rpc = pool = Pool(worker, agent, {"shuffle_id": run.id, "run_id": run.run_id, "host": hello["host"]}, in_place)
                 run.inputs_done = pool.closing_after(run.inputs_done)
                 run.close = pool.closing_after(run.close)
+                answer_only_what_is_stored(run)
             return run
 
         runs._refresh = refresh_and_schedule
@@ -65,7 +61,7 @@ class Pool:
         self._may_claim = in_place
         self._ticket: str | None = None
         self._idle: dict[Comm, str] = {}  # with its peer's address, the oldest first
-        self._tunnels: dict[Comm, Answer] = {}
+        self._tunnels: dict[Comm, Tunnel] = {}
         self._not_in_place: set[str] = set()
         self._closed = False
 
@@ -120,22 +116,10 @@ class Pool:
 
     async def _through_tunnel(self, address: str) -> Comm:
         host, port = get_address_host_port(address)
-
-        def open_tunnel() -> tuple[Answer, str]:
-            with contextlib.ExitStack() as undo:
-                events = self._agent.open("/v1/tunnel", {"ticket": self._ticket, "host": host, "port": port, "once": True})
-                undo.callback(events.close)
-                entrance = events.next()
-                undo.pop_all()
-                return events, unparse_host_port(entrance["host"], entrance["port"])
-
-        events, entrance = await patiently(open_tunnel)
-        try:
-            comm = await self._dial(f"{parse_address(address)[0]}://{entrance}")
-        except BaseException:
-            events.close()
-            raise
-        self._tunnels[comm] = events
+        tunnel = await patiently(functools.partial(Tunnel, self._agent, {"ticket": self._ticket, "host": host, "port": port}))
+        comm = await tunnel.dial(address, self._worker.rpc)
+        comm.allow_offload = self._worker.rpc.allow_offload
+        self._tunnels[comm] = tunnel
         return comm
 
     def reuse(self, address: str, comm: Comm) -> None:
@@ -150,8 +134,8 @@ class Pool:
         """Closes a connection that is not in use, so each of its requests has been answered or has failed."""
         self._idle.pop(comm, None)
         comm.abort()
-        if events := self._tunnels.pop(comm, None):
-            asyncio.get_running_loop().run_in_executor(None, _await_end, events)
+        if tunnel := self._tunnels.pop(comm, None):
+            asyncio.get_running_loop().run_in_executor(None, tunnel.await_end)
 
     def closing_after(self, step: Callable[[], Awaitable[None]]) -> Callable[[], Awaitable[None]]:
         """The coflow cannot end while it has a connection, and the run lives on until its output has been read."""
@@ -165,9 +149,3 @@ class Pool:
                     self._discard(comm)
 
         return step_and_close
-
-
-def _await_end(events: Answer) -> None:
-    with contextlib.closing(events), contextlib.suppress(Error):
-        while events.next()["event"] != "finished":
-            pass

@@ -1,5 +1,6 @@
-"""For each line "MEGABYTES" or "MEGABYTES fail", shuffles so much, and prints a checksum of each partition. It knows nothing of the connector."""
+"""For each line "MEGABYTES [fail|slow]", shuffles so much, and prints a checksum of each partition. It knows nothing of the connector."""
 
+import asyncio
 import sys
 import time
 from typing import Any
@@ -12,7 +13,24 @@ import pandas
 PARTITIONS = 12
 
 
-def partition(index: int, megabytes: int, fails: bool) -> Any:
+def store_slowly(dask_worker: Any) -> None:
+    """From now on, the worker takes long over the shards of other workers' partitions, as a busy one would."""
+    from distributed.shuffle._shuffle import DataFrameShuffleRun
+
+    offload = DataFrameShuffleRun.offload
+
+    async def offload_late(run: Any, work: Any, shards: Any) -> Any:
+        if shards[0][0] not in dask_worker.own_partitions:
+            await asyncio.sleep(30)
+        return await offload(run, work, shards)
+
+    dask_worker.own_partitions = set()
+    DataFrameShuffleRun.offload = offload_late
+
+
+def partition(index: int, megabytes: int, fails: bool, slow: bool = False) -> Any:
+    if slow:
+        distributed.get_worker().own_partitions.add(index)
     if fails and index == PARTITIONS - 1:
         runs = distributed.get_worker().plugins["shuffle"].shuffle_runs
         while not any(run["comm"]["read"] for run in runs.heartbeat().values()):  # Fail only once shards are moving.
@@ -27,10 +45,13 @@ def checksum(frame: Any) -> Any:
 
 
 if __name__ == "__main__":
-    distributed.Client(sys.argv[1]).wait_for_workers(3)
+    client = distributed.Client(sys.argv[1])
+    client.wait_for_workers(3)
     for number, order in enumerate(sys.stdin):
+        if slow := "slow" in order:
+            client.run(store_slowly)
         frame = dask.dataframe.from_map(
-            partition, range(PARTITIONS), args=[int(order.split()[0]), "fail" in order], meta=partition(0, 0, False), label=f"job{number}"
+            partition, range(PARTITIONS), args=[int(order.split()[0]), "fail" in order, slow], meta=partition(0, 0, False), label=f"job{number}"
         )
         try:
             sums = frame.shuffle("a", shuffle_method="p2p", force=True).map_partitions(checksum, meta=(None, "uint64")).compute()

@@ -67,11 +67,13 @@ final class Agent {
       lines = new BufferedReader(new InputStreamReader(refused ? http.getErrorStream() : http.getInputStream(), StandardCharsets.UTF_8));
     }
 
-    /** Returns the next line, or closes the answer and throws the error that the line tells of. */
+    /** Returns the next line, or closes the answer and throws the error that the line tells of. It skips other users' connections. */
     JsonNode next() throws Refusal {
       JsonNode line;
       try {
-        line = JSON.readTree(Objects.requireNonNullElse(lines.readLine(), ""));
+        do {
+          line = JSON.readTree(Objects.requireNonNullElse(lines.readLine(), ""));
+        } while (line.path("event").asText().equals("refused") && line.path("error").asText().equals("wrong_user"));
       } catch (IOException e) {
         close();
         throw absent(e.getMessage());

@@ -116,10 +116,25 @@ final class Connections extends NettyConnectionManager {
     try {
       InetSocketAddress entrance = new InetSocketAddress(opened.getValue().get("host").asText(), opened.getValue().get("port").asInt());
       Channel channel = dial(new Tunnelled(producer, entrance));
+      awaitAcceptance(events, channel);
       channel.closeFuture().addListener(closed -> endings.execute(() -> awaitEnd(events)));
       return channel;
     } catch (IOException | InterruptedException e) {
       events.close();
+      throw e;
+    }
+  }
+
+  /** Only the agent's word shows that a connection has reached this tunnel, and not whatever took its port. */
+  private static void awaitAcceptance(Agent.Answer events, Channel channel) throws IOException {
+    try {
+      InetSocketAddress own = (InetSocketAddress) channel.localAddress();
+      JsonNode event = events.next();
+      if (own == null || !event.path("event").asText().equals("accepted") || !event.path("from").asText().equals(format(own))) {
+        throw new IOException("shufflefair: the tunnel has not taken the connection from " + own + ": " + event);
+      }
+    } catch (IOException e) {
+      channel.close();
       throw e;
     }
   }

@@ -125,7 +125,7 @@ final class Master extends NettyShuffleMaster {
 
     private JsonNode registerOnce() throws Agent.Refusal {
       try {
-        return agent.call("/v1/register", Map.of("name", name, "job", job, "idle_ms", IDLE_MS, "provisional", !sent));
+        return agent.call("/v1/register?entrances=any", Map.of("name", name, "job", job, "idle_ms", IDLE_MS, "provisional", !sent));
       } catch (Agent.Refusal refusal) {
         sent |= !(refusal.getCause() instanceof ConnectException);
         throw refusal;

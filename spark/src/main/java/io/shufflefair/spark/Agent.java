@@ -74,7 +74,7 @@ class Agent {
   JsonNode register(String name, String job, String continues, long idleMs, boolean isNew)
       throws Failure {
     return call(
-        "/v1/register",
+        "/v1/register?entrances=any",
         JSON.createObjectNode()
             .put("name", name)
             .put("job", job)

@@ -1,0 +1,54 @@
+"""A connection of Dask's through a tunnel of its own."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from typing import Any
+
+from distributed.comm import Comm, parse_address, unparse_host_port
+from distributed.comm.registry import get_backend
+from distributed.core import ConnectionPool
+
+from .._agent import Agent, Error
+from ._patience import PATIENCE
+
+
+class Tunnel:
+    def __init__(self, agent: Agent, request: dict[str, Any]) -> None:
+        """Blocks until the agent has opened the port."""
+        with contextlib.ExitStack() as undo:
+            self._events = agent.open("/v1/tunnel", {**request, "once": True})
+            undo.callback(self._events.close)
+            entrance = self._events.next()
+            self._entrance: str = unparse_host_port(entrance["host"], entrance["port"])
+            undo.pop_all()
+
+    async def dial(self, peer: str, stock: ConnectionPool) -> Comm:
+        """Tries only once. Dask's own `connect` would go on trying a port that has closed, and take whatever answers there."""
+        with contextlib.ExitStack() as undo:
+            undo.callback(asyncio.get_running_loop().run_in_executor, None, self._events.close)  # A thread may still read them.
+            connector = get_backend(parse_address(peer)[0]).get_connector()
+            comm = await asyncio.wait_for(connector.connect(self._entrance, deserialize=stock.deserialize, **stock.connection_args), PATIENCE)
+            undo.callback(comm.abort)
+            await asyncio.to_thread(self._await_acceptance, parse_address(comm.local_address)[1], peer)
+            comm.local_info = comm.handshake_info()
+            await comm.write(comm.local_info)
+            comm.remote_info = await comm.read()
+            comm.handshake_options = comm.handshake_configuration(comm.local_info, comm.remote_info)
+            undo.pop_all()
+            return comm
+
+    def _await_acceptance(self, own: str, peer: str) -> None:
+        """Raises the kind of error after which Dask sends again."""
+        try:
+            event = self._events.next(own=own)
+        except Error as error:
+            raise ConnectionResetError(f"the tunnel to {peer} broke: {error}") from error
+        if (event["event"], event.get("from")) != ("accepted", own):
+            raise ConnectionResetError(f"the tunnel to {peer} has not taken the connection from {own}: {event}")
+
+    def await_end(self) -> None:
+        with contextlib.closing(self._events), contextlib.suppress(Error):
+            while self._events.next()["event"] != "finished":
+                pass
