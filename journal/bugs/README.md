@@ -275,6 +275,18 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [U2: The death of its producer ended `send`'s flow cleanly](clients/the-death-of-a-producer-ended-a-flow-cleanly.md)
 - 2027-01-09 [`recv` ignored a signal behind a full pipe](clients/recv-ignored-a-signal-behind-a-full-pipe.md)
 - 2027-01-09 [Dask answered a repeat before it had stored the first copy (E9)](clients/dask-answered-a-repeat-before-it-had-stored-the-first.md)
+- 2027-01-09 [A TLS socket of an ended block wrote into another flow (Q1)](clients/a-tls-socket-wrote-into-another-flow.md)
+- 2027-01-09 [After a block, asyncio's next connection hung (Q2)](clients/asyncio-hung-after-a-block.md)
+- 2027-01-09 [Python's connect hung after its agent's restart (Q3)](clients/pythons-connect-hung-after-a-restart.md)
+- 2027-01-09 [A timeout of one second took fifteen (Q5)](clients/pythons-timeout-was-overrun.md)
+- 2027-01-09 [A block threw away part of a child's download (Q6)](clients/a-block-ate-a-childs-download.md)
+- 2027-01-09 [A shutdown hid a write that was cut short (Q7)](clients/a-shutdown-hid-a-cancelled-write.md)
+- 2027-01-09 [A socket that was given up still ended cleanly (T210)](clients/a-greeting-ended-a-socket-that-was-given-up.md)
+- 2027-01-09 [An ExitStack or an older child hid a job's failure (U1)](clients/a-hidden-failure-ended-an-upload.md)
+- 2027-01-09 [A download through TLS took a reset for its end (U2)](clients/a-tls-download-took-a-reset-for-its-end.md)
+- 2027-01-09 [A Python block that had to fail still ended its other streams](clients/a-failing-python-block-ended-other-streams.md)
+- 2027-01-09 [Python took another connection's acceptance for its own](clients/python-took-anothers-acceptance-for-its-own.md)
+- 2027-01-09 [The kernel gave up a closed upload that its server had yet to read](clients/a-closed-upload-was-given-up-by-the-kernel.md)
 
 ## Streams and files
 

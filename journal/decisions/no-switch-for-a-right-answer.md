@@ -35,6 +35,8 @@ That run must be `complete`, since a coflow of streams is never unverified. `req
 
 ## T210: a socket that was given up ended cleanly
 
+This section is superseded by [A Python block does not guess](a-python-block-does-not-guess.md).
+
 A Python socket that is left open is now reset, and its block raises. So is one whose file or asyncio writer is left open, or is closed only by a finalizer: `explicit_ends` had missed those. Two kinds of program are spared:
 
 - `c.connect(...).sendall(part)`, the example of 0.2.0. The program never had the socket, so it had no second part to write. The socket's count of references during the call shows that, and the package measures what a call itself adds when it is imported. A kept bound method counts as the socket from Python 3.11 on.

@@ -31,7 +31,7 @@ A descriptor that goes anywhere else is *handed out*. Unless the program then en
 `accept_broken` does not excuse that error, which is what the earlier attempt lacked.
 
 asyncio has no hook. The block finds the transport in the loop's private table, and wraps five methods of it and its protocol, and the writers' finalizer.
-This is the most fragile part that is left. A loop without that table counts as having been handed the descriptor.
+This is the most fragile part that is left. A loop without that table counts as having been handed the descriptor. [A Python block does not guess](a-python-block-does-not-guess.md) supersedes how it treats what is left open or unread.
 
 [A later entry](explicit-ends-in-go.md) supersedes the rest of this section for Go.
 

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import http.client
 import json
 import os
 import random
+import socket
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -39,10 +41,17 @@ class BrokenAtOnce(Error, ConnectionResetError):
 
 
 class Deadline:
-    """The moment at which a wait is given up, if there is one."""
+    """The moment at which a wait is given up, if there is one. A timeout of 0 allows one try."""
 
     def __init__(self, timeout: float | None) -> None:
         self._at = None if timeout is None else time.monotonic() + timeout
+        self._cuts_tries = bool(timeout)
+
+    def limit(self) -> float:
+        """Returns the seconds that the next step of a try may take."""
+        if self._at is None or not self._cuts_tries:
+            return ANSWER_TIMEOUT
+        return min(max(self._at - time.monotonic(), 0.001), ANSWER_TIMEOUT)  # With 0, a socket would not block at all.
 
     def remaining(self, waiting_for: object) -> float | None:
         """Returns the seconds that are left, or raises TimeoutError."""
@@ -64,10 +73,13 @@ def persist(attempt: Callable[[], T], deadline: Deadline) -> T:
         except Error as error:
             if error.code != "no_agent":
                 answered_at = time.monotonic()
-            if error.code not in TRANSIENT or isinstance(error, BrokenAtOnce) or time.monotonic() - answered_at > RESTART_PATIENCE:
+            if error.code not in TRANSIENT:
                 raise
             deadline.remaining(error)
-        time.sleep(random.uniform(pause / 2, pause))
+            if isinstance(error, BrokenAtOnce) or time.monotonic() - answered_at > RESTART_PATIENCE:
+                raise
+            time.sleep(min(random.uniform(pause / 2, pause), deadline.limit()))
+            deadline.remaining(error)
         pause = min(2 * pause, 1.0)
 
 
@@ -86,28 +98,30 @@ class Agent:
         except OSError:
             return "127.0.0.1:7404"
 
-    def open(self, path: str, body: dict[str, Any], token: str | None = None) -> Answer:
+    def open(self, path: str, body: dict[str, Any], token: str | None = None, timeout: float = ANSWER_TIMEOUT) -> Answer:
         address = self.address()
         headers = {"Connection": "close", "Shufflefair-Protocol": PROTOCOLS}
         if token is not None:
             headers["Authorization"] = f"Bearer {token}"
-        connection = http.client.HTTPConnection(address, timeout=ANSWER_TIMEOUT)
+        connection = http.client.HTTPConnection(address, timeout=timeout)
         try:
             connection.request("POST", path, json.dumps(body), headers)
             answer = Answer(connection)
         except (OSError, http.client.HTTPException) as error:
             connection.close()
-            advice = "check that it runs, and that tunnel_ports is set in its configuration"
+            is_slow = isinstance(error, socket.timeout)
+            advice = "check that it runs, and that " + ("it reaches a leader" if is_slow else "tunnel_ports is set in its configuration")
             raise Error("no_agent", f"no agent answers at {address} ({error}): {advice}") from error
         if answer.protocol is None:
             answer.close()
             raise Error("bad_request", f"{address} is no agent, or one of a release before 0.2.0: upgrade the agent")
         return answer
 
-    def call(self, path: str, body: dict[str, Any], token: str | None = None) -> dict[str, Any]:
-        answer = self.open(path, body, token)
+    def call(self, path: str, body: dict[str, Any], token: str | None = None, timeout: float = ANSWER_TIMEOUT) -> dict[str, Any]:
+        deadline = Deadline(timeout)
+        answer = self.open(path, body, token, timeout)
         try:
-            return answer.next()
+            return answer.next(deadline.limit())
         finally:
             answer.close()
 
@@ -135,6 +149,11 @@ class Answer:
         if "error" in line:
             raise Error(line["error"], line.get("message", ""))
         return line
+
+    def hang_up(self) -> None:
+        """Ends the request. The agent still tells its last events."""
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_WR)
 
     def close(self) -> None:
         self._response.close()

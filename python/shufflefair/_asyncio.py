@@ -11,6 +11,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from ._failure import current_failure
 from ._stream import State, Stream
 
 TRANSPORT = "shufflefair.transport"  # the key of `get_extra_info` that gives a watched transport, also from above TLS
@@ -21,24 +22,30 @@ def watch_transport(stream: Stream, descriptor: int) -> None:
     """Watches the transport that the running loop is about to make. Any other counts as a user that the block cannot see."""
     try:
         asyncio = sys.modules["asyncio"]  # A program that has no use for it need not import it.
-        _watch_sendfile(asyncio.BaseEventLoop)
+        _watch_sends(asyncio)
         loop = asyncio.get_running_loop()
     except (KeyError, RuntimeError):
         return
 
+    was_handed_out = stream.sharing.handed_out
+
     def find() -> None:
         transport = getattr(loop, "_transports", {}).get(descriptor)
-        if transport is not None and stream.has_descriptor(descriptor) and "close" not in vars(transport):
+        if getattr(getattr(transport, "_sock", None), "_stream", None) is not stream:  # An older one may have had the number.
+            return
+        if "close" not in vars(transport):
             _watch(stream, transport)
+            stream.sharing.handed_out = False  # The transport has asked for the descriptor, but writes through the socket.
+        stream.sharing.handed_out |= was_handed_out
 
     loop.call_soon(find)
 
 
 def _watch(stream: Stream, transport: Any) -> None:
     def end() -> None:
-        # A writer's finalizer closes it too, perhaps after its task has failed. So only the block's success ends the stream.
+        # The task that closes it may not be the one that has failed. So only the block's success ends the stream.
         if stream.state is State.OPEN:
-            stream.reset_if_failing(sys.exc_info()[1])
+            stream.reset_if_failing(current_failure())
             stream.hold()
         if stream.state is State.RESET and transport.get_write_buffer_size():
             transport.abort()  # Sending those bytes would fail, and hide the job's own exception.
@@ -50,7 +57,6 @@ def _watch(stream: Stream, transport: Any) -> None:
     def watch_tls(protocol: object) -> None:
         _precede(protocol, "_start_shutdown", end)  # It sends TLS's closing message.
 
-    stream.handed_out -= 1  # The transport has asked for the descriptor, and writes through the socket.
     stream.buffers.append(transport.get_write_buffer_size)
     _precede(transport, "close", end)
     _precede(transport, "write_eof", end)
@@ -63,7 +69,7 @@ def _watch(stream: Stream, transport: Any) -> None:
 
 @functools.cache
 def _watch_finalizers(writers: Any) -> None:
-    """Has a writer that is dropped close the transport under its TLS. TLS's closing message would be a clean end."""
+    """Keeps a writer's finalizer from calling `close` as the program would, and from sending TLS's closing message."""
     if usual := getattr(writers, "__del__", None):
 
         def finalize(writer: Any) -> None:
@@ -79,24 +85,32 @@ def _watch_finalizers(writers: Any) -> None:
 
 
 @functools.cache
-def _watch_sendfile(loops: Any) -> None:
-    """A loop sends a file through the bare descriptor, so the socket would not see that fail."""
+def _watch_sends(asyncio: Any) -> None:
+    """A loop's write is cancelled between two calls of the socket, or uses the bare descriptor. The socket sees neither fail."""
 
-    def watched(send: Any, stream_of: Callable[[Any], object]) -> Any:
+    def watched(send: Any, stream_of: Callable[[Any], object], *, resumable: bool) -> Any:
+        _, target_name, source_name, *_ = inspect.signature(send).parameters
+
         @functools.wraps(send)
-        async def sendfile(*args: Any, **settings: Any) -> Any:
-            _, target, file, *_ = inspect.signature(send).bind(*args, **settings).args
-            stream = stream_of(target)
+        async def send_whole(loop: Any, *args: Any, **settings: Any) -> Any:
+            given = dict(zip((target_name, source_name), args), **settings)
+            stream = stream_of(given.get(target_name))
             unsent = stream.unsent if isinstance(stream, Stream) else set()
-            unsent.add(file)
-            sent = await send(*args, **settings)
-            unsent.discard(file)
+            rest = given.get(source_name) if resumable else object()  # A file's position shows how much has left.
+            unsent.add(rest)
+            sent = await send(loop, *args, **settings)
+            unsent.discard(rest)
             return sent
 
-        return sendfile
+        return send_whole
 
-    loops.sendfile = watched(loops.sendfile, lambda transport: transport.get_extra_info(STREAM))
-    loops.sock_sendfile = watched(loops.sock_sendfile, lambda s: getattr(s, "_stream", None))
+    def of_socket(s: object) -> object:
+        return getattr(s, "_stream", None)
+
+    loops, selectors = asyncio.BaseEventLoop, asyncio.selector_events.BaseSelectorEventLoop
+    loops.sendfile = watched(loops.sendfile, lambda transport: transport.get_extra_info(STREAM), resumable=True)
+    loops.sock_sendfile = watched(loops.sock_sendfile, of_socket, resumable=True)
+    selectors.sock_sendall = watched(selectors.sock_sendall, of_socket, resumable=False)
 
 
 def _precede(owner: object, name: str, note: Callable[..., None]) -> None:

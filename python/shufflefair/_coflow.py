@@ -6,20 +6,30 @@ import os
 import secrets
 import socket
 import threading
-import time
 import uuid
 from collections.abc import Callable, Iterator
 from typing import Any, Literal
 
 from . import _kernel
-from ._agent import Agent, BrokenAtOnce, Deadline, Error, persist
+from ._agent import ANSWER_TIMEOUT, Agent, BrokenAtOnce, Deadline, Error, persist
 from ._connection import Connection, LeftBehind
 from ._token import read_token, token_in
 
 # After an exception the coflow is cancelled if that can be done in this time. Otherwise it expires.
 CANCEL_PATIENCE = 5.0
+# A block with a timeout waits only this long for that, and leaves the rest to a thread.
+CLEAN_UP_GRACE = 1.0
 # This bounds the sockets that a program has closed, and whose clean ends wait for the end of the block.
 MAX_WITHHELD = 4096
+
+
+def _clean_up(work: Callable[[], None], timeout: float | None) -> None:
+    if timeout is None:
+        work()
+    else:
+        thread = threading.Thread(target=work, name="shufflefair-cancel", daemon=True)
+        thread.start()
+        thread.join(CLEAN_UP_GRACE)
 
 
 class Client:
@@ -54,27 +64,25 @@ class Client:
         """Registers a coflow for the block, and at its end seals it and waits until it is complete.
 
         If the block raises or one of its connections breaks, the coflow is cancelled.
-        `timeout` bounds the wait for admission and the wait at the end, each in seconds.
+        `timeout` bounds the wait for admission and the wait at the end, each in seconds. Cancelling may take one more.
         `job` names what recurs, such as "daily-etl/stage-3", so that what its earlier runs sent counts.
 
         With no name, the agent on this host admits the coflow by itself, at once and even with no coordinator.
         `provisional` allows that for a name too, which must then be new and not shared.
-        `until="delivered"` ends such a block once its connections have ended well, and leaves the rest to that agent.
+        `until` changes nothing: a coflow is known to be delivered only once it is complete.
         """
-        # Those two let a block start and end during an outage. They are off because a name may be shared, and because
-        # "delivered" acknowledges no seal. Turn them on wherever neither matters. See journal/decisions/homes.md.
+        # `provisional` lets a block start during an outage. It is off because a name may be shared. Turn it on wherever
+        # none is. See journal/decisions/homes.md.
         if until not in ("complete", "delivered"):
             raise ValueError(f'until is {until!r}: use "complete" or "delivered"')
-        unasked = not provisional and until == "complete"
+        unasked = not provisional
         provisional = provisional or not name
-        if not provisional:  # Only the leader knows of other blocks that share the name.
-            until = "complete"
         name = name or uuid.uuid4().hex
         caller = secrets.randbits(64) | 1  # It tells this block from others that share the name.
         registration = {"name": name, "caller": caller, "provisional": provisional}
         if job:
             registration["job"] = job
-        admitted = self._register(registration, Deadline(timeout))
+        admitted = self._register(registration, timeout)
         coflow = Coflow(self, name, admitted["id"], admitted["ticket"], caller)
         if unasked and admitted.get("provisional"):
             coflow._acknowledge = functools.partial(coflow._await_commit, timeout)
@@ -82,36 +90,39 @@ class Client:
         try:
             yield coflow
             if os.getpid() == owner:
-                coflow._finish(Deadline(timeout), until)
+                coflow._finish(Deadline(timeout))
         except BaseException as error:
             if os.getpid() == owner:
-                coflow._cancel(error)
+                coflow._cancel(error, timeout)
             raise
 
-    def _register(self, request: dict[str, Any], deadline: Deadline) -> dict[str, Any]:
+    def _register(self, request: dict[str, Any], timeout: float | None) -> dict[str, Any]:
         try:
-            return self._call("/v1/register", request, deadline)
+            return self._call("/v1/register", request, Deadline(timeout))
         except BaseException as error:
             # Unless it was refused, it may be queued. It would be admitted later, and hold its tenant's place.
             if not isinstance(error, Error):
-                with contextlib.suppress(Error, OSError):  # Or the cancel could overtake a request that is still on its way.
-                    self._call("/v1/register", request, Deadline(0))
-                self._cancel({"name": request["name"], "reason": "the job gave up waiting"})
+                _clean_up(functools.partial(self._withdraw, request), timeout)
             raise
+
+    def _withdraw(self, registration: dict[str, Any]) -> None:
+        with contextlib.suppress(Error, OSError):  # Or the cancel could overtake a request that is still on its way.
+            self._call_once("/v1/register", registration)
+        self._cancel({"name": registration["name"], "reason": "the job gave up waiting"})
 
     def _cancel(self, request: dict[str, Any]) -> None:
         with contextlib.suppress(Error, OSError):
             self._call("/v1/cancel", request, Deadline(CANCEL_PATIENCE))
 
     def _call(self, path: str, body: dict[str, Any], deadline: Deadline) -> dict[str, Any]:
-        return persist(functools.partial(self._call_once, path, body), deadline)
+        return persist(lambda: self._call_once(path, body, deadline.limit()), deadline)
 
-    def _call_once(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
+    def _call_once(self, path: str, body: dict[str, Any], timeout: float = ANSWER_TIMEOUT) -> dict[str, Any]:
         token = read_token(self._token_file) if self._token_file else token_in(self._token, "the token")
         sent = dict(body)
         body.pop("provisional", None)  # An agent that has restarted would take a repeat for a new call.
         try:
-            return self._agent.call(path, sent, token)
+            return self._agent.call(path, sent, token, timeout)
         except Error as error:
             if isinstance(error.__cause__, ConnectionRefusedError):  # No agent has seen this one.
                 body.update(sent)
@@ -129,7 +140,7 @@ class Coflow:
         self.delivered_is_lower_bound = False
         """The count may still rise, as it can for about a second after the end, or a fault has cost it some bytes."""
         self.state = "active"
-        """After the block's success `complete` or `delivered`, or with `accept_broken` perhaps `unverified`."""
+        """After the block's success `complete`, or with `accept_broken` perhaps `unverified`."""
         self.reason = ""
         """Why it is not complete."""
         self._caller = caller
@@ -164,29 +175,34 @@ class Coflow:
         registration = {"name": self._name, "caller": self._caller}
         durable = self._client._call("/v1/register", registration, Deadline(timeout))["id"]
         if durable != self._id:
-            self._client._cancel({"id": durable, "reason": "its block has another ticket"})
+            _clean_up(lambda: self._client._cancel({"id": durable, "reason": "its block has another ticket"}), timeout)
             raise Error("no_agent", f"the agent stopped before it had registered coflow {self._id}")
 
     def connect(self, host: str, port: int, *, timeout: float | None = None) -> socket.socket:
         """Returns a connection to a port on another host, whose bytes in both directions belong to the coflow.
 
-        If the server refuses, this call or the first read or write fails. `timeout` becomes the socket's.
+        If the server refuses, this call or the first read or write fails. `timeout` bounds this call, and becomes the socket's.
         """
+        deadline = Deadline(timeout)
         self._check_open()
         self._forget_finished()
         request = {"ticket": self._ticket, "host": host, "port": port, "once": True}
-        try:
-            connection = persist(lambda: Connection.open(self._client._agent, request), Deadline(timeout))
-        except BrokenAtOnce as error:
-            self._note(error)
-            raise
-        connection.first_socket().settimeout(timeout)
+        connection = persist(functools.partial(self._open, request, deadline), deadline)
+        s = connection.first_socket()
+        s.settimeout(timeout)
         with self._lock:
             if self._ended:
                 connection.reset()
             self._check_open()
             self._connections.append(connection)
-        return connection.first_socket()
+        return s
+
+    def _open(self, request: dict[str, Any], deadline: Deadline) -> Connection:
+        try:
+            return Connection.open(self._client._agent, request, deadline)
+        except BrokenAtOnce as error:
+            self._note(error)
+            raise
 
     def accept_broken(self) -> None:
         """Says that the job has its answers, or has retried what broke.
@@ -238,21 +254,25 @@ class Coflow:
             self._ended = True
             return self._connections
 
-    def _finish(self, deadline: Deadline, until: str) -> None:
+    def _finish(self, deadline: Deadline) -> None:
         connections = self._end()
         self._raise_unless_excused()
-        half_close = functools.partial(Connection.half_close, descriptors=functools.cache(_kernel.descriptors), left_at=time.monotonic())
-        steps: list[Callable[[Connection, Deadline], None]] = [half_close, Connection.finish]
-        for step in steps:
-            for connection in connections:
-                try:
-                    step(connection, deadline)
-                except Error as error:
-                    self._note(error)
-                self._raise_unless_excused()
-        self._seal_and_wait(deadline, until)
+        descriptors = functools.cache(_kernel.descriptors)
+        self._each(connections, lambda connection: connection.check(deadline, descriptors))
+        self._each(connections, Connection.send_end)  # No server gets an end from a block that is known to fail.
+        self._each(connections, lambda connection: connection.finish(deadline))
+        self._seal_and_wait(deadline)
 
-    def _seal_and_wait(self, deadline: Deadline, until: str) -> None:
+    def _each(self, connections: list[Connection], step: Callable[[Connection], None]) -> None:
+        for connection in connections:
+            try:
+                if not connection.is_finished:
+                    step(connection)
+            except Error as error:
+                self._note(error)
+            self._raise_unless_excused()
+
+    def _seal_and_wait(self, deadline: Deadline) -> None:
         seal = {
             "id": self._id,
             "hosts": [],  # The agent adds its own host, and the coordinators add every other that registered the name.
@@ -260,17 +280,16 @@ class Coflow:
             "received": self._received or self._failure is None,
             "accept_broken": self._accept_broken,
         }
-        early = until == "delivered" and seal["received"]
         try:
-            self._client._call("/v1/seal", {**seal, "provisional": early}, deadline)
-            if early:
-                self.state = "delivered"
-                return
+            self._client._call("/v1/seal", seal, deadline)
         except Error as error:
             if error.code != "coflow_closed":  # Another block with this name may have sealed it. The wait will tell.
                 raise
         while True:
-            found = self._client._call("/v1/wait", {"id": self._id}, deadline)
+            try:
+                found = self._client._call("/v1/wait", {"id": self._id}, deadline)
+            except TimeoutError as error:
+                raise TimeoutError(f"gave up waiting: coflow {self._name} is sealed, and its end is not known yet") from error
             self.state, self.reason = found["state"], found["reason"]
             if self.state == "complete" or (self.state == "unverified" and (seal["accept_broken"] or found["accept_broken"])):
                 self.delivered_bytes, self.delivered_is_lower_bound = found["service_bytes"], found["service_is_lower_bound"]
@@ -279,7 +298,7 @@ class Coflow:
                 raise Error(found["state"], f"coflow {self._name} did not complete: {found['reason']}")
             deadline.remaining(f"coflow {self._name} is sealed, and still active")
 
-    def _cancel(self, why: BaseException) -> None:
+    def _cancel(self, why: BaseException, timeout: float | None) -> None:
         for connection in self._end():
             connection.reset()
-        self._client._cancel({"id": self._id, "reason": f"the job raised {type(why).__name__}"})
+        _clean_up(lambda: self._client._cancel({"id": self._id, "reason": f"the job raised {type(why).__name__}"}), timeout)

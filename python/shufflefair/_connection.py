@@ -6,14 +6,13 @@ import collections
 import contextlib
 import select
 import socket
-import time
 from collections.abc import Callable
 from typing import Any
 
 from . import _kernel
-from ._agent import ANSWER_TIMEOUT, Agent, Answer, BrokenAtOnce, Deadline, Error
+from ._agent import Agent, Answer, BrokenAtOnce, Deadline, Error
 from ._socket import Socket, Watched
-from ._stream import State, Stream
+from ._stream import Heard, State, Stream
 
 with contextlib.suppress(ImportError):  # Python can be built without TLS.
     from ._tls import watch_tls
@@ -24,11 +23,13 @@ LEFT_BEHIND = (
     "it was reset, since its descriptor or its file was handed out, and the block cannot tell whether all was sent: "
     "close what took it within the socket's own `with`, or flush that and call the socket's shutdown(socket.SHUT_WR)"
 )
-LEFT_OPEN = "it was reset, since it was left open and may have been given up: close each socket that is whole, and its files"
+LEFT_OPEN = (
+    "it was reset, since it was left open and may have been given up: "
+    "close each socket that is whole, after its files, as in `with c.connect(host, port) as s: s.sendall(part)`"
+)
+LEFT_UNREAD = "its answer was left unread: read it, and wait for any thread or child that does, within the block"
 # This allows for one lost SYN.
 DIRECT_PATIENCE = 2.0
-# A server that has answered gets this long to hang up, before a socket counts as left open.
-HANG_UP_PATIENCE = 1.0
 
 
 class LeftBehind(Error):
@@ -43,58 +44,72 @@ class Connection:
     """A socket, in place or through a tunnel of its own, and the events with which the agent tells how it ends."""
 
     @classmethod
-    def open(cls, agent: Agent, request: dict[str, Any]) -> Connection:
+    def open(cls, agent: Agent, request: dict[str, Any], deadline: Deadline) -> Connection:
         """Leaves the choice of the way to the agent."""
         try:
-            return cls(agent, {**request, "direct": True})
+            return cls(agent, {**request, "direct": True}, deadline)
         except NotDirect:
             pass
         except BrokenAtOnce as error:
             if error.code != "stale":
                 raise
-        return cls(agent, request)
+        return cls(agent, request, deadline)
 
-    def __init__(self, agent: Agent, request: dict[str, Any]) -> None:
+    def __init__(self, agent: Agent, request: dict[str, Any], deadline: Deadline) -> None:
         self._target = f"{request['host']}:{request['port']}"
         with contextlib.ExitStack() as undo:
-            self._events: Answer = agent.open("/v1/tunnel", request)
+            self._events: Answer = agent.open("/v1/tunnel", request, timeout=deadline.limit())
             undo.callback(self._events.close)
-            entrance = self._events.next()
+            entrance = self._events.next(deadline.limit())
             kept = socket.socket(socket.AF_INET6 if ":" in entrance["host"] else socket.AF_INET)
             undo.callback(kept.close)
             kept.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _kernel.RESET)
-            direct = entrance["event"] == "direct"
-            kept.settimeout(DIRECT_PATIENCE if direct else ANSWER_TIMEOUT)
-            try:
-                if direct:
-                    _kernel.bind_to_reserved(kept, entrance["from"])
-                kept.connect((entrance["host"], entrance["port"]))
-            except (ConnectionResetError, BrokenPipeError) as error:
-                kept.close()
-                raise self._why_broken(error) from error
-            except OSError as error:
-                if direct:
-                    raise NotDirect from error
-                raise Error("no_agent", f"the agent's port for {self._target} is gone ({error})") from error
-            # Until it has accepted, the agent could not tell whose a closed socket was.
-            ip, port = kept.getsockname()[:2]
-            try:
-                self._events.next(own=f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}")
-            except Error as error:
-                raise BrokenAtOnce(error.code, self._broke(error.message)) from None
+            self._connect(kept, entrance, deadline)
+            self._await_acceptance(kept, deadline)
             kept.settimeout(None)
             self._stream = Stream(kept)
             self._sockets: list[Watched] = []
             Socket(self._stream, self._sockets)
             undo.pop_all()
 
+    def _connect(self, kept: socket.socket, entrance: dict[str, Any], deadline: Deadline) -> None:
+        direct = entrance["event"] == "direct"
+        kept.settimeout(min(DIRECT_PATIENCE, deadline.limit() / 2) if direct else deadline.limit())
+        try:
+            if direct:
+                _kernel.bind_to_reserved(kept, entrance["from"])
+            kept.connect((entrance["host"], entrance["port"]))
+        except (ConnectionResetError, BrokenPipeError) as error:
+            kept.close()
+            raise self._why_broken(error, deadline) from error
+        except OSError as error:
+            kept.close()
+            if direct and isinstance(error, socket.timeout):  # It may have been made just then. The agent says `stale` if not.
+                self._events.hang_up()
+                raise self._why_broken(error, deadline) from error
+            if direct:
+                raise NotDirect from error
+            kind = BrokenAtOnce if isinstance(error, socket.timeout) else Error
+            raise kind("no_agent", f"the agent's port for {self._target} is gone ({error})") from error
+
+    def _await_acceptance(self, kept: socket.socket, deadline: Deadline) -> None:
+        """Only the agent's word shows that the port was still this request's when the socket reached it."""
+        ip, port = kept.getsockname()[:2]
+        own = f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}"
+        try:
+            event = self._events.next(deadline.limit(), own=own)
+        except Error as error:
+            raise BrokenAtOnce(error.code, self._broke(error.message)) from None
+        if (event.get("event"), event.get("from")) != ("accepted", own):
+            raise BrokenAtOnce("client_failed", self._broke("another connection has taken its port"))
+
     def first_socket(self) -> socket.socket:
         return self._sockets[0]
 
-    def _why_broken(self, symptom: OSError) -> BrokenAtOnce:
+    def _why_broken(self, symptom: OSError, deadline: Deadline) -> BrokenAtOnce:
         try:
             for _ in range(2):  # The agent may first say that it has accepted the connection.
-                self._events.next()
+                self._events.next(deadline.limit())
         except Error as error:
             return BrokenAtOnce(error.code, self._broke(error.message))
         return BrokenAtOnce("target_failed", self._broke(symptom))
@@ -111,94 +126,111 @@ class Connection:
         self._let_go()
 
     def _let_go(self) -> None:
-        self._stream.release()
+        """The program's descriptors stay open: TLS, a loop or a thread may still use their numbers."""
+        self._stream.let_go()
         self._events.close()
-        for s in self._sockets:
-            s.close_at_once()
+        for s in list(self._sockets):
+            s.leave()
+
+    @property
+    def is_finished(self) -> bool:
+        return not self._sockets
+
+    def _is_in_use(self) -> bool:
+        return any(self._stream.sharing.has_descriptor(s.descriptor) or s.in_its_with for s in self._sockets)
+
+    def _has_verdict(self, timeout: float | None = 0, or_bytes: bool = False) -> bool:
+        poll = select.poll()
+        poll.register(self._events, select.POLLIN)
+        if or_bytes and (descriptor := self._stream.kept.fileno()) >= 0:
+            poll.register(descriptor, select.POLLIN)
+        return self._events.fileno() in dict(poll.poll(timeout and 1000 * timeout))
 
     def is_over(self) -> bool:
         """Ends what need not wait for the block, and reports whether the agent has said how the connection ended."""
         stream = self._stream
-        if any(stream.has_descriptor(s.descriptor) or s.in_its_with for s in self._sockets):
+        if self._is_in_use():
             return False
         if self.withheld:
-            if stream.buffers and _kernel.has_answered(stream.kept, and_hung_up=True):
+            if stream.buffers and stream.heard is not Heard.NOTHING and _kernel.has_hung_up(stream.kept):
                 stream.state = State.OPEN  # The server has had its last word, so only other users can still hold the end up.
-                stream.close(drain=False)
+                stream.close()
         elif any(s.detached for s in self._sockets):
             self._reset_if_left_behind(_kernel.descriptors)
-            with contextlib.suppress(OSError):
-                stream.kept.recv(1 << 16, socket.MSG_DONTWAIT)
-        poll = select.poll()
-        poll.register(self._events, select.POLLIN)
-        return bool(poll.poll(0))
+        if stream.state is State.WHOLE and _kernel.has_unread(stream.kept):
+            stream.clear_unread()
+        return self._has_verdict()
+
+    def check(self, deadline: Deadline, descriptors: Callable[[], collections.Counter[int]]) -> None:
+        """Raises if, at the end of the block, the connection is known to have failed or the program has not ended it."""
+        stream = self._stream
+        stream.reset_if_cut_short()
+        self._reset_if_left_behind(descriptors)
+        self._reset_if_left_open()
+        if stream.state is State.RESET or self._has_verdict() or (stream.kept.fileno() >= 0 and not _kernel.is_connected(stream.kept)):
+            self.finish(deadline)
+        else:
+            self._clear_unread()
+            self._raise_if_discarded()
 
     def _reset_if_left_behind(self, descriptors: Callable[[], collections.Counter[int]]) -> None:
+        """Writes may have gone unseen, and the program has not said that they are over."""
         stream = self._stream
-        if any(end.wrapped and not file.closed for s in self._sockets for file, end in s.files.items()):
-            left_behind = stream.undecided
-        else:
+        if not stream.undecided:
+            return
+        if not any(end.wrapped and not file.closed for s in self._sockets for file, end in s.files.items()):
             closed = [s.is_open_for_its_files for s in self._sockets if s.is_open]
             if closed and all(closed):
                 stream.hold()
-            left_behind = stream.is_left_behind(descriptors, len(closed))
-        if left_behind:
-            stream.reset(LEFT_BEHIND)
-            raise LeftBehind("client_failed", self._broke(LEFT_BEHIND))
+            if not (stream.sharing.handed_out and _kernel.can_send(stream.kept)):
+                return
+            if (self.withheld or stream.dropped) and descriptors()[stream.sharing.inode] <= 1 + len(closed):
+                return  # No bare copy is still open.
+        stream.reset(LEFT_BEHIND)
+        raise LeftBehind("client_failed", self._broke(LEFT_BEHIND))
 
-    def _reset_if_left_open(self, left_at: float) -> None:
+    def _reset_if_left_open(self) -> None:
         stream = self._stream
-        unclosed = stream.dropped or any(not file.closed for s in self._sockets for file in s.files)
-        if not (stream.state is State.OPEN or (self.withheld and unclosed)) or not _kernel.can_send(stream.kept):
+        files = any(not file.closed for s in self._sockets for file in s.files)
+        if not (stream.state is State.OPEN or (self.withheld and files)) or not _kernel.can_send(stream.kept):
             return
-        answered = _kernel.has_answered(stream.kept, and_hung_up=False)
-        while not _kernel.has_answered(stream.kept, and_hung_up=True):
-            if not answered or time.monotonic() > left_at + HANG_UP_PATIENCE:
-                stream.reset(LEFT_OPEN)
-                raise (Error if answered and not unclosed else LeftBehind)("client_failed", self._broke(LEFT_OPEN))
-            time.sleep(0.001)
+        if stream.buffers and stream.heard is Heard.ANSWER_AND_END and not files:  # asyncio's own protocols close at that point.
+            return
+        stream.reset(LEFT_OPEN)
+        has_answer = stream.heard is not Heard.NOTHING and not files and not stream.dropped
+        raise (Error if has_answer else LeftBehind)("client_failed", self._broke(LEFT_OPEN))
 
-    def half_close(self, deadline: Deadline, descriptors: Callable[[], collections.Counter[int]], left_at: float) -> None:
-        """Sends what the socket's files still hold, and then the end."""
-        self._stream.reset_if_cut_short()
-        self._reset_if_left_behind(descriptors)
-        self._reset_if_left_open(left_at)
-        if self._stream.state is State.RESET:
-            return
-        waiting_for = f"the connection to {self._target} does not take the last bytes"
-        for s in self._sockets:
-            for file in [file for file in s.files if not file.closed]:
-                timeout = deadline.remaining(waiting_for)
-                try:
-                    s.settimeout(timeout)
-                    file.flush()
-                except OSError as error:
-                    self._stream.reset()
-                    deadline.remaining(waiting_for)
-                    raise Error("client_failed", f"a file of the connection to {self._target} lost bytes: {error}") from None
+    def _clear_unread(self) -> bool:
+        """Bytes that somebody could still read would hold the block up for ever. Reports whether there were any."""
+        stream = self._stream
+        if not _kernel.has_unread(stream.kept):
+            return False
+        if self._is_in_use() or not stream.clear_unread():
+            self.reset()
+            raise (LeftBehind if stream.heard is Heard.NOTHING else Error)("client_failed", self._broke(LEFT_UNREAD))
+        return True
+
+    def _raise_if_discarded(self) -> None:
+        if self._stream.discarded:
+            advice = "read them, or call confirm_received() if they are only TLS's own"
+            raise Error("client_failed", self._broke(f"it was closed with {self._stream.discarded} bytes unread: {advice}"))
+
+    def send_end(self) -> None:
         self._stream.send_end()
 
     def finish(self, deadline: Deadline) -> None:
         """Waits until the server has closed too, and raises if the connection broke."""
         waiting_for = f"the connection to {self._target} has not ended"
         was_reset = self._stream.state is State.RESET  # In place, the agent cannot tell by which end.
+        more_may_come = True
+        while not self._has_verdict(deadline.remaining(waiting_for), or_bytes=more_may_come):
+            more_may_come = self._clear_unread()
         try:
-            self._drain(deadline, waiting_for)
-            self._events.next(deadline.remaining(waiting_for))
+            self._events.next(deadline.limit())
         except Error as error:
             self.reset()
-            deadline.remaining(waiting_for)
             why = f"{self._stream.why_reset} ({error.message})" if self._stream.why_reset else error.message
             code = "client_failed" if was_reset and error.code == "target_failed" else error.code
             raise Error(code, self._broke(why)) from None
         self._let_go()
-
-    def _drain(self, deadline: Deadline, waiting_for: str) -> None:
-        while True:
-            timeout = deadline.remaining(waiting_for)
-            try:
-                self._stream.kept.settimeout(timeout)
-                if not self._stream.kept.recv(1 << 16):
-                    return
-            except OSError:  # The agent tells what became of a socket that is closed or broken.
-                return
+        self._raise_if_discarded()

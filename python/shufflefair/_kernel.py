@@ -4,19 +4,20 @@ from __future__ import annotations
 
 import collections
 import contextlib
+import errno
+import fcntl
 import glob
 import os
 import socket
 import stat
 import struct
 import sys
+import termios
 
 RESET = struct.pack("ii", 1, 0)  # The values of SO_LINGER.
 CLEAN = struct.pack("ii", 0, 0)
 
-# Of Linux's struct tcp_info: the state, the milliseconds since data was last sent and received, and the bytes received.
-TCP_INFO = struct.Struct("B43xI4xI72xQ")
-CLOSE_WAIT = 8
+CLOSE_WAIT = b"\x08"  # the state with which Linux's struct tcp_info begins
 KEEP_ALIVE_SECONDS = 15
 
 
@@ -43,8 +44,15 @@ def disconnect(s: socket.socket) -> None:
             ctypes.CDLL(None).connect(s.fileno(), nowhere, len(nowhere))
 
 
+def was_reset(s: socket.socket) -> bool:
+    """Is asked after a read has found an end. A reset that follows the peer's own end leaves EPIPE."""
+    return not is_connected(s) and s.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) != errno.EPIPE
+
+
 def can_send(s: socket.socket) -> bool:
     """Reports whether a socket is neither broken nor shut down, through whichever of its descriptors."""
+    if not is_connected(s):  # A send would use up the error, and the program's next read would find a clean end.
+        return False
     try:
         s.send(b"", socket.MSG_DONTWAIT | getattr(socket, "MSG_NOSIGNAL", 0))
     except OSError as error:
@@ -52,15 +60,28 @@ def can_send(s: socket.socket) -> bool:
     return True
 
 
-def has_answered(s: socket.socket, *, and_hung_up: bool) -> bool:
-    """Reports whether the peer has spoken last, to within a tick of the kernel's clock."""
+def is_connected(s: socket.socket) -> bool:
+    """Reports whether a socket has neither been reset, nor ended in both directions."""
     try:
-        info = s.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
-        state, since_sent, since_received, received = TCP_INFO.unpack(info)
-    except (OSError, AttributeError, struct.error):
+        s.getpeername()
+    except OSError:
         return False
-    hung_up = state == CLOSE_WAIT
-    return bool((hung_up or not and_hung_up) and received > hung_up and since_received <= since_sent)  # The FIN counts as a byte.
+    return True
+
+
+def has_hung_up(s: socket.socket) -> bool:
+    """Reports whether the peer has sent its end, and this side has not."""
+    try:
+        return s.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == CLOSE_WAIT
+    except (OSError, AttributeError):
+        return False
+
+
+def has_unread(s: socket.socket) -> bool:
+    try:
+        return any(fcntl.ioctl(s, termios.FIONREAD, bytes(4)))
+    except (OSError, ValueError):  # It is closed.
+        return False
 
 
 def descriptors() -> collections.Counter[int]:

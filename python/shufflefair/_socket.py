@@ -7,7 +7,6 @@ import io
 import os
 import socket
 import struct
-import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
@@ -15,13 +14,15 @@ from multiprocessing import reduction
 from typing import TYPE_CHECKING, Any, ClassVar, cast
 
 from ._asyncio import watch_transport
-from ._stream import State, Stream
+from ._failure import current_failure
+from ._stream import Heard, State, Stream
 
 if TYPE_CHECKING:
     from typing_extensions import Self
 
 # Besides files whose `sendfile` can go on, these are what a stream may have left unsent.
 REST_OF_SEND = "the program knows how much, and may send it later"
+FAILED_SEND = "none of it has left, and the program may try again"
 UNKNOWN_REST = "nobody knows how much"
 
 BAD_ARGUMENT = (TypeError, ValueError, BufferError)  # These are raised before a byte is sent.
@@ -38,6 +39,8 @@ class Watched(socket.socket):
         self.detached = False
         self.in_its_with = False
         self.files: weakref.WeakKeyDictionary[Any, FileEnd] = weakref.WeakKeyDictionary()
+        self._later_files: list[Any] = []  # They outlive the socket's close. Kept here, no finalizer can close them.
+        self._was_handed_out = False  # before the last call of `fileno`
         self._stream = stream
         self._family = family  # all the sockets of the stream
         family.append(self)
@@ -55,13 +58,14 @@ class Watched(socket.socket):
 
     def fileno(self) -> int:
         if self.is_open and threading.get_ident() not in self._stream.writers:
-            self._stream.handed_out += 1
+            self._was_handed_out = self._stream.sharing.handed_out
+            self._stream.sharing.handed_out = True
         return super().fileno()
 
     def detach(self) -> int:
         if self.is_open and not self.detached:
             self.detached = True
-            self._stream.handed_out += 1
+            self._stream.sharing.handed_out = True
         return super().detach()
 
     def setsockopt(self, level: int, option: int, /, *value: Any) -> None:
@@ -73,6 +77,8 @@ class Watched(socket.socket):
 
     @contextlib.contextmanager
     def _writing(self, rest: object) -> Iterator[None]:
+        if rest is not None:
+            self._stream.heard = Heard.NOTHING
         self._stream.writers.append(threading.get_ident())
         try:
             yield
@@ -84,8 +90,15 @@ class Watched(socket.socket):
             self._stream.writers.remove(threading.get_ident())
 
     def _send_some(self, send: Callable[..., int], size: int, *args: Any) -> int:
+        self._stream.heard = Heard.NOTHING
         self._stream.unsent.add(REST_OF_SEND)
-        sent = send(*args)
+        try:
+            sent = send(*args)
+        except BaseException as error:
+            if not isinstance(error, (BlockingIOError, *BAD_ARGUMENT)):
+                self._stream.unsent.add(FAILED_SEND)
+            raise
+        self._stream.unsent.discard(FAILED_SEND)
         if sent == size:
             self._stream.unsent.discard(REST_OF_SEND)
         return sent
@@ -100,12 +113,12 @@ class Watched(socket.socket):
     def sendall(self, data: Any, /, *args: Any) -> None:
         with self._writing(UNKNOWN_REST):
             super().sendall(data, *args)
-            self._stream.unsent.discard(REST_OF_SEND)
+            self._stream.unsent.difference_update((REST_OF_SEND, FAILED_SEND))
 
     def sendfile(self, file: Any, offset: int = 0, count: int | None = None) -> int:
         with self._writing(file):
             sent = super().sendfile(file, offset, count)
-            self._stream.unsent.difference_update((file, REST_OF_SEND))
+            self._stream.unsent.difference_update((file, REST_OF_SEND, FAILED_SEND))
         return sent
 
     def makefile(self, mode: Any = "r", *args: Any, **settings: Any) -> Any:
@@ -115,7 +128,6 @@ class Watched(socket.socket):
             end: Any = FileEnd(self, self._stream)
             file = socket.socket.makefile(end, mode, *args, **settings)
         file.seekable = end.note_wrapper
-        file._dealloc_warn = end.note_finalizer
         if isinstance(file, io.RawIOBase):
             setattr(file, "tell", end.note_buffer)  # noqa: B010
         self.files[file] = end
@@ -124,7 +136,7 @@ class Watched(socket.socket):
     def _may_end(self) -> bool:
         """Resets the stream unless it is being ended in good order. Many programs end theirs whatever has happened."""
         if self.is_open or self.detached:
-            self._stream.reset_if_failing(sys.exc_info()[1])
+            self._stream.reset_if_failing(current_failure())
             self._stream.unsent.discard(REST_OF_SEND)
             self._stream.reset_if_cut_short()
         return self._stream.state is not State.RESET
@@ -134,9 +146,7 @@ class Watched(socket.socket):
         if how == socket.SHUT_RD:
             super().shutdown(how)
         elif self._may_end():
-            end = self._stream.kept.shutdown if self.detached else super().shutdown
-            end(how)
-            self._stream.state = State.WHOLE
+            self._stream.shut_down(self._stream.kept.shutdown if self.detached else super().shutdown, how)
 
     def __enter__(self) -> Self:
         self.in_its_with = True
@@ -144,7 +154,7 @@ class Watched(socket.socket):
 
     def __exit__(self, *exception: object) -> None:
         if self.is_open or self.detached:
-            self._stream.reset_if_failing(cast("BaseException | None", exception[1]) or sys.exc_info()[1])
+            self._stream.reset_if_failing(cast("BaseException | None", exception[1]) or current_failure())
         self.close()
         if self.detached:  # This speaks for the object that has taken it over, if that has been closed.
             self._note_close()
@@ -152,41 +162,19 @@ class Watched(socket.socket):
 
     def close(self) -> None:
         if self.is_open:
-            self._stream.reset_if_failing(sys.exc_info()[1])
+            self._stream.reset_if_failing(current_failure())
+            self._later_files = list(self.files)
             super().close()  # While it has files that are open, this waits for the last of them to call it again.
             self._note_close()
 
     def _note_close(self) -> None:
-        if not any(self._stream.has_descriptor(s.descriptor) for s in self._family):
-            self._stream.close(drain=any(s.detached for s in self._family))  # TLS leaves its session tickets unread.
+        if not any(self._stream.sharing.has_descriptor(s.descriptor) for s in self._family):
+            self._stream.close()
 
-    def close_at_once(self) -> None:
-        """Closes the descriptor even if it has files that are open. Using them then fails."""
-        descriptor = super().detach()
-        if descriptor >= 0:
-            os.close(descriptor)
-
-
-class _Unkept:
-    def references(*args: Any) -> int:
-        return sys.getrefcount(args[0])
-
-
-_UNKEPT = _Unkept().references()  # So many references to an object are its method call's own.
-
-
-def _whole_if_unkept(write: Callable[..., Any]) -> Any:
-    """In `connect(...).sendall(part)` the program keeps no socket. It can write no more, so the part is its whole stream."""
-
-    def write_and_hold(*args: Any, **settings: Any) -> Any:
-        is_kept = sys.getrefcount(args[0]) > _UNKEPT + 1  # The socket's family has one reference.
-        result = write(*args, **settings)
-        s: Watched = args[0]
-        if not is_kept and len(s._family) == 1 and not s._stream.handed_out:
-            s._stream.hold()
-        return result
-
-    return write_and_hold
+    def leave(self) -> None:
+        """The connection is over, and the socket and its files are the program's alone."""
+        self._later_files = []
+        self._family.remove(self)
 
 
 class Socket(Watched):
@@ -202,18 +190,28 @@ class Socket(Watched):
         found = cls._by_descriptor.get(descriptor)
         return found if found is not None and found.is_open else None
 
-    def pass_to(self, successor: Watched) -> None:
+    def pass_to_tls(self, successor: Watched) -> None:
         """Says that the descriptor, which has just been asked for and is about to be detached, stays watched."""
-        self._stream.handed_out -= 1
+        self._stream.sharing.handed_out = self._was_handed_out
+        self._stream.has_tls = True
         self.detached = True
         successor._join(self._stream, self._family, self.descriptor)
 
-    sendall = _whole_if_unkept(Watched.sendall)
-    sendfile = _whole_if_unkept(Watched.sendfile)
+    def recv(self, size: int, /, *args: Any) -> bytes:
+        data = super().recv(size, *args)
+        if size:
+            self._stream.note_read(len(data))
+        return data
+
+    def recv_into(self, buffer: Any, *args: Any, **settings: Any) -> int:
+        count = super().recv_into(buffer, *args, **settings)
+        if count or memoryview(buffer).nbytes:
+            self._stream.note_read(count)
+        return count
 
     def dup(self) -> Socket:
         os.fstat(socket.socket.fileno(self))  # A closed socket has no duplicate.
-        self._stream.shared = True
+        self._stream.has_parts = True
         copy = Socket(self._stream, self._family)
         copy.settimeout(self.gettimeout())
         return copy
@@ -233,7 +231,7 @@ class FileEnd:
         self.fileno = s.fileno
         self._socket = s
         self._stream = stream
-        self._earlier_error = sys.exc_info()[1]
+        self._earlier_error = current_failure()
 
     @property
     def _io_refs(self) -> int:
@@ -248,10 +246,6 @@ class FileEnd:
         self.wrapped = True
         return False
 
-    def note_finalizer(self, _wrapper: object) -> None:
-        """A wrapper's finalizer calls this before it closes the file."""
-        self._stream.dropped |= self._socket._closed
-
     def note_buffer(self) -> int:
         """Answers `tell`, which `io.BufferedWriter` asks of the file that it is put around."""
         self.wrapped = True
@@ -265,16 +259,13 @@ class FileEnd:
                 self._stream.unsent.add(UNKNOWN_REST)
             raise
 
-    def _is_closed_by_program(self) -> bool:
-        return any(end is self and not getattr(file, "_finalizing", False) for file, end in self._socket.files.items())
-
     def _decref_socketios(self) -> None:
-        """The file calls this once it is closed, whether by the program or by its finalizer."""
-        if (error := sys.exc_info()[1]) is not self._earlier_error:
+        """The file calls this once it is closed, and the socket's own close speaks for any file that went before it."""
+        if (error := current_failure()) is not self._earlier_error:
             self._stream.reset_if_failing(error)
-        if self._socket._closed:  # Nothing shows a finalizer whether the job has failed.
-            self._stream.shared = True
-            self._stream.dropped |= not self._is_closed_by_program()
+        if self._socket._closed:
+            self._stream.has_parts = True
+            self._stream.dropped |= self.wrapped
         self._socket._decref_socketios()  # type: ignore[attr-defined]
 
 
@@ -283,7 +274,7 @@ def _take_over(descriptor: Any) -> socket.socket:
 
 
 def _hand_over(s: Socket) -> tuple[Any, ...]:
-    s._stream.shared = True
+    s._stream.sharing.sent_away = True
     return _take_over, (reduction.DupFd(s.fileno()),)
 
 

@@ -1,40 +1,34 @@
 """How the bytes that a program sends on one connection end.
 
 A server must never take part of a stream for the whole. So every socket is set to be reset when it is closed, which
-holds also if the process is killed, and the block keeps a descriptor of its own. It ends the stream cleanly only if
+holds also if the process is killed, and the block keeps a descriptor of its own. It ends the stream cleanly only if it
+knows of no failure, and the program
 
-- the program shuts the socket down or closes it, in good order; or
-- the block succeeds, and the program could have sent no more, or the server has answered and hung up.
+- has shut the socket down or closed it; or
+- has had asyncio read an answer to its last write, up to the server's end, and its block succeeds.
 
-A socket that is merely left open may have been given up. See journal/decisions/no-switch-for-a-right-answer.md.
+The block closes no descriptor but its own, and reads only what nobody else can.
+See journal/decisions/a-python-block-does-not-guess.md.
 """
 
 from __future__ import annotations
 
-import collections
 import contextlib
 import enum
 import os
 import socket
-import sys
 import threading
 import time
 from collections.abc import Callable
 
 from . import _kernel
+from ._failure import current_failure
+from ._sharing import Sharing
 
-# A stream's end waits this long for another thread's write, which may have sent everything and be about to return.
+# A stream's end waits for another thread's write to return, and becomes a reset after this long.
 WRITE_PATIENCE = 1.0
-
-_forks = 0
-
-
-def _count_fork() -> None:
-    global _forks
-    _forks += 1
-
-
-os.register_at_fork(before=_count_fork)
+# So many bytes that nobody can read are dropped, to let an upload finish. TLS's tickets and closing message fit.
+MAX_DISCARDED = 1 << 16
 
 
 class State(enum.Enum):
@@ -44,36 +38,45 @@ class State(enum.Enum):
     RESET = enum.auto()
 
 
+class Heard(enum.Enum):
+    """What the program has read since it began its last write."""
+
+    NOTHING = enum.auto()
+    ANSWER = enum.auto()
+    ANSWER_AND_END = enum.auto()
+
+
 class Stream:
     """The block's descriptor of a socket, and what the program's descriptors have told it."""
 
     def __init__(self, kept: socket.socket) -> None:
         self.kept = kept
+        self.sharing = Sharing(kept)
         self.state = State.OPEN
+        self.heard = Heard.NOTHING
         self.why_reset = ""
-        self.handed_out = 0  # how often the descriptor has gone to a user whose writes the block cannot see
-        self.shared = False  # A close does not show that its other users have succeeded.
-        self.dropped = False  # A finalizer has closed it, and not the program.
+        self.has_parts = False  # It has duplicates or files, so one close does not show that all have succeeded.
+        self.dropped = False  # What closes it may be a finalizer, which does not speak for the program.
         self.abortive = False  # The program has asked that a close should reset it.
+        self.has_tls = False
+        self.left_to_tcp = False  # The program has closed it, and TCP's rule holds for bytes that are unread.
+        self.discarded = 0
         self.writers: list[int] = []  # the threads that are in a write
         self.unsent: set[object] = set()  # what has been written only in part
         self.buffers: list[Callable[[], int]] = []  # each gives the bytes that a transport has yet to send
-        self._earlier_error = sys.exc_info()[1]  # A retry connects while the last try's exception is being handled.
-        self._inode = os.fstat(kept.fileno()).st_ino
+        self._earlier_error = current_failure()  # A retry connects while the last try's exception is being handled.
         self._owner = os.getpid()
-        self._earlier_forks = _forks
-        self._earlier_children = _kernel.children()
         self._lock = threading.RLock()  # The garbage collector may close a file at any point.
 
     @property
     def undecided(self) -> bool:
         return self.state in (State.OPEN, State.HELD)
 
-    def has_descriptor(self, descriptor: int) -> bool:
-        try:
-            return os.fstat(descriptor).st_ino == self._inode
-        except OSError:
-            return False
+    def note_read(self, count: int) -> None:
+        if count:
+            self.heard = Heard.ANSWER
+        elif self.heard is Heard.ANSWER:
+            self.heard = Heard.ANSWER_AND_END
 
     def reset(self, why: str = "") -> None:
         """A forked process only closes its own descriptor."""
@@ -98,48 +101,62 @@ class Stream:
 
     def hold(self) -> None:
         with self._lock:
-            if self.state is State.OPEN:
+            if self.state is State.OPEN and not self.dropped:
                 self.state = State.HELD
 
-    def close(self, *, drain: bool) -> None:
-        """The program has closed its last socket in good order. Without `drain`, an unread answer breaks it, as in TCP."""
+    def close(self) -> None:
+        """The program's last socket has been closed in good order."""
         if os.getpid() != self._owner:
             return
         if self.abortive:
             self.reset()
         self.reset_if_cut_short()
-        if self.state is State.OPEN and self._may_have_other_users():
-            self.hold()
-        if self.state in (State.OPEN, State.WHOLE):
-            if drain:
+        with self._lock:
+            if self.state in (State.HELD, State.RESET):
+                return
+            is_shared = self.sharing.may_have_other_users()
+            if self.state is State.OPEN and (is_shared or self.has_parts or self.dropped):
+                self.hold()
+            elif is_shared:
+                self.left_to_tcp = True
+            elif self.has_tls:  # Its session tickets are often unread, which must not cost the upload.
                 self.send_end()
             else:
-                self.release()
+                self._close_as_tcp_does()
 
-    def _may_have_other_users(self) -> bool:
-        try:
-            return bool(
-                self.shared
-                or (self.handed_out and _kernel.descriptors()[self._inode] > 1)
-                or ((self.handed_out or _forks > self._earlier_forks) and bool(_kernel.children() - self._earlier_children))
-            )
-        except OSError:
-            return True
+    def _close_as_tcp_does(self) -> None:
+        """Keeps the descriptor, since the kernel gives a closed socket only minutes to send what it holds."""
+        self.left_to_tcp = True
+        if not _kernel.has_unread(self.kept):
+            self.send_end(socket.SHUT_RDWR)  # The kernel answers any later byte with a reset.
+        if _kernel.has_unread(self.kept):
+            self.reset("it was closed with an answer unread")
 
-    def is_left_behind(self, descriptors: Callable[[], collections.Counter[int]], sockets: int) -> bool:
-        """Reports whether writes may have gone unseen, and the program has not said that they are over."""
-        if not (self.undecided and self.handed_out and _kernel.can_send(self.kept)):
-            return False
-        return self.state is State.OPEN or descriptors()[self._inode] > 1 + sockets  # A bare copy is still open.
+    def clear_unread(self) -> bool:
+        """Deals with bytes that have come for sockets which the program has closed. Reports whether it could."""
+        with self._lock, contextlib.suppress(OSError):
+            if self.left_to_tcp:
+                self.kept.close()  # This resets it, unless somebody else is there to read.
+            elif self.discarded >= MAX_DISCARDED or self.sharing.may_have_other_users():
+                return False
+            else:
+                self.discarded += len(self.kept.recv(MAX_DISCARDED, socket.MSG_DONTWAIT))
+        return True
 
-    def send_end(self) -> None:
+    def send_end(self, how: int = socket.SHUT_WR) -> None:
         """Ends the stream even if another process holds the socket open."""
-        with self._lock, contextlib.suppress(OSError):  # It may be closed, or broken, which the agent will tell.
-            self.kept.shutdown(socket.SHUT_WR)
-            self.state = State.WHOLE
+        with contextlib.suppress(OSError):  # It may be closed, or broken, which the agent will tell.
+            self.shut_down(self.kept.shutdown, how)
 
-    def release(self) -> None:
-        """Closes the block's descriptor as TCP usually does."""
-        with self._lock, contextlib.suppress(OSError), contextlib.closing(self.kept):
-            self.kept.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _kernel.CLEAN)
+    def shut_down(self, shutdown: Callable[[int], None], how: int) -> None:
+        with self._lock:
+            shutdown(how)
             self.state = State.WHOLE
+            if self.kept.fileno() >= 0:
+                self.kept.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _kernel.CLEAN)
+
+    def let_go(self) -> None:
+        """The connection is over."""
+        with self._lock:
+            self.kept.close()
+            self.buffers = []

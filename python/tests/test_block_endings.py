@@ -71,6 +71,15 @@ def greet(connection):
     return read_to_the_end(connection)
 
 
+def tls_contexts():
+    server, client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    client.check_hostname, client.verify_mode = False, ssl.CERT_NONE
+    for context in server, client:
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        context.set_ciphers("aNULL:@SECLEVEL=0")
+    return server, client
+
+
 class Endings(unittest.TestCase):
     def setUp(self):
         self.client = shufflefair.Client()
@@ -79,10 +88,12 @@ class Endings(unittest.TestCase):
         """Serves one connection after another, and returns a queue of what `handle` made of each."""
         listener = listen(backlog)
         outcomes = queue.Queue()
+        self.accepted = accepted = threading.Semaphore(0)
 
         def run():
             while True:
                 with listener.accept()[0] as connection:
+                    accepted.release()
                     outcome = handle(connection)
                     with contextlib.suppress(OSError):  # A forked process may hold this end too.
                         connection.shutdown(socket.SHUT_WR)
@@ -90,6 +101,12 @@ class Endings(unittest.TestCase):
 
         threading.Thread(target=run, daemon=True).start()
         return outcomes
+
+    def reach(self, c):
+        """Connects, and waits for the server. A block that fails at once can be cancelled before a tunnel has dialled."""
+        s = c.connect("h1", PORT)
+        self.assertTrue(self.accepted.acquire(timeout=30))
+        return s
 
     def test_an_exception_inside_the_sockets_own_with_resets_it(self):
         """This is the example of README.md, with a source that fails half way."""
@@ -132,9 +149,6 @@ class Endings(unittest.TestCase):
 
     def test_a_socket_that_can_have_no_more_to_send_ends_cleanly(self):
         outcomes = self.serve(read_to_the_end)
-        with self.client.coflow() as c:
-            c.connect("h1", PORT).sendall(b"whole")
-        self.assertEqual(outcomes.get(timeout=10), "a clean end after 5 bytes")
         for end in lambda s: s.close(), lambda s: s.shutdown(socket.SHUT_WR):
             with self.client.coflow() as c:
                 s = c.connect("h1", PORT)
@@ -162,8 +176,8 @@ class Endings(unittest.TestCase):
             time.sleep(2)
 
         self.serve(die_without_reading)
-        with self.assertRaises(shufflefair.Error), self.client.coflow(timeout=20) as c:
-            c.connect("h1", PORT).sendall(bytes(10_000))
+        with self.assertRaises(shufflefair.Error), self.client.coflow(timeout=20) as c, c.connect("h1", PORT) as s:
+            s.sendall(bytes(10_000))
 
     def test_a_write_to_a_server_that_has_hung_up_fails_beside_idle_connections(self):
         """In place, those leave it no standing grant."""
@@ -237,15 +251,15 @@ class Endings(unittest.TestCase):
                 file.write(bytes(1000))
             self.assertEqual(outcomes.get(timeout=10), "a clean end after 1000 bytes")
 
-    def test_a_bare_sendall_is_ended_by_the_block(self):
+    def test_a_bare_sendall_is_reset_with_advice(self):
         outcomes = self.serve(read_to_the_end)
-        with self.client.coflow() as c:
-            c.connect("h1", PORT).sendall(b"hello")
-        self.assertEqual((outcomes.get(timeout=30), c.state), ("a clean end after 5 bytes", "complete"))
-        with tempfile.TemporaryFile() as file, self.client.coflow() as c:
+        with self.assertRaisesRegex(shufflefair.Error, "with c.connect"), self.client.coflow() as c:
+            self.reach(c).sendall(b"hello")
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+        with self.assertRaisesRegex(shufflefair.Error, "with c.connect"), tempfile.TemporaryFile() as file, self.client.coflow() as c:
             file.truncate(5)
-            c.connect("h1", PORT).sendfile(file)
-        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+            self.reach(c).sendfile(file)
+        self.assertEqual(outcomes.get(timeout=30), "reset")
 
     def test_what_was_handed_out_ends_cleanly_only_on_the_programs_word(self):
         ways = {
@@ -260,17 +274,17 @@ class Endings(unittest.TestCase):
         for name, way in ways.items():
             with self.subTest(name):
                 with self.assertRaisesRegex(shufflefair.Error, "shutdown"), self.client.coflow() as c:
-                    left_behind = way(c.connect("h1", PORT))
+                    left_behind = way(self.reach(c))
                     left_behind.write("hello")
                     c.accept_broken()
                 self.assertEqual(outcomes.get(timeout=30), "reset")
                 with contextlib.suppress(OSError):
                     left_behind.close()
-                with self.client.coflow() as c, c.connect("h1", PORT) as s, way(s) as file:
+                with self.client.coflow() as c, self.reach(c) as s, way(s) as file:
                     file.write("hello")
                 self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
                 with self.client.coflow() as c:
-                    s = c.connect("h1", PORT)
+                    s = self.reach(c)
                     file = way(s)
                     print("hello", end="", file=file, flush=True)
                     s.shutdown(socket.SHUT_WR)
@@ -278,11 +292,11 @@ class Endings(unittest.TestCase):
 
     def test_bytes_in_a_buffer_around_the_sockets_file_are_missed(self):
         outcomes = self.serve(read_to_the_end)
-        with self.assertRaisesRegex(shufflefair.Error, "shutdown"), self.client.coflow() as c, c.connect("h1", PORT) as s:
+        with self.assertRaisesRegex(shufflefair.Error, "shutdown"), self.client.coflow() as c, self.reach(c) as s:
             left_behind = io.BufferedWriter(s.makefile("wb", 0))
             left_behind.write(b"hello")
         self.assertEqual(outcomes.get(timeout=30), "reset")
-        with self.client.coflow() as c, c.connect("h1", PORT) as s, io.BufferedWriter(s.makefile("wb", 0)) as file:
+        with self.client.coflow() as c, self.reach(c) as s, io.BufferedWriter(s.makefile("wb", 0)) as file:
             file.write(b"hello")
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
@@ -469,7 +483,8 @@ class Endings(unittest.TestCase):
                 time.sleep(0.2)
                 raise ValueError
             self.assertEqual(outcomes.get(timeout=30), "reset")
-            c.connect("h1", PORT).sendall(bytes(10))
+            with c.connect("h1", PORT) as s:
+                s.sendall(bytes(10))
 
         for word, state in (shufflefair.Coflow.accept_broken, "unverified"), (shufflefair.Coflow.confirm_received, "complete"):
             with self.client.coflow() as c:
@@ -534,11 +549,7 @@ class Endings(unittest.TestCase):
 
     def serve_tls(self, below_tls=False, after=None):
         """Returns a queue like `serve`, and a client's context. Neither side needs a certificate."""
-        server, client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        client.check_hostname, client.verify_mode = False, ssl.CERT_NONE
-        for context in server, client:
-            context.maximum_version = ssl.TLSVersion.TLSv1_2
-            context.set_ciphers("aNULL:@SECLEVEL=0")
+        server, client = tls_contexts()
 
         def read(connection):
             try:
@@ -1057,7 +1068,9 @@ class Endings(unittest.TestCase):
                 while s.recv(2):
                     pass
                 child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=s)
-            c.connect("h1", PORT).shutdown(socket.SHUT_WR)
+            s = c.connect("h1", PORT)
+            s.shutdown(socket.SHUT_WR)
+            c.confirm_received()  # Nobody reads its greeting, which comes only once the block has ended the first stream.
             child.communicate(bytes(5))
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
@@ -1264,7 +1277,7 @@ class Endings(unittest.TestCase):
 
     def test_a_file_that_is_dropped_ends_no_stream_of_a_failed_job(self):
         def opened(c, mode):
-            with c.connect("h1", PORT) as s:
+            with self.reach(c) as s:
                 return io.TextIOWrapper(s.makefile(*mode)) if isinstance(mode, tuple) else s.makefile(mode)
 
         def write_and_drop(file, data):
@@ -1283,8 +1296,14 @@ class Endings(unittest.TestCase):
                 with self.assertRaisesRegex(shufflefair.Error, "left open"), self.client.coflow() as c:
                     write_and_drop(opened(c, mode), data)
                 self.assertEqual(outcomes.get(timeout=30), "reset")
-                with self.client.coflow() as c:
-                    with opened(c, mode) as file:
+                if isinstance(mode, tuple):  # Its finalizer closes the inner file just as the program would.
+                    with self.assertRaisesRegex(shufflefair.Error, "after its files"), self.client.coflow() as c, opened(c, mode) as file:
+                        file.write(data)
+                    self.assertEqual(outcomes.get(timeout=30), "reset")
+                    with self.client.coflow() as c, self.reach(c) as s, io.TextIOWrapper(s.makefile(*mode)) as file:
+                        file.write(data)
+                else:
+                    with self.client.coflow() as c, opened(c, mode) as file:
                         file.write(data)
                 self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 

@@ -61,8 +61,11 @@ class WithServer(unittest.TestCase):
                 if i < 4:
                     with c.connect(host, PORT) as s:
                         s.sendall(parts[i])
-                else:  # The block closes these.
-                    c.connect(host, PORT).sendall(parts[i])
+                else:
+                    s = c.connect(host, PORT)
+                    self.addCleanup(s.close)
+                    s.sendall(parts[i])
+                    s.shutdown(socket.SHUT_WR)
 
             list(threads.map(send, range(len(parts))))
         arrived = {Digest.outcomes.get_nowait() for _ in parts}
@@ -104,8 +107,8 @@ class WithServer(unittest.TestCase):
             pass
 
     def test_a_timeout_bounds_the_wait_at_the_end(self):
-        with self.assertRaises(TimeoutError), self.client.coflow(timeout=0.5) as c:
-            c.connect("h1", PORT).sendall(b"linger")
+        with self.assertRaises(TimeoutError), self.client.coflow(timeout=0.5) as c, c.connect("h1", PORT) as s:
+            s.sendall(b"linger")
 
 
 class WithoutServer(unittest.TestCase):

@@ -136,8 +136,19 @@ func (v *Reservation) AwaitEnd(ctx context.Context) error {
 	case <-v.claim.over:
 		return v.claim.failure
 	case <-ctx.Done():
+		_ = v.service.withLock(v.abandonIfGone) // It fails only if the agent is stopping.
 		return context.Cause(ctx)
 	}
+}
+
+// abandonIfGone stops waiting for a program to read what is left in an ended connection that it has given up. It may keep the
+// socket open for long, and no tracepoint shows that a disconnect has emptied it.
+func (v *Reservation) abandonIfGone() error {
+	if c := v.claim.conn; !c.isForgotten() && c.State().Has(clamp.Gone) {
+		c.Abandon()
+		c.update()
+	}
+	return nil
 }
 
 // loseIfReset holds a reserved connection to a tunnel's rule: a reset breaks it, even if all that was written has been read.

@@ -1,4 +1,4 @@
-// Package pythontest runs python/tests/test_block_endings.py, for the tests of tunnels and of connections in place.
+// Package pythontest runs python/tests/test_block_*.py, for the tests of tunnels and of connections in place.
 package pythontest
 
 import (
@@ -19,20 +19,29 @@ import (
 
 const (
 	library   = "../../../python" // from the caller's package
-	script    = library + "/tests/test_block_endings.py"
 	firstPort = 8100
 )
+
+type testCase struct{ script, class, name string }
+
+func casesIn(t *testing.T, file, class string) (cases []testCase) {
+	script := library + "/tests/" + file
+	text, err := os.ReadFile(script)
+	for _, found := range regexp.MustCompile(`(?m)^    def test_(\w+)`).FindAllStringSubmatch(string(text), -1) {
+		cases = append(cases, testCase{script, class, found[1]})
+	}
+	if len(cases) == 0 {
+		t.Fatal("found no case in", script, err)
+	}
+	return cases
+}
 
 // Endings makes each case a subtest, with a port and a tenant of its own on one cluster. Its jobs run on h0, behind the
 // command that start returns, and its servers in h1's network namespace.
 func Endings(t *testing.T, start func(cluster.Options) (_ *cluster.Cluster, onH0 []string)) {
 	testenv.Long(t)
 	testenv.Need(t, "python3")
-	text, err := os.ReadFile(script)
-	cases := regexp.MustCompile(`(?m)^    def test_(\w+)`).FindAllStringSubmatch(string(text), -1)
-	if len(cases) == 0 {
-		t.Fatal("found no case in", script, err)
-	}
+	cases := append(casesIn(t, "test_block_endings.py", "Endings"), casesIn(t, "test_block_rules.py", "Rules")...)
 	var tenants []config.Tenant
 	for i := range cases {
 		tenants = append(tenants, config.Tenant{Name: fmt.Sprint("case", i), Weight: 1, MaxActive: 1})
@@ -42,15 +51,15 @@ func Endings(t *testing.T, start func(cluster.Options) (_ *cluster.Cluster, onH0
 	}})
 	server, _, _ := net.SplitHostPort(c.Config.Hosts[1].Address)
 	for i, found := range cases {
-		t.Run(found[1], func(t *testing.T) {
+		t.Run(found.name, func(t *testing.T) {
 			t.Parallel()
 			patience := 2 * time.Minute
-			if found[1] == "a_server_that_hangs_up_at_once_is_no_success" {
+			if found.name == "a_server_that_hangs_up_at_once_is_no_success" {
 				patience = 6 * time.Minute // It limits each of its 2,000 blocks by itself. Their sum depends on the machine.
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
-			argv := append(append([]string{}, onH0...), "python3", "-B", script, "Endings.test_"+found[1])
+			argv := append(append([]string{}, onH0...), "python3", "-B", found.script, found.class+".test_"+found.name)
 			tests := exec.CommandContext(ctx, argv[0], argv[1:]...)
 			tests.Env = append(os.Environ(), "PYTHONPATH="+library, "TEST_SERVER_IP="+server, fmt.Sprint("TEST_SERVER_PORT=", firstPort+i),
 				"SHUFFLEFAIR_AGENT="+c.Socket(0), "SHUFFLEFAIR_TOKEN_FILE=", "SHUFFLEFAIR_TOKEN="+c.Secrets.TenantTokens[tenants[i].Name])

@@ -1,0 +1,354 @@
+"""A block leaves the program's descriptors alone, ends a stream only on its word, and keeps to its deadlines.
+
+These run as the cases of test_block_endings.py do, whose servers they use.
+"""
+
+# How these cases nest their blocks, and which files they leave open, is what they test.
+# ruff: noqa: SIM117
+
+import asyncio
+import contextlib
+import gc
+import os
+import queue
+import select
+import socket
+import struct
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+from unittest import mock
+
+import shufflefair
+import test_block_endings as endings
+from shufflefair import _agent
+from test_block_endings import PORT, TOO_MUCH, greet, read_to_the_end
+
+
+def echo_once(connection):
+    with contextlib.suppress(OSError):
+        connection.sendall(connection.recv(100))
+
+
+def send_and_wait(size):
+    def handle(connection):
+        with contextlib.suppress(OSError):
+            connection.sendall(bytes(size))
+            return read_to_the_end(connection)
+
+    return handle
+
+
+class Rules(unittest.TestCase):
+    setUp = endings.Endings.setUp
+    serve = endings.Endings.serve
+    serve_tls = endings.Endings.serve_tls
+    check_a_try = endings.Endings.check_a_try
+    cut_short = endings.Endings.cut_short
+
+    def test_a_tls_socket_of_an_ended_block_writes_nowhere_else(self):
+        """Q1."""
+        _, context = self.serve_tls()
+        for fails in True, False:
+            with contextlib.suppress(ValueError), self.client.coflow() as c:
+                s = context.wrap_socket(c.connect("h1", PORT))
+                c.confirm_received()
+                if fails:
+                    raise ValueError
+            with contextlib.ExitStack() as stack:
+                files = [stack.enter_context(tempfile.TemporaryFile()) for _ in range(20)]
+                with self.assertRaises(OSError):
+                    s.sendall(b"row")
+                self.assertEqual({os.fstat(file.fileno()).st_size for file in files}, {0})
+
+    def test_a_sendfile_that_outlasts_its_block_writes_nowhere_else(self):
+        """`sendfile` asks for the socket's number once, and then for the file's."""
+        asked, go_on, errors = threading.Event(), threading.Event(), queue.Queue()
+
+        def send():
+            try:
+                errors.put(s.sendfile(slow))
+            except OSError as error:
+                errors.put(error)
+
+        self.serve(read_to_the_end)
+        with tempfile.TemporaryFile() as source, contextlib.ExitStack() as stack:
+            source.truncate(5)
+            slow = mock.Mock(wraps=source, mode="rb", fileno=lambda: asked.set() or go_on.wait() and source.fileno())
+            with self.assertRaises(ValueError), self.client.coflow() as c:
+                s = c.connect("h1", PORT)
+                threading.Thread(target=send).start()
+                asked.wait()
+                raise ValueError
+            files = [stack.enter_context(tempfile.TemporaryFile()) for _ in range(20)]
+            go_on.set()
+            self.assertIsInstance(errors.get(timeout=30), OSError)
+            self.assertEqual({os.fstat(file.fileno()).st_size for file in files}, {0})
+
+    def test_a_loop_works_on_after_blocks_that_left_its_writers_open(self):
+        """Q2."""
+
+        async def ask():
+            for fails in True, False, False, True, False:
+                with contextlib.suppress(ValueError), self.client.coflow() as c:
+                    reader, writer = await asyncio.open_connection(sock=c.connect("h1", PORT))
+                    if fails:
+                        raise ValueError
+                    writer.write(b"hello")
+                    self.assertEqual(await asyncio.wait_for(reader.read(), 30), b"hello")
+
+        self.serve(echo_once)
+        asyncio.run(ask())
+
+    def test_sockets_that_failed_blocks_have_dropped_hold_no_files(self):
+        self.serve(read_to_the_end)
+        gc.disable()
+        for _ in range(40):
+            with contextlib.suppress(ValueError), self.client.coflow() as c:
+                c.connect("h1", PORT)
+                raise ValueError
+        self.assertLess(len(os.listdir("/proc/self/fd")), 20)
+
+    def test_a_block_takes_no_byte_of_a_childs_download(self):
+        """Q6. The child reads only after the next connect, or once the block is being left."""
+        listener = endings.listen()
+        for inside in True, False:
+            with self.client.coflow() as c:
+                with c.connect("h1", PORT) as s, listener.accept()[0] as server:
+                    s.shutdown(socket.SHUT_WR)
+                    server.recv(1)
+                    server.sendall(bytes(1000))
+                    select.select([s], [], [])
+                    with open(s.detach(), "rb") as download:
+                        child = subprocess.Popen(["sh", "-c", "sleep 1; wc -c"], stdin=download, stdout=subprocess.PIPE)
+                c.connect("h1", PORT).close()
+                listener.accept()[0].close()
+                if inside:
+                    child.wait()
+            self.assertEqual(int(child.communicate()[0]), 1000)
+
+    def test_an_answer_that_nobody_reads_fails_the_block(self):
+        def closed(s):
+            s.close()
+
+        def shut_down(s):
+            s.shutdown(socket.SHUT_WR)
+
+        def duplicated(s):
+            s.dup().close()
+            s.close()
+
+        sizes = queue.Queue()
+        self.serve(lambda connection: send_and_wait(sizes.get())(connection))
+        for end in closed, shut_down, duplicated:
+            for size in 2, 20_000_000:
+                sizes.put(size)
+                with self.subTest(end.__name__, size=size), self.assertRaisesRegex(shufflefair.Error, "unread"):
+                    with self.client.coflow(timeout=30) as c:
+                        s = c.connect("h1", PORT)
+                        s.recv(1, socket.MSG_PEEK)
+                        end(s)
+
+    def test_a_closed_socket_holds_up_no_server_that_goes_on_writing(self):
+        listener = endings.listen()
+        with self.assertRaises(shufflefair.Error), self.client.coflow() as c:
+            c.connect("h1", PORT).close()
+            with listener.accept()[0] as server, self.assertRaises(ConnectionError):
+                server.settimeout(30)
+                server.sendall(bytes(TOO_MUCH))
+
+    def test_a_closed_upload_is_no_orphan_until_it_has_been_read(self):
+        """The kernel gives an orphan up after some minutes of a shut window."""
+        listener = endings.listen()
+        with self.client.coflow() as c:
+            with c.connect("h1", PORT) as s:
+                inode = os.fstat(socket.socket.fileno(s)).st_ino
+                s.sendall(bytes(5))
+            with open("/proc/self/net/tcp") as table:
+                self.assertIn(str(inode), [line.split()[9] for line in table])
+            with listener.accept()[0] as server:
+                self.assertEqual(read_to_the_end(server), "a clean end after 5 bytes")
+
+    def test_a_shutdown_after_a_write_that_was_cut_short_is_a_reset(self):
+        """Q7."""
+
+        def cancelled(s):
+            async def write():
+                with self.assertRaises(asyncio.TimeoutError):
+                    await asyncio.wait_for(asyncio.get_running_loop().sock_sendall(s, bytes(TOO_MUCH)), 0.5)
+
+            s.setblocking(False)
+            asyncio.run(write())
+            s.shutdown(socket.SHUT_WR)
+
+        def timed_out(s):
+            s.settimeout(0.2)
+            with self.assertRaises(socket.timeout):
+                while True:
+                    s.send(bytes(1 << 20))
+            s.shutdown(socket.SHUT_WR)
+
+        self.cut_short(cancelled)
+        self.cut_short(timed_out)
+
+    def test_a_greeting_ends_no_socket_that_was_given_up(self):
+        """T210. The server has hung up, but reads on."""
+        outcomes = self.serve(lambda connection: connection.recv(1) and greet(connection))
+        for reads_the_greeting, writes_on in (False, False), (True, False), (True, True):
+            with self.assertRaisesRegex(shufflefair.Error, "left open"), self.client.coflow() as c:
+                s = c.connect("h1", PORT)
+                s.sendall(b"?")
+                if reads_the_greeting:
+                    read_to_the_end(s)
+                if writes_on:
+                    s.sendall(b"half")
+                time.sleep(0.3)
+            self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_block_that_must_fail_ends_no_other_stream(self):
+        listener = endings.listen()
+
+        def left_open(s, server):
+            pass
+
+        def refused(s, server):
+            server.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            server.close()
+            self.assertEqual(read_to_the_end(s), "reset")
+            s.close()
+
+        for fail in left_open, refused:
+            outcomes = queue.Queue()
+            with self.assertRaises(shufflefair.Error), self.client.coflow() as c:
+                with c.connect("h1", PORT) as s, s.dup():  # Its end waits for the block.
+                    first = listener.accept()[0]
+                threading.Thread(target=lambda to, of: to.put(read_to_the_end(of)), args=(outcomes, first)).start()
+                s, second = c.connect("h1", PORT), listener.accept()[0]
+                fail(s, second)
+                cancel = c._cancel
+                c._cancel = lambda *args, cancel=cancel: (time.sleep(0.3), cancel(*args))  # A clean end would arrive first.
+            self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_close_on_an_exit_stack_sees_another_callbacks_failure(self):
+        """U1."""
+
+        def closing(s, fails):
+            with contextlib.ExitStack() as stack:
+                stack.enter_context(contextlib.closing(s))
+                stack.callback(int, "no number" if fails else "0")
+                s.sendall(bytes(5))
+
+        def in_asyncio(s, fails):
+            async def send():
+                async with contextlib.AsyncExitStack() as stack:
+                    stack.callback(s.close)
+                    stack.callback(s.shutdown, socket.SHUT_WR)
+                    stack.callback(int, "no number" if fails else "0")
+                    s.sendall(bytes(5))
+
+            asyncio.run(send())
+
+        outcomes = self.serve(read_to_the_end)
+        for send in closing, in_asyncio:
+            self.check_a_try(outcomes, send, "a clean end after 5 bytes")
+
+    def test_an_older_child_that_is_sent_the_descriptor_ends_no_stream_of_a_failed_job(self):
+        """U1."""
+        outcomes = self.serve(read_to_the_end)
+        script = "import os, socket; s = socket.socket(fileno=0); f = socket.recv_fds(s, 1, 1)[1][0]; s.recv(1); os.write(f, b'half')"
+        for fails, want in (True, "reset"), (False, "a clean end after 4 bytes"):
+            ours, theirs = socket.socketpair()
+            with subprocess.Popen([sys.executable, "-c", script], stdin=theirs) as child, ours, theirs:
+                with contextlib.suppress(ValueError), self.client.coflow() as c:
+                    with c.connect("h1", PORT) as s:
+                        socket.send_fds(ours, [b"x"], [s.fileno()])
+                    ours.send(b"x")
+                    child.wait()
+                    time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
+                    if fails:
+                        raise ValueError
+            self.assertEqual(outcomes.get(timeout=30), want)
+
+    def test_a_download_through_tls_takes_no_reset_for_its_end(self):
+        """U2."""
+        server, client = endings.tls_contexts()
+        ways = queue.Queue()
+
+        def send_half(connection):
+            with server.wrap_socket(connection, server_side=True) as secure:
+                secure.sendall(b"half")
+                secure.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", ways.get(), 0))
+
+        self.serve(send_half)
+        for resets, want in (True, "reset"), (False, "a clean end after 0 bytes"):
+            with self.client.coflow() as c, client.wrap_socket(c.connect("h1", PORT)) as s:
+                c.accept_broken()
+                s.recv(4)
+                ways.put(resets)
+                self.assertEqual(read_to_the_end(s), want)
+
+    def test_a_killed_job_resets_the_streams_whose_ends_wait_for_its_block(self):
+        """T322."""
+        outcomes = self.serve(read_to_the_end)
+        job = f"""if True:
+            import asyncio, os, signal, shufflefair
+            async def upload(c):
+                _, writer = await asyncio.open_connection(sock=c.connect("h1", {PORT}))
+                writer.write(b"half")
+                writer.close()
+                await writer.wait_closed()
+            with shufflefair.Client().coflow() as c:
+                asyncio.run(upload(c))
+                os.kill(os.getpid(), signal.SIGKILL)
+        """
+        subprocess.run([sys.executable, "-B", "-c", job], check=False)
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
+    def test_a_socket_that_the_agent_has_not_accepted_is_not_given_out(self):
+        """Another connection of the same user takes the port, and the job's reaches whoever has that number next."""
+        self.serve(read_to_the_end)
+        stranger, other = socket.create_server(("127.0.0.1", 0)), socket.socket()
+
+        def connect_astray(sock, address, connect=socket.socket.connect):
+            if sock.getsockopt(socket.SOL_SOCKET, socket.SO_LINGER, 8) != bytes(8):  # Only the tunnel's socket lingers.
+                connect(other, address)
+                address = stranger.getsockname()
+            connect(sock, address)
+
+        def no_direct(path, body, *args, usual=self.client._agent.open, **settings):
+            return usual(path, {key: value for key, value in body.items() if key != "direct"}, *args, **settings)
+
+        with stranger, other, self.assertRaisesRegex(shufflefair.Error, "taken its port"), self.client.coflow(timeout=20) as c:
+            with mock.patch.object(socket.socket, "connect", connect_astray), mock.patch.object(self.client._agent, "open", no_direct):
+                c.connect("h1", PORT)
+
+    def test_a_connect_waits_for_no_connection_whose_agent_has_gone(self):
+        """Q3. In place, such a connection lives on, and its server waits for an end that was never sent."""
+        listener = endings.listen()
+        with listener, self.assertRaisesRegex(shufflefair.Error, "lost the agent"), self.client.coflow() as c:
+            with c.connect("h1", PORT) as s, s.dup():
+                s.sendall(bytes(5))
+            gone, _ = socket.socketpair()
+            _.close()
+            events = c._connections[0]._events
+            events.fileno, events.next = gone.fileno, mock.Mock(side_effect=shufflefair.Error("no_agent", "lost the agent"))
+            c.connect("h1", PORT).close()
+
+    def test_a_timeout_ends_each_call_to_an_agent_that_stands_still(self):
+        """Q5. A call that ignored its deadline would outlast the test."""
+        with socket.create_server(("127.0.0.1", 0)) as silent, mock.patch.object(_agent, "ANSWER_TIMEOUT", 3600):
+            paused = mock.patch.object(self.client._agent, "_given", f"127.0.0.1:{silent.getsockname()[1]}")
+            with paused, self.assertRaises(TimeoutError), self.client.coflow(timeout=0.2):
+                pass
+            with contextlib.ExitStack() as stack, self.assertRaises(TimeoutError), self.client.coflow(timeout=10) as c:
+                stack.enter_context(paused)
+                with self.assertRaises(TimeoutError):
+                    c.connect("h1", PORT, timeout=0.2)
+            self.assertEqual(c.state, "active")
+
+
+if __name__ == "__main__":
+    unittest.main()
