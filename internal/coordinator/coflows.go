@@ -152,6 +152,9 @@ func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 	done = c.term.withCurrentCount(done)
 	counted := func(found registry.Coflow, err error) {
 		c.term.counts.registration(found.State, err)
+		if err == nil && found.State == coflow.Queued {
+			c.term.recallQuotas(found.Tenant)
+		}
 		if err == nil {
 			c.term.options.Timed(Registering, time.Since(began))
 		}

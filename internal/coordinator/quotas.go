@@ -3,9 +3,11 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/internal/auth/issuer"
@@ -47,7 +49,7 @@ func changesQuotas(request *apiv1.LeaseQuotaRequest) bool {
 func (c call) awaitNews(request *apiv1.LeaseQuotaRequest, done reply) (abandon func()) {
 	tenant, err := c.tenant(c.term.Setup(), request.Tenant)
 	quota := registry.Coflow{ID: coflow.ID(request.Held), Tenant: tenant}
-	unchanged := c.term.turnover.Load()
+	unchanged := c.term.turnover.Load().of(tenant)
 	if news := c.term.news(tenant, quota.ID); err != nil || news.Recalled || news.Turnover != request.Turnover {
 		done(quota, err)
 		return nil
@@ -66,12 +68,34 @@ func (c *Coordinator) polled(quota registry.Coflow, err error) (*apiv1.LeaseQuot
 type turnover struct {
 	ctx context.Context
 	end context.CancelFunc
+
+	byTenant sync.Map // Each of these turnovers also ends when a coflow of its tenant is queued.
+}
+
+func newTurnover(within context.Context) *turnover {
+	ctx, end := context.WithCancel(within)
+	return &turnover{ctx: ctx, end: end}
+}
+
+func (t *turnover) of(tenant coflow.Tenant) *turnover {
+	made := newTurnover(t.ctx)
+	own, had := t.byTenant.LoadOrStore(tenant, made)
+	if had {
+		made.end()
+	}
+	return own.(*turnover)
+}
+
+// recallQuotas answers a tenant's homes at once, so that they stop admitting ahead of its queue, and give their slots back.
+func (t *term) recallQuotas(tenant coflow.Tenant) {
+	if own, had := t.turnover.Load().byTenant.LoadAndDelete(tenant); had {
+		own.(*turnover).end()
+	}
 }
 
 // noteTurnover answers the homes that wait for news.
 func (t *term) noteTurnover() {
-	ctx, end := context.WithCancel(t.ctx)
-	if last := t.turnover.Swap(&turnover{ctx, end}); last != nil {
+	if last := t.turnover.Swap(newTurnover(t.ctx)); last != nil {
 		last.end()
 	}
 }
@@ -99,9 +123,7 @@ func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1
 		return nil, invalid("request: give an Ed25519 key with the slots, and release at most %d quotas", maxReleased)
 	}
 	copy(command.Key[:], request.Key)
-	for _, first := range request.Release {
-		command.Release = append(command.Release, coflow.ID(first))
-	}
+	command.Release = quotaIDs(request.Release)
 	t.state.read(func(r *registry.Registry) { command.Slots = r.SlotsFor(command.Quota) })
 	if command.Slots > 0 && !t.awaitIDs(ctx) {
 		command.Slots = 0
@@ -143,9 +165,8 @@ func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequ
 	if !s.isMember(agent) {
 		return nil, errNotItsHome
 	}
-	if q := request.Quota; q != nil {
-		_, err := c.term.propose(ctx, registry.ShrinkQuota{First: coflow.ID(q.FirstId), Home: agent.Host, Slots: int(q.Unredeemed)})
-		return new(apiv1.HandOverResponse), err
+	if request.Spent != nil {
+		return new(apiv1.HandOverResponse), c.term.release(ctx, agent.Host, request.Spent.FirstIds)
 	}
 	ticket, err := s.node.Trust.CheckTicket(registration.GetProvisionalTicket(), time.Time{})
 	if err != nil || ticket.Origin.Quota == 0 || ticket.Origin.Home != agent.Host {
@@ -159,6 +180,29 @@ func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequ
 		_, err = await(ctx, call.seal, seal)
 	}
 	return new(apiv1.HandOverResponse), err
+}
+
+func (t *term) release(ctx context.Context, h coflow.Host, firsts []uint64) error {
+	var commands []registry.Delegate
+	t.state.read(func(r *registry.Registry) { commands = r.Releases(h, quotaIDs(firsts)) })
+	if len(commands) == 0 {
+		commands = make([]registry.Delegate, 1)
+	}
+	var all errgroup.Group
+	for _, command := range commands {
+		all.Go(func() error {
+			_, err := t.propose(ctx, command)
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+func quotaIDs(firsts []uint64) (ids []coflow.ID) {
+	for _, first := range firsts {
+		ids = append(ids, coflow.ID(first))
+	}
+	return ids
 }
 
 // waitForIDs is how long it is until the term may have given so many quotas.

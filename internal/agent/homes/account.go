@@ -12,7 +12,7 @@ import (
 )
 
 // Any user of the host can show tokens. Beyond these bounds on all accounts, and on those that no leader has answered,
-// a registration goes to the leader.
+// a registration goes to the leader, unless the last agent has left a quota for its token.
 const maxAccounts, maxUnproven = 1024, 128
 
 // An account is what the home has for one credential. The token stays in memory, and is written nowhere.
@@ -20,12 +20,10 @@ type account struct {
 	Credential
 	owner    owner
 	core     home.Account
-	stored   revision        // as the store has it
-	resumed  *inheritedQuota // nil unless its quota is the last agent's
-	template coflow.Ticket   // of its latest quota, with the token's fingerprint
-	name     string          // its tenant's
-
-	unconfirmed map[coflow.ID]struct{} // Jobs may have these tickets, and the store has none of them.
+	stored   home.Revision // as the store has it
+	resumed  bool          // Its quota is the last agent's.
+	template coflow.Ticket // of its latest quota, with the token's fingerprint
+	name     string        // its tenant's
 }
 
 // An owner stands for a Credential where the token may not go.
@@ -56,8 +54,8 @@ func (s *Service) accountOf(by Credential) *account {
 		return own
 	}
 	a := s.accounts[by]
-	if a == nil && len(s.accounts) < maxAccounts && s.unproven < maxUnproven {
-		a = &account{Credential: Credential{strings.Clone(by.Token), strings.Clone(by.Tenant)}, unconfirmed: map[coflow.ID]struct{}{}}
+	if a == nil && (len(s.accounts) < maxAccounts && s.unproven < maxUnproven || s.inherited[by.owner().quotaName()] != nil) {
+		a = &account{Credential: Credential{strings.Clone(by.Token), strings.Clone(by.Tenant)}}
 		a.owner = a.Credential.owner()
 		a.core.Use(clock.Now())
 		s.resume(a)
@@ -95,6 +93,7 @@ func (s *Service) keep(a *account) {
 		}
 	}
 	delete(s.accounts, a.Credential)
+	s.releaseRefused(a)
 }
 
 func (s *Service) ask(a *account) error {
@@ -102,6 +101,9 @@ func (s *Service) ask(a *account) error {
 	s.abandonIfLeased(a)
 	s.storeQuota(a)
 	question := a.core.Question(clock.Now())
+	if s.leaving {
+		question.Slots = 0
+	}
 	s.mu.Unlock()
 	call := NewQuotaCall(s.trust, question)
 	call.Request.Tenant = a.Tenant

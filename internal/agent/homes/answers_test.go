@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
@@ -32,7 +33,7 @@ func (b *testbed) takeTicket(token string) string {
 	}))
 	admitted := new(apiv1.RegisterResponse)
 	b.check(proto.Unmarshal(reply.Body, admitted))
-	return admitted.Coflow.Ticket
+	return admitted.Coflow.GetTicket()
 }
 
 // recordOf returns the file in which the home keeps a registration.
@@ -56,6 +57,30 @@ func TestADifferentSecondSealIsNotDelivered(t *testing.T) {
 	if err := b.job.SealAndWaitDelivered(b.ctx, cf.ID, client.FirstFlows(1)); !errors.Is(err, client.ErrConflict) {
 		t.Errorf("with flow 1 sealed and unsent, the answer was %v", err)
 	}
+}
+
+// M2. The leader's ticket does not name the home, which is neither end of the tunnel.
+func TestAnUnreadUploadUnderTheLeadersTicketIsNotDelivered(t *testing.T) {
+	b := newTestbed(t)
+	cf := must(b.job.Get(b.ctx, b.provisional("").ID))
+	b.upload(cf)
+	b.expectUndelivered(cf.ID, client.FirstFlows(0))
+}
+
+// upload writes to a tunnel from h1 to h2, and returns the server's end.
+func (b *testbed) upload(cf client.Coflow) net.Conn {
+	server := must(net.Listen("tcp", net.JoinHostPort(b.TunnelTarget(2), "9000")))
+	defer server.Close()
+	port := must(tunnel.Open(b.ctx, must(b.TunnelAPI(1)), tunnel.Request{Ticket: cf.Ticket, Host: "h2", Port: 9000}))
+	near := must(net.Dial("tcp", port.Address))
+	must(near.Write([]byte(payload)))
+	far := must(server.Accept())
+	b.t.Cleanup(func() {
+		near.Close()
+		far.Close()
+		port.Close()
+	})
+	return far
 }
 
 // Y1.
@@ -82,6 +107,25 @@ func TestDeliveredIsSaidOnlyOfACommittedCompletion(t *testing.T) {
 	}
 }
 
+// AB2. The Python package of 0.3.0 reports delivered on this answer.
+func TestAProvisionalSealSucceedsOnlyOnceItsCoflowIsComplete(t *testing.T) {
+	b := newTestbed(t)
+	seal := func(id client.ID) string {
+		return b.post("/v1/seal", map[string]any{"id": id, "hosts": []string{}, "received": true, "caller": 1, "provisional": true}).Error
+	}
+	own := b.post("/v1/register", map[string]any{"caller": 1})
+	far := b.upload(must(b.from.Register(b.ctx, client.Registration{Name: own.Name, Entrances: []string{"h1"}, Caller: 3})))
+	if got := seal(own.ID); got != "no_coordinator" {
+		t.Errorf("with another caller's upload unread, the error was %q", got)
+	}
+	must(far.Read(make([]byte, 1)))
+	b.check(far.Close())
+	_, _ = b.to.Wait(b.ctx, own.ID)
+	if lost, sound := seal(own.ID), seal(b.post("/v1/register", atOnce).ID); lost != "coflow_closed" || sound != "" {
+		t.Errorf("the error was %q after a loss, and %q with none", lost, sound)
+	}
+}
+
 // M4.
 func TestAProvisionalTicketIsStoredBeforeItIsGiven(t *testing.T) {
 	b := newTestbed(t)
@@ -89,7 +133,8 @@ func TestAProvisionalTicketIsStoredBeforeItIsGiven(t *testing.T) {
 	first := b.provisional("first")
 	dir := filepath.Dir(b.recordOf(first.ID))
 	for range 5 {
-		must(os.Stat(filepath.Join(dir, fmt.Sprint("owed-", b.provisional("").ID))))
+		_, err := os.Stat(filepath.Join(dir, fmt.Sprint("owed-", b.provisional("").ID)))
+		b.check(err)
 	}
 	b.check(os.RemoveAll(dir))
 	brief, cancel := context.WithTimeout(b.ctx, 500*time.Millisecond)

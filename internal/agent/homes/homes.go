@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -42,6 +43,7 @@ type Service struct {
 	running      sync.WaitGroup
 
 	mu        sync.Mutex
+	leaving   bool // It admits no more, and asks for no quota.
 	stopped   bool
 	accounts  map[Credential]*account
 	unproven  int                    // accounts that no leader has answered yet
@@ -120,7 +122,7 @@ func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 	isNew := s.noteName(s.hash(by.owner(), r.Name))
 	invalid := registry.Register{Name: r.Name, Job: r.Job, Idle: r.IdleTimeout.AsDuration()}.Validate()
 	// What a coflow inherits is part of its ticket, and only the leader knows it. In an outage it goes without.
-	if !isNew || !r.Provisional || invalid != nil || r.Continues != "" && s.agent.HasLease() {
+	if s.leaving || !isNew || !r.Provisional || invalid != nil || r.Continues != "" && s.agent.HasLease() {
 		return nil
 	}
 	a := s.accountOf(by)
@@ -135,16 +137,12 @@ func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 		return nil
 	}
 	claims, key := admitted.Ticket()
-	a.unconfirmed[claims.Coflow] = struct{}{}
 	s.storeQuota(a)
 	ticket, err := s.trust.SignProvisional(key.(trust.QuotaKey), claims)
 	c := &Coflow{ID: claims.Coflow, Name: r.Name, Ticket: ticket, Caller: r.Caller, owner: a.owner, core: admitted, account: a, tenant: a.name, asked: asked}
 	r.ProvisionalTicket, r.Generation = ticket, 0
 	c.owed = &apiv1.HandOverRequest{Registration: r, TokenHash: a.owner.Token[:]}
 	s.unsettled[c.ID] = c
-	if a.resumed != nil {
-		a.resumed.coflows = append(a.resumed.coflows, c)
-	}
 	if err != nil {
 		s.settle(c, nil)
 		return nil
@@ -186,12 +184,11 @@ func (s *Service) Redeem(c *Coflow) bool {
 	c.abandon = nil
 	s.unsaved[s.hash(c.owner, c.Name)] = c
 	c.stored = s.storeOwed(c)
-	delete(c.account.unconfirmed, c.ID)
 	_, key := c.core.Ticket()
 	s.spawn(func() {
 		request, answer := proto.CloneOf(c.owed.Registration), new(apiv1.RegisterResponse)
 		request.KeyProof = key.(trust.QuotaKey).Proof
-		err := s.persist(func(agent *client.Client) error {
+		err := s.persist(s.ctx, func(agent *client.Client) error {
 			return agent.As(c.account.Token).Redeem(s.ctx, request, answer, c.asked)
 		})
 		if errors.Is(err, client.ErrDenied) { // The token may have expired while no leader answered.
@@ -212,7 +209,6 @@ func (s *Service) Redeem(c *Coflow) bool {
 func (s *Service) settle(c *Coflow, answer *apiv1.RegisterResponse) {
 	c.abandon, c.durable = nil, answer.GetCoflow()
 	if s.ctx.Err() == nil {
-		delete(c.account.unconfirmed, c.ID)
 		c.core.Settle(clock.Now(), NewsOf(answer.GetNews()))
 		s.storeQuota(c.account)
 	}
@@ -227,14 +223,19 @@ func (s *Service) forget(c *Coflow) {
 
 // call makes a call with a job's token.
 func (s *Service) call(ctx context.Context, token, procedure string, request, response proto.Message) error {
-	return s.persist(func(agent *client.Client) error { return agent.As(token).Call(ctx, procedure, request, response) })
+	return s.persist(ctx, func(agent *client.Client) error { return agent.As(token).Call(ctx, procedure, request, response) })
 }
 
-// persist repeats a call until a leader has answered it, or the service stops. The client shows the agent's pass.
-func (s *Service) persist(call func(*client.Client) error) error {
+// persist repeats a call until a leader with room for it has answered, or ctx ends. The client shows the agent's pass.
+func (s *Service) persist(ctx context.Context, call func(*client.Client) error) error {
 	for {
-		err := call(s.coordinators())
-		if !errors.Is(err, client.ErrClosed) || s.ctx.Err() != nil { // A client is closed when the list of coordinators changes.
+		switch err := call(s.coordinators()); {
+		case ctx.Err() != nil:
+			return err
+		case errors.Is(err, client.ErrClosed): // A client is closed when the list of coordinators changes.
+		case connect.CodeOf(err) == connect.CodeResourceExhausted || errors.As(err, new(*client.Refusal)):
+			clock.Pause(ctx, time.Second)
+		default:
 			return err
 		}
 	}

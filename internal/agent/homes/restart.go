@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
-	"math/bits"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -18,8 +18,8 @@ import (
 )
 
 // A home outlasts a restart of its agent. The next one hands the registrations that no leader has answered over
-// under its own pass, and admits from the stored quotas until it hears a leader. Then it gives their slots back.
-// See journal/decisions/homes.md and journal/decisions/a-restart-frees-its-slots.md.
+// under its own pass, and admits from the stored quotas until it hears a leader. Then it releases them.
+// See journal/decisions/homes.md and journal/decisions/quotas-go-back-at-once.md.
 
 const (
 	quotaPrefix, owedPrefix = "quota-", "owed-"
@@ -32,24 +32,12 @@ type storedQuota struct {
 	home.SavedQuota
 	Key        trust.QuotaKey
 	TenantName string
-	// Unconfirmed bounds its tickets that neither the store nor the log has.
-	Unconfirmed int
 }
-
-// A revision stays the same for as long as a storedQuota need not be written again.
-type revision struct {
-	home.Revision
-	unconfirmed int
-}
-
-func (q storedQuota) revision() revision { return revision{q.Revision(), q.Unconfirmed} }
 
 // An inheritedQuota is one that the last agent has stored.
 type inheritedQuota struct {
 	storedQuota
-	running int       // tickets that held its slots then
-	coflows []*Coflow // those that were owed, and those that this agent has admitted from it
-	account *account  // nil until it is resumed
+	running int // tickets that held its slots then
 }
 
 func (o owner) quotaName() string {
@@ -65,9 +53,9 @@ type owedCoflow struct {
 
 // storeQuota follows every change of an account.
 func (s *Service) storeQuota(a *account) {
-	q := storedQuota{SavedQuota: a.core.Save(clock.Now()), TenantName: a.name, Unconfirmed: a.mostUnconfirmed()}
+	q := storedQuota{SavedQuota: a.core.Save(clock.Now()), TenantName: a.name}
 	switch {
-	case q.revision() == a.stored:
+	case q.Revision() == a.stored:
 	case q.Used.First == 0:
 		s.store.remove(a.owner.quotaName())
 	default:
@@ -76,16 +64,7 @@ func (s *Service) storeQuota(a *account) {
 			s.store.remove(a.owner.quotaName())
 		}
 	}
-	a.stored = q.revision()
-}
-
-// mostUnconfirmed rounds up to a power of two, so that one registration after another costs no write.
-func (a *account) mostUnconfirmed() int {
-	most := 1 << bits.Len(uint(max(len(a.unconfirmed), 1)-1))
-	if a.resumed != nil {
-		most += a.resumed.Unconfirmed
-	}
-	return most
+	a.stored = q.Revision()
 }
 
 // resume gives a new account the quota that the last agent had for it.
@@ -96,7 +75,7 @@ func (s *Service) resume(a *account) {
 		q.Quota.Key = q.Key
 		a.core.Resume(q.SavedQuota, q.running)
 		a.useTemplate(q.Template, q.TenantName)
-		a.stored, a.resumed, q.account = q.revision(), q, a
+		a.stored, a.resumed = q.Revision(), true
 	}
 }
 
@@ -104,8 +83,8 @@ func (s *Service) resume(a *account) {
 func (s *Service) abandonIfLeased(a *account) {
 	select {
 	case <-s.agent.Leased():
-		if a.resumed != nil {
-			a.resumed = nil
+		if a.resumed {
+			a.resumed = false
 			a.core.Abandon()
 			s.storeQuota(a)
 		}
@@ -113,25 +92,24 @@ func (s *Service) abandonIfLeased(a *account) {
 	}
 }
 
-// giveBack frees an inherited quota's slots, once no agent can admit from it and the leader has each of its known tickets.
-func (s *Service) giveBack(name string, q *inheritedQuota) {
-	if !s.await(s.agent.Leased()) {
+// releaseInherited releases the last agent's quotas, once no agent can admit from them and the leader has all their tickets.
+// The store had each one in use, since a job gets none before that.
+func (s *Service) releaseInherited(quotas []coflow.ID) {
+	if len(quotas) == 0 || !s.await(s.agent.Leased()) {
 		return
 	}
 	s.mu.Lock()
-	if q.account != nil {
-		s.abandonIfLeased(q.account)
-	} else {
+	for _, a := range s.accounts {
+		s.abandonIfLeased(a)
+	}
+	for name := range s.inherited {
 		delete(s.inherited, name)
 		s.store.remove(name)
 	}
-	var settled []<-chan struct{}
-	for _, c := range q.coflows {
-		settled = append(settled, c.settled.channel())
-	}
+	settled := s.settlements(func(*Coflow) bool { return true })
 	s.mu.Unlock()
 	if s.await(settled...) {
-		s.handOver(q.Used.First, &apiv1.HandOverRequest{Quota: &apiv1.InheritedQuota{FirstId: uint64(q.Used.First), Unredeemed: uint32(q.Unconfirmed)}})
+		s.release(s.ctx, quotas)
 	}
 }
 
@@ -156,7 +134,9 @@ func (s *Service) storeOwed(c *Coflow) (stored bool) {
 // inherit takes over what the last agent has stored.
 func (s *Service) inherit() {
 	byFirst := map[coflow.ID]*inheritedQuota{}
+	quotas := map[coflow.ID]bool{}
 	for name, q := range load[storedQuota](&s.store, quotaPrefix) {
+		quotas[q.Used.First] = true
 		if clock.Now()-q.AskedAt >= q.Lifetime {
 			s.store.remove(name)
 		} else {
@@ -172,11 +152,9 @@ func (s *Service) inherit() {
 		ticket, _ := trust.ReadTicket(r.GetProvisionalTicket())
 		key := s.hash(owed.Owner, r.GetName())
 		c := &Coflow{ID: ticket.Coflow, Name: r.GetName(), Ticket: r.GetProvisionalTicket(), Caller: r.GetCaller(), owner: owed.Owner, stored: true}
-		if q := byFirst[ticket.Origin.Quota]; q != nil {
-			q.coflows = append(q.coflows, c)
-			if owed.HoldsSlot {
-				q.running++
-			}
+		quotas[ticket.Origin.Quota] = true
+		if q := byFirst[ticket.Origin.Quota]; q != nil && owed.HoldsSlot {
+			q.running++
 		}
 		s.noteName(key)
 		s.unsaved[key], s.unsettled[c.ID] = c, c
@@ -199,13 +177,11 @@ func (s *Service) inherit() {
 		}
 		_ = all.Wait() // None returns an error.
 	})
-	for name, q := range maps.Clone(s.inherited) {
-		s.running.Go(func() { s.giveBack(name, q) })
-	}
+	s.running.Go(func() { s.releaseInherited(slices.Collect(maps.Keys(quotas))) })
 }
 
 func (s *Service) handOver(id coflow.ID, request *apiv1.HandOverRequest) {
-	err := s.persist(func(agent *client.Client) error {
+	err := s.persist(s.ctx, func(agent *client.Client) error {
 		return agent.Call(s.ctx, apiv1.CoflowServiceHandOverProcedure, request, new(apiv1.HandOverResponse))
 	})
 	if err != nil && s.ctx.Err() == nil {

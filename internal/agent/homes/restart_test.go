@@ -135,11 +135,11 @@ func TestARestartedHomeFreesItsSlotsAndKeepsTheLimit(t *testing.T) {
 		all = append(all, client.ID(answer.Coflow.Id))
 	}
 	b.check(restart())
-	for must(b.to.Get(b.ctx, all[limit-2])).State == client.Queued { // One slot stays, for a ticket that the agent may not have stored.
+	for must(b.to.Get(b.ctx, all[limit-1])).State == client.Queued {
 		time.Sleep(10 * time.Millisecond)
 	}
 	for i, id := range all {
-		if state := must(b.to.Get(b.ctx, id)).State; (state == client.Active) != (i < limit-1) {
+		if state := must(b.to.Get(b.ctx, id)).State; (state == client.Active) != (i < limit) {
 			t.Errorf("coflow %d of %d is %v", i+1, len(all), state)
 		}
 	}

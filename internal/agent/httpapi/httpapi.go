@@ -79,6 +79,9 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 
 // Close resets every connection. Call it before closing the agent.
 func (s *Server) Close() error {
+	if s.home != nil {
+		s.home.Leave()
+	}
 	s.stop()
 	s.http.Close()
 	s.running.Wait()

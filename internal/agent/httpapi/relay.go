@@ -131,7 +131,7 @@ type sealing struct {
 	AcceptBroken bool   `json:"accept_broken"`
 	Received     bool   `json:"received"`
 	Caller       uint64 `json:"caller"`
-	// Provisional would let the agent answer before the commit, which it never does.
+	// Provisional is sent by callers that take the answer to mean delivered, so that comes only once the coflow is complete.
 	Provisional bool `json:"provisional"`
 }
 
@@ -152,7 +152,21 @@ func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (an
 	if isUnanswered(err) {
 		s.home.PursueSeal(by.Token, request)
 	}
+	if err == nil && r.Provisional {
+		err = awaitCompletion(ctx, caller, r.ID)
+	}
 	return object{}, err
+}
+
+func awaitCompletion(ctx context.Context, caller *client.Client, id client.ID) error {
+	switch cf, err := caller.Wait(ctx, id); {
+	case cf.State.Ended() && cf.State != client.Complete:
+		return &tunnel.Error{Code: tunnel.CoflowClosed, Message: (&client.EndedError{Coflow: cf}).Error()}
+	case isUnanswered(err):
+		return &tunnel.Error{Code: tunnel.NoCoordinator, Message: fmt.Sprintf("coflow %d is sealed, but no leader has said yet that it is complete: ask again", id)}
+	default:
+		return err
+	}
 }
 
 func isUnanswered(err error) bool {

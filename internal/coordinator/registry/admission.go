@@ -219,7 +219,7 @@ func (r *Registry) add(now coflow.Time, a *tenantState, reg Register) *record {
 // hasRoom reports whether a tenant's next coflow may be admitted.
 func (r *Registry) hasRoom(t Tenant, hosts []coflow.Host) bool {
 	a := r.tenants[t.ID]
-	active := a.held()
+	active := r.heldBy(t)
 	tenantLimit, _ := r.setup.LimitsOf(t)
 	clusterLimit := r.setup.Enforced().Active
 	// The last quarter of the cluster's limit is kept for tenants that hold less than their weighted part of that limit,

@@ -29,8 +29,6 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		out.Kind = &storev1.Command_Delegate{Delegate: &storev1.Delegate{
 			Quota: encodeQuota(c.Quota), Release: convert[uint64](c.Release), Reserve: encodeReserve(c.Reserve),
 		}}
-	case ShrinkQuota:
-		out.Kind = &storev1.Command_ShrinkQuota{ShrinkQuota: &storev1.ShrinkQuota{First: uint64(c.First), Home: uint32(c.Home), Slots: uint32(c.Slots)}}
 	case Reserve:
 		out.Kind = &storev1.Command_Reserve{Reserve: encodeReserve(c)}
 	case Fence:
@@ -114,9 +112,6 @@ func (d *decoder) command(in *storev1.Command) Command {
 	case *storev1.Command_Delegate:
 		c := kind.Delegate
 		return Delegate{Quota: d.quota(c.Quota), Release: convert[coflow.ID](c.Release), Reserve: decodeReserve(c.Reserve)}
-	case *storev1.Command_ShrinkQuota:
-		c := kind.ShrinkQuota
-		return ShrinkQuota{First: coflow.ID(c.First), Home: coflow.Host(c.Home), Slots: int(c.Slots)}
 	case *storev1.Command_Reserve:
 		return decodeReserve(kind.Reserve)
 	case *storev1.Command_Fence:

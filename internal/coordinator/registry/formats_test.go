@@ -53,7 +53,6 @@ func TestFormatsArePinned(t *testing.T) {
 	pinCommand[Register](t, "register")
 	pinCommand[Redeem](t, "redeem")
 	pinCommand[Delegate](t, "delegate")
-	pinCommand[ShrinkQuota](t, "shrink-quota")
 	pinCommand[Reserve](t, "reserve")
 	pinCommand[Fence](t, "fence")
 	pinCommand[Seal](t, "seal")

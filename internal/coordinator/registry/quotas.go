@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
@@ -62,21 +63,18 @@ func (d Delegate) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	return Coflow{}, nil
 }
 
-// ShrinkQuota leaves a quota that admits no more with at most Slots. Its tickets stay good until it is fenced.
-type ShrinkQuota struct {
-	First coflow.ID
-	Home  coflow.Host
-	Slots int
-}
-
-func (s ShrinkQuota) apply(r *Registry, now coflow.Time) (Coflow, error) {
-	if q := r.quotaWith(s.First); q != nil && q.Home == s.Home && q.Slots > s.Slots {
-		r.countSlots(*q, -1)
-		q.Slots = s.Slots
-		r.countSlots(*q, +1)
-		r.admitQueued(now)
+// Releases returns the commands that end those of some quotas which are a home's, one for each tenant.
+func (r *Registry) Releases(h coflow.Host, firsts []coflow.ID) (commands []Delegate) {
+	byTenant := map[coflow.Tenant][]coflow.ID{}
+	for _, first := range firsts {
+		if q := r.quotaWith(first); q != nil && q.First == first && q.Home == h {
+			byTenant[q.Tenant] = append(byTenant[q.Tenant], first)
+		}
 	}
-	return Coflow{}, nil
+	for tenant, own := range byTenant {
+		commands = append(commands, Delegate{Quota: Quota{Tenant: tenant, Home: h}, Release: own})
+	}
+	return commands
 }
 
 // SlotsFor returns how many slots a wanted quota would get. Quotas come only from the lower half of each limit, so homes
@@ -87,7 +85,7 @@ func (r *Registry) SlotsFor(wanted Quota) int {
 		return 0
 	}
 	limit, _ := r.setup.LimitsOf(tenant)
-	room := min(limit/2-r.tenants[tenant.ID].held(), r.setup.Enforced().Active/2-r.held())
+	room := min(limit/2-r.heldBy(tenant), r.setup.Enforced().Active/2-r.held())
 	if slots := min(wanted.Slots, room/2); slots >= minQuota {
 		return slots
 	}
@@ -102,9 +100,23 @@ func (s *Setup) allows(q Quota) bool {
 }
 
 // held is what counts against the limit on active coflows.
-func (r *Registry) held() int { return r.counts.Active + r.slots }
+func (r *Registry) held() int {
+	return r.counts.Active + r.countedSlots(r.slots, r.setup.Enforced().Active)
+}
 
-func (a *tenantState) held() int { return a.active + a.slots }
+func (r *Registry) heldBy(t Tenant) int {
+	limit, _ := r.setup.LimitsOf(t)
+	return r.tenants[t.ID].active + r.countedSlots(r.tenants[t.ID].slots, min(limit, r.setup.Enforced().Active))
+}
+
+// countedSlots leaves half of a limit free of quotas, also once it has been lowered. The slots beyond that are recalled.
+// Until their homes have heard so, they may exceed the new limit, as coflows that were active before it do.
+func (r *Registry) countedSlots(slots, limit int) int {
+	if r.setup.Protocol() < compat.Committed {
+		return slots
+	}
+	return min(slots, limit/2)
+}
 
 func (r *Registry) countSlots(q Quota, sign int) {
 	r.slots += sign * q.Slots
@@ -166,7 +178,9 @@ func (r *Registry) News(clock coflow.Arrival, t coflow.Tenant, id coflow.ID) hom
 		if c := r.live[id]; c != nil {
 			hosts = c.live.hosts
 		}
-		news.Recalled = q.revived || len(r.tenants[t].queued) > 0 || r.held() >= limit-limit/4 || !r.hasRoom(tenant, hosts) ||
+		tenantLimit, _ := r.setup.LimitsOf(tenant)
+		tooMany := r.tenants[t].slots > tenantLimit/2 || r.slots > limit/2
+		news.Recalled = q.revived || tooMany || len(r.tenants[t].queued) > 0 || r.held() >= limit-limit/4 || !r.hasRoom(tenant, hosts) ||
 			r.RoomForHosts(Register{Tenant: t, Hosts: hosts}) != nil
 	}
 	return news

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
 )
 
@@ -144,27 +145,35 @@ func TestAQueueRecallsAQuotaAndTakesItsRoom(t *testing.T) {
 	}
 }
 
-func TestAShrunkQuotaFreesItsRoomAndHonoursItsTickets(t *testing.T) {
-	r := newCluster(t, Limits{TenantActive: 16}, 2, 1)
-	q := delegate(t, r, Quota{Slots: 4})
-	for i := range 16 {
-		apply(t, r, 0, Register{Name: fmt.Sprint(i)})
-	}
-	for _, step := range []struct {
-		Command
-		active int
-	}{
-		{ShrinkQuota{First: q.First, Home: 1}, 12},
-		{ShrinkQuota{First: q.First + coflow.QuotaIDs}, 12},
-		{ShrinkQuota{First: q.First, Slots: 1}, 15},
-		{ShrinkQuota{First: q.First, Slots: 1000}, 15},
-		{Redeem{ID: q.First, Name: "late"}, 16},
-	} {
-		apply(t, r, 0, step.Command)
-		r, _ = Restore(r.Snapshot().Encode())
-		if r.Counts().Active != step.active || r.slots > q.Slots {
-			t.Errorf("after %+v, %d coflows are active beside %d slots, want %d", step.Command, r.Counts().Active, r.slots, step.active)
+// M9.
+func TestQuotasLeaveHalfOfALoweredLimit(t *testing.T) {
+	for protocol, want := range map[compat.Protocol]int{compat.Committed - 1: 0, compat.Committed: 4} {
+		for _, lowered := range []Limits{{TenantActive: 8}, {Active: 8, TenantActive: 100}} {
+			r := New()
+			apply(t, r, 0, Configure{Protocol: protocol, Hosts: []Host{{Name: "h0", Address: "host:1"}}, Tenants: []Tenant{{Name: "t0", Weight: 1}}})
+			q := delegate(t, r, Quota{Slots: 8})
+			apply(t, r, 0, Configure{Revision: r.Setup().Revision, Limits: &lowered})
+			for i := range 8 {
+				apply(t, r, 0, Register{Name: fmt.Sprint(i)})
+			}
+			if r.Counts().Active != want || !r.News(0, 0, q.First).Recalled {
+				t.Errorf("in protocol %d under %+v, %d are active, want %d and a recall", protocol, lowered, r.Counts().Active, want)
+			}
 		}
+	}
+}
+
+func TestAHomeReleasesOnlyItsOwnQuotas(t *testing.T) {
+	r := newCluster(t, Limits{}, 2, 1, 1)
+	var all []coflow.ID
+	for _, q := range []Quota{{Slots: 4}, {Slots: 5, Tenant: 1}, {Slots: 6, Home: 1}} {
+		all = append(all, delegate(t, r, q).First)
+	}
+	for _, release := range r.Releases(0, append(all, 1<<50)) {
+		apply(t, r, 0, release)
+	}
+	if r.slots != 6 {
+		t.Errorf("the quotas are %+v", r.quotas)
 	}
 }
 
@@ -229,6 +238,28 @@ func TestAnAdoptedCoflowGetsItsNameLaterEvenIfItHasEnded(t *testing.T) {
 	}
 	if _, err := Restore(r.Snapshot().Encode()); err != nil || countNames(r.tenants[0]) != 2 || !bytes.Equal(earlier.Encode(), want) {
 		t.Errorf("the renaming has left %d names, or changed a snapshot: %v", countNames(r.tenants[0]), err)
+	}
+}
+
+// M3.
+func TestAnAdoptedCoflowGetsAllOfItsRegistration(t *testing.T) {
+	var outcomes [2][]any
+	for adopted := range outcomes {
+		r := newCluster(t, Limits{}, 3, 1)
+		apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Newest})
+		r.tenants[0].jobs.put(pastRuns{0, keyOf("etl"), slices.Repeat([]coflow.Bytes{coflow.TB}, 3)})
+		id := delegate(t, r, Quota{Slots: 4}).First
+		if adopted == 1 {
+			apply(t, r, 0, Redeem{ID: id, Arrival: 1, Service: 1000})
+		}
+		got := apply(t, r, 0, Redeem{ID: id, Arrival: 1, Service: 1000, Name: "etl/nightly/1", Job: "etl", Hosts: []coflow.Host{1, 2}, Idle: time.Hour})
+		outcomes[adopted] = []any{got, observe(r).active[id], r.ledger.all(), r.ledger.rows, r.tenants[0].width, r.lists}
+		if got.Expected == 0 {
+			t.Errorf("nothing is expected of %+v", got)
+		}
+	}
+	if !reflect.DeepEqual(outcomes[0], outcomes[1]) {
+		t.Errorf("registered at once:\n%+v\nadopted first:\n%+v", outcomes[0], outcomes[1])
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
 
 // Redeem registers the coflow of a provisional ticket, under the ticket's ID and whatever the limits say. If the name is
@@ -62,9 +63,14 @@ func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	}
 	c := r.record(x.ID)
 	if c != nil {
+		whole := r.setup.Protocol() >= compat.Committed
+		if whole {
+			r.recharge(now, c, reg.Name)
+			r.takeTerms(a, c, reg)
+		}
 		r.rename(a, c, reg)
-		if c.live != nil && (x.Turnover > c.Turnover || x.Idle != c.live.idle) {
-			c.Turnover, c.live.idle = max(c.Turnover, min(x.Turnover, r.turnover)), x.Idle
+		if c.live != nil && (whole || x.Turnover > c.Turnover) {
+			c.Turnover = max(c.Turnover, min(x.Turnover, r.turnover))
 			r.announce(c, false)
 		}
 	} else {
@@ -92,6 +98,21 @@ func (a *tenantState) unusedName(name string) string {
 		name += "+"
 	}
 	return name
+}
+
+// takeTerms gives an adopted coflow the hosts and the idle time-out of its registration, and the size expected of its job.
+func (r *Registry) takeTerms(a *tenantState, c *record, reg Register) {
+	hosts := reg.hostSet()
+	if c.State.Ended() {
+		c.Width = uint32(len(hosts))
+		return
+	}
+	r.countLists(c, -1)
+	r.countActive(a, c, -1)
+	c.live.hosts, c.live.idle = hosts, reg.Idle
+	c.Width, c.Expected = uint32(len(hosts)), a.jobs.expect(reg.Job)
+	r.countActive(a, c, +1)
+	r.countLists(c, +1)
 }
 
 // rename gives an adopted coflow the name, the caller and the entrances of its registration.

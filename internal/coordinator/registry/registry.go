@@ -33,7 +33,7 @@ var (
 	ErrForeign = fmt.Errorf("%w", ErrNotFound)
 )
 
-// A Command is one entry of the replicated log: a Register, Redeem, Delegate, ShrinkQuota, Fence,
+// A Command is one entry of the replicated log: a Register, Redeem, Delegate, Fence,
 // Reserve, Seal, Cancel, End, Checkpoint, Starts, PutJobs, Use, Expire or Configure.
 // The registry may keep its slices.
 type Command interface {

@@ -182,6 +182,27 @@ func (r *Registry) raiseService(now coflow.Time, c *record, to coflow.Bytes) {
 	c.Service = to
 }
 
+// recharge moves the bytes of an adopted coflow, which had no application, to that of its name. Each day keeps its total.
+func (r *Registry) recharge(now coflow.Time, c *record, name string) {
+	owner, _ := r.setup.Tenant(c.Tenant)
+	left := c.Service
+	for _, day := range slices.Backward(slices.Sorted(maps.Keys(r.ledger.days))) {
+		applications := r.ledger.days[day][owner.Name]
+		row := applications[""]
+		if row == nil || day < DayOf(c.RegisteredAt) || day > DayOf(now) {
+			continue
+		}
+		moved := min(left, row.bytes)
+		left, row.bytes = left-moved, row.bytes-moved
+		if row.bytes == 0 {
+			row.dropped = true
+			delete(applications, "")
+			r.ledger.rows--
+		}
+		r.charge(coflow.Time(day)*24*time.Hour, c.Tenant, applicationOf(name), moved)
+	}
+}
+
 // applicationOf returns the first two parts of a name like spark/nightly/app-7/stage-3, and never its last.
 func applicationOf(name string) string {
 	first := strings.IndexByte(name, '/')

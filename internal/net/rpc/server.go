@@ -141,10 +141,15 @@ func (s *server) deliver(id uint64, size int, queue func()) {
 	s.releaseWhenWritten(&claim)
 }
 
+// headTooLong is an error in Connect's protocol. A client would take a bare status for no answer, and try again for ever.
+const headTooLong = `{"code":"invalid_argument","message":"the request's headers are too long: use a shorter token"}`
+
+var asJSON = []wire.CallHeader{{Name: "Content-Type", Value: "application/json"}}
+
 func (s *server) take(frameType byte, body []byte) error {
 	// A long head does not break the connection, which an agent shares among its host's users.
 	if id, head := wire.MeasureCall(body); head > maxHead {
-		s.send(frameResponse, &wire.Call{ID: id, Status: http.StatusRequestHeaderFieldsTooLarge})
+		s.send(frameResponse, &wire.Call{ID: id, Status: http.StatusRequestHeaderFieldsTooLarge, Headers: asJSON, Body: []byte(headTooLong)})
 		return nil
 	}
 	call := new(wire.Call)

@@ -33,8 +33,9 @@ func newRegisterCommand() *cobra.Command {
 stdout and its ID to stderr. Registering the same name again gives the same coflow, so it is safe to repeat.
 A name cannot be all digits, so that other commands can take either a name or an ID.
 
-With no name, one is drawn, and the agent on this host may answer at once, even with no coordinator. Such a ticket is
-provisional: it works, but only a later answer of a coordinator, as to "show", acknowledges the registration.`,
+With no name, one is drawn. The registration is committed when the command succeeds, unless you give --provisional.
+The agent on this host may then answer at once, even with no coordinator. Such a ticket works, but only a later
+answer of a coordinator, as to "show", acknowledges the registration.`,
 		Example: "  export SHUFFLEFAIR_TICKET=$(shufflefair register nightly-42 --hosts h0,h1)",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -135,9 +136,9 @@ restart. --accept-broken turns such a failure into unverified, and --received tu
 	// This completes a coflow whose agents lack the evidence. It is off because nothing checks that word. Turn it on once every
 	// receiver has said so. See journal/decisions/when-a-client-gives-its-word.md.
 	received := cmd.Flags().Bool("received", false, "with --tunnels, say that every receiver has all its bytes, as the job has checked")
-	// This lets a script go on a commit sooner, and during an outage. It is off because the answer acknowledges no seal. Turn it
-	// on for a coflow with a provisional ticket. See journal/decisions/homes.md.
-	delivered := cmd.Flags().Bool("wait-delivered", false, "wait until every receiver has its bytes; by a provisional coflow's ID, that needs no coordinator")
+	// This spares a script the call of wait. It is off because a job may seal before its flows begin. Turn it on if nothing is
+	// left to do but wait. See journal/decisions/only-the-log-confirms.md.
+	delivered := cmd.Flags().Bool("wait-delivered", false, "wait until every receiver has its bytes, and the coflow is complete")
 	cmd.MarkFlagsOneRequired("flows", "ids", "tunnels")
 	return coflowCommand(cmd, defaultTimeout, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
 		seal := client.Seal{Flows: coflow.FirstFlows(int(*count)), Tunnels: *tunnels, Hosts: *hosts, AcceptBroken: *acceptBroken, Received: *received}

@@ -178,12 +178,18 @@ func (a *Account) Question(now coflow.Time) Question {
 	} else if now-a.usedAt < closeAfter {
 		ask.Slots = wanted
 	}
+	ask.Release = a.Spent()
+	return ask
+}
+
+// Spent returns the quotas that may be released.
+func (a *Account) Spent() (spent []coflow.ID) {
 	for _, q := range a.quotas {
 		if q.isSpent() {
-			ask.Release = append(ask.Release, q.id())
+			spent = append(spent, q.id())
 		}
 	}
-	return ask
+	return spent
 }
 
 // Answer takes the leader's answer. The news is of the new quota if there is one, and else of the one that was held.
@@ -242,6 +248,5 @@ func (a *Account) Resume(s SavedQuota, running int) {
 	}}
 }
 
-// Abandon leaves a resumed quota for the leader to fence, since jobs may yet redeem tickets of which this agent knows nothing.
-// Its owner gives back the slots that those cannot need.
+// Abandon forgets a resumed quota. Its owner releases that once the earlier agents' tickets are settled too.
 func (a *Account) Abandon() { a.quotas = nil }

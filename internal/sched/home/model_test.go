@@ -19,15 +19,15 @@ const (
 type shortcut uint8
 
 const (
-	noShortcut     shortcut = iota
-	ignoresRecall           // A slot is used again after any commit.
-	keepsOnDisk             // A home that restarts takes its quota from a disk, which may be old.
-	fencesEarly             // The leader does not wait for the quota's lifetime to end.
-	releasesEarly           // The home gives a quota back while tickets of it are unredeemed.
-	forgetsUsedIDs          // The registry does not remember the IDs of the coflows that it has forgotten.
-	forgetsSlots            // A home that resumes its quota does not count its predecessor's tickets.
-	shrinksEarly            // It gives the slots back although a ticket may be unredeemed.
-	shrinksInUse            // It gives them back while it, or the host's memory, can still admit.
+	noShortcut        shortcut = iota
+	ignoresRecall              // A slot is used again after any commit.
+	keepsOnDisk                // A home that restarts takes its quota from a disk, which may be old.
+	fencesEarly                // The leader does not wait for the quota's lifetime to end.
+	releasesEarly              // The home gives a quota back while tickets of it are unredeemed.
+	forgetsUsedIDs             // The registry does not remember the IDs of the coflows that it has forgotten.
+	forgetsSlots               // A home that resumes its quota does not count its predecessor's tickets.
+	heirReleasesEarly          // It releases that quota although a ticket may be unredeemed.
+	heirReleasesInUse          // It releases it while it, or the host's memory, can still admit.
 )
 
 type modelTicket struct {
@@ -42,7 +42,6 @@ type modelState struct {
 	admits, alive bool // A dead home admits if its host's memory has the quota.
 	resumed       bool
 	open          bool // the quota, in the log
-	shrunk        bool // It has no slot there any more.
 	ordinary      int  // active coflows that the leader has admitted
 	broken        string
 }
@@ -59,7 +58,7 @@ func (s modelState) count(is func(modelTicket) bool) (n int) {
 // held is what the registry counts against the limit.
 func (s modelState) held() int {
 	n := s.ordinary + s.count(func(t modelTicket) bool { return t.active })
-	if s.open && !s.shrunk {
+	if s.open {
 		n++
 	}
 	return n
@@ -100,15 +99,16 @@ func (s modelState) successors(cut shortcut) (all []modelState) {
 	step(!s.alive && s.open && cut == keepsOnDisk, func(n *modelState) { n.alive, n.admits, n.next = true, true, 0 })
 	step(!s.admits || cut == fencesEarly, func(n *modelState) { n.open = false })
 	settled := s.count(func(t modelTicket) bool { return t.signed && !t.answered }) == 0
-	step(s.alive && !s.resumed && s.open && !s.admits && (settled || cut == releasesEarly), func(n *modelState) {
+	release := func(n *modelState) {
 		n.open = false
 		if n.count(func(t modelTicket) bool { return t.signed && !t.redeemed }) > 0 {
 			n.broken = "a ticket is void with no fault"
 		}
-	})
+	}
+	step(s.alive && !s.resumed && s.open && !s.admits && (settled || cut == releasesEarly), release)
 	handedOver := s.count(func(t modelTicket) bool { return t.signed && !t.redeemed }) == 0
-	mayShrink := s.alive && s.resumed && (cut == noShortcut || cut >= shrinksEarly) // The other shortcuts fail without it, in fewer states.
-	step(mayShrink && (!s.admits || cut == shrinksInUse) && (handedOver || cut == shrinksEarly), func(n *modelState) { n.shrunk = true })
+	mayRelease := s.alive && s.resumed && (cut == noShortcut || cut >= heirReleasesEarly) // The other shortcuts fail without it, in fewer states.
+	step(mayRelease && (!s.admits || cut == heirReleasesInUse) && (handedOver || cut == heirReleasesEarly), release)
 	step(s.held() < modelLimit, func(n *modelState) { n.ordinary++ })
 	step(s.ordinary > 0, func(n *modelState) { n.ordinary-- })
 	for i, t := range s.tickets {
@@ -132,19 +132,19 @@ func (s modelState) successors(cut shortcut) (all []modelState) {
 
 func TestTheProtocolHoldsAndNeedsEachOfItsRules(t *testing.T) {
 	for cut, want := range [][]string{
-		noShortcut:     nil,
-		ignoresRecall:  {"over the limit"},
-		keepsOnDisk:    {"one ID for two coflows"},
-		fencesEarly:    {"a ticket from a fenced quota"},
-		releasesEarly:  {"a ticket is void with no fault"},
-		forgetsUsedIDs: {"an ended coflow returns", "over the limit"},
-		forgetsSlots:   {"over the limit"},
-		shrinksEarly:   {"over the limit"},
-		shrinksInUse:   {"over the limit"},
+		noShortcut:        nil,
+		ignoresRecall:     {"over the limit"},
+		keepsOnDisk:       {"one ID for two coflows"},
+		fencesEarly:       {"a ticket from a fenced quota"},
+		releasesEarly:     {"a ticket is void with no fault"},
+		forgetsUsedIDs:    {"an ended coflow returns", "over the limit"},
+		forgetsSlots:      {"over the limit"},
+		heirReleasesEarly: {"a ticket is void with no fault"},
+		heirReleasesInUse: {"a ticket from a fenced quota"},
 	} {
 		start := modelState{admits: true, alive: true, open: true}
 		seen, breaches := map[modelState]bool{start: true}, map[string]bool{}
-		stopsAtBreach := shortcut(cut) >= shrinksEarly
+		stopsAtBreach := shortcut(cut) >= heirReleasesEarly
 		for queue := []modelState{start}; len(queue) > 0 && !(stopsAtBreach && len(breaches) > 0); queue = queue[1:] {
 			for _, next := range queue[0].successors(shortcut(cut)) {
 				if next.broken != "" {

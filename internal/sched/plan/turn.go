@@ -74,6 +74,7 @@ func (s *coflowShard) applyChanges(now coflow.Time) {
 		switch c := s.coflows.find(change.Coflow); {
 		case change.Kind == Admit && c != nil: // An adopted ticket has been redeemed.
 			c.turnover, c.idle = max(c.turnover, change.Admission.Turnover), change.Admission.Idle
+			c.ticket.Width, c.expected = change.Admission.Ticket.Width, change.Admission.Expected
 		case change.Kind == Admit:
 			change.changed = s.admit(now, change.Admission)
 		case c == nil:

@@ -629,12 +629,12 @@ type HandOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It redeems a provisional ticket that the calling agent has signed.
 	Registration *RegisterRequest `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
-	// Of the same coflow, if its job has sealed it.
+	// Of the same coflow, if an agent of protocol 12 has stored one.
 	Seal *SealRequest `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
-	// The hash of the job's token, which must not have been revoked.
+	// The hash of the job's token. Only a leader of release 0.3.0 reads it.
 	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	// In place of all the above.
-	Quota         *InheritedQuota `protobuf:"bytes,4,opt,name=quota,proto3" json:"quota,omitempty"`
+	Spent         *SpentQuotas `protobuf:"bytes,4,opt,name=spent,proto3" json:"spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,37 +690,36 @@ func (x *HandOverRequest) GetTokenHash() []byte {
 	return nil
 }
 
-func (x *HandOverRequest) GetQuota() *InheritedQuota {
+func (x *HandOverRequest) GetSpent() *SpentQuotas {
 	if x != nil {
-		return x.Quota
+		return x.Spent
 	}
 	return nil
 }
 
-// An InheritedQuota is one that an earlier agent of the calling host has left. It admits no more.
-type InheritedQuota struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	FirstId uint64                 `protobuf:"varint,1,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
-	// At most so many of its tickets have yet to be redeemed. Its other slots are freed.
-	Unredeemed    uint32 `protobuf:"varint,2,opt,name=unredeemed,proto3" json:"unredeemed,omitempty"`
+// SpentQuotas are some of the calling host's that admit no more, and whose tickets in use are all redeemed. They are released.
+// The answer waits for a commit, even if there are none.
+type SpentQuotas struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstIds      []uint64               `protobuf:"varint,1,rep,packed,name=first_ids,json=firstIds,proto3" json:"first_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *InheritedQuota) Reset() {
-	*x = InheritedQuota{}
+func (x *SpentQuotas) Reset() {
+	*x = SpentQuotas{}
 	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *InheritedQuota) String() string {
+func (x *SpentQuotas) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*InheritedQuota) ProtoMessage() {}
+func (*SpentQuotas) ProtoMessage() {}
 
-func (x *InheritedQuota) ProtoReflect() protoreflect.Message {
+func (x *SpentQuotas) ProtoReflect() protoreflect.Message {
 	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -732,23 +731,16 @@ func (x *InheritedQuota) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use InheritedQuota.ProtoReflect.Descriptor instead.
-func (*InheritedQuota) Descriptor() ([]byte, []int) {
+// Deprecated: Use SpentQuotas.ProtoReflect.Descriptor instead.
+func (*SpentQuotas) Descriptor() ([]byte, []int) {
 	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *InheritedQuota) GetFirstId() uint64 {
+func (x *SpentQuotas) GetFirstIds() []uint64 {
 	if x != nil {
-		return x.FirstId
+		return x.FirstIds
 	}
-	return 0
-}
-
-func (x *InheritedQuota) GetUnredeemed() uint32 {
-	if x != nil {
-		return x.Unredeemed
-	}
-	return 0
+	return nil
 }
 
 type HandOverResponse struct {
@@ -2268,18 +2260,15 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.shufflefair.v1.MissedStartR\x06starts\"\\\n" +
 	"\vMissedStart\x12\x1a\n" +
 	"\bturnover\x18\x01 \x01(\rR\bturnover\x121\n" +
-	"\x06uptime\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"\xdc\x01\n" +
+	"\x06uptime\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"\xd9\x01\n" +
 	"\x0fHandOverRequest\x12C\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1f.shufflefair.v1.RegisterRequestR\fregistration\x12/\n" +
 	"\x04seal\x18\x02 \x01(\v2\x1b.shufflefair.v1.SealRequestR\x04seal\x12\x1d\n" +
 	"\n" +
-	"token_hash\x18\x03 \x01(\fR\ttokenHash\x124\n" +
-	"\x05quota\x18\x04 \x01(\v2\x1e.shufflefair.v1.InheritedQuotaR\x05quota\"K\n" +
-	"\x0eInheritedQuota\x12\x19\n" +
-	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\x12\x1e\n" +
-	"\n" +
-	"unredeemed\x18\x02 \x01(\rR\n" +
-	"unredeemed\"\x12\n" +
+	"token_hash\x18\x03 \x01(\fR\ttokenHash\x121\n" +
+	"\x05spent\x18\x04 \x01(\v2\x1b.shufflefair.v1.SpentQuotasR\x05spent\"*\n" +
+	"\vSpentQuotas\x12\x1b\n" +
+	"\tfirst_ids\x18\x01 \x03(\x04R\bfirstIds\"\x12\n" +
 	"\x10HandOverResponse\",\n" +
 	"\x12AddEntranceRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"\x15\n" +
@@ -2422,7 +2411,7 @@ var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(*MissedStarts)(nil),              // 4: shufflefair.v1.MissedStarts
 	(*MissedStart)(nil),               // 5: shufflefair.v1.MissedStart
 	(*HandOverRequest)(nil),           // 6: shufflefair.v1.HandOverRequest
-	(*InheritedQuota)(nil),            // 7: shufflefair.v1.InheritedQuota
+	(*SpentQuotas)(nil),               // 7: shufflefair.v1.SpentQuotas
 	(*HandOverResponse)(nil),          // 8: shufflefair.v1.HandOverResponse
 	(*AddEntranceRequest)(nil),        // 9: shufflefair.v1.AddEntranceRequest
 	(*AddEntranceResponse)(nil),       // 10: shufflefair.v1.AddEntranceResponse
@@ -2462,7 +2451,7 @@ var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	34, // 7: shufflefair.v1.MissedStart.uptime:type_name -> google.protobuf.Duration
 	3,  // 8: shufflefair.v1.HandOverRequest.registration:type_name -> shufflefair.v1.RegisterRequest
 	14, // 9: shufflefair.v1.HandOverRequest.seal:type_name -> shufflefair.v1.SealRequest
-	7,  // 10: shufflefair.v1.HandOverRequest.quota:type_name -> shufflefair.v1.InheritedQuota
+	7,  // 10: shufflefair.v1.HandOverRequest.spent:type_name -> shufflefair.v1.SpentQuotas
 	1,  // 11: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
 	29, // 12: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
 	13, // 13: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange

@@ -40,7 +40,6 @@ type Command struct {
 	//	*Command_Starts
 	//	*Command_Redeem
 	//	*Command_Delegate
-	//	*Command_ShrinkQuota
 	//	*Command_Date
 	//	*Command_PutJobs
 	//	*Command_Use
@@ -201,15 +200,6 @@ func (x *Command) GetDelegate() *Delegate {
 	return nil
 }
 
-func (x *Command) GetShrinkQuota() *ShrinkQuota {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_ShrinkQuota); ok {
-			return x.ShrinkQuota
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetDate() *Date {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Date); ok {
@@ -289,10 +279,6 @@ type Command_Delegate struct {
 	Delegate *Delegate `protobuf:"bytes,13,opt,name=delegate,oneof"`
 }
 
-type Command_ShrinkQuota struct {
-	ShrinkQuota *ShrinkQuota `protobuf:"bytes,19,opt,name=shrink_quota,json=shrinkQuota,oneof"`
-}
-
 type Command_Date struct {
 	Date *Date `protobuf:"bytes,20,opt,name=date,oneof"`
 }
@@ -328,8 +314,6 @@ func (*Command_Starts) isCommand_Kind() {}
 func (*Command_Redeem) isCommand_Kind() {}
 
 func (*Command_Delegate) isCommand_Kind() {}
-
-func (*Command_ShrinkQuota) isCommand_Kind() {}
 
 func (*Command_Date) isCommand_Kind() {}
 
@@ -1002,66 +986,6 @@ func (x *Delegate) GetReserve() *Reserve {
 	return nil
 }
 
-type ShrinkQuota struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first" json:"first,omitempty"`
-	Home          uint32                 `protobuf:"varint,2,opt,name=home" json:"home,omitempty"`
-	Slots         uint32                 `protobuf:"varint,3,opt,name=slots" json:"slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShrinkQuota) Reset() {
-	*x = ShrinkQuota{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShrinkQuota) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShrinkQuota) ProtoMessage() {}
-
-func (x *ShrinkQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShrinkQuota.ProtoReflect.Descriptor instead.
-func (*ShrinkQuota) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *ShrinkQuota) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *ShrinkQuota) GetHome() uint32 {
-	if x != nil {
-		return x.Home
-	}
-	return 0
-}
-
-func (x *ShrinkQuota) GetSlots() uint32 {
-	if x != nil {
-		return x.Slots
-	}
-	return 0
-}
-
 type Quota struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	First    uint64                 `protobuf:"varint,1,opt,name=first" json:"first,omitempty"`
@@ -1080,7 +1004,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1016,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1029,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Quota) GetFirst() uint64 {
@@ -1181,7 +1105,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1117,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1130,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fence) GetTenant() uint32 {
@@ -1236,7 +1160,7 @@ type SealCommand struct {
 
 func (x *SealCommand) Reset() {
 	*x = SealCommand{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1172,7 @@ func (x *SealCommand) String() string {
 func (*SealCommand) ProtoMessage() {}
 
 func (x *SealCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1185,7 @@ func (x *SealCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCommand.ProtoReflect.Descriptor instead.
 func (*SealCommand) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SealCommand) GetTenant() uint32 {
@@ -1315,7 +1239,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1251,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1264,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Seal) GetFlows() []uint64 {
@@ -1404,7 +1328,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1340,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1353,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cancel) GetTenant() uint32 {
@@ -1469,7 +1393,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1405,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1418,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *End) GetEndings() []*Ending {
@@ -1520,7 +1444,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1456,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1469,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ending) GetCoflow() uint64 {
@@ -1601,7 +1525,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1537,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1550,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Checkpoint) GetCoflows() []*Progress {
@@ -1677,7 +1601,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1613,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1626,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Progress) GetCoflow() uint64 {
@@ -1832,7 +1756,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1768,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1781,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tally) GetHost() uint32 {
@@ -1913,7 +1837,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1849,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +1862,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Retry) GetFlow() uint64 {
@@ -1971,7 +1895,7 @@ type Starts struct {
 
 func (x *Starts) Reset() {
 	*x = Starts{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +1907,7 @@ func (x *Starts) String() string {
 func (*Starts) ProtoMessage() {}
 
 func (x *Starts) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +1920,7 @@ func (x *Starts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starts.ProtoReflect.Descriptor instead.
 func (*Starts) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Starts) GetAll() []*Start {
@@ -2017,7 +1941,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +1953,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +1966,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Start) GetHost() uint32 {
@@ -2075,7 +1999,7 @@ type Date struct {
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2011,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2024,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 type Expire struct {
@@ -2115,7 +2039,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2051,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2064,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Expire) GetSpareQueued() bool {
@@ -2193,7 +2117,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2129,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2142,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Configure) GetRevision() uint64 {
@@ -2370,7 +2294,7 @@ type Uplinks struct {
 
 func (x *Uplinks) Reset() {
 	*x = Uplinks{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2306,7 @@ func (x *Uplinks) String() string {
 func (*Uplinks) ProtoMessage() {}
 
 func (x *Uplinks) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2319,7 @@ func (x *Uplinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplinks.ProtoReflect.Descriptor instead.
 func (*Uplinks) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Uplinks) GetAll() []*Uplink {
@@ -2416,7 +2340,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2352,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2365,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Uplink) GetRack() string {
@@ -2469,7 +2393,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2405,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2418,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2524,7 +2448,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2460,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2473,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -2604,7 +2528,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2540,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2553,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -2709,7 +2633,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2645,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2658,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -2800,7 +2724,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2736,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2749,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Host) GetId() uint32 {
@@ -2921,7 +2845,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +2857,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +2870,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -2968,7 +2892,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +2904,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +2917,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -3026,7 +2950,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +2962,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +2975,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -3072,7 +2996,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3008,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3021,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -3123,7 +3047,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3059,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3072,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -3172,7 +3096,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3108,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3121,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Issuer) GetName() string {
@@ -3254,7 +3178,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3190,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3203,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Rule) GetClaim() string {
@@ -3319,7 +3243,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3255,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3268,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -3364,7 +3288,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3300,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3313,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AddedMember) GetName() string {
@@ -3435,7 +3359,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3371,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3384,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -3586,7 +3510,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3522,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3535,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Archive) GetTenant() uint32 {
@@ -3641,7 +3565,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3577,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3590,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Departure) GetHost() uint32 {
@@ -3730,7 +3654,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3666,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3679,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -3937,7 +3861,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +3873,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +3886,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -4038,7 +3962,7 @@ type SoleCaller struct {
 
 func (x *SoleCaller) Reset() {
 	*x = SoleCaller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +3974,7 @@ func (x *SoleCaller) String() string {
 func (*SoleCaller) ProtoMessage() {}
 
 func (x *SoleCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +3987,7 @@ func (x *SoleCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
 func (*SoleCaller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SoleCaller) GetHost() uint32 {
@@ -4084,7 +4008,7 @@ var File_shufflefair_store_v1_registry_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xc5\a\n" +
+	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xfd\x06\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.shufflefair.store.v1.RegisterH\x00R\bregister\x127\n" +
@@ -4101,8 +4025,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	" \x01(\v2\x1d.shufflefair.store.v1.ReserveH\x00R\areserve\x126\n" +
 	"\x06starts\x18\v \x01(\v2\x1c.shufflefair.store.v1.StartsH\x00R\x06starts\x128\n" +
 	"\x06redeem\x18\f \x01(\v2\x1e.shufflefair.store.v1.RegisterH\x00R\x06redeem\x12<\n" +
-	"\bdelegate\x18\r \x01(\v2\x1e.shufflefair.store.v1.DelegateH\x00R\bdelegate\x12F\n" +
-	"\fshrink_quota\x18\x13 \x01(\v2!.shufflefair.store.v1.ShrinkQuotaH\x00R\vshrinkQuota\x120\n" +
+	"\bdelegate\x18\r \x01(\v2\x1e.shufflefair.store.v1.DelegateH\x00R\bdelegate\x120\n" +
 	"\x04date\x18\x14 \x01(\v2\x1a.shufflefair.store.v1.DateH\x00R\x04date\x12:\n" +
 	"\bput_jobs\x18( \x01(\v2\x1d.shufflefair.store.v1.PutJobsH\x00R\aputJobs\x12-\n" +
 	"\x03use\x18< \x01(\v2\x19.shufflefair.store.v1.UseH\x00R\x03useB\x06\n" +
@@ -4157,11 +4080,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\bDelegate\x121\n" +
 	"\x05quota\x18\x01 \x01(\v2\x1b.shufflefair.store.v1.QuotaR\x05quota\x12\x18\n" +
 	"\arelease\x18\x02 \x03(\x04R\arelease\x127\n" +
-	"\areserve\x18\x03 \x01(\v2\x1d.shufflefair.store.v1.ReserveR\areserve\"M\n" +
-	"\vShrinkQuota\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04home\x18\x02 \x01(\rR\x04home\x12\x14\n" +
-	"\x05slots\x18\x03 \x01(\rR\x05slots\"\xd9\x01\n" +
+	"\areserve\x18\x03 \x01(\v2\x1d.shufflefair.store.v1.ReserveR\areserve\"\xd9\x01\n" +
 	"\x05Quota\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -4445,7 +4364,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -4458,112 +4377,110 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Reading)(nil),      // 8: shufflefair.store.v1.Reading
 	(*Reserve)(nil),      // 9: shufflefair.store.v1.Reserve
 	(*Delegate)(nil),     // 10: shufflefair.store.v1.Delegate
-	(*ShrinkQuota)(nil),  // 11: shufflefair.store.v1.ShrinkQuota
-	(*Quota)(nil),        // 12: shufflefair.store.v1.Quota
-	(*Fence)(nil),        // 13: shufflefair.store.v1.Fence
-	(*SealCommand)(nil),  // 14: shufflefair.store.v1.SealCommand
-	(*Seal)(nil),         // 15: shufflefair.store.v1.Seal
-	(*Cancel)(nil),       // 16: shufflefair.store.v1.Cancel
-	(*End)(nil),          // 17: shufflefair.store.v1.End
-	(*Ending)(nil),       // 18: shufflefair.store.v1.Ending
-	(*Checkpoint)(nil),   // 19: shufflefair.store.v1.Checkpoint
-	(*Progress)(nil),     // 20: shufflefair.store.v1.Progress
-	(*Tally)(nil),        // 21: shufflefair.store.v1.Tally
-	(*Retry)(nil),        // 22: shufflefair.store.v1.Retry
-	(*Starts)(nil),       // 23: shufflefair.store.v1.Starts
-	(*Start)(nil),        // 24: shufflefair.store.v1.Start
-	(*Date)(nil),         // 25: shufflefair.store.v1.Date
-	(*Expire)(nil),       // 26: shufflefair.store.v1.Expire
-	(*Configure)(nil),    // 27: shufflefair.store.v1.Configure
-	(*Uplinks)(nil),      // 28: shufflefair.store.v1.Uplinks
-	(*Uplink)(nil),       // 29: shufflefair.store.v1.Uplink
-	(*AdminCall)(nil),    // 30: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 31: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 32: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 33: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 34: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 35: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 36: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 37: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 38: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 39: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 40: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 41: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 42: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 43: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 44: shufflefair.store.v1.Registry
-	(*Archive)(nil),      // 45: shufflefair.store.v1.Archive
-	(*Departure)(nil),    // 46: shufflefair.store.v1.Departure
-	(*Coflow)(nil),       // 47: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 48: shufflefair.store.v1.Unfinished
-	(*SoleCaller)(nil),   // 49: shufflefair.store.v1.SoleCaller
+	(*Quota)(nil),        // 11: shufflefair.store.v1.Quota
+	(*Fence)(nil),        // 12: shufflefair.store.v1.Fence
+	(*SealCommand)(nil),  // 13: shufflefair.store.v1.SealCommand
+	(*Seal)(nil),         // 14: shufflefair.store.v1.Seal
+	(*Cancel)(nil),       // 15: shufflefair.store.v1.Cancel
+	(*End)(nil),          // 16: shufflefair.store.v1.End
+	(*Ending)(nil),       // 17: shufflefair.store.v1.Ending
+	(*Checkpoint)(nil),   // 18: shufflefair.store.v1.Checkpoint
+	(*Progress)(nil),     // 19: shufflefair.store.v1.Progress
+	(*Tally)(nil),        // 20: shufflefair.store.v1.Tally
+	(*Retry)(nil),        // 21: shufflefair.store.v1.Retry
+	(*Starts)(nil),       // 22: shufflefair.store.v1.Starts
+	(*Start)(nil),        // 23: shufflefair.store.v1.Start
+	(*Date)(nil),         // 24: shufflefair.store.v1.Date
+	(*Expire)(nil),       // 25: shufflefair.store.v1.Expire
+	(*Configure)(nil),    // 26: shufflefair.store.v1.Configure
+	(*Uplinks)(nil),      // 27: shufflefair.store.v1.Uplinks
+	(*Uplink)(nil),       // 28: shufflefair.store.v1.Uplink
+	(*AdminCall)(nil),    // 29: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 30: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 31: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 32: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 33: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 34: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 35: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 36: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 37: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 38: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 39: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 40: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 41: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 42: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 43: shufflefair.store.v1.Registry
+	(*Archive)(nil),      // 44: shufflefair.store.v1.Archive
+	(*Departure)(nil),    // 45: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 46: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 47: shufflefair.store.v1.Unfinished
+	(*SoleCaller)(nil),   // 48: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
-	14, // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
-	16, // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
-	17, // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
-	19, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
-	26, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
-	27, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
-	13, // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
+	13, // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
+	15, // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
+	16, // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
+	18, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
+	25, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
+	26, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
+	12, // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
 	9,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
-	23, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
+	22, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
 	1,  // 10: shufflefair.store.v1.Command.redeem:type_name -> shufflefair.store.v1.Register
 	10, // 11: shufflefair.store.v1.Command.delegate:type_name -> shufflefair.store.v1.Delegate
-	11, // 12: shufflefair.store.v1.Command.shrink_quota:type_name -> shufflefair.store.v1.ShrinkQuota
-	25, // 13: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
-	5,  // 14: shufflefair.store.v1.Command.put_jobs:type_name -> shufflefair.store.v1.PutJobs
-	2,  // 15: shufflefair.store.v1.Command.use:type_name -> shufflefair.store.v1.Use
-	9,  // 16: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
-	8,  // 17: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
-	3,  // 18: shufflefair.store.v1.Use.all:type_name -> shufflefair.store.v1.Used
-	6,  // 19: shufflefair.store.v1.PutJobs.jobs:type_name -> shufflefair.store.v1.JobRuns
-	12, // 20: shufflefair.store.v1.Delegate.quota:type_name -> shufflefair.store.v1.Quota
-	9,  // 21: shufflefair.store.v1.Delegate.reserve:type_name -> shufflefair.store.v1.Reserve
-	15, // 22: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
-	18, // 23: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
-	20, // 24: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
-	22, // 25: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
-	21, // 26: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
-	24, // 27: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
-	31, // 28: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	32, // 29: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	35, // 30: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	42, // 31: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	33, // 32: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	34, // 33: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	37, // 34: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	39, // 35: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	37, // 36: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	30, // 37: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	28, // 38: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
-	29, // 39: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
-	36, // 40: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	38, // 41: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	40, // 42: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	41, // 43: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	43, // 44: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	27, // 45: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	13, // 46: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	47, // 47: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	47, // 48: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	24, // 49: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
-	12, // 50: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
-	46, // 51: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
-	7,  // 52: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
-	4,  // 53: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
-	45, // 54: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
-	48, // 55: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	15, // 56: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	20, // 57: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	8,  // 58: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	49, // 59: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	24, // 12: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
+	5,  // 13: shufflefair.store.v1.Command.put_jobs:type_name -> shufflefair.store.v1.PutJobs
+	2,  // 14: shufflefair.store.v1.Command.use:type_name -> shufflefair.store.v1.Use
+	9,  // 15: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
+	8,  // 16: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
+	3,  // 17: shufflefair.store.v1.Use.all:type_name -> shufflefair.store.v1.Used
+	6,  // 18: shufflefair.store.v1.PutJobs.jobs:type_name -> shufflefair.store.v1.JobRuns
+	11, // 19: shufflefair.store.v1.Delegate.quota:type_name -> shufflefair.store.v1.Quota
+	9,  // 20: shufflefair.store.v1.Delegate.reserve:type_name -> shufflefair.store.v1.Reserve
+	14, // 21: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
+	17, // 22: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
+	19, // 23: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
+	21, // 24: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
+	20, // 25: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
+	23, // 26: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
+	30, // 27: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	31, // 28: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	34, // 29: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	41, // 30: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	32, // 31: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	33, // 32: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	36, // 33: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	38, // 34: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	36, // 35: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	29, // 36: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	27, // 37: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
+	28, // 38: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
+	35, // 39: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	37, // 40: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	39, // 41: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	40, // 42: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	42, // 43: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	26, // 44: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	12, // 45: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	46, // 46: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	46, // 47: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	23, // 48: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
+	11, // 49: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
+	45, // 50: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	7,  // 51: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
+	4,  // 52: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
+	44, // 53: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
+	47, // 54: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	14, // 55: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	19, // 56: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	8,  // 57: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	48, // 58: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -4584,7 +4501,6 @@ func file_shufflefair_store_v1_registry_proto_init() {
 		(*Command_Starts)(nil),
 		(*Command_Redeem)(nil),
 		(*Command_Delegate)(nil),
-		(*Command_ShrinkQuota)(nil),
 		(*Command_Date)(nil),
 		(*Command_PutJobs)(nil),
 		(*Command_Use)(nil),
@@ -4595,7 +4511,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
