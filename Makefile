@@ -22,7 +22,7 @@ HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 
 NEED_JAVA = a JDK, Maven and pip; on Debian: apt-get install openjdk-17-jdk-headless maven python3-pip
 SHA256SUM = $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
-.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit race-others fetch-spark test-spark spark fetch-engines test-engines flink spark-demo release release-binaries image test-kubernetes test-upgrade test-install clean
+.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit race-others fetch-spark test-spark spark fetch-engines test-engines soak flink spark-demo release release-binaries image test-kubernetes test-upgrade test-install clean
 
 build:
 	$(BUILD) -o bin/shufflefair ./cmd/shufflefair
@@ -94,6 +94,11 @@ test-engines:
 	else \
 		echo "Skipping the tests of Dask and Flink, which need $(NEED_JAVA)"; test -z "$$CI"; \
 	fi
+
+# soak compares the results of Dask, Flink and Spark with the stock engines' under random faults. It needs root and about an hour.
+soak: spark flink
+	SHUFFLEFAIR_TEST_ENGINES=1 go test -count=1 -v -timeout 3h -parallel 8 ./test/engines -run Soak -soak 200 -soak-seed $(SEED)
+	SHUFFLEFAIR_SPARK_JAR=$(CURDIR)/$(SPARK_JAR) go test -count=1 -v -timeout 3h ./internal/lab/spark -run RandomFaults -havoc 10m -havoc-seed $(SEED)
 
 spark flink:
 	@command -v mvn >/dev/null || { echo "The jar needs $(NEED_JAVA)"; exit 1; }

@@ -15,15 +15,19 @@ import (
 // A job shuffles 60 MB, of which two thirds cross the network. That takes over 2 s.
 const job = "60"
 
-func TestConnectors(t *testing.T) {
+func TestConnectors(t *testing.T) { againstStock(t, job, (*story).tell, func(*rig) {}) }
+
+// againstStock gives each stock engine an order, and then tells a story with its connector, in place and through tunnels.
+func againstStock(t *testing.T, order string, tell func(*story), prepare func(*rig)) {
 	for name, start := range engines {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var stock string
 			t.Run("stock", func(t *testing.T) {
 				r := newRig(t, false, nil)
+				prepare(r)
 				start(r, false)
-				stock = r.run(job, nil)
+				stock = r.run(order, nil)
 				if strings.HasPrefix(stock, "failed") {
 					t.Fatal(stock)
 				}
@@ -35,8 +39,9 @@ func TestConnectors(t *testing.T) {
 				t.Run(way, func(t *testing.T) {
 					t.Parallel()
 					r := newRig(t, inPlace, nil)
+					prepare(r)
 					start(r, true)
-					(&story{rig: r, prefix: name + "/", stock: stock, seen: map[client.ID]bool{}}).tell()
+					tell(&story{rig: r, prefix: name + "/", stock: stock, seen: map[client.ID]bool{}})
 				})
 			}
 		})

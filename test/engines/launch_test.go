@@ -65,9 +65,9 @@ taskmanager.memory.process.size: 2g
 env.java.opts.all: %[4]s
 heartbeat.interval: 1s
 restart-strategy.type: fixed-delay
-restart-strategy.fixed-delay.attempts: 8
+restart-strategy.fixed-delay.attempts: %[5]d
 restart-strategy.fixed-delay.delay: 1s
-`, r.ip(0), r.ip(host), workerPort, strings.Join(jvm, " ")) + r.flinkSettings
+`, r.ip(0), r.ip(host), workerPort, strings.Join(jvm, " "), r.flinkRestarts) + r.flinkSettings
 		if connector {
 			settings += `
 shuffle-service-factory.class: io.shufflefair.flink.Connector

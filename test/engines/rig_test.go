@@ -64,6 +64,7 @@ type rig struct {
 	results chan string
 
 	flinkSettings string // more YAML for startFlink
+	flinkRestarts int
 }
 
 func newRig(t *testing.T, inPlace bool, edit func(*config.Cluster)) *rig {
@@ -90,7 +91,7 @@ func newRig(t *testing.T, inPlace bool, edit func(*config.Cluster)) *rig {
 			testenv.Missing(t, err)
 		}
 	}
-	return &rig{T: t, Cluster: cluster.ForTest(t, o), network: network, dir: t.TempDir(), results: make(chan string, 1)}
+	return &rig{T: t, Cluster: cluster.ForTest(t, o), network: network, dir: t.TempDir(), results: make(chan string, 1), flinkRestarts: 8}
 }
 
 func (r *rig) check(err error) {

@@ -49,6 +49,7 @@ func (s *Server) serveTunnel(w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
+	request.DespiteDrain = r.URL.Query().Get(tunnel.DespiteDrainQuery) == "true"
 	// From here on the connection is either refused and closed, or counted against its tenant.
 	w.Header().Set("Connection", "close")
 	connlimit.SlotOf(r).Release()

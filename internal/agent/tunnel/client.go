@@ -68,7 +68,11 @@ func Open(ctx context.Context, api string, r Request) (*Tunnel, error) {
 func (c Caller) Open(ctx context.Context, r Request) (*Tunnel, error) {
 	var request net.Conn
 	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { request = got.Conn }}
-	answer, err := c.post(httptrace.WithClientTrace(ctx, trace), "/v1/tunnel", r)
+	path := "/v1/tunnel"
+	if r.DespiteDrain {
+		path += "?" + DespiteDrainQuery + "=true"
+	}
+	answer, err := c.post(httptrace.WithClientTrace(ctx, trace), path, r)
 	if err != nil {
 		return nil, err
 	}

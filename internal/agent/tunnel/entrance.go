@@ -138,7 +138,7 @@ func (e *entrance) prepare() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := e.checkDrained(e.node.Self.Name); err != nil {
+	if err := e.checkDrained(e.node.Self.Name); err != nil && !r.DespiteDrain {
 		return err
 	}
 	owner := &e.owner
@@ -258,12 +258,12 @@ func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
 	}
 }
 
-func (e *entrance) carry(conn *net.TCPConn) (err error) {
+func (e *entrance) carry(conn *net.TCPConn) error {
 	ticket, err := e.checkTicket(e.request.Ticket)
 	if err != nil {
 		return err
 	}
-	if err := e.checkDrained(e.node.Self.Name, e.to); err != nil {
+	if err := e.checkDrained(e.node.Self.Name, e.to); err != nil && !e.request.DespiteDrain {
 		return err
 	}
 	place, err := e.reserve(ticket.Tenant, entering)
@@ -271,9 +271,19 @@ func (e *entrance) carry(conn *net.TCPConn) (err error) {
 		return err
 	}
 	defer place.release()
+	h := header{verb: dial, port: e.request.Port, ticket: e.request.Ticket}
+	err = e.carryAs(h, conn, place.intake)
+	if err != nil && WithCode(err).Code == Draining && e.request.DespiteDrain { // The exit has not dialled, and no byte has been read.
+		h.insists = true
+		err = e.carryAs(h, conn, place.intake)
+	}
+	return err
+}
+
+func (e *entrance) carryAs(h header, conn *net.TCPConn, intake *intake) (err error) {
 	ctx, cancel := context.WithCancelCause(e.ctx)
 	defer func() { cancel(err) }()
-	pair, err := e.openForward(ctx, cancel, e.coflow, e.to, header{verb: dial, port: e.request.Port, ticket: e.request.Ticket})
+	pair, err := e.openForward(ctx, cancel, e.coflow, e.to, h)
 	if err != nil {
 		return err
 	}
@@ -283,6 +293,6 @@ func (e *entrance) carry(conn *net.TCPConn) (err error) {
 	if err != nil {
 		return err
 	}
-	client := newSocket(conn, ClientFailed, place.intake)
+	client := newSocket(conn, ClientFailed, intake)
 	return outcome(splice(ctx, cancel, client, in, pair.out), client.mayBeWhole)
 }

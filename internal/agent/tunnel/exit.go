@@ -57,7 +57,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 		s.limiter.Refuse("refused a tunnel to a port that is not allowed", from, fmt.Errorf("port=%d tenant=%d coflow=%d", h.port, ticket.Tenant, key.Coflow))
 		return &Error{PortNotAllowed, fmt.Sprintf("%s takes no tunnels to port %d: ask the operator to add it to tunnel_ports", s.node.Self.Name, h.port)}
 	}
-	if err := s.checkDrained(s.node.Self.Name); err != nil && h.verb != keep { // The entrance may not have heard of the drain.
+	if err := s.checkDrained(s.node.Self.Name); err != nil && h.verb != keep && !h.insists { // The entrance may not have heard of the drain.
 		return err
 	}
 	place, err := s.reserve(ticket.Tenant, leaving)

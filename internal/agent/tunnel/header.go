@@ -29,7 +29,11 @@ type header struct {
 	port   uint16
 	after  coflow.FlowID
 	ticket string
+	// insists adds insistWord to a dial that a draining exit has refused. One of protocol 12 just refuses it again.
+	insists bool
 }
+
+const insistWord = "despite-drain"
 
 func (h header) String() string {
 	switch h.verb {
@@ -37,6 +41,9 @@ func (h header) String() string {
 		return fmt.Sprintf("%s %d", h.verb, h.after)
 	case follow:
 		return fmt.Sprintf("%s %d %s", h.verb, h.after, h.ticket)
+	}
+	if h.insists {
+		return fmt.Sprintf("%s %d %s %s", h.verb, h.port, h.ticket, insistWord)
 	}
 	return fmt.Sprintf("%s %d %s", h.verb, h.port, h.ticket)
 }
@@ -51,10 +58,11 @@ func parseHeader(text string) (header, error) {
 	v := verb(words[0])
 	number, err := strconv.ParseUint(words[1], 10, 64)
 	isFlow := coflow.FlowID(number) >= coflow.FirstTunnelFlow
+	insists := len(words) == 4 && v == dial && words[3] == insistWord
 	switch {
 	case err != nil:
-	case len(words) == 3 && (v == dial || v == keep) && number <= math.MaxUint16:
-		return header{verb: v, port: uint16(number), ticket: words[2]}, nil
+	case (insists || len(words) == 3 && (v == dial || v == keep)) && number <= math.MaxUint16:
+		return header{verb: v, port: uint16(number), ticket: words[2], insists: insists}, nil
 	case len(words) == 3 && v == follow && isFlow:
 		return header{verb: v, after: coflow.FlowID(number), ticket: words[2]}, nil
 	case len(words) == 2 && v == back && isFlow:

@@ -13,6 +13,7 @@ func FuzzHeader(f *testing.F) {
 	f.Add(header{verb: keep, port: 7337, ticket: "sft1abc"}.String())
 	f.Add(header{verb: follow, after: newFlowID(), ticket: "sft1abc"}.String())
 	f.Add(header{verb: back, after: newFlowID()}.String())
+	f.Add(header{verb: dial, port: 7337, ticket: "sft1abc", insists: true}.String())
 	f.Add("back 0")
 	f.Add("dial 65536 x")
 	f.Fuzz(func(t *testing.T, text string) {
@@ -21,6 +22,15 @@ func FuzzHeader(f *testing.F) {
 			t.Errorf("%q was read as %+v, and that as %+v", text, h, again)
 		}
 	})
+}
+
+// GA12
+func TestDecodeTakesOneValueInUTF8(t *testing.T) {
+	for text, sound := range map[string]bool{"{\"host\":\"zähler\"} \r\n": true, "{\"host\":\"z\xe4hler\"}": false, `{"host":"a"},"once":true}`: false, `{}{}`: false} {
+		if err := Decode([]byte(text), new(Request)); (err == nil) != sound {
+			t.Errorf("%q got %v", text, err)
+		}
+	}
 }
 
 func TestResolve(t *testing.T) {

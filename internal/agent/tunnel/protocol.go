@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"io"
 	"net/netip"
 	"time"
+	"unicode/utf8"
 
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
@@ -34,7 +36,14 @@ type Request struct {
 	AnyUser bool `json:"any_user,omitempty"` // and not only the user who asks
 	// Direct goes with Once, and says that the caller understands the event Direct.
 	Direct bool `json:"direct,omitempty"`
+	// DespiteDrain is for an engine whose tasks cannot choose another host: a refusal would fail its job. It is off because
+	// such tunnels prolong a drain. It travels as DespiteDrainQuery, which an older agent ignores.
+	// See journal/bugs/clients/a-drain-failed-shuffles-through-tunnels.md.
+	DespiteDrain bool `json:"-"`
 }
+
+// DespiteDrainQuery is set to "true" in a request's URL.
+const DespiteDrainQuery = "despite_drain"
 
 // A Kind is a kind of Event.
 type Kind string
@@ -104,10 +113,16 @@ func (o Order) patience() time.Duration {
 
 // Decode reads a request or an order.
 func Decode(text []byte, into any) error {
+	if !utf8.Valid(text) { // The decoder would replace such bytes, and so make different names equal.
+		return &Error{BadRequest, "the JSON is not valid UTF-8: encode it so"}
+	}
 	strict := json.NewDecoder(bytes.NewReader(text))
 	strict.DisallowUnknownFields() // a misspelt "once" would leave a port open
 	if err := strict.Decode(into); err != nil {
 		return &Error{BadRequest, "this is not the JSON that docs/reference/agent-api.md describes: " + err.Error()}
+	}
+	if _, err := strict.Token(); err != io.EOF {
+		return &Error{BadRequest, "text follows the JSON's first value: send one object"}
 	}
 	return nil
 }

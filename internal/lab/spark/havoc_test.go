@@ -101,20 +101,9 @@ func compareUnderFaults(r rig) {
 
 // havoc injects one fault after another.
 func (r rig) havoc(random *rand.Rand, kinds []fault.Kind, until time.Time) {
-	injected := map[fault.Kind]int{}
-	pause := func(most time.Duration) { time.Sleep(time.Duration(random.Int64N(int64(most)))) }
-	for pause(5 * time.Second); time.Now().Before(until) && r.ctx.Err() == nil; pause(5 * time.Second) {
-		kind := kinds[random.IntN(len(kinds))]
-		undo, err := r.Inject(r.ctx, kind, random.IntN(r.Workers))
-		if err == nil {
-			pause(4 * time.Second)
-			err = undo()
-		}
-		if err != nil {
-			r.Errorf("%s: %v", kind, err)
-			return
-		}
-		injected[kind]++
+	injected, err := r.Havoc(r.ctx, random, kinds, r.Workers, func() bool { return !time.Now().Before(until) })
+	if err != nil {
+		r.Error(err)
 	}
 	r.Log("faults:", injected)
 }

@@ -20,6 +20,10 @@ from ._worker import Senders
 IDLE_MS = 24 * 3600 * 1000
 # The coordinators keep no more of a tenant's jobs than this.
 MAX_JOBS = 10_000
+# The token's file gets this many seconds to be replaced.
+TOKEN_PATIENCE = 15
+# A barrier waits this many seconds to learn whether its coflow was cancelled. In an outage it then goes on.
+SEAL_PATIENCE = 2.0
 
 
 class Run:
@@ -30,22 +34,55 @@ class Run:
         self.hosts: set[str] = set()  # They have been given the ticket.
         self._client = client
         self._name = name
-        self.admission = asyncio.ensure_future(self._call("/v1/register?entrances=any", name=name, job=job, idle_ms=IDLE_MS, provisional=True))
+        self._registration = {"name": name, "job": job, "idle_ms": IDLE_MS, "provisional": True}
+        self._admission = self._register()
+        self._ending: asyncio.Future[Error | None] | None = None
 
-    async def _call(self, path: str, **body: Any) -> dict[str, Any]:
-        return await patiently(functools.partial(self._client._call_once, path, body))
+    def _register(self) -> asyncio.Future[dict[str, Any]]:
+        return asyncio.ensure_future(self._call("/v1/register?entrances=any", self._registration))
 
-    async def end(self, outcome: str) -> None:
-        """Seals the coflow if the barrier has passed, and otherwise cancels it."""
-        await asyncio.wait([self.admission])
-        coflow = {"name": self._name} if self.admission.exception() else {"id": self.admission.result()["id"]}  # It may be queued.
+    async def _call(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
+        attempt = functools.partial(self._client._call_once, path, body)
+        for _ in range(TOKEN_PATIENCE):
+            try:
+                return await patiently(attempt)
+            except (Error, OSError) as error:
+                if isinstance(error, Error) and error.code != "bad_token":
+                    raise
+            await asyncio.sleep(1)
+        return await patiently(attempt)
+
+    async def ticket(self) -> str:
+        if self._admission.done() and self._admission.exception():
+            self._admission = self._register()
+        ticket: str = (await asyncio.shield(self._admission))["ticket"]
+        return ticket
+
+    def end(self, outcome: str) -> asyncio.Future[Error | None]:
+        """Seals the coflow if the barrier has passed, and otherwise cancels it. The result tells if someone else has cancelled it."""
+        self._ending = self._ending or asyncio.ensure_future(self._end(outcome))
+        return self._ending
+
+    async def _end(self, outcome: str) -> Error | None:
+        await asyncio.wait([self._admission])
+        coflow = {"name": self._name} if self._admission.exception() else {"id": self._admission.result()["id"]}  # It may be queued.
         try:
-            if outcome == "memory":  # Every worker has had an answer to each shard that it sent, also to those that it sent again.
-                await self._call("/v1/seal", **coflow, hosts=sorted(self.hosts), received=True, accept_broken=True, provisional=True)
-            else:
-                await self._call("/v1/cancel", **coflow, reason=f"the shuffle was {outcome}")
-        except Error as error:
+            if outcome == "memory":
+                return await self._seal(coflow)
+            await self._call("/v1/cancel", {**coflow, "reason": f"the shuffle was {outcome}"})
+        except (Error, OSError) as error:
             logger.warning("Coflow %s could not be ended: %s", self._name, error)
+        return None
+
+    async def _seal(self, coflow: dict[str, Any]) -> Error | None:
+        """Every worker has had an answer to each shard that it sent, also to those that it sent again."""
+        try:
+            await self._call("/v1/seal", {**coflow, "hosts": sorted(self.hosts), "received": True, "accept_broken": True})
+        except Error as error:
+            if error.code != "coflow_closed" or (found := await self._call("/v1/wait", coflow))["state"] != "cancelled":
+                raise
+            return Error("cancelled", f"coflow {self._name} was cancelled: {found['reason']}")
+        return None
 
 
 class Coflows(SchedulerPlugin):
@@ -54,7 +91,7 @@ class Coflows(SchedulerPlugin):
     def __init__(self, scheduler: Scheduler) -> None:
         self._scheduler = scheduler
         self._runs: dict[str, Run] = {}  # by the shuffle's ID
-        self._endings: set[asyncio.Future[None]] = set()
+        self._endings: set[asyncio.Future[Error | None]] = set()
         self._job = os.environ.get("SHUFFLEFAIR_JOB", "")
         self._numbers: dict[str, int] = {}  # by the shuffle's ID
         if len(self._job.encode()) > 200 or not self._job.isprintable():
@@ -65,6 +102,7 @@ class Coflows(SchedulerPlugin):
         self._client = Client()
         await patiently(functools.partial(self._client._call_once, "/v1/hello", {}), RESTART_PATIENCE)
         scheduler.handlers["shufflefair_ticket"] = self._ticket
+        scheduler.handlers["shuffle_barrier"] = self._barrier
         await scheduler.register_worker_plugin(None, dumps(Senders()), name="shufflefair", idempotent=False)
 
     async def _ticket(self, shuffle_id: str, run_id: int, host: str) -> str | None:
@@ -78,8 +116,17 @@ class Coflows(SchedulerPlugin):
             name = f"dask/{self._scheduler.id[-12:]}/{shuffle_id}.{run_id}"
             run = self._runs[shuffle_id] = Run(self._client, run_id, name, self._job_of(shuffle_id))
         run.hosts.add(host)
-        ticket: str = (await asyncio.shield(run.admission))["ticket"]
-        return ticket
+        return await run.ticket()
+
+    async def _barrier(self, id: str, run_id: int, consistent: bool) -> None:
+        """Workers that have sent their last shards would not notice a cancellation themselves."""
+        await self._scheduler.plugins["shuffle"].barrier(id, run_id, consistent)
+        run = self._runs.get(id)
+        if consistent and run and run.id == run_id:
+            ending = run.end("memory")
+            await asyncio.wait([ending], timeout=SEAL_PATIENCE)
+            if ending.done() and (cancellation := ending.result()):
+                raise cancellation
 
     def _job_of(self, shuffle_id: str) -> str:
         """A shuffle's ID changes with its input, so what recurs is its place among the scheduler's shuffles."""
@@ -93,7 +140,7 @@ class Coflows(SchedulerPlugin):
 
     def _end(self, shuffle_id: str, outcome: str) -> None:
         if run := self._runs.pop(shuffle_id, None):
-            ending = asyncio.ensure_future(run.end(outcome))
+            ending = run.end(outcome)
             self._endings.add(ending)
             ending.add_done_callback(self._endings.discard)
 

@@ -18,7 +18,7 @@ class Tunnel:
     def __init__(self, agent: Agent, request: dict[str, Any]) -> None:
         """Blocks until the agent has opened the port."""
         with contextlib.ExitStack() as undo:
-            self._events = agent.open("/v1/tunnel", {**request, "once": True})
+            self._events = agent.open("/v1/tunnel?despite_drain=true", {**request, "once": True})
             undo.callback(self._events.close)
             entrance = self._events.next()
             self._entrance: str = unparse_host_port(entrance["host"], entrance["port"])

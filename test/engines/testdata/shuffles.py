@@ -1,8 +1,10 @@
-"""For each line "MEGABYTES [fail|slow]", shuffles so much, and prints a checksum of each partition. It knows nothing of the connector."""
+"""For each line "MEGABYTES [fail|slow|held|skewed]", shuffles so much, and prints a checksum of each partition. It knows nothing of the connector."""
 
 import asyncio
+import os
 import sys
 import time
+from pathlib import Path
 from typing import Any
 
 import dask.dataframe
@@ -28,7 +30,23 @@ def store_slowly(dask_worker: Any) -> None:
     DataFrameShuffleRun.offload = offload_late
 
 
-def partition(index: int, megabytes: int, fails: bool, slow: bool = False) -> Any:
+def hold_barrier() -> None:
+    """Once it has sent its last shard, the worker notes that in the directory "held", and waits for as long as that exists."""
+    from distributed.shuffle._core import ShuffleRun
+
+    inputs_done, held = ShuffleRun.inputs_done, Path(os.environ["DASK_TEMPORARY_DIRECTORY"], "held")
+
+    async def inputs_done_and_wait(run: Any) -> None:
+        await inputs_done(run)
+        if held.exists():
+            (held / str(os.getpid())).touch()
+        while held.exists():
+            await asyncio.sleep(0.05)
+
+    ShuffleRun.inputs_done = inputs_done_and_wait
+
+
+def partition(index: int, megabytes: int, fails: bool, slow: bool = False, skewed: bool = False) -> Any:
     if slow:
         distributed.get_worker().own_partitions.add(index)
     if fails and index == PARTITIONS - 1:
@@ -37,7 +55,8 @@ def partition(index: int, megabytes: int, fails: bool, slow: bool = False) -> An
             time.sleep(0.05)
         raise ValueError("the job was told to fail")
     rows = megabytes * 1_000_000 // 80 // PARTITIONS
-    return pandas.DataFrame(numpy.random.default_rng(index).integers(1 << 62, size=(rows, 10)), columns=list("abcdefghij"))
+    frame = pandas.DataFrame(numpy.random.default_rng(index).integers(1 << 62, size=(rows, 10)), columns=list("abcdefghij"))
+    return frame.assign(a=frame.a.mask(frame.a % 10 < 7, 0)) if skewed else frame
 
 
 def checksum(frame: Any) -> Any:
@@ -50,8 +69,10 @@ if __name__ == "__main__":
     for number, order in enumerate(sys.stdin):
         if slow := "slow" in order:
             client.run(store_slowly)
+        if "held" in order:
+            client.run(hold_barrier)
         frame = dask.dataframe.from_map(
-            partition, range(PARTITIONS), args=[int(order.split()[0]), "fail" in order, slow], meta=partition(0, 0, False), label=f"job{number}"
+            partition, range(PARTITIONS), args=[int(order.split()[0]), "fail" in order, slow, "skewed" in order], meta=partition(0, 0, False), label=f"job{number}"
         )
         try:
             sums = frame.shuffle("a", shuffle_method="p2p", force=True).map_partitions(checksum, meta=(None, "uint64")).compute()

@@ -17,9 +17,13 @@ import java.util.Objects;
 import java.util.Set;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.JsonNode;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.ObjectMapper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The HTTP API of the agent on this host. docs/reference/agent-api.md describes it. */
 final class Agent {
+  private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+
   /** The range of protocols that this release speaks. The agent refuses one that it does not share. */
   private static final String PROTOCOLS = "12-13";
 
@@ -93,6 +97,8 @@ final class Agent {
 
   private final String address;
   private final Path tokenFile;
+  private String lastToken;
+  private boolean warned;
 
   /** A TaskManager has no token file, since tickets are all that it needs. */
   Agent(String address, Path tokenFile) {
@@ -141,8 +147,24 @@ final class Agent {
     }
   }
 
-  /** Reads the file for each call, so that it can be replaced. No error quotes it. */
-  private String token() throws Refusal {
+  /** Reads the file for each call, so that it can be replaced. While it is being written, the last token stays in use. */
+  private synchronized String token() throws Refusal {
+    try {
+      lastToken = readToken();
+      warned = false;
+    } catch (Refusal refusal) {
+      if (lastToken == null) {
+        throw refusal;
+      } else if (!warned) {
+        LOG.warn("The last token stays in use: {}", refusal.getMessage());
+        warned = true;
+      }
+    }
+    return lastToken;
+  }
+
+  /** No error quotes the file. */
+  private String readToken() throws Refusal {
     String token;
     try {
       token = Files.readString(tokenFile).replace("\uFEFF", "").strip();

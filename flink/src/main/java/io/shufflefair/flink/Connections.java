@@ -109,7 +109,7 @@ final class Connections extends NettyConnectionManager {
         Agent.persist(
             Agent.OUTAGE,
             () -> {
-              Agent.Answer answer = agent.open("/v1/tunnel", request);
+              Agent.Answer answer = agent.open("/v1/tunnel?despite_drain=true", request);
               return Map.entry(answer, answer.next());
             });
     Agent.Answer events = opened.getKey();

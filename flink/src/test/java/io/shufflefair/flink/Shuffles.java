@@ -15,7 +15,7 @@ import org.apache.flink.configuration.GlobalConfiguration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.util.ExceptionUtils;
 
-/** For each line "MEGABYTES" or "MEGABYTES fail", shuffles so much, and prints a checksum of all that arrived. It knows nothing of the connector. */
+/** For each line "MEGABYTES [fail|held|skewed]", shuffles so much, and prints a checksum of all that arrived. It knows nothing of the connector. */
 public final class Shuffles {
   private Shuffles() {}
 
@@ -64,8 +64,18 @@ public final class Shuffles {
       }
       CRC32 checksum = new CRC32();
       checksum.update(record);
-      sum.add(checksum.getValue());
+      sum.add(checksum.getValue() * (1 + getRuntimeContext().getTaskInfo().getIndexOfThisSubtask()));
       return record.length;
+    }
+
+    /** Notes in the directory "held" that all has been read, and waits for as long as that exists. */
+    @Override
+    public void close() throws Exception {
+      File held = new File(System.getProperty("java.io.tmpdir"), "held");
+      new File(held, "task" + getRuntimeContext().getTaskInfo().getIndexOfThisSubtask()).mkdir();
+      while (held.exists()) {
+        Thread.sleep(10);
+      }
     }
   }
 
@@ -75,10 +85,11 @@ public final class Shuffles {
       StreamExecutionEnvironment flink =
           StreamExecutionEnvironment.createRemoteEnvironment(arguments[0], 8081, GlobalConfiguration.loadConfiguration());
       flink.setRuntimeMode(RuntimeExecutionMode.BATCH).setParallelism(PARALLELISM);
+      boolean skewed = order.endsWith("skewed");
       flink
           .fromSequence(1, 1000 * Long.parseLong(order.split(" ")[0]))
           .map(new Generate())
-          .keyBy(record -> record[0] * 256 + record[1])
+          .keyBy(record -> skewed && Math.floorMod(record[2], 10) < 7 ? 0 : record[0] * 256 + record[1])
           .map(new Check(order.endsWith("fail")));
       try {
         System.out.println("RESULT " + flink.execute("nightly").getAllAccumulatorResults());

@@ -1,6 +1,7 @@
 package io.shufflefair.spark;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.Map;
 import org.apache.spark.SparkConf;
@@ -48,6 +49,9 @@ final class Driver implements DriverPlugin {
       "(?i)(tungsten-)?sort|.*\\.(Sort|Comet)ShuffleManager";
 
   private static final Logger LOG = LoggerFactory.getLogger(Plugin.class);
+
+  /** Keeps names new when an application runs again under its ID, as YARN's attempts do. */
+  private final long run = new SecureRandom().nextLong() >>> 24;
 
   private final Clock clock = new Clock();
   private final Map<String, Boolean> warnings = new LruMap<>();
@@ -131,7 +135,7 @@ final class Driver implements DriverPlugin {
     String query = origin.query.isEmpty() ? "" : "query-" + plain(origin.query, 20) + "/";
     return String.format(
         "spark/%s/%s/%s/%s",
-        plain(spark.appName(), 80), plain(spark.applicationId(), 64), plain(user, 40), query);
+        plain(spark.appName(), 80), plain(spark.applicationId() + "-" + run, 64), plain(user, 40), query);
   }
 
   private static String plain(String text, int longest) {
