@@ -31,7 +31,11 @@ func (s adminService) GetStatus(ctx context.Context, request *apiv1.GetStatusReq
 			return nil, err
 		}
 	}
-	return s.Status(ctx, call.by, request.Hosts), nil
+	status := s.Status(ctx, call.by, request.Hosts)
+	if call.term == nil && status.Leader == status.Member { // It has been elected, but has yet to apply the log.
+		status.Leader = ""
+	}
+	return status, nil
 }
 
 func (s adminService) GetMember(context.Context, *apiv1.GetMemberRequest) (*apiv1.GetMemberResponse, error) {

@@ -34,7 +34,7 @@ func init() {
 func newHostListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the hosts", Args: cobra.NoArgs}
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
-		status, err := c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true})
+		status, err := atLeader(c).GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true})
 		return status, func(w io.Writer) { showHosts(w, status.Hosts...) }, err
 	})
 }
@@ -65,7 +65,7 @@ func isPattern(text string) bool { return strings.ContainsAny(text, "*?[") }
 func expandNames(ctx context.Context, c *client.Client, args []string) (names []string, err error) {
 	var status *apiv1.GetStatusResponse
 	if slices.ContainsFunc(args, isPattern) {
-		if status, err = c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true}); err != nil {
+		if status, err = atLeader(c).GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true}); err != nil {
 			return nil, err
 		}
 	}
@@ -195,7 +195,7 @@ func changeHosts(ctx context.Context, c *client.Client, names []string, change *
 
 // findHosts looks up hosts by their names, which must be sorted.
 func findHosts(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
-	status, err := c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true})
+	status, err := atLeader(c).GetStatus(ctx, &apiv1.GetStatusRequest{Hosts: true})
 	if err != nil {
 		return nil, err
 	}

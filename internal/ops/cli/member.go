@@ -68,7 +68,7 @@ func addMember(ctx context.Context, c *client.Client, args []string) error {
 
 // removeMember looks the name up first, since the API cannot tell a mistyped one from a repeated call.
 func removeMember(ctx context.Context, c *client.Client, args []string) error {
-	status, err := c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{})
+	status, err := atLeader(c).GetStatus(ctx, &apiv1.GetStatusRequest{})
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func init() {
 func newRackListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the racks, with what coflows take of their uplinks", Args: cobra.NoArgs}
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
-		status, err := c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{})
+		status, err := atLeader(c).GetStatus(ctx, &apiv1.GetStatusRequest{})
 		return status, func(w io.Writer) { showRacks(w, status.Racks...) }, err
 	})
 }

@@ -38,7 +38,7 @@ It takes an administrator's token. The record is in the leader's memory, so a ne
 		}
 		fetching, cancel := context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
-		observed, err := whatif.Fetch(fetching, c.Admin(), *last)
+		observed, err := whatif.Fetch(fetching, atLeader(c), *last)
 		if err != nil {
 			return err
 		}

@@ -53,7 +53,7 @@ would change. 'shufflefair host set --mode' then picks hosts that differ, until 
 		return nil
 	}
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
-		answer, err := settle(ctx, c.Admin(), &apiv1.UpdateSettingsRequest{
+		answer, err := settle(ctx, atLeader(c), &apiv1.UpdateSettingsRequest{
 			Settings: &apiv1.Settings{
 				Policy: ifGiven(cmd, "policy", *policy), Slice: ifGiven(cmd, "slice", *slice),
 				Scale: ifGiven(cmd, "scale", *scale), Lease: span("lease"), Mode: ifGiven(cmd, "mode", *mode),

@@ -24,7 +24,7 @@ func init() {
 func newTenantListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the tenants", Args: cobra.NoArgs}
 	return adminCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) (proto.Message, func(io.Writer), error) {
-		status, err := c.Admin().GetStatus(ctx, &apiv1.GetStatusRequest{})
+		status, err := atLeader(c).GetStatus(ctx, &apiv1.GetStatusRequest{})
 		return status, func(w io.Writer) { showTenants(w, status.Tenants...) }, err
 	})
 }
