@@ -23,8 +23,10 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 	if err := errors.Join(trust.CheckName(request.Name), config.CheckAddress(request.Address)); err != nil {
 		return nil, invalid("member: %v", err)
 	}
-	if err := s.checkLonePorts(); err != nil {
-		return nil, err
+	if request.Name != s.node.Self.Name {
+		if err := s.prepareToGrow(ctx); err != nil {
+			return nil, err
+		}
 	}
 	m := s.asKnown(replica.Member{Name: request.Name, Address: request.Address})
 	newcomer := s.showMember(ctx, m)
@@ -59,6 +61,14 @@ func (s membershipService) AddMember(ctx context.Context, request *apiv1.AddMemb
 		err = errors.Join(err, s.listMember(ctx, m.Name, former, "could not move member "+m.Name))
 	}
 	return &apiv1.AddMemberResponse{}, err
+}
+
+// prepareToGrow readies a lone member for a second. Alone, it can serve at a new address that its log does not have.
+func (s membershipService) prepareToGrow(ctx context.Context) error {
+	if err := s.checkLonePorts(); err != nil || len(s.replica.Members()) > 1 {
+		return err
+	}
+	return s.replica.Add(ctx, s.asKnown(replica.Member{Name: s.node.Self.Name, Address: s.node.Self.Raft}))
 }
 
 // asKnown spells a member's address as the roster does, or else the configuration. Another spelling would count as a move.
