@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -47,7 +46,7 @@ damaged or have expired, or if it has missed a replacement of the authority.
 
 With --config, it also brings this host's configuration up to date with that file: its tunnel_ports, max_tunnels, encrypt_payload,
 dscp, [in_place] and [[coordinators]]. A key that you have edited on this host keeps its value until that file changes it,
-also if the host joins anew. Only [[coordinators]] then comes from the leader.`,
+also if the host joins anew. It then takes from the leader [[coordinators]], and each key that has changed there since it last joined.`,
 		Example: "  shufflefair join --coordinators c1.example.com:7400 --ca ca.pem --token-file join.token --address 10.0.1.17",
 		Args:    cobra.NoArgs,
 	}
@@ -108,57 +107,6 @@ func (j *joiner) readRackLabel(ctx context.Context) error {
 		fmt.Fprintf(j.cmd.ErrOrStderr(), "The node has no label %s, so this host joins with no rack.\n", j.rackLabel)
 	}
 	return err
-}
-
-// followedFile is a copy of the cluster's file, as it was when this host last took its changes.
-func (j *joiner) followedFile() string { return filepath.Join(j.dir, "followed.toml") }
-
-// followClusterFile takes over what has changed in the file that --config names.
-func (j *joiner) followClusterFile() error {
-	path := j.cmd.Flag("config").Value.String()
-	if path == "" || isSameFile(path, j.file()) {
-		return nil
-	}
-	now, errNow := config.Read(path)
-	own, errOwn := config.Read(j.file())
-	if err := errors.Join(errNow, errOwn); err != nil {
-		return badInput(err)
-	}
-	if now.Name != own.Name {
-		return badInputf("%s describes cluster %q, and this host belongs to %q: pass another --config or --dir", path, now.Name, own.Name)
-	}
-	was, err := config.Read(j.followedFile())
-	if errors.Is(err, fs.ErrNotExist) { // The host has its list of coordinators from the leader, and the file's may be older.
-		was = config.Default(now.Name)
-		was.Coordinators = now.Coordinators
-	} else if err != nil {
-		return badInputf("%w; if you delete that file, each key that %s sets replaces this host's", err, path)
-	}
-	if changed := own.Follow(was, now); len(changed) > 0 {
-		if err := saveConfig(j.file(), own); err != nil {
-			return err
-		}
-		fmt.Fprintf(j.cmd.ErrOrStderr(), "Took %s from %s.\n", strings.Join(changed, ", "), path)
-	}
-	return saveConfig(j.followedFile(), now)
-}
-
-func isSameFile(path, other string) bool {
-	a, errA := os.Stat(path)
-	b, errB := os.Stat(other)
-	return errA == nil && errB == nil && os.SameFile(a, b)
-}
-
-// saveConfig writes nothing if the file is up to date, so that a host with a full disk still starts.
-func saveConfig(path string, c *config.Cluster) error {
-	text, err := c.Text()
-	if err != nil {
-		return badInputf("%s: %w", path, err)
-	}
-	if old, _ := os.ReadFile(path); bytes.Equal(old, text) {
-		return nil
-	}
-	return durable.WriteFile(path, text, 0o644)
 }
 
 // run joins or moves the host, and returns the words that say what has happened, such as "has joined".
@@ -243,7 +191,10 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 		}
 		outcome += fmt.Sprintf(", with its link's capacity of %v", capacity)
 	}
-	applicant := trust.NewApplicant()
+	applicant, err := trust.SavedApplicant(j.dir)
+	if err != nil {
+		return "", err
+	}
 	if err := j.readRackLabel(ctx); err != nil {
 		return "", err
 	}
@@ -268,23 +219,10 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 		return "", err
 	}
 	// The cluster will not certify this name twice, so the files must outlast a power loss.
-	return outcome, durable.SyncFileSystem(j.dir)
-}
-
-// takeConfiguration saves what the leader has given to a host that joins. A host that returns to its cluster keeps its own keys.
-func (j *joiner) takeConfiguration(text string) error {
-	given, err := config.Parse([]byte(text))
-	if err != nil {
-		return fmt.Errorf("the leader's configuration: %w", err)
+	if err := durable.SyncFileSystem(j.dir); err != nil {
+		return "", err
 	}
-	former, err := config.Read(j.file())
-	if err != nil || former.Name != given.Name {
-		return errors.Join(os.RemoveAll(j.followedFile()), saveConfig(j.file(), given))
-	}
-	if kept := given.KeepOwn(former); len(kept) > 0 {
-		fmt.Fprintf(j.cmd.ErrOrStderr(), "Kept this host's own %s.\n", strings.Join(kept, ", "))
-	}
-	return saveConfig(j.file(), given)
+	return outcome, os.Remove(filepath.Join(j.dir, trust.ApplicantFile))
 }
 
 func issuanceOf(g *apiv1.Grant) trust.Issuance {

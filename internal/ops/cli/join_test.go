@@ -14,14 +14,19 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
+func (d runbookTest) invite() (tokenFile string) {
+	invitation, err := enrolment(d.Admin).Invite(d.ctx, &apiv1.InviteRequest{ValidFor: durationpb.New(time.Hour)})
+	d.must(err)
+	token := filepath.Join(d.TempDir(), "token")
+	d.must(os.WriteFile(token, []byte(invitation.Token), 0o600))
+	return token
+}
+
 // O3
 func TestAHostThatJoinsAnewKeepsItsEdits(t *testing.T) {
 	t.Parallel()
 	d := newRunbookTest(t)
-	invitation, err := enrolment(d.Admin).Invite(d.ctx, &apiv1.InviteRequest{ValidFor: durationpb.New(time.Hour)})
-	d.must(err)
-	token := filepath.Join(t.TempDir(), "token")
-	d.must(os.WriteFile(token, []byte(invitation.Token), 0o600))
+	token := d.invite()
 	for name, way := range map[string][]string{
 		"following": {"--address", "127.0.0.1:1", "--config", d.Layout.File()},
 		"alone":     {"--address", "127.0.0.1:2", "--coordinators", d.Config.Coordinators[0].API},
@@ -52,4 +57,39 @@ func TestAHostThatJoinsAnewKeepsItsEdits(t *testing.T) {
 		d.must(os.WriteFile(file, []byte("encrypt_payload = ture\n"), 0o600))
 		d.exits(exitUsage, "mend that file", join...)
 	}
+}
+
+func (d runbookTest) joinInto(dir string) []string {
+	return []string{"join", "--dir", dir, "--name", "new", "--capacity", "1Gbps", "--ca", d.Layout.CA(), "--token-file", d.invite(),
+		"--address", "127.0.0.1:1", "--coordinators", d.Config.Coordinators[0].API}
+}
+
+// OB1. Both of the host's files are put back to a time when the leader gave another value.
+func TestAHostThatJoinsAnewTakesWhatTheLeaderHasChanged(t *testing.T) {
+	t.Parallel()
+	d, dir := newRunbookTest(t), t.TempDir()
+	join, file := d.joinInto(dir), filepath.Join(dir, config.FileName)
+	d.exits(exitOK, "has joined", join...)
+	earlier, err := config.Read(file)
+	d.must(err)
+	earlier.MaxTunnels = 7
+	d.must(earlier.Write(file))
+	d.must(earlier.Write(filepath.Join(dir, "given.toml")))
+	d.exits(exitOK, "", d.asAdmin("host", "remove", "new")...)
+	d.exits(exitOK, "joins anew", join...)
+	if now, err := config.Read(file); err != nil || now.MaxTunnels != d.Config.MaxTunnels {
+		t.Errorf("the host has %+v: %v", now, err)
+	}
+}
+
+// RA7
+func TestAJoinThatFailsAfterItsCommitCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	d, dir := newRunbookTest(t), t.TempDir()
+	join, obstacle := d.joinInto(dir), filepath.Join(dir, trust.RootsFile)
+	d.must(os.Mkdir(obstacle, 0o700))
+	d.exits(exitFailed, trust.RootsFile, join...)
+	d.exits(exitOK, "new", d.asAdmin("host", "list")...)
+	d.must(os.Remove(obstacle))
+	d.exits(exitOK, "has joined", join...)
 }

@@ -18,10 +18,11 @@ func (c *Cluster) Follow(was, now *Cluster) (changed []string) {
 	return changed
 }
 
-// KeepOwn carries over, into the configuration of a host that joins anew, what the host's former one has set. Only the host's
-// identity, the settings and the coordinators stay as the leader has given them. It returns the agents' keys that differ from the leader's.
-func (c *Cluster) KeepOwn(former *Cluster) (kept []string) {
+// KeepOwn carries a host's edits over from its former configuration into the one with which it joins anew, and returns their
+// keys. The leader had first given it was. A key that the leader has changed since is no edit, and neither are the coordinators.
+func (c *Cluster) KeepOwn(former, was *Cluster) (kept []string) {
 	given, own := *c, *former
+	own.Follow(was, &given)
 	own.Coordinators = given.Coordinators
 	c.Paths.Data, c.Paths.Socket = own.Paths.Data, own.Paths.Socket
 	self := &c.Hosts[0]

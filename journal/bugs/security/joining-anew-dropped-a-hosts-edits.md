@@ -14,3 +14,7 @@ We weighed taking the leader's value for each key that has its default. That wou
 **Cost.** Removing a host no longer refreshes its configuration; `join --config` does.
 
 **Test.** `TestAHostThatJoinsAnewKeepsItsEdits` in `cli`.
+
+**The fix's own bug (OB1).** An independent tester turned `encrypt_payload` on at the coordinators, and a host that joined anew kept it off: every difference had passed for an edit.
+`join` now keeps what the leader gave in `given.toml`, and takes each key that has changed there since, so that cost is gone. A host that joined under an older release has no such file, and takes only encryption.
+`TestAHostThatJoinsAnewTakesWhatTheLeaderHasChanged` shows it.
