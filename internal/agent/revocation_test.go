@@ -1,8 +1,11 @@
 package agent
 
 import (
+	"io"
 	"os"
 	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 func TestARevocationOutlivesItsAgent(t *testing.T) {
@@ -24,4 +27,13 @@ func TestARevocationOutlivesItsAgent(t *testing.T) {
 			t.Errorf("%q gives %v, want %v", text, got, want)
 		}
 	}
+}
+
+// GA13
+func TestARemovedHostOpensNoStream(t *testing.T) {
+	b := newTestbed(t, 1)
+	b.agents[0].setRevoked(true)
+	own := b.client(0)
+	go io.Copy(io.Discard, b.reader(own, 0))
+	b.expect(b.writer(own, 0, "h0").Close(), wire.Denied)
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -323,7 +324,7 @@ func (s *session) authorize(t coflow.Ticket, m *wire.Local) error {
 	if !s.inProcess && t.Coflow.Standing() {
 		return fmt.Errorf("%w: a standing ticket opens only tunnels; register a coflow", wire.Denied)
 	}
-	if err := s.agent.checkTenant(t); err != nil {
+	if err := cmp.Or(s.agent.CheckMembership(), s.agent.checkTenant(t)); err != nil {
 		return err
 	}
 	return s.agent.core.Coflows.Admit(t.Coflow, t.Tenant)
