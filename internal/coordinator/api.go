@@ -376,7 +376,7 @@ func (a *apiServer) forward(w http.ResponseWriter, r *http.Request, leader strin
 		},
 		ModifyResponse: body.bufferAnswer,
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			if errors.As(err, new(*http.MaxBytesError)) {
+			if errors.Is(err, errTooLong) {
 				a.fail(w, r, errTooLong)
 			} else if err == errTooMany {
 				a.fail(w, r, err)

@@ -55,7 +55,7 @@ const (
 	forgedJWTCost  = 8 // in such calls, since its signature is checked up to three times
 )
 
-var errTooLong = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is too long: send at most %d bytes", apiv1.MaxRequest))
+var errTooLong = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the request is too long: send at most %d bytes", apiv1.MaxRequest))
 
 var errCompressed = connect.NewError(connect.CodeUnimplemented, errors.New("the request is compressed: send it as it is"))
 
@@ -378,6 +378,7 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 	}
 	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
 		b.limiter.Refuse("refused an oversized request", b.from, nil)
+		return n, errTooLong
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		b.limiter.Refuse("dropped a slow request", b.from, err)
 	}

@@ -430,7 +430,7 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 	}
 	page := new(apiv1.ListResponse)
 	if len(found) > size {
-		page.Next = uint64(found[size-1].Cursor())
+		page.Next = s.Setup().NextAfter(found[size-1])
 		found = found[:size]
 	}
 	for _, c := range found {

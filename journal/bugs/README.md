@@ -388,6 +388,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A crash record could lose log entries (C141)](log/a-crash-record-lost-entries.md)
 - 2027-01-09 [Running agents never found a cluster that was restored elsewhere (O2)](log/agents-missed-a-cluster-restored-elsewhere.md)
 - 2027-01-09 [Damage after a power cut passed for a torn write (U7)](log/damage-after-a-power-cut-passed-for-a-torn-write.md)
+- 2027-01-09 [Commands went by a leaderless member's state (RA1)](log/commands-went-by-a-leaderless-members-state.md)
+- 2027-01-09 [A lone member could not move (RA6)](log/a-lone-member-could-not-move.md)
 
 ## Identity and security
 
@@ -472,6 +474,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A revoked token's wait was handed a ticket (GA8)](security/a-wait-outlasted-its-token.md)
 - 2027-01-09 [A hung issuer held up the others' JWTs (GA6)](security/a-hung-issuer-held-up-the-others.md)
 - 2027-01-09 [A claim passed by `encrypt_payload` (E2)](security/a-claim-passed-by-encrypt-payload.md)
+- 2027-01-09 [A join that failed after its commit could not be repeated (RA7)](security/a-failed-join-could-not-be-repeated.md)
+- 2027-01-09 [A removed host took streams (GA13)](security/a-removed-host-took-streams.md)
+- 2027-01-09 [An oversized request was told to try again (GA12)](security/an-oversized-request-was-told-to-retry.md)
 
 ## Scheduling
 

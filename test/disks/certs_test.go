@@ -282,3 +282,19 @@ func TestAMemberThatHasMovedCertifiesItsNewAddress(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// OB4
+func TestAFullDiskLeavesNoAdminToken(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 0)
+	d := s.onDrive("safe", 16<<20)
+	s.start("c0")
+	before := s.run("token", "list")
+	s.fill(d.home)
+	if out, err := s.try("certs", "admin-token", filepath.Join(d.home, "token"), "--config", s.config("c0")); err == nil {
+		t.Fatal("the disk has room:", out)
+	}
+	if after := s.run("token", "list"); after != before {
+		t.Errorf("a token is left that nobody holds:\n%s", after)
+	}
+}

@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // evict does to a node's credentials what a shortage of memory does.
@@ -243,5 +245,29 @@ func TestALeaderThatCannotWriteGivesNoProvisionalTicket(t *testing.T) {
 	}
 	if cf, err := c.Register(s.within(2*time.Second), client.Registration{Name: "j1", Provisional: true}); err == nil {
 		t.Errorf("no limit counts the ticket of coflow %d", cf.ID)
+	}
+}
+
+func TestAMemberThatCannotWriteRestartsGracefullyInABareMajority(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RA5", Symptom: "two of three members run", Parallel: true}) {
+		return
+	}
+	s := newSite(t, 3, 0)
+	d := s.onDrive("c1", 64<<20)
+	s.start(s.members...)
+	s.awaitHealth(3)
+	s.run("member", "lead", "c0")
+	s.kill("c2")
+	c := s.connect("ads")
+	s.register(c, "with two")
+	d.set(hung)
+	_, _ = c.Register(s.within(5*time.Second), client.Registration{Name: "unwritten"})
+	s.Node("c1").Signal(syscall.SIGTERM)
+	time.Sleep(3 * time.Second)
+	d.set(well)
+	s.stop("c1")
+	s.start("c1")
+	if _, err := c.Register(s.within(10*time.Second), client.Registration{Name: "after"}); err != nil {
+		t.Error("two of three members run, and none leads:", err)
 	}
 }

@@ -353,7 +353,7 @@ func TestOversizedMessages(t *testing.T) {
 		check(t, err)
 		s.expectRefused(t, "to the API", "oversized request", func(t *testing.T) error {
 			body := fmt.Appendf(nil, `{"name": "big"%s}`, strings.Repeat(" ", apiv1.MaxRequest))
-			if status, answer := s.call(t, "POST", apiv1.CoflowServiceRegisterProcedure, s.Secrets.TenantTokens["bob"], body); status != http.StatusTooManyRequests {
+			if status, answer := s.call(t, "POST", apiv1.CoflowServiceRegisterProcedure, s.Secrets.TenantTokens["bob"], body); status != http.StatusBadRequest || !strings.Contains(string(answer), "too long") {
 				return fmt.Errorf("answered %s", answer)
 			}
 			return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const day = 24 * time.Hour
@@ -79,5 +80,19 @@ func TestANewTenantInheritsNoRowsOfANamesake(t *testing.T) {
 	}
 	if got := usageOf(r, Caller{Admin: true}); !slices.Equal(got, want) || r.ledger.rows != len(want) {
 		t.Errorf("the ledger counts %d rows, and has %v", r.ledger.rows, got)
+	}
+}
+
+func TestANamesakeFromBeforeTheUpgradeIsFinishedInheritsNoRows(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OB3", Symptom: "the new tenant sees"}) {
+		return
+	}
+	r := New()
+	apply(t, r, 0, Configure{Protocol: compat.Oldest, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "t", Weight: 1}}})
+	apply(t, r, day, Use{{Bytes: 5}})
+	apply(t, r, day, Configure{Revision: r.setup.Revision, RemoveTenants: []coflow.Tenant{0}, Tenants: []Tenant{{ID: 1, Name: "t", Weight: 1}}})
+	apply(t, r, day, Configure{Revision: r.setup.Revision, Protocol: compat.Newest})
+	if got := usageOf(r, Caller{Tenant: 1}); len(got) > 0 {
+		t.Errorf("the new tenant sees %v", got)
 	}
 }

@@ -161,10 +161,16 @@ func recoverAdminToken(ctx context.Context, n *localNode, args []string) error {
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
-	return writeSecret(args[0], func() ([]byte, error) {
-		answer, err := c.Admin().CreateToken(ctx, &apiv1.CreateTokenRequest{Admin: true})
-		return []byte(answer.GetToken() + "\n"), err
+	var made *apiv1.CreateTokenResponse
+	err = writeSecret(args[0], func() (secret []byte, err error) {
+		made, err = c.Admin().CreateToken(ctx, &apiv1.CreateTokenRequest{Admin: true})
+		return []byte(made.GetToken() + "\n"), err
 	})
+	if err != nil && made != nil {
+		_, unrevoked := c.Admin().RevokeToken(ctx, &apiv1.RevokeTokenRequest{Id: made.Id})
+		return errors.Join(err, unrevoked)
+	}
+	return err
 }
 
 // writeSecret never replaces a file, which might be the only copy of another secret. It draws the secret only once it has the file.
@@ -174,11 +180,13 @@ func writeSecret(path string, draw func() ([]byte, error)) error {
 		return badInput(err)
 	}
 	secret, err := draw()
-	if err != nil {
-		return errors.Join(err, file.Close(), os.Remove(path))
+	if err == nil {
+		_, err = file.Write(secret)
 	}
-	_, err = file.Write(secret)
-	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))
+	if err := errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path))); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 func trustAuthority(_ context.Context, n *localNode, args []string) error {

@@ -13,3 +13,5 @@ The dashboard's search had the same mistake with no race: it merged tenants by I
 A second pair of fields would have left callers who pass `next` as `before` with the bug.
 
 **Tests.** `TestAListGoesOnAfterItsLastCoflowIsForgotten` and `TestTheDashboardsPagesHaveEachCoflowOnceByAge` in `coordinator`.
+
+**The fix's own bug (OB2).** An independent tester had a leader of protocol 12 read the new `next`, and the list began again. Until `upgrade finish`, `next` is therefore an ID (`TestPagesGoByIDsUntilTheUpgradeIsFinished`).

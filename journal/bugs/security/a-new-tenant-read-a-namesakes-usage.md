@@ -12,3 +12,5 @@
 Rows are not moved at the removal, so that the last bill of a tenant that has simply left keeps its name.
 
 **Test.** `TestANewTenantInheritsNoRowsOfANamesake` in `registry`.
+
+**Still open (OB3).** An independent tester showed that a namesake which is made before `upgrade finish` keeps the rows, since members of protocol 12 must apply the same change.

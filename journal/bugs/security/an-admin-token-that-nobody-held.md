@@ -11,3 +11,5 @@
 **Fix.** The file is made first, and removed if no token comes. A kill between the commit and the write can still leave a token; its secret then exists nowhere.
 
 **Test.** `TestNoAdminTokenIsMadeThatCannotBeSaved` in `cli`.
+
+**Its rest (OB4).** An independent tester filled the disk, so that the file could be made but not written. The command now revokes a token that it cannot save (`TestAFullDiskLeavesNoAdminToken` in `test/disks`).
