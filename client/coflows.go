@@ -89,8 +89,13 @@ type Registration struct {
 	Hosts []string
 	// Entrances names the hosts on which this caller may open tunnels. They are added to a seal that names hosts, so
 	// that several callers can share the name. A seal of flows alone takes in their tunnels too.
-	// If the coflow was sealed without them, the error is ErrConflict.
+	// If the coflow was sealed without them, the error is ErrConflict. Any other host has the leader add it before its first
+	// connection, which it therefore refuses during an outage. So may those beyond the first seven.
 	Entrances []string
+	// AnyEntrance goes with Entrances, and makes every host one, so that none needs a leader. It is off because a seal that
+	// does not say Received must then hear from every host of the cluster. Turn it on for a job that cannot know its hosts, and
+	// vouches for its receivers. See journal/decisions/committed-before-it-starts.md.
+	AnyEntrance bool
 	// Caller goes with Entrances, and tells this caller from others who share the name. NewCaller draws one. Only a caller
 	// whose seal may say Received needs it.
 	Caller uint64
@@ -119,6 +124,7 @@ func (r Registration) request() *apiv1.RegisterRequest {
 		Job:         r.Job,
 		Hosts:       r.Hosts,
 		Entrances:   r.Entrances,
+		AnyEntrance: r.AnyEntrance,
 		Caller:      r.Caller,
 		Continues:   r.Continues,
 		Tenant:      r.Tenant,

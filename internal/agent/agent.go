@@ -69,7 +69,7 @@ type Agent struct {
 	links        *peerLinks
 	acks         *acksWriter
 	revocation   revocation
-	entrances    *entrances.List
+	entrances    entrances.List
 
 	// The loop's lock guards all that follows.
 	met       []*source // have heard of their readers since the last step
@@ -174,8 +174,6 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		Trace:       o.Trace,
 	}, inPlaceShell{(*shell)(a)})
 	a.epochs.overruled = saved.Overruled
-	a.entrances = entrances.NewList(saved.Entered)
-	a.core.Connections.RecallEntrances(saved.Entered)
 	a.loadRevocation()
 	a.enterLife(saved.Directory.Life, saved.Directory.Version.Epoch)
 	a.learnSetup(clock.Now())

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/agent/directory"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -33,6 +34,9 @@ func (a *Agent) takeDirectory(received wire.Directory) {
 	a.directory = heldDirectory{View: d}
 	a.enterLife(d.Life, d.Version.Epoch)
 	a.learnSetup(a.now)
+	if slices.ContainsFunc(old.All(), func(e wire.HostEntry) bool { return d.Host(e.Host).Name != e.Name }) {
+		a.core.Connections.HostHasLeft()
+	}
 	if !d.SameAccess(&old) {
 		a.core.Revoke(a.now, func(t coflow.Ticket) bool { return d.CheckAccess(t) != nil })
 	}

@@ -70,7 +70,7 @@ func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, co
 	if err := a.holdInCore(t, take); err != nil {
 		return t, err
 	}
-	if err := a.entrances.Enter(a.ctx, t, ticket); err != nil {
+	if err := a.entrances.Enter(a.ctx, a.Host(), t, ticket); err != nil {
 		a.Release(t.Coflow)
 		return t, err
 	}

@@ -33,9 +33,8 @@ type state struct {
 	Settings   coflow.Settings
 	Version    wire.SetupVersion // of Capacity and Settings
 	Directory  wire.Directory
-	Overruled  uint64      // see epochs.overruled
-	Secrets    []string    // for receipts, the newest first
-	Entered    []coflow.ID // see entrances
+	Overruled  uint64   // see epochs.overruled
+	Secrets    []string // for receipts, the newest first
 }
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
@@ -105,7 +104,6 @@ func (a *Agent) persistState(saved state) {
 		current.Version = setup.Version
 		current.Directory = a.directory.Directory
 		current.Overruled = a.epochs.overruled
-		current.Entered = a.entrances.Entered()
 		a.mu.Unlock()
 		if reflect.DeepEqual(current, saved) {
 			continue

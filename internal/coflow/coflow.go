@@ -170,8 +170,9 @@ type Ticket struct {
 	HostsGone uint32 // as of the ticket's signing
 	Arrival   Arrival
 	Origin    Origin
-	// HasEntrance says that a registration has named an entrance, so that no seal of the coflow leaves its connections out.
-	HasEntrance bool
+	// These two say on which hosts the ticket opens connections without a leader.
+	Entrances   ListedEntrances
+	AnyEntrance bool
 }
 
 // HostsGone counts the numbers below next that no host has. It rises whenever a host is removed, or undone by a restore.
@@ -190,7 +191,8 @@ type Seal struct {
 	// Tunnels adds every tunnel that an agent has taken for the coflow by the time it learns of the seal.
 	Tunnels bool
 	// Hosts are those on which a tunnel's entrance may have been opened, in order. A tunnel needs no coordinator, so the
-	// leader cannot know them by itself: if none are named, it must hear from every host of the cluster.
+	// leader cannot know them by itself: if none are named, it must hear from every host of the cluster. So it must if
+	// the registry has added AnyHost, unless the seal says Received.
 	Hosts []Host
 	// AcceptBroken turns a known loss into a doubt. The job has retried what broke, or has its answer.
 	AcceptBroken bool
@@ -208,3 +210,6 @@ func (s *Seal) AcceptsLossOn(h Host) bool {
 	_, strict := slices.BinarySearch(s.Strict, h)
 	return s.AcceptBroken && !strict
 }
+
+// IsRetry reports whether a key is that of a stream's later attempt.
+func (k FlowKey) IsRetry() bool { return k.Attempt > 0 && k.Flow < FirstTunnelFlow }

@@ -183,6 +183,7 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 		if err != nil {
 			return registry.Coflow{}, nil, err
 		}
+		entrances = r.Setup().WithAnyEntrance(entrances, request.AnyEntrance)
 		if found, exists := r.Named(tenant, request.Name); exists {
 			again := registry.Register{Tenant: tenant, Name: request.Name, Entrances: entrances, Caller: request.Caller, Generation: generation}
 			if !r.AddsEntrance(again) {

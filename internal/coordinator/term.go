@@ -36,7 +36,7 @@ const (
 	// maxEndings bounds the proposals of endings in flight. When a slow disk reaches the bound, further endings wait in
 	// the planner.
 	maxEndings = 4096
-	// maxStarts is the same bound for agents' starts.
+	// maxStarts is the same bound for the starts of agents and retries.
 	maxStarts = 4096
 )
 
@@ -171,7 +171,7 @@ func (t *term) propose(ctx context.Context, command registry.Command) (registry.
 	return result.(outcome).coflow, result.(outcome).err
 }
 
-// Configure, Started, Admit, Seal, End and Applied make a term the registry's observer.
+// Configure, Started, Admit, Seal, Retried, End and Applied make a term the registry's observer.
 
 func (t *term) Configure(c plan.Cluster) {
 	t.recorder.follow(c.Observes())
@@ -195,6 +195,10 @@ func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 	if !t.deferReports.Load() {
 		clock.Wake(t.wakePlanner) // The coflow's flows may all be acknowledged already.
 	}
+}
+
+func (t *term) Retried(id coflow.ID, saved []plan.Retry) {
+	t.inbox.post(func(p *plan.Planner, _ coflow.Time) { p.Retried(id, saved) })
 }
 
 func (t *term) End(id coflow.ID, s coflow.State) {
@@ -281,15 +285,21 @@ func (t *term) take(now coflow.Time, turn plan.Turn) {
 	}
 }
 
-// proposeStarts does not retry, because the planner repeats a start that the log has not recorded.
+// proposeStarts takes those of agents and of retries. It does not retry, because the planner repeats what the log has not recorded.
 func (t *term) proposeStarts() {
-	starts := t.planner.Starts()
-	if len(starts) == 0 || t.starting.Load() >= maxStarts {
-		return
+	propose := func(command registry.Command) {
+		if t.starting.Load() < maxStarts {
+			t.starting.Add(1)
+			entry := registry.Encode(t.Setup().Protocol(), wallTime(), command)
+			t.replica.Submit(replica.Proposal{Entry: entry, First: true, Done: func(any, error) { t.starting.Add(-1) }})
+		}
 	}
-	t.starting.Add(1)
-	entry := registry.Encode(t.Setup().Protocol(), wallTime(), registry.Starts(starts))
-	t.replica.Submit(replica.Proposal{Entry: entry, First: true, Done: func(any, error) { t.starting.Add(-1) }})
+	if starts := t.planner.Starts(); len(starts) > 0 {
+		propose(registry.Starts(starts))
+	}
+	if retries := t.planner.Retries(); len(retries) > 0 {
+		propose(registry.Checkpoint(retries))
+	}
 }
 
 // proposeEndings does not retry a proposal that fails, because the planner repeats any ending that does not become durable.

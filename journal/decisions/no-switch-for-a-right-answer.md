@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current
+Status: current, but K61 and D121 are superseded by [Committed before it starts](committed-before-it-starts.md)
 
 ## The problem
 

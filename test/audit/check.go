@@ -330,19 +330,10 @@ func (v *verdict) arrivedBefore(p string, first call) {
 		case a.connection() && a.Send.Err == "":
 			v.fail(p, first.To, "%v: its writer saw no error and its coflow is complete, but its reader got %q", a, a.Recv.Err)
 		case whole && a.Number > 0:
-			// guarantees.md: a coflow waits only for "a retry that a leader has had a second to hear of".
-			heard := false
-			v.away(a).outside(a.firstByte(), sealing, func(from, to int64) { heard = heard || to-from > sec })
-			heard = heard && !(first.Answer == "delivered" && v.hit(a.Send.Started, first.To, func(f *fault) bool { return f.separates(first.Home, a.Dst) }))
-			v.blame(when(!heard, "retry-unheard"), p, first.To, "%v: the coflow was sealed %.3f s after this retry's first byte, and complete %.3f s before its last",
+			v.fail(p, first.To, "%v: the coflow was sealed %.3f s after this retry's first byte, and complete %.3f s before its last",
 				a, s(sealing-a.firstByte()), s(a.taken()-first.To))
 		}
 	}
-}
-
-// separates says whether a fault is of the agent of either host, or of the path between them.
-func (f *fault) separates(x, y int) bool {
-	return slices.Contains(f.Agents, x) || slices.Contains(f.Agents, y) || slices.Contains(f.Paths, [2]int{x, y}) || slices.Contains(f.Paths, [2]int{y, x})
 }
 
 // durable checks linearizability. A coflow only ever moves forwards, so it is enough that no answer is behind one that had

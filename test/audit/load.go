@@ -200,7 +200,7 @@ func (l *load) job(tenant, kind, fate string, flows ...flow) {
 		moving.Wait()
 	}
 	if cf.Provisional && rand.IntN(2) == 0 {
-		k := call{Op: "seal", Tenant: tenant, Name: name, From: now(), Answer: "delivered", Flows: seal.Flows.Len(), Home: home}
+		k := call{Op: "seal", Tenant: tenant, Name: name, From: now(), Answer: "delivered", Flows: seal.Flows.Len()}
 		if err := l.drivers[tenant][home].SealAndWaitDelivered(ctx, cf.ID, seal); err != nil {
 			k.Answer, k.Detail = "unknown", err.Error()
 		}

@@ -98,7 +98,6 @@ type call struct {
 	Flows            uint64
 	Service          int64
 	LowerBound       bool // the answer says that Service may be short
-	Home             int  // the host that was asked for delivered
 }
 
 // An end is the sending or the receiving task of an attempt.

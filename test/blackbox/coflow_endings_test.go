@@ -33,7 +33,7 @@ func (x trial) taskOn(host int) *client.Client {
 }
 
 // runTasks sends one attempt from a task to a task, requires success at both ends, and lets both exit.
-func (x trial) runTasks(ticket string, flow client.Flow, from, to, size int) {
+func (x trial) runTasks(ticket string, flow client.Flow, from, to, size int, beforeSending ...func()) {
 	x.t.Helper()
 	sender, receiver := x.taskOn(from), x.taskOn(to)
 	defer sender.Close()
@@ -45,6 +45,9 @@ func (x trial) runTasks(ticket string, flow client.Flow, from, to, size int) {
 		_, err := io.Copy(io.Discard, r)
 		read <- errors.Join(err, r.Confirm(x.ctx))
 	}()
+	for _, do := range beforeSending {
+		do()
+	}
 	w, err := sender.Send(x.ctx, ticket, flow, hostName(to))
 	x.hosts[from].must(err)
 	_, err = w.Write(randomBytes(size))

@@ -133,8 +133,7 @@ func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
 	_, err := io.CopyN(io.Discard, r, 2*size)
 	x.hosts[2].must(err)
 	r.Close()
-	defer x.injectOn("cut-leases", 1)()
-	x.runTasks(c.Ticket, client.Flow{Attempt: 1}, 0, 1, size)
+	x.runTasks(c.Ticket, client.Flow{Attempt: 1}, 0, 1, size, func() { t.Cleanup(x.injectOn("cut-leases", 1)) })
 	c = x.expectComplete(c.ID, client.FirstFlows(1))
 	for c.Service >= size && c.Service < 3*size && c.ServiceIsLowerBound { // The aborted attempt's last report may follow the end.
 		c, err = x.Get(x.ctx, c.ID)

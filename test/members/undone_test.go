@@ -17,7 +17,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -102,10 +101,9 @@ func TestNorDoesOneAfterWhichTheAgentsRestart(t *testing.T) {
 	restoreAfterALoss(t, nil, []string{"h0", "h1"})
 }
 
+// D121.
 func TestNorDoesOneAfterWhichTheAgentsStayAway(t *testing.T) {
-	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "D121", Symptom: "after the restore: .*complete", Parallel: true}) {
-		restoreAfterALoss(t, nil, []string{}, "h0", "h1")
-	}
+	restoreAfterALoss(t, nil, []string{}, "h0", "h1")
 }
 
 func TestACoflowWithAnEntranceIsUnverifiedAfterARestoreAndRestarts(t *testing.T) {

@@ -1,7 +1,7 @@
-// Package entrances tells the leader that a host takes connections for a coflow whose ticket shows no entrance.
+// Package entrances tells the leader that a host takes connections for a coflow whose ticket does not name it.
 //
-// A seal of streams asks no host, unless its coflow has an entrance. So before an agent takes a connection with such a
-// ticket, it has the leader commit this host as one. See journal/decisions/no-switch-for-a-right-answer.md.
+// A seal need not ask a host that is none of its coflow's entrances. So before an agent takes a connection with such a
+// ticket, it has the leader commit this host as one. See journal/decisions/committed-before-it-starts.md.
 package entrances
 
 import (
@@ -24,28 +24,19 @@ const (
 )
 
 // ErrNoLeader refuses a connection until a leader answers.
-var ErrNoLeader = errors.New("no leader has answered, and the coflow's registration names no entrance: name one, and its connections need no leader")
+var ErrNoLeader = errors.New("no leader has answered, and the coflow's ticket does not name this host as an entrance: register it as one, and its connections need no leader")
 
 // An Adder asks the leader to make this host an entrance of a ticket's coflow.
 type Adder func(ctx context.Context, ticket string) error
 
-// A List has the latest coflows to which this host has added itself. It is safe for concurrent use.
+// A List has the latest coflows to which this host has added itself. It only spares calls. The zero value is ready, and
+// it is safe for concurrent use.
 type List struct {
 	calls singleflight.Group
 
 	mu      sync.Mutex
 	add     Adder
 	entered []coflow.ID
-}
-
-// NewList takes what Entered has returned to an earlier agent.
-func NewList(entered []coflow.ID) *List { return &List{entered: entered} }
-
-// Entered returns the coflows, which must be saved, since a restore can make the log forget them. The slice never changes.
-func (l *List) Entered() []coflow.ID {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.entered
 }
 
 // AddWith gives the list its way to the leader.
@@ -55,9 +46,9 @@ func (l *List) AddWith(add Adder) {
 	l.add = add
 }
 
-// Enter returns nil once no seal of a ticket's coflow can leave out connections.
-func (l *List) Enter(ctx context.Context, t coflow.Ticket, ticket string) error {
-	if t.HasEntrance || t.Coflow.Standing() {
+// Enter returns nil once no seal of a ticket's coflow can leave out the connections of this host.
+func (l *List) Enter(ctx context.Context, self coflow.Host, t coflow.Ticket, ticket string) error {
+	if t.HasEntrance(self) || t.Coflow.Standing() {
 		return nil
 	}
 	_, err, _ := l.calls.Do(fmt.Sprint(t.Coflow), func() (any, error) { return nil, l.enter(ctx, t.Coflow, ticket) })

@@ -132,7 +132,7 @@ func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 	s.abandonIfLeased(a)
 	asked := time.Now()
 	width := len(slices.Compact(slices.Sorted(slices.Values(r.Hosts))))
-	admitted := a.core.Admit(clock.Now(), home.Registration{Width: width, IsEntrance: len(r.Entrances) > 0})
+	admitted := a.core.Admit(clock.Now(), home.Registration{Width: width, IsEntrance: len(r.Entrances) > 0, AnyEntrance: r.AnyEntrance})
 	if admitted == nil {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -181,9 +182,15 @@ func TestDeliveredWaitsForARetryOfWhichTheHomeHasNotHeard(t *testing.T) {
 	b.check(b.job.SealAndWaitDelivered(b.ctx, later.ID, client.FirstFlows(1)))
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	must(b.CutLinks())
-	must(b.to.Receive(b.ctx, cf.Ticket, client.Flow{Attempt: 1}))
 	brief, cancel := context.WithTimeout(b.ctx, 30*time.Second)
 	defer cancel()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() {
+		if _, err := b.to.Receive(brief, cf.Ticket, client.Flow{Attempt: 1}); err == nil {
+			t.Error("a retry has begun that no leader knows of")
+		}
+	})
 	if b.job.SealAndWaitDelivered(brief, cf.ID, client.FirstFlows(1)) == nil {
 		t.Error("the coflow is delivered after a reader has asked for a retry")
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +32,11 @@ const relayTimeout = 3 * time.Second // well over a failover
 func relay[In any](s *Server, call func(context.Context, *client.Client, In) (any, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var in In
-		if err := decode(w, r, &in); err != nil {
+		err := decode(w, r, &in)
+		if reg, registers := any(&in).(*registration); registers && err == nil {
+			err = reg.takeQuery(r.URL.Query())
+		}
+		if err != nil {
 			refuse(w, err)
 			return
 		}
@@ -83,6 +88,17 @@ type registration struct {
 	Caller    uint64 `json:"caller"`
 	// Provisional is off by default: client.Registration says why, and when to turn it on.
 	Provisional bool `json:"provisional"`
+
+	anyEntrance bool
+}
+
+// takeQuery reads what is in the URL so that an agent of protocol 12, whose tickets all work on any host, skips it.
+func (r *registration) takeQuery(query url.Values) error {
+	r.anyEntrance = query.Has("entrances")
+	if r.anyEntrance && query.Get("entrances") != "any" {
+		return &tunnel.Error{Code: tunnel.BadRequest, Message: "entrances: give 'any', or leave it out for this host alone"}
+	}
+	return nil
 }
 
 type admission struct {
@@ -101,7 +117,7 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 	r.Name = cmp.Or(r.Name, rand.Text())
 	by, idle, here := credentialOf(ctx), time.Duration(r.IdleMs)*time.Millisecond, []string{s.node.Self.Name}
 	young := cmp.Or(s.home.Unsaved(by, r.Name, 0), s.home.Admit(by, &apiv1.RegisterRequest{
-		Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: durationpb.New(idle), Entrances: here, Caller: r.Caller, Provisional: r.Provisional,
+		Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: durationpb.New(idle), Entrances: here, AnyEntrance: r.anyEntrance, Caller: r.Caller, Provisional: r.Provisional,
 	}))
 	// The log must know of a second caller before that has the ticket.
 	if young != nil && r.Provisional && young.Caller == r.Caller && s.home.Redeem(young) {
@@ -110,7 +126,7 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 	if err := s.home.AwaitSaved(ctx, by, r.Name, 0); err != nil {
 		return nil, err
 	}
-	cf, err := caller.TryRegister(ctx, client.Registration{Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: idle, Entrances: here, Caller: r.Caller})
+	cf, err := caller.TryRegister(ctx, client.Registration{Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: idle, Entrances: here, AnyEntrance: r.anyEntrance, Caller: r.Caller})
 	switch {
 	case err != nil:
 		return nil, err

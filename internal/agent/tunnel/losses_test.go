@@ -440,24 +440,68 @@ func TestAConnectionThatASealOfFlowsLeavesOutIsResetAndReported(t *testing.T) {
 	}
 }
 
-// The registration names only h2, and the upload is from h0.
-func TestASealOfFlowsAloneHidesNoConnectionOfAnUnlistedEntrance(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K61", Symptom: "the coflow is complete", Parallel: true}) {
-		return
-	}
+// newTestbedFrom has three hosts, and a job on h2 that has made a registration.
+func newTestbedFrom(t *testing.T, r client.Registration) *testbed {
+	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{Hosts: 3, Members: 1, Capacity: capacity, Faulty: true, Edit: func(c *config.Cluster) {
 		c.TunnelPorts = config.Ports{{First: allowedPort, Last: allowedPort}}
 	}})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
+	t.Cleanup(cancel)
 	job := c.Client(cluster.DefaultTenant, 2)
-	b := &testbed{t, c, ctx, job, must(job.Register(ctx, client.Registration{Entrances: []string{"h2"}}))}
-	must(b.Inject(ctx, fault.CutAgent, 0))
-	must(b.Inject(ctx, fault.CutAgent, 1))
+	return &testbed{t, c, ctx, job, must(job.Register(ctx, r))}
+}
+
+// cutOffTheUpload keeps h0 and h1 from the coordinators.
+func (b *testbed) cutOffTheUpload() {
+	must(b.Inject(b.ctx, fault.CutAgent, 0))
+	must(b.Inject(b.ctx, fault.CutAgent, 1))
 	time.Sleep(200 * time.Millisecond) // The processes hear of that.
+}
+
+// K61. The registration names only h2, and the upload is from h0.
+func TestASealOfFlowsAloneHidesNoConnectionOfAnUnlistedEntrance(t *testing.T) {
+	b := newTestbedFrom(t, client.Registration{Entrances: []string{"h2"}})
+	b.cutOffTheUpload()
 	b.abandonUpload()
-	if cf, _ := job.SealAndWait(ctx, b.coflow.ID, client.Seal{}); cf.State == client.Complete {
-		t.Error("the coflow is complete, and its server has read nothing")
+	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{}))
+	b.expectStaysActive()
+}
+
+// K61.
+func TestASealThatNamesItsHostsHidesNoConnectionOfAnyOther(t *testing.T) {
+	t.Parallel()
+	for name, anywhere := range map[string]bool{"a ticket for h2": false, "a ticket for any host": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbedFrom(t, client.Registration{Entrances: []string{"h2"}, AnyEntrance: anywhere})
+			b.cutOffTheUpload()
+			b.abandonUpload()
+			must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true, Hosts: []string{"h2"}}))
+			b.expectStaysActive()
+		})
+	}
+}
+
+// K61.
+func TestWhichTicketsOpenAConnectionWithNoLeader(t *testing.T) {
+	b := newTestbedFrom(t, client.Registration{Entrances: []string{"h2"}})
+	listed := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h2", "h0"}}))
+	anywhere := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h2"}, AnyEntrance: true}))
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	if _, err := tunnel.Open(b.ctx, b.api(), b.request()); err == nil || tunnel.WithCode(err).Code != tunnel.NoCoordinator {
+		t.Errorf("a ticket that does not name the host gave %v", err)
+	}
+	for _, b.coflow = range []client.Coflow{listed, anywhere} {
+		b.openOnce()
+	}
+}
+
+// K61. The host has not heard of the seal, which does not ask it.
+func TestAHostThatASealLeavesOutOpensNoConnection(t *testing.T) {
+	b := newTestbedFrom(t, client.Registration{})
+	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Flows: client.FirstFlows(1).Flows, Tunnels: true, Hosts: []string{"h2"}}))
+	if _, err := tunnel.Open(b.ctx, b.api(), b.request()); err == nil || tunnel.WithCode(err).Code != tunnel.CoflowClosed {
+		t.Errorf("the tunnel gave %v", err)
 	}
 }
 

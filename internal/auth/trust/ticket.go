@@ -24,7 +24,7 @@ import (
 //	key          32 bytes   the ticket key, which is its own id
 //	key expiry    8 bytes
 //	endorsement  ASN.1      ECDSA, of the key, its expiry and its scope, by the cluster's authority
-//	extension    21 bytes   arrival 8, quota 8, home 4, has entrance 1; what is missing at the end reads as zeros
+//	extension    35 bytes   arrival 8, quota 8, home 4, any entrance 1, entrances 14; what is missing at the end reads as zeros
 //
 // Only a standing ticket has a token. A coflow's has its turnover 4 and hosts gone 4 in that place.
 //
@@ -33,7 +33,7 @@ import (
 const (
 	ticketPrefix  = "sft1"
 	claimsSize    = 56
-	extensionSize = 21
+	extensionSize = 21 + len(coflow.ListedEntrances{})
 	signedSize    = claimsSize + ed25519.SignatureSize
 	keySize       = ed25519.PublicKeySize + 8
 
@@ -76,10 +76,11 @@ func (c claims) pack() []byte {
 		b = order.AppendUint64(b, n)
 	}
 	b = order.AppendUint32(b, uint32(t.Origin.Home))
-	if t.HasEntrance {
-		return append(b, 1)
+	var anyEntrance byte
+	if t.AnyEntrance {
+		anyEntrance = 1
 	}
-	return append(b, 0)
+	return append(append(b, anyEntrance), t.Entrances.Bytes()...)
 }
 
 func unpackClaims(signed []byte) claims {
@@ -95,7 +96,8 @@ func unpackClaims(signed []byte) claims {
 		Inherited: coflow.Bytes(next(8)), Life: coflow.Life(next(8)), Token: next(8),
 	}
 	expiry := int64(next(8))
-	t.Arrival, t.Origin, t.HasEntrance = coflow.Arrival(next(8)), coflow.Origin{Quota: coflow.ID(next(8)), Home: coflow.Host(next(4))}, next(1) != 0
+	t.Arrival, t.Origin, t.AnyEntrance = coflow.Arrival(next(8)), coflow.Origin{Quota: coflow.ID(next(8)), Home: coflow.Host(next(4))}, next(1) != 0
+	copy(t.Entrances[:], padded[at:])
 	if !t.Coflow.Standing() {
 		t.Token, t.Turnover, t.HostsGone = 0, uint32(t.Token>>32), uint32(t.Token)
 	}

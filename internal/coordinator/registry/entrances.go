@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
@@ -29,9 +30,10 @@ const adoptedCaller = math.MaxUint64 - 1
 // agentCaller stands for an agent that has added its own host, because a program showed it a ticket with no entrance.
 const agentCaller = math.MaxUint64 - 2
 
-// namesEntrance reports whether any of so many entrances was named by a job, and not added by its agent.
-func namesEntrance(entrances int, sole []soleCaller) bool {
-	return entrances > 0 && !slices.ContainsFunc(sole, func(s soleCaller) bool { return s.caller == agentCaller })
+// describeEntrances follows each change of an unfinished coflow's entrances.
+func (c *record) describeEntrances() {
+	c.HasEntrance = len(c.entrances) > 0 && !slices.ContainsFunc(c.live.soleCallers, func(s soleCaller) bool { return s.caller == agentCaller })
+	c.listed, c.anyEntrance = coflow.ListEntrances(c.entrances...), has(c.entrances, coflow.AnyHost)
 }
 
 // withEntrances leaves a seal of flows as it is only if it repeats one that an earlier build has stored without them.
@@ -74,7 +76,7 @@ func (c *record) sealAfter(s Seal) coflow.Seal {
 	default:
 		var own []coflow.Host
 		for _, sole := range c.live.soleCallers {
-			if sole.caller == s.Caller || sole.caller == adoptedCaller && len(c.entrances) == 1 {
+			if sole.caller == s.Caller || sole.caller == adoptedCaller && len(without(c.entrances, []coflow.Host{coflow.AnyHost})) == 1 {
 				own = append(own, sole.host)
 			}
 		}
@@ -104,18 +106,31 @@ func (r *Registry) AddsEntrance(reg Register) bool {
 	return c != nil && (c.lacksEntrance(reg) || len(c.sharedWith(reg)) > 0 || c.opensToAnyone(reg))
 }
 
-// AddEntrance returns the command that makes a host an entrance of a coflow, or nil if it is one or the seal covers connections.
+// WithAnyEntrance adds coflow.AnyHost to a registration's entrances, if it asks for that and the protocol allows it.
+func (s *Setup) WithAnyEntrance(entrances []coflow.Host, asked bool) []coflow.Host {
+	if asked && len(entrances) > 0 && s.Protocol() >= compat.Committed {
+		return append(entrances, coflow.AnyHost)
+	}
+	return entrances
+}
+
+// AddEntrance returns the command that makes a host an entrance of a coflow, or nil if it is one or the seal covers it.
 func (r *Registry) AddEntrance(by Caller, id coflow.ID, host coflow.Host) (Command, error) {
 	c, err := r.find(by, id)
 	switch {
-	case err != nil || c.Tunnels || has(c.entrances, host):
+	case err != nil || has(c.entrances, host):
 		return nil, err
 	case c.State.Ended():
 		return nil, fmt.Errorf("%w: coflow %d is %v", ErrConflict, id, c.State)
+	case c.Tunnels && (len(c.live.seal.Hosts) == 0 || has(c.live.seal.Hosts, host)):
+		return nil, nil
 	case c.Sealed:
 		return nil, fmt.Errorf("%w: coflow %d is sealed", ErrConflict, id)
 	}
-	again := Register{Tenant: c.Tenant, Name: c.Name, ID: id, Entrances: []coflow.Host{host}, Caller: agentCaller}
+	again := Register{Tenant: c.Tenant, Name: c.Name, ID: id, Entrances: []coflow.Host{host}}
+	if !c.HasEntrance {
+		again.Caller = agentCaller
+	}
 	if err := r.RoomForHosts(again); err != nil {
 		return nil, err
 	}
@@ -168,7 +183,7 @@ func (c *record) addEntrances(reg Register) {
 	slices.SortFunc(sole, func(a, b soleCaller) int { return cmp.Compare(a.host, b.host) })
 	l.soleCallers = sole
 	c.entrances = union(c.entrances, reg.Entrances)
-	c.HasEntrance = namesEntrance(len(c.entrances), sole)
+	c.describeEntrances()
 }
 
 func has(sorted []coflow.Host, h coflow.Host) bool {

@@ -45,6 +45,10 @@ type Coflow struct {
 	HasEntrance  bool          // A registration has named one.
 	Turnover     plan.Turnover // until it ends; see plan.Admission
 
+	// Until it ends, these are what its ticket says of its entrances.
+	listed      coflow.ListedEntrances
+	anyEntrance bool
+
 	Arrival                           coflow.Arrival
 	RegisteredAt, AdmittedAt, EndedAt coflow.Time
 }
@@ -238,7 +242,7 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	}
 	r.raiseService(now, c, max(c.Service, e.Service))
 	c.Busiest = max(c.busiestPort(), e.Busiest)
-	c.live, c.Turnover = nil, 0
+	c.live, c.Turnover, c.listed, c.anyEntrance = nil, 0, coflow.ListedEntrances{}, false
 	a.jobs.remember(&c.Coflow)
 	delete(r.live, c.ID)
 	delete(a.unfinished, c.Name)

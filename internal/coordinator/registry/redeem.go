@@ -76,9 +76,9 @@ func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	} else {
 		q := r.quotaWith(x.ID)
 		q.redeemed.Add(coflow.FlowID(x.ID - q.First))
-		reg.Continues = "" // The ticket says that nothing is inherited.
-		if x.Name == "" && x.ID-q.First >= coflow.FirstEntranceID {
-			reg.Entrances, reg.Caller = []coflow.Host{q.Home}, adoptedCaller
+		reg.Continues = ""                                          // The ticket says that nothing is inherited.
+		if x.Name == "" && x.ID-q.First >= coflow.FirstEntranceID { // Its ID does not tell whether the ticket works on any host.
+			reg.Entrances, reg.Caller = r.setup.WithAnyEntrance([]coflow.Host{q.Home}, true), adoptedCaller
 		}
 		c = r.add(now, a, reg)
 		c.live.revived = q.revived

@@ -281,7 +281,7 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 		}
 		r.live.asked, r.live.revived = each(u.Asked, decodeReading), u.Revived
 		r.Turnover, r.live.soleCallers = plan.Turnover(u.Turnover), each(u.SoleCallers, decodeSoleCaller)
-		r.HasEntrance = namesEntrance(len(r.entrances), r.live.soleCallers)
+		r.describeEntrances()
 	}
 	return r
 }

@@ -35,7 +35,7 @@ func (m *merge) checkEnding(s *coflowRecord, t *tally) {
 
 // checkNothingDelivers finds a coflow that was shown complete while a tunnel or a retry was still under way. The seal
 // names neither. A tunnel counts if it was opened before the seal. A retry races with the ending that its earlier
-// attempt has earned, so it counts only if a leader has had the time to hear of it first.
+// attempt has earned, so it counts only if it had its reader before then.
 func (m *merge) checkNothingDelivers(s *coflowRecord, seal record.Call, t *tally) {
 	complete := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Complete })
 	earned := s.completableAt()
@@ -44,12 +44,11 @@ func (m *merge) checkNothingDelivers(s *coflowRecord, seal record.Call, t *tally
 		if f.out == nil || f.in == nil || complete == coflow.Never || !f.underWay(complete+m.clockError) {
 			continue
 		}
-		heard := span{f.in.opened, f.in.opened + rollbackLimit}
 		switch {
 		case f.isTunnel() && f.out.opened+m.clockError < seal.Start:
 			t.breach(complete, "coflow %d was shown complete while its tunnel from host %d to host %d was still delivering", s.id, f.src, f.dst)
 			return
-		case !f.isTunnel() && heard.to+m.clockError < min(earned, complete) && !m.outOfContact(f).overlaps(span{heard.from, complete}):
+		case !f.isTunnel() && f.in.opened+m.clockError < min(earned, complete):
 			t.breach(complete, "coflow %d was shown complete while %v was still delivering to host %d", s.id, f.key, f.dst)
 			return
 		}

@@ -77,8 +77,8 @@ func TestCompleteWhileSomethingDelivers(t *testing.T) {
 			s.emit(0, 3*sec, trace.Event{Kind: record.SendFailed, Flow: coflow.FlowKey{Coflow: 1, Flow: coflow.FirstTunnelFlow}})
 		}},
 		plant{"a retry", "flow 0 attempt 1 was still", retry(sec, func(*scene) {})},
-		plant{"a retry that raced with the ending", "", retry(3900*ms, func(*scene) {})},
-		plant{"a retry that no leader could hear of", "", retry(sec, func(s *scene) { s.fault(record.AgentCut, 0, 5*sec, 2) })},
+		plant{"a retry from just before the ending", "attempt 1 was still delivering", retry(3900*ms, func(*scene) {})},
+		plant{"a retry that no leader could hear of", "attempt 1 was still delivering", retry(sec, func(s *scene) { s.fault(record.AgentCut, 0, 5*sec, 2) })},
 	)
 }
 

@@ -230,7 +230,7 @@ func (m *merge) join(s *coflowRecord) {
 func (m *merge) assumeListening(s *coflowRecord) {
 	for i := range s.flows {
 		f := &s.flows[i]
-		if !m.run.Listening || f.out == nil || m.digests[f.dst] == nil {
+		if !m.run.Listening || f.out == nil || m.digests[f.dst] == nil || f.key.IsRetry() { // A retry begins only once the log has it.
 			continue
 		}
 		in := receiving{lifetime: notOpened}

@@ -131,7 +131,9 @@ func (p *worker) receive(ctx context.Context, attempts []transfer) error {
 	defer end()
 	for _, t := range attempts {
 		check := checker{hostApps: here, inbound: intake, key: t.Key, size: t.size, diesAt: t.diesAt, took: t.took}
-		check.app.Reading(t.Key, true)
+		if _, waits := p.routeOf(t).(*Scheduled); !waits || !t.Key.IsRetry() {
+			check.beginReading()
+		}
 		err := p.routeOf(t).Receive(ctx, t.Stream, &check)
 		check.app.ReceiveEnded(t.Key, err == nil)
 		switch {
@@ -143,6 +145,8 @@ func (p *worker) receive(ctx context.Context, attempts []transfer) error {
 	}
 	return nil
 }
+
+func (c *checker) beginReading() { c.app.Reading(c.key, true) }
 
 // ErrWrongBytes means that a receiving application got something other than what was sent.
 var ErrWrongBytes = errors.New("wrong bytes arrived")

@@ -29,6 +29,11 @@ type Report struct {
 	MoreAcks []coflow.Tenant
 	// Uncounted lists ended coflows whose bytes still moved here when the host stopped counting them.
 	Uncounted []coflow.ID
+	// HadConnections says that this agent has been an entrance, or has seen a host leave that may have been one. After a
+	// restore it then cannot say that a coflow has had only streams.
+	HadConnections bool
+	// HeldRetries lists up to MaxHeldRetries whose readers wait here until the log has them. It is whole in every report.
+	HeldRetries []coflow.FlowKey
 
 	Coflows   []HostCoflow
 	Acks      []Acked       // Any that do not fit follow in the next reports, even after a full one.
@@ -226,6 +231,10 @@ type Lease struct {
 	Uplink []UplinkShare
 	// AckRates replace AckRate for the tenants that the last report named in MoreAcks.
 	AckRates []AckRate
+	// Retries are those of the last report's HeldRetries that the log has.
+	Retries []coflow.FlowKey
+	// CommitsRetries is false only from a leader of protocol 12, which knows nothing of held retries.
+	CommitsRetries bool
 	// Missing tells a Crowded host which others are silent or have just lost their records, and with them their sums.
 	Missing []coflow.Host
 
@@ -236,6 +245,9 @@ type Lease struct {
 	// TicketLag is by how many seconds that has jumped ahead. Coflows' tickets last so much longer, but no standing ones.
 	TicketLag int64
 }
+
+// MaxHeldRetries bounds a report's HeldRetries.
+const MaxHeldRetries = 1 << 10
 
 // IsRenewal reports whether the message only lets the host's present terms count from Renews, on its own clock. A leader
 // whose planner is behind sends those. They have nothing else but the host, its incarnation, the epoch and the term.

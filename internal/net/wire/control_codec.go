@@ -17,7 +17,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
 	r.MoreAcks, r.Uncounted, r.RefusedMoves, r.Bursts = nil, nil, nil, nil // Each report may keep its own, which are nearly always empty.
-	r.Used, r.Delays = nil, nil
+	r.Used, r.Delays, r.HeldRetries = nil, nil, nil
 	return decode(src, r, (*Report).walk)
 }
 
@@ -47,6 +47,8 @@ func (r *Report) walk(f *fields) {
 	list(f, 58, &r.Crossings, (*Crossing).walk)
 	boolean(f, 60, &r.Crowded)
 	list(f, 61, &r.Uncounted, func(id *coflow.ID, f *fields) { integer(f, 1, id) })
+	list(f, 62, &r.HeldRetries, walkKey)
+	boolean(f, 63, &r.HadConnections)
 	list(f, 90, &r.Bursts, (*Burst).walk)
 	list(f, 91, &r.Used, (*Used).walk)
 	list(f, 95, &r.Delays, (*PathDelay).walk)
@@ -198,6 +200,7 @@ func (l *Lease) Set(from *Lease) {
 	l.AckRates = slices.Clone(from.AckRates)
 	l.Missing = slices.Clone(from.Missing)
 	l.Uplink = slices.Clone(from.Uplink)
+	l.Retries = slices.Clone(from.Retries)
 }
 
 func (l *Lease) walk(f *fields) {
@@ -228,6 +231,14 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 61, &l.Start)
 	list(f, 62, &l.Missing, walkHost)
 	boolean(f, 70, &l.KeepMarks)
+	list(f, 71, &l.Retries, walkKey)
+	boolean(f, 72, &l.CommitsRetries)
+}
+
+func walkKey(k *coflow.FlowKey, f *fields) {
+	integer(f, 1, &k.Coflow)
+	integer(f, 2, &k.Flow)
+	integer(f, 3, &k.Attempt)
 }
 
 func walkSettings(s *coflow.Settings, f *fields) {

@@ -90,7 +90,10 @@ func (q *quota) issue(now coflow.Time, r Registration) coflow.Ticket {
 	}
 	t := q.Template
 	t.Coflow, t.Width, t.Arrival = first+coflow.ID(*taken), uint32(r.Width), q.clock(now)
-	t.Turnover, t.HostsGone, t.HasEntrance = q.news.Turnover, q.news.HostsGone, r.IsEntrance
+	t.Turnover, t.HostsGone = q.news.Turnover, q.news.HostsGone
+	if r.IsEntrance {
+		t.Entrances, t.AnyEntrance = coflow.ListEntrances(t.Origin.Home), r.AnyEntrance
+	}
 	*taken++
 	q.unsettled++
 	q.running++

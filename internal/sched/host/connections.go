@@ -18,6 +18,7 @@ const talliesPerReport = 1 << 14
 // Connections keeps a coflow from completing while this host may still take, or still has, connections for it. How they
 // ended goes into the coflow's tally (package tally), and from there to the leader.
 type Connections struct {
+	hadAny      bool          // See wire.Report.HadConnections.
 	queued      []*hostCoflow // those whose tallies belong in the next reports
 	unread      tally.Unread  // see DelaySeals
 	refused     tally.Refused
@@ -114,7 +115,7 @@ func (cn *Connections) Begin(now coflow.Time, conn *Connection) {
 	if conn.stage != connectionOpened || !c.keepsTally() {
 		return
 	}
-	conn.stage = connectionBegun
+	conn.stage, cn.hadAny = connectionBegun, true
 	c.tally.Begin()
 	if c.tally.Open() == 1 {
 		cn.queueTally(c)
@@ -185,6 +186,7 @@ func (cn *Connections) queueTally(c *hostCoflow) {
 // fill puts into a report what is due, and returns whether some tallies did not fit.
 func (cn *Connections) fill(r *wire.Report, rates *quota.Buckets) (more bool) {
 	r.RefusedMoves = cn.refused.Take(r.Full)
+	r.HadConnections = cn.hadAny
 	r.Unread = cn.unread.Oldest()
 	r.Tallies, more = cn.takeTallies(r.Full, rates)
 	return more
@@ -224,8 +226,8 @@ func (cn *Connections) takeTallies(full bool, rates *quota.Buckets) (tallies []w
 	return tallies, more
 }
 
-// RecallEntrances takes the coflows for which earlier agents took connections, and whose registrations do not show that.
-func (cn *Connections) RecallEntrances(ids []coflow.ID) { cn.coflows.pastTallies.Recall(ids) }
+// HostHasLeft says that the cluster has lost a host, and with it what that knew of its connections.
+func (cn *Connections) HostHasLeft() { cn.hadAny = true }
 
 // hear takes a lease, and the fence of the one before it.
 func (cn *Connections) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {

@@ -195,6 +195,7 @@ func (h *Host) report(now coflow.Time) {
 	if h.reporter.sharesAreDue(now) {
 		r.Delays = h.Receiver.pathDelays(now)
 	}
+	r.HeldRetries = h.Receiver.retries.take()
 	h.reporter.fill(now, r, h.net.jitter.Float64())
 	h.shell.Report(r)
 }

@@ -41,6 +41,7 @@ type Inbound struct {
 
 	phase    receivePhase
 	finished bool // every byte has arrived, so the flow waits only for Confirm
+	isHeld   bool // see retry.go
 
 	// These are offsets. Invariant, once there is a reader: acked <= held <= offset.
 	acked    coflow.Bytes // held, as the sender last heard it
@@ -73,9 +74,10 @@ func (in *Inbound) HadReader() bool { return in.orphanedFor > 0 }
 // A Receiver joins a host's inbound flows to their readers, and ends them. Its creditScheduler decides which of them
 // gets credit next.
 type Receiver struct {
-	flows  flows[*Inbound]
-	sched  creditScheduler
-	prober prober
+	flows   flows[*Inbound]
+	sched   creditScheduler
+	prober  prober
+	retries heldRetries
 
 	lifecycle
 	shell receiverShell
@@ -121,6 +123,7 @@ func (r *Receiver) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey
 	in.limit = limit
 	in.readTo = from
 	r.acks.noteRetry(now, &in.flow, wire.Begun)
+	r.holdIfRetry(in)
 	r.sched.join(&in.flow)
 	if in.linked() {
 		r.answerOpen(now, in, sameOffset)
@@ -191,7 +194,7 @@ func (r *Receiver) Taken(now coflow.Time, in *Inbound, held, limit coflow.Bytes)
 	in.limit = limit
 	// Acknowledgements ride on credit, unless none is coming and the sender may be waiting for one.
 	drained := in.ready <= in.offset && !in.fin && in.held-in.acked >= r.sched.gate.Frame(&in.gated)
-	if in.linked() && (drained || in.stalled && in.limit > in.offset) {
+	if in.linked() && (drained || in.stalled && in.room() > in.offset) {
 		in.stalled = false
 		r.sched.reply(now, in, wire.Ack)
 	}
@@ -490,7 +493,7 @@ func (r *Receiver) reviewInbound(now coflow.Time, in *Inbound) {
 	if in.usesLane() {
 		r.sched.reviewLane(now, in)
 	}
-	stalled := !in.hasReader() || in.limit <= in.offset && in.ready > in.offset
+	stalled := !in.hasReader() || in.room() <= in.offset && in.ready > in.offset
 	unacked := in.held-in.acked >= minAckBytes || in.held > in.acked && !in.backlogged()
 	if in.linked() && (stalled != in.stalled || unacked) {
 		in.stalled = stalled

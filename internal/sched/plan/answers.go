@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -50,18 +51,24 @@ func (c *activeCoflow) askHosts(now coflow.Time) {
 			c.ask(question{r.Host, entrance, now})
 		}
 	}
-	if c.seal.Tunnels || c.revived { // The hosts' first reports may tell of entrances that a restored log has lost.
+	if c.seal.Tunnels || c.revived {
 		c.list()
 	}
 	askNew := func(id coflow.Host, as role) {
-		if _, known := c.evidence.Of(id); !known {
+		_, named := slices.BinarySearch(c.seal.Hosts, id)
+		if _, known := c.evidence.Of(id); !known && (as == entrance || !named) {
 			c.ask(question{id, as, now})
 		}
 	}
+	asksAll := c.seal.Tunnels && len(c.seal.Hosts) == 0 || !c.seal.Tunnels && c.revived // The lost history may have had entrances.
 	for _, id := range c.seal.Hosts {
-		askNew(id, entrance)
+		if id == coflow.AnyHost {
+			asksAll = !c.seal.Received
+		} else {
+			askNew(id, entrance)
+		}
 	}
-	if c.seal.Tunnels && len(c.seal.Hosts) == 0 {
+	if asksAll {
 		c.shard.polledAt = now + 1 // Prompting all hosts would take two messages each, so only their next heartbeats are answered.
 		for _, h := range p.sortedHosts {
 			askNew(h.id, bystander)
@@ -199,7 +206,8 @@ func (c *activeCoflow) takeAnswers() {
 	c.reported = 0
 	c.questions = slices.DeleteFunc(c.questions, func(q question) bool {
 		h := c.shard.planner.hosts[q.host]
-		if hc := c.hosts.find(q.host); !c.hasReported(q) || h != nil && hc != nil && hc.open() > 0 {
+		hc := c.hosts.find(q.host)
+		if pending := !c.hasReported(q) || h != nil && hc != nil && hc.open() > 0; pending && !c.givesUpOn(h) {
 			return false
 		}
 		if q.role != farEnd || h == nil && c.seal.Tunnels {
@@ -210,13 +218,21 @@ func (c *activeCoflow) takeAnswers() {
 	})
 }
 
+// revivedPatience is ample for an agent to find a restored cluster.
+const revivedPatience = 10 * time.Second
+
+// givesUpOn reports whether a revived coflow of streams ends unverified, and does not wait out its idle time-out for a host.
+func (c *activeCoflow) givesUpOn(h *host) bool {
+	return c.revived && !c.seal.Tunnels && c.awaitedFlows == 0 && c.shard.planner.plannedAt-h.heardAt >= revivedPatience
+}
+
 // doubtOf says why a host's answer may not cover all of the coflow's life. The host is nil if it has been removed.
 func (c *activeCoflow) doubtOf(h *host, as role) coflow.Tally {
 	doubt := coflow.Tally{Outcome: coflow.InDoubt}
 	switch {
 	case h == nil:
 		doubt.Cause = "it was removed from the cluster before it had answered the seal"
-	case c.revived:
+	case c.revived && (c.seal.Tunnels || as != bystander || h.hadConnections || !h.hasRunSince(c.turnover) || c.givesUpOn(h)):
 		doubt.Cause = "the cluster has been restored or recovered since the coflow was registered"
 		return doubt
 	case h.hasRunSince(c.turnover):
@@ -227,7 +243,7 @@ func (c *activeCoflow) doubtOf(h *host, as role) coflow.Tally {
 	default:
 		doubt.Cause = "its agent has started or restarted since the coflow was registered"
 	}
-	if as == bystander {
+	if as == bystander && len(c.seal.Hosts) == 0 {
 		doubt.Cause += " (a seal that names its hosts depends on no others)"
 	}
 	return doubt
@@ -302,7 +318,7 @@ func (c *activeCoflow) hostsToJudge(now coflow.Time) (all []verdict.Host) {
 		}
 	}
 	for _, q := range c.questions {
-		if c.seal.Tunnels || q.role == entrance {
+		if c.seal.Tunnels || q.role != farEnd {
 			await(q.host)
 		}
 	}

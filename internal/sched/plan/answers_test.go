@@ -159,6 +159,44 @@ func TestOnlyTheWholeJobsWordCoversARestore(t *testing.T) {
 	}
 }
 
+// D121.
+func TestARevivedCoflowOfStreamsNeedsEveryHostsWord(t *testing.T) {
+	for name, c := range map[string]struct {
+		lastHost func(*term)
+		want     coflow.State
+	}{
+		"it has had only streams": {func(l *term) { l.report(2, wire.Report{}) }, coflow.Complete},
+		"it is silent":            {func(*term) {}, coflow.Unverified},
+		"it has had connections":  {func(l *term) { l.report(2, wire.Report{HadConnections: true}) }, coflow.Unverified},
+		"its agent has restarted": {func(l *term) { l.incarnations[2] = 1; l.report(2, wire.Report{}) }, coflow.Unverified},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 3, Weight: 1}, Turnover: 3, Revived: true})
+			l.Seal(l.now, 3, coflow.Seal{})
+			l.beat(2*ackGracePeriod, 0, 1)
+			l.want(coflow.Active, "")
+			for l.now < 2*revivedPatience {
+				c.lastHost(l)
+				l.beat(Period, 0, 1)
+			}
+			l.want(c.want, "")
+		})
+	}
+}
+
+// K61.
+func TestATicketForAnyHostNeedsEveryHostsWordOrTheJobs(t *testing.T) {
+	for want, received := range map[coflow.State]bool{coflow.Active: false, coflow.Complete: true} {
+		l := newTerm(t, Progress{})
+		l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0, coflow.AnyHost}, Received: received})
+		l.beat(time.Minute, 0, 1)
+		l.want(want, "")
+		l.beat(time.Second, 0, 1, 2)
+		l.want(coflow.Complete, "")
+	}
+}
+
 func TestAStartIsProposedOnceUnlessItIsLost(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.logStalls = true

@@ -74,6 +74,9 @@ type host struct {
 	delaysAt   coflow.Time
 	rack       *rack // or nil
 	crossings  []wire.Crossing
+
+	hadConnections bool             // See wire.Report.
+	heldRetries    []coflow.FlowKey // as of the last report
 }
 
 func (h *host) portRate() coflow.Rate { return cmp.Or(h.capacity, h.configured) }
@@ -162,6 +165,9 @@ func (u *update) apply() {
 	if u.ended.Ended() {
 		h.sealed = slices.DeleteFunc(h.sealed, func(s unsentSeal) bool { return s.coflow == id })
 		h.ended = append(h.ended, wire.Ended{Coflow: id, State: u.ended})
+		if len(h.heldRetries) > 0 {
+			u.urgency = atOnce
+		}
 	}
 	h.coflows += int32(u.coflowsDelta)
 }
@@ -233,6 +239,9 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Ended:       h.ended,
 		Closed:      p.closures.appendNewer(l.Closed[:0], h.closures),
 		ClosedUpTo:  p.config.ClosedUpTo,
+
+		Retries:        p.appendCommitted(l.Retries[:0], h.heldRetries),
+		CommitsRetries: true,
 	}
 	if h.crowded {
 		l.Missing = p.missing

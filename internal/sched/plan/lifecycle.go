@@ -96,6 +96,9 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 	if isAwaitedRetry && c.retries.note(ack) {
 		c.activeAt = now
 		c.unsaved = true
+		if ack.Stage == wire.Begun && len(c.shard.begun) < wire.MaxHeldRetries {
+			c.shard.begun = append(c.shard.begun, coflow.FlowKey{Coflow: ack.Coflow, Flow: ack.Flow, Attempt: ack.Attempt})
+		}
 	}
 	if isAwaitedRetry {
 		c.retries.noteReader(ack, c.shard.planner.hosts[ack.Receiver])
@@ -115,7 +118,7 @@ func (c *activeCoflow) hasTooManyFlows() bool {
 	return c.acked > MaxFlows || c.flowBlocks() > maxFlowBlocks
 }
 
-// isDoomed reports whether no news can change the coflow's ending. A completion stays open to news until it is durable,
+// isDoomed reports whether the coflow takes no more news. A completion's count stays open to news until it is durable,
 // since the log may refuse it for a long time.
 func (c *activeCoflow) isDoomed() bool {
 	return c.ending != nil && (!c.ending.State.Finished() || c.hasTooManyFlows())
@@ -219,8 +222,10 @@ func (p *Planner) keepHouse(now coflow.Time) {
 func (s *coflowShard) keepHouse(now coflow.Time) {
 	s.memory = map[coflow.Tenant]int{}
 	for c := range s.coflows.all {
-		c.reviewCompletion()
 		if c.ending != nil {
+			if !c.isDoomed() {
+				c.ending.Service, c.ending.Busiest = c.service(), c.busiest
+			}
 			c.shard.endings = append(c.shard.endings, *c.ending)
 			continue
 		}
@@ -229,20 +234,6 @@ func (s *coflowShard) keepHouse(now coflow.Time) {
 		c.failIfAbandoned(now)
 		if c.takesMemory() {
 			s.memory[c.ticket.Tenant] += c.memory()
-		}
-	}
-}
-
-// reviewCompletion brings a completion up to date before it is proposed again, or withdraws it if a retry has begun.
-func (c *activeCoflow) reviewCompletion() {
-	switch {
-	case c.ending == nil || c.isDoomed():
-	case c.retries.running == 0:
-		c.ending.Service, c.ending.Busiest = c.service(), c.busiest
-	default:
-		c.ending = nil
-		if c.seal.Tunnels || c.evidence.Len() > 0 {
-			c.list()
 		}
 	}
 }

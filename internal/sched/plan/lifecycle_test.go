@@ -304,8 +304,42 @@ func TestAFlowThatIsDeliveredAgainCountsOnceTowardsTheLimit(t *testing.T) {
 	}
 }
 
-// C113. The test's log never takes an ending.
-func TestACompletionThatTheLogHasRefusedWaitsForARetry(t *testing.T) {
+// askForRetry has host 1 report a held retry, and reports whether its next lease lets that begin.
+func (l *term) askForRetry() bool {
+	r := attempt(0, 1, wire.Begun, 1)
+	r.HeldRetries = []coflow.FlowKey{{Coflow: 1, Attempt: 1}}
+	l.report(1, r)
+	return len(l.leases[1].Retries) > 0
+}
+
+// C113.
+func TestARetryBeginsOnlyOnceEveryLaterLeaderWouldWaitForIt(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(1, ack(0, 1))
+	if l.askForRetry() {
+		t.Fatal("the retry begins before any checkpoint")
+	}
+	for _, proposed := range l.Retries() {
+		l.saved.Merge(proposed)
+	}
+	if l.askForRetry() {
+		t.Fatal("the retry begins before the log has applied its checkpoint")
+	}
+	l.Retried(1, l.saved.Retries)
+	if !l.askForRetry() {
+		t.Fatal("the retry is still held")
+	}
+	l = l.failOver()
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.beat(time.Minute, 0, 2)
+	l.want(coflow.Active, "")
+	if !l.askForRetry() {
+		t.Error("the next leader holds the retry")
+	}
+}
+
+// C113. The test's log never takes an ending, but some member may have it.
+func TestNoRetryBeginsWhileACompletionWaitsForTheLog(t *testing.T) {
 	for name, tunnels := range map[string]bool{"flows": false, "flows and tunnels": true} {
 		t.Run(name, func(t *testing.T) {
 			l := newTerm(t, Progress{})
@@ -313,17 +347,13 @@ func TestACompletionThatTheLogHasRefusedWaitsForARetry(t *testing.T) {
 			l.report(1, ack(0, 1))
 			l.beat(time.Second, 0, 1, 2)
 			l.wantComplete(flowSize)
-
-			l.report(1, attempt(0, 1, wire.Begun, 1))
-			l.found = nil
-			l.beat(3*time.Second, 0, 1, 2)
-			l.want(coflow.Active, "")
-
-			retry := ack(0, 1)
-			retry.Acks[0].Attempt = 1
-			l.report(1, retry)
-			l.beat(time.Second, 0, 1, 2)
-			l.wantComplete(2 * flowSize)
+			for range 4 {
+				if l.askForRetry() {
+					t.Fatal("the retry begins")
+				}
+				l.beat(time.Second, 0, 1, 2)
+				l.Retried(1, l.saved.Retries)
+			}
 		})
 	}
 }

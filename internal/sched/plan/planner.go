@@ -65,6 +65,7 @@ type Planner struct {
 	housekeepingRounds uint64
 	checkpoints        uint64 // how many times a shard has been saved
 	hasOldEarlyReports bool
+	hasNewRetries      bool // See Retried.
 }
 
 // New returns a planner that knows nothing yet.
@@ -243,6 +244,9 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	}
 	if now >= p.nextUplinks {
 		p.countCrossings(now)
+	}
+	if p.hasNewRetries {
+		p.announceRetries(now)
 	}
 	p.pursueInquiries(now)
 	p.emitLeases(now, emit)

@@ -61,6 +61,8 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	h.heardAt = now
 	h.floor = r.Floor
 	s.setMoreAcks(h, r.MoreAcks)
+	h.heldRetries = r.HeldRetries[:min(len(r.HeldRetries), wire.MaxHeldRetries)]
+	h.hadConnections = r.HadConnections
 	h.busy = r.Busy
 	h.draining = r.Draining
 	h.crowded = r.Crowded

@@ -49,10 +49,11 @@ func mergeRetries(a, b []Retry) []Retry {
 
 // retries holds the retried flows of one coflow.
 type retries struct {
-	byFlow  map[coflow.FlowID]Retry
-	running int // how many of them the coflow waits for
-	unsaved []coflow.FlowID
-	readers map[coflow.FlowID]retryReader // of those that are running, as far as this leader has heard
+	byFlow    map[coflow.FlowID]Retry
+	committed map[coflow.FlowID]uint32 // the highest Begun that the log has
+	running   int                      // how many of them the coflow waits for
+	unsaved   []coflow.FlowID
+	readers   map[coflow.FlowID]retryReader // of those that are running, as far as this leader has heard
 }
 
 // note takes in an acknowledgement of a later attempt, and reports whether that was news.
@@ -108,6 +109,61 @@ func (r *retries) restore(saved []Retry) {
 	for _, retry := range saved {
 		r.merge(retry)
 	}
+	r.commit(saved)
+}
+
+func (r *retries) commit(saved []Retry) {
+	for _, retry := range saved {
+		if r.committed == nil {
+			r.committed = map[coflow.FlowID]uint32{}
+		}
+		r.committed[retry.Flow] = max(r.committed[retry.Flow], retry.Begun)
+	}
+}
+
+// Retries returns a checkpoint of the retries that readers have asked for since the last call. The leader should propose it
+// at once, since they wait for that. It may be lost, because Checkpoint has them too.
+func (p *Planner) Retries() (news []Progress) {
+	for _, s := range p.coflowShards {
+		for _, key := range s.begun {
+			if len(news) == 0 || news[len(news)-1].Coflow != key.Coflow {
+				news = append(news, Progress{Coflow: key.Coflow})
+			}
+			last := &news[len(news)-1]
+			last.Retries = mergeRetries(last.Retries, []Retry{{Flow: key.Flow, Begun: key.Attempt}})
+		}
+		s.begun = s.begun[:0]
+	}
+	return news
+}
+
+// Retried takes the retries of a checkpoint that the log has applied. Every later leader will wait for them, so they may begin.
+func (p *Planner) Retried(id coflow.ID, saved []Retry) {
+	if c := p.activeCoflow(id); c != nil {
+		c.retries.commit(saved)
+		p.hasNewRetries = true
+	}
+}
+
+// announceRetries schedules leases for the hosts that hold retries.
+func (p *Planner) announceRetries(now coflow.Time) {
+	p.hasNewRetries = false
+	for _, h := range p.sortedHosts {
+		if len(h.heldRetries) > 0 {
+			p.hostShardOf(h.id).scheduleLease(now, h, atOnce)
+		}
+	}
+}
+
+// appendCommitted appends those of some held retries that may begin. Once an ending is on its way to the log, any later leader
+// may commit that. So a retry then waits for the ending instead.
+func (p *Planner) appendCommitted(keys, held []coflow.FlowKey) []coflow.FlowKey {
+	for _, key := range held {
+		if c := p.activeCoflow(key.Coflow); c != nil && c.ending == nil && c.retries.committed[key.Flow] >= key.Attempt {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // A retryReader is the agent that has last said that it has the reader of a flow's running retry.

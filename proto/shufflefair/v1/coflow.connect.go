@@ -82,7 +82,7 @@ type CoflowServiceClient interface {
 	LeaseQuota(context.Context, *LeaseQuotaRequest) (*LeaseQuotaResponse, error)
 	// HandOver is for agents, which show their passes. It commits what a home has taken from a job whose token it has lost.
 	HandOver(context.Context, *HandOverRequest) (*HandOverResponse, error)
-	// AddEntrance is for agents. It makes the caller's host an entrance of a coflow whose registration has named none.
+	// AddEntrance is for agents. It makes the caller's host an entrance of a coflow whose ticket does not name it.
 	AddEntrance(context.Context, *AddEntranceRequest) (*AddEntranceResponse, error)
 	// WatchLeader tells what the member that is asked knows of the leader. It is never forwarded.
 	WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error)
@@ -304,7 +304,7 @@ type CoflowServiceHandler interface {
 	LeaseQuota(context.Context, *LeaseQuotaRequest) (*LeaseQuotaResponse, error)
 	// HandOver is for agents, which show their passes. It commits what a home has taken from a job whose token it has lost.
 	HandOver(context.Context, *HandOverRequest) (*HandOverResponse, error)
-	// AddEntrance is for agents. It makes the caller's host an entrance of a coflow whose registration has named none.
+	// AddEntrance is for agents. It makes the caller's host an entrance of a coflow whose ticket does not name it.
 	AddEntrance(context.Context, *AddEntranceRequest) (*AddEntranceResponse, error)
 	// WatchLeader tells what the member that is asked knows of the leader. It is never forwarded.
 	WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error)

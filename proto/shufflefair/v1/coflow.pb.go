@@ -382,6 +382,9 @@ type RegisterRequest struct {
 	// seal that names hosts. A seal of flows alone takes in their tunnels too. A host that is new to a sealed coflow is a
 	// conflict.
 	Entrances []string `protobuf:"bytes,9,rep,name=entrances,proto3" json:"entrances,omitempty"`
+	// With entrances, it makes every host one, so that none needs a leader for its first connection. A seal that does not
+	// say received must then hear from every host of the cluster.
+	AnyEntrance bool `protobuf:"varint,21,opt,name=any_entrance,json=anyEntrance,proto3" json:"any_entrance,omitempty"`
 	// A random number that tells this caller from others who share the name. Its seal repeats it. 0 does without.
 	Caller uint64 `protobuf:"varint,10,opt,name=caller,proto3" json:"caller,omitempty"`
 	// These go with provisional_ticket, whose home may have missed the starts of agents. With ask_of_starts the answer may be the
@@ -489,6 +492,13 @@ func (x *RegisterRequest) GetEntrances() []string {
 		return x.Entrances
 	}
 	return nil
+}
+
+func (x *RegisterRequest) GetAnyEntrance() bool {
+	if x != nil {
+		return x.AnyEntrance
+	}
+	return false
 }
 
 func (x *RegisterRequest) GetCaller() uint64 {
@@ -2237,7 +2247,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\xc5\x03\n" +
+	"retryAfter\"\xe8\x03\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
@@ -2249,7 +2259,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"generation\x12 \n" +
 	"\vprovisional\x18\a \x01(\bR\vprovisional\x12-\n" +
 	"\x12provisional_ticket\x18\b \x01(\tR\x11provisionalTicket\x12\x1c\n" +
-	"\tentrances\x18\t \x03(\tR\tentrances\x12\x16\n" +
+	"\tentrances\x18\t \x03(\tR\tentrances\x12!\n" +
+	"\fany_entrance\x18\x15 \x01(\bR\vanyEntrance\x12\x16\n" +
 	"\x06caller\x18\n" +
 	" \x01(\x04R\x06caller\x12\"\n" +
 	"\rask_of_starts\x18\v \x01(\bR\vaskOfStarts\x12\x1a\n" +

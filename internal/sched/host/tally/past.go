@@ -30,14 +30,6 @@ func (p *Past) Keep(c *Coflow, id coflow.ID, state coflow.State) {
 	}
 }
 
-// Recall takes the coflows whose tallies have died with earlier agents.
-func (p *Past) Recall(ids []coflow.ID) {
-	doubt := coflow.Tally{Outcome: coflow.InDoubt, Cause: "its agent has restarted since it took a connection"}
-	for _, id := range ids {
-		p.losses = append(p.losses, wire.CoflowTally{Coflow: id, Tally: doubt})
-	}
-}
-
 // Repeat has the losses reported again. It returns whether there are any.
 func (p *Past) Repeat() (due bool) {
 	p.due = len(p.losses) > 0

@@ -160,7 +160,8 @@ type Ticket struct {
 	Arrival       uint64                 `protobuf:"varint,10,opt,name=arrival" json:"arrival,omitempty"`
 	Quota         uint64                 `protobuf:"varint,11,opt,name=quota" json:"quota,omitempty"`
 	Home          uint32                 `protobuf:"varint,12,opt,name=home" json:"home,omitempty"`
-	HasEntrance   bool                   `protobuf:"varint,13,opt,name=has_entrance,json=hasEntrance" json:"has_entrance,omitempty"`
+	AnyEntrance   bool                   `protobuf:"varint,13,opt,name=any_entrance,json=anyEntrance" json:"any_entrance,omitempty"`
+	Entrances     []byte                 `protobuf:"bytes,14,opt,name=entrances" json:"entrances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,11 +280,18 @@ func (x *Ticket) GetHome() uint32 {
 	return 0
 }
 
-func (x *Ticket) GetHasEntrance() bool {
+func (x *Ticket) GetAnyEntrance() bool {
 	if x != nil {
-		return x.HasEntrance
+		return x.AnyEntrance
 	}
 	return false
+}
+
+func (x *Ticket) GetEntrances() []byte {
+	if x != nil {
+		return x.Entrances
+	}
+	return nil
 }
 
 var File_shufflefair_store_v1_acks_proto protoreflect.FileDescriptor
@@ -300,7 +308,7 @@ const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\v2\x1c.shufflefair.store.v1.TicketR\x06ticket\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\fR\breceived\x12\x12\n" +
 	"\x04sent\x18\x03 \x01(\fR\x04sent\x12\x1a\n" +
-	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"\xd0\x02\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"\xee\x02\n" +
 	"\x06Ticket\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x16\n" +
@@ -316,7 +324,8 @@ const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	" \x01(\x04R\aarrival\x12\x14\n" +
 	"\x05quota\x18\v \x01(\x04R\x05quota\x12\x12\n" +
 	"\x04home\x18\f \x01(\rR\x04home\x12!\n" +
-	"\fhas_entrance\x18\r \x01(\bR\vhasEntranceBLZEgithub.com/shufflefair/shufflefair/proto/shufflefair/store/v1;storev1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\fany_entrance\x18\r \x01(\bR\vanyEntrance\x12\x1c\n" +
+	"\tentrances\x18\x0e \x01(\fR\tentrancesBLZEgithub.com/shufflefair/shufflefair/proto/shufflefair/store/v1;storev1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_shufflefair_store_v1_acks_proto_rawDescOnce sync.Once
