@@ -132,7 +132,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	incarnation := rand.Uint64() // tells this agent from its predecessors
 	a.links = &peerLinks{
 		linkTable: newLinkTable(), handshakes: connlimit.NewHandshakes(strangersHandshakes), incarnation: incarnation,
-		loop: &a.loop, owner: a, node: node, dialer: o.Dial, warmLinks: o.WarmLinks,
+		loop: &a.loop, owner: a, node: node, dialer: o.Dial, warmLinks: o.WarmLinks, turns: turns.Queue{PerThread: handshakesPerThread},
 		directory: &a.directory.View, counts: &a.counts, peerLimiter: a.peerLimiter, log: a.log,
 	}
 	a.limits = newLimits(connlimit.New(a.log))

@@ -13,8 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/handshake"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -59,6 +62,27 @@ func TestSlowHandshakesDoNotMultiply(t *testing.T) {
 	if hedges := int64(time.Since(began) / rehandshakeAfter); got > links+hedges {
 		t.Errorf("%d links took %d handshakes in %v", links, got, time.Since(began))
 	}
+}
+
+// The dialer's greeting and its header each come late. Together they take longer than one step may.
+func TestAHandshakeThatAdvancesIsNotGivenUp(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t, 2)
+	links := b.agents[0].links
+	late := func() { time.Sleep(handshake.Timeout * 11 / 20) }
+	local := links.local()
+	local.Greeting = func(peer trust.Identity) (wire.Greeting, wire.Directory, error) {
+		late()
+		return links.greeting(peer)
+	}
+	m := must(links.dialAndGreet(b.ctx, 1, nil, local))
+	defer m.Close()
+	late()
+	if _, err := m.ExchangeHeader(b.ctx, coflow.Egress, &handshake.Header{Link: 1}); err != nil {
+		t.Fatal(err)
+	}
+	b.eventually("the peer had the link", func() bool { return b.agents[1].Stats().Links[coflow.Ingress] == 1 })
 }
 
 // A89. All agents share one thread, so every dial and handshake is late. None may be done twice for that, or need signatures again.

@@ -49,7 +49,7 @@ func (p *peerLinks) exchangeDirectories(host coflow.Host, connected func()) erro
 	return err
 }
 
-// dialAndGreet dials a peer and exchanges greetings with it. If that is to open a link, it waits for its turns.
+// dialAndGreet dials a peer and exchanges greetings with it. If that is to open a link, it waits for its turn.
 func (p *peerLinks) dialAndGreet(ctx context.Context, host coflow.Host, opening *link, local handshake.Local) (*handshake.Conn, error) {
 	p.mu.Lock()
 	peer := p.directory.Host(host)
@@ -57,14 +57,14 @@ func (p *peerLinks) dialAndGreet(ctx context.Context, host coflow.Host, opening 
 	if peer.Address == "" {
 		return nil, errors.New("the host has left the cluster")
 	}
-	dialled := p.awaitTurn(ctx, opening, dialTurn)
+	beginHandshake, done := p.awaitTurn(ctx, opening)
+	defer done()
 	conn, err := handshake.Dial(ctx, &p.running, p.dialer, peer.Address)
-	dialled()
 	if err != nil {
 		p.owner.tellUnreachable(peer, err)
 		return nil, err
 	}
-	defer p.awaitTurn(ctx, opening, handshakeTurn)()
+	beginHandshake()
 	security := p.node.Trust.AgentTLS(peer.Host, peer.Name)
 	if !p.node.EncryptPayload { // The keys then guard no secret, so the post-quantum exchange would only add to the cost.
 		security.CurvePreferences = []tls.CurveID{tls.CurveP256}

@@ -39,7 +39,7 @@ type link struct {
 	earlyBytes int             // roughly what the frames of those messages will take
 	protocol   compat.Protocol // agreed on in the handshake
 	queued     *turns.Turn     // while an attempt waits for a turn
-	begunAt    coflow.Time     // when the last such wait ended
+	begunAt    coflow.Time     // when the last dial or handshake began
 	upAt       coflow.Time     // when the handshake was done
 	outlet     outbox.Outlet   // of conn
 	stripes

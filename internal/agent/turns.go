@@ -9,11 +9,14 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// A link takes one turn to dial, and another to shake hands.
+// A link dials and shakes hands in one turn, since the peer's time-out runs from the dial on.
 const (
 	// A peer that is dead, paused or far away keeps the next from starting only for so long.
-	dialTurn      = 20 * time.Millisecond
+	dialTurn      = 5 * time.Millisecond
 	handshakeTurn = 100 * time.Millisecond
+	// Handshakes that are under way share the processors of both ends, whatever their coflows. So only enough run to keep
+	// those busy, and the others wait where a small coflow can overtake them.
+	handshakesPerThread = 4
 )
 
 // A hedgeBackoff spaces out the hedges of all links.
@@ -38,10 +41,10 @@ func (b *hedgeBackoff) allow(now coflow.Time) bool {
 }
 
 // awaitTurn returns when it is the link's turn, or ctx has ended. The turn lasts until done is called, or at most for
-// length. What opens no link needs no turn, and l is then nil.
-func (p *peerLinks) awaitTurn(ctx context.Context, l *link, length time.Duration) (done func()) {
+// dialTurn, and again for handshakeTurn. What opens no link needs no turn, and l is then nil.
+func (p *peerLinks) awaitTurn(ctx context.Context, l *link) (beginHandshake, done func()) {
 	if l == nil {
-		return func() {}
+		return func() {}, func() {}
 	}
 	t := p.turns.NewTurn()
 	p.mu.Lock()
@@ -53,14 +56,19 @@ func (p *peerLinks) awaitTurn(ctx context.Context, l *link, length time.Duration
 		t.List(l.early[i].Tenant, l.early[i].Key.Coflow)
 	}
 	p.mu.Unlock()
-	done = t.Await(ctx, length)
+	done = t.Await(ctx, dialTurn)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if l.queued == t {
 		l.queued, l.begunAt = nil, clock.Now()
 	}
-	return done
+	return func() {
+		t.Extend(handshakeTurn)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		l.begunAt = clock.Now()
+	}, done
 }
 
 // AwaitTunnelTurn returns when a program may be given the port for one new connection, or ctx has ended. The turn lasts until

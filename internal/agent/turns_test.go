@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/agent/turns"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
@@ -28,8 +27,8 @@ func TestHedgesGrowRareUntilNoLinkAsksForOne(t *testing.T) {
 
 func TestOnlySoManyTunnelsShakeHandsAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		most := turns.AtOnce()
 		a := new(Agent)
+		most := a.tunnelTurns.AtOnce()
 		begun := make(chan func(), 2*most)
 		for id := range coflow.ID(2 * most) {
 			go func() { begun <- a.AwaitTunnelTurn(t.Context(), coflow.Ticket{Coflow: id}) }()

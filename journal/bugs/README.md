@@ -509,6 +509,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [N124: Senders that came in turn overfilled an observing host](scheduling/senders-that-came-in-turn-overfilled-an-observing-host.md)
 - 2027-01-08 [A silent member held up a restarted agent](scheduling/a-silent-member-held-up-a-restarted-agent.md)
 - 2027-01-08 [A real-time thread waited for Go's monitor](scheduling/a-real-time-thread-waited-for-the-monitor.md)
+- 2027-01-09 [Too many handshakes hid small coflows, and slow ones timed out](scheduling/handshakes-hid-small-coflows-and-timed-out.md)
 
 ## Counts and endings of coflows
 

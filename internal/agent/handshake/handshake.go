@@ -26,7 +26,8 @@ const (
 	// after a second, which is all that a coflow may stall.
 	redialAfter    = 50 * time.Millisecond
 	connectTimeout = 1200 * time.Millisecond
-	// Timeout bounds all that follows the dial.
+	// Timeout bounds each step that follows the dial: TLS, the greetings and the header. A handshake that is slow but
+	// advances is not given up, since it would only begin again.
 	Timeout = 10 * time.Second
 )
 
@@ -64,7 +65,7 @@ func Greet(ctx context.Context, secure *tls.Conn, side coflow.Side, local Local)
 	if !ok {
 		return nil, fmt.Errorf("a link cannot run over a %T", plain)
 	}
-	if err := errors.Join(tuneSocket(socket, side), socket.SetDeadline(time.Now().Add(Timeout))); err != nil {
+	if err := errors.Join(tuneSocket(socket, side), beginStep(socket)); err != nil {
 		return nil, err
 	}
 	if err := secure.Handshake(); err != nil {
@@ -73,11 +74,13 @@ func Greet(ctx context.Context, secure *tls.Conn, side coflow.Side, local Local)
 	state := secure.ConnectionState()
 	m := &Conn{secure: secure, Socket: socket, Resumed: state.DidResume}
 	m.Peer, err = trust.Peer(state)
-	if err != nil {
+	if err := errors.Join(err, beginStep(socket)); err != nil {
 		return nil, err
 	}
 	return m, m.greet(local, side)
 }
+
+func beginStep(socket sock.Socket) error { return socket.SetDeadline(time.Now().Add(Timeout)) }
 
 // ExchangeHeader writes the header if this end is the dialer, and otherwise reads it. That ends the handshake.
 func (m *Conn) ExchangeHeader(ctx context.Context, side coflow.Side, header *Header) (conn *sock.Conn, err error) {
@@ -88,10 +91,11 @@ func (m *Conn) ExchangeHeader(ctx context.Context, side coflow.Side, header *Hea
 		carrier = m.secure
 		through = m.secure
 	}
+	err = beginStep(m.Socket)
 	if side == coflow.Egress {
-		err = errors.Join(binary.Write(carrier, binary.LittleEndian, header), SetKeepAlive(m.Socket, IdleKeepAlive(side)))
+		err = errors.Join(err, binary.Write(carrier, binary.LittleEndian, header), SetKeepAlive(m.Socket, IdleKeepAlive(side)))
 	} else {
-		err = binary.Read(carrier, binary.LittleEndian, header)
+		err = errors.Join(err, binary.Read(carrier, binary.LittleEndian, header))
 	}
 	err = errors.Join(err, m.Socket.SetDeadline(time.Time{}))
 	if err == nil {

@@ -8,6 +8,7 @@
 package turns
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -18,13 +19,15 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-const perThread = 32
+const defaultPerThread = 32
 
-// AtOnce is how many turns a Queue grants at a time.
-func AtOnce() int { return perThread * runtime.GOMAXPROCS(0) }
+// AtOnce is how many turns the queue grants at a time.
+func (q *Queue) AtOnce() int { return cmp.Or(q.PerThread, defaultPerThread) * runtime.GOMAXPROCS(0) }
 
 // A Queue deals out turns. Its zero value is empty. It is safe for concurrent use, and takes no lock but its own.
 type Queue struct {
+	PerThread int // turns at a time, or 0 for the default
+
 	mu       sync.Mutex
 	taken    int
 	tenants  map[coflow.Tenant]*tenantTurns
@@ -40,7 +43,10 @@ type tenantTurns struct {
 type Turn struct {
 	queue   *Queue
 	granted chan struct{}
-	over    bool // It has been granted, or its attempt has left. The queue's lock guards this.
+	over    bool         // It has been granted, or its attempt has left. The queue's lock guards this.
+	held    bool         // It counts in the queue's taken. Likewise.
+	lap     atomic.Int32 // rises whenever it is extended or ends
+	overdue *time.Timer
 }
 
 // NewTurn returns a turn that must be listed at least once, and then awaited.
@@ -83,19 +89,42 @@ func (t *Turn) Await(ctx context.Context, length time.Duration) (done func()) {
 			return func() {}
 		}
 	}
-	var freed atomic.Bool
-	free := func() {
-		if !freed.Swap(true) {
-			q.free()
-		}
-	}
-	overdue := time.AfterFunc(length, func() {
-		clock.LetOthersRun(freed.Load)
-		free()
-	})
+	t.Extend(length)
 	return func() {
-		overdue.Stop()
-		free()
+		t.overdue.Stop()
+		t.end(t.lap.Load())
+	}
+}
+
+// Extend lets a turn that has been awaited last for length from now. One that has run out is taken again at once, even if
+// none is free, which holds back those that wait.
+func (t *Turn) Extend(length time.Duration) {
+	q := t.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !t.held {
+		t.held = true
+		q.taken++
+	}
+	if t.overdue != nil {
+		t.overdue.Stop()
+	}
+	lap := t.lap.Add(1)
+	t.overdue = time.AfterFunc(length, func() {
+		clock.LetOthersRun(func() bool { return t.lap.Load() != lap })
+		t.end(lap)
+	})
+}
+
+// end frees the turn, unless it has been extended since that lap.
+func (t *Turn) end(lap int32) {
+	q := t.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if t.held && t.lap.CompareAndSwap(lap, lap+1) {
+		t.held = false
+		q.taken--
+		q.grant()
 	}
 }
 
@@ -108,21 +137,14 @@ func (t *Turn) withdraw() bool {
 	return !granted
 }
 
-func (q *Queue) free() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.taken--
-	q.grant()
-}
-
 // grant deals out the turns that are free.
 func (q *Queue) grant() {
-	for q.taken < AtOnce() && len(q.rotation) > 0 {
+	for q.taken < q.AtOnce() && len(q.rotation) > 0 {
 		tenant := q.rotation[0]
 		q.rotation = q.rotation[1:]
 		own := q.tenants[tenant]
 		if t := own.next(); !t.over {
-			t.over = true
+			t.over, t.held = true, true
 			q.taken++
 			close(t.granted)
 		}

@@ -2,13 +2,15 @@ package turns
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 func TestCoflowsGetTurnsInRotation(t *testing.T) {
-	most := AtOnce()
 	var ts Queue
+	most := ts.AtOnce()
 	wide := make([]*Turn, 3*most)
 	for i := range wide {
 		wide[i] = ts.NewTurn()
@@ -38,7 +40,7 @@ func TestCoflowsGetTurnsInRotation(t *testing.T) {
 
 // X73. Tenant 1 has a coflow of its own for each of 2,000 hosts.
 func TestACrowdOfNarrowCoflowsHoldsUpNoOtherTenantsLink(t *testing.T) {
-	ts := Queue{taken: AtOnce() - 2}
+	ts := Queue{taken: new(Queue).AtOnce() - 2}
 	for id := range coflow.ID(2000) {
 		ts.NewTurn().List(1, id)
 	}
@@ -48,4 +50,25 @@ func TestACrowdOfNarrowCoflowsHoldsUpNoOtherTenantsLink(t *testing.T) {
 	if !hers.over {
 		t.Error("two free turns did not go to one link of each tenant")
 	}
+}
+
+func TestATurnThatHasRunOutIsTakenAgainAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := Queue{taken: new(Queue).AtOnce() - 1}
+		await := func(length time.Duration) (*Turn, func()) {
+			turn := q.NewTurn()
+			turn.List(0, 1)
+			return turn, turn.Await(t.Context(), length)
+		}
+		slow, _ := await(time.Millisecond)
+		_, done := await(time.Hour)
+		began := time.Now()
+		slow.Extend(time.Second)
+		done()
+		_, done = await(time.Hour)
+		done()
+		if waited := time.Since(began); waited != time.Second {
+			t.Errorf("the next turn came after %v, and not when the extended one ran out", waited)
+		}
+	})
 }
