@@ -75,22 +75,20 @@ func (c *Client) admit(ctx context.Context, request *apiv1.RegisterRequest) (Cof
 // Without that word the home may still register the ticket, so the client does too, and the name leads to one coflow.
 func (c *Client) admitAtHome(ctx context.Context, request *apiv1.RegisterRequest) (_ Coflow, admitted bool) {
 	asked, answer := time.Now(), new(apiv1.RegisterResponse)
-	if !c.callHomeBriefly(ctx, apiv1.CoflowServiceRegisterProcedure, request, answer) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	defer time.AfterFunc(admissionPatience, func() { // A slow home is still sooner than the end of an outage. Any answer shows a leader.
+		_ = c.Call(ctx, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Tenant: request.Tenant, Name: request.Name}, new(apiv1.GetResponse))
+		giveUp()
+	}).Stop()
+	if !c.callHome(ctx, apiv1.CoflowServiceRegisterProcedure, request, answer) {
 		return Coflow{}, false
 	}
 	cf := coflowOf(answer.Coflow)
 	arrived := &apiv1.HandOverRequest{Registration: &apiv1.RegisterRequest{ProvisionalTicket: cf.Ticket}}
-	brief, cancel := context.WithTimeout(ctx, homePatience)
-	defer cancel()
-	admitted = c.callHome(brief, apiv1.CoflowServiceHandOverProcedure, arrived, new(apiv1.HandOverResponse))
+	admitted = c.callHome(ctx, apiv1.CoflowServiceHandOverProcedure, arrived, new(apiv1.HandOverResponse))
 	cf.commit = c.redeem(request, cf, asked)
 	return cf, admitted
-}
-
-func (c *Client) callHomeBriefly(ctx context.Context, procedure string, request, response proto.Message) bool {
-	brief, cancel := context.WithTimeout(ctx, admissionPatience)
-	defer cancel()
-	return c.callHome(brief, procedure, request, response)
 }
 
 // Cancel ends a coflow and its flows. If it has ended already, the result tells how. If no leader answers before ctx ends,
@@ -98,7 +96,9 @@ func (c *Client) callHomeBriefly(ctx context.Context, procedure string, request,
 func (c *Client) Cancel(ctx context.Context, id ID, reason string) (Coflow, error) {
 	request := &apiv1.CancelRequest{Id: uint64(id), Reason: reason}
 	leaveWithHome := sync.OnceFunc(func() {
-		c.callHomeBriefly(context.WithoutCancel(ctx), apiv1.CoflowServiceCancelProcedure, request, new(apiv1.CancelResponse))
+		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), admissionPatience)
+		defer cancel()
+		c.callHome(brief, apiv1.CoflowServiceCancelProcedure, request, new(apiv1.CancelResponse))
 	})
 	defer time.AfterFunc(homePatience, leaveWithHome).Stop() // The program may be killed while it waits.
 	cf, err := c.callAbout(ctx, id, apiv1.CoflowServiceCancelProcedure, request, new(apiv1.CancelResponse))

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,6 +120,14 @@ func TestAProvisionalSealSucceedsOnlyOnceItsCoflowIsComplete(t *testing.T) {
 	if got := seal(own.ID); got != "no_coordinator" {
 		t.Errorf("with another caller's upload unread, the error was %q", got)
 	}
+	repeat := must(http.NewRequestWithContext(b.ctx, http.MethodPost, "http://"+must(b.TunnelAPI(0))+"/v1/seal",
+		strings.NewReader(fmt.Sprintf(`{"id": %d, "hosts": [], "received": true, "caller": 1}`, own.ID))))
+	repeat.Header = http.Header{"Authorization": {"Bearer " + b.Secrets.TenantTokens[cluster.DefaultTenant]}, tunnel.ProtocolHeader: {"12"}}
+	repeated := must(http.DefaultClient.Do(repeat))
+	defer repeated.Body.Close()
+	if repeated.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("that package's repeat, which lacks provisional, got %s", repeated.Status)
+	}
 	must(far.Read(make([]byte, 1)))
 	b.check(far.Close())
 	_, _ = b.to.Wait(b.ctx, own.ID)
@@ -174,6 +184,16 @@ func TestATicketThatNeverArrivedLeavesItsQuotaInUse(t *testing.T) {
 	if got := b.post("/v1/register", atOnce); !got.Provisional {
 		t.Errorf("the next answer was %+v", got)
 	}
+}
+
+// M5.
+func TestASlowHomeStillAdmitsDuringAnOutage(t *testing.T) {
+	b := newTestbed(t)
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	wake, woken := must(b.Inject(b.ctx, fault.PauseAgent, 0)), make(chan error, 1)
+	time.AfterFunc(600*time.Millisecond, func() { woken <- wake() })
+	b.provisional("")
+	b.check(<-woken)
 }
 
 // M6. An agent of protocol 12 kept a seal in the same record as the registration, and had confirmed it.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -71,10 +72,15 @@ func TestAQueuedCoflowEndsAHomesWaitForNews(t *testing.T) {
 	go func() {
 		heard <- ask(time.Hour, lease.Answer.News.Turnover, client.ID(lease.Answer.Quota.GetFirstId()))
 	}()
-	var last client.Coflow
-	for last.State != client.Queued {
-		last = must(b.to.TryRegister(b.ctx, client.Registration{}))
+	var flood errgroup.Group
+	flood.SetLimit(50)
+	for range 420 { // The queue outlasts the release of all quotas.
+		flood.Go(func() error {
+			_, err := b.to.TryRegister(b.ctx, client.Registration{})
+			return err
+		})
 	}
+	b.check(flood.Wait())
 	select {
 	case news := <-heard:
 		if !news.GetRecalled() {

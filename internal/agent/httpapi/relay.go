@@ -21,6 +21,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/reach"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -50,6 +51,7 @@ func relay[In any](s *Server, call func(context.Context, *client.Client, In) (an
 			return
 		}
 		ctx := context.WithValue(r.Context(), tokenKey{}, strings.TrimSpace(token))
+		ctx = context.WithValue(ctx, protocolsKey{}, compat.ParseRange(r.Header.Get(tunnel.ProtocolHeader)))
 		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 		defer cancel()
 		out, err := call(ctx, caller, in)
@@ -151,6 +153,15 @@ type sealing struct {
 	Provisional bool `json:"provisional"`
 }
 
+// protocolsKey finds the range that a request has stated.
+type protocolsKey struct{}
+
+// meansDelivered reports whether the caller may take success for that. A Python block of protocol 12 leaves Provisional out when
+// it repeats a call. Each of its other seals is followed by a wait for the same end.
+func (r sealing) meansDelivered(ctx context.Context) bool {
+	return r.Provisional || r.Received && r.Caller != 0 && ctx.Value(protocolsKey{}).(compat.Range).Newest == compat.Committed-1
+}
+
 // seal adds this host to a list of hosts, so that an empty list does not read as no list, which stands for all hosts.
 func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (any, error) {
 	if r.Hosts != nil {
@@ -168,7 +179,7 @@ func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (an
 	if isUnanswered(err) {
 		s.home.PursueSeal(by.Token, request)
 	}
-	if err == nil && r.Provisional {
+	if err == nil && r.meansDelivered(ctx) {
 		err = awaitCompletion(ctx, caller, r.ID)
 	}
 	return object{}, err
