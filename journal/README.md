@@ -54,7 +54,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Counts stay current at scale](decisions/counts-stay-current-at-scale.md)
 - 2027-01-05 [Provisional tickets, which let flows start before the commit](decisions/starting-before-the-commit.md): **superseded**
 - 2027-01-08 [The job's own agent admits its coflows](decisions/homes.md): **superseded**
-- 2027-01-08 [A restart frees its quota's slots, and keeps its tickets](decisions/a-restart-frees-its-slots.md)
+- 2027-01-08 [A restart frees its quota's slots, and keeps its tickets](decisions/a-restart-frees-its-slots.md): **superseded**
 - 2027-01-08 [A punctual leader is given up sooner](decisions/a-punctual-leader.md)
 - 2027-01-08 [A released claim ends in one hop](decisions/a-shorter-ending.md)
 - 2027-01-05 [Sending the leader fewer messages](decisions/sending-less.md)
@@ -181,6 +181,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Probes by coflow, and the bound that whole segments set](decisions/probes-by-coflow.md)
 - 2027-01-08 [Probes of one unit of TCP's window](decisions/unit-probes.md)
 - 2027-01-09 [Only the log confirms](decisions/only-the-log-confirms.md)
+- 2027-01-09 [Quotas go back at once](decisions/quotas-go-back-at-once.md)
 - 2027-01-08 [Fresh seeds in place](measurements/fresh-seeds-in-place.md)
 - 2027-01-08 [Torture on fresh seeds, before release 0.3.0](measurements/torture-before-the-release.md)
 - 2027-01-08 [The targets for racks and for the order](measurements/targets-for-racks-and-the-order.md)

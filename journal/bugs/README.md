@@ -103,6 +103,11 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K153, in part: A close passed for a last write](endings/a-close-passed-for-a-last-write.md)
 - 2027-01-06 [T227, in part: A stop came before a last look](endings/a-stop-came-before-a-last-look.md)
 - 2027-01-06 [T205: A closed server left no account](endings/a-closed-server-left-no-account.md)
+- 2027-01-09 [M1, Y1: A home took a seal that conflicted](endings/a-home-took-a-seal-that-conflicted.md)
+- 2027-01-09 [M2: `delivered` missed whatever used the leader's ticket](endings/delivered-missed-the-leaders-ticket.md)
+- 2027-01-09 [M6, O7, O8: A token's end lost a confirmed seal](endings/a-tokens-end-lost-a-confirmed-seal.md)
+- 2027-01-09 [M7: A kill emptied a home's record](endings/a-kill-emptied-a-homes-record.md)
+- 2027-01-09 [AB2: An old package took a seal for a delivery](endings/an-old-package-took-a-seal-for-a-delivery.md)
 
 ## Tunnels and pools
 
@@ -287,6 +292,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A Python block that had to fail still ended its other streams](clients/a-failing-python-block-ended-other-streams.md)
 - 2027-01-09 [Python took another connection's acceptance for its own](clients/python-took-anothers-acceptance-for-its-own.md)
 - 2027-01-09 [The kernel gave up a closed upload that its server had yet to read](clients/a-closed-upload-was-given-up-by-the-kernel.md)
+- 2027-01-09 [V1: A block that failed in an outage stayed active](clients/a-block-that-failed-in-an-outage-stayed-active.md)
+- 2027-01-09 [AB3: A wait for a lost ticket blamed the leader](clients/a-wait-for-a-lost-ticket-blamed-the-leader.md)
 
 ## Streams and files
 
@@ -390,6 +397,14 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Damage after a power cut passed for a torn write (U7)](log/damage-after-a-power-cut-passed-for-a-torn-write.md)
 - 2027-01-09 [Commands went by a leaderless member's state (RA1)](log/commands-went-by-a-leaderless-members-state.md)
 - 2027-01-09 [A lone member could not move (RA6)](log/a-lone-member-could-not-move.md)
+- 2027-01-09 [M4, U3: A ticket was void if its program exited](log/a-ticket-was-void-when-its-program-exited.md)
+- 2027-01-09 [M5: One slow registration ended a quota](log/one-slow-registration-ended-a-quota.md)
+- 2027-01-09 [M9, C150: Dead slots blocked a tenant that ran nothing](log/dead-slots-blocked-a-tenant.md)
+- 2027-01-09 [GA5: Expired tokens kept their slots](log/expired-tokens-kept-their-slots.md)
+- 2027-01-09 [M3: An adopted coflow lost fields of its registration](log/an-adopted-coflow-lost-its-fields.md)
+- 2027-01-09 [A home admitted ahead of the queue](log/a-home-admitted-ahead-of-the-queue.md)
+- 2027-01-09 [AB1: A log entry that protocol 12 lacked](log/an-entry-that-protocol-12-lacked.md)
+- 2027-01-09 [AB4: An old Go client still lost its ticket](log/an-old-go-client-still-lost-its-ticket.md)
 
 ## Identity and security
 
@@ -477,6 +492,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A join that failed after its commit could not be repeated (RA7)](security/a-failed-join-could-not-be-repeated.md)
 - 2027-01-09 [A removed host took streams (GA13)](security/a-removed-host-took-streams.md)
 - 2027-01-09 [An oversized request was told to try again (GA12)](security/an-oversized-request-was-told-to-retry.md)
+- 2027-01-09 [GA1: A token that was too long was tried for ever](security/a-long-token-was-tried-for-ever.md)
+- 2027-01-09 [GA7: Unknown tokens hid a stored quota](security/unknown-tokens-hid-a-stored-quota.md)
 
 ## Scheduling
 

@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current
+Status: superseded by [Quotas go back at once](quotas-go-back-at-once.md)
 
 ## The problem
 

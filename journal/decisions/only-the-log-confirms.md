@@ -43,3 +43,7 @@ The medians below are of three runs of 200 calls, on real processes with three m
 | call | before | now |
 | --- | --- | --- |
 | a seal of two entrances, until `delivered` | 0.95 to 1.19 ms | as until `complete`, which took 3.3 to 3.9 ms |
+| `Register` with no name | 0.56 to 0.61 ms | 2.7 to 3.5 ms |
+| `Register` that asks for a provisional ticket | 0.56 to 0.61 ms | 0.91 to 1.19 ms |
+
+The machine was busy with other work, and old and new did not alternate, so only the orders of magnitude count. A later run of the first row, under more load, gave 7.9 to 11.5 ms.
