@@ -57,8 +57,6 @@ func awaitAccepted(events *json.Decoder, own string) error {
 	}
 }
 
-var toAgent = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-
 // tunnelAPI returns the address of the local agent's tunnel API. It reads the agent's file each time, since an agent
 // that shares its machine draws a new port when it restarts.
 func (c *Client) tunnelAPI() string {
@@ -90,6 +88,7 @@ func (c *Client) postToAgent(ctx context.Context, path string, body []byte) (*ht
 	if err != nil {
 		return nil, err
 	}
+	toAgent := &http.Client{Transport: &http.Transport{DialContext: sock.AgentDialer{Socket: c.agent}.DialContext, DisableKeepAlives: true}}
 	answer, err := toAgent.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no agent takes tunnels at %s: check that it runs, and that tunnel_ports is set in its configuration: %w", api, err)

@@ -494,6 +494,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [An oversized request was told to try again (GA12)](security/an-oversized-request-was-told-to-retry.md)
 - 2027-01-09 [GA1: A token that was too long was tried for ever](security/a-long-token-was-tried-for-ever.md)
 - 2027-01-09 [GA7: Unknown tokens hid a stored quota](security/unknown-tokens-hid-a-stored-quota.md)
+- 2027-01-09 [A stranger on the agent's port was sent tokens (U22)](security/a-stranger-on-the-agents-port.md)
 
 ## Scheduling
 

@@ -13,6 +13,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
+from . import _port
+
 T = TypeVar("T")
 
 # The range of protocols that this release speaks. The agent refuses one that it does not share.
@@ -83,6 +85,11 @@ def persist(attempt: Callable[[], T], deadline: Deadline) -> T:
         pause = min(2 * pause, 1.0)
 
 
+def _agent_socket() -> Path:
+    config = Path(os.environ.get("SHUFFLEFAIR_CONFIG") or _port.USUAL_HOME / "shufflefair.toml")
+    return Path(os.environ.get("SHUFFLEFAIR_AGENT") or config.with_name("agent.sock"))
+
+
 class Agent:
     def __init__(self, address: str | None) -> None:
         self._given = address or os.environ.get("SHUFFLEFAIR_TUNNEL_API")
@@ -91,10 +98,8 @@ class Agent:
         """Looks afresh each time, since an agent that shares its machine draws a new port when it restarts."""
         if self._given:
             return self._given
-        config = Path(os.environ.get("SHUFFLEFAIR_CONFIG", "/var/lib/shufflefair/shufflefair.toml"))
-        agent_socket = os.environ.get("SHUFFLEFAIR_AGENT", config.with_name("agent.sock"))
         try:
-            return Path(f"{agent_socket}.tunnel-api").read_text().strip()
+            return Path(f"{_agent_socket()}.tunnel-api").read_text().strip()
         except OSError:
             return "127.0.0.1:7404"
 
@@ -105,6 +110,8 @@ class Agent:
             headers["Authorization"] = f"Bearer {token}"
         connection = http.client.HTTPConnection(address, timeout=timeout)
         try:
+            connection.sock = _port.connect(connection.host, connection.port, timeout, _agent_socket())
+            connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection.request("POST", path, json.dumps(body), headers)
             answer = Answer(connection)
         except (OSError, http.client.HTTPException) as error:

@@ -11,6 +11,8 @@ import (
 	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 )
 
 // callers notes the SYNs that other users send to a port. A socket that is reset vanishes at once, and only this can then
@@ -69,7 +71,7 @@ func (c *callers) load() (err error) {
 	if err != nil {
 		return err
 	}
-	_, err = link.QueryPrograms(link.QueryOptions{Target: loopbackIndex, Attach: ebpf.AttachTCXEgress})
+	_, err = link.QueryPrograms(link.QueryOptions{Target: sock.LoopbackIndex, Attach: ebpf.AttachTCXEgress})
 	if errors.Is(err, unix.EINVAL) {
 		return errors.New("the kernel is older than Linux 6.6")
 	}
@@ -106,7 +108,7 @@ func (c *callers) attach() error {
 	defer c.mu.Unlock()
 	var err error
 	if c.link == nil {
-		c.link, err = link.AttachTCX(link.TCXOptions{Interface: loopbackIndex, Program: c.program, Attach: ebpf.AttachTCXEgress})
+		c.link, err = link.AttachTCX(link.TCXOptions{Interface: sock.LoopbackIndex, Program: c.program, Attach: ebpf.AttachTCXEgress})
 	}
 	return err
 }

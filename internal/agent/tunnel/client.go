@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 )
 
 // A Tunnel is an entrance, as the program that asked for it sees it.
@@ -26,18 +27,21 @@ type Tunnel struct {
 	events   *json.Decoder
 }
 
-var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+func (c Caller) client() *http.Client {
+	transport := &http.Transport{DialContext: sock.AgentDialer{Socket: c.Socket}.DialContext, DisableKeepAlives: true}
+	return cmp.Or(c.HTTP, &http.Client{Transport: transport})
+}
 
-// HostName asks the agent at api what the cluster calls its host.
-func HostName(ctx context.Context, api string) (string, error) {
-	answer, err := Caller{API: api}.post(ctx, "/v1/hello", struct{}{})
+// HostName asks the agent what the cluster calls its host.
+func (c Caller) HostName(ctx context.Context) (string, error) {
+	answer, err := c.post(ctx, "/v1/hello", struct{}{})
 	if err != nil {
 		return "", err
 	}
 	defer answer.Body.Close()
 	var hello struct{ Host string }
 	if json.NewDecoder(answer.Body).Decode(&hello) != nil || hello.Host == "" {
-		return "", fmt.Errorf("%s answered %s, and not as an agent would", api, answer.Status)
+		return "", fmt.Errorf("%s answered %s, and not as an agent would", c.API, answer.Status)
 	}
 	return hello.Host, nil
 }
@@ -48,7 +52,7 @@ func (c Caller) post(ctx context.Context, path string, fields any) (*http.Respon
 	if err != nil {
 		return nil, err
 	}
-	answer, err := cmp.Or(c.HTTP, direct).Do(request)
+	answer, err := c.client().Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +134,7 @@ func (c Caller) OpenPool(ctx context.Context) (*Pool, error) {
 		return nil, err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {PoolProtocol}}
-	answer, err := cmp.Or(c.HTTP, direct).Do(request)
+	answer, err := c.client().Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -165,8 +169,9 @@ func (p *Pool) Close() { p.control.Close() }
 
 // A Caller makes a program's short calls to its agent's API. A refusal is an *Error.
 type Caller struct {
-	API  string
-	HTTP *http.Client // It may be nil.
+	API    string
+	Socket string       // the agent's Unix socket, if that is known
+	HTTP   *http.Client // It may be nil.
 }
 
 // Claim returns once both hosts' agents hold the connection.
@@ -194,7 +199,7 @@ func (c Caller) call(ctx context.Context, path string, in, out any) error {
 	if err != nil {
 		return err
 	}
-	answer, err := cmp.Or(c.HTTP, direct).Do(request)
+	answer, err := c.client().Do(request)
 	if err != nil {
 		return err
 	}

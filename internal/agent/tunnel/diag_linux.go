@@ -11,47 +11,22 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
 
-// The messages of sock_diag(7).
-type (
-	socketID struct {
-		OwnPort, PeerPort [2]byte
-		Own, Peer         [16]byte
-		Interface         uint32
-		Cookie            [2]uint32
-	}
-	diagRequest struct {
-		Header           unix.NlMsghdr
-		Family, Protocol uint8
-		Extensions, _    uint8
-		States           uint32
-		ID               socketID
-	}
-	diagAnswer struct {
-		Header             unix.NlMsghdr
-		_, State, _, _     uint8
-		ID                 socketID
-		_, Unread, Unacked uint32
-		User, Inode        uint32
-	}
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 )
 
 // diagInfo is INET_DIAG_INFO, the attribute that holds a socket's tcp_info.
 const diagInfo = 2
 
-// loopbackIndex is the same in every network namespace.
-const loopbackIndex = 1
-
 // A socketState is what the kernel tells of one socket.
 type socketState struct {
-	diagAnswer
+	sock.DiagAnswer
 	info *unix.TCPInfo // nil for a socket that is not yet connected, and for the remnant of one that has been closed
 }
 
 // UserOf asks the kernel who owns the local TCP socket that is connected from one address to another.
 func UserOf(from, to netip.AddrPort) (uint32, error) {
-	return userBehind(from, to, func(netip.Addr) uint32 { return loopbackIndex })
+	return userBehind(from, to, func(netip.Addr) uint32 { return sock.LoopbackIndex })
 }
 
 // userOfOutgoing is UserOf for a connection that leads to another host.
@@ -200,25 +175,14 @@ func (s *socket) writtenSoFar() uint64 {
 
 // lookUp fails with errHidden, unless another try may do better.
 func lookUp(from, to netip.AddrPort, device uint32) (socketState, error) {
-	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, Extensions: 1 << (diagInfo - 1), States: ^uint32(0)}
-	request.Header = unix.NlMsghdr{Len: uint32(unsafe.Sizeof(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
-	if from.Addr().Unmap().Is4() {
-		request.Family = unix.AF_INET
-	}
-	id := &request.ID
-	id.Interface = device
-	id.Cookie = [2]uint32{^uint32(0), ^uint32(0)} // any
-	binary.BigEndian.PutUint16(id.OwnPort[:], from.Port())
-	binary.BigEndian.PutUint16(id.PeerPort[:], to.Port())
-	copy(id.Own[:], from.Addr().Unmap().AsSlice())
-	copy(id.Peer[:], to.Addr().Unmap().AsSlice())
-
+	request := sock.DiagRequestFor(from, to, device)
+	request.Extensions = 1 << (diagInfo - 1)
 	answer, err := sharedDiag.ask(request)
 	if err != nil {
 		return answer, hiddenUnlessBrief(err)
 	}
 	// Lacking the socket, the kernel offers a listener on its port.
-	if answer.Header.Type != unix.SOCK_DIAG_BY_FAMILY || answer.ID.PeerPort != id.PeerPort {
+	if answer.Header.Type != unix.SOCK_DIAG_BY_FAMILY || answer.ID.PeerPort != request.ID.PeerPort {
 		return answer, errHidden
 	}
 	return answer, nil
@@ -235,7 +199,7 @@ func hiddenUnlessBrief(err error) error {
 // listHandshakes returns the callers whose SYNs have been answered and whose ACKs have yet to come.
 // It fails as lookUp does.
 func listHandshakes(ipv4 bool) (handshakes, error) {
-	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: 1 << unix.BPF_TCP_SYN_RECV}
+	request := sock.DiagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: 1 << unix.BPF_TCP_SYN_RECV}
 	request.Header = unix.NlMsghdr{Len: uint32(unsafe.Sizeof(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
 	size := net.IPv6len
 	if ipv4 {
@@ -266,7 +230,7 @@ func listHandshakes(ipv4 bool) (handshakes, error) {
 			}
 			var found struct {
 				_  uint32
-				ID socketID
+				ID sock.DiagID
 			}
 			if _, err := binary.Decode(m.Data, binary.NativeEndian, &found); err != nil {
 				return nil, err
@@ -280,7 +244,7 @@ func listHandshakes(ipv4 bool) (handshakes, error) {
 }
 
 // sendDiag returns a socket from which the kernel's answer can be read.
-func sendDiag(request diagRequest) (fd int, err error) {
+func sendDiag(request sock.DiagRequest) (fd int, err error) {
 	fd, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
 		return 0, err
@@ -302,7 +266,7 @@ type diagSocket struct {
 
 var sharedDiag = diagSocket{fd: -1}
 
-func (d *diagSocket) ask(request diagRequest) (answer socketState, err error) {
+func (d *diagSocket) ask(request sock.DiagRequest) (answer socketState, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.fd < 0 {
@@ -320,7 +284,7 @@ func (d *diagSocket) ask(request diagRequest) (answer socketState, err error) {
 		d.fd = -1
 		return answer, err
 	}
-	fixed := copy(bytesOf(&answer.diagAnswer), d.buffer[:length])
+	fixed := copy(bytesOf(&answer.DiagAnswer), d.buffer[:length])
 	answer.info = infoAmong(d.buffer[fixed:length])
 	return answer, nil
 }

@@ -103,7 +103,7 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer c.Close()
-	entrance, err := tunnel.HostName(cmd.Context(), f.apiAddress())
+	entrance, err := f.caller().HostName(cmd.Context())
 	if err != nil {
 		return f.noAgent(err)
 	}
@@ -204,7 +204,7 @@ func (f *forwarder) open(ctx context.Context, notes io.Writer) (*tunnel.Tunnel, 
 	lasting, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, giveUp)()
 	for {
-		t, err := tunnel.Open(lasting, f.apiAddress(), f.request)
+		t, err := f.caller().Open(lasting, f.request)
 		refusal, refused := errors.AsType[*tunnel.Error](err)
 		if err != nil && !refused {
 			return nil, f.noAgent(err)
@@ -279,3 +279,7 @@ func (c *connectionTally) loseAgent() {
 }
 
 func (c *connectionTally) allFinished() bool { return *c == connectionTally{closed: true} }
+
+func (f *forwarder) caller() tunnel.Caller {
+	return tunnel.Caller{API: f.apiAddress(), Socket: f.Agent}
+}

@@ -7,11 +7,15 @@ import (
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 )
 
 func (e *examination) tunnelAPI() (tunnel.Caller, error) {
 	address, err := os.ReadFile(tunnel.AddressFile(e.Client.Agent))
 	transport := &http.Transport{DialContext: e.dial, DisableKeepAlives: true}
+	if e.Dial == nil {
+		transport.DialContext = sock.AgentDialer{Socket: e.Client.Agent}.DialContext
+	}
 	return tunnel.Caller{API: strings.TrimSpace(string(address)), HTTP: &http.Client{Transport: transport}}, err
 }
 

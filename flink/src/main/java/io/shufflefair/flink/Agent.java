@@ -1,19 +1,12 @@
 package io.shufflefair.flink;
 
-import java.io.BufferedReader;
+import io.shufflefair.agent.Exchange;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.OutputStream;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.JsonNode;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.ObjectMapper;
@@ -59,16 +52,14 @@ final class Agent {
 
   /** The lines of JSON with which the agent answers one request. */
   final class Answer implements AutoCloseable {
-    private final HttpURLConnection http;
-    private final BufferedReader lines;
+    private final Exchange exchange;
 
-    private Answer(HttpURLConnection http) throws IOException {
-      this.http = http;
-      boolean refused = http.getResponseCode() != HttpURLConnection.HTTP_OK;
-      if (http.getHeaderField("Shufflefair-Protocol") == null) {
+    private Answer(Exchange exchange) throws IOException {
+      this.exchange = exchange;
+      if (!exchange.isFromAgent()) {
+        close();
         throw new IOException("what answers there is no agent");
       }
-      lines = new BufferedReader(new InputStreamReader(refused ? http.getErrorStream() : http.getInputStream(), StandardCharsets.UTF_8));
     }
 
     /** Returns the next line, or closes the answer and throws the error that the line tells of. It skips other users' connections. */
@@ -76,7 +67,7 @@ final class Agent {
       JsonNode line;
       try {
         do {
-          line = JSON.readTree(Objects.requireNonNullElse(lines.readLine(), ""));
+          line = JSON.readTree(exchange.readLine());
         } while (line.path("event").asText().equals("refused") && line.path("error").asText().equals("wrong_user"));
       } catch (IOException e) {
         close();
@@ -91,7 +82,7 @@ final class Agent {
 
     @Override
     public void close() {
-      http.disconnect();
+      exchange.close();
     }
   }
 
@@ -129,19 +120,7 @@ final class Agent {
   Answer open(String path, Map<String, ?> body) throws Refusal {
     String token = tokenFile == null ? null : token();
     try {
-      HttpURLConnection http = (HttpURLConnection) URI.create("http://" + address + path).toURL().openConnection(Proxy.NO_PROXY);
-      http.setConnectTimeout(TIMEOUT_MS);
-      http.setReadTimeout(TIMEOUT_MS);
-      http.setDoOutput(true);
-      http.setRequestProperty("Connection", "close");
-      http.setRequestProperty("Shufflefair-Protocol", PROTOCOLS);
-      if (token != null) {
-        http.setRequestProperty("Authorization", "Bearer " + token);
-      }
-      try (OutputStream request = http.getOutputStream()) {
-        JSON.writeValue(request, body);
-      }
-      return new Answer(http);
+      return new Answer(new Exchange(address, path, PROTOCOLS, token, JSON.writeValueAsString(body), TIMEOUT_MS));
     } catch (IOException e) {
       throw (Refusal) absent(e.getMessage()).initCause(e);
     }

@@ -3,15 +3,12 @@ package io.shufflefair.spark;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.shufflefair.agent.AgentPort;
+import io.shufflefair.agent.Exchange;
 import io.shufflefair.spark.Failure.Reason;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.ConnectException;
-import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.URI;
+import java.net.Socket;
 import java.util.Collection;
 import java.util.function.Supplier;
 import org.apache.spark.storage.BlockManagerId;
@@ -104,49 +101,26 @@ class Agent {
     return call("/v1/wait", JSON.createObjectNode().put("id", id));
   }
 
-  InetSocketAddress address() {
-    URI uri = URI.create("http://" + address);
-    return new InetSocketAddress(uri.getHost(), uri.getPort());
+  void connect(Socket socket) throws IOException {
+    AgentPort.connect(socket, address, TIMEOUT_MS);
   }
 
   private JsonNode call(String path, ObjectNode request) throws Failure {
-    try (InputStream answer = post(path, request).getInputStream()) {
-      return JSON.readTree(answer);
+    String bearer = token == null ? null : token.get();
+    try (Exchange exchange =
+        new Exchange(address, path, PROTOCOLS, bearer, request.toString(), TIMEOUT_MS)) {
+      if (!exchange.isFromAgent()) {
+        throw new Failure(
+            Reason.BAD_REQUEST,
+            address + " is no agent, or one of a release before 0.2.0: upgrade the agent");
+      }
+      JsonNode answer = JSON.readTree(exchange.readLine());
+      if (!exchange.succeeded()) {
+        throw failure(answer);
+      }
+      return answer;
     } catch (IOException e) {
       throw down(e);
-    }
-  }
-
-  private HttpURLConnection post(String path, ObjectNode request) throws IOException, Failure {
-    HttpURLConnection http =
-        (HttpURLConnection)
-            URI.create("http://" + address + path).toURL().openConnection(Proxy.NO_PROXY);
-    http.setConnectTimeout(TIMEOUT_MS);
-    http.setReadTimeout(TIMEOUT_MS);
-    http.setDoOutput(true);
-    http.setRequestProperty("Content-Type", "application/json");
-    http.setRequestProperty("Shufflefair-Protocol", PROTOCOLS);
-    if (token != null) {
-      http.setRequestProperty("Authorization", "Bearer " + token.get());
-    }
-    try (OutputStream body = http.getOutputStream()) {
-      JSON.writeValue(body, request);
-    }
-    int status = http.getResponseCode();
-    if (http.getHeaderField("Shufflefair-Protocol") == null) {
-      http.disconnect();
-      throw new Failure(
-          Reason.BAD_REQUEST,
-          address + " is no agent, or one of a release before 0.2.0: upgrade the agent");
-    }
-    if (status == HttpURLConnection.HTTP_OK) {
-      return http;
-    }
-    try (InputStream refusal = http.getErrorStream()) {
-      if (refusal == null) {
-        throw new IOException("it answered " + http.getResponseCode());
-      }
-      throw failure(JSON.readTree(refusal));
     }
   }
 

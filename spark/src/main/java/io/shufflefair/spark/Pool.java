@@ -107,7 +107,7 @@ final class Pool {
 
   private void readEvents() {
     try {
-      socket.connect(agent.address(), Agent.TIMEOUT_MS);
+      agent.connect(socket);
       socket.setTcpNoDelay(true);
       socket.getOutputStream().write(UPGRADE.getBytes(StandardCharsets.US_ASCII));
       clock.execute(this::writeOrders);

@@ -1,0 +1,39 @@
+# How a client knows that it speaks to the agent
+
+2027-01-09
+
+Status: current
+
+## The problem
+
+The agent's API is on `127.0.0.1:7404`. While the agent is down, any user can listen there, and every client sent that listener its token or ticket ([U22](../bugs/security/a-stranger-on-the-agents-port.md)).
+A client has nothing but its token. In a pod it does not even see the agent's files.
+
+## Options
+
+| option | result |
+| --- | --- |
+| A port below 1024. | Not built. It moves the documented address, needs another capability, and protects nothing where the host lets everyone bind such ports. |
+| Keep the port taken, by systemd or a BPF hook. | Not built. Neither covers every deployment, or the time before the first start. |
+| TLS, or a signed challenge. | Not built. Every job and pod would need the cluster's authority, so no present configuration would work. |
+| The agent proves that it knows the token. | Not built. It knows none before it is sent one. |
+| A Unix socket. | Not built. Java 8 has none, and pods would need a mount. |
+| **Ask the kernel whose the listener is.** | Chosen. It needs no secret and no change to the agent, so it also works with the last release's. |
+
+## The rule
+
+A client trusts root, its own user, the owner of `/var/lib/shufflefair` or of the directory of the agent's socket, and `$SHUFFLEFAIR_AGENT_UID`. The first three could get its token anyway.
+That covers the systemd unit, and the chart, whose agents listen in each pod as root.
+
+It looks before it connects and again afterwards, and demands the same listener. No other user can bind the port while that exists, so the connection is that listener's.
+One look would not do, since the port can change hands on either side of it. We did not ask about the accepted socket, because some kernels show one that still waits as root's.
+A stranger counts as an agent that is down, so a client sits out a short visit.
+
+Go and Python ask `sock_diag`. Java cannot, and reads the listeners at the head of `/proc/net/tcp`. From Python, the first took 0.016 ms of processor time and the second 9.8 ms, since the kernel reads on through its whole table. Those are means of 200, in an empty namespace.
+The JDK's HTTP clients connect again unasked, which would skip the look. So the jars now make each call on a socket of their own, and Spark has lost its kept connection.
+
+## What it does not cover
+
+- Systems other than Linux, and an address that is not on loopback.
+- Programs that call the API themselves, such as `curl`.
+- In a user namespace, the agent shows as nobody, and so does every stranger. Clients there refuse it until `SHUFFLEFAIR_AGENT_UID=65534` is set, which is safe in a pod with its own network.
