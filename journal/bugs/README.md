@@ -196,6 +196,11 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-08 [G83: Connections in place behind an uplink's long queue](in-place/behind-a-long-queue.md)
 - 2027-01-08 [A reset hit the server's listener](in-place/a-reset-hit-the-listener.md)
 - 2027-01-08 [A close was not traced](in-place/a-close-was-not-traced.md)
+- 2027-01-09 [An interface that comes after the agent is never taken up (W1)](in-place/a-late-interface-was-never-taken-up.md)
+- 2027-01-09 [A host's other address runs free (W2)](in-place/a-hosts-other-address-ran-free.md)
+- 2027-01-09 [Hidden programs hold a host at the floor (W3)](in-place/hidden-programs-held-a-host-at-the-floor.md)
+- 2027-01-09 [A released host holds each new connection (O1)](in-place/a-released-host-held-new-connections.md)
+- 2027-01-09 [The way back to 0.2.0 left maps behind (O5)](in-place/the-way-back-left-maps-behind.md)
 
 ## Clients and commands
 
@@ -294,6 +299,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [The kernel gave up a closed upload that its server had yet to read](clients/a-closed-upload-was-given-up-by-the-kernel.md)
 - 2027-01-09 [V1: A block that failed in an outage stayed active](clients/a-block-that-failed-in-an-outage-stayed-active.md)
 - 2027-01-09 [AB3: A wait for a lost ticket blamed the leader](clients/a-wait-for-a-lost-ticket-blamed-the-leader.md)
+- 2027-01-09 [Inferred coflows' IDs do not fit a double (GA11)](clients/inferred-ids-do-not-fit-a-double.md)
 
 ## Streams and files
 
@@ -405,6 +411,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A home admitted ahead of the queue](log/a-home-admitted-ahead-of-the-queue.md)
 - 2027-01-09 [AB1: A log entry that protocol 12 lacked](log/an-entry-that-protocol-12-lacked.md)
 - 2027-01-09 [AB4: An old Go client still lost its ticket](log/an-old-go-client-still-lost-its-ticket.md)
+- 2027-01-09 [A full disk spoils a graceful restart (RA5)](log/a-full-disk-spoils-a-graceful-restart.md)
 
 ## Identity and security
 
@@ -495,6 +502,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [GA1: A token that was too long was tried for ever](security/a-long-token-was-tried-for-ever.md)
 - 2027-01-09 [GA7: Unknown tokens hid a stored quota](security/unknown-tokens-hid-a-stored-quota.md)
 - 2027-01-09 [A stranger on the agent's port was sent tokens (U22)](security/a-stranger-on-the-agents-port.md)
+- 2027-01-09 [A member that waits goes by old tokens (RA2)](security/a-waiting-member-goes-by-old-tokens.md)
 
 ## Scheduling
 

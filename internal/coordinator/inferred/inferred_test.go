@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const ms = time.Millisecond
@@ -61,5 +62,16 @@ func TestTheBookIsBounded(t *testing.T) {
 	}
 	if len(b.ended) != maxKept || len(b.active) != maxActive {
 		t.Errorf("it has %d ended coflows and %d active ones", len(b.ended), len(b.active))
+	}
+}
+
+func TestAnInferredCoflowsIDFitsANumberInJSON(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "GA11", Symptom: "is not below"}) {
+		return
+	}
+	b := NewBook(0)
+	tell(b, 300*ms, 0, 100*ms, 300*ms, 10, false)
+	if id := b.Find(1, func(*Coflow) bool { return true })[0].ID; id >= 1<<53 {
+		t.Errorf("the ID %d is not below 2^53", id)
 	}
 }
