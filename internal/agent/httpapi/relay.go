@@ -210,19 +210,26 @@ func (s *Server) awaitCoflow(ctx context.Context, caller *client.Client, r waiti
 	if !slices.Contains([]string{"", "complete", "delivered"}, r.Until) { // Only a complete coflow is known to be delivered.
 		return nil, &tunnel.Error{Code: tunnel.BadRequest, Message: `until must be "complete" or "delivered"`}
 	}
-	brief, stop := context.WithTimeout(ctx, relayTimeout*2/3)
-	defer stop()
+	lookAt := time.Now().Add(relayTimeout * 2 / 3)
 	if err := s.home.AwaitSaved(ctx, credentialOf(ctx), "", r.ID); err != nil {
 		return nil, err
 	}
-	cf, err := caller.Wait(brief, r.ID)
-	if cf.State.Ended() {
-		return showOutcome(cf), nil
+	type answer struct {
+		client.Coflow
+		err error
 	}
-	if brief.Err() != nil {
-		cf, err = caller.Get(ctx, r.ID)
+	answers := make(chan answer, 2)
+	ask := func(call func(context.Context, client.ID) (client.Coflow, error)) {
+		cf, err := call(ctx, r.ID)
+		answers <- answer{cf, err}
 	}
-	return showOutcome(cf), err
+	go ask(caller.Wait) // It goes on beside the look-up, since the leader takes longer to give up on an unredeemed ticket.
+	defer time.AfterFunc(time.Until(lookAt), func() { ask(caller.Get) }).Stop()
+	first := <-answers
+	if first.State.Ended() {
+		first.err = nil
+	}
+	return showOutcome(first.Coflow), first.err
 }
 
 type cancellation struct {
