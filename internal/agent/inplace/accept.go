@@ -72,6 +72,9 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 		}
 	}
 	defer cl.conn.update()
+	if h.CutShort != "" {
+		cl.doubt(h.CutShort)
+	}
 	if h.Closed && h.Ours {
 		cl.close()
 	}

@@ -65,6 +65,7 @@ type claimProgress struct {
 	Outbound    ruler         // This measures the bytes that leave this host.
 	Size        coflow.Bytes  `json:",omitempty"` // So many leave it in all. That is known once the claim's sender drains.
 	Mark        coflow.FlowID `json:",omitempty"` // This is the number of those bytes' mark, or 0 if they are not counted.
+	CutShort    string        `json:",omitempty"` // This says why the program may have meant to write more.
 }
 
 // A claim is one coflow's use of a connection. It is current until it is released or replaced, or the socket ends. It is
@@ -81,6 +82,9 @@ type claim struct {
 	closed  bool
 	holding bool // The claim keeps its coflow from completing, even while it has no flow.
 	counted *host.Connection
+	// endedThere says that the other host has heard of the coflow's end. If that was a failure, it has reset its own socket.
+	endedThere bool
+	withdrawn  bool // See withdraw.
 
 	arrived     coflow.Bytes // The core has been told that so many inbound bytes have arrived.
 	countedFrom coflow.Bytes // It may have heard of those below this before the claim was taken up again.
@@ -99,6 +103,7 @@ type claim struct {
 	refusal  error
 	over     chan struct{} // It is closed once the claim has ended.
 	failure  error         // This is why it was first aborted.
+	doubted  error         // This is the judge's first reason not to vouch for it.
 }
 
 // A Request asks for a claim. Its maker has checked that the user owns the socket.
@@ -406,6 +411,9 @@ func (cl *claim) abort(why error) {
 	c := cl.conn
 	c.hadAbort = true
 	c.isHalfOpen = c.isHalfOpen || errors.Is(why, errSocketLost)
+	if errors.Is(why, errLoss) && !c.State().Has(clamp.Gone) { // The other socket has ended, and its reset may never come.
+		c.mustReset = true
+	}
 	switch inForce := !cl.closed && cl.isAnswered(); {
 	case cl.Reserved:
 		c.mustReset = c.mustReset || cl.Ours && !c.State().Has(clamp.Gone)
@@ -449,6 +457,7 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 	}
 	s := cl.conn.service
 	cl.answer(ErrBroken)
+	cl.failure = cmp.Or(cl.failure, cl.doubted)
 	close(cl.over)
 	cl.unsave()
 	s.unindex(cl)

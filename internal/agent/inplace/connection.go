@@ -77,8 +77,9 @@ func (c *connection) reconcile() {
 	c.followObstacle()
 	for _, cl := range c.claims {
 		cl.loseIfReset(st)
+		cl.doubtIfUrgent(st)
 		switch {
-		case (isBroken(st) || c.isLost(st)) && !(cl.isJudged() && cl.Established):
+		case (isBroken(st) || c.isLost(st)) && !(cl.isJudged() && cl.Established) && !cl.withdrawn:
 			cl.abort(ErrBroken)
 		case st.Has(clamp.Gone):
 			cl.close()

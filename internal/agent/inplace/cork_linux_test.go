@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 )
 
@@ -57,7 +58,7 @@ func TestACorkedTailIsLostWithAResetWhoseChangeOfStateGoesUntraced(t *testing.T)
 		must(p.client.Write(make([]byte, tail)))
 		p.close()
 		if tail == 0 {
-			b.complete(cf)
+			b.expectEnd(cf, client.Unverified, "had ended its stream")
 		} else {
 			b.expectFailure(cf, " 10 bytes")
 		}

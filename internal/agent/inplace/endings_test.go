@@ -328,3 +328,27 @@ func TestAnAnnouncedEndWaitsForBytesThatTheNetworkDrops(t *testing.T) {
 		})
 	}
 }
+
+// A pod that goes once its coflow is complete would never send its FIN again.
+func TestAnAnnouncedEndWaitsForAFINThatTheNetworkDrops(t *testing.T) {
+	movesLittle(t)
+	for writer, way := range []string{"upload", "fetch"} {
+		t.Run(way, func(t *testing.T) {
+			testenv.Long(t)
+			s := newLossySwitch(t, cluster.Options{Hosts: 2})
+			cf := s.register()
+			p := s.claim(s.connect(0, 1), cf)
+			ends := []*net.TCPConn{p.client, p.server}
+			s.check(ends[1-writer].CloseWrite())
+			s.expectToRead(ends[writer], "")
+			s.transfer(ends[writer], ends[1-writer], coflow.KB)
+			s.drop(writer, fmt.Sprint("tcp ", []string{"dport ", "sport "}[writer], serverPort))
+			s.check(ends[writer].Close())
+			s.seal(cf)
+			s.expectActive(cf)
+			s.heal()
+			s.expectToRead(ends[1-writer], "")
+			s.awaitCompletion(cf)
+		})
+	}
+}

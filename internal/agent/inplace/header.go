@@ -14,7 +14,20 @@ import (
 type header struct {
 	fixedHeader
 	Tuple clamp.Tuple // This is the sending host's view.
+	headerText
+}
+
+// A headerText is the part of a header that is mostly absent.
+type headerText struct {
 	membership
+	ending
+}
+
+// An ending is what a receiver must know before it confirms a flow. A sender that has news of it opens another flow.
+type ending struct {
+	CutShort string `json:",omitempty"` // See claimProgress. Only a judge is told.
+	FinDue   bool   `json:",omitempty"` // The flow's end is announced although its FIN has no ACK.
+	FinLost  bool   `json:",omitempty"` // The program has ended its stream with this flow, and its pod has gone with no way to say so.
 }
 
 type fixedHeader struct {
@@ -52,10 +65,10 @@ type packedHeader struct {
 // encode cannot fail, since a header has only strings and numbers.
 func (h header) encode() []byte {
 	encoded, _ := binary.Append(nil, binary.BigEndian, &packedHeader{h.fixedHeader, endpointOf(h.Tuple.Local), endpointOf(h.Tuple.Peer)})
-	if h.membership == (membership{}) {
+	if h.headerText == (headerText{}) {
 		return encoded
 	}
-	text, _ := json.Marshal(h.membership)
+	text, _ := json.Marshal(h.headerText)
 	return append(encoded, text...)
 }
 
@@ -64,7 +77,7 @@ func decodeHeader(encoded []byte) (header, error) {
 	size, err := binary.Decode(encoded, binary.BigEndian, &packed)
 	h := header{fixedHeader: packed.Fixed, Tuple: clamp.Tuple{Local: packed.Local.parse(), Peer: packed.Peer.parse()}}
 	if err == nil && size < len(encoded) {
-		err = json.Unmarshal(encoded[size:], &h.membership)
+		err = json.Unmarshal(encoded[size:], &h.headerText)
 	}
 	return h, err
 }

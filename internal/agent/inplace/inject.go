@@ -16,6 +16,8 @@ const (
 	pingPeer                                     // The other host's kernel must answer.
 	hurryAck                                     // The peer's TCP must not delay its ACK.
 	advertiseReceiveWindow                       // The peer must hear of the receive window.
+	repeatAck                                    // The peer may have missed the last ACK, or have lost its socket.
+	endStream                                    // The peer has ended its stream, and its FIN cannot come.
 	resetSocket                                  // The connection must end with an error.
 	destroySocket                                // The connection ignores resets.
 	undoBackoff                                  // TCP must not wait long to retransmit.
@@ -66,6 +68,12 @@ func (s *Service) Stepped() (afterUnlock func()) {
 func deliver(c *clamp.Conn, n injection) {
 	if n&advertiseReceiveWindow != 0 {
 		c.Advertise()
+	}
+	if n&endStream != 0 {
+		c.EndStream()
+	}
+	if n&repeatAck != 0 {
+		c.RepeatAck()
 	}
 	switch {
 	case n&resetSocket != 0:

@@ -15,6 +15,7 @@
 //	claim.go, accept.go, restore.go    a claim's life on its own host, on the other, and across a restart
 //	reservation.go                     a claim that comes before its connection
 //	header.go                          what a flow tells the other host of its claim
+//	doubts.go                          ends that lose no written byte, and yet prove nothing
 //	keptslots.go                       released connections that may be claimed again
 //	connection.go                      one socket, and its mode
 //	lanes.go                           what the core sees of a connection

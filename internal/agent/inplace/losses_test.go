@@ -3,6 +3,7 @@ package inplace_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -100,20 +101,6 @@ func TestEveryWayOfLosingBytesFailsTheCoflow(t *testing.T) {
 
 func TestAConnectionThatLosesNothingFailsNothing(t *testing.T) {
 	forEachFate(t, map[string]func(*testbed, pair){
-		"a reset after the last read": func(b *testbed, p pair) {
-			b.transfer(p.client, p.server, 100)
-			b.transfer(p.server, p.client, 100)
-			p.client.SetLinger(0)
-			p.client.Close()
-		},
-		"a read after the reset": func(b *testbed, p pair) {
-			must(p.server.Write([]byte("answer")))
-			b.eventually("the answer arrives", func() bool { return tcpInfo(p.client).Bytes_received == 6 })
-			p.server.SetLinger(0)
-			p.server.Close()
-			settle()
-			must(io.ReadFull(p.client, make([]byte, 6)))
-		},
 		"a half-closed reader that does not wait for the end": func(b *testbed, p pair) {
 			p.client.CloseWrite()
 			b.transfer(p.server, p.client, 100)
@@ -152,6 +139,11 @@ func TestAnEndDuringACutFailsTheCoflow(t *testing.T) {
 				writer.Close()
 			})
 			b.expectFailure(cf, "in place")
+			reader := []*net.TCPConn{p.server, p.client}[host]
+			b.check(reader.SetReadDeadline(time.Now().Add(20 * time.Second)))
+			if _, err := io.ReadAll(reader); !errors.Is(err, unix.ECONNRESET) {
+				t.Errorf("the reader got %v, want a reset", err)
+			}
 		})
 	}
 }

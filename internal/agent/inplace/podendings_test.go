@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -40,9 +42,9 @@ func (d doomedPair) mute() {
 	d.run(d.doomed.host, "nft", fmt.Sprint("add rule inet pods through ip saddr ", d.doomed.address, " drop"))
 }
 
-func (d doomedPair) expectComplete() {
+func (d doomedPair) expectToEnd(want client.State, words string) {
 	d.Helper()
-	d.expectEnd(d.coflow, client.Complete, "")
+	d.expectEnd(d.coflow, want, words)
 	d.expectNothingLeft()
 	d.expectNoPodEscaped()
 }
@@ -56,12 +58,21 @@ func TestAPodThatOwesAnAcknowledgementLeavesNoCoflowWaiting(t *testing.T) {
 			must(io.ReadAll(d.left))
 			d.remove(d.doomed)
 			d.check(d.left.Close())
-			d.expectComplete()
+			d.expectToEnd(client.Complete, "")
+		},
+		"it has closed with no interface": func(d doomedPair) {
+			d.run(d.doomed.host, "ip", "link", "del", d.doomed.device)
+			d.check(d.lost.CloseWrite())
+			d.check(os.Remove(d.doomed.file))
+			d.check(d.left.SetReadDeadline(time.Now().Add(20 * time.Second)))
+			d.expectToRead(d.left, "")
+			d.check(d.left.Close())
+			d.expectToEnd(client.Complete, "")
 		},
 		"it has not closed": func(d doomedPair) {
 			d.remove(d.doomed)
 			d.check(d.left.Close())
-			d.expectComplete()
+			d.expectToEnd(client.Unverified, "had ended its stream")
 		},
 		"it has read the last bytes": func(d doomedPair) {
 			d.mute()
@@ -70,7 +81,7 @@ func TestAPodThatOwesAnAcknowledgementLeavesNoCoflowWaiting(t *testing.T) {
 			d.seal(d.coflow)
 			d.expectActive(d.coflow) // Its peer may write more.
 			d.check(d.left.Close())
-			d.expectComplete()
+			d.expectToEnd(client.Unverified, "had ended its stream")
 		},
 		"it has left some unread": func(d doomedPair) {
 			must(d.left.Write([]byte("bytes")))
@@ -87,4 +98,18 @@ func TestAPodThatOwesAnAcknowledgementLeavesNoCoflowWaiting(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { forEachDoomedEnd(t, test) })
 	}
+}
+
+// The old pod has lost its interface, and its namespace is removed late.
+func TestAPodThatReusesAnAddressIsNotTakenForTheOldOne(t *testing.T) {
+	testenv.Long(t)
+	b := newPodbed(t, false, intercepting(2))
+	old, server := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
+	b.run(0, "ip", "link", "set", old.device, "down")
+	fresh := b.start(0, "172.16.0.1")
+	p, cf := b.between(fresh, server), b.register()
+	b.check(fresh.api.Claim(b.ctx, byAddresses(p, cf)))
+	b.transfer(p.client, p.server, 20*coflow.KB)
+	p.close()
+	b.expectEnd(cf, client.Complete, "")
 }

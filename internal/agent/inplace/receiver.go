@@ -1,6 +1,7 @@
 package inplace
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -27,8 +28,9 @@ type receiver struct {
 	finished   bool         // The sender has announced its last byte.
 	taken      bool         // The program has read that byte.
 	gone       bool         // See header.
-	read       clamp.Seq    // The program had read up to here at the last look.
-	overdueAt  coflow.Time  // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
+	ending     ending
+	read       clamp.Seq   // The program had read up to here at the last look.
+	overdueAt  coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
 
 	asked      bool      // The core wants to know whether the program reads.
 	readWas    clamp.Seq // It had read up to here when the core asked.
@@ -42,7 +44,7 @@ func (r *receiver) end() coflow.Bytes { return r.from + r.in.Foretold() }
 // receive replaces the claim's inbound flow, which its sender must have given up.
 func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	s := cl.conn.service
-	r := &receiver{ruler: h.Ruler, markNumber: h.Mark, from: h.From, gone: h.Gone}
+	r := &receiver{ruler: h.Ruler, markNumber: h.Mark, from: h.From, gone: h.Gone, ending: h.ending}
 	r.tenure = tenure{claim: cl, side: coflow.Ingress, notify: func(now coflow.Time) { s.locked.Core().Receiver.LookIn(now, r.in) }}
 	limit := lane.Unlimited // The reader's own window tells the sender how much room it has.
 	if !cl.Ours && cl.conn.Local.Port() == s.node.InPlace.Probe() {
@@ -141,13 +143,16 @@ func (r *receiver) confirm(st clamp.State) {
 	locked := cl.conn.service.locked
 	unread := r.end() - r.ruler.offset(st.Read, st.ReceivedTotal)
 	if !r.finished {
-		if r.in.Released() && (unread <= 0 || st.Has(clamp.Gone)) {
+		if r.in.Released() && (unread <= 0 && (!r.ending.FinDue || st.Has(clamp.FinSeen)) || st.Has(clamp.Gone)) {
 			locked.Core().Receiver.FinishReleased(locked.Now(), r.in)
 		}
 		return
 	}
 	missing := r.end() - r.ruler.offset(st.Received, st.ReceivedTotal)
 	r.taken = r.taken || unread <= 0 || !cl.isJudged()
+	if r.ending.FinLost && unread == 0 && !st.Has(clamp.FinSeen|clamp.Gone) {
+		cl.conn.inject(endStream)
+	}
 	switch {
 	case !r.taken && (st.Has(clamp.Abandoned) || st.Has(clamp.Gone) && missing > 0):
 		cl.lose(unread, "unread")
@@ -210,6 +215,7 @@ func (r *receiver) Ended(err error) {
 		return
 	}
 	cl.receiver = nil
+	cl.endedThere = cl.endedThere || errors.Is(err, host.ErrCoflowEnded)
 	if refused := refusalIn(err); refused != nil {
 		cl.abort(refused)
 	}

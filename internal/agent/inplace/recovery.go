@@ -92,9 +92,9 @@ func (c *connection) recoverFromLoss(st clamp.State) {
 	if st.Has(clamp.FinSeen) && st.Acked == c.recovery.acked && st.Written.Since(st.Acked) > 0 {
 		c.inject(pingPeer) // If its socket is gone, only a relayed signal can reach it.
 	}
-	if c.WindowReopened() && now >= c.recovery.advertiseAt {
+	if cl := c.current(); (c.WindowReopened() || cl != nil && cl.endedThere) && now >= c.recovery.advertiseAt {
 		c.recovery.advertiseAt = now + advertisePeriod
-		c.inject(advertiseReceiveWindow)
+		c.inject(repeatAck)
 	}
 	c.recovery.dueAt = now + recoveryPeriod
 	c.recovery.acked = st.Acked

@@ -35,6 +35,7 @@ type sender struct {
 	awaits bool // The sender does not answer a flow of the other host, and so expects one in return.
 	stage  stage
 	isSent bool         // It is draining, and TCP has sent its last byte.
+	finDue bool         // See ending.
 	isNew  bool         // The claim has had no flow yet, under any agent.
 	marked coflow.Bytes // The core has been told that so many have been sent.
 
@@ -49,6 +50,7 @@ type outflow struct {
 	out    *host.Outbound
 	from   coflow.Bytes // The receiver takes the flow to begin at this offset in the claim.
 	gone   bool         // See header.
+	ending ending       // as its header has it
 }
 
 func (s *sender) drain() {
@@ -57,6 +59,7 @@ func (s *sender) drain() {
 		st := s.claim.conn.State()
 		s.stage = draining
 		s.claim.Size = max(s.claim.sentOffset(st.Written, st), 0)
+		s.claim.noteEndOfWrites(st)
 	}
 }
 
@@ -81,7 +84,7 @@ func (s *sender) follow(st clamp.State) {
 		s.isSent = true
 		cl.conn.inject(hurryAck)
 	}
-	if s.hidesReset(st) {
+	if s.hidesReset(st) || s.flow != nil && s.flow.ending != s.ending(st) {
 		s.dropFlow("a newer flow replaces it")
 		s.reopenAt = 0
 	}
@@ -106,7 +109,10 @@ func (s *sender) announceEnd(st clamp.State) {
 	cutsAnswerShort := cl.Ours && !cl.closed && (cl.receiver == nil || !cl.receiver.finished)
 	if sentAll && s.stage != finished && s.flow != nil && cl.isJudged() && !cutsAnswerShort && c.hasCome(c.recovery.sentAt+recoveryPeriod) {
 		s.drain()
-		c.service.locked.Core().Sender.ReleaseLane(c.service.locked.Now(), s.flow.out)
+		s.finDue = st.Has(clamp.Shut | clamp.FinSent)
+		if s.flow.ending == s.ending(st) {
+			c.service.locked.Core().Sender.ReleaseLane(c.service.locked.Now(), s.flow.out)
+		}
 	}
 }
 
@@ -132,6 +138,17 @@ func (s *sender) ownUpTo(seq clamp.Seq, st clamp.State) coflow.Bytes {
 	return max(own, 0)
 }
 
+func (s *sender) ending(st clamp.State) ending {
+	cl, e := s.claim, ending{FinDue: s.finDue}
+	if !cl.Ours {
+		e.CutShort = cl.CutShort
+	}
+	if st.Has(clamp.Gone) && st.Has(clamp.Shut) && !st.Has(clamp.WriterDied) && cl.isJudged() {
+		e.FinLost = cl.conn.IsCutOff() && cl.Size == cl.sentOffset(st.Written, st)
+	}
+	return e
+}
+
 // hidesReset reports whether the flow's end would pass for a release, although the socket has been reset. The reset may be lost.
 func (s *sender) hidesReset(st clamp.State) bool {
 	return s.flow != nil && !s.flow.gone && isBroken(st) && s.claim.awaitsLateAnswer()
@@ -140,7 +157,7 @@ func (s *sender) hidesReset(st clamp.State) bool {
 func (s *sender) open(st clamp.State) {
 	cl := s.claim
 	locked := cl.conn.service.locked
-	if !cl.conn.hasCome(s.reopenAt) {
+	if cl.withdrawn && !st.Has(clamp.Gone) || !cl.conn.hasCome(s.reopenAt) {
 		return
 	}
 	s.reopenAt = locked.Now() + reopenPeriod
@@ -152,6 +169,7 @@ func (s *sender) open(st clamp.State) {
 	if cl.Ours || !cl.isJudged() { // A judge takes no flow of a claim that it does not know.
 		h.membership = cl.membership
 	}
+	h.ending = s.ending(st)
 	if !s.isNew {
 		h.From = s.sent(st)
 	}
@@ -161,7 +179,7 @@ func (s *sender) open(st clamp.State) {
 		return
 	}
 	s.isNew = false
-	s.flow = &outflow{sender: s, out: out, from: h.From, gone: h.Gone}
+	s.flow = &outflow{sender: s, out: out, from: h.From, gone: h.Gone, ending: h.ending}
 	s.flow.tenure = tenure{claim: cl, side: coflow.Egress, notify: func(now coflow.Time) { locked.Core().Sender.LookOut(now, out) }}
 	out.Owner = s.flow
 	locked.Core().Sender.SendOn(out, s.flow)
@@ -216,6 +234,8 @@ func (s *sender) failed(err error) {
 		cl.failedUnclaimed(err)
 	case isEarly:
 		cl.conn.inject(advertiseReceiveWindow) // The ACK that this causes completes the handshake, if the first was lost.
+	case cl.Reserved && !cl.withdrawn && errors.Is(refused, ErrNotAccepted):
+		cl.withdraw()
 	case refused != nil:
 		cl.abort(refused)
 	case errors.Is(err, host.ErrCoflowEnded) && cl.isAnswered() && !cl.closed:
@@ -230,6 +250,10 @@ func (s *sender) failed(err error) {
 		cl.abort(err)
 	}
 }
+
+// withdraw resets a reserved connection that its server has yet to accept, and then asks once more. Until this socket is gone it
+// can complete the handshake, so only the later answer shows that the server will never have the connection.
+func (cl *claim) withdraw() { cl.withdrawn, cl.conn.mustReset = true, true }
 
 // mayPrecedeHandshake reports whether the server's host may lack the socket only because the handshake's last ACK has yet
 // to arrive there.

@@ -54,3 +54,34 @@ func TestALaterConnectionIsNotTakenForOneWhoseResetWentUntraced(t *testing.T) {
 	b.expectNothingLeft()
 	b.transfer(later.client, later.server, coflow.KB)
 }
+
+func TestACoflowEndsThoughTheResetOfAClosedSocketGoesUntraced(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*testbed, pair){
+		"the reset leaves": func(b *testbed, p pair) {
+			must(p.client.Write([]byte("upload")))
+			must(p.server.Read(make([]byte, 1)))
+			p.server.Close()
+			p.client.Close()
+		},
+		"the reset answers a FIN": func(b *testbed, p pair) {
+			p.server.SetLinger(0)
+			b.duringCut(func() {
+				must(p.client.Write([]byte("upload")))
+				p.close()
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			must(b.caller(1).InPlace(b.ctx))
+			b.untraceCloses(0, 1)
+			cf := b.register()
+			end(b, b.claim(b.connect(0, 1), cf))
+			b.expectFailure(cf, "in place")
+			if !t.Failed() {
+				b.expectNothingLeft()
+			}
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 )
 
 // Guard is what /v1/hello says of the agent's means to keep other users from failing a coflow at a tunnel's port.
@@ -27,6 +28,12 @@ func (s *Service) Guard() Guard {
 		return Guard{Reason: err.Error()}
 	}
 	return Guard{Enabled: true}
+}
+
+func (s *Service) watchDeaths() {
+	if err := deaths.Watch(); err != nil {
+		s.log.Info("cannot see programs die, which takes CAP_BPF and CAP_PERFMON, so a killed one's tunnel can end cleanly", "error", err)
+	}
 }
 
 // CheckServer returns why other hosts' tunnels would not reach a server on this host, or nil. A pod's server gets only

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 )
@@ -115,6 +116,9 @@ func (s *socket) drain(out *stream.Writer) error {
 	if err == io.EOF {
 		_ = s.noteTaken() // If the program has closed, its kernel may forget the socket within moments.
 		err = s.checkNotReset()
+	}
+	if err == nil && deaths.Ended(s.conn) {
+		err = errors.New("its program has died, and may have had more to write")
 	}
 	if err != nil {
 		return s.failed(err)

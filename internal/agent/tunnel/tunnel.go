@@ -105,6 +105,9 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	a.Observe(observer{s})
+	if len(n.TunnelPorts) > 0 {
+		s.running.Go(s.watchDeaths)
+	}
 	return s
 }
 

@@ -81,7 +81,10 @@ SEC("tc") int inject(struct __sk_buff *skb)
 }
 
 // These go with the slot's number.
-enum prompt_option { PROMPT_NARROW = 1 << 16, PROMPT_PING = 1 << 17, PROMPT_ACK = 1 << 18, PROMPT_SILENT = 1 << 19, PROMPT_RETRY = 1 << 20 };
+enum prompt_option {
+	PROMPT_NARROW = 1 << 16, PROMPT_PING = 1 << 17, PROMPT_ACK = 1 << 18, PROMPT_SILENT = 1 << 19, PROMPT_RETRY = 1 << 20,
+	PROMPT_OWN_ACK = 1 << 21, PROMPT_PEERS_ACK = 1 << 22, // With these, prompt only repeats that end's last ACK.
+};
 
 // prompt does what the connection's next packet would, and brings TCP's window up to date. TCP does its sending during the call.
 SEC("tc") int prompt(struct __sk_buff *skb)
@@ -90,6 +93,13 @@ SEC("tc") int prompt(struct __sk_buff *skb)
 	struct slot *slot = slot_at(number);
 	skb->mark = 0;
 	if (!slot || !slot->mss || slot->events & GONE)
+		return 0;
+	if (options & PROMPT_OWN_ACK && slot->addressed)
+		send_copy(skb, ETH_HLEN, number, OWN_WINDOW, 0);
+	// Behind a window that the peer has shut, TCP's time-out runs from the last ACK.
+	if (options & PROMPT_PEERS_ACK && repeated_window(slot, number, FRESH(slot->ack_and_edge)))
+		send_copy(skb, ETH_HLEN, number, WINDOW_UPDATE, 0);
+	if (options & (PROMPT_OWN_ACK | PROMPT_PEERS_ACK))
 		return 0;
 	if (slot->held & HELD_UNSEEN)
 		__sync_fetch_and_and(&slot->held, ~HELD_UNSEEN);

@@ -33,9 +33,16 @@ static __always_inline bool can_copy(struct __sk_buff *skb, __u32 link_header, s
 	return s->tcp_offset == link_header + ip_header_size(skb);
 }
 
+static __always_inline void note_urgent(struct slot *slot, struct segment *s)
+{
+	if (s->tcp.flags & URG)
+		__sync_fetch_and_or(&slot->events, URGENT);
+}
+
 // record_segment notes a segment that TCP will accept.
 static __always_inline void record_segment(struct agent *agent, struct slot *slot, __u32 number, struct segment *s)
 {
+	note_urgent(slot, s);
 	__u32 ack = bpf_ntohl(s->tcp.ack), fresh = advance(&slot->peer_seq, s->end_seq);
 	if (fresh && slot->receive_window == WINDOW_REOPENED)
 		slot->receive_window = WINDOW_OPEN;
@@ -60,7 +67,7 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	if (purpose == OLD_BYTES)
 		return become_old_bytes(skb, link_header, number) ? NEXT_PROGRAM : DROP;
 	if (purpose && purpose != AS_IT_IS)
-		return purpose != SIGNAL && become_ack(skb, link_header, number, purpose) ? NEXT_PROGRAM : DROP;
+		return !leaves(purpose) && become_ack(skb, link_header, number, purpose) ? NEXT_PROGRAM : DROP;
 	if (!parse(skb, link_header, true, &s))
 		return NEXT_PROGRAM;
 	struct slot *slot = find_slot(&s.tuple, &number);
@@ -81,6 +88,8 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 		notice_signature(skb, &s, slot, tp);
 		slot->expected = tp->rcv_nxt;
 		plausible = is_plausible(&s, slot, tp);
+		if (s.tcp.flags & RST && bpf_ntohl(s.tcp.seq) == tp->rcv_nxt)
+			__sync_fetch_and_or(&slot->events, RESET_CAME);
 		follow_cut(slot, tp);
 		clock_offset = tp->tsoffset;
 	}
@@ -143,6 +152,8 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 	enum purpose purpose = take_purpose(skb, agent, &number, &flags);
 	if (purpose == AS_IT_IS)
 		return NEXT_PROGRAM;
+	if (purpose == OWN_WINDOW)
+		return become_own_window(skb, link_header, number) ? measure_again(skb, agent) : DROP;
 	if (purpose)
 		return purpose == SIGNAL && become_signal(skb, link_header, number, flags) ? measure_again(skb, agent) : DROP;
 	if (!parse(skb, link_header, false, &s))
@@ -158,6 +169,8 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 	if ((s.tcp.flags & (SYN | RST | ACK)) == (SYN | ACK))
 		name_host(skb, link_header, agent, &s);
 	struct slot *slot = find_slot(&s.tuple, &number);
+	if (slot && s.tcp.flags & RST)
+		end_by_own_reset(skb, slot, number);
 	if (!slot || s.tcp.flags & (SYN | RST))
 		return NEXT_PROGRAM;
 	if (is_signal(skb, &s)) // A program with a raw socket has forged it, and could have read the key.
@@ -187,6 +200,7 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 		if (is_held(&s, slot))
 			return hold(skb, link_header, slot, number, now);
 	}
+	note_urgent(slot, &s);
 	if (after(s.end_seq, slot->sent)) // This comes first, so that the agent sees no byte without its time.
 		record_departure(&slot->lanes, s.end_seq, now);
 	count_passed(agent, slot, EGRESS, advance(&slot->sent, s.end_seq));

@@ -198,14 +198,14 @@ func (c *Conn) Abandon() { atomic.OrUint32(&c.slot.Events, uint32(Gone|Abandoned
 
 // Refresh looks at the socket itself. Otherwise State is as old as the connection's last packet.
 //
-// The kernel can skip a tracepoint's program. So a socket that has vanished after the ACK of its FIN counts as Gone, though
+// The kernel can skip a tracepoint's program. So a socket that has vanished after the ACK of its FIN, or after a reset, counts as Gone, though
 // none has said so. See journal/bugs/in-place/a-close-was-not-traced.md.
 func (c *Conn) Refresh() {
 	if Events(atomic.LoadUint32(&c.slot.Events)).Has(Gone) {
 		return
 	}
 	_, err := c.inspect() // After any other error the state is merely old.
-	if errors.Is(err, ErrNoSocket) && c.State().isFinAcked() && !c.IsOutOfSight() {
+	if s := c.State(); errors.Is(err, ErrNoSocket) && (s.isFinAcked() || s.Has(resetCame)) && !c.IsOutOfSight() {
 		atomic.OrUint32(&c.slot.Events, uint32(Gone))
 	}
 }

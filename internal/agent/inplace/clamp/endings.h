@@ -5,7 +5,10 @@
 
 #pragma once
 
+#include "../../tunnel/deaths/dying.h"
 #include "path.h"
+
+#define SHUT_BOTH_WAYS 3
 
 SEC("tp_btf/inet_sock_set_state") int on_state(__u64 *arguments)
 {
@@ -26,7 +29,7 @@ SEC("tp_btf/inet_sock_set_state") int on_state(__u64 *arguments)
 	}
 	record_program(slot, tp, tp->write_seq, from);
 	if (shuts) { // In a pod that has lost its interface, no packet will show what the program has written.
-		__sync_fetch_and_or(&slot->events, WRITES_SHUT);
+		__sync_fetch_and_or(&slot->events, is_dying() ? WRITES_SHUT | WRITER_DIED : WRITES_SHUT);
 		return 0;
 	}
 	review_obstacle(slot, tp);
@@ -63,6 +66,18 @@ static __always_inline void end_predecessor(struct __sk_buff *skb, struct tuple 
 		bpf_sk_release(sk);
 	else
 		wake_agent(number, GONE);
+}
+
+// end_by_own_reset takes a reset that leaves although its slot is not gone, so that on_state must have been skipped.
+static __always_inline void end_by_own_reset(struct __sk_buff *skb, struct slot *slot, __u32 number)
+{
+	struct bpf_sock *sk = skb->sk;
+	struct tcp_sock *tp = sk ? bpf_skc_to_tcp_sock(sk) : NULL;
+	if (!sk || !tp || sk->state != BPF_TCP_CLOSE)
+		return;
+	if (!(slot->events & (WRITES_SHUT | FIN_SENT)))
+		advance(&slot->written, tp->write_seq);
+	wake_agent(number, ((struct sock *)tp)->sk_shutdown == SHUT_BOTH_WAYS ? GONE | ABANDONED : GONE);
 }
 
 // on_destroy does not look at copied_seq, which TCP also moves past the bytes that it discards.

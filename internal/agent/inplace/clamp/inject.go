@@ -27,6 +27,7 @@ const (
 	protocolTCP    = 6
 	hopLimit       = 64
 
+	flagFIN = 1
 	flagRST = 4
 	flagACK = 16
 )
@@ -58,7 +59,7 @@ type Prompting struct {
 // Prompt makes new limits take effect at once: it sends the other host a signal, and TCP an ACK, if those have anything
 // to learn. TCP does its sending during the call.
 func (c *Conn) Prompt(p Prompting) {
-	options := bpfPromptOption(c.Number)
+	var options bpfPromptOption
 	if p.Narrow {
 		options |= bpfPromptOptionPROMPT_NARROW
 	}
@@ -74,8 +75,16 @@ func (c *Conn) Prompt(p Prompting) {
 	if p.Ping {
 		options |= bpfPromptOptionPROMPT_PING
 	}
-	_ = c.run("prompt", c.frame(make([]byte, ethernetHeader+ipv6Header+tcpHeader)), uint32(options))
+	c.prompt(options)
 }
+
+func (c *Conn) prompt(options bpfPromptOption) {
+	_ = c.run("prompt", c.frame(make([]byte, ethernetHeader+ipv6Header+tcpHeader)), c.Number|uint32(options))
+}
+
+// RepeatAck sends the peer the socket's last ACK again, with its window. The socket gets nothing that it could take for a sign of
+// the peer's life. A peer that has lost its own socket answers with a reset.
+func (c *Conn) RepeatAck() { c.prompt(bpfPromptOptionPROMPT_OWN_ACK) }
 
 // frame fills in the type of an Ethernet frame.
 func (c *Conn) frame(b []byte) []byte {
@@ -95,6 +104,16 @@ func (c *Conn) Advertise() {
 		s := c.lastAck()
 		s.seq = Seq(info.RcvNxt) - 1
 		s.payload = []byte{0}
+		c.inject(s)
+	}
+}
+
+// EndStream gives the socket its peer's FIN. It must have all the bytes that come before that.
+func (c *Conn) EndStream() {
+	info, err := c.inspect()
+	if err == nil && !c.State().Has(FinSeen) {
+		s := c.lastAck()
+		s.seq, s.flags = Seq(info.RcvNxt), flagACK|flagFIN
 		c.inject(s)
 	}
 }
@@ -124,6 +143,7 @@ func (c *Conn) UndoBackoff() {
 	lost := ipPacket(c.Local.Addr(), c.Peer.Addr(), protocolTCP, segment{seq: Seq(info.SndUna)}.encode(c.Mirror()))
 	for range info.Backoff {
 		c.receive(noRoute(c.Tuple, lost))
+		c.prompt(bpfPromptOptionPROMPT_PEERS_ACK) // Until an ACK comes, TCP would report that error in place of a time-out.
 	}
 }
 

@@ -11,7 +11,9 @@
 #define LARGEST_HEADERS 128
 
 // A copy is to become one of these.
-enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW, OLD_BYTES, AS_IT_IS, WHOLE_WINDOW };
+enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW, OLD_BYTES, AS_IT_IS, WHOLE_WINDOW, OWN_WINDOW };
+
+static __always_inline bool leaves(__u32 purpose) { return purpose == SIGNAL || purpose == OWN_WINDOW; }
 
 struct bare_segment {
 	struct tcp_header tcp;
@@ -31,7 +33,7 @@ static __always_inline void set_purpose(struct __sk_buff *skb, struct agent *age
 	skb->cb[3] = flags_and_purpose;
 }
 
-// send_copy has a signal leave by the connection's interface, and anything else arrive there. That then takes the same way
+// send_copy has a copy leave by the connection's interface, or arrive there. It then takes the same way
 // through the firewall as the peer's packets. The packet in hand stays as it was.
 __noinline int send_copy(struct __sk_buff *skb, __u32 link_header, __u32 number, __u32 purpose, __u32 flags)
 {
@@ -40,12 +42,12 @@ __noinline int send_copy(struct __sk_buff *skb, __u32 link_header, __u32 number,
 	__u8 addresses[2 * ETH_ALEN];
 	if (!agent || !slot || slot->obstacle || bpf_skb_load_bytes(skb, 0, addresses, sizeof addresses))
 		return -1;
-	bool readdressed = link_header && purpose == SIGNAL;
+	bool readdressed = link_header && leaves(purpose);
 	if (readdressed && bpf_skb_store_bytes(skb, 0, slot->next_hop, sizeof addresses, 0))
 		return -1;
 	__u32 saved[] = {skb->cb[0], skb->cb[1], skb->cb[2], skb->cb[3]};
 	set_purpose(skb, agent, number, flags << 8 | purpose);
-	int failure = bpf_clone_redirect(skb, slot->interface, purpose == SIGNAL ? 0 : BPF_F_INGRESS);
+	int failure = bpf_clone_redirect(skb, slot->interface, leaves(purpose) ? 0 : BPF_F_INGRESS);
 	skb->cb[0] = saved[0];
 	skb->cb[1] = saved[1];
 	skb->cb[2] = saved[2];

@@ -192,9 +192,10 @@ func withCookie(pods []*Pod, cookie uint64) *Pod {
 // Pods returns the host's pods. It may run beside other calls.
 func (k *Kernel) Pods() []*Pod { return *k.pods.all.Load() }
 
-// PodAt returns the pod that has an address, or nil. It may run beside other calls.
+// PodAt returns the pod that has an address, or nil. It takes the newest, since a namespace can outlive its pod, whose
+// address is then given out again. It may run beside other calls.
 func (k *Kernel) PodAt(address netip.Addr) *Pod {
-	for _, p := range k.Pods() {
+	for _, p := range slices.Backward(k.Pods()) {
 		if slices.Contains(p.network().addresses, address) {
 			return p
 		}

@@ -71,6 +71,9 @@ const (
 	bpfEventREADS_HIDDEN bpfEvent = 32
 	bpfEventRESERVED     bpfEvent = 64
 	bpfEventWRITES_SHUT  bpfEvent = 128
+	bpfEventWRITER_DIED  bpfEvent = 256
+	bpfEventURGENT       bpfEvent = 512
+	bpfEventRESET_CAME   bpfEvent = 1024
 )
 
 type bpfHeld uint32
@@ -179,11 +182,13 @@ const (
 type bpfPromptOption uint32
 
 const (
-	bpfPromptOptionPROMPT_NARROW bpfPromptOption = 65536
-	bpfPromptOptionPROMPT_PING   bpfPromptOption = 131072
-	bpfPromptOptionPROMPT_ACK    bpfPromptOption = 262144
-	bpfPromptOptionPROMPT_SILENT bpfPromptOption = 524288
-	bpfPromptOptionPROMPT_RETRY  bpfPromptOption = 1048576
+	bpfPromptOptionPROMPT_NARROW    bpfPromptOption = 65536
+	bpfPromptOptionPROMPT_PING      bpfPromptOption = 131072
+	bpfPromptOptionPROMPT_ACK       bpfPromptOption = 262144
+	bpfPromptOptionPROMPT_SILENT    bpfPromptOption = 524288
+	bpfPromptOptionPROMPT_RETRY     bpfPromptOption = 1048576
+	bpfPromptOptionPROMPT_OWN_ACK   bpfPromptOption = 2097152
+	bpfPromptOptionPROMPT_PEERS_ACK bpfPromptOption = 4194304
 )
 
 type bpfRank struct {

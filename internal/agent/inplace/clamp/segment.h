@@ -9,7 +9,7 @@
 #define CHUNK 256 // A checksum is taken over so many bytes at a time.
 #define MAX_EXTENSIONS 4 // Linux puts no more IPv6 extension headers before a segment.
 
-enum { FIN = 1, SYN = 2, RST = 4, ACK = 16 };
+enum { FIN = 1, SYN = 2, RST = 4, ACK = 16, URG = 32 };
 
 struct tcp_header {
 	__be16 source, dest;

@@ -52,6 +52,7 @@ struct sock {
 	struct dst_entry *sk_dst_cache;
 	int sk_rx_dst_ifindex;
 	__u16 sk_protocol;
+	__u8 sk_shutdown;
 	unsigned long sk_pacing_rate;
 	struct {
 		__u32 val;

@@ -26,7 +26,10 @@
 enum side { EGRESS, INGRESS, SIDES };
 enum stage { ASK, CREDIT, SEND, STAGES }; // Package lane describes them.
 enum mode { WATCHED, SENDING, BOTH_WAYS };
-enum event { FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16, READS_HIDDEN = 32, RESERVED = 64, WRITES_SHUT = 128 };
+enum event {
+	FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16, READS_HIDDEN = 32, RESERVED = 64, WRITES_SHUT = 128,
+	WRITER_DIED = 256, URGENT = 512, RESET_CAME = 1024,
+};
 // A window is reopened if the socket has advertised zero and then more, and has received nothing since.
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
 enum owner_flag { OWNER_ENDS = 1 };

@@ -135,3 +135,18 @@ static __always_inline __u32 receive_window(struct slot *slot, __u32 ack, __u64 
 		slot->trickled_until = most(slot->trickled_until, now) + least(passed, 1 << scale) * SECOND / TRICKLE;
 	return (later(limit, ack) - ack) >> scale ?: slot->trickled_until <= now + SECOND;
 }
+
+// become_own_window repeats the last ACK that has left. Making the socket send one would take a segment in the peer's name.
+__noinline int become_own_window(struct __sk_buff *skb, __u32 link_header, __u32 number)
+{
+	struct agent *agent = find_agent();
+	struct slot *slot = slot_at(number);
+	if (!agent || !slot)
+		return false;
+	__u32 ack = slot->last_ack[INGRESS], window = slot->last_window;
+	__u64 now = bpf_ktime_get_ns();
+	if (limits_receiving(agent, slot, now))
+		window = least(window, receive_window(slot, ack, now));
+	struct tcp_header tcp = {.seq = bpf_htonl(slot->sent), .ack = bpf_htonl(ack), .words = sizeof tcp / 4 << 4, .window = bpf_htons(window)};
+	return rebuild(skb, link_header, slot, false, &tcp, sizeof tcp);
+}

@@ -1,0 +1,37 @@
+package tunnel_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+func TestAKilledProgramsTunnelIsReset(t *testing.T) {
+	t.Parallel()
+	if err := deaths.Watch(); err != nil {
+		testenv.Missing(t, err)
+	}
+	for killed, name := range []string{"the client", "the server"} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t)
+			target := b.listenPlain(allowedPort)
+			entrance := b.open(b.request())
+			near, far := b.connect(entrance, target)
+			b.check(errors.Join(near.CloseWrite(), far.CloseWrite()))
+			must(io.ReadAll(io.MultiReader(near, far))) // A new agent passes an end on only once it watches.
+			near, far = b.connect(entrance, target)
+			ends := []*net.TCPConn{near, far}
+			must(ends[killed].Write([]byte("half")))
+			must(io.ReadFull(ends[1-killed], make([]byte, 4)))
+			testenv.KillWith(t, ends[killed])
+			b.expectReset("its peer", ends[1-killed])
+			must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true}))
+			b.expectFailure("has died")
+		})
+	}
+}
