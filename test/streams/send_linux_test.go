@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // Ctrl-C reaches every command of a pipeline. The one before send dies of it, which ends send's input. Here send stands
@@ -105,5 +106,19 @@ func TestRecvEndsThoughItsPipeIsFull(t *testing.T) {
 		if ended, err := within(20*time.Second, start(cmd.Wait)); !ended || err == nil {
 			t.Errorf("after %s, recv has ended: %v, with %v", name, ended, err)
 		}
+	}
+}
+
+func TestSendSeesAProducerThatDiedBeforeItBegan(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U2", Symptom: "a clean end", Parallel: true}) {
+		return
+	}
+	s := newSite(t)
+	ticket := s.register("ann").Ticket
+	cmd := s.shell(ticket, `sh -c 'printf part; kill -9 $$' | (sleep 3; exec "$0" send --quiet --to h1 --agent `+s.Socket(0)+")")
+	s.check(cmd.Start())
+	read := <-drain(s.receive(s.on(1), ticket, 0))
+	if sent := cmd.Wait(); read == nil {
+		t.Errorf("the reader got a clean end, and send gave %v", sent)
 	}
 }

@@ -35,3 +35,15 @@ func TestAKilledProgramsTunnelIsReset(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAgentWithNoCapabilityResetsAKilledProgramsTunnel(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T322", Symptom: "a clean end", Parallel: true}) || ranWithoutCapabilities(t) {
+		return
+	}
+	b := newTestbed(t)
+	near, far := b.connect(b.open(b.request()), b.listenPlain(allowedPort))
+	testenv.KillWith(t, near)
+	if _, err := io.ReadAll(far); err == nil {
+		t.Error("the server read a clean end")
+	}
+}
