@@ -53,7 +53,7 @@ func (c *connection) keepFloor(st clamp.State) {
 	}
 	if limit := in.Limits[lane.Credit]; !c.InBand() && limit != f.advertised {
 		f.advertised = limit
-		c.inject(repeatAck)
+		c.inject(advertiseReceiveWindow)
 	}
 }
 
