@@ -201,6 +201,16 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Hidden programs hold a host at the floor (W3)](in-place/hidden-programs-held-a-host-at-the-floor.md)
 - 2027-01-09 [A released host holds each new connection (O1)](in-place/a-released-host-held-new-connections.md)
 - 2027-01-09 [The way back to 0.2.0 left maps behind (O5)](in-place/the-way-back-left-maps-behind.md)
+- 2027-01-09 [T322, U5: A killed writer's coflow completed](in-place/a-killed-writers-coflow-completed.md)
+- 2027-01-09 [U11: A skipped urgent byte counted as read](in-place/a-skipped-urgent-byte-counted-as-read.md)
+- 2027-01-09 [U4: A block took a tunnel after its server had accepted it](in-place/a-block-took-a-tunnel-after-its-server-had-accepted.md)
+- 2027-01-09 [H1: Keep-alive never fired, and a time-out had the wrong error](in-place/keep-alive-never-fired.md)
+- 2027-01-09 [T348: An untraced reset left a coflow waiting](in-place/an-untraced-reset-left-a-coflow-waiting.md)
+- 2027-01-09 [T353: A failed coflow's reader waited for a leader to reset it](in-place/a-reader-waited-for-a-leader-to-reset-it.md)
+- 2027-01-09 [DA1: A loss left its reader hanging](in-place/a-loss-left-its-reader-hanging.md)
+- 2027-01-09 [DA3: A coflow completed before its upload's end had arrived](in-place/a-coflow-completed-before-its-end-had-arrived.md)
+- 2027-01-09 [DA4: The end of a pod with no interface never came](in-place/the-end-of-a-pod-with-no-interface-never-came.md)
+- 2027-01-09 [DA2: A pod that reused an address was taken for the old one](in-place/a-pod-that-reused-an-address-was-taken-for-the-old-one.md)
 
 ## Clients and commands
 
