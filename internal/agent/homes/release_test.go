@@ -1,6 +1,7 @@
 package homes_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -39,6 +41,25 @@ func TestAnAgentThatStopsForGoodLeavesItsTenantAllItsRoom(t *testing.T) {
 	b := newTestbed(t, smallTenant)
 	must(b.Inject(b.ctx, fault.RestartAgent, 0))
 	b.admitMany(smallLimit)
+}
+
+// The leader cannot tell this home from one that is cut off, and using its slots.
+func TestAHostThatDiesLeavesItsTenantAllItsRoom(t *testing.T) {
+	testenv.Long(t)
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C150", Symptom: "stays queued", Parallel: true}) {
+		return
+	}
+	const limit = 16
+	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1, MaxActive: limit})
+	must(b.Inject(b.ctx, fault.KillAgent, 0))
+	b.admitMany(limit / 2)
+	brief, cancel := context.WithTimeout(b.ctx, 15*time.Second)
+	defer cancel()
+	for range limit / 2 {
+		if cf, err := b.to.Register(brief, client.Registration{}); err != nil {
+			t.Fatalf("a coflow within the limit stays %v: %v", cf.State, err)
+		}
+	}
 }
 
 // GA5.
