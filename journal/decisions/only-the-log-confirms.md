@@ -30,7 +30,7 @@ The home's judge, the four messages that fed it and its held seals are deleted. 
 
 Two things stay, because they confirm nothing:
 
-- The job's word `received` frees its slot. Otherwise a connector could start only eight shuffles in an outage.
+- The job's word `received` frees its slot. Otherwise a connector could start only eight shuffles in an outage. At first it did so even if the agent had no room to repeat the seal, and an independent tester left 1,976 coflows active that way. Now it needs that room (`TestASealFreesItsSlotOnlyIfTheHomeWillRepeatIt`). If the agent is killed or the token ends in the same outage, and the jobs are gone, those coflows still stay active above the limit until they are abandoned.
 - The agent repeats a seal or a cancel that got no answer. The job is told that the call failed, which has always meant that it may yet take effect. So memory will do.
 
 A first guess was that only the default had to change for M4. But a program that asks for a provisional ticket and exits lost it in the same way. `Register` now returns only once the home has stored the registration.

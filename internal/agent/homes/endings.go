@@ -41,8 +41,13 @@ type ending struct {
 }
 
 // PursueSeal repeats a seal until a leader answers, unless the coflow's seal or cancel is being pursued already.
+// With Received it frees the coflow's slot, but only if it is repeated: the coflow would otherwise stay active above the limit.
 func (s *Service) PursueSeal(token string, r *apiv1.SealRequest) {
-	s.pursue(token, coflow.ID(r.Id), &ending{procedure: apiv1.CoflowServiceSealProcedure, request: r, response: new(apiv1.SealResponse)})
+	id := coflow.ID(r.Id)
+	taken := s.pursue(token, id, &ending{procedure: apiv1.CoflowServiceSealProcedure, request: r, response: new(apiv1.SealResponse)})
+	if taken && r.Received {
+		s.freeSlot(token, id)
+	}
 }
 
 // PursueCancel repeats a cancel until a leader answers, in place of any seal.
@@ -52,7 +57,7 @@ func (s *Service) PursueCancel(token string, r *apiv1.CancelRequest) {
 
 func (e *ending) isSeal() bool { return e.procedure == apiv1.CoflowServiceSealProcedure }
 
-func (s *Service) pursue(token string, id coflow.ID, e *ending) {
+func (s *Service) pursue(token string, id coflow.ID, e *ending) (taken bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	by, key := Credential{Token: token}, endingKey{trust.HashToken(token), id}
@@ -64,7 +69,7 @@ func (s *Service) pursue(token string, id coflow.ID, e *ending) {
 	case earlier != nil && earlier.isSeal() && !e.isSeal():
 		earlier.stop()
 	case earlier != nil || s.endings.counts[payer] >= maxEndings:
-		return
+		return false
 	}
 	ctx, stop := context.WithTimeout(s.ctx, endingPatience)
 	e.stop, s.endings.pursued[key] = stop, e
@@ -84,4 +89,5 @@ func (s *Service) pursue(token string, id coflow.ID, e *ending) {
 			delete(s.endings.counts, payer)
 		}
 	})
+	return true
 }

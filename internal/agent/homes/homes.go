@@ -275,8 +275,8 @@ func (s *Service) AwaitSaved(ctx context.Context, by Credential, name string, id
 	}
 }
 
-// FreeSlot takes a job's word that a coflow has nothing left to send, so that another can start during an outage.
-func (s *Service) FreeSlot(token string, id coflow.ID) {
+// freeSlot takes a job's word that a coflow has nothing left to send, so that another can start during an outage.
+func (s *Service) freeSlot(token string, id coflow.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.find(token, id); c != nil && c.stored && c.core != nil && c.core.HoldsSlot() {

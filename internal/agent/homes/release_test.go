@@ -62,6 +62,22 @@ func TestAHostThatDiesLeavesItsTenantAllItsRoom(t *testing.T) {
 	}
 }
 
+// Otherwise the coflows whose seals it has left out would all be active after the outage.
+func TestASealFreesItsSlotOnlyIfTheHomeWillRepeatIt(t *testing.T) {
+	testenv.Long(t)
+	const slots, repeated = 4, 1024
+	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1, MaxActive: 4 * slots})
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	for i := range slots + repeated {
+		got := b.post("/v1/register", atOnce)
+		if !got.Provisional {
+			t.Fatalf("registration %d gave %+v", i, got)
+		}
+		b.sealInVain(got.ID)
+	}
+	b.inVain("/v1/register", atOnce)
+}
+
 // GA5.
 func TestAnExpiredTokenLeavesItsTenantAllItsRoom(t *testing.T) {
 	b := newTestbed(t, smallTenant)

@@ -168,10 +168,10 @@ func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (an
 		r.Hosts = append(r.Hosts, s.node.Self.Name)
 	}
 	by := credentialOf(ctx)
-	if r.Received {
-		s.home.FreeSlot(by.Token, r.ID)
-	}
 	request := &apiv1.SealRequest{Id: uint64(r.ID), Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller}
+	if r.Received && s.home.Unsaved(by, "", r.ID) != nil { // The next coflow may need its slot before this call has timed out.
+		s.home.PursueSeal(by.Token, request)
+	}
 	err := s.home.AwaitSaved(ctx, by, "", r.ID)
 	if err == nil {
 		err = caller.Call(ctx, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
