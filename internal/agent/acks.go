@@ -18,7 +18,7 @@ import (
 // A task may exit as soon as it hears of its flow's success, and until a leader has saved that, only the flow's two agents
 // know of it. The same goes for the bytes that a reader has had. So an agent appends each acknowledgement to a file before
 // it tells the task, and each watermark before the reader gets the bytes. The file then outlives a kill. It outlives a loss of
-// power once it is synced, which nothing waits for, and until then the other agent's file covers that. The agent also writes
+// power once it is synced, which a success waits for, and payload does not. The agent also writes
 // the file anew when it stops, and while no leader answers it. A copy in memory outlives a lost disk: see package acks.
 const (
 	acksName   = "acks"
@@ -37,17 +37,20 @@ const (
 
 // An acksWriter appends to the file and its copy, and holds back the messages that wait for that.
 type acksWriter struct {
-	owner acks.Owner
-	file  *acks.File
-	copy  *acks.Copy
-	wake  chan struct{}
-	loop  *loop
+	owner     acks.Owner
+	file      *acks.File
+	copy      *acks.Copy
+	wake      chan struct{}
+	wakeSyncs chan struct{}
+	loop      *loop
 
 	// The agent's lock guards these.
 	acks               *host.Acks
 	counts             *host.Counts
 	leasedAt           coflow.Time // when the last lease came
 	payload, successes waitingList
+	appended           waitingList   // successes that now wait for a sync
+	unsynced, syncing  bool          // Acknowledgements wait for the next sync, or for the one in progress.
 	writing            bool          // An append is in progress.
 	appendTime         time.Duration // a moving mean
 	wokenAt            coflow.Time
@@ -60,7 +63,7 @@ type acksWriter struct {
 	records    []byte
 }
 
-// A waitingList has messages to clients, in order, that wait for an append.
+// A waitingList has messages to clients, in order, that wait for an append, or for a sync in its place.
 type waitingList struct {
 	held     []func() // for the next append
 	flying   []func() // for the one in progress
@@ -91,6 +94,8 @@ func newAcksWriter(owner acks.Owner, lp *loop) *acksWriter {
 	f := &acksWriter{owner: owner, wake: make(chan struct{}, 1), loop: lp, acks: lp.core.Acks, counts: lp.core.Counts}
 	f.initWaitingList(&f.payload, countsPatience)
 	f.initWaitingList(&f.successes, acksPatience)
+	f.initWaitingList(&f.appended, acksPatience)
+	f.wakeSyncs = make(chan struct{}, 1)
 	return f
 }
 
@@ -180,9 +185,15 @@ func (f *acksWriter) onceCountsAreSaved(tell func()) {
 	f.payload.add(tell, f.appendTime < slowAppends && (f.writing || f.counts.HasUnsaved()))
 }
 
-// onceAcksAreSaved is the same for acknowledgements. Its calls also follow the earlier ones of onceCountsAreSaved.
+// onceAcksAreSaved is the same for acknowledgements, and also waits for a sync. Its calls follow the earlier ones of onceCountsAreSaved.
 func (f *acksWriter) onceAcksAreSaved(tell func()) {
-	f.successes.add(tell, f.writing || !f.payload.isEmpty() || f.acks.HasNew())
+	onceSynced := func() {
+		f.appended.add(tell, f.unsynced || f.syncing)
+		if !f.appended.isEmpty() {
+			clock.Wake(f.wakeSyncs)
+		}
+	}
+	f.successes.add(onceSynced, f.writing || !f.payload.isEmpty() || f.acks.HasNew())
 }
 
 // stepped follows each step, so that one append takes a whole batch of frames. It returns when to call it again.
@@ -199,16 +210,38 @@ func (f *acksWriter) stepped(now coflow.Time) coflow.Time {
 	return coflow.Never
 }
 
-// run appends to the file until the agent stops. It never holds the agent's lock while it waits for the disk.
+// run appends to the file and syncs it until the agent stops. It never holds the agent's lock while it waits for the disk.
 func (f *acksWriter) run(ctx context.Context) {
-	for {
-		select {
-		case <-f.wake:
-			f.appendNews()
-		case <-ctx.Done():
-			return
+	serve := func(wake <-chan struct{}, work func()) {
+		for {
+			select {
+			case <-wake:
+				work()
+			case <-ctx.Done():
+				return
+			}
 		}
 	}
+	var syncs sync.WaitGroup
+	syncs.Go(func() { serve(f.wakeSyncs, f.syncSuccesses) })
+	serve(f.wake, f.appendNews)
+	syncs.Wait()
+}
+
+// syncSuccesses syncs the file, and then tells the successes that were appended before.
+func (f *acksWriter) syncSuccesses() {
+	f.loop.mu.Lock()
+	due := f.unsynced
+	f.unsynced, f.syncing = false, due
+	f.appended.beginAppend()
+	f.loop.mu.Unlock()
+	if due {
+		f.file.Sync()
+	}
+	f.loop.lock()
+	defer f.loop.stepAndUnlock()
+	f.syncing = false
+	f.appended.endAppend()
 }
 
 // appendNews adds the new acknowledgements and watermarks to the file, and then sends the messages that have waited for them.
@@ -229,6 +262,7 @@ func (f *acksWriter) appendNews() {
 
 	f.loop.lock()
 	f.writing = false
+	f.unsynced = f.unsynced || len(news) > 0
 	if len(f.records) > 0 {
 		f.appendTime += (took - f.appendTime) / 16
 	}
@@ -272,6 +306,7 @@ func (f *acksWriter) close() {
 	f.loop.mu.Lock()
 	f.payload.tellAll() // Their clients are gone, and their payload must be let go.
 	f.successes.tellAll()
+	f.appended.tellAll()
 	f.loop.mu.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()

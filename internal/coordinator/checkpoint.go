@@ -46,7 +46,7 @@ func (t *term) checkpoint() {
 				return
 			}
 			progress, caughtUp = p.FullCheckpoint()
-			caughtUp = caughtUp || !awaitsHosts(now-t.ready, p.HostsKeepComing(now)) && !t.lacksLivingHosts(p, now)
+			caughtUp = caughtUp || !awaitsHosts(now-t.ready, p.HostsKeepComing(now)) && !t.lacksLivingHosts(p, now) && !p.AwaitsLateHosts(now)
 		})
 		pieces, taken := cut(progress), clock.Now()
 		if full {

@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -157,6 +158,9 @@ func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 		}
 		if err == nil {
 			c.term.options.Timed(Registering, time.Since(began))
+		}
+		if request.AnyEntrance && c.term.Setup().Protocol() < compat.Committed {
+			found = found.ForAnyEntrance()
 		}
 		done(found, err)
 	}

@@ -15,6 +15,9 @@ import (
 // that. So a new leader shows the count of a coflow that it has inherited only once it has heard the hosts, and saved
 // what they say.
 
+// maxRollback is how much of a count a failover may lose.
+const maxRollback = time.Second
+
 // countsPatience bounds a call's wait for that. The call then fails, and is safe to repeat.
 const countsPatience = 5 * time.Second
 

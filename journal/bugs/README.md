@@ -597,6 +597,12 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [K61: A seal left out an entrance that its job had not named](counts/an-unlisted-entrance-was-left-out.md)
 - 2027-01-09 [D121: After a restore, silence passed for no connection](counts/a-restore-took-silence-for-no-entrance.md)
 - 2027-01-09 [C113: A coflow completed during a retry of which no leader had heard](counts/a-coflow-completed-during-an-unheard-retry.md)
+- 2027-01-09 [AB5: An unlisted entrance was still left out around an upgrade](counts/an-unlisted-entrance-outlasted-the-upgrade.md)
+- 2027-01-09 [A73: A success was told before it was synced](counts/a-success-was-told-before-its-sync.md)
+- 2027-01-09 [C132, U8: A new leader showed an old count while a host was late](counts/a-new-leader-gave-up-on-late-hosts.md)
+- 2027-01-09 [U10: A pool that closed unconfirmed failed its coflow](endings/a-closed-pool-failed-without-a-loss.md)
+- 2027-01-09 [S47: A log that stopped just before a time-out abandoned the coflow](counts/a-late-stop-of-the-log-abandoned-a-coflow.md)
+- 2027-01-09 [C116: Retries counted against the bound on blocks of flows](counts/retries-counted-as-blocks-of-flows.md)
 
 ## Tests
 

@@ -224,3 +224,11 @@ func TestAnAttemptThatStartsAgainCountsOnce(t *testing.T) {
 		t.Errorf("the coflow is complete with %d bytes, and its one flow had %d", c.Service, size)
 	}
 }
+
+func TestACountSurvivesTwoLostDisksAndReboots(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N30", Symptom: "the new leader shows", Parallel: true}) {
+		return
+	}
+	x := newTrial(t, 120*time.Second)
+	x.expectCountAfterFailover(x.harmBothEnds("wipe-host"))
+}

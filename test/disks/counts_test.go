@@ -8,12 +8,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // N32. A flow within one host loses both of its ends and its reader at once. Its last marks were appended, but not yet synced.
@@ -160,4 +162,124 @@ func TestACountSurvivesALeaderThatCouldNotSaveIt(t *testing.T) {
 	}) {
 		t.Errorf("the new leader shows %d bytes, and %d were read", shown.Service, size)
 	}
+}
+
+// A73. No leader hears of the flows, and each one's tasks and both of its ends lose power as soon as it has succeeded.
+func TestASuccessSurvivesAPowerCut(t *testing.T) {
+	t.Parallel()
+	const flows = 4
+	s := newSite(t, 1, 2)
+	s.onDrive("h1", 32<<20)
+	s.start("c0", "h1")
+	s.awaitReady("c0", "h1")
+	c := s.connect("ads")
+	cf := s.register(c, "cut")
+	s.kill("c0")
+	for id := range client.FlowID(flows) {
+		task := c.OnHost(s.socket("h1"))
+		s.succeedWithin(task, cf, id)
+		_ = task.Close()
+		if id%2 == 1 { // A sync in the background would now be resting from the flow before.
+			s.powerCut("h1")
+			s.must(agent.ForgetMemory(s.home("h1")))
+			s.start("h1")
+		}
+	}
+	s.start("c0")
+	s.awaitReady("c0", "h1")
+	if _, err := c.SealAndWait(s.within(30*time.Second), cf.ID, client.FirstFlows(flows)); err != nil {
+		t.Errorf("all flows have succeeded, and their coflow does not complete: %v", err)
+	}
+}
+
+// C132. The only host that knows the count is paused for the new leader's first seconds.
+func TestANewLeaderWaitsForALateHostIfTheLastCouldNotSave(t *testing.T) {
+	t.Parallel()
+	failOverWithALateHost(t, "c0", "h0", "h1")
+}
+
+func TestANewLeaderThatHearsNoHostShowsNoOldCount(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "C132", Symptom: "the new leader shows 0 bytes of 400000: <nil>", Parallel: true}) {
+		failOverWithALateHost(t, "c0", "h1")
+	}
+}
+
+func failOverWithALateHost(t *testing.T, nodes ...string) {
+	const size = 100_000
+	s := newSite(t, 1, 2)
+	d := s.onDrive("c0", 256<<20)
+	s.start(nodes...)
+	s.awaitReady(nodes...)
+	c := s.connect("ads")
+	cf := s.register(c, "unsaved")
+	task := c.OnHost(s.socket("h1"))
+	defer task.Close()
+	d.set(hung)
+	deliver := s.deliverWithin(task, cf)
+	for range 4 {
+		deliver(size)
+		time.Sleep(time.Second)
+	}
+	late := s.Node("h1").PID()
+	s.must(syscall.Kill(late, syscall.SIGSTOP))
+	s.powerCut("c0")
+	s.start("c0")
+	s.awaitReady("c0")
+	defer time.AfterFunc(6*time.Second, func() { _ = syscall.Kill(late, syscall.SIGCONT) }).Stop()
+	if shown, err := c.Get(s.within(time.Minute), cf.ID); err != nil || shown.Service != 4*size {
+		t.Errorf("the new leader shows %d bytes of %d: %v", shown.Service, 4*size, err)
+	}
+}
+
+// unsynced has a task work on h1 while its disk syncs nothing and no leader runs. That host then loses power.
+func unsynced(t *testing.T, work func(*site, *client.Client, client.Coflow)) (*site, *client.Client, client.Coflow) {
+	s := newSite(t, 1, 2)
+	d := s.onDrive("h1", 32<<20)
+	s.start("c0", "h1")
+	s.awaitReady("c0", "h1")
+	c := s.connect("ads")
+	task, cf := c.OnHost(s.socket("h1")), s.register(c, "unsynced")
+	s.deliverWithin(task, s.register(c, "first"))(1000) // It makes the file.
+	s.kill("c0")
+	d.set(hung)
+	work(s, task, cf)
+	s.powerCut("h1")
+	s.must(agent.ForgetMemory(s.home("h1")))
+	_ = task.Close()
+	s.start("c0", "h1")
+	s.awaitReady("c0", "h1")
+	return s, c, cf
+}
+
+func TestACountSurvivesAPowerCutBeforeItsSync(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N32", Symptom: "the leader shows 0 bytes", Parallel: true}) {
+		return
+	}
+	s, c, cf := unsynced(t, func(s *site, task *client.Client, cf client.Coflow) { s.deliverWithin(task, cf)(1000) })
+	time.Sleep(2 * time.Second)
+	if shown, err := c.Get(s.within(time.Minute), cf.ID); shown.Service != 1000 {
+		s.must(err)
+		t.Errorf("the leader shows %d bytes of 1000", shown.Service)
+	}
+}
+
+func TestASuccessSurvivesAPowerCutWhileItsDiskHangs(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A73", Symptom: "does not complete", Parallel: true}) {
+		return
+	}
+	s, c, cf := unsynced(t, func(s *site, task *client.Client, cf client.Coflow) { s.succeedWithin(task, cf, 0) })
+	if _, err := c.SealAndWait(s.within(10*time.Second), cf.ID, client.FirstFlows(1)); err != nil {
+		t.Errorf("its flow has succeeded, and the coflow does not complete: %v", err)
+	}
+}
+
+// succeedWithin carries an empty flow within h1.
+func (s *site) succeedWithin(task *client.Client, cf client.Coflow, id client.FlowID) {
+	r, err := task.Receive(s.within(time.Minute), cf.Ticket, client.Flow{ID: id})
+	s.must(err)
+	w, err := task.Send(s.within(time.Minute), cf.Ticket, client.Flow{ID: id}, "h1")
+	s.must(err)
+	go w.Close()
+	_, err = io.ReadAll(r)
+	s.must(err)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -31,11 +32,12 @@ type Source struct {
 	Log     *slog.Logger
 }
 
-// A File has an agent's records on its disk. Append, KeepSynced and Tidy may run at once, but each only on one goroutine.
+// A File has an agent's records on its disk. Append, Sync, KeepSynced and Tidy may run at once, but each only on one goroutine.
 type File struct {
 	source   Source
 	path     string
 	unsynced chan struct{} // wakes KeepSynced
+	named    atomic.Bool   // The file's name has been synced.
 
 	// mu guards these. It is held while the disk is waited for.
 	mu      sync.Mutex
@@ -83,7 +85,6 @@ func (f *File) Append(records []byte) {
 
 // KeepSynced syncs the file after appends, until ctx ends. It opens the file by itself, and so holds no lock meanwhile.
 func (f *File) KeepSynced(ctx context.Context) {
-	named := false // The file's name has been synced.
 	for rest := time.Duration(0); clock.Pause(ctx, rest); {
 		select {
 		case <-f.unsynced:
@@ -91,15 +92,35 @@ func (f *File) KeepSynced(ctx context.Context) {
 			return
 		}
 		began := clock.Now()
-		err := durable.SyncFile(f.path)
-		if err == nil && !named {
-			err = durable.SyncDir(filepath.Dir(f.path))
-			named = err == nil
-		}
-		if err != nil {
-			f.failedToSync(err)
-		}
+		f.finishSync(durable.SyncFile(f.path))
 		rest = min(max(syncGap, 4*(clock.Now()-began)), maxSyncGap) // A busy disk is left mostly to others.
+	}
+}
+
+// Sync returns once the records so far outlive a loss of power, unless the disk has failed. While the file is written anew,
+// either of the two may be the one that survives.
+func (f *File) Sync() {
+	f.mu.Lock()
+	files := []*os.File{f.current.file}
+	if f.next != nil {
+		files = append(files, f.next.file)
+	}
+	f.mu.Unlock()
+	for _, file := range files {
+		if err := file.Sync(); file != nil && !errors.Is(err, os.ErrClosed) {
+			f.finishSync(err)
+		}
+	}
+}
+
+// finishSync takes the result of a sync. The first that succeeds is followed by one of the file's name.
+func (f *File) finishSync(err error) {
+	if err == nil && !f.named.Load() {
+		err = durable.SyncDir(filepath.Dir(f.path))
+		f.named.Store(err == nil)
+	}
+	if err != nil {
+		f.failedToSync(err)
 	}
 }
 

@@ -227,3 +227,27 @@ func TestAConnectionThatOpensWhileARebootedAgentCatchesUpIsScheduled(t *testing.
 		t.Errorf("%s connections have escaped", escapes)
 	}
 }
+
+// The agents are gone while the last bytes move at the floor, so that neither can have saved them.
+func TestACountSurvivesTheCrashOfBothHosts(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T346", Symptom: "the count is", Parallel: true}) {
+		return
+	}
+	const size = 20 * coflow.KB
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	b.transfer(p.client, p.server, size)
+	restarts := []func(){b.inject(fault.RebootHost, 0), b.inject(fault.RebootHost, 1)}
+	b.transfer(p.client, p.server, size)
+	p.close()
+	for host, restart := range restarts {
+		b.forgetKernel(host)
+		restart()
+	}
+	b.check(b.AwaitLeases(b.ctx))
+	time.Sleep(2 * time.Second)
+	if shown := must(b.job.Get(b.ctx, cf.ID)); shown.Service != int64(2*size) {
+		t.Errorf("%d bytes were read, and the count is %d", 2*size, shown.Service)
+	}
+}

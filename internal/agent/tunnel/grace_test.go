@@ -76,3 +76,21 @@ func closeLargePool(t *testing.T, parked bool, want client.State) {
 	b.check(resume())
 	b.expectState(b.coflow, want)
 }
+
+// U10. Both programs have read everything, and the exit stands still until the entrance has given up.
+func TestAPoolThatClosesUnconfirmedFailsNoCoflow(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	b.order(tunnel.OpOpen, 1, b.coflow)
+	e := must(b.pool.Next())
+	near := b.own(must(net.Dial("tcp", net.JoinHostPort(e.Host, strconv.Itoa(e.Port)))))
+	must(near.Write([]byte{1}))
+	must(io.ReadFull(b.own(must(b.target.Accept())), make([]byte, 1)))
+	resume := b.pause(1)
+	b.order(tunnel.OpPark, 1, client.Coflow{})
+	b.pool.Close()
+	time.Sleep(8 * time.Second)
+	b.check(resume())
+	b.expectState(b.coflow, client.Unverified)
+}

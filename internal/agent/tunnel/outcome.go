@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"context"
+	"errors"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -23,10 +24,10 @@ func (s *socket) progress() progress {
 	return progress{read: read, written: s.writtenSoFar(), unread: (hidden == nil || own.reset) && read < s.written.Load()}
 }
 
-// isCutOff reports whether an error says only that the connection's other agent is out of reach, or has stopped.
+// isCutOff reports whether an error says only that the connection's other agent is out of reach, has stopped or is late.
 func isCutOff(err error) bool {
 	code := WithCode(err).Code
-	return code == PeerUnreachable || code == Stale
+	return code == PeerUnreachable || code == Stale || errors.Is(err, errPoolClosed)
 }
 
 // outcome turns the error that has ended a connection into what its coflow is told. mayBeWhole says whether the client

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
@@ -315,7 +314,7 @@ func (s *Setup) Ticket(c Coflow) coflow.Ticket {
 	return coflow.Ticket{
 		Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited, Life: s.Life(),
 		Turnover: uint32(c.Turnover), HostsGone: s.hostsGone(), Arrival: c.Arrival, Entrances: c.listed,
-		AnyEntrance: c.anyEntrance || c.HasEntrance && s.Protocol() < compat.Committed, // That protocol cannot record who needs it.
+		AnyEntrance: c.anyEntrance,
 	}
 }
 

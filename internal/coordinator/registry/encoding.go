@@ -68,6 +68,10 @@ func (a *Arena) Decode(entry []byte) (coflow.Time, Command, error) {
 		return 0, nil, err
 	}
 	command := d.command(&in)
+	if seal, isSeal := command.(Seal); isSeal && WrittenIn(entry) < firstWithEntrances && !seal.Seal.Tunnels {
+		seal.flowsAlone = true
+		command = seal
+	}
 	return coflow.Time(in.Time), command, d.err
 }
 

@@ -36,9 +36,13 @@ func (c *record) describeEntrances() {
 	c.listed, c.anyEntrance = coflow.ListEntrances(c.entrances...), has(c.entrances, coflow.AnyHost)
 }
 
-// withEntrances leaves a seal of flows as it is only if it repeats one that an earlier build has stored without them.
+// firstWithEntrances is the oldest protocol in which a seal of flows takes in its coflow's entrances.
+const firstWithEntrances compat.Protocol = 12
+
+// withEntrances leaves a seal of flows as it is only if it is, or repeats, one that an earlier build has stored without them.
 func (c *record) withEntrances(s Seal) Seal {
 	switch {
+	case s.flowsAlone:
 	case !s.Seal.Tunnels && !c.HasEntrance && len(c.entrances) > 0: // It resets their connections, and they must say how those have ended.
 		s.Seal.Hosts = c.entrances
 	case s.Seal.Tunnels || c.Tunnels || !c.Sealed:
@@ -112,6 +116,26 @@ func (s *Setup) WithAnyEntrance(entrances []coflow.Host, asked bool) []coflow.Ho
 		return append(entrances, coflow.AnyHost)
 	}
 	return entrances
+}
+
+// ForAnyEntrance returns the coflow for the ticket of a registration that has asked for any host, where the protocol cannot
+// record that.
+func (c Coflow) ForAnyEntrance() Coflow {
+	c.anyEntrance = c.HasEntrance
+	return c
+}
+
+// recordOlderTickets follows the upgrade to compat.Committed. Until then, the log did not say whose tickets work on any host.
+func (r *Registry) recordOlderTickets() {
+	anyHost := []coflow.Host{coflow.AnyHost}
+	for _, c := range r.live {
+		if c.HasEntrance && !c.Sealed {
+			r.countLists(c, -1)
+			c.entrances = union(c.entrances, anyHost)
+			c.describeEntrances()
+			r.countLists(c, +1)
+		}
+	}
 }
 
 // AddEntrance returns the command that makes a host an entrance of a coflow, or nil if it is one or the seal covers it.

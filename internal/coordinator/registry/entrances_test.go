@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
 func TestASealTakesInTheHostsThatRegisteredItsName(t *testing.T) {
@@ -137,6 +138,37 @@ func TestAnUnacceptedEndingIsNoSuccess(t *testing.T) {
 		apply(t, r, 0, End{{Coflow: c.ID, State: coflow.Unverified, Unaccepted: unaccepted}})
 		if got := apply(t, r, 0, seal); got.AcceptBroken == unaccepted {
 			t.Errorf("unaccepted is %v, and clients are told %+v", unaccepted, got)
+		}
+	}
+}
+
+// A member that replays the entry must come to the state that another has in its snapshot.
+func TestASealOfFlowsReplaysAsItsReleaseAppliedIt(t *testing.T) {
+	for protocol, tunnels := range map[compat.Protocol]bool{11: false, 12: true, compat.Newest: true} {
+		r := newCluster(t, Limits{}, 4, 1)
+		c := apply(t, r, 0, Register{Name: "job", Entrances: []coflow.Host{0}})
+		seal := &storev1.SealCommand{Coflow: uint64(c.ID), Seal: new(storev1.Seal)}
+		_, command, err := Decode(appendMessage(appendHeader(nil, protocol), &storev1.Command{Kind: &storev1.Command_Seal{Seal: seal}}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := apply(t, r, 0, command); !got.Sealed || got.Tunnels != tunnels {
+			t.Errorf("a seal of protocol %d gives %+v", protocol, got)
+		}
+		apply(t, r, 0, Seal{Coflow: c.ID})
+	}
+}
+
+// AB5.
+func TestTheSealOfACoflowFromBeforeTheUpgradeAsksEveryHost(t *testing.T) {
+	r := newCluster(t, Limits{}, 4, 1)
+	old := apply(t, r, 0, Register{Name: "old", Entrances: []coflow.Host{0}})
+	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Committed})
+	young := apply(t, r, 0, Register{Name: "young", Entrances: []coflow.Host{0}})
+	for id, want := range map[coflow.ID]bool{old.ID: true, young.ID: false} {
+		apply(t, r, 0, Seal{Coflow: id})
+		if hosts := r.live[id].live.seal.Hosts; has(hosts, coflow.AnyHost) != want {
+			t.Errorf("the seal of coflow %d asks %v", id, hosts)
 		}
 	}
 }

@@ -113,6 +113,8 @@ type Seal struct {
 	Coflow coflow.ID
 	Seal   coflow.Seal
 	Caller uint64 // as in Register. Unless it is 0, the seal's Received speaks only for that caller.
+
+	flowsAlone bool // It is from before firstWithEntrances, and must replay as it was applied then.
 }
 
 var sealTable = crc64.MakeTable(crc64.ECMA)

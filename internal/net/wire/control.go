@@ -32,6 +32,8 @@ type Report struct {
 	// HadConnections says that this agent has been an entrance, or has seen a host leave that may have been one. After a
 	// restore it then cannot say that a coflow has had only streams.
 	HadConnections bool
+	// CountsLagged repeats CountsLag of the last lease.
+	CountsLagged bool
 	// HeldRetries lists up to MaxHeldRetries whose readers wait here until the log has them. It is whole in every report.
 	HeldRetries []coflow.FlowKey
 
@@ -233,6 +235,8 @@ type Lease struct {
 	AckRates []AckRate
 	// Retries are those of the last report's HeldRetries that the log has.
 	Retries []coflow.FlowKey
+	// CountsLag says that the log's counts may be over a second old, so that the next leader must hear every host.
+	CountsLag bool
 	// CommitsRetries is false only from a leader of protocol 12, which knows nothing of held retries.
 	CommitsRetries bool
 	// Missing tells a Crowded host which others are silent or have just lost their records, and with them their sums.

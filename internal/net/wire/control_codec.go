@@ -49,6 +49,7 @@ func (r *Report) walk(f *fields) {
 	list(f, 61, &r.Uncounted, func(id *coflow.ID, f *fields) { integer(f, 1, id) })
 	list(f, 62, &r.HeldRetries, walkKey)
 	boolean(f, 63, &r.HadConnections)
+	boolean(f, 64, &r.CountsLagged)
 	list(f, 90, &r.Bursts, (*Burst).walk)
 	list(f, 91, &r.Used, (*Used).walk)
 	list(f, 95, &r.Delays, (*PathDelay).walk)
@@ -233,6 +234,7 @@ func (l *Lease) walk(f *fields) {
 	boolean(f, 70, &l.KeepMarks)
 	list(f, 71, &l.Retries, walkKey)
 	boolean(f, 72, &l.CommitsRetries)
+	boolean(f, 73, &l.CountsLag)
 }
 
 func walkKey(k *coflow.FlowKey, f *fields) {

@@ -116,6 +116,7 @@ type update struct {
 // to those hosts, and to their entries in coflows' hostTables.
 type hostShard struct {
 	planner      *Planner
+	countsLagged bool                         // A host has said so of an earlier leader.
 	lostHosts    bool                         // A session has ended since the last sweep.
 	withMoreAcks map[coflow.Tenant]int        // how many of its hosts have each tenant in moreAcks
 	shares       map[coflow.Tenant]wire.Share // what its hosts have gained since TakeShares

@@ -15,6 +15,11 @@ import (
 // reports say how long each host has seen nothing, in case the coflow has stirred since. Time without a leader does not count,
 // nor does time in which its checkpoints are late.
 
+// sealGrace follows the time-out of a coflow that has no seal.
+// A log that was refusing the job's seal until then has also refused the checkpoint which is
+// made at that moment. This is long enough to notice that, and for the job to try again afterwards.
+const sealGrace = LateSave + 3*housekeepingPeriod
+
 // Idleness is how long leaders have seen a coflow do nothing.
 type Idleness struct {
 	Version uint64 // Of two, the one with the higher version holds.
@@ -49,8 +54,12 @@ func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
 	}
 	limit := cmp.Or(c.idle, c.shard.planner.idle)
 	c.noteIdleness(now, limit)
+	patience := limit
+	if c.seal == nil {
+		patience += sealGrace
+	}
 	awaitsReports := c.inherited && now < c.shard.planner.startedAt+ackGracePeriod
-	if limit > 0 && now-c.activeAt >= limit && !awaitsReports && !c.mayHaveStirredUntold(now, limit) {
+	if limit > 0 && now-c.activeAt >= patience && !awaitsReports && !c.mayHaveStirredUntold(now, patience) {
 		c.judge(now, true)
 		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", limit, c.missingEvidence()))
 	}
@@ -80,7 +89,8 @@ func (c *activeCoflow) noteIdleness(now coflow.Time, limit time.Duration) {
 		step = min(step, (limit-idle)/2)
 	}
 	step = max(step, housekeepingPeriod)
-	if idle >= c.savedIdleness.For && idle < c.savedIdleness.For+step {
+	timesOut := c.savedIdleness.For < limit && idle >= limit
+	if idle >= c.savedIdleness.For && idle < c.savedIdleness.For+step && !timesOut {
 		return
 	}
 	c.savedIdleness = Idleness{c.savedIdleness.Version + 1, idle.Truncate(housekeepingPeriod), c.seal != nil}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // Each leader has a minute, and hears of a flow that is open and has one that is delivered.
@@ -51,7 +50,7 @@ func TestTheIdleTimeRunsOnAcrossFailovers(t *testing.T) {
 
 func TestARowThatWaitsForItsTurnAbandonsNoCoflow(t *testing.T) {
 	const idle = 2 * time.Second
-	for waiting, endsAfter := range map[coflow.Tenant]time.Duration{0: idle + marksPatience, 1: idle} {
+	for waiting, endsAfter := range map[coflow.Tenant]time.Duration{0: idle + sealGrace + marksPatience, 1: idle + sealGrace} {
 		l := newTerm(t, Progress{})
 		l.activeCoflow(1).idle = idle
 		l.report(1, receiving(7, 1))
@@ -81,16 +80,13 @@ func TestTimeInWhichTheLogTakesNothingIsNotIdle(t *testing.T) {
 		l.pass(2 * idle)
 		l.want(coflow.Active, "")
 		late = false
-		l.pass(left)
+		l.pass(left + sealGrace)
 		l.want(coflow.Failed, "abandoned")
 	}
 }
 
 // The log stops too late for any checkpoint to have waited for LateSave when the time-out ends.
 func TestALogThatStopsJustBeforeTheIdleTimeOutAbandonsNoCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "S47", Symptom: "abandoned: no flow was seen"}) {
-		return
-	}
 	const idle = 2 * time.Minute
 	l := newTerm(t, Progress{})
 	l.activeCoflow(1).idle = idle

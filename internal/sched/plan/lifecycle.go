@@ -96,7 +96,7 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 	if isAwaitedRetry && c.retries.note(ack) {
 		c.activeAt = now
 		c.unsaved = true
-		if ack.Stage == wire.Begun && len(c.shard.begun) < wire.MaxHeldRetries {
+		if ack.Stage == wire.Begun && len(c.shard.begun) < wire.MaxHeldRetries && len(c.retries.byFlow) <= manyRetries {
 			c.shard.begun = append(c.shard.begun, coflow.FlowKey{Coflow: ack.Coflow, Flow: ack.Flow, Attempt: ack.Attempt})
 		}
 	}
@@ -109,13 +109,13 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 	}
 	if c.hasTooManyFlows() {
 		c.end(coflow.Failed, fmt.Sprintf(
-			"it has too many flows: use at most %d in one coflow, number them densely, and give under a million of them an attempt above 0", MaxFlows))
+			"it has too many flows: use at most %d in one coflow, and number them densely", MaxFlows))
 	}
 	c.judgeStreams(now)
 }
 
 func (c *activeCoflow) hasTooManyFlows() bool {
-	return c.acked > MaxFlows || c.flowBlocks() > maxFlowBlocks
+	return c.acked > MaxFlows || c.receivers.usedBlocks() > maxFlowBlocks
 }
 
 // isDoomed reports whether the coflow takes no more news. A completion's count stays open to news until it is durable,
@@ -156,9 +156,6 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 		c.awaitedFlows--
 	}
 }
-
-// flowBlocks measures the memory that the coflow's flows take. A retry takes about as much as a block.
-func (c *activeCoflow) flowBlocks() int { return c.receivers.usedBlocks() + len(c.retries.byFlow) }
 
 // judgeStreams spares a coflow without connections the wait for the next Plan.
 func (c *activeCoflow) judgeStreams(now coflow.Time) {

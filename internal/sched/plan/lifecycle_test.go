@@ -8,7 +8,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // beat has some hosts report, with nothing to say, for a while.
@@ -98,7 +97,7 @@ func TestSilenceFailsACoflowOnlyOnceItIsAbandoned(t *testing.T) {
 		l.report(1, receiving(n, 0))
 		l.beat(time.Minute, 1)
 	}
-	l.beat(8*time.Minute+55*time.Second, 1)
+	l.beat(8*time.Minute+55*time.Second+sealGrace, 1)
 	l.want(coflow.Active, "")
 	l.beat(7*time.Second, 1)
 	l.want(coflow.Failed, "host 0 took part, and has been silent")
@@ -299,7 +298,8 @@ func TestAFlowThatIsDeliveredAgainCountsOnceTowardsTheLimit(t *testing.T) {
 	l.report(1, attempt(0, 0, wire.Delivered, 1))
 	l.report(1, attempt(0, 1, wire.Delivered, 1))
 	l.report(1, attempt(0, 2, wire.Delivered, 1))
-	if blocks := l.activeCoflow(1).flowBlocks(); blocks != 2 {
+	c := l.activeCoflow(1)
+	if blocks := c.receivers.usedBlocks() + len(c.retries.byFlow); blocks != 2 {
 		t.Errorf("one flow and its retries count as %d blocks", blocks)
 	}
 }
@@ -386,9 +386,6 @@ func TestAFullCheckpointHasEveryShard(t *testing.T) {
 }
 
 func TestACoflowMayRetryAllOfItsFlows(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C116", Symptom: "an attempt above 0"}) {
-		return
-	}
 	const flows = 1_100_000
 	l := newTerm(t, Progress{})
 	var report wire.Report

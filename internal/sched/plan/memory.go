@@ -27,7 +27,7 @@ const (
 	rangeSize     = 48
 	markSize      = 100
 	sinkSize      = 100
-	retrySize     = 100
+	retrySize     = 130
 	hostSize      = 200
 	questionSize  = 16
 	tallySize     = 300

@@ -63,6 +63,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	s.setMoreAcks(h, r.MoreAcks)
 	h.heldRetries = r.HeldRetries[:min(len(r.HeldRetries), wire.MaxHeldRetries)]
 	h.hadConnections = r.HadConnections
+	s.countsLagged = s.countsLagged || r.CountsLagged && r.Lease != s.planner.fence(r.Lease.Seq)
 	h.busy = r.Busy
 	h.draining = r.Draining
 	h.crowded = r.Crowded

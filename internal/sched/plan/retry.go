@@ -121,6 +121,9 @@ func (r *retries) commit(saved []Retry) {
 	}
 }
 
+// Each checkpoint copies its coflow's list of retries. So beyond manyRetries, further ones wait for the coflow's turn.
+const manyRetries = 1 << 14
+
 // Retries returns a checkpoint of the retries that readers have asked for since the last call. The leader should propose it
 // at once, since they wait for that. It may be lost, because Checkpoint has them too.
 func (p *Planner) Retries() (news []Progress) {

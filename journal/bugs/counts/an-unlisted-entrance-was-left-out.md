@@ -10,6 +10,6 @@
 
 **Fix.** The ticket lists its entrances, and any other host commits itself first. A seal that leaves a host out refuses it. See [the decision](../../decisions/committed-before-it-starts.md).
 
-**Cost.** One commit for each unlisted host of a coflow, which opens no connection in an outage. Connectors of the previous release are such jobs. Coflows that were registered before `upgrade finish` keep the old rule.
+**Cost.** One commit for each unlisted host of a coflow, which opens no connection in an outage. Connectors of the previous release are such jobs.
 
 **Test.** `TestASealOfFlowsAloneHidesNoConnectionOfAnUnlistedEntrance` and the three after it, in `internal/agent/tunnel`.

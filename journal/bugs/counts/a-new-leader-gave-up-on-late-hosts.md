@@ -1,0 +1,17 @@
+# A new leader showed an old count while a host was late (C132, U8)
+
+2027-01-09
+
+**Found by.** A tester of the core.
+
+**How it showed.** The leader's disk hung for 4 s. The only host that knew the count was paused for its successor's first 6 s, and that showed 0 of 400,000 bytes.
+
+**Cause.** A new leader waited one second for hosts, since nothing told it whether the log was current.
+
+**Fix.** A lease says when its leader's checkpoints are over a second behind, or its own first counts are unsaved. Hosts repeat that to the next leader, which then waits up to a minute for every host whose agent has ever run.
+
+**Cost.** If such a host is dead, calls about older coflows and late redemptions wait for that minute.
+
+**What is left.** The warning is lost if no host that had it reaches the new leader within a second, or if the planner had stalled and sent only renewals. Waiting for every host after every failover would close that, but one dead host would then make each failover last a minute. That was not built.
+
+**Test.** `TestANewLeaderWaitsForALateHostIfTheLastCouldNotSave` in `test/disks`. `TestANewLeaderThatHearsNoHostShowsNoOldCount` shows what is left.
