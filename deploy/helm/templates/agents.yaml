@@ -93,9 +93,7 @@ spec:
                 - BPF
                 - NET_ADMIN
                 - SYS_NICE # to go ahead of the jobs, for up to half of the node's cores
-                {{- if .Values.scheduleInPlace }}
-                - PERFMON
-                {{- end }}
+                - PERFMON # to see a program die, and to read sockets in place
                 {{- if $pods }}
                 - SYS_ADMIN # to enter pods' network namespaces
                 {{- end }}

@@ -12,6 +12,6 @@
 
 **What is left.** In place the peer still reads the FIN, as in plain TCP. An agent without `CAP_PERFMON` cannot see a tunnel's program die, and pools do not ask. A program that catches its failure and closes has ended its own stream.
 
-**Cost.** A job whose connections end in resets, or whose pod goes without closing them, needs `received` to complete. An agent with tunnels loads one more program, which took 50 ms in one run.
+**Cost.** A job whose connections end in resets, or whose pod goes without closing them, needs `received` to complete. An agent with tunnels loads one more program, which took 50 ms in one run. The files in `deploy/` now always grant `CAP_PERFMON`, with which an agent can read the kernel's memory.
 
 **Tests.** `TestAStreamThatItsProgramDidNotEndLeavesTheCoflowUnverified` and `TestABlockFailsIfItsServerIsKilled` in `internal/agent/inplace`, and `TestAKilledProgramsTunnelIsReset` in `internal/agent/tunnel`.
