@@ -12,7 +12,9 @@ import (
 )
 
 func TestAKilledProgramsTunnelIsReset(t *testing.T) {
-	t.Parallel()
+	if ranAsDeployed(t) {
+		return
+	}
 	if err := deaths.Watch(); err != nil {
 		testenv.Missing(t, err)
 	}
