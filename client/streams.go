@@ -106,8 +106,8 @@ const ConfirmExplicitly ReceiveOption = 1
 // A Reader receives one flow. It gives each byte once and in order, and io.EOF only after the last one.
 type Reader struct{ r *stream.Reader }
 
-// Receive attaches to a flow that is sent to this host, before or after its sender opens it. It waits for nobody, so a
-// refusal comes from Read. The flow is aborted if ctx ends before it does.
+// Receive attaches to a flow that is sent to this host, before or after its sender opens it. A refusal comes from Read.
+// Only for a retry does it wait, until a leader has committed that or the coflow has ended. The flow is aborted if ctx ends before it does.
 func (c *Client) Receive(ctx context.Context, ticket string, flow Flow, options ...ReceiveOption) (*Reader, error) {
 	if c.session == nil {
 		return nil, ErrNoAgent

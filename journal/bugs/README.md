@@ -603,6 +603,11 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [U10: A pool that closed unconfirmed failed its coflow](endings/a-closed-pool-failed-without-a-loss.md)
 - 2027-01-09 [S47: A log that stopped just before a time-out abandoned the coflow](counts/a-late-stop-of-the-log-abandoned-a-coflow.md)
 - 2027-01-09 [C116: Retries counted against the bound on blocks of flows](counts/retries-counted-as-blocks-of-flows.md)
+- 2027-01-09 [VB2: An adopted block depended on every host](counts/an-adopted-block-asked-every-host.md)
+- 2027-01-09 [VB6: A coflow that was queued at the backup completed after a loss](counts/a-queued-coflow-escaped-the-restores-doubt.md)
+- 2027-01-09 [VB4: A listener opened a retry that nobody had accepted](streams/a-listener-opened-a-retry-unasked.md)
+- 2027-01-09 [VB1: A failed attempt ends the wait for a lower one](counts/a-failed-attempt-ended-a-lower-one.md)
+- 2027-01-09 [C160: No retry begins in an outage](streams/no-retry-begins-in-an-outage.md)
 
 ## Tests
 

@@ -39,7 +39,7 @@ func TestAReleasesBackupRestoresWhole(t *testing.T) {
 			s.start("c0")
 			s.expectAllThatWasShownBy(release)
 			s.start("h0", "h1", "h2")
-			s.finishStoredCoflows()
+			s.finishStoredCoflows("unverified", "restored") // Their agents have restarted since (D121).
 			s.expectLaterBytesInUsage(release)
 		})
 	}
@@ -81,7 +81,7 @@ func openDisksOf(t *testing.T, release string) {
 	if !eventually(30*time.Second, func() bool { return s.awaitEnd("stream-unreported").ServiceBytes == 100_000 }) {
 		t.Errorf("the count that only the agents had saved is lost: %+v", s.awaitEnd("stream-unreported"))
 	}
-	s.finishStoredCoflows()
+	s.finishStoredCoflows("complete", "")
 	s.expectLaterBytesInUsage(release)
 	for _, host := range []string{"h0", "h1"} {
 		if log := s.log(host); strings.Contains(log, "ignoring") {
@@ -183,12 +183,12 @@ func (s *site) expectToInclude(path string, now, then any) {
 
 // finishStoredCoflows shows that seals and acknowledgements have come over, and that connections which died with the old
 // agents do not count as delivered.
-func (s *site) finishStoredCoflows() {
+func (s *site) finishStoredCoflows(streamsEnd, reason string) {
 	s.run("seal", "stream-open", "--tenant", "ads", "--flows", "1")
 	s.sendAsAds("stream-half", "1")
 	s.sendAsAds("stream-sealed", "0")
 	for _, name := range []string{"stream-open", "stream-half", "stream-sealed"} {
-		if end := s.awaitEnd(name); end.State != "complete" {
+		if end := s.awaitEnd(name); end.State != streamsEnd || !strings.Contains(end.Reason, reason) {
 			s.Errorf("%s is %+v", name, end)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // C113. Only the log can tell the next leader of the retry.
@@ -30,20 +31,32 @@ func TestNoLeaderCompletesACoflowDuringARetryWhoseHostsAreCutOff(t *testing.T) {
 }
 
 // C113.
-func TestInAnOutageAListenerYieldsFirstAttemptsAndNoRetry(t *testing.T) {
-	b := newTestbed(t)
+func TestAListenerYieldsARetryOnlyOnceALeaderHasIt(t *testing.T) {
+	if b := newTestbed(t); b.acceptsRetryInOutage() {
+		t.Error("a retry has begun that no leader knows of")
+	}
+}
+
+func TestARetryMovesInAnOutage(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C160", Symptom: "has had no byte", Parallel: true}) {
+		return
+	}
+	if b := newTestbed(t); !b.acceptsRetryInOutage() {
+		t.Error("the retry has had no byte for 2 s")
+	}
+}
+
+// acceptsRetryInOutage also checks that the retry arrives afterwards.
+func (b *testbed) acceptsRetryInOutage() bool {
 	cf := must(b.job.Register(b.ctx, client.Registration{}))
 	listener := must(b.to.Listen(b.ctx, cf.Ticket))
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	retry, first := client.Flow{Attempt: 1}, client.Flow{ID: 1}
-	for _, flow := range []client.Flow{retry, first} {
-		go must(b.from.Send(b.ctx, cf.Ticket, flow, "h2")).Close()
-	}
-	if got := must(listener.Accept()).Flow(); got != first {
-		t.Fatalf("with no coordinator the listener yields %+v", got)
-	}
+	must(io.WriteString(must(b.from.Send(b.ctx, cf.Ticket, client.Flow{Attempt: 1}, "h2")), payload))
+	accepted := make(chan *client.Reader, 1)
+	go func() { accepted <- must(listener.Accept()) }()
+	time.Sleep(2 * time.Second)
+	early := len(accepted) > 0
 	b.check(revive())
-	if got := must(listener.Accept()).Flow(); got != retry {
-		t.Errorf("afterwards it yields %+v", got)
-	}
+	must((<-accepted).Read(make([]byte, 1)))
+	return early
 }

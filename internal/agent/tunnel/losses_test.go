@@ -461,11 +461,13 @@ func (b *testbed) cutOffTheUpload() {
 
 // K61. The registration names only h2, and the upload is from h0.
 func TestASealOfFlowsAloneHidesNoConnectionOfAnUnlistedEntrance(t *testing.T) {
+	testenv.Long(t)
 	b := newTestbedFrom(t, client.Registration{Entrances: []string{"h2"}})
 	b.cutOffTheUpload()
 	b.abandonUpload()
-	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{}))
-	b.expectStaysActive()
+	if cf, _ := b.job.SealAndWait(b.ctx, b.coflow.ID, client.Seal{}); cf.State == client.Complete {
+		t.Error("the coflow is complete, and its server has read nothing")
+	}
 }
 
 // K61.

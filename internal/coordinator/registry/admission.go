@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
@@ -252,7 +253,11 @@ func (r *Registry) admitQueued(now coflow.Time) {
 		c := next.queued[0]
 		r.dequeue(next, c)
 		r.countLists(c, -1)
-		r.admit(now, next, c, r.turnover)
+		ticketed := r.turnover
+		if c.live.revived && r.setup.Protocol() >= compat.Committed { // It may have had a ticket in the lost history.
+			ticketed = 0
+		}
+		r.admit(now, next, c, ticketed)
 		r.countLists(c, +1)
 	}
 }

@@ -34,6 +34,18 @@ const agentCaller = math.MaxUint64 - 2
 func (c *record) describeEntrances() {
 	c.HasEntrance = len(c.entrances) > 0 && !slices.ContainsFunc(c.live.soleCallers, func(s soleCaller) bool { return s.caller == agentCaller })
 	c.listed, c.anyEntrance = coflow.ListEntrances(c.entrances...), has(c.entrances, coflow.AnyHost)
+	c.anyEntrance = c.anyEntrance && !slices.Contains(c.live.soleCallers, assumedEntrance)
+}
+
+// assumedEntrance says that an adopted ticket may work on any host. No ticket of the leader's relies on that.
+var assumedEntrance = soleCaller{coflow.AnyHost, adoptedCaller}
+
+// dropAssumedEntrance follows a redemption which shows that the ticket does not. It makes each list anew.
+func (c *record) dropAssumedEntrance() {
+	if i := slices.Index(c.live.soleCallers, assumedEntrance); i >= 0 {
+		c.live.soleCallers = slices.Delete(slices.Clone(c.live.soleCallers), i, i+1)
+		c.entrances = without(c.entrances, []coflow.Host{coflow.AnyHost})
+	}
 }
 
 // firstWithEntrances is the oldest protocol in which a seal of flows takes in its coflow's entrances.

@@ -172,3 +172,34 @@ func TestTheSealOfACoflowFromBeforeTheUpgradeAsksEveryHost(t *testing.T) {
 		}
 	}
 }
+
+// VB2.
+func TestARedemptionTellsWhetherAnAdoptedTicketWorksOnAnyHost(t *testing.T) {
+	for _, anywhere := range []bool{false, true} {
+		r := newCluster(t, Limits{}, 4, 1)
+		apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Committed})
+		r.quotas = []Quota{{First: coflow.QuotaIDs, Home: 1}}
+		const id = coflow.QuotaIDs + coflow.FirstEntranceID
+		if adopted := apply(t, r, 0, Redeem{ID: id}); r.Setup().Ticket(adopted).HasEntrance(2) {
+			t.Error("the leader's ticket works on any host")
+		}
+		apply(t, r, 0, Redeem{ID: id, Name: "block", Caller: 7, Entrances: r.Setup().WithAnyEntrance([]coflow.Host{1}, anywhere)})
+		apply(t, r, 0, Seal{Coflow: id})
+		if hosts := r.live[id].live.seal.Hosts; has(hosts, coflow.AnyHost) != anywhere || !has(hosts, 1) {
+			t.Errorf("the seal asks %v", hosts)
+		}
+	}
+}
+
+// VB6.
+func TestNoAgentAnswersForACoflowThatWasQueuedAtTheBackup(t *testing.T) {
+	r := newCluster(t, Limits{TenantActive: 1}, 4, 1)
+	apply(t, r, 0, Starts{{Host: 0, Incarnation: 1}})
+	ahead, queued := apply(t, r, 0, Register{Name: "ahead"}), apply(t, r, 0, Register{Name: "queued"})
+	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Committed})
+	r.revive()
+	apply(t, r, 0, Cancel{Coflow: ahead.ID})
+	if a := observe(r).active[queued.ID]; !a.Revived || a.Turnover != 0 {
+		t.Errorf("it is admitted as %+v", a)
+	}
+}

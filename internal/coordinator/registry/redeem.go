@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -125,7 +126,11 @@ func (r *Registry) rename(a *tenantState, c *record, reg Register) {
 	}
 	a.unfinished[c.Name] = c
 	r.countLists(c, -1)
+	if !c.Sealed && !slices.Contains(reg.Entrances, coflow.AnyHost) {
+		c.dropAssumedEntrance()
+	}
 	c.live.identifyCaller(reg.Caller)
+	c.describeEntrances()
 	r.countLists(c, +1)
 	if !c.Sealed { // A seal has fixed the entrances.
 		r.registerAgain(c, reg)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // beat has some hosts report, with nothing to say, for a while.
@@ -462,4 +463,16 @@ func TestAnAcknowledgementIsInTheNextCheckpoint(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFailedAttemptEndsNoWaitForALowerOne(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB1", Symptom: "the coflow is complete"}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	for _, r := range []wire.Report{ack(0, 1), attempt(0, 1, wire.Begun, 1), attempt(0, 2, wire.Begun, 2), attempt(0, 2, wire.Failed, 2)} {
+		l.report(r.Acks[0].Receiver, r)
+	}
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.want(coflow.Active, "")
 }
