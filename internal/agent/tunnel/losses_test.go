@@ -577,3 +577,18 @@ func (b *testbed) awaitCheckpoint() {
 	b.Helper()
 	b.await("a checkpoint had the connection", func() bool { return must(b.job.Get(b.ctx, b.coflow.ID)).Service >= 2 })
 }
+
+// h0 is listed, and answers the seal before it has used its ticket. A flow of the seal keeps the coflow active meanwhile.
+func TestAnEntranceThatHasAnsweredTheSealTakesNoConnection(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB7", Symptom: "no seal will wait", Parallel: true}) {
+		return
+	}
+	b := newTestbedFrom(t, client.Registration{Entrances: []string{"h0", "h2"}})
+	must(b.job.Seal(b.ctx, b.coflow.ID, client.FirstFlows(1)))
+	time.Sleep(2 * time.Second)
+	b.cutOffTheUpload()
+	if entrance, err := tunnel.Open(b.ctx, b.api(), b.request()); err == nil {
+		entrance.Close()
+		t.Error("h0 has opened a tunnel for which no seal will wait")
+	}
+}

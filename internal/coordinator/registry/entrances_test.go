@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
@@ -201,5 +202,22 @@ func TestNoAgentAnswersForACoflowThatWasQueuedAtTheBackup(t *testing.T) {
 	apply(t, r, 0, Cancel{Coflow: ahead.ID})
 	if a := observe(r).active[queued.ID]; !a.Revived || a.Turnover != 0 {
 		t.Errorf("it is admitted as %+v", a)
+	}
+}
+
+func TestAcceptBrokenCoversAHostThatHasAddedItself(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB3", Symptom: "waits for a caller"}) {
+		return
+	}
+	r := newCluster(t, Limits{}, 4, 1)
+	c := apply(t, r, 0, Register{Name: "job", Entrances: []coflow.Host{0}})
+	added, err := r.AddEntrance(Caller{}, c.ID, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	apply(t, r, 0, added)
+	apply(t, r, 0, Seal{Coflow: c.ID, Seal: coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}, AcceptBroken: true}})
+	if !r.live[c.ID].live.seal.AcceptsLossOn(2) {
+		t.Error("a loss on host 2 waits for a caller who does not exist")
 	}
 }
