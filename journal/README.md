@@ -193,6 +193,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [A reader of pods and racks](measurements/a-reader-of-pods-and-racks.md)
 - 2027-01-08 [A reader of Services and uplinks](measurements/a-reader-of-services-and-uplinks.md)
 - 2027-01-08 [A reader of blocks and homes](measurements/a-reader-of-blocks-and-homes.md)
+- 2027-01-09 [A soak of the engines](measurements/a-soak-of-the-engines.md)
 - 2027-01-08 [A reader of releases and the registry](measurements/a-reader-of-releases-and-the-registry.md)
 - 2027-01-08 [A reader's check of 0.3.0](measurements/a-readers-check-of-0.3.0.md)
 - 2027-01-08 [A newcomer reads the manual](measurements/a-newcomer-reads-the-manual.md)

@@ -136,6 +136,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [K131, K150: An exit dialled two addresses of its name at once](tunnels/an-exit-dialled-both-families-at-once.md)
 - 2027-01-06 [D128, D160: A retired ticket hid a refused move](tunnels/a-retired-ticket-hid-a-refused-move.md)
 - 2027-01-09 [A late dial reached another worker (E1)](tunnels/a-late-dial-reached-another-worker.md)
+- 2027-01-09 [A pool can delay other tenants' seals (U24)](tunnels/a-pool-can-delay-other-tenants-seals.md)
 
 ## Connections in place
 
@@ -310,6 +311,11 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [V1: A block that failed in an outage stayed active](clients/a-block-that-failed-in-an-outage-stayed-active.md)
 - 2027-01-09 [AB3: A wait for a lost ticket blamed the leader](clients/a-wait-for-a-lost-ticket-blamed-the-leader.md)
 - 2027-01-09 [Inferred coflows' IDs do not fit a double (GA11)](clients/inferred-ids-do-not-fit-a-double.md)
+- 2027-01-09 [A Spark rerun inherited a cancelled coflow (E3)](clients/a-spark-rerun-inherited-a-cancelled-coflow.md)
+- 2027-01-09 [A passing fault failed a connector's registration for good (E4, E5)](clients/a-passing-fault-failed-a-registration-for-good.md)
+- 2027-01-09 [A job outlived its coflow's cancellation (E7)](clients/a-job-outlived-its-coflows-cancellation.md)
+- 2027-01-09 [A drain failed shuffles through tunnels (E6)](clients/a-drain-failed-shuffles-through-tunnels.md)
+- 2027-01-09 [The agent took malformed JSON (GA12)](clients/the-agent-took-malformed-json.md)
 
 ## Streams and files
 
@@ -513,6 +519,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [GA7: Unknown tokens hid a stored quota](security/unknown-tokens-hid-a-stored-quota.md)
 - 2027-01-09 [A stranger on the agent's port was sent tokens (U22)](security/a-stranger-on-the-agents-port.md)
 - 2027-01-09 [A member that waits goes by old tokens (RA2)](security/a-waiting-member-goes-by-old-tokens.md)
+- 2027-01-09 [An exchange that was not admitted went in clear (EB1)](security/an-unadmitted-exchange-went-in-clear.md)
+- 2027-01-09 [A claimed connection stayed clear when its host traded `in_place` for encryption (EB4)](security/a-claim-outlived-in-place-and-stayed-clear.md)
 
 ## Scheduling
 

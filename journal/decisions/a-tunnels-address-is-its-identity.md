@@ -25,12 +25,17 @@ Only the last two were built. The other numbers are arithmetic.
 The address is the number of tenths of a second since the boot, within `127.128.0.0/9`. The agent uses each port once at each address, and leaves out the tenth in which it started.
 So no pair comes twice in 9.7 days. A reboot restarts the clock, but also ends every program that knew an address.
 
+At first all agents of one machine, as under `dev`, had the same address. An independent tester with 1,000 ephemeral ports reached another agent's tunnel after 236 (EB5).
+Each now starts from a checksum of its host's name, which makes that very unlikely, though not impossible.
+
 Either of the two is enough for Dask, and we keep both.
 
 ## The cost
 
 - A program that ignored the `host` of `listening`, and dialled `127.0.0.1`, is now refused. A proxy setting that exempts only `127.0.0.1` no longer exempts a tunnel.
 - `forward` must get its address back after an agent's restart, so a request has a new field, `listen_host`. After a rollback the older agent refuses that, and `forward` ends with its error.
+- An older `forward` with no `--listen` comes back at `127.0.0.1` after a newer agent's restart, and says so (EB2). The older reference named only a pool's port, and a client that took it at its word is refused (EB3).
+  The tester who found both suggested old addresses for old callers. We kept the break: both fail visibly, and those are the callers that would otherwise lose rows.
 - The first tunnel waits until the agent is up to 0.1 s old.
 
 ## What remains

@@ -1,8 +1,11 @@
 package engines
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +35,9 @@ func TestJobsFailOnlyWhenTheyShould(t *testing.T) {
 			step("a drain", s.drain)
 			step("a paused agent", s.pauseMastersAgent)
 			step("a replaced token", s.replaceToken)
+			if name == "flink" { // Dask waits for its turn.
+				step("a full queue", s.fillQueue)
+			}
 		})
 	}
 }
@@ -79,6 +85,28 @@ func (s *story) pauseMastersAgent() {
 	resume, err := s.Inject(s.Context(), fault.PauseAgent, 0)
 	s.check(err)
 	s.runUntilMended(resume)
+}
+
+// EB1. Only the agents can encrypt, so no connection may pass them by.
+func (s *story) fillQueue() {
+	for host := range hosts {
+		s.nft(host, fmt.Sprintf("add table ip t; add chain ip t in { type filter hook input priority 0; }; "+
+			"add rule ip t in iifname != lo tcp sport %d meta length > 200 counter", workerPort))
+	}
+	_, err := s.Client(cluster.DefaultTenant, 0).Register(s.Context(), client.Registration{Name: "first"})
+	s.check(err)
+	_, err = s.Admin.Admin().PutTenant(s.Context(), &apiv1.PutTenantRequest{Name: cluster.DefaultTenant, MaxActive: new(uint32(1))})
+	s.check(err)
+	s.await("a job that is not admitted, once the agent's quota is gone", func() bool {
+		s.expectStock(s.run(job, nil))
+		log, _ := os.ReadFile(filepath.Join(s.dir, "jobmanager.log"))
+		return bytes.Contains(log, []byte("not_admitted"))
+	})
+	for host := range hosts {
+		if rules := s.nft(host, "list table ip t"); !strings.Contains(rules, "counter packets 0 ") {
+			s.Errorf("payload has reached host %d outside a tunnel: %s", host, rules)
+		}
+	}
 }
 
 // E5

@@ -25,6 +25,9 @@ func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
 			if malformed == nil && !h.Ours && !key.Coflow.Standing() && h.Judge != s.identity {
 				err = fmt.Errorf("%s %w", s.node.Self.Name, errForgotten)
 			}
+			if s.unavailable != nil && s.node.EncryptPayload { // This host can reset nothing itself.
+				err = errors.Join(s.refuseClearText(), err)
+			}
 			if err == nil && s.locked.IsOffered(key) {
 				err = s.accept(key, from, h, ticket, badTicket)
 			}

@@ -418,7 +418,7 @@ func (cl *claim) abort(why error) {
 	case cl.Reserved:
 		c.mustReset = c.mustReset || cl.Ours && !c.State().Has(clamp.Gone)
 		cl.failure = cmp.Or(cl.failure, why, ErrCutShort)
-	case inForce && !cl.isUnclaimed() && c.service.locked.IsRevoked(cl.ticket): // It would otherwise run free.
+	case inForce && !cl.isUnclaimed() && (c.service.locked.IsRevoked(cl.ticket) || errors.Is(why, errEncrypts)): // It would otherwise run free.
 		c.mustReset = true
 	case inForce && why != nil && c.interception == notIntercepted && !errors.Is(why, ErrBroken):
 		c.reportEscape(why)

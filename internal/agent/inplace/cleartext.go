@@ -1,10 +1,14 @@
 package inplace
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 )
+
+// errEncrypts ends a refusal after which the other host resets a claimed connection.
+var errEncrypts = errors.New("which has encrypt_payload")
 
 // checkClearText refuses a claim on a host that has encrypt_payload, since no agent can encrypt a program's own connection.
 // Both hosts check. The tuple is as the claiming host sees it.
@@ -16,5 +20,9 @@ func (s *Service) checkClearText(m membership, t clamp.Tuple) error {
 	if !s.node.EncryptPayload || m.isUnclaimed() || isDoctors {
 		return nil
 	}
-	return fmt.Errorf("%w on %s, which has encrypt_payload", ErrUnavailable, s.node.Self.Name)
+	return s.refuseClearText()
+}
+
+func (s *Service) refuseClearText() error {
+	return fmt.Errorf("%w on %s, %w", ErrUnavailable, s.node.Self.Name, errEncrypts)
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -25,13 +26,7 @@ func TestNoClaimHoldsIfEitherHostEncryptsPayload(t *testing.T) {
 			earlier := b.claim(b.connect(0, 1), b.register())
 			b.transfer(earlier.client, earlier.server, coflow.KB)
 
-			restart := b.inject(fault.KillAgent, host)
-			path := filepath.Join(b.Layout.Host(cluster.HostName(host)), config.FileName)
-			settings := must(config.Read(path))
-			settings.EncryptPayload = true
-			b.check(settings.Write(path))
-			restart()
-
+			settings := b.encrypt(host, true)
 			cf := b.register()
 			claim := func(p pair) (err error) {
 				b.eventually("the agents are in touch", func() bool {
@@ -45,13 +40,46 @@ func TestNoClaimHoldsIfEitherHostEncryptsPayload(t *testing.T) {
 			if t.Failed() {
 				return
 			}
-			if _, err := io.Copy(io.Discard, earlier.client); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.ECONNABORTED) {
-				t.Errorf("a connection that was claimed before the setting got %v, want a reset", err)
-			}
+			b.expectEndedForEncryption(earlier)
 
 			doctors := must(b.network.Dial(b.ctx, 0, netip.AddrPortFrom(b.network.Addr(1), settings.InPlace.Probe()).String()))
 			defer doctors.Close()
 			b.check(claim(pair{client: doctors.(*net.TCPConn), to: 1}))
 		})
+	}
+}
+
+// EB4. That host's kernel lets go of the connection, so only the other host can end it.
+func TestAClaimEndsIfAHostTradesInPlaceForEncryption(t *testing.T) {
+	for host := range 2 {
+		t.Run(fmt.Sprint("on host ", host), func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			earlier := b.claim(b.connect(0, 1), b.register())
+			b.transfer(earlier.client, earlier.server, coflow.KB)
+			b.encrypt(host, false)
+			b.expectEndedForEncryption(earlier)
+		})
+	}
+}
+
+// encrypt restarts a host's agent with encrypt_payload.
+func (b *testbed) encrypt(host int, keepInPlace bool) *config.Cluster {
+	restart := b.inject(fault.KillAgent, host)
+	path := filepath.Join(b.Layout.Host(cluster.HostName(host)), config.FileName)
+	settings := must(config.Read(path))
+	settings.EncryptPayload = true
+	if !keepInPlace {
+		settings.InPlace.Interfaces = nil
+	}
+	b.check(settings.Write(path))
+	restart()
+	return settings
+}
+
+func (b *testbed) expectEndedForEncryption(p pair) {
+	b.Helper()
+	p.client.SetDeadline(time.Now().Add(time.Minute))
+	if _, err := io.Copy(io.Discard, p.client); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.ECONNABORTED) {
+		b.Errorf("a connection that was claimed before the setting got %v, want a reset", err)
 	}
 }

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"hash/crc32"
 	"net"
 	"net/netip"
 	"runtime"
@@ -44,7 +45,8 @@ func (p period) address(fallback netip.Addr) netip.Addr {
 }
 
 // listen lets the kernel choose ports until one is fresh, which is in the next period at the latest.
-func (f *freshAddresses) listen(fallback netip.Addr, bind func(netip.AddrPort) (net.Listener, error)) (net.Listener, error) {
+func (f *freshAddresses) listen(host string, fallback netip.Addr, bind func(netip.AddrPort) (net.Listener, error)) (net.Listener, error) {
+	offset := period(crc32.ChecksumIEEE([]byte(host))) // This keeps the agents of one machine apart.
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	time.Sleep(time.Duration(f.startedIn+1)*addressPeriod - clock.Now())
@@ -52,7 +54,7 @@ func (f *freshAddresses) listen(fallback netip.Addr, bind func(netip.AddrPort) (
 		if now := periodNow(); now != f.current {
 			f.current, f.used = now, map[int]bool{}
 		}
-		listener, err := bind(netip.AddrPortFrom(f.current.address(fallback), 0))
+		listener, err := bind(netip.AddrPortFrom((f.current + offset).address(fallback), 0))
 		if err != nil {
 			return nil, err
 		}

@@ -24,12 +24,27 @@ func TestNoAddressComesTwiceHoweverSoonAnAgentRestarts(t *testing.T) {
 	for agent := range 3 {
 		addresses := freshAddresses{startedIn: periodNow()}
 		for range 3 {
-			listener, err := addresses.listen(netip.Addr{}, twoPorts)
+			listener, err := addresses.listen("h0", netip.Addr{}, twoPorts)
 			if err != nil || seen[listener.Addr().String()] {
 				t.Fatalf("agent %d got %v (%v) after %v", agent, listener, err, seen)
 			}
 			seen[listener.Addr().String()] = true
 		}
+	}
+}
+
+// EB5
+func TestAgentsOfOneMachineHaveDifferentAddresses(t *testing.T) {
+	onePort := func(at netip.AddrPort) (net.Listener, error) {
+		return boundAt{at: netip.AddrPortFrom(at.Addr(), 1)}, nil
+	}
+	seen := map[string]bool{}
+	for _, host := range []string{"h0", "h1", "h2"} {
+		listener, _ := new(freshAddresses).listen(host, netip.Addr{}, onePort)
+		seen[listener.Addr().String()] = true
+	}
+	if len(seen) != 3 {
+		t.Errorf("three agents gave out %v", seen)
 	}
 }
 

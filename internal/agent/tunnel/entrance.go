@@ -272,27 +272,27 @@ func (e *entrance) carry(conn *net.TCPConn) error {
 	}
 	defer place.release()
 	h := header{verb: dial, port: e.request.Port, ticket: e.request.Ticket}
-	err = e.carryAs(h, conn, place.intake)
-	if err != nil && WithCode(err).Code == Draining && e.request.DespiteDrain { // The exit has not dialled, and no byte has been read.
+	answered, err := e.carryAs(h, conn, place.intake)
+	if !answered && WithCode(err).Code == Draining && e.request.DespiteDrain { // The exit has not dialled, and no byte has been read.
 		h.insists = true
-		err = e.carryAs(h, conn, place.intake)
+		_, err = e.carryAs(h, conn, place.intake)
 	}
 	return err
 }
 
-func (e *entrance) carryAs(h header, conn *net.TCPConn, intake *intake) (err error) {
+func (e *entrance) carryAs(h header, conn *net.TCPConn, intake *intake) (answered bool, err error) {
 	ctx, cancel := context.WithCancelCause(e.ctx)
 	defer func() { cancel(err) }()
 	pair, err := e.openForward(ctx, cancel, e.coflow, e.to, h)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer pair.forget()
 	in, err := pair.awaitAnswer(handshakeTimeout)
 	e.endTurn()
 	if err != nil {
-		return err
+		return false, err
 	}
 	client := newSocket(conn, ClientFailed, intake)
-	return outcome(splice(ctx, cancel, client, in, pair.out), client.mayBeWhole)
+	return true, outcome(splice(ctx, cancel, client, in, pair.out), client.mayBeWhole)
 }

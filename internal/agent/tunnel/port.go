@@ -97,7 +97,7 @@ func (s *Service) listenLocally(at netip.AddrPort, owner *uint32) (*localPort, e
 func (s *Service) bind(config net.ListenConfig, at netip.AddrPort) (listener net.Listener, err error) {
 	listen := func(at netip.AddrPort) (net.Listener, error) { return config.Listen(s.ctx, "tcp", at.String()) }
 	if at.Port() == 0 {
-		if listener, err = s.addresses.listen(s.loopback, listen); err != nil {
+		if listener, err = s.addresses.listen(s.node.Self.Name, s.loopback, listen); err != nil {
 			return nil, &Error{AgentFull, err.Error()}
 		}
 	} else if listener, err = listen(at); err != nil {

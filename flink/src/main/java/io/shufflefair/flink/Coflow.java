@@ -43,7 +43,7 @@ final class Coflow implements Runnable {
 
   /**
    * Returns the latest word on the registration. Flink fails a task whose partitions take 10 s to
-   * register, so those that come before a late admission go without a ticket.
+   * register, so those that come before a late admission go without its ticket.
    */
   CompletableFuture<Optional<String>> ticket() {
     return ticket;
@@ -51,7 +51,7 @@ final class Coflow implements Runnable {
 
   private void warnIfEmpty(Optional<String> first) {
     if (first.isEmpty()) {
-      LOG.warn("Exchange {} has no coflow yet, so connections for its partitions are unclaimed", name);
+      LOG.warn("Exchange {} has no coflow yet, so its partitions use the tenant's standing one", name);
     }
   }
 

@@ -20,6 +20,7 @@ import org.apache.flink.runtime.shuffle.NettyShuffleMaster;
 import org.apache.flink.runtime.shuffle.ShuffleEnvironmentContext;
 import org.apache.flink.runtime.shuffle.ShuffleMasterContext;
 import org.apache.flink.runtime.taskmanager.NettyShuffleEnvironmentConfiguration;
+import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.JsonNode;
 
 /**
  * Makes each blocking exchange of a Flink job a coflow. docs/connectors.md is the guide, and
@@ -42,7 +43,8 @@ public final class Connector extends NettyShuffleServiceFactory implements JobSt
     if (settings.get(BatchExecutionOptions.JOB_RECOVERY_ENABLED)) { // A recovered partition would carry a cancelled coflow's ticket.
       throw new IllegalConfigurationException("shufflefair: turn off " + BatchExecutionOptions.JOB_RECOVERY_ENABLED.key());
     }
-    return new Master(context, greet(settings, Path.of(settings.get(TOKEN_FILE))));
+    Agent agent = agent(settings, Path.of(settings.get(TOKEN_FILE)));
+    return new Master(context, agent, greet(agent));
   }
 
   @Override
@@ -53,6 +55,8 @@ public final class Connector extends NettyShuffleServiceFactory implements JobSt
     if (network.nettyConfig() == null) {
       return super.createShuffleEnvironment(context);
     }
+    Agent agent = agent(context.getConfiguration(), null);
+    greet(agent);
     ResultPartitionManager partitions =
         new ResultPartitionManager(network.getPartitionRequestListenerTimeout(), context.getScheduledExecutor());
     return createNettyShuffleEnvironment(
@@ -60,7 +64,7 @@ public final class Connector extends NettyShuffleServiceFactory implements JobSt
         context.getTaskExecutorResourceId(),
         context.getEventPublisher(),
         partitions,
-        new Connections(greet(context.getConfiguration(), null), partitions, context.getEventPublisher(), network),
+        new Connections(agent, partitions, context.getEventPublisher(), network),
         context.getParentMetricGroup(),
         context.getIoExecutor(),
         context.getNumberOfSlots(),
@@ -76,14 +80,16 @@ public final class Connector extends NettyShuffleServiceFactory implements JobSt
     };
   }
 
+  private static Agent agent(Configuration settings, Path tokenFile) {
+    return new Agent(System.getenv().getOrDefault("SHUFFLEFAIR_TUNNEL_API", settings.get(AGENT)), tokenFile);
+  }
+
   /** Fails for a missing agent or a wrong token. */
-  private static Agent greet(Configuration settings, Path tokenFile) {
-    Agent agent = new Agent(System.getenv().getOrDefault("SHUFFLEFAIR_TUNNEL_API", settings.get(AGENT)), tokenFile);
+  private static JsonNode greet(Agent agent) {
     try {
-      Agent.persist(Agent.RESTART, () -> agent.call("/v1/hello", Map.of()));
+      return Agent.persist(Agent.RESTART, () -> agent.call("/v1/hello", Map.of()));
     } catch (IOException | InterruptedException e) {
       throw new IllegalConfigurationException(e.getMessage(), e);
     }
-    return agent;
   }
 }

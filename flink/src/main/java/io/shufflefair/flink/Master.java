@@ -19,6 +19,7 @@ import org.apache.flink.runtime.shuffle.NettyShuffleMaster;
 import org.apache.flink.runtime.shuffle.PartitionDescriptor;
 import org.apache.flink.runtime.shuffle.ProducerDescriptor;
 import org.apache.flink.runtime.shuffle.ShuffleMasterContext;
+import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.JsonNode;
 import org.apache.flink.util.concurrent.ExecutorThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +44,12 @@ final class Master extends NettyShuffleMaster {
   private final Agent agent;
   private final ExecutorService calls = Executors.newCachedThreadPool(new ExecutorThreadFactory("shufflefair"));
 
-  Master(ShuffleMasterContext context, Agent agent) {
+  /** For partitions that cannot wait for their coflow. With no ticket at all, they would be neither scheduled nor encrypted. */
+  private volatile String standingTicket;
+
+  Master(ShuffleMasterContext context, Agent agent, JsonNode hello) {
     super(context);
+    standingTicket = hello.get("standing_ticket").asText();
     this.agent = agent;
   }
 
@@ -69,8 +74,7 @@ final class Master extends NettyShuffleMaster {
     // An exchange's ID is new in each run, while its producer's follows from the job's graph.
     String recurring = "flink/" + known.name + "/" + producer.getProducerExecutionId().getJobVertexId();
     Coflow coflow = known.coflows.computeIfAbsent(partition.getResultId(), exchange -> begin(job, known, exchange, recurring));
-    return stock.thenCombine(
-        coflow.ticket(), (descriptor, ticket) -> ticket.isEmpty() ? descriptor : Ticketed.describe(descriptor, producer, ticket.get()));
+    return stock.thenCombine(coflow.ticket(), (descriptor, ticket) -> Ticketed.describe(descriptor, producer, ticket.orElse(standingTicket)));
   }
 
   private Coflow begin(JobID id, Job job, IntermediateDataSetID exchange, String recurring) {
@@ -88,12 +92,21 @@ final class Master extends NettyShuffleMaster {
   @Override
   public void registerJob(JobShuffleContext context) {
     super.registerJob(context);
+    calls.execute(this::renewStandingTicket);
     try {
       Field gateway = context.getClass().getDeclaredField("jobMasterGateway");
       gateway.setAccessible(true);
       JOBS.computeIfAbsent(context.getJobId(), id -> new Job()).gateway = (JobMasterGateway) gateway.get(context);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("shufflefair: the connector does not fit this release of Flink", e);
+    }
+  }
+
+  private void renewStandingTicket() {
+    try {
+      standingTicket = agent.call("/v1/hello", Map.of()).get("standing_ticket").asText();
+    } catch (Agent.Refusal refusal) {
+      LOG.debug("The last standing ticket stays in use", refusal);
     }
   }
 
