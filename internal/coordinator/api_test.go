@@ -85,7 +85,7 @@ func TestJSONWorksAtEveryMember(t *testing.T) {
 		{"Register", `{}`, 400, "invalid name"},
 		{"Register", `{"name": "c", "size": 1000}`, 400, `unknown field \"size\"`},
 		{"Register", `{"name": `, 400, "invalid_argument"},
-		{"Register", `{"name": "` + strings.Repeat("n", 2<<20) + `"}`, 429, "too long"},
+		{"Register", `{"name": "` + strings.Repeat("n", 2<<20) + `"}`, 400, "too long"},
 		{"Wait", `{"id": $a, "timeout": "0.01s"}`, 200, `"STATE_ACTIVE"`},
 		{"Wait", `{"id": $a, "timeout": "3600s"}`, 400, "at most"},
 		{"Seal", `{"id": $a, "ranges": [{"first": 5, "end": 5}]}`, 400, "empty"},

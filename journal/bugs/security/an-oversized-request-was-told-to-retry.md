@@ -10,4 +10,4 @@
 
 **Fix.** It is `invalid_argument`, whether or not the request states its length.
 
-**Test.** `TestOversizedMessages` in `test/e2e`.
+**Tests.** `TestOversizedMessages` in `test/e2e`, and `TestJSONWorksAtEveryMember` in `coordinator`. Both had demanded 429.
