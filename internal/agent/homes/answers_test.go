@@ -275,3 +275,21 @@ func TestACancelThatNoLeaderAnsweredTakesEffectAfterTheOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestACancelOutlastsARestartInTheSameOutage(t *testing.T) {
+	testenv.Long(t)
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "V1", Symptom: "is not cancelled", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	id := b.post("/v1/register", nil).ID
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	b.inVain("/v1/cancel", map[string]any{"id": id})
+	b.restartHome(fault.KillAgent)
+	b.check(revive())
+	brief, cancel := context.WithTimeout(b.ctx, 10*time.Second)
+	defer cancel()
+	if ended, err := b.to.Wait(brief, id); ended.State != client.Cancelled {
+		t.Errorf("the coflow is not cancelled: %v", err)
+	}
+}

@@ -78,6 +78,16 @@ func TestASealFreesItsSlotOnlyIfTheHomeWillRepeatIt(t *testing.T) {
 	b.inVain("/v1/register", atOnce)
 }
 
+func TestASealWithoutTheJobsWordFreesNoSlot(t *testing.T) {
+	const slots = 4
+	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1, MaxActive: 4 * slots})
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	for range slots {
+		b.inVain("/v1/seal", map[string]any{"id": b.provisional("").ID, "hosts": []string{}})
+	}
+	b.inVain("/v1/register", atOnce)
+}
+
 // GA5.
 func TestAnExpiredTokenLeavesItsTenantAllItsRoom(t *testing.T) {
 	b := newTestbed(t, smallTenant)

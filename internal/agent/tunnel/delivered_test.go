@@ -45,7 +45,8 @@ func TestATunnelIsDeliveredOnceItHasBeenRead(t *testing.T) {
 	t.Parallel()
 	for home := range 2 {
 		b := newTestbed(t)
-		b.moveHome(home)
+		revive := b.leaveToHome(home)
+		b.coflow = must(b.job.Register(b.ctx, client.Registration{Entrances: []string{cluster.HostName(home)}, AnyEntrance: home != 0, Provisional: true}))
 		port := b.open(b.request())
 		near, far := b.connect(port, b.listen(allowedPort))
 		must(near.Write(make([]byte, 100)))
@@ -53,6 +54,7 @@ func TestATunnelIsDeliveredOnceItHasBeenRead(t *testing.T) {
 		b.awaitUnread(far, 100)
 		delivered := make(chan error, 1)
 		go func() { delivered <- b.job.SealAndWaitDelivered(b.ctx, b.coflow.ID, sealOfH0) }()
+		b.check(revive())
 		b.expect(port, tunnel.Closed, tunnel.CoflowClosed)
 		if _, err := tunnel.Open(b.ctx, b.api(), b.request()); err == nil || tunnel.WithCode(err).Code != tunnel.CoflowClosed {
 			t.Errorf("after the seal, a new tunnel gave %v", err)
@@ -120,12 +122,17 @@ func TestDeliveredDoesNotOvertakeAPoolsOrder(t *testing.T) {
 	near, far := b.dial(1, b.coflow)
 	b.park(1, b.coflow)
 	b.moveHome(0)
-	for range 50 {
+	for round := range 50 {
+		revive := func() error { return nil }
+		if round%10 == 0 {
+			revive = must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+		}
 		b.admit(0)
 		b.order(tunnel.OpMove, 1, b.coflow)
 		delivered := make(chan error, 1)
 		go func() { delivered <- b.job.SealAndWaitDelivered(b.ctx, b.coflow.ID, sealOfH0) }()
 		b.exchange(near, far, 1000)
+		b.check(revive())
 		if len(delivered) > 0 {
 			t.Fatalf("before its connection was parked, the answer was %v", <-delivered)
 		}
@@ -140,7 +147,10 @@ func TestAGoBlockStartsWithNoCoordinator(t *testing.T) {
 	b.serveSink()
 	revive := b.leaveToHome(0)
 	cf := must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		_, err := must(s.Connect("h1", allowedPort)).Write([]byte("early"))
+		conn := must(s.Connect("h1", allowedPort))
+		must(conn.Write([]byte("early")))
+		b.check(conn.CloseWrite())
+		_, err := io.ReadAll(conn)
 		return errors.Join(err, revive())
 	}, client.UntilDelivered()))
 	if ended := must(b.job.Get(b.ctx, cf.ID)); ended.State != client.Complete || ended.Service != 5 {
