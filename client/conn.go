@@ -100,6 +100,10 @@ func (c *Conn) Read(p []byte) (int, error) {
 	c.noteReset(err)
 	c.locked(func() {
 		switch {
+		case err == io.EOF && c.stream == empty: // The download was empty.
+			c.answer = answeredOtherwise
+		case errors.Is(err, os.ErrDeadlineExceeded) && !c.library: // What came before, such as TLS's tickets, was not all that the job awaited.
+			c.answer = unanswered
 		case n == 0 || c.answer != unanswered:
 		case bytes.HasPrefix(p[:n], []byte("HTTP/1.")):
 			c.answer = answeredInHTTP
@@ -152,7 +156,8 @@ func (c *Conn) watch(write func() (int64, error)) (n int64, err error) {
 	defer c.locked(func() { // also if a copy's source panics
 		c.writing--
 		overtaken := c.library && n == 0 && errors.Is(err, net.ErrClosed) && c.closed.Load() // as by the Close that gRPC calls beside its writer
-		if c.stream != whole && !overtaken {
+		wasEmpty := n == 0 && outcome == sound                                               // It makes up for no write that has failed.
+		if c.stream != whole && !overtaken && !wasEmpty {
 			c.stream = outcome
 		}
 	})

@@ -212,11 +212,11 @@ func (c *Conn) whyGivenUp() error {
 	return nil
 }
 
-// isUnendedUpload reports whether the job has written bytes, and done nothing since that shows them to be all.
+// isUnendedUpload reports whether the job has done nothing to show that its bytes, if it wrote any, were all.
 func (c *Conn) isUnendedUpload() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.library && c.stream != whole && (c.copied.Load() || c.stream == sound && c.answer == unanswered)
+	return !c.library && c.stream != whole && (c.copied.Load() || c.answer == unanswered)
 }
 
 // explain adds this end's reason, if it has one, to the agent's word that the connection broke.

@@ -66,7 +66,7 @@ func TestSendEndsAFlowCleanlyOnlyIfItsProducerHasNotFailed(t *testing.T) {
 		t.Skip("before Linux 6.15, only its parent learns how a process has ended")
 	}
 	s := newSite(t)
-	for ending, whole := range map[string]bool{"kill -9 $$": false, "exit 3": false, "exit 0": true, "grep none /dev/null || true": true} {
+	for ending, whole := range map[string]bool{"kill -9 $$": false, "exit 3": false, "exec >&-; sleep 0.2; exit 2": false, "exit 0": true, "grep none /dev/null || true": true} {
 		ticket := s.register("ann").Ticket
 		cmd := s.shell(ticket, fmt.Sprintf(`sh -c 'printf part; read line; %s' | "$0" send --quiet --to h1 --agent %s`, ending, s.Socket(0)))
 		input, err := cmd.StdinPipe()

@@ -109,6 +109,10 @@ func TestGosCloseWriteDoesNotEndAStreamThatWasCutShort(t *testing.T) {
 	target := b.listen(allowedPort)
 	for name, cut := range map[string]func(near *client.Conn, far *net.TCPConn){
 		"a copy that failed": func(near *client.Conn, _ *net.TCPConn) { _, _ = io.Copy(near, iotest.ErrReader(errJob)) },
+		"that and an empty copy": func(near *client.Conn, _ *net.TCPConn) {
+			_, _ = io.Copy(near, iotest.ErrReader(errJob))
+			must(io.Copy(near, iotest.ErrReader(io.EOF)))
+		},
 		"a write that is blocked": func(near *client.Conn, far *net.TCPConn) {
 			go near.Write(make([]byte, tooMuch))
 			must(far.Read(make([]byte, 1)))
@@ -175,6 +179,37 @@ func TestAStallInTheCloseOfTLSEndsNoFailedUploadCleanly(t *testing.T) {
 		})
 		if <-end == nil {
 			t.Errorf("%s: the server read a clean end", tls.VersionName(version))
+		}
+	}
+}
+
+func TestATryOfAGoJobThatGotNowhereDoesNotEndCleanly(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for name, try := range map[string]func(*client.Scope) net.Conn{
+		"before its first byte": func(s *client.Scope) net.Conn {
+			must(s.Connect("h1", allowedPort))
+			return b.own(must(target.Accept()))
+		},
+		"after half an answer": func(s *client.Scope) net.Conn {
+			near, far := b.uploadPart(s, target)
+			must(far.Write([]byte{1}))
+			must(near.Read(make([]byte, 1)))
+			must(0, near.SetReadDeadline(time.Now()))
+			_, _ = near.Read(make([]byte, 1))
+			return far
+		},
+	} {
+		var first <-chan error
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			first = endOf(try(s))
+			near, far := b.uploadPart(s, target)
+			endOf(far)
+			return near.CloseWrite()
+		})
+		if read := <-first; err == nil || !errors.Is(read, syscall.ECONNRESET) {
+			t.Errorf("given up %s, the call gave %v, and the first server read to %v", name, err, read)
 		}
 	}
 }

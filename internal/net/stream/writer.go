@@ -259,7 +259,7 @@ func (w *Writer) endCopy(whole bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.copies--
-	w.ahead, w.cutShort = w.written, !whole
+	w.ahead, w.cutShort = w.written, w.cutShort || !whole
 }
 
 // restOfFile is how many bytes a regular file has left to read, and 0 for any other reader.

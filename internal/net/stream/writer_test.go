@@ -67,6 +67,10 @@ func TestCloseAbortsAFlowWhoseCopyDidNotFinish(t *testing.T) {
 	defer typed.Close()
 	for name, begin := range map[string]func(*Writer){
 		"its source failed": func(w *Writer) { io.Copy(w, iotest.ErrReader(io.ErrUnexpectedEOF)) },
+		"an empty copy followed": func(w *Writer) {
+			io.Copy(w, iotest.ErrReader(io.ErrUnexpectedEOF))
+			io.Copy(w, iotest.ErrReader(io.EOF))
+		},
 		"its source panicked": func(w *Writer) {
 			defer func() { _ = recover() }()
 			w.ReadFrom(nil)

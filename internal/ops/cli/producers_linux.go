@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,8 +39,12 @@ func watchProducers(in io.Reader) (failure func() error) {
 	}
 	ownParent := os.Getppid()
 	return func() (err error) {
-		for _, p := range producers {
+		deadline := time.Now().Add(exitPatience)
+		for pid, p := range producers {
 			if _, isChild := producers[p.parent]; err == nil && (!isChild || p.parent == ownParent) {
+				if pid != ownParent && pid != os.Getpid() { // Those wait for this command.
+					p.awaitExit(deadline)
+				}
 				err = p.failure()
 			}
 			_ = p.stat.Close()
@@ -86,6 +91,17 @@ func nameOfPipe(in io.Reader) (name string) {
 		}
 	}
 	return name
+}
+
+// exitPatience is how long a producer may take to exit once it has closed its output, which tar does first.
+const exitPatience = 5 * time.Second
+
+func (p producer) awaitExit(deadline time.Time) {
+	for p.pidfd >= 0 && time.Now().Before(deadline) {
+		if ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(p.pidfd), Events: unix.POLLIN}}, 100); ready > 0 {
+			return
+		}
+	}
 }
 
 // failure is nil for a producer that lives on, since it has then closed the pipe on purpose.

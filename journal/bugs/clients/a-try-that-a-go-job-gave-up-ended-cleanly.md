@@ -10,6 +10,8 @@
 
 **Fix.** Among several connections, an upload with neither `CloseWrite` nor an answer is reset, and the block fails with an error that says what to call. `CloseWrite` after a failed write resets. A half-close ends only an exchange whose protocol marks its own ends. [The decision](../../decisions/explicit-ends-in-go.md) says what nil still vouches for.
 
+An independent tester who read the fix found three more ways, which are closed too: a try with no byte, one whose answer timed out after its first bytes, and an empty copy after a failed one.
+
 **Cost.** A job with several unanswered uploads must now call `CloseWrite` on each. A proxy must call it before it stops its copy.
 
-**Tests.** `TestATryThatAGoJobHasLeftBehindDoesNotEndCleanly`, `TestGosCloseWriteDoesNotEndAStreamThatWasCutShort` and `TestAFailedGoJobResetsAServerThatHasAnsweredAndReadsOn` in `internal/agent/tunnel`.
+**Tests.** `TestATryOfAGoJobThatGotNowhereDoesNotEndCleanly`, `TestATryThatAGoJobHasLeftBehindDoesNotEndCleanly`, `TestGosCloseWriteDoesNotEndAStreamThatWasCutShort` and `TestAFailedGoJobResetsAServerThatHasAnsweredAndReadsOn` in `internal/agent/tunnel`.
