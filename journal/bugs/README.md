@@ -316,6 +316,11 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A job outlived its coflow's cancellation (E7)](clients/a-job-outlived-its-coflows-cancellation.md)
 - 2027-01-09 [A drain failed shuffles through tunnels (E6)](clients/a-drain-failed-shuffles-through-tunnels.md)
 - 2027-01-09 [The agent took malformed JSON (GA12)](clients/the-agent-took-malformed-json.md)
+- 2027-01-09 [A connect reset another thread's TLS socket as it closed (QB1)](clients/a-connect-reset-a-socket-that-was-closing.md)
+- 2027-01-09 [A whole TLS download raised a reset after a half-close (QB2)](clients/a-whole-tls-download-raised-a-reset.md)
+- 2027-01-09 [A timeout of zero hid a cancelled write (QB3)](clients/a-timeout-of-zero-hid-a-cancelled-write.md)
+- 2027-01-09 [A background worker's upload was cut short (QB5)](clients/a-background-worker-was-cut-short.md)
+- 2027-01-09 [A connect sends a held end after a greeting (QB4)](clients/a-connect-sends-a-held-end.md)
 
 ## Streams and files
 

@@ -6,6 +6,7 @@ A transport closes its socket later, in a callback that looks the same after a s
 from __future__ import annotations
 
 import functools
+import importlib
 import inspect
 import sys
 from collections.abc import Callable
@@ -18,12 +19,16 @@ TRANSPORT = "shufflefair.transport"  # the key of `get_extra_info` that gives a 
 STREAM = "shufflefair.stream"  # and the one that gives its stream
 
 
+def watch_loops() -> None:
+    if "asyncio" in sys.modules:  # A program that has no use for it need not import it.
+        _watch_sends(importlib.import_module("asyncio"))  # This waits if another thread is importing it.
+
+
 def watch_transport(stream: Stream, descriptor: int) -> None:
     """Watches the transport that the running loop is about to make. Any other counts as a user that the block cannot see."""
+    watch_loops()
     try:
-        asyncio = sys.modules["asyncio"]  # A program that has no use for it need not import it.
-        _watch_sends(asyncio)
-        loop = asyncio.get_running_loop()
+        loop = sys.modules["asyncio"].get_running_loop()
     except (KeyError, RuntimeError):
         return
 

@@ -137,7 +137,7 @@ class Connection:
         return not self._sockets
 
     def _is_in_use(self) -> bool:
-        return any(self._stream.sharing.has_descriptor(s.descriptor) or s.in_its_with for s in self._sockets)
+        return any(self._stream.sharing.has_descriptor(s.descriptor) or s.in_its_with or s.is_closing for s in self._sockets)
 
     def _has_verdict(self, timeout: float | None = 0, or_bytes: bool = False) -> bool:
         poll = select.poll()

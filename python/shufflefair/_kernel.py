@@ -4,10 +4,10 @@ from __future__ import annotations
 
 import collections
 import contextlib
-import errno
 import fcntl
 import glob
 import os
+import resource
 import socket
 import stat
 import struct
@@ -19,6 +19,7 @@ CLEAN = struct.pack("ii", 0, 0)
 
 CLOSE_WAIT = b"\x08"  # the state with which Linux's struct tcp_info begins
 KEEP_ALIVE_SECONDS = 15
+TCP_INQ = 36  # With this option of Linux, a read tells how much is left. The peer's end counts as a byte for ever.
 
 
 def bind_to_reserved(s: socket.socket, address: str) -> None:
@@ -45,8 +46,15 @@ def disconnect(s: socket.socket) -> None:
 
 
 def was_reset(s: socket.socket) -> bool:
-    """Is asked after a read has found an end. A reset that follows the peer's own end leaves EPIPE."""
-    return not is_connected(s) and s.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) != errno.EPIPE
+    """Is asked after a read has found an end, and may have used up the report of a reset."""
+    if sys.platform != "linux":
+        return False
+    try:
+        s.setsockopt(socket.IPPROTO_TCP, TCP_INQ, 1)
+        data, notes, *_ = socket.socket.recvmsg(s, 1, socket.CMSG_SPACE(4), socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError:
+        return not is_connected(s)
+    return bool(data) or not any(any(left) for _, _, left in notes)
 
 
 def can_send(s: socket.socket) -> bool:
@@ -92,6 +100,22 @@ def descriptors() -> collections.Counter[int]:
             status = os.fstat(int(descriptor))
             counts[status.st_ino] += stat.S_ISSOCK(status.st_mode)
     return counts
+
+
+def is_held_elsewhere(inode: int) -> bool:
+    """Searches the other processes whose descriptors this user may see. That is slow."""
+    for process in glob.glob("/proc/[0-9]*"):
+        with contextlib.suppress(OSError):
+            for descriptor in [] if process == f"/proc/{os.getpid()}" else os.listdir(f"{process}/fd"):
+                with contextlib.suppress(OSError):
+                    if os.readlink(f"{process}/fd/{descriptor}") == f"socket:[{inode}]":
+                        return True
+    return False
+
+
+def reaped() -> object:
+    """Returns a value that changes whenever this process has waited for a child."""
+    return resource.getrusage(resource.RUSAGE_CHILDREN)
 
 
 def children() -> set[object]:

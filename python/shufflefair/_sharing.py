@@ -22,6 +22,7 @@ class Sharing:
         self.sent_away = False  # It has been sent to another process.
         self._earlier_forks = _forks
         self._earlier_children = _kernel.children()
+        self._earlier_reaped = _kernel.reaped()
         _by_inode[self.inode] = self
 
     def has_descriptor(self, descriptor: int) -> bool:
@@ -36,10 +37,16 @@ class Sharing:
             return bool(
                 self.sent_away
                 or (self.handed_out and _kernel.descriptors()[self.inode] > 1)
-                or ((self.handed_out or _forks > self._earlier_forks) and _kernel.children() - self._earlier_children)
+                or ((self.handed_out or _forks > self._earlier_forks) and self._may_be_inherited())
             )
         except OSError:
             return True
+
+    def _may_be_inherited(self) -> bool:
+        """A child that has ended may have left a worker behind, which is no longer this process's descendant."""
+        if _kernel.children() - self._earlier_children:
+            return True
+        return _kernel.reaped() != self._earlier_reaped and _kernel.is_held_elsewhere(self.inode)
 
 
 def _count_fork() -> None:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from multiprocessing import reduction
 from typing import TYPE_CHECKING, Any, ClassVar, cast
 
-from ._asyncio import watch_transport
+from ._asyncio import watch_loops, watch_transport
 from ._failure import current_failure
 from ._stream import Heard, State, Stream
 
@@ -38,6 +38,7 @@ class Watched(socket.socket):
         self.descriptor = descriptor  # It outlasts `detach`.
         self.detached = False
         self.in_its_with = False
+        self.is_closing = False  # Its descriptor may be gone, and its stream has yet to hear of that.
         self.files: weakref.WeakKeyDictionary[Any, FileEnd] = weakref.WeakKeyDictionary()
         self._later_files: list[Any] = []  # They outlive the socket's close. Kept here, no finalizer can close them.
         self._was_handed_out = False  # before the last call of `fileno`
@@ -164,8 +165,12 @@ class Watched(socket.socket):
         if self.is_open:
             self._stream.reset_if_failing(current_failure())
             self._later_files = list(self.files)
-            super().close()  # While it has files that are open, this waits for the last of them to call it again.
-            self._note_close()
+            self.is_closing = True
+            try:
+                super().close()  # While it has files that are open, this waits for the last of them to call it again.
+                self._note_close()
+            finally:
+                self.is_closing = False
 
     def _note_close(self) -> None:
         if not any(self._stream.sharing.has_descriptor(s.descriptor) for s in self._family):
@@ -215,6 +220,10 @@ class Socket(Watched):
         copy = Socket(self._stream, self._family)
         copy.settimeout(self.gettimeout())
         return copy
+
+    def settimeout(self, value: float | None, /) -> None:
+        super().settimeout(value)
+        watch_loops()
 
     def setblocking(self, flag: bool, /) -> None:
         super().setblocking(flag)

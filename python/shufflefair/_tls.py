@@ -20,7 +20,7 @@ class TLSSocket(Watched, ssl.SSLSocket):  # type: ignore[misc]
         suppress, self.suppress_ragged_eofs = self.suppress_ragged_eofs, False
         try:
             result: Any = super().read(len, buffer)
-        except ssl.SSLEOFError as error:
+        except (ssl.SSLEOFError, BrokenPipeError) as error:  # OpenSSL answers such an end with an alert, even after a half-close.
             if _kernel.was_reset(self):
                 raise ConnectionResetError(errno.ECONNRESET, os.strerror(errno.ECONNRESET)) from error
             if not suppress:

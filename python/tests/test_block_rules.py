@@ -290,6 +290,71 @@ class Rules(unittest.TestCase):
                 ways.put(resets)
                 self.assertEqual(read_to_the_end(s), want)
 
+    def test_a_half_closed_tls_socket_tells_an_end_from_a_reset(self):
+        """QB2."""
+        server, client = endings.tls_contexts()
+        ways = queue.Queue()
+
+        def answer(connection):
+            with server.wrap_socket(connection, server_side=True) as secure:
+                socket.socket.recv(secure, 1)
+                secure.sendall(b"part")
+                secure.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", ways.get(), 0))
+
+        self.serve(answer)
+        for resets, want in (True, "reset"), (False, "a clean end after 0 bytes"):
+            with self.client.coflow() as c, c.connect("h1", PORT) as s, client.wrap_socket(s) as secure:
+                c.accept_broken()
+                s.shutdown(socket.SHUT_WR)
+                secure.recv(4)
+                ways.put(resets)
+                self.assertEqual(read_to_the_end(secure), want)
+
+    def test_a_connect_resets_no_socket_that_is_being_closed(self):
+        """QB1. Another thread connects between the descriptor's close and the stream's."""
+        outcomes, context = self.serve_tls(below_tls=True)
+        with self.client.coflow() as c:
+            s = context.wrap_socket(c.connect("h1", PORT))
+            select.select([], [s], [])
+            note_close = s._note_close
+            s._note_close = lambda: (c._forget_finished(), note_close())
+            s.close()
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 0 bytes")
+
+    def test_a_cancelled_write_is_seen_after_a_timeout_of_zero(self):
+        """QB3."""
+
+        async def write(s):
+            s.settimeout(0)
+            with self.assertRaises(asyncio.TimeoutError):
+                await asyncio.wait_for(asyncio.get_running_loop().sock_sendall(s, bytes(TOO_MUCH)), 0.5)
+            s.shutdown(socket.SHUT_WR)
+
+        self.cut_short(lambda s: asyncio.run(write(s)))
+
+    def test_a_worker_that_outlives_its_launcher_is_not_cut_short(self):
+        """QB5."""
+        outcomes = self.serve(read_to_the_end)
+        with self.client.coflow() as c:
+            with c.connect("h1", PORT) as s:
+                subprocess.run(["echo", "four"], stdout=s, check=True)
+            self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+            with c.connect("h1", PORT) as s:
+                launcher = subprocess.Popen(["sh", "-c", "exec 3<&0; cat <&3 &"], stdin=subprocess.PIPE, stdout=s, stderr=subprocess.PIPE)
+                launcher.wait()
+            launcher.communicate(bytes(7))
+        self.assertEqual(outcomes.get(timeout=30), "a clean end after 7 bytes")
+
+    def test_a_block_that_fails_at_once_leaves_a_reset_or_no_connection(self):
+        """Its cancel races the tunnel's dial."""
+        outcomes = self.serve(read_to_the_end)
+        for _ in range(40):
+            with self.assertRaisesRegex(shufflefair.Error, "left open"), self.client.coflow() as c:
+                c.connect("h1", PORT).sendall(b"half")
+        with self.client.coflow() as c, c.connect("h1", PORT) as s:  # The server takes it only once no earlier one hangs.
+            s.sendall(b"whole")
+        self.assertLessEqual(set(iter(lambda: outcomes.get(timeout=30), "a clean end after 5 bytes")), {"reset"})
+
     def test_a_killed_job_resets_the_streams_whose_ends_wait_for_its_block(self):
         """T322."""
         outcomes = self.serve(read_to_the_end)

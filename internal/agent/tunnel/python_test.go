@@ -12,6 +12,17 @@ func TestAWriterThatWasGivenUpAfterAGreetingIsReset(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T210", Symptom: "read a clean end", Parallel: true}) {
 		return
 	}
+	demandResetAfterAGreeting(t, "open('/no/such/file')")
+}
+
+func TestAConnectSendsNoHeldEndAfterAGreeting(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QB4", Symptom: "read a clean end", Parallel: true}) {
+		return
+	}
+	demandResetAfterAGreeting(t, "writer.close(); await writer.wait_closed(); c.connect('h1', 8080); await asyncio.sleep(10); 1 / 0")
+}
+
+func demandResetAfterAGreeting(t *testing.T, ending string) {
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
@@ -22,7 +33,7 @@ async def upload():
         reader, writer = await asyncio.open_connection(sock=c.connect("h1", 8080))
         writer.write(b"half")
         await reader.read()
-        writer.write(open("/no/such/file", "rb").read())
+        ` + ending + `
 asyncio.run(upload())
 `)
 	conn := must(target.Accept()).(*net.TCPConn)
