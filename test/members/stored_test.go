@@ -20,6 +20,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // The binaries of these commits wrote the files in testdata/stored, by write.sh. Never write them again with a later build.
@@ -43,6 +44,16 @@ func TestAReleasesBackupRestoresWhole(t *testing.T) {
 			s.expectLaterBytesInUsage(release)
 		})
 	}
+}
+
+func TestARestoredCoflowOfStreamsCompletesUnderNewAgents(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D160", Symptom: "stream-open is .State:unverified", Parallel: true}) {
+		return
+	}
+	s := newSuccessorOf(t, protocol12)
+	s.restoreOnItsDay(s.read(stored(protocol12, "backup")))
+	s.start("c0", "h0", "h1", "h2")
+	s.finishStoredCoflows("complete", "")
 }
 
 // restoreOnItsDay restores by a clock that shows when the backups were written, since a restore forgets the coflows that
