@@ -47,7 +47,7 @@ func TestAReleasesBackupRestoresWhole(t *testing.T) {
 }
 
 func TestARestoredCoflowOfStreamsCompletesUnderNewAgents(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D160", Symptom: "stream-open is .State:unverified", Parallel: true}) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D230", Symptom: "stream-open is .State:unverified", Parallel: true}) {
 		return
 	}
 	s := newSuccessorOf(t, protocol12)

@@ -1,4 +1,4 @@
-# A restore can leave a sound coflow of streams unverified (D160)
+# A restore can leave a sound coflow of streams unverified (D230)
 
 2027-01-09
 

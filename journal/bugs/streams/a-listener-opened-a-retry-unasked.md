@@ -12,4 +12,4 @@
 
 **Cost.** In an outage a retry holds up the flows behind it at that call. One goroutine accepts only about 35 retries a second (VB5).
 
-**Test.** `TestAListenerYieldsARetryOnlyOnceALeaderHasIt` in `internal/agent/homes` covers the wait. None stages the race, whose code is gone.
+**Test.** `TestAListenerYieldsARetryOnlyOnceALeaderHasIt` in `internal/agent/homes` covers the wait. None stages the race, whose code is gone. The tester's case now waits instead, since it keeps the leader paused until a flow has been read (C160).
