@@ -22,7 +22,10 @@ All ran on four cores, beside other tests.
 | | Flink | in place, 28 min | 200 | 0 | |
 | | Flink | tunnels, 34 min | 200 | 0 | |
 | seed 1, after `d827a0ff` | Spark 4.3 | both | a few | none wrong, but the run **failed** | 120 |
+| seed 1, again | Spark 4.3 | both | about 20 each | none wrong, but the run **failed** | 364 |
 
 Of the 800 shuffles' coflows, 798 were complete. One of Flink's was cancelled as not admitted in time, and one shuffle had none.
 
 Spark's first run shared its cores with those four and a whole CI, at a load average near 290. Starting Spark and getting the stock results took 14 of the 15 minutes that its rig allows, and the rig then ended it.
+The second, at about 250, needed over 6 minutes for that, and met the same limit in its fourth round of jobs, with faults still going on.
+So Spark has not yet had its 200 shuffles, and neither run got to check its coflows or its count of failed tasks.
