@@ -403,7 +403,7 @@ func (t *term) leaseSender(now coflow.Time) func(*wire.Lease) {
 	}
 	wall := wallTime()
 	wallClock, ticketLag := max(int64(wall/time.Second), 0), int64(t.ticketLag(wall)/time.Second)
-	countsLag := t.countsLag() || now-coflow.Time(t.intake.savedUpTo.Load()) > maxRollback
+	countsLag := now-coflow.Time(t.intake.savedUpTo.Load()) > maxRollback
 	return func(l *wire.Lease) {
 		l.CountsLag = countsLag
 		l.WallClock, l.TicketLag = wallClock, ticketLag

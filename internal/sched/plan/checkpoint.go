@@ -132,10 +132,13 @@ func (p *Planner) FullCheckpoint() (_ []Progress, heardAll bool) {
 	return p.checkpoint(shards, new(CheckpointBuffer)), p.HasHeardAll()
 }
 
+// lateHostPatience bounds what a dead host adds to a failover from a leader whose counts lagged.
+const lateHostPatience = 10 * time.Second
+
 // AwaitsLateHosts reports whether an earlier leader's counts are known to have lagged, and a host has yet to report. Any whose
-// agent has ever run may then have bytes that no checkpoint has, so it is waited for until it is given up.
+// agent has ever run may then have bytes that no checkpoint has, so it is waited for.
 func (p *Planner) AwaitsLateHosts(now coflow.Time) bool {
-	return now < p.startedAt+hostTimeout && slices.ContainsFunc(p.hostShards, func(s *hostShard) bool { return s.countsLagged }) &&
+	return now < p.startedAt+lateHostPatience && slices.ContainsFunc(p.hostShards, func(s *hostShard) bool { return s.countsLagged }) &&
 		slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced && h.recorded.Number != 0 })
 }
 
