@@ -44,7 +44,6 @@ func TestNoClientSpeaksToAStrangerOnTheAgentsPort(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			if told := fmt.Sprint(call(t.Context())); reached.Load() || !strings.Contains(told, "user 4242 has the port") {
 				t.Errorf("the stranger was reached: %v; the caller was told %s", reached.Load(), told)
 			}
