@@ -111,3 +111,16 @@ That comes to about 855 s, and misses the aim of 840. Only fewer cores for some 
 A first draft turned X89 and T155 into passing tests, by raising one's bound to 2,000 MB and halving the other's share. We dropped it: both can be mended, so it only hid them.
 
 G34, G35 and A73 are limits that no system could lift, and their tests now demand what the documents specify. That showed that G34 costs a tenant 10.3 s of its share, where the documents said 6.
+
+## Stolen cores
+
+On 2027-01-09 the machine's host took 38 to 54% of its cores' time for over an hour. After 19 minutes only 2 of 18 stages had ended, and about ten tests had failed, nearly all of rates.
+We traced two. In one, an agent rightly called itself short of processor time, and `70aa5d5f` failed alike, twice. In the other, `explain` rightly said so.
+
+| option | outcome |
+| --- | --- |
+| Fewer stages at once | We guessed at a quota. With CI paused, the host still took 43% of the time that was asked for. |
+| Looser limits, or a second try | Either would hide real breaches. |
+| **A stage waits until its cores are its own** | Chosen. It spins on them for a second, and starts if under a fifth is stolen. After 50 minutes no stage waits. No test changes, and none is skipped or repeated. |
+
+A quiet machine pays a second for each stage. The first trace also showed a bug: a starved receiver is graded like a frozen one, so the frozen one's tenant keeps its part of the slice (G63 is of that kind).
