@@ -321,6 +321,14 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A timeout of zero hid a cancelled write (QB3)](clients/a-timeout-of-zero-hid-a-cancelled-write.md)
 - 2027-01-09 [A background worker's upload was cut short (QB5)](clients/a-background-worker-was-cut-short.md)
 - 2027-01-09 [A connect sends a held end after a greeting (QB4)](clients/a-connect-sends-a-held-end.md)
+- 2027-01-09 [A Python server that crashes ends its answer cleanly (GB1)](clients/crashed-python-server-completes.md)
+- 2027-01-09 [TLS's tickets pass for an answer (GB2)](clients/tls-tickets-pass-for-an-answer.md)
+- 2027-01-09 [Closing idle connections fails a block of HTTPS (GB3)](clients/close-idle-connections-fails-https-blocks.md)
+- 2027-01-09 [A Go block discards what a goroutine is still reading (GB4)](clients/go-block-eats-a-download.md)
+- 2027-01-09 [An empty copy clears a failed one (GB5)](clients/empty-copy-clears-a-failure.md)
+- 2027-01-09 [A library's close drops TLS's closing message (GB6)](clients/library-close-drops-close-notify.md)
+- 2027-01-09 [A try with no bytes ends cleanly (GB7)](clients/empty-try-ends-cleanly.md)
+- 2027-01-09 [A refused dial counts as a connection (GB8)](clients/refused-connect-counts-as-a-connection.md)
 
 ## Streams and files
 
@@ -526,6 +534,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A member that waits goes by old tokens (RA2)](security/a-waiting-member-goes-by-old-tokens.md)
 - 2027-01-09 [An exchange that was not admitted went in clear (EB1)](security/an-unadmitted-exchange-went-in-clear.md)
 - 2027-01-09 [A claimed connection stayed clear when its host traded `in_place` for encryption (EB4)](security/a-claim-outlived-in-place-and-stayed-clear.md)
+- 2027-01-09 [A wildcard address skips the check of the agent's port (GB9)](security/wildcard-address-skips-the-port-check.md)
 
 ## Scheduling
 
