@@ -57,20 +57,21 @@ func TestARepeatedClaimWaitsForBothAgents(t *testing.T) {
 }
 
 // No leader hears of the claim before the client's host comes back with an empty disk. Only the server's host knows of it.
+// Both hosts are asked, and both have a doubt. The server is on the first, so that the coflow's reason is its word.
 func TestTheServersHostSpeaksForAClaimThatItsMakerForgot(t *testing.T) {
 	testenv.Long(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})
-	cf := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h1"}}))
+	cf := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}, AnyEntrance: true}))
 	endOutage := b.inject(fault.KillCoordinators, 0)
-	p := b.claim(b.connect(0, 1), cf)
+	p := b.claim(b.connect(1, 0), cf)
 	must(p.client.Write([]byte("upload")))
-	restart := b.inject(fault.WipeAgent, 0)
-	b.forgetKernel(0)
+	restart := b.inject(fault.WipeAgent, 1)
+	b.forgetKernel(1)
 	p.client.Close()
 	restart()
 	endOutage()
 	b.check(b.AwaitLeases(b.ctx))
-	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}}))
+	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
 	b.expectEnd(cf, client.Unverified, "reboot")
 }
 
