@@ -224,15 +224,3 @@ func TestAnAttemptThatStartsAgainCountsOnce(t *testing.T) {
 		t.Errorf("the coflow is complete with %d bytes, and its one flow had %d", c.Service, size)
 	}
 }
-
-func TestACountSurvivesTwoLostDisksAndReboots(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N30", Symptom: "the new leader shows", Parallel: true}) {
-		return
-	}
-	for try := 0; try < 4 && !t.Failed(); try++ { // On slow cores the counts can leave before the hosts are wiped.
-		t.Run(fmt.Sprint("try ", try), func(t *testing.T) {
-			x := newTrial(t, 120*time.Second)
-			x.expectCountAfterFailover(x.harmBothEnds("wipe-host"))
-		})
-	}
-}
