@@ -52,6 +52,7 @@ type flow struct {
 
 	written curve  // stamped before each Write, so never late
 	read    curve  // stamped after each Read, so never early
+	begun   moment // when Receive returned
 	rests   []span // when the receiver chose not to read
 	taken   moment // no later than the receiver took the last byte, or confirmed it; else never
 	garbled bool
