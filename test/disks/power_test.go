@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A ledger holds what the cluster has acknowledged.
@@ -297,9 +298,10 @@ func TestWhatACommandHasWrittenSurvivesAPowerCut(t *testing.T) {
 	}
 }
 
-// U7
 func TestDamageAfterAPowerCutIsNotTakenForATornWrite(t *testing.T) {
-	t.Parallel()
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U7", Symptom: "passed for whole", Parallel: true}) {
+		return
+	}
 	s := newSite(t, 1, 0)
 	s.onDrive("c0", 64<<20)
 	s.start("c0")

@@ -194,10 +194,8 @@ func (f *files) append(body []byte, highest uint64) error {
 	if err := durable.SyncData(f.tail); err != nil {
 		return err
 	}
-	if err := f.mark.set(f.next); err != nil {
-		return err
-	}
 	f.unfinished = false
+	f.mark.set(f.next)
 	f.next++
 	f.offset += int64(len(f.frame))
 	s.highest = max(s.highest, highest)

@@ -1,4 +1,5 @@
-// Package wal keeps a consensus.Disk in files: a write-ahead log, and the snapshot that it follows.
+// Package wal keeps a consensus.Disk in files: a write-ahead log, of which each write takes one fdatasync, and the
+// snapshot that it follows.
 //
 // The reasons are in journal/decisions/commit-latency.md.
 package wal

@@ -14,3 +14,7 @@ Writing each frame twice would need one sync, but a new format, and neighbouring
 **Cost.** A second `fdatasync` in each commit.
 
 **Test.** `TestDamageAfterAPowerCutIsNotTakenForATornWrite` in `test/disks`.
+
+**Undone, and open again.** With flushes of 1.2 s, two syncs passed the 2 s after which a member counts its disk as failed. A registration took 2.5 s, and not 1.25, and a failover 15 to 35 s, and not 7.5 to 12.
+`TestSlowDisksElectALeader` had passed once before the merge, and then failed 3 of 6 runs. That takes one ordinary fault, and U7 takes two and the loss of the other members. The test is now marked.
+Commit `88242008` has the fix. It needs that bound to run for each sync, and the elections' allowance for slow disks to be looked at again.
