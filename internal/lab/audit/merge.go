@@ -230,14 +230,18 @@ func (m *merge) join(s *coflowRecord) {
 func (m *merge) assumeListening(s *coflowRecord) {
 	for i := range s.flows {
 		f := &s.flows[i]
-		if !m.run.Listening || f.out == nil || m.digests[f.dst] == nil || f.key.IsRetry() { // A retry begins only once the log has it.
+		if !m.run.Listening || f.out == nil || m.digests[f.dst] == nil {
 			continue
 		}
 		in := receiving{lifetime: notOpened}
 		if f.in != nil {
 			in = *f.in
 		}
-		in.reading = union(append([]span{{f.out.opened, in.opened}}, in.reading...))
+		waited := spans{{f.out.opened, in.opened}}
+		if f.key.IsRetry() { // It begins only once the log has it (C160).
+			waited = union(waited).minus(m.outOfContact(f)).minus(m.under(f, record.Coordinators))
+		}
+		in.reading = union(append(waited, in.reading...))
 		f.in = &in
 	}
 }

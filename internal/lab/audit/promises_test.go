@@ -450,6 +450,12 @@ func stalled(until coflow.Time, more func(f *stream)) func(*scene) {
 	}
 }
 
+func heldRetry(s *scene) {
+	s.run.Listening = true
+	s.job("ads").unnamed(sec, coflow.FlowKey{Attempt: 1}, 0, 1)
+	s.events = slices.DeleteFunc(s.events, func(e hostEvent) bool { return e.Kind == record.Reading })
+}
+
 func TestProgress(t *testing.T) {
 	const words = "coflow 1 of tenant ads was backlogged for 1."
 	catches(t, report.Progress, 10*sec,
@@ -476,6 +482,12 @@ func TestProgress(t *testing.T) {
 			s.run.Listening = true
 			s.job("ads").send(sec, 0, 1, 100)
 			s.events = slices.DeleteFunc(s.events, func(e hostEvent) bool { return e.Kind == record.Reading })
+		}},
+		plant{"a retry that is held under a leader", "for 9.000 s", heldRetry},
+		plant{"a retry that is held while its host has none", "", func(s *scene) {
+			heldRetry(s)
+			s.fault(record.AgentCut, 0, 10*sec, 1)
+			s.job("ads").send(0, 0, 2, 1e9).serve(0, 10*sec, 100)
 		}},
 		plant{"flows that take turns to wait", words, func(s *scene) {
 			j := s.job("ads")
