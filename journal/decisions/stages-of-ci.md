@@ -119,8 +119,8 @@ We traced two. In one, an agent rightly called itself short of processor time, a
 
 | option | outcome |
 | --- | --- |
-| Fewer stages at once | We guessed at a quota. With CI paused, the host still took 43% of the time that was asked for. |
+| A stage waits until its cores are its own | Built in `0715ff59`, after one measurement beside other load had seemed to rule out a quota. An idle machine always passed the probe, so six stages started together, and lost 44%. |
 | Looser limits, or a second try | Either would hide real breaches. |
-| **A stage waits until its cores are its own** | Chosen. It spins on them for a second, and starts if under a fifth is stolen. After 50 minutes no stage waits. No test changes, and none is skipped or repeated. |
+| **Use only the cores that the host carries** | Chosen. Spinning on 32, 24, 16 and 8 cores lost 54, 24, 6 and 1%, so the machine had about 16. The runner drops cores until under a tenth is stolen, but keeps half. No test changes, and none is skipped or repeated. |
 
-A quiet machine pays a second for each stage. The first trace also showed a bug: a starved receiver is graded like a frozen one, so the frozen one's tenant keeps its part of the slice (G63 is of that kind).
+A whole machine pays one second, and half a machine takes about twice as long. The first trace also showed a bug: a starved receiver is graded like a frozen one, so the frozen one's tenant keeps its part of the slice (G63 is of that kind).

@@ -86,3 +86,13 @@ These were the limits of the design at `8411979a`. A cost in speed or availabili
 | A88, T131 | No. Both are choices. |
 | K113, T28 | No. Their entries name fixes that were not built. |
 | T342, T352 | No. Nothing rules out refusing such connections. |
+
+## A further reader, at `aa9492fc`
+
+| change | verdict |
+| --- | --- |
+| The built-in audit bounds a retry's wait under a leader. | Accepted. It still excuses that wait in a fault of the coordinators, which the promise does not. |
+| The forgotten claim's test has a new set-up. | Accepted. |
+| The black-box audit excused a retry that waits for a leader, after 1 of 3 runs had broken `progress`. | **Not accepted:** the old check was right. It has since been restored, but a breach of `progress` that only such retries explain is reported as C160, and fails no run. Nobody has read that form. Remove it with C160. |
+| N30's new marked test was deleted, since it sometimes passed. | **Not accepted.** It should be made deterministic. |
+| U7's test is marked, since its fix was undone. | **Not accepted,** as CI now bears that loss. The assertion is unchanged. |

@@ -125,6 +125,8 @@ func (x fault) concerns(host string) bool { return x.host == "" || x.host == hos
 
 // A record is all that the checks see.
 type record struct {
+	withoutHeldRetries bool // leaves out the retries that wait for a leader, to tell the breaches of C160 from others
+
 	terms
 	began  time.Time
 	length moment

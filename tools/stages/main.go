@@ -1,7 +1,7 @@
 // Stages runs the stages of a test suite side by side, each on cores of its own, so that one's load is not taken for
 // another's stall:
 //
-//	go run ./tools/stages [-only REGEXP] [-patience DURATION] PLAN...
+//	go run ./tools/stages [-only REGEXP] PLAN...
 //
 // A plan, such as test/stages, has a line for each stage: its name, its number of cores, and a shell command. Stages start in
 // that order as cores come free. One with 0 cores runs on all of them, and takes none away. A line that says "wait" lets all
@@ -32,7 +32,6 @@ func main() {
 func run() error {
 	var only regexp.Regexp
 	flag.TextVar(&only, "only", regexp.MustCompile(""), "run only the stages whose names match this `expression`")
-	patience := flag.Duration("patience", 0, "for this `long` from the start, begin no stage while a virtual machine's host takes over a fifth of its cores' time")
 	flag.Parse()
 	var plans []string
 	for _, file := range flag.Args() {
@@ -53,6 +52,6 @@ func run() error {
 	if err := errors.Join(os.RemoveAll(logs), os.MkdirAll(logs, 0o755)); err != nil {
 		return err
 	}
-	r := runner{cores: allowedCores(), logs: logs, out: os.Stdout, patience: *patience}
+	r := runner{cores: carried(allowedCores(), measureStolen), logs: logs, out: os.Stdout}
 	return r.run(phases)
 }

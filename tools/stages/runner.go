@@ -15,8 +15,6 @@ type runner struct {
 	cores []int
 	logs  string // a directory
 	out   io.Writer
-	// patience is for how long after its start the run may wait for stolen cores.
-	patience time.Duration
 
 	began    time.Time
 	outcomes []outcome
@@ -66,7 +64,6 @@ func (r *runner) runSideBySide(stages []stage) {
 		}
 		own := slices.Clone(free[:need])
 		free = free[need:]
-		r.awaitCores(s.name, own, measureStolen)
 		running++
 		fmt.Fprintf(r.out, "== %-16s starts: %s\n", s.name, s.command)
 		go func() { ended <- r.runStage(s, own) }()

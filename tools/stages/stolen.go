@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os/exec"
 	"sync"
 	"time"
@@ -10,23 +9,19 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// A virtual machine's cores are a stage's own only while its host does not give their time to other guests.
+// A virtual machine's cores are a stage's own only if its host runs them all at once.
 const (
-	maxStolen   = 0.2
+	maxStolen   = 0.1
 	probeLength = time.Second
-	probeGap    = 15 * time.Second
 )
 
-// awaitCores returns once the host leaves the cores to this machine, or the run's patience is used up.
-func (r *runner) awaitCores(name string, cores []int, stolenFrom func([]int) float64) {
-	for len(cores) > 0 && time.Since(r.began) < r.patience {
-		stolen := stolenFrom(cores)
-		if stolen <= maxStolen {
-			return
-		}
-		fmt.Fprintf(r.out, "== %-16s waits: the machine's host takes %.0f%% of its cores' time\n", name, 100*stolen)
-		time.Sleep(probeGap)
+// carried returns as many of the cores as the host keeps running together, in steps of an eighth, and at least half of them.
+func carried(cores []int, stolenFrom func([]int) float64) []int {
+	least, step := (len(cores)+1)/2, max(len(cores)/8, 1)
+	for len(cores)-step >= least && stolenFrom(cores) > maxStolen {
+		cores = cores[:len(cores)-step]
 	}
+	return cores
 }
 
 // measureStolen keeps the cores busy for a moment, since no time is stolen from an idle one. It gives 0 where the system does not tell.

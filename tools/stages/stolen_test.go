@@ -1,26 +1,12 @@
 package main
 
-import (
-	"io"
-	"testing"
-	"testing/synctest"
-	"time"
-)
+import "testing"
 
-func TestAStageWaitsForStolenCoresButNotForEver(t *testing.T) {
-	const patience = 10 * probeGap
-	for stolenFor, want := range map[time.Duration]time.Duration{0: 0, 3 * probeGap: 3 * probeGap, time.Hour: patience} {
-		synctest.Test(t, func(t *testing.T) {
-			r := runner{out: io.Discard, patience: patience, began: time.Now()}
-			r.awaitCores("a", []int{0}, func([]int) float64 {
-				if time.Since(r.began) < stolenFor {
-					return 0.5
-				}
-				return 0
-			})
-			if waited := time.Since(r.began); waited != want {
-				t.Errorf("with cores stolen for %v it waited %v, want %v", stolenFor, waited, want)
-			}
-		})
+func TestStagesGetOnlyTheCoresThatTheHostCarries(t *testing.T) {
+	for given, want := range map[float64]int{32: 32, 30: 32, 24: 24, 16: 16, 4: 16} {
+		got := carried(make([]int, 32), func(busy []int) float64 { return 1 - given/float64(len(busy)) })
+		if len(got) != want {
+			t.Errorf("a host that gives %v cores has stages on %d, want %d", given, len(got), want)
+		}
 	}
 }
