@@ -568,6 +568,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-08 [A silent member held up a restarted agent](scheduling/a-silent-member-held-up-a-restarted-agent.md)
 - 2027-01-08 [A real-time thread waited for Go's monitor](scheduling/a-real-time-thread-waited-for-the-monitor.md)
 - 2027-01-09 [Too many handshakes hid small coflows, and slow ones timed out](scheduling/handshakes-hid-small-coflows-and-timed-out.md)
+- 2027-01-09 [G110. A silent peer lessens the share of one that is short of processor time](scheduling/G110-a-silent-peer-dilutes-a-starved-one.md)
 
 ## Counts and endings of coflows
 
@@ -666,3 +667,4 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [A191: A first tunnel to a new host was reset once, for no known reason](tests/a-first-tunnel-to-a-new-host-was-reset.md)
 - 2027-01-06 [A192: A test's client knew only a leader that had been deposed](tests/a-tests-client-knew-only-a-deposed-leader.md)
 - 2027-01-06 [A193: A test's silent connections timed out before they had reached the bound](tests/silent-connections-timed-out-before-the-bound.md)
+- 2027-01-09 [Two tests timed the machine, and not the scheduler](tests/two-tests-timed-the-machine.md)

@@ -194,7 +194,7 @@ func (g *Gate) probesPrecede(other *Flow) bool {
 // canLend reports whether a flow's overdue bytes can wait for probes.
 func (g *Gate) canLend(f *Flow) bool {
 	t := f.coflow.tenant
-	return f.state.VirtualClock+sliceLoan > g.probes.now && t.deficit <= float64(g.tenantShare(t, max(f.health, Faulty)).Over(mostLent))
+	return f.state.VirtualClock+sliceLoan > g.probes.now && t.deficit <= float64(g.tenantShare(t, max(f.health, Silent)).Over(mostLent))
 }
 
 // probesArePressed reports whether the probes are running out of time, with only their part of the port.

@@ -17,7 +17,9 @@ type Health uint8
 const (
 	// Absent is for a flow that is not backlogged.
 	Absent Health = iota
-	// Faulty is for a peer that is silent, keeps stalling or is far away.
+	// Silent is for a peer whose answer is overdue.
+	Silent
+	// Faulty is for a peer that answers, but keeps stalling or is far away.
 	Faulty
 	// Suspect is for a peer that shows what a noisy machine would. It counts as Healthy on a port that cannot carry the slice twice.
 	Suspect
@@ -42,7 +44,7 @@ type share struct {
 }
 
 // Backlogged reports whether any flow is backlogged.
-func (g *Gate) Backlogged() bool { return g.active[Faulty].tenants > 0 }
+func (g *Gate) Backlogged() bool { return g.active[Silent].tenants > 0 }
 
 // SetBacklog says whether a flow is backlogged, and if so in what health.
 func (g *Gate) SetBacklog(now coflow.Time, f *Flow, health Health) {
@@ -78,7 +80,7 @@ func (g *Gate) Harmless() Health {
 	if g.fitsTwice() {
 		return Suspect
 	}
-	return Faulty
+	return Silent
 }
 
 // countActive adds one of a tenant's flows to an active set, or with -1 takes one away.
@@ -102,7 +104,7 @@ func (g *Gate) SetWeight(now coflow.Time, id coflow.Tenant, weight float64) {
 			continue
 		}
 		g.advance(now, t)
-		for h := Faulty; h <= Healthy && t.shares[h].flows > 0; h++ {
+		for h := Silent; h <= Healthy && t.shares[h].flows > 0; h++ {
 			g.active[h].weights += weight - t.weight
 		}
 		t.weight = weight
@@ -111,7 +113,7 @@ func (g *Gate) SetWeight(now coflow.Time, id coflow.Tenant, weight float64) {
 
 // advance brings virtual time, and one tenant's shares, up to date.
 func (g *Gate) advance(now coflow.Time, t *tenant) {
-	for h := Faulty; h <= Healthy; h++ {
+	for h := Silent; h <= Healthy; h++ {
 		set := &g.active[h]
 		s := &t.shares[h]
 		if set.tenants > 0 {
@@ -178,7 +180,7 @@ func (g *Gate) tenantShare(t *tenant, h Health) coflow.Rate {
 // share is a flow's equal part of its tenant's share.
 func (g *Gate) share(f *Flow) coflow.Rate {
 	t := f.coflow.tenant
-	h := max(f.health, Faulty)
+	h := max(f.health, Silent)
 	share := g.tenantShare(t, h) / coflow.Rate(max(t.shares[h].flows, 1))
 	return min(share, cmp.Or(f.bound, share))
 }

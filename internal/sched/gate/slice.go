@@ -203,7 +203,7 @@ func (g *Gate) usesItsTurns(f *Flow) bool {
 // An observing port's capacity is made up, and what it reserved by that would go first for seconds once it enforces.
 // A port without a lease may have missed a cut of the slice or of a weight, which the other ports' figures show.
 func (g *Gate) isBehind(t *tenant) bool {
-	share := g.tenantShare(t, Faulty)
+	share := g.tenantShare(t, Silent)
 	if g.terms.Floor && t.dueThere > 0 {
 		share = min(share, t.dueThere)
 	}
@@ -290,7 +290,7 @@ func (f *Flow) surplus() float64 {
 // which would otherwise be short by as much in a window that begins just after it.
 func (g *Gate) reserve(now coflow.Time, f *Flow, most float64, limit coflow.Bytes) float64 {
 	from := max(f.ours, f.moved)
-	quantum := 1 + min(2*g.ScaleToPath(f, g.bulkFrame), g.share(f).Over(longestTurn), g.tenantShare(f.coflow.tenant, Faulty).Over(sliceGrace))
+	quantum := 1 + min(2*g.ScaleToPath(f, g.bulkFrame), g.share(f).Over(longestTurn), g.tenantShare(f.coflow.tenant, Silent).Over(sliceGrace))
 	if f.state.Key.Coflow.Standing() {
 		// A flow that ends keeps what it was paid ahead, and these flows cost nothing to open. So they earn that slowly.
 		quantum = min(quantum, 1+f.moved/standingAdvance)

@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	// AnswerTimeout is how much longer than an RTT a peer may owe an answer before it is Faulty. A healthy peer may wait
+	// AnswerTimeout is how much longer than an RTT a peer may owe an answer before it is Silent. A healthy peer may wait
 	// for its next review to answer.
 	AnswerTimeout = gate.ReviewPeriod * 6 / 5
 	// pingAfter is how long a peer that owes no answer may be silent before it is asked for one.
@@ -82,7 +82,9 @@ func (p *Peer) Silence(now coflow.Time) time.Duration {
 // Health is the failure detector's verdict.
 func (p *Peer) Health(now coflow.Time) gate.Health {
 	switch {
-	case p.isSilent(now), now < p.until[gate.Faulty], p.flags&wire.CPUStarved != 0:
+	case p.isSilent(now):
+		return gate.Silent
+	case now < p.until[gate.Faulty], p.flags&wire.CPUStarved != 0:
 		return gate.Faulty
 	case now < p.until[gate.Suspect], p.flags&wire.Noisy != 0:
 		return gate.Suspect

@@ -69,7 +69,11 @@ func TestAnImpairedPeerIsGradedAndRecovers(t *testing.T) {
 				due := func(from coflow.ID) coflow.Rate {
 					return h.due(&h.Receiver.flows.byKey[coflow.FlowKey{Coflow: from}].flow) / port
 				}
-				if got := h.Host.net.peer(2).Health(s.now); got != health || due(1) != healthy || due(2) != 0.05 {
+				got := h.Host.net.peer(2).Health(s.now)
+				if got == gate.Silent && c.pause > gate.ReviewPeriod { // It is, towards the end of each pause.
+					got = gate.Faulty
+				}
+				if got != health || due(1) != healthy || due(2) != 0.05 {
 					t.Fatalf("%s, at %v: the health is %d and the flows are due %g and %g, want %d, %g and 0.05",
 						name, s.now, got, due(1), due(2), health, healthy)
 				}

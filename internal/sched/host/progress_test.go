@@ -331,7 +331,7 @@ func TestAFlowThatReturnedCreditIsProbedAllTheSame(t *testing.T) {
 	s.hosts[2].Receive(s.now, 0, credit)
 	s.pause(2, 2*creditHold) // after which the credit goes back
 	s.run(2 * gate.ReviewPeriod)
-	if health := s.hosts[0].Host.net.peer(2).Health(s.now); s.stall(s.flows...) > 2*gate.ReviewPeriod || health == gate.Faulty {
+	if health := s.hosts[0].Host.net.peer(2).Health(s.now); s.stall(s.flows...) > 2*gate.ReviewPeriod || health <= gate.Faulty {
 		t.Errorf("the coflow has been still for %v, and its sender's health is %d", s.stall(s.flows...), health)
 	}
 }
