@@ -21,17 +21,18 @@ import (
 // The coflows have one sender, or on a noisy machine bob would be paid the whole slice whenever only ann's was suspected.
 func TestSteeringReachesRunningCoflows(t *testing.T) {
 	testenv.Long(t)
-	s := newSite(t)
+	s, lone := newSite(t), newYardstick(t)
 	s.admin(t, "settings --scale 64000000")
 	s.admin(t, "host set h0 --capacity 1Gbps") // so that only h2's port decides
 	ann := s.startBulkFlow(t, "ann", 0, 2)
 	time.Sleep(time.Second)
 	bob := s.startBulkFlow(t, "bob", 0, 2)
+	var carried coflow.Rate // by the yardstick, in the last span
 	rates := func(span time.Duration) (bobs, total coflow.Rate) {
 		start := time.Now()
 		a := ann.received.Load()
 		b := bob.received.Load()
-		time.Sleep(span)
+		carried = lone.during(func() { time.Sleep(span) })
 		a = ann.received.Load() - a
 		b = bob.received.Load() - b
 		seconds := time.Since(start).Seconds()
@@ -59,9 +60,9 @@ func TestSteeringReachesRunningCoflows(t *testing.T) {
 			t.Errorf("after %q bob has %.2f of the traffic and %.2f of the port, want %.2f to %.2f",
 				step.command, bobs/total, bobs/capacity, step.least, step.most)
 		}
-		for start := time.Now(); total < 0.75*capacity; _, total = rates(time.Second) {
+		for start := time.Now(); total < 0.75*carried; _, total = rates(time.Second) {
 			if time.Since(start) > patience {
-				t.Fatalf("after %q ann is never given the rest: the port is %.2f full", step.command, total/capacity)
+				t.Fatalf("after %q ann is never given the rest: the port is %.2f full, and a lone flow's %.2f", step.command, total/capacity, carried/capacity)
 			}
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +115,26 @@ func TestAuthorityRotatesUnderLoad(t *testing.T) {
 	}
 }
 
+func TestDoctorMeasuresWhatAPortCarries(t *testing.T) {
+	testenv.Long(t)
+	s, lone := newSite(t), newYardstick(t)
+	finding := regexp.MustCompile(`(ok|warning) +shaping +a greedy flow got ([0-9.]+) Mbps`)
+	eventually(t, func() error {
+		var o outcome
+		carried := lone.during(func() { o = run(t, s.as(s.Layout.TenantToken("ann"), "doctor --host h0 --agent "+s.Socket(0))) })
+		found := finding.FindStringSubmatch(o.out)
+		if found == nil {
+			return fmt.Errorf("no rate within the limit: %+v", o)
+		}
+		mbps, err := strconv.ParseFloat(found[2], 64)
+		check(t, err)
+		if got := coflow.Rate(mbps) * coflow.Mbps; got < 0.8*carried || (found[1] == "ok") != (got >= 0.8*capacity) {
+			return fmt.Errorf("%q, while a lone flow got %.1f Mbps", found[0], carried/coflow.Mbps)
+		}
+		return nil
+	})
+}
+
 func TestDoctorFindsWhatIsWrong(t *testing.T) {
 	testenv.Long(t)
 	s := newSite(t)
@@ -130,7 +152,7 @@ func TestDoctorFindsWhatIsWrong(t *testing.T) {
 		})
 	}
 	examine(0, "ok configuration", "ok credentials", "ok coordinators", "ok agents 3 of 3", "ok versions every node runs "+version.Release,
-		"ok reachability 12 ports", "ok certificates", "ok shaping")
+		"ok reachability 12 ports", "ok certificates", "shaping a greedy flow got")
 
 	stale := *s.Config
 	stale.Coordinators = stale.Coordinators[:2]
