@@ -124,3 +124,9 @@ We traced two. In one, an agent rightly called itself short of processor time, a
 | **Use only the cores that the host carries** | Chosen. Spinning on 32, 24, 16 and 8 cores lost 54, 24, 6 and 1%, so the machine had about 16. The runner drops cores until under a tenth is stolen, but keeps half. No test changes, and none is skipped or repeated. |
 
 A whole machine pays one second, and half a machine takes about twice as long. The first trace also showed a bug: a starved receiver is graded like a frozen one, so the frozen one's tenant keeps its part of the slice (G63 is of that kind).
+
+## Light neighbours
+
+A run on 16 such cores took 2,939 s, and eight tests failed. All ran beside Spark, the simulator or the race detector's largest stages. The stages at the end, which had light neighbours, passed.
+So the stages in virtual time, which fill any cores that they get and mind no stall, now run while the rest compiles. The heavy stages go next, and the timed ones last.
+`test/e2e` has a stage of its own: it had kept eight cores for 823 s, and shared them with four other packages. `runbench` runs two clusters at once, since three left its four cores 96% busy.
