@@ -145,3 +145,57 @@ func TestAVoteCountsOnlyWithinItsWindow(t *testing.T) {
 		}
 	}
 }
+
+// The library is told at once that entries can be read back. That is safe only while it makes no vote or acknowledgement rest on that.
+func TestNoVoteOrAcknowledgementLeavesBeforeItsWrite(t *testing.T) {
+	const lag = time.Second
+	for _, elect := range []bool{false, true} {
+		err := play(3, 1, func(w *world) {
+			w.wait(time.Second)
+			leader := w.Leader()
+			written := leader.Status().Last.Index
+			for _, m := range w.Members {
+				m.DiskLag = lag
+			}
+			hasFastDisk := w.byRole()[1]
+			hasFastDisk.DiskLag = 0
+			w.intercept = func(m *consensus.Message) time.Duration {
+				kind := m.Raft.GetType()
+				promises := kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp || kind == raftpb.MsgAppResp && m.Raft.GetIndex() > written
+				if promises && !m.Raft.GetReject() && m.From.Name != hasFastDisk.Name {
+					w.failf("%s has sent %v before its write", m.From.Name, kind)
+				}
+				return 0
+			}
+			if elect {
+				leader.Kill()
+			}
+			if w.commits(lag - 50*time.Millisecond) {
+				w.failf("an entry was committed that only one disk has")
+			}
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// U7. A write has two syncs, which together may take longer than one is allowed.
+func TestAWriteThatAdvancesIsNotStalled(t *testing.T) {
+	err := play(1, 1, func(w *world) {
+		m := w.Leader()
+		m.DiskLag = time.Minute
+		w.offer()
+		w.wait(1500 * time.Millisecond)
+		m.Do((*consensus.Node).WriteAdvanced)
+		for _, stalled := range []bool{false, true} {
+			w.wait(1500 * time.Millisecond)
+			if (m.Status().Problem != "") != stalled {
+				w.failf("the write should count as stalled: %v", stalled)
+			}
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

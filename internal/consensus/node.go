@@ -166,6 +166,15 @@ func (n *Node) Written(now coflow.Time) {
 	n.handleReady(nil, n.leading != nil && !changing) // A leader's own acknowledgement is treated as in receiveRaft.
 }
 
+// WriteAdvanced reports that the disk has finished one of the last Write's syncs, and so is not stuck.
+func (n *Node) WriteAdvanced(now coflow.Time) {
+	n.setTime(now)
+	n.log.advancedAt = now
+}
+
+// IsAlone reports whether this member's disk may be the only one that a commit needs.
+func (n *Node) IsAlone() bool { return min(len(n.log.roster.Voters), len(n.log.latest.Voters)) <= 1 }
+
 // WriteFailed reports a failed attempt at the last Write. The caller goes on trying.
 func (n *Node) WriteFailed(err error) { n.log.failure = err }
 
@@ -405,7 +414,8 @@ func (n *Node) route(m *raftpb.Message) {
 		}
 	case raftpb.MsgStorageAppend:
 		for _, response := range m.GetResponses() {
-			if response.GetType() == raftpb.MsgStorageAppendResp { // This says only that the entries can be read back.
+			// This one says only that the entries can be read back. See journal/decisions/raft-hears-of-a-write-early.md.
+			if response.GetType() == raftpb.MsgStorageAppendResp {
 				n.dispatch(response)
 			} else {
 				n.log.whenDurable(func() { n.dispatch(response) })

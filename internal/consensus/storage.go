@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// stalledWrite is how long a write may take before it counts as failed.
+	// stalledWrite is how long each of a write's syncs may take before it counts as failed.
 	stalledWrite = 2 * time.Second
 	// entryOverhead is about what an entry takes in memory beside its data.
 	entryOverhead = 64
@@ -34,10 +34,10 @@ type storage struct {
 	roster  Roster  // as of state.Commit
 	latest  Roster  // as of the last entry; at most one change ahead of roster
 
-	next    *batch // nil unless something has changed since the write in progress began
-	writing *batch // nil unless a write is in progress
-	began   coflow.Time
-	failure error // of the last attempt at the write in progress
+	next       *batch      // nil unless something has changed since the write in progress began
+	writing    *batch      // nil unless a write is in progress
+	advancedAt coflow.Time // when that began, or its last sync ended
+	failure    error       // of the last attempt at the write in progress
 }
 
 // A batch is a write, and what waits for it.
@@ -201,7 +201,7 @@ func (s *storage) beginWrite(now coflow.Time) *Write {
 	s.writing = s.next
 	s.next = nil
 	s.writing.State = s.state
-	s.began = now
+	s.advancedAt = now
 	return &s.writing.Write
 }
 
@@ -220,7 +220,7 @@ func (s *storage) diskError(now coflow.Time) error {
 	switch {
 	case s.failure != nil:
 		return fmt.Errorf("%w: %w; %s", ErrDisk, s.failure, remedy)
-	case s.writing != nil && now-s.began > stalledWrite:
+	case s.writing != nil && now-s.advancedAt > stalledWrite:
 		return fmt.Errorf("%w: a write has taken over %v; %s", ErrDisk, stalledWrite, remedy)
 	}
 	return nil

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A ledger holds what the cluster has acknowledged.
@@ -298,10 +297,9 @@ func TestWhatACommandHasWrittenSurvivesAPowerCut(t *testing.T) {
 	}
 }
 
+// U7
 func TestDamageAfterAPowerCutIsNotTakenForATornWrite(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U7", Symptom: "passed for whole", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	s := newSite(t, 1, 0)
 	s.onDrive("c0", 64<<20)
 	s.start("c0")

@@ -285,7 +285,13 @@ func (r *Replica) save(w write) error {
 	if err := r.cfg.saveMemo(w.memo); err != nil {
 		return err
 	}
-	return r.dir.Write(w.log)
+	return r.dir.WriteInSteps(w.log, func() (alone bool) {
+		r.step(func(node *consensus.Node, now time.Duration) {
+			node.WriteAdvanced(now)
+			alone = node.IsAlone()
+		})
+		return alone
+	})
 }
 
 // persist tries a write until it succeeds, and reports false if the member is closed first.

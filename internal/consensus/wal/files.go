@@ -171,11 +171,15 @@ func (f *files) resume() (err error) {
 	if _, err := f.tail.WriteAt(slices.Concat(f.frame, make([]byte, f.torn)), f.offset-int64(len(f.frame))); err != nil {
 		return err
 	}
-	return errors.Join(f.tail.Sync(), durable.SyncDir(f.dir))
+	if err := errors.Join(f.tail.Sync(), durable.SyncDir(f.dir)); err != nil || f.lostEnd() != nil {
+		return err
+	}
+	return f.mark.set(f.next-1, true) // The member may acknowledge that frame's entries without another write.
 }
 
 // append may be repeated after an error. It then stays in the same segment, where part of the frame may be.
-func (f *files) append(body []byte, highest uint64) error {
+// Once the frame is durable, it asks whether the mark must be too.
+func (f *files) append(body []byte, highest uint64, syncsMark func() bool) error {
 	if f.unfinished {
 		durable.DropCache(f.tail) // The kernel may take the failed frame's pages and blocks for written.
 	} else if f.wantsRotation() {
@@ -194,8 +198,10 @@ func (f *files) append(body []byte, highest uint64) error {
 	if err := durable.SyncData(f.tail); err != nil {
 		return err
 	}
+	if err := f.mark.set(f.next, syncsMark()); err != nil {
+		return err
+	}
 	f.unfinished = false
-	f.mark.set(f.next)
 	f.next++
 	f.offset += int64(len(f.frame))
 	s.highest = max(s.highest, highest)

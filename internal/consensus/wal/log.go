@@ -1,5 +1,4 @@
-// Package wal keeps a consensus.Disk in files: a write-ahead log, of which each write takes one fdatasync, and the
-// snapshot that it follows.
+// Package wal keeps a consensus.Disk in files: a write-ahead log, and the snapshot that it follows.
 //
 // The reasons are in journal/decisions/commit-latency.md.
 package wal
@@ -12,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
@@ -22,6 +22,10 @@ const (
 	LogDir      = "log"
 	SnapshotDir = "snapshots"
 )
+
+// slowSync is the time of a frame's sync from which a member with peers does not wait for the mark's too. That would double
+// each failover. If damage then takes the frame, the guard makes up for it as for any old disk. The same goes for a mere vote.
+const slowSync = 250 * time.Millisecond
 
 // Options tune a Log. The zero value is usable.
 type Options struct {
@@ -118,7 +122,10 @@ func highest(w *consensus.Write) (index uint64) {
 }
 
 // Write returns once w is durable. After an error, call it again with the same w.
-func (l *Log) Write(w *consensus.Write) (err error) {
+func (l *Log) Write(w *consensus.Write) error { return l.WriteInSteps(w, func() bool { return true }) }
+
+// WriteInSteps is like Write, and calls advanced after the first of its syncs. That says whether the member lacks peers.
+func (l *Log) WriteInSteps(w *consensus.Write, advanced func() (alone bool)) (err error) {
 	if w.Snapshot != nil {
 		if err := l.SaveSnapshot(w.Snapshot); err != nil {
 			return err
@@ -128,7 +135,13 @@ func (l *Log) Write(w *consensus.Write) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := l.files.append(l.body, highest(w)); err != nil {
+	began := time.Now()
+	syncsMark := func() bool {
+		fast := time.Since(began) < slowSync
+		alone := advanced()
+		return len(w.Entries) > 0 && (alone || fast)
+	}
+	if err := l.files.append(l.body, highest(w), syncsMark); err != nil {
 		return err
 	}
 	l.overtaken = false

@@ -11,10 +11,19 @@
 **Fix.** A write of the log is done only once that mark is synced too. The two syncs cannot be one, since a mark that overtook its frame would make a torn write look like damage.
 Writing each frame twice would need one sync, but a new format, and neighbouring sectors fail together.
 
-**Cost.** A second `fdatasync` in each commit.
+**Cost.** A second `fdatasync` in each commit on a fast disk, and in all of a lone member's.
 
 **Test.** `TestDamageAfterAPowerCutIsNotTakenForATornWrite` in `test/disks`.
 
-**Undone, and open again.** With flushes of 1.2 s, two syncs passed the 2 s after which a member counts its disk as failed. A registration took 2.5 s, and not 1.25, and a failover 15 to 35 s, and not 7.5 to 12.
-`TestSlowDisksElectALeader` had passed once before the merge, and then failed 3 of 6 runs. That takes one ordinary fault, and U7 takes two and the loss of the other members. The test is now marked.
-Commit `88242008` has the fix. It needs that bound to run for each sync, and the elections' allowance for slow disks to be looked at again.
+**The first fix was undone** (`88242008`, `69dbfe18`). With flushes of 1.2 s, two syncs passed the 2 s after which a member counts its disk as failed. A registration took 2.5 s, and not 1.25, and a failover 15 to 35 s, and not 7.5 to 12.
+`TestSlowDisksElectALeader` had passed once before the merge, and then failed 3 of 6 runs.
+
+**The second** differs in four ways.
+
+- The 2 s run for each sync. `TestAWriteThatAdvancesIsNotStalled` shows that.
+- Only a frame with entries waits for the mark. A vote takes one sync, so elections keep their timing. A vote that damage takes is like one that an old disk lacks, which [the guard](../../decisions/why-recovery-is-safe.md) allows for. A lone member has served nobody in a term that has no entry.
+- A start raises the mark to the last whole frame. A member that crashed between the two syncs could otherwise acknowledge that frame with no mark.
+- A member with peers does not wait for the mark if the frame's sync took 250 ms or more. The only voter always waits.
+
+We first tried the other three alone. With flushes of 1.2 s a failover then took 12 to 19 s. One of four runs of `TestSlowDisksElectALeader` failed, when busy cores caused an election within the 20 s of its first registration.
+So with peers and a slow disk, a damaged end still counts as an old disk, which the promises allow in a minority.
