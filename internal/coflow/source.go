@@ -8,6 +8,10 @@ import (
 // FirstInferred lies among the standing IDs, above any tenant's.
 const FirstInferred = firstStanding | 1<<61
 
+// Leaders number the inferred coflows that they list from FirstListed up to endListed. That is above any ID that the registry
+// reaches in two centuries, and exact for a reader of JSON that has only doubles.
+const FirstListed, endListed ID = 7 << 50, 1 << 53
+
 // A Source is all that agents can see of whose a connection is, if nobody claims it. Each burst of a source's connections
 // is an inferred coflow.
 type Source struct {
@@ -31,5 +35,5 @@ func (s Source) ID() ID {
 	return FirstInferred | ID(hash.Sum64()>>3)
 }
 
-// Inferred reports whether the ID is a Source's. Such an ID is Standing too: nobody registers it, and it never completes.
-func (id ID) Inferred() bool { return id >= FirstInferred }
+// Inferred reports whether the ID is a Source's, or one that a leader lists. Nobody registers such a coflow, and it never completes.
+func (id ID) Inferred() bool { return id >= FirstInferred || FirstListed <= id && id < endListed }

@@ -28,6 +28,8 @@ const (
 	// maxActive bounds the coflows that have not ended, and maxKept the hosts of those that have.
 	maxActive = 1 << 14
 	maxKept   = 1 << 17
+	// idPeriod is less than the mean time between new coflows that maxActive and settleAfter allow.
+	idPeriod = 10 * time.Microsecond
 )
 
 // A Coflow is the bursts of one source that overlap in time. Its times are on the leader's clock.
@@ -119,7 +121,7 @@ type hostClock struct {
 
 // NewBook takes the wall clock, so that its IDs are above those of earlier leaders.
 func NewBook(wall coflow.Time) *Book {
-	return &Book{lastID: coflow.FirstInferred + coflow.ID(wall/time.Microsecond), active: map[coflow.Source][]*activeCoflow{}, clocks: map[coflow.Host]hostClock{}}
+	return &Book{lastID: coflow.FirstListed + coflow.ID(wall/idPeriod), active: map[coflow.Source][]*activeCoflow{}, clocks: map[coflow.Host]hostClock{}}
 }
 
 // Add takes in a report's bursts.

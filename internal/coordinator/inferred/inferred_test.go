@@ -6,7 +6,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const ms = time.Millisecond
@@ -65,13 +64,11 @@ func TestTheBookIsBounded(t *testing.T) {
 	}
 }
 
+// GA11
 func TestAnInferredCoflowsIDFitsANumberInJSON(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "GA11", Symptom: "is not below"}) {
-		return
-	}
-	b := NewBook(0)
+	b := NewBook(coflow.Time(time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()))
 	tell(b, 300*ms, 0, 100*ms, 300*ms, 10, false)
-	if id := b.Find(1, func(*Coflow) bool { return true })[0].ID; id >= 1<<53 {
-		t.Errorf("the ID %d is not below 2^53", id)
+	if id := b.Find(1, func(*Coflow) bool { return true })[0].ID; id >= 1<<53 || !id.Inferred() {
+		t.Errorf("the ID %d is not an inferred one below 2^53", id)
 	}
 }

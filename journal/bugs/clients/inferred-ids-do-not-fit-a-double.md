@@ -6,8 +6,8 @@
 
 **How it shows.** `list --json` prints a number above 2^62. A reader with doubles rounds it, and `explain` then finds nothing.
 
-**Cause,** by reading. Those IDs share the range that hosts use for standing coflows.
+**Cause.** The leader numbered the coflows that it lists from the range of the hosts' hashes of their sources.
 
-**Still open;** no fix has been tried. The leader's IDs need a range of their own below 2^53.
+**Fix.** Its IDs have a range of their own, just below 2^53. Hosts never see them and the log does not hold them, so no format has changed.
 
-**Test.** `TestAnInferredCoflowsIDFitsANumberInJSON` is expected to fail.
+**Test.** `TestAnInferredCoflowsIDFitsANumberInJSON`.
