@@ -11,13 +11,14 @@ import (
 // watchReach hands the leadership over if another member hears clearly more agents. See package reach.
 func (t *term) watchReach() {
 	var tracker reach.Tracker
-	for clock.Pause(t.ctx, reach.Period) {
+	var own int
+	for t.awaitComparison(tracker.Due(clock.Now()), own) {
 		if clock.Now() < coflow.Time(t.backlogFullAt.Load())+reach.Window {
-			tracker = reach.Tracker{} // This leader has left reports unread on purpose, as any other would have to.
+			tracker, own = reach.Tracker{}, 0 // This leader has left reports unread on purpose, as any other would have to.
 			continue
 		}
 		others := t.othersReach()
-		own := t.agentServer.Heard()
+		own = t.agentServer.Heard()
 		successor := tracker.Successor(clock.Now(), own, others)
 		if successor == "" {
 			continue
@@ -29,6 +30,17 @@ func (t *term) watchReach() {
 		}
 		tracker = reach.Tracker{}
 	}
+}
+
+// awaitComparison returns sooner than it is due if this leader has lost many of the hosts that it heard at the last.
+// It reports whether the term goes on.
+func (t *term) awaitComparison(due coflow.Time, heard int) bool {
+	for clock.Pause(t.ctx, min(due-clock.Now(), reach.Period/5)) {
+		if clock.Now() >= due || reach.ClearlyFewer(t.agentServer.Heard(), heard) {
+			return true
+		}
+	}
+	return false
 }
 
 // othersReach counts the hosts that each other member hears. It leaves out members that cannot lead or do not answer in time.

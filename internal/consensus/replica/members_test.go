@@ -6,6 +6,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/consensus"
 )
 
 func TestReplacingADeadMember(t *testing.T) {
@@ -90,6 +92,20 @@ func TestTransfer(t *testing.T) {
 		}
 		c.must(leader.Transfer(c.Context(), ""))
 		c.within(100*time.Millisecond, "the transferee leads", func() bool { return servingLeader(others[1]) != nil })
+	})
+}
+
+func TestATransferOutlastsASlowSync(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
+		for _, n := range others {
+			n.slow.Store(int64(2 * consensus.TransferTimeout))
+		}
+		leader.Submit(Proposal{Entry: []byte("slow"), Done: func(any, error) {}})
+		time.Sleep(consensus.TransferTimeout / 5)
+		for _, n := range others {
+			n.slow.Store(0)
+		}
+		c.must(leader.Transfer(c.Context(), others[0].cfg.Name))
 	})
 }
 

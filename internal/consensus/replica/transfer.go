@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -13,9 +14,24 @@ import (
 // leaveTimeout allows for a slow write, and for witnesses that are slow to answer.
 const leaveTimeout = 2 * time.Second
 
+// transferTries is how often a named member is offered the leadership. One slow sync can use up a try.
+const transferTries = 4
+
+var errNotTakenOver = errors.New("did not take over in time")
+
 // Transfer hands the leadership to the named member, or with no name to the healthy one that is furthest ahead.
 // It returns once this member has stepped down. Meanwhile Propose returns ErrNotLeader.
 func (r *Replica) Transfer(ctx context.Context, name string) error {
+	for try := 1; ; try++ {
+		err := r.tryTransfer(ctx, name)
+		// Proposals go on during the pause.
+		if !errors.Is(err, errNotTakenOver) || name == "" || try == transferTries || !clock.Pause(ctx, consensus.ElectionTimeout) {
+			return err
+		}
+	}
+}
+
+func (r *Replica) tryTransfer(ctx context.Context, name string) error {
 	term := r.term()
 	if term == 0 {
 		return ErrNotLeader
@@ -35,7 +51,7 @@ func (r *Replica) Transfer(ctx context.Context, name string) error {
 	defer cancel()
 	for r.term() == term {
 		if !clock.Pause(ctx, time.Millisecond) {
-			return fmt.Errorf("%w: %s did not take over in time, so %s leads on", ErrRefused, transferee.Name, r.cfg.Name)
+			return fmt.Errorf("%w: %s %w, so %s leads on", ErrRefused, transferee.Name, errNotTakenOver, r.cfg.Name)
 		}
 	}
 	return nil

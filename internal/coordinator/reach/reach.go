@@ -39,13 +39,25 @@ type Tracker struct {
 	aheadSince map[string]coflow.Time // the members that were ahead in every round since then
 }
 
+// ClearlyFewer reports whether one count of hosts is below another by more than the margin.
+func ClearlyFewer(hosts, than int) bool { return float64(hosts) < (1-margin)*float64(than) }
+
+// Due returns the time of the next round: after Period, or when a member will have been ahead for long enough.
+func (j *Tracker) Due(now coflow.Time) coflow.Time {
+	due := now + Period
+	for _, since := range j.aheadSince {
+		due = min(due, since+minAheadFor)
+	}
+	return due
+}
+
 // Successor takes a round of counts: the leader's own, and those of the members that answered and are fit to lead. It
 // returns the member to hand over to, or "" for none.
 func (j *Tracker) Successor(now coflow.Time, own int, others []Count) (successor string) {
 	ahead := map[string]coflow.Time{}
 	most := 0
 	for _, other := range others {
-		if float64(own) >= (1-margin)*float64(other.Hosts) {
+		if !ClearlyFewer(own, other.Hosts) {
 			continue
 		}
 		since, wasAhead := j.aheadSince[other.Member]

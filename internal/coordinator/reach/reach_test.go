@@ -76,3 +76,15 @@ func TestALeaderHandsOverOnlyToAMemberThatHearsMore(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowRoundsDoNotAddUp(t *testing.T) {
+	const roundTakes = 200 * time.Millisecond
+	var judge Tracker
+	var now coflow.Time
+	for judge.Successor(now, 0, []Count{{"other", hosts}}) == "" {
+		now = judge.Due(now) + roundTakes
+	}
+	if now < minAheadFor || now > minAheadFor+roundTakes {
+		t.Errorf("the leader hands over after %v", now)
+	}
+}
