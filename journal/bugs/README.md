@@ -430,6 +430,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A crash record could lose log entries (C141)](log/a-crash-record-lost-entries.md)
 - 2027-01-09 [Running agents never found a cluster that was restored elsewhere (O2)](log/agents-missed-a-cluster-restored-elsewhere.md)
 - 2027-01-09 [Damage after a power cut passed for a torn write (U7)](log/damage-after-a-power-cut-passed-for-a-torn-write.md)
+- 2027-01-09 [Hand-overs had no slack](log/hand-overs-had-no-slack.md)
 - 2027-01-09 [Commands went by a leaderless member's state (RA1)](log/commands-went-by-a-leaderless-members-state.md)
 - 2027-01-09 [A lone member could not move (RA6)](log/a-lone-member-could-not-move.md)
 - 2027-01-09 [M4, U3: A ticket was void if its program exited](log/a-ticket-was-void-when-its-program-exited.md)
