@@ -1,13 +1,11 @@
 package tunnel_test
 
 import (
-	"encoding/binary"
-	"fmt"
 	"io"
 	"maps"
 	"net"
-	"os"
-	"regexp"
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,16 +55,18 @@ func TestAnExitWaitsForAServerWhoseBacklogIsFull(t *testing.T) {
 }
 
 // awaitDials returns the sockets' addresses once so many different ones have been seen to wait for a listener's answer to their SYNs.
+// One search of /proc/net/tcp can outlast a dial, on a machine with many sockets.
 func (b *testbed) awaitDials(target net.Listener, sockets int) map[string]bool {
-	at := target.Addr().(*net.TCPAddr)
-	synSent := regexp.MustCompile(fmt.Sprintf(`(\S+) %08X:%04X 02 `, binary.NativeEndian.Uint32(at.IP.To4()), at.Port))
+	at := netip.MustParseAddrPort(target.Addr().String())
 	seen := map[string]bool{}
 	for ; len(seen) < sockets; time.Sleep(100 * time.Millisecond) {
 		if b.ctx.Err() != nil {
 			b.Fatalf("only %d sockets have dialled, want %d", len(seen), sockets)
 		}
-		for _, found := range synSent.FindAllSubmatch(must(os.ReadFile("/proc/net/tcp")), -1) {
-			seen[string(found[1])] = true
+		for own, peers := range must(tunnel.ListPeers(true, unix.BPF_TCP_SYN_SENT)) {
+			if slices.Contains(peers, at) {
+				seen[own.String()] = true
+			}
 		}
 	}
 	return seen

@@ -198,8 +198,11 @@ func hiddenUnlessBrief(err error) error {
 
 // listHandshakes returns the callers whose SYNs have been answered and whose ACKs have yet to come.
 // It fails as lookUp does.
-func listHandshakes(ipv4 bool) (handshakes, error) {
-	request := sock.DiagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: 1 << unix.BPF_TCP_SYN_RECV}
+func listHandshakes(ipv4 bool) (handshakes, error) { return listPeers(ipv4, unix.BPF_TCP_SYN_RECV) }
+
+// listPeers returns the peers of the sockets in one state, by those sockets' own addresses.
+func listPeers(ipv4 bool, state uint8) (handshakes, error) {
+	request := sock.DiagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: 1 << state}
 	request.Header = unix.NlMsghdr{Len: uint32(unsafe.Sizeof(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
 	size := net.IPv6len
 	if ipv4 {

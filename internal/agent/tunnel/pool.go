@@ -117,6 +117,9 @@ func (p *pool) applyAll(orders io.Reader) error {
 		if n%ordersPerTurn == 0 {
 			runtime.Gosched()
 		}
+		if p.hungUp.Load() && !mayOutliveHangUp(lines.Bytes()) {
+			continue
+		}
 		var o Order
 		err := Decode(lines.Bytes(), &o)
 		if err == nil {
@@ -129,8 +132,18 @@ func (p *pool) applyAll(orders io.Reader) error {
 	return lines.Err()
 }
 
+// mayOutliveHangUp is false for a line that could only be refused, to an owner who no longer hears. The sockets can hold
+// megabytes of those, and the host's seals and the agent's stop wait for them. An escape could spell any order.
+func mayOutliveHangUp(line []byte) bool {
+	return slices.ContainsFunc([]Op{OpMove, OpPark, OpClose, OpRelease, `\`}, func(op Op) bool { return bytes.Contains(line, []byte(op)) })
+}
+
 // notify ignores a failure, which ends the pool anyway.
-func (p *pool) notify(e Event) { _ = p.events.send(e) }
+func (p *pool) notify(e Event) {
+	if !p.hungUp.Load() {
+		_ = p.events.send(e)
+	}
+}
 
 // writeEvents hangs up on an owner that does not read, since a missed event would leave it waiting.
 func (p *pool) writeEvents(lines []byte) error {
