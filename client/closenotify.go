@@ -2,10 +2,12 @@ package client
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"net"
+	"os"
 	"runtime"
 	"strings"
-	"syscall"
 	"time"
 )
 
@@ -13,29 +15,36 @@ import (
 // whole, but tls.Conn.Close writes it whether or not the job has failed. The two make the same calls with the same bytes, so only
 // the caller tells them apart.
 
-// A tlsClosing is the method of a tls.Conn that writes the closing message.
-type tlsClosing string
-
 const (
-	notClosing    tlsClosing = ""
-	tlsClose      tlsClosing = "Close"
-	tlsCloseWrite tlsClosing = "CloseWrite"
+	tlsClose      = "tls.(*Conn).Close"
+	tlsCloseWrite = "tls.(*Conn).CloseWrite"
+	tlsHandshake  = "tls.(*Conn).HandshakeContext"
 )
 
-// closingMethod returns the method for which p is being written, if p is the closing message.
-func closingMethod(p []byte) tlsClosing {
-	if !mayBeAlert(p) {
-		return notClosing
-	}
+// calledBy returns the nearest caller whose name ends in one of these, or "".
+func calledBy(names ...string) string {
 	var callers [64]uintptr
 	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])])
 	for frame, more := frames.Next(); more; frame, more = frames.Next() {
-		_, name, _ := strings.Cut(frame.Function, "tls.(*Conn).")
-		if method := tlsClosing(name); method == tlsClose || method == tlsCloseWrite {
-			return method
+		for _, name := range names {
+			if strings.HasSuffix(frame.Function, name) {
+				return name
+			}
 		}
 	}
-	return notClosing
+	return ""
+}
+
+// closingMethod returns the method for which p is being written, if p is the closing message.
+func closingMethod(p []byte) string {
+	if !mayBeAlert(p) {
+		return ""
+	}
+	return calledBy(tlsClose, tlsCloseWrite)
+}
+
+func isHandshake(p []byte) bool {
+	return bytes.HasPrefix(p, []byte{22, 3}) && calledBy(tlsHandshake) != ""
 }
 
 // mayBeAlert reports whether p looks like a TLS record that holds an alert. In TLS 1.3, two bytes of data look the same.
@@ -49,7 +58,7 @@ func mayBeAlert(p []byte) bool {
 }
 
 // closeTLS treats the closing message as the Conn's own method of that name treats TCP's end.
-func (c *Conn) closeTLS(method tlsClosing, alert []byte) (int, error) {
+func (c *Conn) closeTLS(method string, alert []byte) (int, error) {
 	if c.closed.Load() {
 		return 0, net.ErrClosed
 	}
@@ -68,28 +77,28 @@ func (c *Conn) closeTLS(method tlsClosing, alert []byte) (int, error) {
 	return n, err
 }
 
-func (c *Conn) dropAlert() { c.locked(func() { c.alert = nil }) }
+// hangUpPatience is how long a server that has answered may take to hang up, before it is sent the closing message. If the
+// two cross, the connection counts as broken.
+const hangUpPatience = 250 * time.Millisecond
 
-// sendAlert writes the closing message, if one is kept back. Nobody would read it if the server has answered and hung up.
-func (c *Conn) sendAlert(d descriptor) error {
+// sendAlert writes the closing message, if one is kept back. Nobody would read it if the server has answered and hung up,
+// and HTTP has no need of it.
+func (c *Conn) sendAlert(d descriptor, closedAt time.Time) error {
 	c.mu.Lock()
-	alert, answered := c.alert, c.answer != unanswered
+	alert, answered, needless := c.alert, c.answer != unanswered, c.leftByHTTP
 	c.mu.Unlock()
-	if alert == nil || answered && hasHungUp(d) {
+	if alert == nil || needless {
 		return nil
+	}
+	if answered {
+		_ = d.SetReadDeadline(time.Now().Add(max(hangUpPatience-time.Since(closedAt), hangUpPatience/5)))
+		if err := c.discard(d, unbounded); err == io.EOF {
+			return nil
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
 	}
 	_ = d.SetWriteDeadline(time.Time{}) // After its alert, TLS sets the deadline to the past.
 	_, err := d.Write(alert)
 	return err
-}
-
-// hasHungUp discards a trailer that has arrived, and reports whether the server's end is behind it.
-func hasHungUp(d descriptor) (ended bool) {
-	control(d, func(fd int) {
-		trailer := make([]byte, maxTrailer)
-		_, _ = syscall.Read(fd, trailer)
-		n, _ := syscall.Read(fd, trailer)
-		ended = n == 0
-	})
-	return ended
 }

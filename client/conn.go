@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,8 +19,9 @@ import (
 // CloseWrite says so at once. Close does not, since a job also closes its connections when it fails. The same goes for those
 // methods of a tls.Conn on top of it. If the job fails or its process dies first, the server gets a reset.
 //
-// Returning nil says it too, of the job's only connection, of one whose last write has been answered, and of one from
-// DialContext. Any other upload might be a try that the job gave up, so it is reset, and Client.Coflow fails.
+// Returning nil says it too, of the job's only connection, of one from DialContext, and of a fetch: one on which the job has read
+// an answer to its last write, and has then closed it or reached the server's end. Any other upload might be a try that the
+// job gave up, so it is reset, and Client.Coflow fails. So is one of several whose last read has timed out.
 // A job that gives up a connection and goes on says so with SetLinger(0).
 //
 // So call CloseWrite after each of several uploads, if the job goes on to wait for what the server does at the end of the stream,
@@ -35,16 +37,20 @@ type Conn struct {
 	// library says that a protocol library may have it, which never calls CloseWrite.
 	library bool
 
-	mu       sync.Mutex
-	stream   streamState
-	answer   answerState
-	writing  int    // how many calls of Write and ReadFrom have not returned
-	abortive bool   // the job has asked for a reset, with SetLinger(0)
-	unread   bool   // an answer has come after Close
-	wasReset bool   // a read or a write has shown that
-	isHTTP2  bool   // its server may send frames of its own at any time
-	underTLS bool   // TLS has written its closing message
-	alert    []byte // that message, while it is kept back together with TCP's end
+	mu          sync.Mutex
+	stream      streamState
+	answer      answerState
+	lastRead    readState
+	writing     int    // how many calls of Write and ReadFrom have not returned
+	abortive    bool   // the job has asked for a reset, with SetLinger(0)
+	unread      bool   // an answer has come after Close
+	discarded   int64  // So many of the server's bytes have been dropped.
+	wasReset    bool   // a read or a write has shown that
+	isHTTP2     bool   // its server may send frames of its own at any time
+	leftByHTTP  bool   // net/http has closed it between requests
+	underTLS    bool   // TLS has written its hello or its closing message
+	inHandshake bool   // only TLS's handshake has read
+	alert       []byte // TLS's closing message, while it is kept back together with TCP's end
 
 	closed atomic.Bool // by the job, or by its end
 	copied atomic.Bool // the job has called File, and may go on with the copy
@@ -69,7 +75,19 @@ const (
 	answeredInHTTP
 )
 
+// A readState says how the job's last read has gone, if it came after its last write.
+type readState uint8
+
+const (
+	readDone    readState = iota
+	readPending           // It has not returned, or has been cut off.
+	readTimedOut
+	readToEnd
+)
+
 var errCutShort = errors.New("its last write or copy failed or outlasted the job: call CloseWrite before you stop a copy that has sent everything")
+
+var errAfterBreak = errors.New("a connection of the coflow has broken, so no stream ends cleanly: a job that goes on after that must call AcceptBroken first")
 
 // tcpMethods are those of a net.TCPConn that a Conn leaves as they are.
 type tcpMethods interface {
@@ -94,25 +112,37 @@ func (c *Conn) locked(f func()) {
 	f()
 }
 
-// Read is as in TCP.
+// Read is as in TCP. It fails once the job has returned.
 func (c *Conn) Read(p []byte) (int, error) {
+	c.locked(func() {
+		c.lastRead = readPending
+		c.inHandshake = c.inHandshake && calledBy(tlsHandshake) != ""
+	})
 	n, err := c.TCPConn.Read(p)
 	c.noteReset(err)
-	c.locked(func() {
-		switch {
-		case err == io.EOF && c.stream == empty: // The download was empty.
-			c.answer = answeredOtherwise
-		case errors.Is(err, os.ErrDeadlineExceeded) && !c.library: // What came before, such as TLS's tickets, was not all that the job awaited.
-			c.answer = unanswered
-		case n == 0 || c.answer != unanswered:
-		case bytes.HasPrefix(p[:n], []byte("HTTP/1.")):
-			c.answer = answeredInHTTP
-		default:
-			c.answer = answeredOtherwise
-		}
-	})
+	c.locked(func() { c.noteRead(p[:n], err) })
 	return n, err
 }
+
+func (c *Conn) noteRead(got []byte, err error) {
+	switch {
+	case err == nil:
+		c.lastRead = readDone
+	case err == io.EOF:
+		c.lastRead = readToEnd
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		c.lastRead = readTimedOut
+	}
+	switch {
+	case c.answer != unanswered, c.inHandshake:
+	case finalStatus.Match(got):
+		c.answer = answeredInHTTP
+	case len(got) > 0, err == io.EOF && c.stream == empty: // A download may be empty.
+		c.answer = answeredOtherwise
+	}
+}
+
+var finalStatus = regexp.MustCompile(`^HTTP/1\.. [2-5]`)
 
 // WriteTo is as in TCP.
 func (c *Conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{c}) }
@@ -120,6 +150,7 @@ func (c *Conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ i
 func (c *Conn) noteReset(err error) {
 	if errors.Is(err, syscall.ECONNRESET) {
 		c.locked(func() { c.wasReset = true })
+		c.scope.sawBreak.Store(true)
 	}
 }
 
@@ -128,11 +159,13 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if len(p) == 0 { // This makes up for no write that has failed.
 		return c.TCPConn.Write(p)
 	}
-	if method := closingMethod(p); method != notClosing {
+	if method := closingMethod(p); method != "" {
 		return c.closeTLS(method, p)
 	}
 	if bytes.HasPrefix(p, []byte("PRI * HTTP/2.0\r\n")) {
 		c.locked(func() { c.isHTTP2 = c.isHTTP2 || c.stream == empty })
+	} else if isHandshake(p) {
+		c.locked(func() { c.underTLS, c.inHandshake = true, true })
 	}
 	n, err := c.watch(func() (int64, error) {
 		n, err := c.TCPConn.Write(p)
@@ -151,7 +184,12 @@ func (c *Conn) watch(write func() (int64, error)) (n int64, err error) {
 	if c.closed.Load() { // What comes after Close is no part of the stream.
 		return 0, &net.OpError{Op: "write", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: net.ErrClosed}
 	}
-	c.locked(func() { c.writing, c.answer = c.writing+1, unanswered })
+	c.locked(func() {
+		c.writing, c.answer = c.writing+1, unanswered
+		if c.lastRead == readTimedOut {
+			c.lastRead = readDone
+		}
+	})
 	outcome := cutShort
 	defer c.locked(func() { // also if a copy's source panics
 		c.writing--
@@ -164,6 +202,7 @@ func (c *Conn) watch(write func() (int64, error)) (n int64, err error) {
 	if n, err = write(); err == nil {
 		outcome = sound
 	}
+	c.noteReset(err)
 	return n, err
 }
 
@@ -177,7 +216,8 @@ func (c *Conn) SyscallConn() (syscall.RawConn, error) {
 }
 
 // CloseWrite says that the job has sent everything, and shows the server a clean end at once. If the last write has failed,
-// or one is still blocked after a second, it resets the connection instead, and fails.
+// or one is still blocked after a second, it resets the connection instead, and fails. It also does so if a connection
+// of the Scope is known to have broken, unless the job has called AcceptBroken before.
 func (c *Conn) CloseWrite() error {
 	if err := c.declareWhole(); err != nil {
 		return err
@@ -189,6 +229,10 @@ func (c *Conn) CloseWrite() error {
 func (c *Conn) declareWhole() (err error) {
 	if c.closed.Load() {
 		return net.ErrClosed
+	}
+	if c.scope.sawBreak.Load() && !c.scope.acceptBroken.Load() && c.giveUp() {
+		_ = c.Close()
+		return errAfterBreak
 	}
 	if c.ending() == endAfterWrites { // An empty write waits for one that is blocked, but not for a copy that rests in its source.
 		giveUp := time.AfterFunc(writePatience, func() { _ = c.reset(c.TCPConn) })
@@ -208,6 +252,15 @@ func (c *Conn) declareWhole() (err error) {
 	return err
 }
 
+// giveUp has the connection end in a reset, and reports whether that is still possible.
+func (c *Conn) giveUp() (inTime bool) {
+	c.locked(func() {
+		inTime = c.stream != whole
+		c.abortive = c.abortive || inTime
+	})
+	return inTime
+}
+
 // SetLinger with 0 makes Close reset the connection, which gives it up. Other values take that back.
 func (c *Conn) SetLinger(seconds int) error {
 	c.locked(func() { c.abortive = seconds == 0 })
@@ -216,6 +269,7 @@ func (c *Conn) SetLinger(seconds int) error {
 
 // File is as in TCP. The job or its children may go on with the copy after Close. Closing the copy ends nothing: the
 // stream ends as an upload that has had no answer. The copy's writes are not watched, so the job must fail if one does.
+// Bytes that are unread when the job returns break the connection.
 func (c *Conn) File() (*os.File, error) {
 	c.copied.Store(true)
 	return c.TCPConn.File()

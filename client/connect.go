@@ -139,7 +139,6 @@ func (s *Scope) beginDial() error {
 	if s.returned {
 		return errReturned
 	}
-	s.tried++
 	s.dials.Add(1)
 	return nil
 }
@@ -214,6 +213,7 @@ func (s *Scope) admit(conn *Conn, awaitEnd func() error) error {
 	if s.job.Err() != nil || s.returned && !conn.library {
 		return errReturned
 	}
+	s.made++
 	s.open[conn], s.unjudged[conn] = struct{}{}, struct{}{}
 	s.watchers.Go(func() {
 		defer close(conn.judged)
@@ -238,8 +238,8 @@ func whyBroken(events *json.Decoder, symptom error) error {
 }
 
 // DialContext is Connect for a library that takes a dialer, such as http.Transport. The coflow's context governs.
-// Such a library never calls CloseWrite, so its Close ends a connection at once if it has read an answer to its last write,
-// in HTTP/1 or under TLS. Its protocol must then mark the ends of its requests. Otherwise the end waits for the job to return nil.
+// Such a library never calls CloseWrite, so its protocol must mark the ends of its requests. Its Close ends a connection at once
+// after an answer in plain HTTP/1, or to net/http. Otherwise the end waits for the job to return nil.
 func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
 	host, digits, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(digits, 10, 16)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,11 +64,13 @@ func (c *Conn) ending() ending {
 		return endInReset
 	case c.stream == whole:
 		return endCleanly
+	case c.leftByHTTP && c.underTLS:
+		return endCleanly
 	case c.writing > 0:
 		return endAfterWrites
-	case c.library && (c.answer == answeredInHTTP || c.answer == answeredOtherwise && c.underTLS):
+	case c.library && c.answer == answeredInHTTP:
 		return endCleanly
-	case c.answer == answeredInHTTP, c.library && c.answer == answeredOtherwise:
+	case c.answer == answeredInHTTP:
 		return endWithServer
 	}
 	return endWithJob
@@ -83,40 +86,70 @@ func (c *Conn) trailer() int64 {
 	return 0
 }
 
+// httpLeavers close a connection of net/http's that is idle, or whose server has had the last word. Others close one whose request has failed.
+var httpLeavers = []string{
+	"net/http.(*Transport).CloseIdleConnections", "net/http.(*Transport).putOrCloseIdleConn", "net/http.(*persistConn).closeConnIfStillIdle",
+	"net/http.(*persistConn).readLoop", "net/http.(*http2ClientConn).closeIfIdle", "net/http.(*http2ClientConn).forgetStreamID",
+}
+
 // Close ends the job's use of the connection. Closing it with an answer unread breaks it, as in TCP.
 func (c *Conn) Close() error {
 	if c.closed.Swap(true) {
 		return net.ErrClosed
 	}
 	defer c.scope.forget(c)
-	ending := c.ending()
+	if calledBy(httpLeavers...) != "" {
+		c.locked(func() { c.leftByHTTP = true })
+	}
+	ending, closedAt := c.ending(), time.Now()
 	if c.isResetByPeer() || ending == endInReset {
+		c.scope.sawBreak.Store(true)
 		return c.reset(c.TCPConn)
 	} else if ending == endCleanly && c.trailer() == 0 {
 		return closeCleanly(c.TCPConn)
 	}
-	// Closing the job's descriptor wakes its readers and writers. Another keeps the socket open.
-	kept, err := c.TCPConn.File()
+	kept, err := c.takeFromJob()
 	if err != nil {
-		c.locked(func() { c.abortive = true })
-		return errors.Join(err, c.reset(c.TCPConn))
+		return err
 	}
-	err = c.TCPConn.Close()
 	c.scope.withheld.Add(1)
 	go func() {
 		defer c.scope.withheld.Add(-1)
 		defer context.AfterFunc(c.scope.ctx, func() { _ = c.reset(kept) })()
 		switch {
 		case ending == endCleanly:
-			c.dropAlert() // It would race the server's own close, and the requests have marked their ends.
-			c.finish(kept, maxTrailer)
+			c.finish(kept, maxTrailer, closedAt)
 		case c.awaitVerdict(kept):
-			c.finish(kept, unbounded)
+			c.finish(kept, unbounded, closedAt)
 		default:
 			_ = c.reset(kept)
 		}
 	}()
-	return err
+	return nil
+}
+
+// takeFromJob closes the job's descriptor, so that its readers and writers fail. It returns another, which keeps the socket open.
+func (c *Conn) takeFromJob() (descriptor, error) {
+	kept, err := c.TCPConn.File()
+	if err != nil {
+		c.locked(func() { c.abortive = true })
+		return nil, errors.Join(err, c.reset(c.TCPConn))
+	}
+	_ = c.TCPConn.Close()
+	return kept, nil
+}
+
+// finishLeftOpen fails if somebody still wanted the bytes that it has discarded.
+func (c *Conn) finishLeftOpen(kept descriptor) error {
+	defer context.AfterFunc(c.scope.ctx, func() { _ = c.reset(kept) })()
+	trailer := c.trailer()
+	c.finish(kept, unbounded, time.Now())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lastRead == readPending && c.discarded > trailer {
+		return errors.New("its answer was still being read when the job returned: wait for the goroutine that reads it")
+	}
+	return nil
 }
 
 // awaitVerdict reports whether a connection that the job has closed may end cleanly. It may not if it breaks first, or
@@ -144,12 +177,32 @@ var errUnread = errors.New("it was closed with an answer unread")
 
 // discard reads until that fails, or until more than so many bytes have come.
 func (c *Conn) discard(d descriptor, most int64) error {
-	if _, err := io.CopyN(io.Discard, d, most+1); err != nil {
-		c.noteReset(err)
+	var n int64
+	var err error
+	if c.copied.Load() { // Whoever has the copy would find a gap, and then a clean end.
+		err = awaitByte(d)
+	} else {
+		n, err = io.CopyN(io.Discard, d, most+1)
+	}
+	c.noteReset(err)
+	c.locked(func() { c.discarded, c.unread = c.discarded+n, c.unread || err == nil })
+	return cmp.Or(err, errUnread)
+}
+
+// awaitByte is a read that takes nothing.
+func awaitByte(d descriptor) (failure error) {
+	raw, err := d.SyscallConn()
+	if err != nil {
 		return err
 	}
-	c.locked(func() { c.unread = true })
-	return errUnread
+	err = raw.Read(func(fd uintptr) bool {
+		var n int
+		if n, _, failure = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK); n == 0 && failure == nil {
+			failure = io.EOF
+		}
+		return failure != syscall.EAGAIN
+	})
+	return cmp.Or(err, failure)
 }
 
 // awaitWrites gives the connection up if a write outlasts its job. One may have sent everything, and be about to return.
@@ -162,10 +215,10 @@ func (c *Conn) awaitWrites(deadline time.Time) {
 }
 
 // finish ends a stream for which the job has vouched, and discards up to so much of what the server still sends.
-func (c *Conn) finish(d descriptor, most int64) {
+func (c *Conn) finish(d descriptor, most int64, closedAt time.Time) {
 	c.awaitWrites(time.Now().Add(writePatience))
 	control(d, func(fd int) { _ = syscall.SetNonblock(fd, true) }) // A copy's Fd makes all descriptors block.
-	if c.ending() == endInReset || c.sendAlert(d) != nil {
+	if c.ending() == endInReset || c.sendAlert(d, closedAt) != nil {
 		_ = c.reset(d)
 		return
 	}
@@ -212,11 +265,21 @@ func (c *Conn) whyGivenUp() error {
 	return nil
 }
 
-// isUnendedUpload reports whether the job has done nothing to show that its bytes, if it wrote any, were all.
-func (c *Conn) isUnendedUpload() bool {
+// mayBeGivenUp reports whether the job has done nothing to show that its bytes, if it wrote any, were all.
+func (c *Conn) mayBeGivenUp() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.library && c.stream != whole && (c.copied.Load() || c.answer == unanswered)
+	switch {
+	case c.stream == whole, c.leftByHTTP, c.answer == answeredInHTTP:
+		return false
+	case c.lastRead == readTimedOut && !c.inHandshake:
+		return true
+	case c.library:
+		return false
+	case c.copied.Load(), c.answer == unanswered, c.underTLS && c.lastRead == readPending: // TLS reads on after messages of its own.
+		return true
+	}
+	return !c.closed.Load() && c.lastRead != readToEnd
 }
 
 // explain adds this end's reason, if it has one, to the agent's word that the connection broke.

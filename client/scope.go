@@ -129,18 +129,20 @@ type Scope struct {
 	job          context.Context // ends with the job, and with errSucceeded if that has gone well
 	endJob       context.CancelCauseFunc
 	withheld     atomic.Int64
+	sawBreak     atomic.Bool // A connection has broken, though the agent may not have said why yet.
 	acceptBroken atomic.Bool
 	received     atomic.Bool
 
 	mu       sync.Mutex
 	open     map[*Conn]struct{} // those that the job has not closed
 	unjudged map[*Conn]struct{} // those of which the agent has yet to say how they ended
-	tried    int                // So many connections have been asked for.
+	made     int                // The job has been given so many connections.
 	returned bool               // The job has returned nil.
 	failure  error              // of the first connection that broke
 }
 
 func (s *Scope) fail(server string, why error) {
+	s.sawBreak.Store(true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.failure == nil {
@@ -148,7 +150,14 @@ func (s *Scope) fail(server string, why error) {
 	}
 }
 
-// AcceptBroken says that the job has its answers, or has retried what broke. Connections that have broken, or break
+// failHere records this end's own reason why a connection has broken, if there is one.
+func (s *Scope) failHere(conn *Conn, why error) {
+	if why != nil {
+		s.fail(conn.server, &TunnelError{Code: "client_failed", Message: why.Error()})
+	}
+}
+
+// AcceptBroken says that the job has its answers, or retries what breaks. Connections that have broken, or break
 // later, then fail neither the call nor the coflow, but leave it Unverified. A job that puts TLS on top of Connect needs this or
 // ConfirmReceived if its server hangs up first: TLS's closing message to a peer that has gone cannot be told from a lost upload.
 //
@@ -208,7 +217,7 @@ var errUnended = errors.New("may have been given up: call CloseWrite on each upl
 // review finds the failures that this process can know of before its agent tells them.
 func (s *Scope) review() error {
 	s.mu.Lock()
-	conns, several := slices.Collect(maps.Keys(s.unjudged)), s.tried > 1
+	conns, several := slices.Collect(maps.Keys(s.unjudged)), s.made > 1
 	s.mu.Unlock()
 	var unended error
 	deadline := time.Now().Add(writePatience)
@@ -217,8 +226,12 @@ func (s *Scope) review() error {
 		if conn.isResetByPeer() {
 			<-conn.judged // The agent knows why.
 		} else if why := conn.whyGivenUp(); why != nil {
-			s.fail(conn.server, &TunnelError{Code: "client_failed", Message: why.Error()})
-		} else if several && conn.isUnendedUpload() { // Returning nil does not say which of several tries has succeeded.
+			s.failHere(conn, why)
+		} else if !several || !conn.mayBeGivenUp() { // Returning nil does not say which of several tries has succeeded.
+			continue
+		} else if conn.library && conn.giveUp() { // The job cannot reach it, and so may excuse it.
+			s.failHere(conn, errors.New("its last read has timed out"))
+		} else {
 			unended = fmt.Errorf("the upload to %s %w", conn.server, errUnended)
 		}
 	}
@@ -236,8 +249,11 @@ func (s *Scope) succeed() error {
 		return why
 	}
 	for conn := range s.open {
-		if !conn.closed.Swap(true) {
-			s.watchers.Go(func() { conn.finish(conn.TCPConn, unbounded) })
+		if conn.closed.Swap(true) {
+			continue
+		}
+		if kept, err := conn.takeFromJob(); err == nil { // Otherwise it is reset, which the agent tells.
+			s.watchers.Go(func() { s.failHere(conn, conn.finishLeftOpen(kept)) })
 		}
 	}
 	return nil

@@ -20,10 +20,18 @@ A job that gives up a try makes the same calls as one that sends two whole parts
 | Only for those that are still open. | Not built. `defer conn.Close()` would break, and a try that is just dropped would not be caught. |
 | Not for one after which another was opened. | Not built. A concurrent job would pass or fail by timing. |
 | For none. | Not built. It breaks the manual's example, every fetch and every HTTP client. |
-| **For the job's only connection, for one whose last write was answered, and for a library's.** | Chosen. Any other upload is reset, and the block says what to call. One of our own tests had to change. |
+| For the only connection, any whose last write was answered, and a library's. | Built first. A try that was dropped after an acknowledgement ended cleanly, and TLS's tickets passed for an answer. |
+| For the only connection, and a library's. | Not built. It fails every job that fetches from two hosts and closes. |
+| **For those, and one that was answered and then closed or read to its end.** | Chosen. Any other upload is reset, and the block says what to call. One of our own tests had to change. |
 
 `AcceptBroken` does not excuse that error, or an older job would lose its uploads in silence. A job can still mislead a server, if it returns nil after giving up its only upload,
-or one whose last piece was acknowledged. It must say `SetLinger(0)` then.
+or after closing one whose last piece was acknowledged. It must say `SetLinger(0)` then.
+
+## Ends that leave before the job returns
+
+A library never calls `CloseWrite`, and a long job would run out of connections. So any library's answered connection used to end at its `Close`, which was a guess about its protocol.
+Now only HTTP's do, whose requests mark their own ends. In clear text the answer shows that. Under TLS the stack shows that net/http is closing a connection with which it has finished.
+That rests on unexported names. If Go changes them, the end merely waits for the job, and `TestAConnectionThatNetHTTPClosesEndsBeforeItsJob` fails.
 
 ## TLS's closing message
 

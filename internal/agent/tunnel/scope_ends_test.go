@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -192,6 +193,12 @@ func TestATryOfAGoJobThatGotNowhereDoesNotEndCleanly(t *testing.T) {
 			must(s.Connect("h1", allowedPort))
 			return b.own(must(target.Accept()))
 		},
+		"after a piece was acknowledged": func(s *client.Scope) net.Conn {
+			near, far := b.uploadPart(s, target)
+			must(far.Write([]byte{1}))
+			must(near.Read(make([]byte, 1)))
+			return far
+		},
 		"after half an answer": func(s *client.Scope) net.Conn {
 			near, far := b.uploadPart(s, target)
 			must(far.Write([]byte{1}))
@@ -211,5 +218,107 @@ func TestATryOfAGoJobThatGotNowhereDoesNotEndCleanly(t *testing.T) {
 		if read := <-first; err == nil || !errors.Is(read, syscall.ECONNRESET) {
 			t.Errorf("given up %s, the call gave %v, and the first server read to %v", name, err, read)
 		}
+	}
+}
+
+func TestGosCloseWriteEndsNothingAfterABreakThatTheJobHasNotAccepted(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for _, accepts := range []bool{false, true} {
+		var read error
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near, far := b.uploadPart(s, target)
+			other, itsServer := b.uploadPart(s, target)
+			must(0, errors.Join(itsServer.SetLinger(0), itsServer.Close()))
+			b.expectReset("the job", other)
+			if accepts {
+				s.AcceptBroken()
+			}
+			err := near.CloseWrite()
+			read = <-endOf(far)
+			return err
+		})
+		if (err == nil) != accepts || (read == nil) != accepts {
+			t.Errorf("with AcceptBroken %v the call gave %v, and the server read to %v", accepts, err, read)
+		}
+	}
+}
+
+func TestAFailedGoJobResetsALibrarysServerThatHasAnsweredAndReadsOn(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	var end <-chan error
+	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.sendPart(s, target)
+		must(far.Write([]byte("go on")))
+		must(0, far.CloseWrite())
+		must(io.ReadAll(near))
+		end = endOf(far)
+		near.Close()
+		time.Sleep(300 * time.Millisecond) // A clean end would reach the server in this time.
+		return errJob
+	})
+	if read := <-end; !errors.Is(read, syscall.ECONNRESET) {
+		t.Errorf("the server read to %v, want a reset", read)
+	}
+}
+
+// GB4. The server sends the rest of its answer only once the job has returned.
+func TestAReaderThatOutlastsItsGoJobGetsNoShortCleanEnd(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	const rest = 2 << 20
+	answerLate := func(far net.Conn) {
+		defer far.Close()
+		io.Copy(io.Discard, far)
+		far.Write(make([]byte, rest))
+	}
+	var n int64
+	ended := make(chan error, 1)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.uploadPart(s, target)
+		go func() {
+			go answerLate(far)
+			var err error
+			n, err = io.Copy(io.Discard, near)
+			ended <- err
+		}()
+		return nil
+	})
+	if read := <-ended; read == nil || err == nil {
+		t.Errorf("a goroutine read %d bytes and then %v, and the call gave %v", n, read, err)
+	}
+
+	var copied *os.File
+	_, err = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.uploadPart(s, target)
+		copied = must(near.File())
+		go answerLate(far)
+		return nil
+	})
+	defer copied.Close()
+	if n, read := io.Copy(io.Discard, copied); read == nil || err == nil {
+		t.Errorf("a copy of the socket gave %d bytes and then %v, and the call gave %v", n, read, err)
+	}
+}
+
+// GB8.
+func TestARefusedConnectIsNoConnectionOfAGoJob(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		if _, err := s.Connect("h1", 0); err == nil {
+			t.Error("port 0 was not refused")
+		}
+		_, far := b.uploadPart(s, target)
+		endOf(far)
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }

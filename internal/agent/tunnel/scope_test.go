@@ -321,7 +321,7 @@ type endless struct{ net.Conn }
 func (c endless) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if err == io.EOF {
-		err = io.ErrUnexpectedEOF
+		err = errors.New("no closing message has come") // Between records, TLS takes io.ErrUnexpectedEOF for io.EOF.
 	}
 	return n, err
 }

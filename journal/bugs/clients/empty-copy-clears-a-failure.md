@@ -4,10 +4,12 @@
 
 **Found by.** An independent tester, at `ae6a1303`. Nobody has compared it with 0.3.0.
 
-**How it shows.** In Go, a failed copy followed by an empty io.Copy ends cleanly and completes, if the job returns nil. That holds in place and through tunnels.
+**How it showed.** In Go, a failed copy followed by an empty io.Copy ends cleanly and completes, if the job returns nil. That holds in place and through tunnels.
 
 **Control,** which passes: no empty copy.
 
-**Cause,** by reading. watch() sets sound after a ReadFrom of 0 bytes. Write guards against this.
+**Cause.** A copy of no bytes counted as a last write that had succeeded.
 
-**Still open.** No fix has been tried, and it has no test yet.
+**Fix.** It [counts for nothing](more-ways-to-a-short-clean-end.md).
+
+**Test.** `TestGosCloseWriteDoesNotEndAStreamThatWasCutShort`.

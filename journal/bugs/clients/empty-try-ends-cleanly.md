@@ -4,10 +4,12 @@
 
 **Found by.** An independent tester, at `ae6a1303`. Nobody has compared it with 0.3.0.
 
-**How it shows.** A Go try that is closed before its first byte, and retried, reaches its server as a clean, empty upload. That holds in place and through tunnels.
+**How it showed.** A Go try that is closed before its first byte, and retried, reaches its server as a clean, empty upload. That holds in place and through tunnels.
 
 **Control,** which passes: one byte is written first.
 
-**Cause,** by reading. isUnendedUpload skips the state empty.
+**Cause.** A connection with no write did not count as an upload.
 
-**Still open.** No fix has been tried, and it has no test yet.
+**Fix.** It [does now](more-ways-to-a-short-clean-end.md).
+
+**Test.** `TestATryOfAGoJobThatGotNowhereDoesNotEndCleanly`.

@@ -4,10 +4,14 @@
 
 **Found by.** An independent tester, at `ae6a1303`. Nobody has compared it with 0.3.0.
 
-**How it shows.** A whole, answered TLS upload through DialContext gives a strict server SSLEOFError, while the block is complete. That holds in place and through tunnels.
+**How it showed.** A whole, answered TLS upload through DialContext gives a strict server SSLEOFError, while the block is complete. That holds in place and through tunnels.
 
 **Control,** which passes: Connect.
 
-**Cause,** by reading. Close calls dropAlert, after Write reported the alert as written.
+**Cause.** `Close` dropped every library's closing message, lest it cross the server's own close.
 
-**Still open.** No fix has been tried, and it has no test yet.
+**Fix.** Only net/http's is dropped. Any other goes when the job succeeds, unless the server has answered and hangs up within 250 ms.
+
+**Cost.** A block whose server of TLS stays on takes up to 250 ms longer.
+
+**Test.** `TestALibrarysAnsweredUploadEndsWithTheClosingMessageOfTLS`. The tests' strict server had not been strict, since Go's TLS takes `io.ErrUnexpectedEOF` between records for the end.

@@ -4,10 +4,12 @@
 
 **Found by.** An independent tester, at `ae6a1303`. Nobody has compared it with 0.3.0.
 
-**How it shows.** After a refused Connect, the Go job's only connection is reset and its block fails, with a clear error. Minor. That holds in place and through tunnels.
+**How it showed.** After a refused Connect, the Go job's only connection is reset and its block fails, with a clear error. Minor. That holds in place and through tunnels.
 
 **Control,** which passes: no refused Connect.
 
-**Cause,** by reading. Scope.tried counts dials that were refused.
+**Cause.** The block counted dials.
 
-**Still open.** No fix has been tried, and it has no test yet.
+**Fix.** It counts the connections that the job was given.
+
+**Test.** `TestARefusedConnectIsNoConnectionOfAGoJob`.

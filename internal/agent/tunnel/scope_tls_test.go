@@ -1,0 +1,167 @@
+package tunnel_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+)
+
+// A tlsbed has a strict server of TLS, whose session tickets follow the handshake, as OpenSSL's do.
+type tlsbed struct {
+	*testbed
+	target net.Listener
+	server *tls.Config
+}
+
+func newTLSbed(t *testing.T) tlsbed {
+	b := newTestbed(t)
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	return tlsbed{b, b.listen(allowedPort), &tls.Config{Certificates: certified.TLS.Certificates, ClientAuth: tls.RequestClientCert}}
+}
+
+func (b tlsbed) dial(s *client.Scope, library bool) (near *client.Conn, far *tls.Conn) {
+	if library {
+		near = must(s.DialContext(b.ctx, "tcp", "h1:8080")).(*client.Conn)
+	} else {
+		near = must(s.Connect("h1", allowedPort))
+	}
+	return near, tls.Server(endless{b.own(must(b.target.Accept()))}, b.server)
+}
+
+// upload returns once the server has read a byte, and its tickets have arrived.
+func (b tlsbed) upload(s *client.Scope, library bool) (near, far *tls.Conn) {
+	raw, far := b.dial(s, library)
+	near = tls.Client(raw, &tls.Config{InsecureSkipVerify: true, ClientSessionCache: tls.NewLRUClientSessionCache(1)})
+	go far.Handshake()
+	must(near.Write([]byte{1}))
+	must(far.Read(make([]byte, 1)))
+	b.awaitBytes(raw)
+	return near, far
+}
+
+func (b tlsbed) awaitBytes(conn *client.Conn) { b.awaitUnread(conn.TCPConn, 1) }
+
+// GB2.
+func TestSessionTicketsAreNoAnswerToAGoJob(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	const pause = 200 * time.Millisecond
+	for name, c := range map[string]struct{ library, timesOut, retries bool }{
+		"it times out and is retried":          {timesOut: true, retries: true},
+		"it is closed and retried":             {retries: true},
+		"a library's times out and is retried": {library: true, timesOut: true, retries: true},
+		"a library's times out":                {library: true, timesOut: true},
+		"a library's is closed":                {library: true},
+	} {
+		var first <-chan error
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near, far := b.upload(s, c.library)
+			first = endOf(far)
+			if c.timesOut {
+				must(0, near.SetReadDeadline(time.Now().Add(pause)))
+			} else {
+				time.AfterFunc(pause, func() { near.Close() })
+			}
+			_, err := near.Read(make([]byte, 1))
+			near.Close()
+			if !c.retries {
+				time.Sleep(pause) // A clean end would reach the server in this time.
+				return err
+			}
+			near, far = b.upload(s, false)
+			endOf(far)
+			return near.CloseWrite()
+		})
+		if read := <-first; err == nil || !errors.Is(read, syscall.ECONNRESET) {
+			t.Errorf("%s: the call gave %v, and the first server read to %v", name, err, read)
+		}
+	}
+}
+
+// GB3. TLS writes no closing message during its handshake, or while a write has not returned.
+func TestTLSThatIsClosedWithNoClosingMessageFailsNoGoBlock(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	for name, job := range map[string]func(*client.Scope){
+		"in its handshake": func(s *client.Scope) {
+			raw, far := b.dial(s, true)
+			endOf(far)
+			must(0, raw.SetReadDeadline(time.Now()))
+			near := tls.Client(raw, &tls.Config{InsecureSkipVerify: true})
+			_ = near.Handshake()
+			must(0, raw.SetReadDeadline(time.Time{}))
+			b.awaitBytes(raw)
+			near.Close()
+		},
+		"after it": func(s *client.Scope) {
+			near, far := b.upload(s, true)
+			endOf(far)
+			near.NetConn().Close()
+		},
+	} {
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			job(s)
+			time.Sleep(200 * time.Millisecond) // The block finds the server's bytes in this time.
+			return nil
+		})
+		if err != nil {
+			t.Errorf("closed %s: %v", name, err)
+		}
+	}
+}
+
+// GB6.
+func TestALibrarysAnsweredUploadEndsWithTheClosingMessageOfTLS(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	var end <-chan error
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.upload(s, true)
+		must(far.Write([]byte{1}))
+		must(near.Read(make([]byte, 1)))
+		end = endOf(far)
+		return near.Close()
+	})
+	if read := <-end; err != nil || read != nil {
+		t.Errorf("the call gave %v, and the server read to %v", err, read)
+	}
+}
+
+// The block knows net/http by names that Go may change.
+func TestAConnectionThatNetHTTPClosesEndsBeforeItsJob(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	closed := make(chan struct{}, 2)
+	server := http.Server{TLSConfig: b.server, Handler: http.NotFoundHandler(), ConnState: func(_ net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			closed <- struct{}{}
+		}
+	}}
+	go server.ServeTLS(b.target, "", "")
+	for _, http2 := range []bool{false, true} {
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			web := http.Client{Transport: &http.Transport{DialContext: s.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: http2}}
+			answer := must(web.Get("https://h1:8080"))
+			must(io.ReadAll(answer.Body))
+			answer.Body.Close()
+			b.await("the server saw the end", func() bool {
+				web.CloseIdleConnections()
+				return len(closed) > 0
+			})
+			<-closed
+			return nil
+		})
+		if err != nil {
+			t.Errorf("with HTTP/2 %v: %v", http2, err)
+		}
+	}
+}
