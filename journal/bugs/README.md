@@ -137,6 +137,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [D128, D160: A retired ticket hid a refused move](tunnels/a-retired-ticket-hid-a-refused-move.md)
 - 2027-01-09 [A late dial reached another worker (E1)](tunnels/a-late-dial-reached-another-worker.md)
 - 2027-01-09 [A pool can delay other tenants' seals (U24)](tunnels/a-pool-can-delay-other-tenants-seals.md)
+- 2027-01-09 [A closed pool refused megabytes of orders to nobody](tunnels/a-closed-pool-refused-megabytes-of-orders.md)
 
 ## Connections in place
 
@@ -329,6 +330,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A library's close drops TLS's closing message (GB6)](clients/library-close-drops-close-notify.md)
 - 2027-01-09 [A try with no bytes ends cleanly (GB7)](clients/empty-try-ends-cleanly.md)
 - 2027-01-09 [A refused dial counts as a connection (GB8)](clients/refused-connect-counts-as-a-connection.md)
+- 2027-01-09 [`CloseWrite` ended a stream cleanly after another had broken](clients/closewrite-ignored-a-known-break.md)
 
 ## Streams and files
 
@@ -669,3 +671,4 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [A192: A test's client knew only a leader that had been deposed](tests/a-tests-client-knew-only-a-deposed-leader.md)
 - 2027-01-06 [A193: A test's silent connections timed out before they had reached the bound](tests/silent-connections-timed-out-before-the-bound.md)
 - 2027-01-09 [Two tests timed the machine, and not the scheduler](tests/two-tests-timed-the-machine.md)
+- 2027-01-09 [A test's search for a dial outlasted the dial](tests/a-search-for-a-dial-outlasted-the-dial.md)
