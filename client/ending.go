@@ -197,7 +197,8 @@ func awaitByte(d descriptor) (failure error) {
 	}
 	err = raw.Read(func(fd uintptr) bool {
 		var n int
-		if n, _, failure = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK); n == 0 && failure == nil {
+		n, _, failure = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+		if n == 0 && failure == nil {
 			failure = io.EOF
 		}
 		return failure != syscall.EAGAIN
