@@ -157,10 +157,10 @@ func (p *Peer) checkPath(now coflow.Time, sample time.Duration, health gate.Heal
 // Await notes that the peer has been sent something that it must answer: credit, a reservation or a ping.
 func (p *Peer) Await(now coflow.Time) { p.awaitedAt = cmp.Or(p.awaitedAt, now) }
 
-// NeedsPing reports whether the peer is trusted, although it has been silent for a while and owes no answer. A frozen
-// agent keeps its links up, so only a question can then tell whether it still runs.
+// NeedsPing reports whether the peer has been silent for a while and owes no answer. A frozen agent keeps its links up,
+// so only a question can then tell whether it still runs. A Faulty peer is asked less often, since it may be flooded.
 func (p *Peer) NeedsPing(now coflow.Time) bool {
-	return p.Quiet(now) && p.Health(now) > gate.Faulty
+	return p.Quiet(now) && (p.Health(now) > gate.Faulty || now-p.heardAt >= FaultMemory)
 }
 
 // Quiet reports whether the peer has been silent for a while, and owes no answer.

@@ -42,12 +42,18 @@ func TestAPeerIsFaultyForASecondAfterItsLinkBreaks(t *testing.T) {
 }
 
 func TestASilentPeerLessensNoShareOfOneThatIsShortOfProcessor(t *testing.T) {
-	s := giants(t, 2)
+	s := newTestNet(t, 4)
+	var flows []*Outbound
+	for to := coflow.Host(1); to <= 3; to++ {
+		flows = append(flows, s.flow(coflow.FlowKey{Coflow: coflow.ID(to)}, 0, to, 100*coflow.GB, 100*coflow.GB))
+	}
+	for s.now < 6*time.Second {
+		s.hosts[2].paused = s.now%(100*ms) < 25*ms
+		s.hosts[3].paused = s.hosts[2].paused || s.now > 3*time.Second // Its last word is that it is short too.
+		s.run(ms)
+	}
 	h := s.hosts[0]
-	starved := &h.Receiver.flows.byKey[coflow.FlowKey{Coflow: 2}].flow
-	s.hosts[1].paused = true
-	s.runImpaired(impairment{pause: 25 * ms, every: 100 * ms}, 3*time.Second, func() {})
-	if got := h.Host.net.peer(2).Health(s.now); got != gate.Faulty || h.due(starved) != 0.1*port {
-		t.Errorf("its health is %d and its flow is due %g of the port, want %d and the whole slice", got, h.due(starved)/port, gate.Faulty)
+	if got, due := h.Host.net.peer(2).Health(s.now), h.due(&flows[1].flow)/port; got != gate.Faulty || due != 0.05 {
+		t.Errorf("its health is %d and its flow is due %g of the port, want %d and half of the slice", got, due, gate.Faulty)
 	}
 }

@@ -9,6 +9,7 @@ the frozen receiver of a tenant with three times his weight counted against him 
 
 **Fix.** Silence is a health of its own, below `Faulty`. That cannot overbook a port, since a silent peer moves nothing.
 
-**Left as it is.** A `Faulty` peer is not pinged, since pings would add to a flood. Its silence shows once it is given credit or a reservation.
+**A wrong guess.** At first we went on pinging no `Faulty` peer, since pings add to a flood, and expected a reservation to show its silence. The real test still failed 5 runs of 5, by 1.3 to 8.8 s.
+The frozen host's last word had been that it was short of processor time, and it owed no answer. Such a peer is now pinged after a second, and others after 250 ms as before. Bob then had 0.060 in 3 runs of 3.
 
-**Test.** `TestASilentPeerLessensNoShareOfOneThatIsShortOfProcessor`, in virtual time. Without the fix the flow is due 0.05 of the port, and with it 0.1.
+**Test.** `TestASilentPeerLessensNoShareOfOneThatIsShortOfProcessor`, in virtual time. Without the fix the flow is due 0.033 of the port, and with it 0.05.
