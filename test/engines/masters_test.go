@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -37,6 +39,7 @@ func TestJobsFailOnlyWhenTheyShould(t *testing.T) {
 			step("a replaced token", s.replaceToken)
 			if name == "flink" { // Dask waits for its turn.
 				step("a full queue", s.fillQueue)
+				step("a queue whose time runs out", s.outlastQueue)
 			}
 		})
 	}
@@ -107,6 +110,13 @@ func (s *story) fillQueue() {
 			s.Errorf("payload has reached host %d outside a tunnel: %s", host, rules)
 		}
 	}
+}
+
+// QC3. The queue is still full.
+func (s *story) outlastQueue() {
+	_, err := s.Admin.Admin().UpdateSettings(s.Context(), &apiv1.UpdateSettingsRequest{Limits: &apiv1.Limits{QueueFor: durationpb.New(time.Second)}})
+	s.check(err)
+	s.expectStock(s.run(job, nil))
 }
 
 // E5

@@ -23,22 +23,29 @@ final class Coflow implements Runnable {
   private static final long LONGEST_PAUSE_MS = 1000;
 
   private final Agent agent;
-  private final String name;
+  private final String exchange;
   private final String job;
   private final Consumer<String> cancelJob;
   private final CountDownLatch jobOver = new CountDownLatch(1);
   private final CountDownLatch registrationOver = new CountDownLatch(1);
   private volatile CompletableFuture<Optional<String>> ticket = new CompletableFuture<>();
+  private volatile String name;
   private volatile JsonNode id; // null until it is admitted
   private boolean sent; // An agent that has restarted would take a provisional repeat for a new call.
 
-  /** The suffix keeps the name new when a job runs again under its ID. */
   Coflow(Agent agent, String exchange, String job, Consumer<String> cancelJob) {
     this.agent = agent;
     this.job = job;
     this.cancelJob = cancelJob;
-    name = exchange + "." + UUID.randomUUID().toString().substring(0, 8);
+    this.exchange = exchange;
+    takeNewName();
     ticket.completeOnTimeout(Optional.empty(), Agent.RESTART.toSeconds(), TimeUnit.SECONDS).thenAccept(this::warnIfEmpty);
+  }
+
+  /** The suffix keeps the name new also when a job runs again under its ID. */
+  private void takeNewName() {
+    name = exchange + "." + UUID.randomUUID().toString().substring(0, 8);
+    sent = false;
   }
 
   /**
@@ -89,7 +96,9 @@ final class Coflow implements Runnable {
   }
 
   private void refused(Agent.Refusal refusal) {
-    if (!refusal.mayPass()) {
+    if (refusal.code.equals("coflow_closed")) { // Its time in the queue has run out.
+      takeNewName();
+    } else if (!refusal.mayPass()) {
       ticket.completeExceptionally(refusal);
       ticket = CompletableFuture.failedFuture(refusal);
     } else if (ticket.isCompletedExceptionally()) {

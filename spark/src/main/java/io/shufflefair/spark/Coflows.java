@@ -31,7 +31,7 @@ import java.util.function.Function;
  */
 final class Coflows {
   /** How long a coflow may carry nothing before it is taken for a dead driver's. */
-  private static final long IDLE_MS = TimeUnit.MINUTES.toMillis(10);
+  static final long IDLE_MS = TimeUnit.MINUTES.toMillis(10);
 
   /** Executors say every second which coflows they use. */
   private static final long UNUSED_MS = 5_000;

@@ -159,7 +159,7 @@ final class Executor implements ExecutorPlugin {
     synchronized (stages) {
       inUse =
           stages.values().stream()
-              .filter(stage -> !stage.quiet())
+              .filter(stage -> stage.usesItsCoflow(Clock.ms()))
               .map(stage -> new int[] {stage.id, stage.attempt})
               .toArray(int[][]::new);
     }

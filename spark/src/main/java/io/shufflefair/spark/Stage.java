@@ -17,6 +17,7 @@ final class Stage {
   private final Executor executor;
   private final Set<TaskContext> tasks = ConcurrentHashMap.newKeySet();
   private volatile long busyAt = Clock.ms();
+  private volatile long fetchedAt = Clock.ms();
   private CompletableFuture<Ticket> ticket;
   private String refused;
 
@@ -28,6 +29,7 @@ final class Stage {
   }
 
   void fetching(TaskContext task) {
+    fetchedAt = Clock.ms();
     if (tasks.add(task)) {
       task.addTaskCompletionListener(
           (TaskCompletionListener)
@@ -45,6 +47,11 @@ final class Stage {
   /** Reports whether the stage seems to be over on this executor. */
   boolean quiet() {
     return !running() && Clock.ms() - busyAt > LINGER_MS;
+  }
+
+  /** Tasks that only compute must let their coflow be sealed before it is taken for abandoned. */
+  boolean usesItsCoflow(long now) {
+    return !quiet() && now - fetchedAt < Coflows.IDLE_MS / 2;
   }
 
   /**
