@@ -416,7 +416,7 @@ func (cl *claim) abort(why error) {
 	}
 	switch inForce := !cl.closed && cl.isAnswered(); {
 	case cl.Reserved:
-		c.mustReset = c.mustReset || cl.Ours && !c.State().Has(clamp.Gone)
+		c.mustReset = c.mustReset || (cl.Ours || errors.Is(why, errEncrypts)) && !c.State().Has(clamp.Gone)
 		cl.failure = cmp.Or(cl.failure, why, ErrCutShort)
 	case inForce && !cl.isUnclaimed() && (c.service.locked.IsRevoked(cl.ticket) || errors.Is(why, errEncrypts)): // It would otherwise run free.
 		c.mustReset = true

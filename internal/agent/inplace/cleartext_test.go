@@ -16,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // E2
@@ -59,6 +60,33 @@ func TestAClaimEndsIfAHostTradesInPlaceForEncryption(t *testing.T) {
 			b.encrypt(host, false)
 			b.expectEndedForEncryption(earlier)
 		})
+	}
+}
+
+// QC2
+func TestABlocksConnectionEndsIfItsOwnHostTradesInPlaceForEncryption(t *testing.T) {
+	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
+		k := start()
+		server := k.sendHalf()
+		b.encrypt(0, false)
+		server.SetDeadline(time.Now().Add(time.Minute))
+		k.expectReset(server)
+	})
+}
+
+func TestAClaimEndsIfBothHostsTradeInPlaceForEncryption(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QC2", Symptom: "still carries clear text", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	earlier := b.claim(b.connect(0, 1), b.register())
+	b.transfer(earlier.client, earlier.server, coflow.KB)
+	b.inject(fault.PauseAgent, 1)
+	b.encrypt(0, false)
+	b.encrypt(1, false)
+	earlier.client.Write([]byte("secret"))
+	if _, err := io.ReadFull(earlier.server, make([]byte, 6)); err == nil {
+		t.Error("the connection still carries clear text")
 	}
 }
 
