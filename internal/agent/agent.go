@@ -234,7 +234,7 @@ func (a *Agent) Host() coflow.Host { return a.node.Self.Number }
 
 // followCoordinators takes up each change to the configuration's list of members, until the agent closes.
 func (a *Agent) followCoordinators() {
-	watch := a.node.WatchCoordinators()
+	watch := a.node.WatchCoordinators(a.log)
 	for clock.Pause(a.ctx, time.Second) {
 		if cluster, changed := watch(); changed {
 			a.control.SetMembers(cluster.AgentsAddresses())

@@ -102,6 +102,10 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 		return nil, invalid("request: %v", err)
 	}
 	inDNS := addressesOf(ctx, self.Name)
+	saved, err := s.node.Saved()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s cannot read the configuration to give to this host: %w", replica.ErrRefused, s.node.Self.Name, err)
+	}
 	queued := time.Now()
 	done := call.term.joins.take(call.token) // An administrator, or another token's join, then waits for only one of them.
 	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
@@ -127,7 +131,7 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 	if err != nil {
 		return nil, err
 	}
-	text, err := s.node.Current().ForJoiningHost(self, setup.Settings).Text()
+	text, err := saved.ForJoiningHost(self, setup.Settings).Text()
 	s.log.Info("a host joined", "host", self.Name, "number", self.Number, "from", call.from, "token", call.token.ID())
 	return &apiv1.JoinResponse{Grant: showGrant(issued), Configuration: string(text)}, err
 }

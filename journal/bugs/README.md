@@ -331,6 +331,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A try with no bytes ends cleanly (GB7)](clients/empty-try-ends-cleanly.md)
 - 2027-01-09 [A refused dial counts as a connection (GB8)](clients/refused-connect-counts-as-a-connection.md)
 - 2027-01-09 [`CloseWrite` ended a stream cleanly after another had broken](clients/closewrite-ignored-a-known-break.md)
+- 2027-01-09 [A Flink job failed when its exchange passed `queue-for` (QC3)](clients/a-flink-job-failed-when-its-queue-ran-out.md)
+- 2027-01-09 [A long Spark task's coflow failed as abandoned (QC6)](clients/a-long-spark-task-abandoned-its-coflow.md)
 
 ## Streams and files
 
@@ -444,6 +446,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [AB1: A log entry that protocol 12 lacked](log/an-entry-that-protocol-12-lacked.md)
 - 2027-01-09 [AB4: An old Go client still lost its ticket](log/an-old-go-client-still-lost-its-ticket.md)
 - 2027-01-09 [A full disk spoils a graceful restart (RA5)](log/a-full-disk-spoils-a-graceful-restart.md)
+- 2027-01-09 [A typo took a running agent back to its first coordinators (OC3)](log/a-typo-took-an-agent-back-to-its-first-coordinators.md)
 
 ## Identity and security
 
@@ -538,6 +541,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [An exchange that was not admitted went in clear (EB1)](security/an-unadmitted-exchange-went-in-clear.md)
 - 2027-01-09 [A claimed connection stayed clear when its host traded `in_place` for encryption (EB4)](security/a-claim-outlived-in-place-and-stayed-clear.md)
 - 2027-01-09 [A wildcard address skips the check of the agent's port (GB9)](security/wildcard-address-skips-the-port-check.md)
+- 2027-01-09 [Joining anew turned `encrypt_payload` off (OC1)](security/joining-anew-turned-encryption-off.md)
+- 2027-01-09 [Joining anew as root left a key that the agent could not read (OC2)](security/joining-anew-as-root-locked-the-agent-out.md)
+- 2027-01-09 [A block's connection stayed clear when its host began to encrypt (QC2)](security/a-blocks-connection-stayed-clear.md)
 
 ## Scheduling
 

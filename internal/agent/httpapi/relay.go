@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"slices"
@@ -308,7 +309,7 @@ func (s *Server) useCoordinators(addresses []string) error {
 // followCoordinators takes up each change to the configuration's list of members, until the service closes.
 func (s *Server) followCoordinators(a *agent.Agent) {
 	defer func() { s.coordinators.Load().Close() }()
-	watch := s.node.WatchCoordinators()
+	watch := s.node.WatchCoordinators(slog.New(slog.DiscardHandler)) // The agent warns of a bad file.
 	for clock.Pause(s.ctx, time.Second) {
 		cluster, changed := watch()
 		now := cluster.APIAddresses()

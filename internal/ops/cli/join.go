@@ -46,7 +46,8 @@ damaged or have expired, or if it has missed a replacement of the authority.
 
 With --config, it also brings this host's configuration up to date with that file: its tunnel_ports, max_tunnels, encrypt_payload,
 dscp, [in_place] and [[coordinators]]. A key that you have edited on this host keeps its value until that file changes it,
-also if the host joins anew. It then takes from the leader [[coordinators]], and each key that has changed there since it last joined.`,
+also if the host joins anew. It then takes from the leader [[coordinators]], and each key that has changed there since it last joined.
+That never turns encrypt_payload off.`,
 		Example: "  shufflefair join --coordinators c1.example.com:7400 --ca ca.pem --token-file join.token --address 10.0.1.17",
 		Args:    cobra.NoArgs,
 	}
@@ -209,7 +210,8 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 		}
 	}
 	// The certificate goes first and comes last, so that a crash leaves a host that joins again, and never a mixture.
-	if err := os.RemoveAll(filepath.Join(j.dir, trust.NodeFile)); err != nil {
+	// Its file stays, to pass on its owner.
+	if err := os.Truncate(filepath.Join(j.dir, trust.NodeFile), 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
 	if err := j.takeConfiguration(answer.Configuration); err != nil {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -92,4 +94,38 @@ func TestAJoinThatFailsAfterItsCommitCanBeRepeated(t *testing.T) {
 	d.exits(exitOK, "new", d.asAdmin("host", "list")...)
 	d.must(os.Remove(obstacle))
 	d.exits(exitOK, "has joined", join...)
+}
+
+// OC1
+func TestAJoiningHostGetsWhatTheLeadersFileSaysNow(t *testing.T) {
+	t.Parallel()
+	d, dir := newRunbookTest(t), t.TempDir()
+	join, edited := d.joinInto(dir), *d.Config
+	d.must(os.WriteFile(d.Layout.File(), []byte("encrypt_paylod = true"), 0o600))
+	d.exits(exitFailed, "encrypt_paylod", join...)
+	edited.EncryptPayload = true
+	d.must(edited.Write(d.Layout.File()))
+	d.exits(exitOK, "has joined", join...)
+	if own, err := config.Read(filepath.Join(dir, config.FileName)); err != nil || !own.EncryptPayload {
+		t.Errorf("the host has %+v: %v", own, err)
+	}
+}
+
+// OC2
+func TestAHostThatRootJoinsAnewKeepsItsKeysOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, "only root can give files away")
+	}
+	t.Parallel()
+	const agentsUser = 4321
+	d, dir := newRunbookTest(t), t.TempDir()
+	join, key := d.joinInto(dir), filepath.Join(dir, trust.NodeFile)
+	d.exits(exitOK, "has joined", join...)
+	d.must(os.Chown(key, agentsUser, agentsUser))
+	d.exits(exitOK, "", d.asAdmin("host", "remove", "new")...)
+	d.exits(exitOK, "joins anew", join...)
+	var file syscall.Stat_t
+	if d.must(syscall.Stat(key, &file)); file.Uid != agentsUser {
+		t.Errorf("the new key belongs to user %d", file.Uid)
+	}
 }

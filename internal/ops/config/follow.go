@@ -24,6 +24,7 @@ func (c *Cluster) KeepOwn(former, was *Cluster) (kept []string) {
 	given, own := *c, *former
 	own.Follow(was, &given)
 	own.Coordinators = given.Coordinators
+	own.EncryptPayload = own.EncryptPayload || former.EncryptPayload // One member's file may lag behind another's.
 	c.Paths.Data, c.Paths.Socket = own.Paths.Data, own.Paths.Socket
 	self := &c.Hosts[0]
 	for _, was := range own.Hosts {

@@ -22,3 +22,13 @@ func TestAJoiningHostGetsEveryKeyOfInPlace(t *testing.T) {
 		t.Errorf("got %+v, want %+v: add the key to agentKeys", got, c.InPlace)
 	}
 }
+
+// OC1
+func TestJoiningAnewNeverTurnsEncryptionOff(t *testing.T) {
+	earlier := Default("prod")
+	earlier.EncryptPayload = true
+	given := Default("prod").ForJoiningHost(Host{}, coflow.DefaultSettings())
+	if kept := given.KeepOwn(earlier, earlier); !given.EncryptPayload || len(kept) != 1 {
+		t.Errorf("it kept %q", kept)
+	}
+}

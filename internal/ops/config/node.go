@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/net/machine"
@@ -28,6 +29,8 @@ type Node[Self Coordinator | Host] struct {
 	Trust   *trust.Node
 	Exposed bool
 	File    string // from which Cluster was read
+
+	lastSaved atomic.Value // the *Cluster that Saved last returned
 }
 
 // LoadCoordinator prepares the coordinator that the credentials name.
@@ -87,30 +90,6 @@ func loadNode[Self Coordinator | Host](o Overrides, role trust.Role) (*Node[Self
 		return nil, fmt.Errorf("%s holds the credentials of %v in cluster %q: point --credentials at those of a %s of %q", c.Paths.Credentials, id, id.Cluster, role, c.Name)
 	}
 	return &Node[Self]{Cluster: c, Trust: node, Exposed: o.Exposed, File: o.File}, nil
-}
-
-// Current returns the node's configuration with the coordinators that its file lists now. If the file cannot be used, they
-// are those of the node's start.
-func (n *Node[Self]) Current() *Cluster {
-	current := *n.Cluster
-	if n.File != "" {
-		if c, err := Load(n.File); err == nil && c.Name == current.Name && len(c.Coordinators) > 0 {
-			current.Coordinators = c.Coordinators
-		}
-	}
-	return &current
-}
-
-// ListsCoordinator reports whether the node's next start would know of a coordinator. It reads the file again.
-func (n *Node[Self]) ListsCoordinator(name string) (bool, error) {
-	c := n.Cluster
-	if n.File != "" {
-		var err error
-		if c, err = Load(n.File); err != nil {
-			return false, err
-		}
-	}
-	return slices.ContainsFunc(c.Coordinators, func(c Coordinator) bool { return c.Name == name }), nil
 }
 
 // CheckOpenListener reports whether a listener that asks for no credentials may bind address. An empty address binds nothing.
