@@ -1,9 +1,13 @@
 package tunnel_test
 
 import (
+	"os/exec"
 	"testing"
+	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -24,4 +28,25 @@ func TestAnEnginesTunnelPassesADrainAtBothEnds(t *testing.T) {
 	b.uploadThrough(entrance.Address, b.listen(allowedPort))
 	b.expect(entrance, tunnel.Finished, "")
 	b.expectCompletes(b.coflow)
+}
+
+// QC8
+func TestAForwardOutlastsARestartDuringADrain(t *testing.T) {
+	testenv.Need(t, "ss")
+	t.Parallel()
+	b := newTestbed(t)
+	address, interrupt := b.forward("h0", client.Unverified)
+	drain := func(on bool) {
+		must(b.Admin.Admin().PutHost(b.ctx, &apiv1.PutHostRequest{Name: "h0", Draining: &on}))
+	}
+	drain(true)
+	b.restart(0)
+	time.Sleep(2 * time.Second) // The command is refused, which nothing shows.
+	drain(false)
+	b.await("the port is back", func() bool {
+		listeners := must(exec.Command("ss", "-Hltn", "src", address).Output())
+		return len(listeners) > 0
+	})
+	b.uploadThrough(address, b.listen(allowedPort))
+	interrupt()
 }

@@ -176,7 +176,8 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 		}
 		fmt.Fprintln(notes, "lost the agent; waiting for it")
 		for t, err = f.open(ctx, notes); err != nil; t, err = f.open(ctx, notes) {
-			if errors.As(err, new(*tunnel.Error)) || errors.Is(err, compat.ErrIncompatible) {
+			refusal, refused := errors.AsType[*tunnel.Error](err)
+			if refused && refusal.Code != tunnel.Draining && refusal.Code != tunnel.AgentFull || errors.Is(err, compat.ErrIncompatible) {
 				return err
 			}
 			select {
