@@ -138,6 +138,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A late dial reached another worker (E1)](tunnels/a-late-dial-reached-another-worker.md)
 - 2027-01-09 [A pool can delay other tenants' seals (U24)](tunnels/a-pool-can-delay-other-tenants-seals.md)
 - 2027-01-09 [A closed pool refused megabytes of orders to nobody](tunnels/a-closed-pool-refused-megabytes-of-orders.md)
+- 2027-01-09 [An agent that had just started missed a death (QC7)](tunnels/a-new-agent-missed-a-death.md)
+- 2027-01-09 [`forward` exited if its agent restarted during a drain (QC8)](tunnels/forward-left-during-a-drain.md)
 
 ## Connections in place
 
@@ -213,6 +215,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [DA3: A coflow completed before its upload's end had arrived](in-place/a-coflow-completed-before-its-end-had-arrived.md)
 - 2027-01-09 [DA4: The end of a pod with no interface never came](in-place/the-end-of-a-pod-with-no-interface-never-came.md)
 - 2027-01-09 [DA2: A pod that reused an address was taken for the old one](in-place/a-pod-that-reused-an-address-was-taken-for-the-old-one.md)
+- 2027-01-09 [A block completed although its server had died before the claim (QC4)](in-place/a-server-died-before-its-claim.md)
+- 2027-01-09 [io_uring hid a death (QC5)](in-place/a-ring-hid-a-death.md)
+- 2027-01-09 [A block failed if it outlived its server's socket (RC1)](in-place/a-block-outlived-its-servers-socket.md)
 
 ## Clients and commands
 

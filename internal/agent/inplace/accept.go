@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
@@ -90,6 +91,7 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 // acceptClaim takes in a claim of which this host has no record.
 func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticket) (*claim, error) {
 	t := claimTerms{membership: h.membership, Serial: h.Serial, Peer: from, Ours: !h.Ours, Judge: h.Judge}
+	t.NeedsWitness = h.Reserved && !deaths.ShutInOrder(c.Namespace(), c.Local, c.Tuple.Peer)
 	if outer := h.Tuple.Mirror(); outer != c.Tuple {
 		t.Outer = outer
 	}

@@ -57,6 +57,8 @@ type claimTerms struct {
 	Ours   bool        // The claim was made on this host.
 	User   uint32
 	Judge  uint64 // This is the Identity of the kernel on the host where the claim was made.
+
+	NeedsWitness bool `json:",omitempty"` // The end of the outbound stream counts only if the claim sees its program make it.
 }
 
 // claimProgress is what the next agent must know of a claim, besides its terms.

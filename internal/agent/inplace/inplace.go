@@ -49,6 +49,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -170,7 +171,10 @@ func (s *Service) load() {
 		return
 	}
 	first := !hasPins(n)
+	var watching sync.WaitGroup
+	watching.Go(func() { _ = deaths.Watch() }) // Without it, an end that comes before its claim is doubted.
 	kernel, err := clamp.Open(pins, n.InPlace.Interfaces, n.InPlace.Pods)
+	watching.Wait()
 	if err != nil {
 		s.unavailable = fmt.Errorf("%w on %s: %w", ErrUnavailable, n.Self.Name, err)
 		log.Error("cannot schedule connections in place, so programs must use tunnels", "error", err)

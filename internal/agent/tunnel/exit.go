@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -143,6 +144,7 @@ func (s *Service) dialTarget(ctx context.Context, port uint16, in *intake) *targ
 	}}
 	go func() {
 		defer close(d.done)
+		_ = deaths.Watch() // No server may die before that. watchDeaths logs a failure.
 		if conn, err := dialInTurn(ctx, dialer, OwnHost(s.node), port); err != nil {
 			d.err, d.wasReset = &Error{TargetFailed, err.Error()}, isReset(err)
 		} else {

@@ -1,7 +1,6 @@
 package tunnel_test
 
 import (
-	"errors"
 	"io"
 	"net"
 	"testing"
@@ -24,9 +23,6 @@ func TestAKilledProgramsTunnelIsReset(t *testing.T) {
 			target := b.listenPlain(allowedPort)
 			entrance := b.open(b.request())
 			near, far := b.connect(entrance, target)
-			b.check(errors.Join(near.CloseWrite(), far.CloseWrite()))
-			must(io.ReadAll(io.MultiReader(near, far))) // A new agent passes an end on only once it watches.
-			near, far = b.connect(entrance, target)
 			ends := []*net.TCPConn{near, far}
 			must(ends[killed].Write([]byte("half")))
 			must(io.ReadFull(ends[1-killed], make([]byte, 4)))

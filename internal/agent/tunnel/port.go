@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 )
 
 // A localPort is a loopback port on which programs connect. The kernel completes a connection before the agent accepts
@@ -60,6 +61,7 @@ const (
 
 // listenLocally opens a port, at a fresh address if the given one's port is 0. Each of its connections must pass through admit.
 func (s *Service) listenLocally(at netip.AddrPort, owner *uint32) (*localPort, error) {
+	_ = deaths.Watch() // No client may die before that. watchDeaths logs a failure.
 	p := &localPort{callers: &s.callers, owner: owner, unguard: func() {}}
 	if owner != nil {
 		p.dropped = flagFIN

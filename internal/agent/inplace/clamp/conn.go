@@ -210,6 +210,9 @@ func (c *Conn) Refresh() {
 	}
 }
 
+// WasResetAfterFin reports whether the peer has ended its stream, and then sent a reset.
+func (s State) WasResetAfterFin() bool { return s.Has(FinSeen) && s.Has(resetCame) }
+
 func (s State) isFinAcked() bool { return s.Has(FinSent) && s.Acked == s.Sent }
 
 // Expected returns the first byte that the socket lacks. Unlike State's Received, it never lies beyond a gap.
@@ -259,6 +262,9 @@ func (c *Conn) LetsSend(s State) bool {
 
 // User owns a connection that was Intercepted.
 func (c *Conn) User() uint32 { return c.slot.User }
+
+// Namespace is the cookie of the socket's network namespace.
+func (c *Conn) Namespace() uint64 { return c.slot.Namespace }
 
 // Cgroup is the ID of the cgroup in which such a connection was opened, or 0.
 func (c *Conn) Cgroup() uint64 { return c.slot.Cgroup }

@@ -2,7 +2,7 @@
 
 // SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
 //
-// The program that notes which sockets were closed by the end of a process that was killed, or has failed.
+// The program that notes which sockets were closed by the end of a process that was killed, or has failed, and which were not.
 
 #include <stdbool.h>
 #include <linux/bpf.h>
@@ -38,13 +38,20 @@ struct socket_name {
 	__u16 port, peer_port;
 };
 
-// A name stays until its next socket is shut by a program that lives.
+// A name is in the one that fits its latest socket. They are apart so that the many orderly closes push out no death.
 struct {
 	__uint(type, BPF_MAP_TYPE_LRU_HASH);
 	__uint(max_entries, 1 << 14);
 	__type(key, struct socket_name);
 	__type(value, __u8);
-} died SEC(".maps");
+} died SEC(".maps"), closed SEC(".maps");
+
+static __always_inline void move(struct socket_name *name, void *from, void *to)
+{
+	if (bpf_map_lookup_elem(from, name))
+		bpf_map_delete_elem(from, name);
+	bpf_map_update_elem(to, name, &(__u8){0}, BPF_ANY);
+}
 
 SEC("tp_btf/inet_sock_set_state") int note_death(__u64 *arguments)
 {
@@ -58,9 +65,9 @@ SEC("tp_btf/inet_sock_set_state") int note_death(__u64 *arguments)
 		bpf_core_read(peer, sizeof peer, &sk->skc_v6_daddr);
 	__builtin_memcpy(name.peer, &peer[3], sizeof name.peer);
 	if (is_dying())
-		bpf_map_update_elem(&died, &name, &(__u8){0}, BPF_ANY);
-	else if (bpf_map_lookup_elem(&died, &name))
-		bpf_map_delete_elem(&died, &name);
+		move(&name, &closed, &died);
+	else
+		move(&name, &died, &closed);
 	return 0;
 }
 

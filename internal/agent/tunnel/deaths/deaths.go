@@ -6,6 +6,7 @@ package deaths
 
 import (
 	"net"
+	"net/netip"
 	"sync"
 
 	"github.com/cilium/ebpf/link"
@@ -39,9 +40,20 @@ func Ended(conn *net.TCPConn) bool {
 	if err != nil || closed != nil {
 		return false
 	}
-	own, program := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
-	name := bpfSocketName{Peer: [4]byte(own.IP[len(own.IP)-4:]), Port: uint16(program.Port), PeerPort: uint16(own.Port)}
 	const namespaceCookie = 71 // SO_NETNS_COOKIE. No namespace has the cookie 0, which a failure leaves.
-	_ = raw.Control(func(fd uintptr) { name.Namespace, _ = unix.GetsockoptUint64(int(fd), unix.SOL_SOCKET, namespaceCookie) })
-	return w.Died.Lookup(name, new(uint8)) == nil
+	var namespace uint64
+	_ = raw.Control(func(fd uintptr) { namespace, _ = unix.GetsockoptUint64(int(fd), unix.SOL_SOCKET, namespaceCookie) })
+	own, program := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
+	return w.Died.Lookup(nameOf(namespace, program.AddrPort(), own.AddrPort()), new(uint8)) == nil
+}
+
+// ShutInOrder reports whether a socket's program is known to have ended its stream itself. That is kept only briefly.
+func ShutInOrder(namespace uint64, local, peer netip.AddrPort) bool {
+	w, err := watching()
+	return err == nil && w.Closed.Lookup(nameOf(namespace, local, peer), new(uint8)) == nil
+}
+
+func nameOf(namespace uint64, local, peer netip.AddrPort) bpfSocketName {
+	address := peer.Addr().As16()
+	return bpfSocketName{Namespace: namespace, Peer: [4]byte(address[12:]), Port: local.Port(), PeerPort: peer.Port()}
 }

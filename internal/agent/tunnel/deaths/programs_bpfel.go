@@ -25,6 +25,7 @@ type bpfSocketName struct {
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
+	bpfMapClosed     = "closed"
 	bpfMapDied       = "died"
 	bpfProgNoteDeath = "note_death"
 )
@@ -78,7 +79,8 @@ type bpfProgramSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfMapSpecs struct {
-	Died *ebpf.MapSpec `ebpf:"died"`
+	Closed *ebpf.MapSpec `ebpf:"closed"`
+	Died   *ebpf.MapSpec `ebpf:"died"`
 }
 
 // bpfVariableSpecs contains global variables before they are loaded into the kernel.
@@ -107,11 +109,13 @@ func (o *bpfObjects) Close() error {
 //
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfMaps struct {
-	Died *ebpf.Map `ebpf:"died"`
+	Closed *ebpf.Map `ebpf:"closed"`
+	Died   *ebpf.Map `ebpf:"died"`
 }
 
 func (m *bpfMaps) Close() error {
 	return _BpfClose(
+		m.Closed,
 		m.Died,
 	)
 }
