@@ -452,6 +452,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [AB4: An old Go client still lost its ticket](log/an-old-go-client-still-lost-its-ticket.md)
 - 2027-01-09 [A full disk spoils a graceful restart (RA5)](log/a-full-disk-spoils-a-graceful-restart.md)
 - 2027-01-09 [A typo took a running agent back to its first coordinators (OC3)](log/a-typo-took-an-agent-back-to-its-first-coordinators.md)
+- 2027-01-09 [A host's first `join --config` ignored the coordinators, and undid its edits (OC7)](log/a-hosts-first-file-was-compared-with-the-defaults.md)
+- 2027-01-09 [The runbook grew a cluster of one in the wrong order (OC6)](log/the-runbook-grew-a-cluster-in-the-wrong-order.md)
 
 ## Identity and security
 

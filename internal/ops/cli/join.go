@@ -90,6 +90,8 @@ type joiner struct {
 	dir, rack string
 	rackLabel string
 	wanted    config.Host
+
+	hasJustJoined bool
 }
 
 func (j *joiner) file() string { return filepath.Join(j.dir, config.FileName) }
@@ -224,6 +226,7 @@ func (j *joiner) join(ctx context.Context, c *client.Client) (outcome string, er
 	if err := durable.SyncFileSystem(j.dir); err != nil {
 		return "", err
 	}
+	j.hasJustJoined = true
 	return outcome, os.Remove(filepath.Join(j.dir, trust.ApplicantFile))
 }
 

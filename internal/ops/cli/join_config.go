@@ -33,20 +33,32 @@ func (j *joiner) followClusterFile() error {
 	if now.Name != own.Name {
 		return badInputf("%s describes cluster %q, and this host belongs to %q: pass another --config or --dir", path, now.Name, own.Name)
 	}
+	wanted := now
 	was, err := config.Read(j.followedFile())
-	if errors.Is(err, fs.ErrNotExist) { // The host has its list of coordinators from the leader, and the file's may be older.
-		was = config.Default(now.Name)
-		was.Coordinators = now.Coordinators
+	if errors.Is(err, fs.ErrNotExist) {
+		was, wanted = j.firstChange(now)
 	} else if err != nil {
 		return badInputf("%w; if you delete that file, each key that %s sets replaces this host's", err, path)
 	}
-	if changed := own.Follow(was, now); len(changed) > 0 {
+	if changed := own.Follow(was, wanted); len(changed) > 0 {
 		if err := saveConfig(j.file(), own); err != nil {
 			return err
 		}
 		fmt.Fprintf(j.cmd.ErrOrStderr(), "Took %s from %s.\n", strings.Join(changed, ", "), path)
 	}
 	return saveConfig(j.followedFile(), now)
+}
+
+// firstChange is for a host that has followed no file yet. It leads from what the leader gave to that with the file's keys.
+func (j *joiner) firstChange(file *config.Cluster) (was, wanted *config.Cluster) {
+	unset := config.Default(file.Name)
+	was = j.lastGiven(*unset)
+	wanted = new(*was)
+	wanted.Follow(unset, file)
+	if j.hasJustJoined { // The file's list may be older than the leader's.
+		wanted.Coordinators = was.Coordinators
+	}
+	return was, wanted
 }
 
 func isSameFile(path, other string) bool {

@@ -129,3 +129,24 @@ func TestAHostThatRootJoinsAnewKeepsItsKeysOwner(t *testing.T) {
 		t.Errorf("the new key belongs to user %d", file.Uid)
 	}
 }
+
+// OC7
+func TestAHostsFirstFileGivesItCoordinatorsAndLeavesItsEdits(t *testing.T) {
+	t.Parallel()
+	d, dir := newRunbookTest(t), t.TempDir()
+	join, file, clusters := d.joinInto(dir), filepath.Join(dir, config.FileName), *d.Config
+	clusters.MaxTunnels = 70
+	d.must(clusters.Write(d.Layout.File()))
+	d.exits(exitOK, "has joined", join...)
+	own, err := config.Read(file)
+	d.must(err)
+	own.MaxTunnels = 7
+	d.must(own.Write(file))
+	clusters.Coordinators = []config.Coordinator{{Name: "c9", API: "c9:1", Raft: "c9:2", Agents: "c9:3"}}
+	later := filepath.Join(t.TempDir(), config.FileName)
+	d.must(clusters.Write(later))
+	d.exits(exitOK, "had joined already", append(join, "--config", later)...)
+	if own, err = config.Read(file); err != nil || own.MaxTunnels != 7 || own.Coordinators[0].Name != "c9" {
+		t.Errorf("the host has %+v: %v", own, err)
+	}
+}
