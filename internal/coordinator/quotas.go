@@ -56,7 +56,12 @@ func (c call) awaitNews(request *apiv1.LeaseQuotaRequest, done reply) (abandon f
 	}
 	// A ticket that knows of no agent's start leaves connections through that agent unverified.
 	waiting, abandon := context.WithTimeout(unchanged.ctx, min(request.Wait.AsDuration(), defaultWait))
-	context.AfterFunc(waiting, func() { done(quota, nil) })
+	context.AfterFunc(waiting, func() {
+		if context.Cause(waiting) == errRecalled {
+			quota.ID = 0 // The news of no quota is a recall, even if other homes' releases have emptied the queue since.
+		}
+		done(quota, nil)
+	})
 	return abandon
 }
 
@@ -67,13 +72,13 @@ func (c *Coordinator) polled(quota registry.Coflow, err error) (*apiv1.LeaseQuot
 // A turnover lasts until the next start or removal of an agent, or the end of the term.
 type turnover struct {
 	ctx context.Context
-	end context.CancelFunc
+	end context.CancelCauseFunc
 
 	byTenant sync.Map // Each of these turnovers also ends when a coflow of its tenant is queued.
 }
 
 func newTurnover(within context.Context) *turnover {
-	ctx, end := context.WithCancel(within)
+	ctx, end := context.WithCancelCause(within)
 	return &turnover{ctx: ctx, end: end}
 }
 
@@ -81,22 +86,24 @@ func (t *turnover) of(tenant coflow.Tenant) *turnover {
 	made := newTurnover(t.ctx)
 	own, had := t.byTenant.LoadOrStore(tenant, made)
 	if had {
-		made.end()
+		made.end(nil)
 	}
 	return own.(*turnover)
 }
 
+var errRecalled = errors.New("a coflow of the tenant was queued")
+
 // recallQuotas answers a tenant's homes at once, so that they stop admitting ahead of its queue, and give their slots back.
 func (t *term) recallQuotas(tenant coflow.Tenant) {
 	if own, had := t.turnover.Load().byTenant.LoadAndDelete(tenant); had {
-		own.(*turnover).end()
+		own.(*turnover).end(errRecalled)
 	}
 }
 
 // noteTurnover answers the homes that wait for news.
 func (t *term) noteTurnover() {
 	if last := t.turnover.Swap(newTurnover(t.ctx)); last != nil {
-		last.end()
+		last.end(nil)
 	}
 }
 
