@@ -195,18 +195,19 @@ func (a *apiServer) bound(w http.ResponseWriter, r *http.Request) {
 	a.mux.ServeHTTP(w, r)
 }
 
-// turnsOf returns the turns that a caller's connections share. Strangers have none, since paceStranger holds them up.
+// turnsOf returns the turns that a caller's connections share. Those that have yet to show a token count as one caller.
 func (a *apiServer) turnsOf(caller any) rpc.Turns {
-	if caller == nil {
-		return nil
+	found, known := a.readers.Load(caller)
+	if !known {
+		found, _ = a.readers.LoadOrStore(caller, rpc.NewTurns())
 	}
-	found, _ := a.readers.LoadOrStore(caller, rpc.NewTurns())
 	return found.(rpc.Turns)
 }
 
 // paceStranger holds up a call, and so all that follow it on its connection. A refusal costs the member more than a
 // stranger's next call costs the stranger. A call is charged only when it is next, so closed connections leave no debt.
 func (a *apiServer) paceStranger(r *http.Request) {
+	rpc.EndTurn(r)
 	cost := 1
 	if issuer.IsJWT(tokenOf(r)) {
 		cost = forgedJWTCost

@@ -54,7 +54,7 @@ func (s enrolmentService) Invite(ctx context.Context, request *apiv1.InviteReque
 }
 
 func (s enrolmentService) ListTokens(ctx context.Context, _ *apiv1.ListTokensRequest) (*apiv1.ListTokensResponse, error) {
-	if err := s.replica.Confirm(ctx); err != nil {
+	if err := s.confirm(ctx); err != nil {
 		return nil, err
 	}
 	setup := s.Setup()
@@ -95,7 +95,7 @@ func invitationOf(s *registry.Setup, token trust.TokenHash) (registry.Invitation
 func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) (*apiv1.JoinResponse, error) {
 	call := callOf(ctx)
 	if _, err := invitationOf(s.Setup(), call.token); err != nil { // Anonymous callers must never queue for the setup's lock.
-		return nil, cmp.Or(s.replica.Confirm(ctx), err)
+		return nil, cmp.Or(s.confirm(ctx), err)
 	}
 	self := config.Host{Name: request.Name, Address: request.Address, Capacity: config.Mbps(request.CapacityMbps)}
 	if err := errors.Join(s.node.ForJoiningHost(self, s.Setup().Settings).Validate(), trust.CheckKey(request.Key)); err != nil {
@@ -203,7 +203,7 @@ func addressesOf(ctx context.Context, name string) []string {
 }
 
 func (s enrolmentService) Renew(ctx context.Context, request *apiv1.RenewRequest) (*apiv1.RenewResponse, error) {
-	if err := s.replica.Confirm(ctx); err != nil { // A deposed leader could renew a host that has been removed.
+	if err := s.confirm(ctx); err != nil { // A deposed leader could renew a host that has been removed.
 		return nil, err
 	}
 	setup := s.Setup()

@@ -45,7 +45,6 @@ func (a *apiServer) newHTTP2Server(listener *protocolListener) (*http.Server, fu
 			idle.Stop()
 		}
 	}
-	strangers := rpc.NewTurns()
 	return s, func(_ *http.Server, conn *tls.Conn, h http.Handler) {
 		ctx := connContext(h)
 		slot := ctx.Value(slotKey{}).(*connlimit.Slot)
@@ -53,12 +52,7 @@ func (a *apiServer) newHTTP2Server(listener *protocolListener) (*http.Server, fu
 		c.closed = make(chan struct{})
 		c.idle = time.AfterFunc(idleFor, func() { _ = c.Close() })
 		defer c.idle.Stop()
-		c.turns = func() rpc.Turns {
-			if turns := a.turnsOf(slot.Caller()); turns != nil {
-				return turns
-			}
-			return strangers
-		}
+		c.turns = func() rpc.Turns { return a.turnsOf(slot.Caller()) }
 		if listener.offer(ctx, c) {
 			<-c.closed
 		}

@@ -65,7 +65,7 @@ func (c *Coordinator) reauthenticate(ctx context.Context, token string, refusal 
 		defer leave()
 		c.issuers.AwaitRefresh(ctx, refusal)
 	}
-	if err := c.replica.Confirm(ctx); err != nil {
+	if err := c.confirm(ctx); err != nil {
 		return registry.Caller{}, err
 	}
 	return c.authenticate(token)
@@ -158,7 +158,7 @@ func (s adminService) RemoveIssuer(ctx context.Context, request *apiv1.RemoveIss
 }
 
 func (s adminService) ListIssuers(ctx context.Context, _ *apiv1.ListIssuersRequest) (*apiv1.ListIssuersResponse, error) {
-	if err := s.replica.Confirm(ctx); err != nil {
+	if err := s.confirm(ctx); err != nil {
 		return nil, err
 	}
 	setup := s.Setup()

@@ -27,7 +27,7 @@ const memberTimeout = 500 * time.Millisecond
 func (s adminService) GetStatus(ctx context.Context, request *apiv1.GetStatusRequest) (*apiv1.GetStatusResponse, error) {
 	call := callOf(ctx)
 	if call.term != nil {
-		if err := s.replica.Confirm(ctx); err != nil {
+		if err := s.confirm(ctx); err != nil {
 			return nil, err
 		}
 	}

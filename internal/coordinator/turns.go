@@ -61,3 +61,13 @@ func (r *rollCalls) take(ctx context.Context, ask func(context.Context) []*apiv1
 	r.mu.Unlock()
 	return shared()
 }
+
+// confirmed stands for a caller's calls that go on after a confirmation. They do not wait behind its new ones.
+type confirmed struct{ caller any }
+
+// confirm is Replica.Confirm for a call. One round trip releases all the calls that share it, so they go on in turns.
+func (c *Coordinator) confirm(ctx context.Context) error {
+	err := c.replica.Confirm(ctx)
+	c.api.turnsOf(confirmed{ctx.Value(callerKey{})}).Take()()
+	return err
+}

@@ -50,17 +50,27 @@ type Limits struct {
 	// called Admitted, or has returned. Otherwise calls could pile up faster than it can refuse them.
 	HandlerAdmits bool
 
-	// Turns, if set, returns the turns of whoever uses the connection, or nil while that is unknown. A connection that has
-	// turns holds one until the handler admits its call, so the handler must not wait for anything before that.
+	// Turns, if set, returns the turns of whoever uses the connection now. A connection holds one until the handler admits
+	// its call, so the handler must call EndTurn before it waits for anything earlier.
 	Turns func() Turns
 }
 
 type admittedKey struct{}
 
+// An admission is what a handler can tell the reader of its connection.
+type admission struct{ admitted, endTurn func() }
+
+// EndTurn passes on the turn in which a request was read. The connection's next frame still waits for Admitted.
+func EndTurn(r *http.Request) {
+	if a, ours := r.Context().Value(admittedKey{}).(admission); ours {
+		a.endTurn()
+	}
+}
+
 // Admitted tells the server that a request has a place within the handler's bounds. It does nothing for another server's request.
 func Admitted(r *http.Request) {
-	if admitted, ours := r.Context().Value(admittedKey{}).(func()); ours {
-		admitted()
+	if a, ours := r.Context().Value(admittedKey{}).(admission); ours {
+		a.admitted()
 	}
 }
 
@@ -73,7 +83,6 @@ type server struct {
 	fastPath FastPath
 	handler  http.Handler
 	from     string
-	turns    Turns // nil until the limits return some
 
 	mu    sync.Mutex
 	calls map[uint64]func() // the function that abandons each call, or nil
@@ -115,13 +124,12 @@ func (s *server) readFrame(frames *wire.FrameReader) error {
 		return err
 	}
 	defer frames.Trim(2 * shortFrame)
-	if s.turns == nil && s.limits.Turns != nil {
-		s.turns = s.limits.Turns()
+	endTurn := func() {}
+	if s.limits.Turns != nil {
+		endTurn = sync.OnceFunc(s.limits.Turns().Take())
 	}
-	if s.turns != nil {
-		defer s.turns.Take()()
-	}
-	return s.take(frameType, body)
+	defer endTurn()
+	return s.take(frameType, body, endTurn)
 }
 
 // deliver queues a response of about that size. The client may not be reading, so a long response, and any that finds
@@ -146,7 +154,7 @@ const headTooLong = `{"code":"invalid_argument","message":"the request's headers
 
 var asJSON = []wire.CallHeader{{Name: "Content-Type", Value: "application/json"}}
 
-func (s *server) take(frameType byte, body []byte) error {
+func (s *server) take(frameType byte, body []byte, endTurn func()) error {
 	// A long head does not break the connection, which an agent shares among its host's users.
 	if id, head := wire.MeasureCall(body); head > maxHead {
 		s.send(frameResponse, &wire.Call{ID: id, Status: http.StatusRequestHeaderFieldsTooLarge, Headers: asJSON, Body: []byte(headTooLong)})
@@ -158,7 +166,7 @@ func (s *server) take(frameType byte, body []byte) error {
 	}
 	switch frameType {
 	case frameRequest:
-		return s.begin(call)
+		return s.begin(call, endTurn)
 	case frameCancel:
 		s.mu.Lock()
 		abandon := s.calls[call.ID]
@@ -172,7 +180,7 @@ func (s *server) take(frameType byte, body []byte) error {
 	return nil
 }
 
-func (s *server) begin(call *wire.Call) error {
+func (s *server) begin(call *wire.Call, endTurn func()) error {
 	id := call.ID
 	s.mu.Lock()
 	_, repeated := s.calls[id]
@@ -201,7 +209,7 @@ func (s *server) begin(call *wire.Call) error {
 		go func() {
 			defer cancel()
 			defer goOn()
-			response := s.handle(context.WithValue(ctx, admittedKey{}, goOn), call)
+			response := s.handle(context.WithValue(ctx, admittedKey{}, admission{goOn, endTurn}), call)
 			response.ID = id
 			s.deliver(id, max(len(response.Body), answerSize), func() { s.send(frameResponse, &response) })
 		}()

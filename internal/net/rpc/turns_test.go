@@ -3,9 +3,11 @@ package rpc
 import (
 	"net"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/budget"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -79,4 +81,44 @@ func TestNoTurnIsHeldWhileAConnectionWaitsOrOnceItHasEnded(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAUsedTurnWaitsForABusyProcessButNotForEver(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for range 10 * shortQueue { // These are outside the bubble, whose clock therefore goes on.
+		go func() {
+			for t.Context().Err() == nil {
+				runtime.Gosched()
+			}
+		}()
+	}
+	synctest.Test(t, func(t *testing.T) {
+		turns, began := NewTurns(), time.Now()
+		for range timeSlice/leastUse + 1 {
+			turns.Take()()
+		}
+		if waited := time.Since(began); waited < maxRest || waited > 2*maxRest {
+			t.Errorf("the second slice began after %v", waited)
+		}
+	})
+}
+
+func TestACallThatEndsItsTurnHoldsUpOnlyItsOwnConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, paced := NewTurns(), make(chan struct{})
+		defer close(paced)
+		var begun atomic.Int64
+		for range 3 * cap(turns) {
+			conn := serveInTurn(t, turns, func(_ http.ResponseWriter, r *http.Request) {
+				EndTurn(r)
+				begun.Add(1)
+				<-paced
+			})
+			_, _ = conn.Write(append(requestFrame(1, "/"), requestFrame(2, "/")...))
+		}
+		synctest.Wait()
+		if n := int(begun.Load()); n != 3*cap(turns) {
+			t.Errorf("%d calls have begun on %d connections", n, 3*cap(turns))
+		}
+	})
 }
