@@ -13,6 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/issuer"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -57,6 +58,10 @@ func (c call) awaitNews(request *apiv1.LeaseQuotaRequest, done reply) (abandon f
 	// A ticket that knows of no agent's start leaves connections through that agent unverified.
 	waiting, abandon := context.WithTimeout(unchanged.ctx, min(request.Wait.AsDuration(), defaultWait))
 	context.AfterFunc(waiting, func() {
+		if c.term.ctx.Err() != nil { // Only the next leader will hear of a recall.
+			done(quota, replica.ErrNotLeader)
+			return
+		}
 		if context.Cause(waiting) == errRecalled {
 			quota.ID = 0 // The news of no quota is a recall, even if other homes' releases have emptied the queue since.
 		}
