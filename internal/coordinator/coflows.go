@@ -406,7 +406,7 @@ func (c call) get(request *apiv1.GetRequest, done reply) (_ func()) {
 
 func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*apiv1.ListResponse, error) {
 	call := callOf(ctx)
-	if err := s.replica.Confirm(ctx); err != nil {
+	if err := s.confirm(ctx); err != nil {
 		return nil, err
 	}
 	size := int(min(cmp.Or(request.Limit, defaultPage), maxPage))
@@ -446,7 +446,7 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 }
 
 func (s coflowService) GetStandingTicket(ctx context.Context, request *apiv1.GetStandingTicketRequest) (*apiv1.GetStandingTicketResponse, error) {
-	if err := s.replica.Confirm(ctx); err != nil {
+	if err := s.confirm(ctx); err != nil {
 		return nil, err
 	}
 	setup := s.Setup()
