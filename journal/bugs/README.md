@@ -454,6 +454,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A typo took a running agent back to its first coordinators (OC3)](log/a-typo-took-an-agent-back-to-its-first-coordinators.md)
 - 2027-01-09 [A host's first `join --config` ignored the coordinators, and undid its edits (OC7)](log/a-hosts-first-file-was-compared-with-the-defaults.md)
 - 2027-01-09 [The runbook grew a cluster of one in the wrong order (OC6)](log/the-runbook-grew-a-cluster-in-the-wrong-order.md)
+- 2027-01-09 [A recall of quotas could be lost](log/a-recall-of-quotas-was-lost.md)
 
 ## Identity and security
 
@@ -551,6 +552,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Joining anew turned `encrypt_payload` off (OC1)](security/joining-anew-turned-encryption-off.md)
 - 2027-01-09 [Joining anew as root left a key that the agent could not read (OC2)](security/joining-anew-as-root-locked-the-agent-out.md)
 - 2027-01-09 [A block's connection stayed clear when its host began to encrypt (QC2)](security/a-blocks-connection-stayed-clear.md)
+- 2027-01-09 [Valid calls deposed a leader on a slow machine (X93, X100, U29)](security/valid-calls-deposed-a-leader-on-a-slow-machine.md)
 
 ## Scheduling
 
