@@ -130,6 +130,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [When a run is broken, void or good](decisions/what-a-verdict-may-say.md)
 - 2027-01-05 [Generating the documents' figures and reference](decisions/generated-documents.md)
 - 2027-01-08 [One launcher, stages side by side, and marks that always show their bugs](decisions/stages-of-ci.md)
+- 2027-01-09 [Fourteen places where the documents disagreed](decisions/fourteen-contradictions.md)
 - 2027-01-08 [The agent's jobs get types of their own, and it keeps one lock](decisions/dividing-the-agent.md)
 - 2027-01-08 [The host's parts form a stack, and none points back](decisions/dividing-the-host.md)
 - 2027-01-08 [Measuring the path that programs use](decisions/measuring-in-place.md)

@@ -116,8 +116,8 @@ func newSealCommand() *cobra.Command {
 		Short: "Name the flows that make a coflow complete",
 		Long: `Seal closes a coflow, given by ID or name, to all flows but those that it names, which need not be open yet.
 The coflow is complete once a receiver has acknowledged each of them. A coflow that has TCP connections needs
---tunnels: without that they are reset, and no host is asked whether it had any. The exception is a coflow that
-forward, a block or Spark has registered, whose seal always takes in the tunnels of their hosts.
+--tunnels: without that they are reset, and no host is asked whether it had any. But every seal takes in the connections
+of the entrances that the registration named, as those of forward, blocks and the connectors do.
 
 A coflow of connections fails if bytes are known to be lost, and is unverified if the agents cannot tell, as after a
 restart. --accept-broken turns such a failure into unverified, and --received turns unverified into complete.`,

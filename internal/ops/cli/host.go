@@ -110,8 +110,8 @@ func newHostDrainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drain NAME...",
 		Short: "Refuse new flows on hosts, and let those that are open finish",
-		Long: `Drain prepares hosts for a reboot, a long stop of their agents, or their removal. An agent's restart needs no drain, as
-flows resume where they stopped. A host stays drained until 'shufflefair host resume'.
+		Long: `Drain prepares hosts for a reboot, a long stop of their agents, or their removal. Streams and claimed connections outlast
+an agent's restart with no drain, but tunnels and that host's blocks break. A host stays drained until 'shufflefair host resume'.
 
 While an agent is stopped, its host's connections in place run at the floor. With --release, those that nobody claims
 run unscheduled instead, at both ends and from now on.`,
