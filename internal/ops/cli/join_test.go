@@ -125,7 +125,8 @@ func TestAHostThatRootJoinsAnewKeepsItsKeysOwner(t *testing.T) {
 	d.exits(exitOK, "", d.asAdmin("host", "remove", "new")...)
 	d.exits(exitOK, "joins anew", join...)
 	var file syscall.Stat_t
-	if d.must(syscall.Stat(key, &file)); file.Uid != agentsUser {
+	d.must(syscall.Stat(key, &file))
+	if file.Uid != agentsUser {
 		t.Errorf("the new key belongs to user %d", file.Uid)
 	}
 }
