@@ -37,6 +37,8 @@ The last condition is for a host that joined after the backup, which the restore
 
 ## Retries (C113)
 
+This part is narrowed by [Which retries need a leader](which-retries-need-a-leader.md).
+
 A reader gets nothing of a retry until the log has that retry, or the coflow's end. `Receive` returns only then. We had [argued](what-only-the-job-knows.md) that holding a retry back changes nothing for the job. That was so only because `Receive` returned at once.
 
 The log need not refuse a completion. A leader that has proposed one lets no retry begin, so the two are ordered. The withdrawal of a completion is gone.

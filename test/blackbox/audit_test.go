@@ -66,14 +66,6 @@ func checkPromises(c *cluster, r *record, notAbout ...string) {
 	for _, p := range checks {
 		v := p.check(r)
 		t.Logf("%-21s checked %7d, broken %d; %s", p.promise, v.checked, len(v.violations), v.margin)
-		if p.promise == "progress" && len(v.violations) > 0 {
-			r.withoutHeldRetries = true
-			if len(p.check(r).violations) == 0 {
-				t.Logf("expected to fail (C160): %q", v.violations)
-				v.violations = nil
-			}
-			r.withoutHeldRetries = false
-		}
 		for _, violation := range v.violations[:min(8, len(v.violations))] {
 			t.Errorf("%s: %s", p.promise, violation)
 		}

@@ -141,8 +141,6 @@ func (r *record) backlogState(f *flow, t moment, excuses effect) backlogState {
 		return idle
 	case r.suffered(f, now, excuses, time.Second) || slices.ContainsFunc(r.stalls, now.overlaps):
 		return excused
-	case r.withoutHeldRetries && f.id.Attempt > 0 && t < f.begun && r.suffered(f, now, stopsLeases|losesLeader, time.Second):
-		return excused
 	case now.to > life.to || slices.ContainsFunc(f.rests, now.overlaps) || f.written.at(now.from) <= f.read.at(now.from) || f.written.at(now.to) <= f.read.at(now.to):
 		return busy
 	}

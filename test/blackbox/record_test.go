@@ -52,7 +52,6 @@ type flow struct {
 
 	written curve  // stamped before each Write, so never late
 	read    curve  // stamped after each Read, so never early
-	begun   moment // when Receive returned
 	rests   []span // when the receiver chose not to read
 	taken   moment // no later than the receiver took the last byte, or confirmed it; else never
 	garbled bool
@@ -125,8 +124,6 @@ func (x fault) concerns(host string) bool { return x.host == "" || x.host == hos
 
 // A record is all that the checks see.
 type record struct {
-	withoutHeldRetries bool // leaves out the retries that wait for a leader, to tell the breaches of C160 from others
-
 	terms
 	began  time.Time
 	length moment

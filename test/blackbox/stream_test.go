@@ -142,7 +142,6 @@ func (j *job) receive(ctx context.Context, f *flow, x transfer) error {
 		options = append(options, client.ConfirmExplicitly)
 	}
 	r, err := j.on[f.dst].Receive(ctx, j.ticket, f.id, options...)
-	f.begun = j.now()
 	if err != nil {
 		return err
 	}

@@ -30,33 +30,69 @@ func TestNoLeaderCompletesACoflowDuringARetryWhoseHostsAreCutOff(t *testing.T) {
 	must(b.to.Wait(b.ctx, cf.ID))
 }
 
-// C113.
-func TestAListenerYieldsARetryOnlyOnceALeaderHasIt(t *testing.T) {
-	if b := newTestbed(t); b.acceptsRetryInOutage() {
+// C113 and VB12.
+func TestAHeldRetryGivesNoByteAndKeepsNoFlowFromItsListener(t *testing.T) {
+	b := newTestbed(t)
+	cf := must(b.job.Register(b.ctx, client.Registration{}))
+	listener := must(b.to.Listen(b.ctx, cf.Ticket))
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	offer := func(flow client.Flow) *client.Reader {
+		must(io.WriteString(must(b.from.Send(b.ctx, cf.Ticket, flow, "h2")), payload))
+		return must(listener.Accept())
+	}
+	retry := offer(client.Flow{Attempt: 1})
+	read := make(chan error, 1)
+	go func() {
+		_, err := retry.Read(make([]byte, 1))
+		read <- err
+	}()
+	must(offer(client.Flow{ID: 1}).Read(make([]byte, 1)))
+	time.Sleep(2 * time.Second)
+	if len(read) > 0 {
 		t.Error("a retry has begun that no leader knows of")
 	}
+	b.check(revive())
+	b.check(<-read)
 }
 
+// C160.
+func TestTheRetryOfAFailedFlowMovesInAnOutage(t *testing.T) {
+	b := newTestbed(t)
+	cf := must(b.job.Register(b.ctx, client.Registration{}))
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	w := must(b.from.Send(b.ctx, cf.Ticket, client.Flow{}, "h2"))
+	must(io.WriteString(w, payload))
+	dying := must(b.to.Receive(b.ctx, cf.Ticket, client.Flow{}))
+	must(dying.Read(make([]byte, 1)))
+	dying.Abort("its task died")
+	if w.Close() == nil {
+		t.Fatal("the first attempt has succeeded")
+	}
+	retry := client.Flow{Attempt: 1}
+	w = must(b.from.Send(b.ctx, cf.Ticket, retry, "h0"))
+	must(io.WriteString(w, payload))
+	go w.Close()
+	if got := must(io.ReadAll(must(b.job.Receive(b.ctx, cf.Ticket, retry)))); string(got) != payload {
+		t.Errorf("the retry has delivered %q", got)
+	}
+	b.check(revive())
+	must(b.job.Seal(b.ctx, cf.ID, client.FirstFlows(1)))
+	must(b.job.Wait(b.ctx, cf.ID))
+}
+
+// Neither host knows that the first attempt was not delivered.
 func TestARetryMovesInAnOutage(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C160", Symptom: "has had no byte", Parallel: true}) {
 		return
 	}
-	if b := newTestbed(t); !b.acceptsRetryInOutage() {
-		t.Error("the retry has had no byte for 2 s")
-	}
-}
-
-// acceptsRetryInOutage also checks that the retry arrives afterwards.
-func (b *testbed) acceptsRetryInOutage() bool {
+	b := newTestbed(t)
 	cf := must(b.job.Register(b.ctx, client.Registration{}))
 	listener := must(b.to.Listen(b.ctx, cf.Ticket))
-	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	must(io.WriteString(must(b.from.Send(b.ctx, cf.Ticket, client.Flow{Attempt: 1}, "h2")), payload))
-	accepted := make(chan *client.Reader, 1)
-	go func() { accepted <- must(listener.Accept()) }()
-	time.Sleep(2 * time.Second)
-	early := len(accepted) > 0
-	b.check(revive())
-	must((<-accepted).Read(make([]byte, 1)))
-	return early
+	retry := must(listener.Accept())
+	time.AfterFunc(2*time.Second, func() { retry.Close() })
+	if _, err := retry.Read(make([]byte, 1)); err != nil {
+		t.Error("the retry has had no byte for 2 s")
+	}
 }

@@ -580,9 +580,6 @@ func (b *testbed) awaitCheckpoint() {
 
 // h0 is listed, and answers the seal before it has used its ticket. A flow of the seal keeps the coflow active meanwhile.
 func TestAnEntranceThatHasAnsweredTheSealTakesNoConnection(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB7", Symptom: "no seal will wait", Parallel: true}) {
-		return
-	}
 	b := newTestbedFrom(t, client.Registration{Entrances: []string{"h0", "h2"}})
 	must(b.job.Seal(b.ctx, b.coflow.ID, client.FirstFlows(1)))
 	time.Sleep(2 * time.Second)

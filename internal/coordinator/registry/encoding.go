@@ -257,7 +257,7 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 		Sinks: sinks, WithSums: int64(p.WithSums), Exact: p.Exact, Width: p.Width,
 		Coflow: uint64(p.Coflow), Counts: counts, Acked: acked,
 		Retries: each(p.Retries, func(r plan.Retry) *storev1.Retry {
-			return &storev1.Retry{Flow: uint64(r.Flow), Begun: r.Begun, Over: r.Over}
+			return &storev1.Retry{Flow: uint64(r.Flow), Only: r.Only, Host: uint32(r.Host), Begun: r.Begun, Over: r.Over}
 		}),
 		Tallies:     each(p.Tallies, encodeTally),
 		IdleVersion: p.Idle.Version, IdleFor: int64(p.Idle.For), IdleSealed: p.Idle.Sealed,
@@ -270,7 +270,7 @@ func (d *decoder) progress(p *storev1.Progress) plan.Progress {
 		Sinks: d.sinks(p.GetSinks()), WithSums: coflow.Bytes(p.GetWithSums()), Exact: p.GetExact(), Width: p.GetWidth(),
 		Coflow: coflow.ID(p.GetCoflow()), Counts: d.counts(p.GetCounts()), Acked: d.flows(p.GetAcked()),
 		Retries: each(p.GetRetries(), func(r *storev1.Retry) plan.Retry {
-			return plan.Retry{Flow: coflow.FlowID(r.Flow), Begun: r.Begun, Over: r.Over}
+			return plan.Retry{Flow: coflow.FlowID(r.Flow), Only: r.Only, Host: coflow.Host(r.Host), Begun: r.Begun, Over: r.Over}
 		}),
 		Tallies: each(p.GetTallies(), d.tally),
 		Idle:    plan.Idleness{Version: p.GetIdleVersion(), For: time.Duration(p.GetIdleFor()), Sealed: p.GetIdleSealed()},

@@ -30,6 +30,9 @@ const adoptedCaller = math.MaxUint64 - 1
 // agentCaller stands for an agent that has added its own host, because a program showed it a ticket with no entrance.
 const agentCaller = math.MaxUint64 - 2
 
+// guestCaller stands for an agent that has added its own host to other entrances. Any of their callers may have sent it the ticket.
+const guestCaller = math.MaxUint64 - 3
+
 // describeEntrances follows each change of an unfinished coflow's entrances.
 func (c *record) describeEntrances() {
 	c.HasEntrance = len(c.entrances) > 0 && !slices.ContainsFunc(c.live.soleCallers, func(s soleCaller) bool { return s.caller == agentCaller })
@@ -85,6 +88,7 @@ func (c *record) sealAfter(s Seal) coflow.Seal {
 		next = c.withEntrances(s).Seal
 		next.Received, next.Vouched = false, nil
 	}
+	next.Strict = c.withoutGuests(next.Strict)
 	switch {
 	case !s.Seal.Received:
 	case s.Caller == 0:
@@ -99,6 +103,20 @@ func (c *record) sealAfter(s Seal) coflow.Seal {
 		next.Vouched = union(next.Vouched, own)
 	}
 	return next
+}
+
+// withoutGuests drops the hosts that have added themselves from a seal's strict ones, once no caller's host is among those.
+func (c *record) withoutGuests(strict []coflow.Host) []coflow.Host {
+	var guests []coflow.Host
+	for _, sole := range c.live.soleCallers {
+		if sole.caller == guestCaller {
+			guests = append(guests, sole.host)
+		}
+	}
+	if rest := without(strict, guests); len(rest) == 0 || rest[0] == coflow.AnyHost {
+		return rest
+	}
+	return strict
 }
 
 // SpeaksForMore reports whether a seal that CheckSeal takes for a retry accepts losses on further hosts, or vouches for them.
@@ -166,6 +184,8 @@ func (r *Registry) AddEntrance(by Caller, id coflow.ID, host coflow.Host) (Comma
 	again := Register{Tenant: c.Tenant, Name: c.Name, ID: id, Entrances: []coflow.Host{host}}
 	if !c.HasEntrance {
 		again.Caller = agentCaller
+	} else if r.setup.Protocol() >= compat.Committed {
+		again.Caller = guestCaller
 	}
 	if err := r.RoomForHosts(again); err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
@@ -206,10 +205,8 @@ func TestNoAgentAnswersForACoflowThatWasQueuedAtTheBackup(t *testing.T) {
 }
 
 func TestAcceptBrokenCoversAHostThatHasAddedItself(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB3", Symptom: "waits for a caller"}) {
-		return
-	}
 	r := newCluster(t, Limits{}, 4, 1)
+	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Committed})
 	c := apply(t, r, 0, Register{Name: "job", Entrances: []coflow.Host{0}})
 	added, err := r.AddEntrance(Caller{}, c.ID, 2)
 	if err != nil {
@@ -219,5 +216,20 @@ func TestAcceptBrokenCoversAHostThatHasAddedItself(t *testing.T) {
 	apply(t, r, 0, Seal{Coflow: c.ID, Seal: coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}, AcceptBroken: true}})
 	if !r.live[c.ID].live.seal.AcceptsLossOn(2) {
 		t.Error("a loss on host 2 waits for a caller who does not exist")
+	}
+}
+
+func TestAHostThatHasAddedItselfNeedsTheWordOfEveryCaller(t *testing.T) {
+	r := newCluster(t, Limits{}, 4, 1)
+	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Committed})
+	c := apply(t, r, 0, Register{Name: "job", Entrances: []coflow.Host{0}})
+	apply(t, r, 0, Register{Name: "job", Entrances: []coflow.Host{1}})
+	added, _ := r.AddEntrance(Caller{}, c.ID, 2)
+	apply(t, r, 0, added)
+	for caller := range coflow.Host(2) {
+		apply(t, r, 0, Seal{Coflow: c.ID, Seal: coflow.Seal{Tunnels: true, Hosts: []coflow.Host{caller}, AcceptBroken: true}})
+		if got := r.live[c.ID].live.seal.AcceptsLossOn(2); got != (caller == 1) {
+			t.Errorf("after the seal from host %d, a loss on host 2 is accepted: %v", caller, got)
+		}
 	}
 }

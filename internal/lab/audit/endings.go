@@ -48,7 +48,7 @@ func (m *merge) checkNothingDelivers(s *coflowRecord, seal record.Call, t *tally
 		case f.isTunnel() && f.out.opened+m.clockError < seal.Start:
 			t.breach(complete, "coflow %d was shown complete while its tunnel from host %d to host %d was still delivering", s.id, f.src, f.dst)
 			return
-		case !f.isTunnel() && f.in.opened+m.clockError < min(earned, complete):
+		case !f.isTunnel() && f.in.opened+m.clockError < min(earned, complete) && !m.wasLeftBehind(s, f, complete):
 			t.breach(complete, "coflow %d was shown complete while %v was still delivering to host %d", s.id, f.key, f.dst)
 			return
 		}

@@ -49,7 +49,29 @@ func TestCompleteWhileSomethingDelivers(t *testing.T) {
 			also(s)
 		}
 	}
+	// Attempt 1 is on a host that is paused. Of attempts 0 and 2, one arrives and the other fails.
+	leftBehind := func(arrives uint32) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			first := j.send(10*ms, 0, 1, 100)
+			j.unnamed(sec, coflow.FlowKey{Attempt: 1}, 0, 2).end(8*sec, false, false)
+			s.fault(record.AgentPaused, 2*sec, 7*sec, 2)
+			last := j.unnamed(3*sec, coflow.FlowKey{Attempt: 2}, 0, 1)
+			if arrives == 0 {
+				first.frame(20*ms, 100)
+			} else {
+				last.atSender(3*sec, record.Closed, 1e9, 0)
+				last.frame(3500*ms, 1e9)
+			}
+			first.end(30*ms, arrives == 0, arrives == 0)
+			last.end(4*sec, arrives == 2, arrives == 2)
+			j.seal(4 * sec)
+			j.get(5*sec, coflow.Complete, 0)
+		}
+	}
 	catches(t, report.CompleteAfterAck, 10*sec,
+		plant{"an attempt that a higher one has replaced", "", leftBehind(2)},
+		plant{"an attempt beside a higher one that has failed", "attempt 1 was still delivering", leftBehind(0)},
 		plant{"a tunnel", "while its tunnel from host 0 to host 1", tunnel(500*ms, 8*sec)},
 		plant{"a tunnel that has broken", "delivered only", tunnel(500*ms, 4*sec)},
 		plant{"a tunnel that has ended well", "", func(s *scene) {

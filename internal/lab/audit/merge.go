@@ -194,7 +194,7 @@ func (m *merge) takeDigest(d *digest, find func(coflow.ID) *coflowRecord) {
 		}
 	}
 	for _, in := range d.receives {
-		if in.opened != coflow.Never {
+		if in.opened != coflow.Never || len(in.reading) > 0 {
 			s := find(in.key.Coflow)
 			s.flows = append(s.flows, flow{key: in.key, in: in, dst: d.host})
 		}
@@ -237,11 +237,7 @@ func (m *merge) assumeListening(s *coflowRecord) {
 		if f.in != nil {
 			in = *f.in
 		}
-		waited := spans{{f.out.opened, in.opened}}
-		if f.key.IsRetry() { // It begins only once the log has it (C160).
-			waited = union(waited).minus(m.outOfContact(f)).minus(m.under(f, record.Coordinators))
-		}
-		in.reading = union(append(waited, in.reading...))
+		in.reading = union(append([]span{{f.out.opened, in.opened}}, in.reading...))
 		f.in = &in
 	}
 }
@@ -268,6 +264,7 @@ func (m *merge) findings() report.Findings {
 		m.checkEnding(s, &e.complete)
 		m.checkRollback(s, &e.rollback)
 		m.assumeListening(s) // not before: a receiver that never learned of a flow has no end to be told of
+		m.excuseHeldRetries(s)
 		stall := m.checkProgress(s, e)
 		m.mu.Lock()
 		defer m.mu.Unlock()

@@ -489,6 +489,19 @@ func TestProgress(t *testing.T) {
 			s.fault(record.AgentCut, 0, 10*sec, 1)
 			s.job("ads").send(0, 0, 2, 1e9).serve(0, 10*sec, 100)
 		}},
+		plant{"the retry of a failed flow, held while its host has none", "backlogged for", func(s *scene) {
+			s.run.Listening = true
+			j := s.job("ads")
+			j.unnamed(500*ms, coflow.FlowKey{}, 0, 1).end(600*ms, false, false)
+			j.unnamed(sec, coflow.FlowKey{Attempt: 1}, 0, 1)
+			s.events = slices.DeleteFunc(s.events, func(e hostEvent) bool { return e.Kind == record.Reading })
+			s.fault(record.AgentCut, 0, 10*sec, 1)
+		}},
+		plant{"a retry whose Receive does not return under a leader", "for 9.000 s", func(s *scene) {
+			heldRetry(s)
+			s.run.Listening = false
+			s.emit(1, sec, trace.Event{Kind: record.Asked, Flow: coflow.FlowKey{Coflow: 1, Attempt: 1}})
+		}},
 		plant{"flows that take turns to wait", words, func(s *scene) {
 			j := s.job("ads")
 			j.send(0, 0, 1, 100).end(700*ms, false, false)

@@ -32,6 +32,8 @@ const (
 	CapacitySet
 	// SliceSet says that the operator has asked for a slice of Bytes parts in a billion.
 	SliceSet
+
+	Asked
 )
 
 // An App records what the applications on one host do and see. Its methods may be called concurrently.
@@ -67,6 +69,9 @@ func (a *App) SendEnded(flow coflow.FlowKey, ok bool) {
 func (a *App) Reading(flow coflow.FlowKey, on bool) {
 	a.emit(pick(on, Reading, Resting), flow, 0, 0, 0)
 }
+
+// Asked says that the receiver has asked for a retry. Reading follows once it has the reader.
+func (a *App) Asked(flow coflow.FlowKey) { a.emit(Asked, flow, 0, 0, 0) }
 
 // Took says that the receiver got n bytes from offset, and whether they were the ones that belong there.
 func (a *App) Took(flow coflow.FlowKey, offset, n coflow.Bytes, right bool) {

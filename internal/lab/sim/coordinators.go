@@ -231,11 +231,8 @@ func (l *leader) send(scratch *wire.Lease) {
 	if !l.hearsThrough(via) {
 		return
 	}
-	lease := leaseFrom{*scratch, l.c.registry.Setup()}
-	lease.Tenants = slices.Clone(lease.Tenants)
-	lease.Coflows = slices.Clone(lease.Coflows)
-	lease.Sealed = slices.Clone(lease.Sealed)
-	lease.Ended = slices.Clone(lease.Ended)
+	lease := leaseFrom{wire.Lease{}, l.c.registry.Setup()}
+	lease.Set(scratch)
 	for _, delay := range l.c.controlDelays(l.c.dice) {
 		delay += l.detour(via)
 		if l.c.lagging == 0 {

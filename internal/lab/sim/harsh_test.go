@@ -85,14 +85,7 @@ func TestAgentsThatAreBackWithinAWindow(t *testing.T) {
 func TestHarshRunsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	testenv.Long(t)
-	playHarsh(t, 1465, 1714, 2207, 2245, 3549, 5692)
-}
-
-func TestNoCoflowCompletesWhileAFirstAttemptDelivers(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C161", Symptom: "attempt 0 was still delivering", Parallel: true}) {
-		return
-	}
-	playHarsh(t, 10101)
+	playHarsh(t, 1465, 1714, 2207, 2245, 3549, 5692, 10101)
 }
 
 func TestHarshRuns(t *testing.T) {

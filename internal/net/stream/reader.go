@@ -50,7 +50,11 @@ type Reader struct {
 // leaves that to Confirm. The flow is aborted if ctx ends before it does. For a retry, Receive returns only once the
 // coflow waits for that, or has ended.
 func (s *Session) Receive(ctx context.Context, flow Flow, explicit bool) (*Reader, error) {
-	return s.receive(ctx, &Reader{explicit: explicit}, flow, wire.Fresh)
+	r, err := s.receive(ctx, &Reader{explicit: explicit}, flow, wire.Fresh)
+	if err == nil && flow.key(0).IsRetry() && !r.awaitBegun() && ctx.Err() != nil {
+		return nil, whyEnded(ctx)
+	}
+	return r, err
 }
 
 func (s *Session) receive(ctx context.Context, r *Reader, flow Flow, how wire.Start) (*Reader, error) {
@@ -58,9 +62,6 @@ func (s *Session) receive(ctx context.Context, r *Reader, flow Flow, how wire.St
 	r.takenAt = time.Now()
 	if err := s.open(ctx, r, flow, how); err != nil {
 		return nil, err
-	}
-	if flow.key(0).IsRetry() && !r.awaitBegun() && ctx.Err() != nil {
-		return nil, whyEnded(ctx)
 	}
 	return r, nil
 }

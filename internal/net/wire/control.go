@@ -235,6 +235,11 @@ type Lease struct {
 	AckRates []AckRate
 	// Retries are those of the last report's HeldRetries that the log has.
 	Retries []coflow.FlowKey
+	// FailedRetries are those of them that the leader has given up, and that must not begin.
+	FailedRetries []coflow.FlowKey
+	// Fenced are sealed coflows for which the host must take no more connections, although it may not know them. Every lease
+	// names them until the host has reported one of those.
+	Fenced []coflow.ID
 	// CountsLag says that the log's counts may be over a second old, so that the next leader must hear every host.
 	CountsLag bool
 	// CommitsRetries is false only from a leader of protocol 12, which knows nothing of held retries.

@@ -46,7 +46,7 @@ func (r *Report) walk(f *fields) {
 	list(f, 52, &r.MoreAcks, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 	list(f, 58, &r.Crossings, (*Crossing).walk)
 	boolean(f, 60, &r.Crowded)
-	list(f, 61, &r.Uncounted, func(id *coflow.ID, f *fields) { integer(f, 1, id) })
+	list(f, 61, &r.Uncounted, walkID)
 	list(f, 62, &r.HeldRetries, walkKey)
 	boolean(f, 63, &r.HadConnections)
 	boolean(f, 64, &r.CountsLagged)
@@ -202,6 +202,8 @@ func (l *Lease) Set(from *Lease) {
 	l.Missing = slices.Clone(from.Missing)
 	l.Uplink = slices.Clone(from.Uplink)
 	l.Retries = slices.Clone(from.Retries)
+	l.FailedRetries = slices.Clone(from.FailedRetries)
+	l.Fenced = slices.Clone(from.Fenced)
 }
 
 func (l *Lease) walk(f *fields) {
@@ -235,7 +237,11 @@ func (l *Lease) walk(f *fields) {
 	list(f, 71, &l.Retries, walkKey)
 	boolean(f, 72, &l.CommitsRetries)
 	boolean(f, 73, &l.CountsLag)
+	list(f, 74, &l.Fenced, walkID)
+	list(f, 75, &l.FailedRetries, walkKey)
 }
+
+func walkID(id *coflow.ID, f *fields) { integer(f, 1, id) }
 
 func walkKey(k *coflow.FlowKey, f *fields) {
 	integer(f, 1, &k.Coflow)

@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
+	"github.com/shufflefair/shufflefair/internal/sched/host/outcome"
 	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
 	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
 	"github.com/shufflefair/shufflefair/internal/sched/host/tally"
@@ -23,6 +24,8 @@ type Connections struct {
 	unread      tally.Unread  // see DelaySeals
 	refused     tally.Refused
 	formerHolds map[coflow.ID]int // holds on coflows of earlier lives that have not been released
+	// fenced are the coflows that take no more connections here, each with whether orders were unread when the host heard that.
+	fenced outcome.Recent[bool]
 
 	coflows *Coflows
 	terms   *lease.Terms
@@ -38,12 +41,24 @@ func (cn *Connections) Hold(now coflow.Time, t coflow.Ticket) error {
 	switch {
 	case c.state.Ended():
 		return fmt.Errorf("coflow %d: %w", c.id, c.endError())
-	case c.seal != nil:
+	case cn.isFenced(c):
 		return fmt.Errorf("coflow %d takes no more tunnels: %w", c.id, ErrNotSealed)
 	}
 	c.holds++
 	cn.coflows.noteRankChanged(now, c)
 	return nil
+}
+
+// fence follows the first news of a coflow's seal.
+func (cn *Connections) fence(id coflow.ID) {
+	if _, known := cn.fenced.Find(id); !known {
+		cn.fenced.Put(id, cn.unread.Any())
+	}
+}
+
+func (cn *Connections) isFenced(c *hostCoflow) bool {
+	_, fenced := cn.fenced.Find(c.id)
+	return fenced || c.seal != nil
 }
 
 // Release undoes one Hold.
@@ -232,10 +247,14 @@ func (cn *Connections) HostHasLeft() { cn.hadAny = true }
 // hear takes a lease, and the fence of the one before it.
 func (cn *Connections) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {
 	if l.Fence.Epoch != previous.Epoch {
+		cn.fenced = outcome.Recent[bool]{} // A restore may have undone their seals.
 		due := cn.coflows.pastTallies.Repeat()
 		if due {
 			cn.timer.ReportBy(now)
 		}
+	}
+	for _, id := range l.Fenced {
+		cn.fence(id)
 	}
 	if l.Prompt && !cn.unread.Any() { // A delay's end brings a report, and an earlier one would only bring another prompt.
 		cn.timer.ReportUrgently(now)
@@ -245,6 +264,7 @@ func (cn *Connections) hear(now coflow.Time, l *wire.Lease, previous wire.Fence)
 // forgetLife comes before the coflows of that life are forgotten.
 func (cn *Connections) forgetLife() {
 	cn.refused = tally.Refused{}
+	cn.fenced = outcome.Recent[bool]{}
 	for _, c := range cn.coflows.all {
 		if c.holds > 0 {
 			cn.formerHolds[c.id] += c.holds

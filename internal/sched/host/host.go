@@ -147,6 +147,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 	}
 	h.Sender = newSender(s, sides[coflow.Egress], h.net, lanes)
 	h.Receiver = newReceiver(s, sides[coflow.Ingress], h.net, lanes, &h.usage, &h.extremes)
+	h.Receiver.retries.resumeBy = now + readerTimeout
 	h.Kernel = &Kernel{book: lanes, egress: &h.Sender.sched, ingress: &h.Receiver.sched, terms: h.terms}
 	return h
 }
@@ -217,7 +218,7 @@ func (h *Host) review(now coflow.Time) {
 	h.net.paths.Uplink.BeginReview()
 	h.Sender.review(now)
 	h.Receiver.review(now)
-	h.Acks.reviewFormerRetries(now, h.Receiver.hasReader)
+	h.Acks.reviewFormerRetries(now, h.Receiver.writeOffRetry)
 	h.reporter.review(now)
 	if h.terms.Rules().Promises() {
 		for _, c := range h.Coflows.all {

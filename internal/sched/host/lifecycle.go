@@ -70,15 +70,19 @@ func (l *lifecycle) timedOut(now coflow.Time, f *flow) bool {
 	return !regained || now-at >= min(catchUpGap, l.config.PeerTimeout)
 }
 
-// closed takes an ended flow away from its gate and its coflow, and remembers how it ended.
-func (l *lifecycle) closed(now coflow.Time, f *flow, err error) {
+// closed takes an ended flow away from its gate and its coflow, and remembers how it ended. MayArrive says that
+// a reader may have confirmed it, or yet do so, despite an error.
+func (l *lifecycle) closed(now coflow.Time, f *flow, err error, mayArrive bool) {
 	l.coflows.flows--
 	l.port.leave(now, f)
 	f.ended = true
 	f.closeCount(err)
 	pc := f.portCoflow()
-	pc.outcomes.Add(f.Key, outcome.Flow{Peer: f.Peer, Writer: f.Writer, Size: f.offset, Err: err})
-	if err != nil && !errors.Is(err, ErrDuplicateFlow) { // A refused duplicate says nothing of the attempt itself.
+	failed := err != nil && !errors.Is(err, ErrDuplicateFlow) // A refused duplicate says nothing of the attempt itself.
+	pc.outcomes.Add(f.Key, outcome.Flow{Peer: f.Peer, Spent: failed && !mayArrive, Writer: f.Writer, Size: f.offset, Err: err})
+	// A writer that gives up before it has met a reader may be a duplicate too. If it is none, the receiver tells of the failure.
+	out, sends := f.gated.Owner.(*Outbound)
+	if failed && !(sends && !out.hadReader && errors.Is(err, ErrAborted)) {
 		l.acks.noteRetry(now, f, wire.Failed)
 	}
 	pc.Open--

@@ -21,11 +21,11 @@ func (cn *Connections) ResumeSeals(now coflow.Time, delay wire.Fence) {
 
 // HoldForOrder is Hold for an order, which may have been given before a seal that the host has heard of since.
 func (cn *Connections) HoldForOrder(now coflow.Time, t coflow.Ticket) error {
-	if cn.coflows.byID[t.Coflow] == nil {
-		return cn.Hold(now, t)
+	if err := cn.coflows.Admit(t.Coflow, t.Tenant); err != nil {
+		return err
 	}
 	c := cn.coflows.forTicket(now, t)
-	if c.state.Ended() || c.seal == nil || !cn.takesOrders(c) {
+	if c.state.Ended() || !cn.isFenced(c) || !cn.takesOrders(c) {
 		return cn.Hold(now, t)
 	}
 	c.holds++
@@ -54,7 +54,8 @@ func (cn *Connections) coflowForOrder(now coflow.Time, t coflow.Ticket) *hostCof
 
 // takesOrders reports whether an order that is read now may have been given before the coflow's seal.
 func (cn *Connections) takesOrders(c *hostCoflow) bool {
-	return c.seal == nil || c.awaitedOrders > 0 || c.sealedBehind && cn.unread.Any()
+	fencedBehind, _ := cn.fenced.Find(c.id)
+	return !cn.isFenced(c) || c.awaitedOrders > 0 || (c.sealedBehind || fencedBehind) && cn.unread.Any()
 }
 
 // AwaitOrder does for one coflow what DelaySeals does for all. If it returns true, OrderApplied must follow.

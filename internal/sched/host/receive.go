@@ -41,7 +41,9 @@ type Inbound struct {
 
 	phase    receivePhase
 	finished bool // every byte has arrived, so the flow waits only for Confirm
+	givenUp  bool // by its reader
 	isHeld   bool // see retry.go
+	replaces bool // its sender has said wire.Replaces
 
 	// These are offsets. Invariant, once there is a reader: acked <= held <= offset.
 	acked    coflow.Bytes // held, as the sender last heard it
@@ -123,7 +125,7 @@ func (r *Receiver) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey
 	in.limit = limit
 	in.readTo = from
 	r.acks.noteRetry(now, &in.flow, wire.Begun)
-	r.holdIfRetry(in)
+	r.holdIfRetry(now, in)
 	r.sched.join(&in.flow)
 	if in.linked() {
 		r.answerOpen(now, in, sameOffset)
@@ -266,6 +268,7 @@ func (r *Receiver) Abort(now coflow.Time, in *Inbound, reason string) {
 	if !in.ended && in.hasReader() && in.offset == 0 {
 		r.acks.noteGivenUp(now, &in.flow, r.config.Host)
 	}
+	in.givenUp = true
 	r.fail(now, in, fmt.Errorf("%w by its receiver: %s", ErrAborted, reason))
 }
 
@@ -407,10 +410,12 @@ func (r *Receiver) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) 
 	r.counts.exchange(&in.flow, m, in.Header, m.Flags&wire.HadReader == 0)
 	in.hear(now)
 	in.Writer = cmp.Or(in.Writer, writer)
+	in.replaces = m.Flags&wire.Replaces != 0
 	r.takeSenderState(now, in, m)
 	if in.hasReader() {
 		in.tellMet()
 		r.answerOpen(now, in, m.Offset == in.offset || in.lane != nil)
+		r.beginIfIndispensable(now, in)
 	} else {
 		in.Reader = m.Reader
 		in.offset = m.Offset
@@ -487,6 +492,7 @@ func (r *Receiver) reviewInbound(now coflow.Time, in *Inbound) {
 		in.inquiredAt = now
 		r.net.tell(now, in.Peer, wire.Message{Key: in.Key, Kind: wire.Inquire})
 	}
+	r.beginIfIndispensable(now, in)
 	if in.late > 0 { // It may have grown too old.
 		r.sched.countCredit(now, in, in.live)
 	}
@@ -557,7 +563,7 @@ func (r *Receiver) end(now coflow.Time, in *Inbound, err error) {
 	if !in.opened() {
 		r.opened(now, in.coflow)
 	}
-	r.closed(now, &in.flow, err)
+	r.closed(now, &in.flow, err, !in.opened() || !in.hasReader() || in.finished && !in.givenUp)
 	if err != nil {
 		err = fmt.Errorf("%v: %w", in.Key, err)
 	}
@@ -593,9 +599,19 @@ func (r *Receiver) Readers(id coflow.ID) iter.Seq[*Inbound] {
 	}
 }
 
-func (r *Receiver) hasReader(key coflow.FlowKey) bool {
-	in := r.flows.byKey[key]
-	return in != nil && in.hasReader()
+// writeOffRetry refuses a retry from now on, unless it has a reader. It reports whether it has none.
+func (r *Receiver) writeOffRetry(now coflow.Time, c *hostCoflow, key coflow.FlowKey) bool {
+	in, past := r.flows.byKey[key], &c.ports[coflow.Ingress].outcomes
+	switch _, ended := past.Find(key); {
+	case in != nil && in.hasReader():
+		return false
+	case c.state.Ended() || c.outlived:
+	case in != nil:
+		r.fail(now, in, errWrittenOff)
+	case !ended:
+		past.Add(key, outcome.Flow{Err: errWrittenOff})
+	}
+	return true
 }
 
 // addToShare adds to what a flow's tenant has received on this host, and has been entitled to.

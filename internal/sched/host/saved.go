@@ -135,7 +135,7 @@ type formerRetries struct {
 }
 
 // reviewFormerRetries tells the leader of the retries whose readers have not come back in time.
-func (a *Acks) reviewFormerRetries(now coflow.Time, hasReader func(coflow.FlowKey) bool) {
+func (a *Acks) reviewFormerRetries(now coflow.Time, writeOff func(coflow.Time, *hostCoflow, coflow.FlowKey) bool) {
 	if len(a.former.begun) == 0 {
 		return
 	}
@@ -147,7 +147,7 @@ func (a *Acks) reviewFormerRetries(now coflow.Time, hasReader func(coflow.FlowKe
 		key := coflow.FlowKey{Coflow: ack.Coflow, Flow: ack.Flow, Attempt: ack.Attempt}
 		_, delivered := a.coflows.oldDeliveries.Find(key)
 		c := a.coflows.byID[key.Coflow]
-		if c != nil && !delivered && !c.restored[ack.Attempt].Has(ack.Flow) && !hasReader(key) { // If it has ended otherwise, saying so twice does no harm.
+		if c != nil && !delivered && !c.restored[ack.Attempt].Has(ack.Flow) && writeOff(now, c, key) { // If it has ended otherwise, saying so twice does no harm.
 			ack.Stage = wire.Failed
 			a.log(now, c, acklog.Entry{Acked: ack})
 		}

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -40,6 +41,7 @@ type Outbound struct {
 	header      string      // for the receiver's shell
 	takenOver   bool        // the flow began with an earlier agent
 	hadReader   bool        // so its receiver must not wait long for one
+	mayArrive   bool        // its last byte and its end may have been sent, and its reader is not known to have given up
 	unreachable error       // why its receiver can never be reached, if that is known
 
 	acked    coflow.Bytes // the reader holds the bytes below this offset
@@ -107,7 +109,7 @@ func (s *Sender) Open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to c
 // TakeOver is like Open, for a flow that began with an earlier agent. That agent may have died just as the flow's Done
 // arrived. So if the coflow has just completed, the flow is still admitted, and its receiver says how it ended.
 func (s *Sender) TakeOver(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, from coflow.Bytes, header string) (*Outbound, error) {
-	return s.open(now, t, key, to, &Outbound{header: header, acked: from, takenOver: true})
+	return s.open(now, t, key, to, &Outbound{header: header, acked: from, takenOver: true, mayArrive: true})
 }
 
 func (s *Sender) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, out *Outbound) (*Outbound, error) {
@@ -243,7 +245,11 @@ func (s *Sender) hear(now coflow.Time, peer coflow.Host, m *wire.Message) {
 	s.takeReceiverState(now, out, m)
 	switch m.Kind {
 	case wire.AbortReceive:
-		s.end(now, out, abortError(m))
+		err := abortError(m)
+		if out.phase == resumed && errors.Is(err, ErrAborted) {
+			out.mayArrive = false
+		}
+		s.end(now, out, err)
 	case wire.Reopen:
 		s.unlink(now, out, now+minBackoff)
 	case wire.Done:
@@ -478,7 +484,7 @@ func (s *Sender) end(now coflow.Time, out *Outbound, err error) {
 	out.dropCredit()
 	s.sched.commit(out, 0, 0)
 	s.flows.remove(out)
-	s.closed(now, &out.flow, err)
+	s.closed(now, &out.flow, err, out.mayArrive)
 	if err != nil {
 		err = fmt.Errorf("%v: %w", out.Key, err)
 	}

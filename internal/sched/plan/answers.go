@@ -16,11 +16,12 @@ import (
 // An inquiry is what a leader has asked and learned about one coflow's connections.
 type inquiry struct {
 	evidence  verdict.Evidence
-	questions []question // those without an answer
-	reported  int        // The hosts of so many of the first questions have been seen to report.
-	listed    bool       // The coflow is in its shard's inquiring.
-	due       bool       // News has come that may end the coflow at once.
-	tallied   bool       // A host has told this leader of its connections.
+	questions []question    // those without an answer
+	unfenced  []coflow.Host // See fenceAskedHosts.
+	reported  int           // The hosts of so many of the first questions have been seen to report.
+	listed    bool          // The coflow is in its shard's inquiring.
+	due       bool          // News has come that may end the coflow at once.
+	tallied   bool          // A host has told this leader of its connections.
 	sealedAt  coflow.Time
 	turnover  Turnover // See Admission.
 	revived   bool     // See Admission.
@@ -83,6 +84,7 @@ func (c *activeCoflow) askHosts(now coflow.Time) {
 
 func (c *activeCoflow) ask(q question) {
 	c.questions = append(c.questions, q)
+	c.unfenced = append(c.unfenced, q.host)
 	c.list()
 }
 
@@ -169,6 +171,7 @@ func (p *Planner) pursueInquiries(now coflow.Time) {
 	for _, s := range p.coflowShards {
 		s.inquiring = slices.DeleteFunc(s.inquiring, func(c *activeCoflow) bool {
 			if c.due {
+				c.fenceAskedHosts()
 				c.prompt(now)
 			}
 			for c.reported < len(c.questions) && c.hasReported(c.questions[c.reported]) {

@@ -77,6 +77,7 @@ type host struct {
 
 	hadConnections bool             // See wire.Report.
 	heldRetries    []coflow.FlowKey // as of the last report
+	fences         []fence
 }
 
 func (h *host) portRate() coflow.Rate { return cmp.Or(h.capacity, h.configured) }
@@ -241,9 +242,11 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Closed:      p.closures.appendNewer(l.Closed[:0], h.closures),
 		ClosedUpTo:  p.config.ClosedUpTo,
 
-		Retries:        p.appendCommitted(l.Retries[:0], h.heldRetries),
+		Retries:        l.Retries[:0],
 		CommitsRetries: true,
+		Fenced:         h.appendFenced(l.Fenced[:0]),
 	}
+	p.answerHeldRetries(l, h)
 	if h.crowded {
 		l.Missing = p.missing
 	}

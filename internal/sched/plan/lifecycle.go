@@ -92,16 +92,8 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 		c.marks.lacking = true
 		return
 	}
-	isAwaitedRetry := ack.Attempt > 0 && (c.seal == nil || c.seal.Flows.Has(ack.Flow))
-	if isAwaitedRetry && c.retries.note(ack) {
-		c.activeAt = now
-		c.unsaved = true
-		if ack.Stage == wire.Begun && len(c.shard.begun) < wire.MaxHeldRetries && len(c.retries.byFlow) <= manyRetries {
-			c.shard.begun = append(c.shard.begun, coflow.FlowKey{Coflow: ack.Coflow, Flow: ack.Flow, Attempt: ack.Attempt})
-		}
-	}
-	if isAwaitedRetry {
-		c.retries.noteReader(ack, c.shard.planner.hosts[ack.Receiver])
+	if ack.Attempt > 0 && (c.seal == nil || c.seal.Flows.Has(ack.Flow)) {
+		c.noteRetry(now, ack)
 	}
 	if ack.Stage == wire.Delivered {
 		c.applyMark(c.marks.sizeOf(ack))
@@ -210,6 +202,7 @@ func (p *Planner) keepHouse(now coflow.Time) {
 			p.hostShardOf(h.id).endSession(h)
 		}
 		p.proposeStartAgain(h)
+		h.dropFences(0)
 	}
 	p.sweepLostHosts(now)
 	p.runShards(len(p.active)*rowsPerCoflow, func(shard int) { p.coflowShards[shard].keepHouse(now) })

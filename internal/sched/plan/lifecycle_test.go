@@ -8,7 +8,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // beat has some hosts report, with nothing to say, for a while.
@@ -167,17 +166,13 @@ func TestRetriesComeOutAlikeInAnyOrderOfReportsAndCheckpoints(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		var live retries
 		var saves []Progress
-		var begun, over [3]uint32
+		var said [3][4][3]bool // by flow, attempt and stage
 		for range rapid.IntRange(0, 12).Draw(rt, "reports") {
 			flow := rapid.IntRange(0, 2).Draw(rt, "flow")
 			number := rapid.Uint32Range(1, 3).Draw(rt, "attempt")
 			stage := rapid.SampledFrom([]wire.Stage{wire.Begun, wire.Delivered, wire.Failed}).Draw(rt, "stage")
-			live.note(wire.Acked{Flow: coflow.FlowID(flow), Attempt: number, Stage: stage})
-			if stage == wire.Begun {
-				begun[flow] = max(begun[flow], number)
-			} else {
-				over[flow] = max(over[flow], number)
-			}
+			live.note(live.recordOf(wire.Acked{Flow: coflow.FlowID(flow), Attempt: number, Stage: stage}, false))
+			said[flow][number][stage] = true
 			if rapid.Bool().Draw(rt, "save") {
 				saves = append(saves, Progress{Retries: live.save()})
 			}
@@ -189,9 +184,11 @@ func TestRetriesComeOutAlikeInAnyOrderOfReportsAndCheckpoints(t *testing.T) {
 		var restored retries
 		restored.restore(all.Retries)
 		want := 0
-		for flow := range begun {
-			if begun[flow] > over[flow] {
-				want++
+		for _, attempts := range said {
+			for n := len(attempts) - 1; n > 0 && !attempts[n][wire.Delivered]; n-- {
+				if attempts[n][wire.Begun] && !attempts[n][wire.Failed] {
+					want++
+				}
 			}
 		}
 		if live.running != want || restored.running != want {
@@ -466,13 +463,60 @@ func TestAnAcknowledgementIsInTheNextCheckpoint(t *testing.T) {
 }
 
 func TestAFailedAttemptEndsNoWaitForALowerOne(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB1", Symptom: "the coflow is complete"}) {
-		return
-	}
 	l := newTerm(t, Progress{})
 	for _, r := range []wire.Report{ack(0, 1), attempt(0, 1, wire.Begun, 1), attempt(0, 2, wire.Begun, 2), attempt(0, 2, wire.Failed, 2)} {
 		l.report(r.Acks[0].Receiver, r)
 	}
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
 	l.want(coflow.Active, "")
+}
+
+// VB1.
+func TestAFailedAttemptLetsNoLowerOneBeginUncommitted(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(2, attempt(0, 2, wire.Begun, 2))
+	l.report(2, attempt(0, 2, wire.Failed, 2))
+	l = l.failOver()
+	if l.askForRetry() {
+		t.Fatal("attempt 1 begins, and the log has only attempt 2")
+	}
+	l = l.failOver()
+	l.report(2, ack(0, 2))
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.beat(time.Minute, 0, 2)
+	l.want(coflow.Active, "")
+	if !l.askForRetry() {
+		t.Error("attempt 1 is still held")
+	}
+}
+
+func TestARetryFromBeforeTheUpgradeEndsAfterIt(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.logIsOlder = true
+	l.report(1, attempt(0, 1, wire.Begun, 1))
+	l.pass(shards * CheckpointPeriod)
+	if got := l.saved.Retries; len(got) != 1 || got[0] != (Retry{Begun: 1}) {
+		t.Fatalf("the log of protocol 12 is given %+v", got)
+	}
+	l.logIsOlder = false
+	l.report(1, ack(0, 1))
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.want(coflow.Active, "")
+	l.report(1, attempt(0, 1, wire.Failed, 1))
+	l.want(coflow.Complete, "")
+}
+
+// RC3.
+func TestAFailureOnOneHostEndsARetryOnlyThere(t *testing.T) {
+	l := newTerm(t, Progress{})
+	for _, r := range []wire.Report{ack(0, 1), attempt(0, 1, wire.Begun, 2), attempt(0, 1, wire.Begun, 1), attempt(0, 1, wire.Failed, 1)} {
+		l.report(r.Acks[0].Receiver, r)
+	}
+	l = l.failOver()
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.beat(time.Minute, 0, 1)
+	l.want(coflow.Active, "")
+	if l.askForRetry() || len(l.leases[1].FailedRetries) != 1 {
+		t.Errorf("a reader for which nothing waits gets the lease %+v", l.leases[1])
+	}
 }

@@ -35,7 +35,7 @@ const (
 
 // memory estimates what the coflow takes, in bytes.
 func (c *activeCoflow) memory() int {
-	return c.receivers.memory() + c.marks.memory() + len(c.savedAcks)*rangeSize + len(c.retries.byFlow)*retrySize +
+	return c.receivers.memory() + c.marks.memory() + len(c.savedAcks)*rangeSize + c.retries.records*retrySize +
 		cap(c.hosts.entries)*hostSize + cap(c.questions)*questionSize + c.evidence.Len()*tallySize
 }
 

@@ -66,6 +66,7 @@ type Planner struct {
 	checkpoints        uint64 // how many times a shard has been saved
 	hasOldEarlyReports bool
 	hasNewRetries      bool // See Retried.
+	logIsOlder         bool // See Cluster.
 }
 
 // New returns a planner that knows nothing yet.
@@ -134,6 +135,7 @@ func (p *Planner) runShards(rows int, do func(shard int)) {
 func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 	p.revision = cluster.Revision
 	p.names = cluster.Names
+	p.logIsOlder = cluster.LogIsOlder
 	p.idle = cluster.Idle
 	p.weights = cluster.Weights
 	newRules := cluster.Settings != p.rules.Settings

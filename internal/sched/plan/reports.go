@@ -77,6 +77,9 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	}
 	h.crossings = append(h.crossings[:0], r.Crossings...)
 	s.addShares(r.Shares)
+	if r.Lease == s.planner.fence(r.Lease.Seq) {
+		h.dropFences(r.Lease.Seq)
+	}
 	marker := s.planner.fence(h.markerLease)
 	ordersRead := r.Unread == wire.Fence{} || r.Unread.Compare(marker) > 0
 	if h.synced && h.markerLease != 0 && r.Lease.Compare(marker) >= 0 && ordersRead {

@@ -9,19 +9,40 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// A Retry is what is known of the later attempts at one flow. A reader that asks for a flow again has lost what an
-// earlier attempt delivered, so the coflow waits until that attempt or a higher one is over. Both numbers only rise,
-// so reports and checkpoints may come in any order, and more than once.
+// A Retry is what is known of later attempts at one flow. A reader that asks for a flow again has lost what an earlier
+// attempt delivered, so the coflow waits until that attempt has failed, or it or a higher one is delivered. Both numbers
+// only rise, so reports and checkpoints may come in any order, and more than once.
 type Retry struct {
-	Flow  coflow.FlowID
+	Flow coflow.FlowID
+	// Only, unless it is 0, is the one attempt that the record concerns, and Host is where its reader is. Otherwise Over also
+	// ends all lower attempts, on all hosts. Protocol 12 has only such records, so there a failure does that too.
+	Only  uint32
+	Host  coflow.Host
 	Begun uint32 // the highest attempt that a reader has asked for
 	Over  uint32 // the highest attempt that was delivered or has failed
+}
+
+type retryKey struct {
+	flow coflow.FlowID
+	only uint32
+	host coflow.Host
+}
+
+func (r Retry) key() retryKey { return retryKey{r.Flow, r.Only, r.Host} }
+
+func (r Retry) compare(other Retry) int {
+	return cmp.Or(cmp.Compare(r.Flow, other.Flow), cmp.Compare(r.Only, other.Only), cmp.Compare(r.Host, other.Host))
 }
 
 func (r Retry) running() bool { return r.Begun > r.Over }
 
 func (r Retry) merge(other Retry) Retry {
-	return Retry{other.Flow, max(r.Begun, other.Begun), max(r.Over, other.Over)}
+	return Retry{other.Flow, other.Only, other.Host, max(r.Begun, other.Begun), max(r.Over, other.Over)}
+}
+
+// supersedes reports whether the record of one attempt is needless beside this one.
+func (r Retry) supersedes(other Retry) bool {
+	return r.Flow == other.Flow && r.Only == 0 && other.Only != 0 && other.Only <= r.Over
 }
 
 // mergeRetries takes two sorted lists and changes neither, since snapshots share them.
@@ -30,79 +51,136 @@ func mergeRetries(a, b []Retry) []Retry {
 		return a
 	}
 	all := make([]Retry, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		switch cmp.Compare(a[0].Flow, b[0].Flow) {
-		case -1:
-			all = append(all, a[0])
-			a = a[1:]
-		case 1:
-			all = append(all, b[0])
-			b = b[1:]
-		default:
-			all = append(all, a[0].merge(b[0]))
-			a = a[1:]
-			b = b[1:]
+	for len(a)+len(b) > 0 {
+		if len(a) == 0 || len(b) > 0 && b[0].compare(a[0]) < 0 {
+			a, b = b, a
 		}
+		switch last := len(all) - 1; {
+		case last >= 0 && all[last].key() == a[0].key():
+			all[last] = all[last].merge(a[0])
+		case last < 0 || !all[last].supersedes(a[0]):
+			all = append(all, a[0])
+		}
+		a = a[1:]
 	}
-	return append(append(all, a...), b...)
+	return all
 }
 
 // retries holds the retried flows of one coflow.
 type retries struct {
-	byFlow    map[coflow.FlowID]Retry
-	committed map[coflow.FlowID]uint32 // the highest Begun that the log has
-	running   int                      // how many of them the coflow waits for
-	unsaved   []coflow.FlowID
-	readers   map[coflow.FlowID]retryReader // of those that are running, as far as this leader has heard
+	byFlow  map[coflow.FlowID][]knownRetry // sorted, and without those that are superseded
+	records int
+	running int // how many of them the coflow waits for
+	unsaved []Retry
+	readers map[retryKey]retryReader // of those that are running, as far as this leader has heard
 }
 
-// note takes in an acknowledgement of a later attempt, and reports whether that was news.
-func (r *retries) note(ack wire.Acked) bool {
+type knownRetry struct {
+	Retry
+	committed uint32 // the higher of Begun and Over, as the log has them
+}
+
+func (r *retries) all(yield func(Retry) bool) {
+	for _, ofFlow := range r.byFlow {
+		for _, known := range ofFlow {
+			if !yield(known.Retry) {
+				return
+			}
+		}
+	}
+}
+
+// find returns nil if there is no such record.
+func (r *retries) find(key retryKey) *knownRetry {
+	ofFlow := r.byFlow[key.flow]
+	if i, found := slices.BinarySearchFunc(ofFlow, Retry{Flow: key.flow, Only: key.only, Host: key.host}, knownRetry.compare); found {
+		return &ofFlow[i]
+	}
+	return nil
+}
+
+// recordOf returns what an acknowledgement of a later attempt says, in a form that the log can hold. An attempt that has
+// begun in the older form ends in it.
+func (r *retries) recordOf(ack wire.Acked, logIsOlder bool) Retry {
 	heard := Retry{Flow: ack.Flow, Over: ack.Attempt}
 	if ack.Stage == wire.Begun {
 		heard = Retry{Flow: ack.Flow, Begun: ack.Attempt}
 	}
+	ofAll := r.find(heard.key())
+	if ack.Stage != wire.Delivered && !logIsOlder && (ofAll == nil || ofAll.Begun < ack.Attempt) {
+		heard.Only, heard.Host = ack.Attempt, ack.Receiver
+	}
+	return heard
+}
+
+// note takes what a host has said, and reports whether that was news.
+func (r *retries) note(heard Retry) bool {
 	news := r.merge(heard)
 	if news {
-		r.unsaved = append(r.unsaved, ack.Flow)
+		r.unsaved = append(r.unsaved, heard)
 	}
 	return news
 }
 
 func (r *retries) merge(heard Retry) (news bool) {
+	ofFlow := r.byFlow[heard.Flow]
+	if len(ofFlow) > 0 && ofFlow[0].supersedes(heard) {
+		return false
+	}
+	// The records from first up to end make way for the new one.
+	first, found := slices.BinarySearchFunc(ofFlow, heard, knownRetry.compare)
+	end, after := first, knownRetry{Retry: heard}
+	if found {
+		end, after = first+1, knownRetry{ofFlow[first].merge(heard), ofFlow[first].committed}
+		if after == ofFlow[first] {
+			return false
+		}
+	}
+	for end < len(ofFlow) && after.supersedes(ofFlow[end].Retry) {
+		end++
+	}
+	for _, before := range ofFlow[first:end] {
+		r.count(before.Retry, -1)
+		if before.key() != after.key() || !after.running() {
+			delete(r.readers, before.key())
+		}
+	}
+	r.count(after.Retry, +1)
 	if r.byFlow == nil {
-		r.byFlow = map[coflow.FlowID]Retry{}
+		r.byFlow = map[coflow.FlowID][]knownRetry{}
 	}
-	before := r.byFlow[heard.Flow]
-	after := before.merge(heard)
-	r.byFlow[heard.Flow] = after
-	if before.running() {
-		r.running--
+	r.byFlow[heard.Flow] = slices.Replace(ofFlow, first, end, after)
+	return true
+}
+
+func (r *retries) count(retry Retry, n int) {
+	r.records += n
+	if retry.running() {
+		r.running += n
 	}
-	if after.running() {
-		r.running++
-	}
-	return after != before
+}
+
+// givenUp returns a record that ends the wait for this one.
+func (r Retry) givenUp() Retry {
+	r.Over = r.Begun
+	return r
 }
 
 // restrictTo stops waiting for the flows that a seal leaves out.
 func (r *retries) restrictTo(flows coflow.FlowSet) {
-	for id, retry := range r.byFlow {
-		if retry.running() && !flows.Has(id) {
-			r.merge(Retry{Flow: id, Over: retry.Begun})
-			delete(r.readers, id)
+	for _, retry := range slices.Collect(r.all) {
+		if retry.running() && !flows.Has(retry.Flow) {
+			r.merge(retry.givenUp())
 		}
 	}
 }
 
-// save returns the retries that have changed since the last call.
-func (r *retries) save() (changed []Retry) {
-	slices.Sort(r.unsaved)
-	for _, id := range slices.Compact(r.unsaved) {
-		changed = append(changed, r.byFlow[id])
-	}
+// save returns the news since the last call.
+func (r *retries) save() []Retry {
+	slices.SortFunc(r.unsaved, Retry.compare)
+	news := mergeRetries(nil, r.unsaved)
 	r.unsaved = nil
-	return changed
+	return news
 }
 
 func (r *retries) restore(saved []Retry) {
@@ -114,11 +192,29 @@ func (r *retries) restore(saved []Retry) {
 
 func (r *retries) commit(saved []Retry) {
 	for _, retry := range saved {
-		if r.committed == nil {
-			r.committed = map[coflow.FlowID]uint32{}
+		if known := r.find(retry.key()); known != nil {
+			known.committed = max(known.committed, retry.Begun, retry.Over)
 		}
-		r.committed[retry.Flow] = max(r.committed[retry.Flow], retry.Begun)
 	}
+}
+
+// isCommitted reports whether the log has all that a later leader must know of an attempt on some host.
+func (r *retries) isCommitted(key coflow.FlowKey, h coflow.Host) bool {
+	return slices.ContainsFunc([]retryKey{{flow: key.Flow}, {key.Flow, key.Attempt, h}}, func(of retryKey) bool {
+		known := r.find(of)
+		return known != nil && known.committed >= key.Attempt
+	})
+}
+
+func (r *retries) hasFailed(key coflow.FlowKey, h coflow.Host) bool {
+	known := r.find(retryKey{key.Flow, key.Attempt, h})
+	return known != nil && !known.running()
+}
+
+// A begunRetry waits for Planner.Retries.
+type begunRetry struct {
+	coflow coflow.ID
+	Retry
 }
 
 // Each checkpoint copies its coflow's list of retries. So beyond manyRetries, further ones wait for the coflow's turn.
@@ -128,12 +224,12 @@ const manyRetries = 1 << 14
 // at once, since they wait for that. It may be lost, because Checkpoint has them too.
 func (p *Planner) Retries() (news []Progress) {
 	for _, s := range p.coflowShards {
-		for _, key := range s.begun {
-			if len(news) == 0 || news[len(news)-1].Coflow != key.Coflow {
-				news = append(news, Progress{Coflow: key.Coflow})
+		for _, begun := range s.begun {
+			if len(news) == 0 || news[len(news)-1].Coflow != begun.coflow {
+				news = append(news, Progress{Coflow: begun.coflow})
 			}
 			last := &news[len(news)-1]
-			last.Retries = mergeRetries(last.Retries, []Retry{{Flow: key.Flow, Begun: key.Attempt}})
+			last.Retries = mergeRetries(last.Retries, []Retry{begun.Retry})
 		}
 		s.begun = s.begun[:0]
 	}
@@ -158,18 +254,21 @@ func (p *Planner) announceRetries(now coflow.Time) {
 	}
 }
 
-// appendCommitted appends those of some held retries that may begin. Once an ending is on its way to the log, any later leader
-// may commit that. So a retry then waits for the ending instead.
-func (p *Planner) appendCommitted(keys, held []coflow.FlowKey) []coflow.FlowKey {
-	for _, key := range held {
-		if c := p.activeCoflow(key.Coflow); c != nil && c.ending == nil && c.retries.committed[key.Flow] >= key.Attempt {
-			keys = append(keys, key)
+// answerHeldRetries puts into a lease which of its host's held retries may begin, and which never may. Once an ending is on its
+// way to the log, any later leader may commit that. So a retry then waits for the ending instead.
+func (p *Planner) answerHeldRetries(l *wire.Lease, h *host) {
+	for _, key := range h.heldRetries {
+		switch c := p.activeCoflow(key.Coflow); {
+		case c == nil || c.ending != nil:
+		case c.retries.hasFailed(key, h.id):
+			l.FailedRetries = append(l.FailedRetries, key)
+		case c.retries.isCommitted(key, h.id):
+			l.Retries = append(l.Retries, key)
 		}
 	}
-	return keys
 }
 
-// A retryReader is the agent that has last said that it has the reader of a flow's running retry.
+// A retryReader is the agent that has last said that it has the reader of a running retry.
 type retryReader struct {
 	host        *host
 	incarnation uint64
@@ -182,17 +281,28 @@ const (
 	repeatingAnAck = 2 * time.Microsecond
 )
 
-// noteReader follows an acknowledgement of a retry.
-func (r *retries) noteReader(ack wire.Acked, h *host) {
-	switch retry := r.byFlow[ack.Flow]; {
-	case !retry.running():
-		delete(r.readers, ack.Flow)
-	case h != nil && ack.Stage == wire.Begun && ack.Attempt == retry.Begun:
+// noteReader follows note.
+func (r *retries) noteReader(heard Retry, h *host) {
+	if known := r.find(heard.key()); h != nil && known != nil && known.running() && heard.Begun == known.Begun {
 		if r.readers == nil {
-			r.readers = map[coflow.FlowID]retryReader{}
+			r.readers = map[retryKey]retryReader{}
 		}
-		r.readers[ack.Flow] = retryReader{h, h.incarnation}
+		r.readers[heard.key()] = retryReader{h, h.incarnation}
 	}
+}
+
+// noteRetry takes an acknowledgement of a later attempt.
+func (c *activeCoflow) noteRetry(now coflow.Time, ack wire.Acked) {
+	p := c.shard.planner
+	heard := c.retries.recordOf(ack, p.logIsOlder)
+	if c.retries.note(heard) {
+		c.activeAt = now
+		c.unsaved = true
+		if ack.Stage == wire.Begun && len(c.shard.begun) < wire.MaxHeldRetries && c.retries.records <= manyRetries {
+			c.shard.begun = append(c.shard.begun, begunRetry{ack.Coflow, heard})
+		}
+	}
+	c.retries.noteReader(heard, p.hosts[ack.Receiver])
 }
 
 // dropGoneRetries stops waiting for the retries whose readers no agent has. An agent says so itself, unless it has lost its
@@ -204,21 +314,20 @@ func (c *activeCoflow) dropGoneRetries() {
 	patience := readerPatience + time.Duration(c.acked)*repeatingAnAck
 	mayYetTell := func(h *host) bool { return !h.inContact || !h.synced || h.freshAt <= h.sessionAt+patience }
 	var gone []Retry
-	for id, reader := range c.retries.readers {
+	for key, reader := range c.retries.readers {
 		if reader.host.incarnation != reader.incarnation && !mayYetTell(reader.host) {
-			gone = append(gone, c.retries.byFlow[id])
+			gone = append(gone, c.retries.find(key).Retry)
 		}
 	}
 	if len(c.retries.readers) < c.retries.running && !slices.ContainsFunc(c.shard.planner.sortedHosts, mayYetTell) {
-		for id, retry := range c.retries.byFlow { // Only a checkpoint has these, and it does not say where their readers were.
-			if _, known := c.retries.readers[id]; !known && retry.running() {
+		for retry := range c.retries.all { // Only a checkpoint has these, and it need not say where their readers were.
+			if _, known := c.retries.readers[retry.key()]; !known && retry.running() {
 				gone = append(gone, retry)
 			}
 		}
 	}
 	for _, retry := range gone {
-		delete(c.retries.readers, retry.Flow)
-		c.retries.note(wire.Acked{Flow: retry.Flow, Attempt: retry.Begun, Stage: wire.Failed})
+		c.retries.note(retry.givenUp())
 		c.unsaved = true
 	}
 }

@@ -37,6 +37,8 @@ type Cluster struct {
 	Names    map[coflow.Host]string      // optional; they appear in the reasons why coflows fail
 	Racks    []Rack                      // those whose uplinks have a capacity
 	Removals []Removal                   // as far as an unfinished coflow may have used their hosts
+	// LogIsOlder says that the cluster has yet to be upgraded to compat.Committed.
+	LogIsOlder bool
 }
 
 // Observes reports whether any host is in observe mode.

@@ -8,8 +8,8 @@
 
 **Cause.** The log keeps only the highest attempts that have begun and ended.
 
-**Fix.** None yet. Checkpoints must list the attempts that run.
+**Fix.** Checkpoints have a record for each attempt and host. A failure ends only its own. A delivery ends all that are no higher, and replaces their records.
 
-**Cost.** None.
+**Cost.** Two new fields in the log. Until `upgrade finish` the old rule holds.
 
-**Test.** `TestAFailedAttemptEndsNoWaitForALowerOne` in `internal/sched/plan` is expected to fail.
+**Test.** `TestAFailedAttemptEndsNoWaitForALowerOne` and `TestAFailedAttemptLetsNoLowerOneBeginUncommitted` in `internal/sched/plan`.

@@ -8,8 +8,8 @@
 
 **Cause.** Since K61's fix that host is an entrance, and passes for another caller's.
 
-**Fix.** None yet. A seal that names the host is not affected.
+**Fix.** The log marks an entrance that has added itself. Losses there are accepted once the callers of all other entrances have accepted theirs, since any of them may have sent it the ticket.
 
-**Cost.** None.
+**Cost.** It needs protocol 13.
 
-**Test.** `TestAcceptBrokenCoversAHostThatHasAddedItself` in `internal/coordinator/registry` is expected to fail.
+**Test.** `TestAcceptBrokenCoversAHostThatHasAddedItself` and `TestAHostThatHasAddedItselfNeedsTheWordOfEveryCaller` in `internal/coordinator/registry`.

@@ -8,8 +8,10 @@
 
 **Cause.** A host is sent a seal only if it has reported the coflow, but any report counts as its answer.
 
-**Fix.** None yet. Each host that is asked must be sent the seal, and keep it, before its report counts.
+**Fix.** From the question on, every lease of an asked host names the coflow, until the host has reported one of them. The host remembers that, also of a coflow that it has never seen, and takes no more connections for it. So any report that counts as an answer follows the fence. Sending it once would not do, since a lease can be lost.
 
-**Cost.** None.
+**Cost.** A few bytes in a lease for each coflow and asked host, and up to 100,000 IDs in an agent's memory.
 
-**Test.** `TestAnEntranceThatHasAnsweredTheSealTakesNoConnection` in `internal/agent/tunnel` is expected to fail.
+**What is left.** An agent that restarts after its answer, and hears no leader, has forgotten the fence (VB13). A host that joins after the seal never had it. Refusing older tickets until the first lease would close that, but would fail every job on a host whose agent restarts in an outage. Saving fences was not tried.
+
+**Test.** `TestAnEntranceThatHasAnsweredTheSealTakesNoConnection` in `internal/agent/tunnel`, `TestEveryLeaseFencesAnAskedHostUntilOneHasArrived` in `internal/sched/plan`, and `TestAFenceHoldsForACoflowThatTheHostHasNeverSeen` in `internal/sched/host`, where `TestAFenceOutlivesItsAgent` shows what is left.

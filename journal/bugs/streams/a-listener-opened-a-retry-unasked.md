@@ -10,6 +10,6 @@
 
 **Fix.** `Accept` opens only the flow that it returns, and waits for a retry itself.
 
-**Cost.** In an outage a retry holds up the flows behind it at that call. One goroutine accepts only about 35 retries a second (VB5).
+**Cost.** (Superseded by [C160's fix](no-retry-begins-in-an-outage.md), as is the test.) In an outage a retry holds up the flows behind it at that call. One goroutine accepts only about 35 retries a second (VB5).
 
 **Test.** `TestAListenerYieldsARetryOnlyOnceALeaderHasIt` in `internal/agent/homes` covers the wait. None stages the race, whose code is gone. The tester's case now waits instead, since it keeps the leader paused until a flow has been read (C160).

@@ -8,8 +8,10 @@
 
 **Cause.** It is the price of [that fix](../../decisions/committed-before-it-starts.md).
 
-**Fix.** None. The simulator's audit also does not bound that wait under a healthy leader.
+**Fix.** A retry begins at once if either of its agents has seen all earlier attempts fail. `Accept` no longer waits for a held retry, which had kept other flows from its task (VB12) and made retries serial (VB5).
 
-**Cost.** None.
+**Cost.** A coflow waits for an accepted retry only from its first `Read`'s return.
 
-**Test.** `TestARetryMovesInAnOutage` in `internal/agent/homes` is expected to fail.
+**What is left.** A retry waits if, for all its agents know, another attempt may be delivered. [No rule avoids that](../../decisions/which-retries-need-a-leader.md) in every case.
+
+**Test.** `TestWhichRetriesNeedALeader` in `internal/sched/host`. `TestTheRetryOfAFailedFlowMovesInAnOutage` and `TestAHeldRetryGivesNoByteAndKeepsNoFlowFromItsListener` in `internal/agent/homes`, where `TestARetryMovesInAnOutage` shows what is left.

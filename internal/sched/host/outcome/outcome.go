@@ -20,6 +20,7 @@ const (
 type Flow struct {
 	Peer    coflow.Host
 	AnyPeer bool // The sender is not known, since the flow ended under an earlier agent.
+	Spent   bool // It has failed, and no reader can have confirmed it.
 	Writer  coflow.Writer
 	Size    coflow.Bytes
 	Err     error

@@ -1827,10 +1827,13 @@ func (x *Tally) GetBytes() int64 {
 }
 
 type Retry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Flow          uint64                 `protobuf:"varint,1,opt,name=flow" json:"flow,omitempty"`
-	Begun         uint32                 `protobuf:"varint,2,opt,name=begun" json:"begun,omitempty"`
-	Over          uint32                 `protobuf:"varint,3,opt,name=over" json:"over,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Flow  uint64                 `protobuf:"varint,1,opt,name=flow" json:"flow,omitempty"`
+	Begun uint32                 `protobuf:"varint,2,opt,name=begun" json:"begun,omitempty"`
+	Over  uint32                 `protobuf:"varint,3,opt,name=over" json:"over,omitempty"`
+	// These two need protocol 13.
+	Only          uint32 `protobuf:"varint,4,opt,name=only" json:"only,omitempty"`
+	Host          uint32 `protobuf:"varint,5,opt,name=host" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1882,6 +1885,20 @@ func (x *Retry) GetBegun() uint32 {
 func (x *Retry) GetOver() uint32 {
 	if x != nil {
 		return x.Over
+	}
+	return 0
+}
+
+func (x *Retry) GetOnly() uint32 {
+	if x != nil {
+		return x.Only
+	}
+	return 0
+}
+
+func (x *Retry) GetHost() uint32 {
+	if x != nil {
+		return x.Host
 	}
 	return 0
 }
@@ -4155,11 +4172,13 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\banswered\x18\n" +
 	" \x01(\bR\banswered\x12\x18\n" +
 	"\aversion\x18\v \x01(\x04R\aversion\x12\x14\n" +
-	"\x05bytes\x18\x0f \x01(\x03R\x05bytesJ\x04\b\x02\x10\b\"E\n" +
+	"\x05bytes\x18\x0f \x01(\x03R\x05bytesJ\x04\b\x02\x10\b\"m\n" +
 	"\x05Retry\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\x04R\x04flow\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
-	"\x04over\x18\x03 \x01(\rR\x04over\"7\n" +
+	"\x04over\x18\x03 \x01(\rR\x04over\x12\x12\n" +
+	"\x04only\x18\x04 \x01(\rR\x04only\x12\x12\n" +
+	"\x04host\x18\x05 \x01(\rR\x04host\"7\n" +
 	"\x06Starts\x12-\n" +
 	"\x03all\x18\x01 \x03(\v2\x1b.shufflefair.store.v1.StartR\x03all\"U\n" +
 	"\x05Start\x12\x12\n" +

@@ -1,0 +1,136 @@
+package host
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// C160 and C113. The first attempt goes from host 0 to host 1, and no leader lets a retry begin.
+func TestWhichRetriesNeedALeader(t *testing.T) {
+	senderQuits := func(s *testNet, out *Outbound, _ *Inbound) { s.hosts[0].Sender.Abort(s.now, out, "its task died") }
+	readerQuits := func(s *testNet, _ *Outbound, in *Inbound) { s.hosts[1].Receiver.Abort(s.now, in, "its task died") }
+	delivered := func(s *testNet, _ *Outbound, in *Inbound) { s.hosts[1].Receiver.Confirm(s.now, in) }
+	for name, c := range map[string]struct {
+		size     coflow.Bytes
+		end      func(*testNet, *Outbound, *Inbound)
+		from, to coflow.Host
+		attempt  uint32
+		moves    bool
+	}{
+		"a new sender":                    {coflow.GB, senderQuits, 2, 1, 1, true},
+		"a new reader":                    {coflow.GB, readerQuits, 0, 3, 1, true},
+		"a new reader after all was sent": {100, readerQuits, 0, 3, 1, true},
+		"a new reader after an abort":     {coflow.GB, senderQuits, 0, 3, 1, true},
+		"two new hosts":                   {coflow.GB, senderQuits, 2, 3, 1, false},
+		"an unknown attempt in between":   {coflow.GB, senderQuits, 0, 1, 2, false},
+		"the first is delivered":          {100, delivered, 0, 1, 1, false},
+		"the first runs":                  {coflow.GB, func(*testNet, *Outbound, *Inbound) {}, 0, 1, 1, false},
+		"the reader may be confirming":    {100, senderQuits, 0, 1, 1, false},
+		"the sender missed the delivery": {100, func(s *testNet, out *Outbound, in *Inbound) {
+			delivered(s, out, in)
+			senderQuits(s, out, in)
+		}, 0, 3, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestNet(t, 4)
+			for _, a := range s.hosts {
+				a.lease(func(l *wire.Lease) { l.CommitsRetries = true })
+			}
+			out := s.flow(first, 0, 1, c.size, 1000)
+			s.run(100 * time.Millisecond)
+			c.end(s, out, s.hosts[1].Receiver.Reading(0, first))
+			s.run(100 * time.Millisecond)
+			key := coflow.FlowKey{Coflow: first.Coflow, Attempt: c.attempt}
+			s.flow(key, c.from, c.to, 100, 1000)
+			s.run(900 * time.Millisecond)
+			if got := s.hosts[c.to].Receiver.Reading(c.from, key).offset; got > 0 != c.moves {
+				t.Errorf("the retry has had %d bytes", got)
+			}
+		})
+	}
+}
+
+// VB7.
+func TestAFenceHoldsForACoflowThatTheHostHasNeverSeen(t *testing.T) {
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	delay := a.Connections.DelaySeals()
+	a.lease(func(l *wire.Lease) { l.Fenced = []coflow.ID{ticket.Coflow} })
+	if err := a.Connections.HoldForOrder(s.now, ticket); err != nil {
+		t.Errorf("an order from before the seal got %v", err)
+	}
+	if err := a.Connections.Hold(s.now, ticket); !errors.Is(err, ErrNotSealed) {
+		t.Errorf("a new tunnel got %v", err)
+	}
+	a.Connections.ResumeSeals(s.now, delay)
+	if err := a.Connections.HoldForOrder(s.now, ticket); !errors.Is(err, ErrNotSealed) {
+		t.Errorf("a later order got %v", err)
+	}
+	a.lease(func(l *wire.Lease) { l.Fence.Epoch++ })
+	if err := a.Connections.Hold(s.now, ticket); err != nil {
+		t.Errorf("after a restore that has undone the seal, a tunnel got %v", err)
+	}
+}
+
+// RC3.
+func TestARetryThatWasGivenUpDoesNotRunOn(t *testing.T) {
+	for name, keepsDisk := range map[string]bool{"by its agent": true, "by the leader": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestNet(t, 1)
+			a := s.hosts[0]
+			a.Receiver.Attach(s.now, ticket, retry, 0, coflow.MB)
+			saved := a.Acks.TakeNew()
+			a.start()
+			if keepsDisk {
+				a.RestoreAcks(s.now, saved)
+			}
+			a.lease(func(l *wire.Lease) { l.CommitsRetries = true })
+			s.run(2 * readerTimeout)
+			in, err := a.Receiver.Attach(s.now, ticket, retry, 10, coflow.MB)
+			if !keepsDisk {
+				if a.Receiver.BeginRetry(s.now, in); !in.IsHeld() {
+					t.Fatal("the retry goes on before the leader has been asked")
+				}
+				a.lease(func(l *wire.Lease) { l.CommitsRetries, l.FailedRetries = true, []coflow.FlowKey{retry} })
+				err = a.ends[retry]
+			}
+			if !errors.Is(err, ErrPeerLost) {
+				t.Errorf("its reader got %v", err)
+			}
+		})
+	}
+}
+
+// RC3.
+func TestASecondWriterThatGivesUpFailsNoRetry(t *testing.T) {
+	s := newTestNet(t, 3)
+	s.flow(retry, 0, 1, coflow.GB, 1000)
+	s.run(time.Second)
+	second, _ := s.hosts[2].Sender.Open(s.now, ticket, retry, 1, 0, "")
+	s.hosts[2].Sender.Abort(s.now, second, "its task died")
+	s.run(time.Second)
+	if got := s.hosts[2].acks(); len(got) > 0 {
+		t.Errorf("the leader was told %+v", got)
+	}
+}
+
+func TestAFenceOutlivesItsAgent(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB13", Symptom: "takes a tunnel"}) {
+		return
+	}
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	a.lease(func(l *wire.Lease) { l.Fenced = []coflow.ID{ticket.Coflow} })
+	s.run(time.Second)
+	saved, _ := a.Acks.Save()
+	a.start()
+	a.RestoreAcks(s.now, saved)
+	if a.Connections.Hold(s.now, ticket) == nil {
+		t.Error("the next agent takes a tunnel for which no seal will wait")
+	}
+}
