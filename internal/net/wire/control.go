@@ -29,8 +29,8 @@ type Report struct {
 	MoreAcks []coflow.Tenant
 	// Uncounted lists ended coflows whose bytes still moved here when the host stopped counting them.
 	Uncounted []coflow.ID
-	// HadConnections says that this agent has been an entrance, or has seen a host leave that may have been one. After a
-	// restore it then cannot say that a coflow has had only streams.
+	// HadConnections says that this agent may have had a connection of a coflow that a lease of this epoch has called Revived,
+	// or has seen a host leave that may have had one.
 	HadConnections bool
 	// CountsLagged repeats CountsLag of the last lease.
 	CountsLagged bool
@@ -240,6 +240,8 @@ type Lease struct {
 	// Fenced are sealed coflows for which the host must take no more connections, although it may not know them. Every lease
 	// names them until the host has reported one of those.
 	Fenced []coflow.ID
+	// Revived are those of them that are from before a restore, and whose seals name only streams.
+	Revived []coflow.ID
 	// CountsLag says that the log's counts may be over a second old, so that the next leader must hear every host.
 	CountsLag bool
 	// CommitsRetries is false only from a leader of protocol 12, which knows nothing of held retries.

@@ -204,6 +204,7 @@ func (l *Lease) Set(from *Lease) {
 	l.Retries = slices.Clone(from.Retries)
 	l.FailedRetries = slices.Clone(from.FailedRetries)
 	l.Fenced = slices.Clone(from.Fenced)
+	l.Revived = slices.Clone(from.Revived)
 }
 
 func (l *Lease) walk(f *fields) {
@@ -239,6 +240,7 @@ func (l *Lease) walk(f *fields) {
 	boolean(f, 73, &l.CountsLag)
 	list(f, 74, &l.Fenced, walkID)
 	list(f, 75, &l.FailedRetries, walkKey)
+	list(f, 76, &l.Revived, walkID)
 }
 
 func walkID(id *coflow.ID, f *fields) { integer(f, 1, id) }

@@ -75,7 +75,7 @@ func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 		&Lease{
 			Settings: coflow.DefaultSettings(), Tenants: []TenantTerms{{}}, Coflows: []CoflowTerms{{}},
 			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Hosts: []coflow.Host{}, Strict: []coflow.Host{}, Vouched: []coflow.Host{}}}}, Ended: []Ended{}, Closed: []Closed{}, AckRates: []AckRate{},
-			Missing: []coflow.Host{}, Uplink: []UplinkShare{}, Retries: []coflow.FlowKey{}, FailedRetries: []coflow.FlowKey{}, Fenced: []coflow.ID{},
+			Missing: []coflow.Host{}, Uplink: []UplinkShare{}, Retries: []coflow.FlowKey{}, FailedRetries: []coflow.FlowKey{}, Revived: []coflow.ID{}, Fenced: []coflow.ID{},
 		},
 	}
 	for i, sent := range sparse {

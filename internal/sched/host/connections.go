@@ -19,13 +19,16 @@ const talliesPerReport = 1 << 14
 // Connections keeps a coflow from completing while this host may still take, or still has, connections for it. How they
 // ended goes into the coflow's tally (package tally), and from there to the leader.
 type Connections struct {
-	hadAny      bool          // See wire.Report.HadConnections.
 	queued      []*hostCoflow // those whose tallies belong in the next reports
 	unread      tally.Unread  // see DelaySeals
 	refused     tally.Refused
 	formerHolds map[coflow.ID]int // holds on coflows of earlier lives that have not been released
 	// fenced are the coflows that take no more connections here, each with whether orders were unread when the host heard that.
 	fenced outcome.Recent[bool]
+
+	// These are for wire.Report.HadConnections.
+	tallied                      outcome.Recent[struct{}]
+	talliedRevived, sawHostLeave bool
 
 	coflows *Coflows
 	terms   *lease.Terms
@@ -130,7 +133,7 @@ func (cn *Connections) Begin(now coflow.Time, conn *Connection) {
 	if conn.stage != connectionOpened || !c.keepsTally() {
 		return
 	}
-	conn.stage, cn.hadAny = connectionBegun, true
+	conn.stage = connectionBegun
 	c.tally.Begin()
 	if c.tally.Open() == 1 {
 		cn.queueTally(c)
@@ -194,6 +197,7 @@ func (cn *Connections) worsen(now coflow.Time, c *hostCoflow, to coflow.Outcome,
 func (cn *Connections) queueTally(c *hostCoflow) {
 	if !c.tallyQueued {
 		c.tallyQueued = true
+		cn.tallied.Put(c.id, struct{}{})
 		cn.queued = append(cn.queued, c)
 	}
 }
@@ -201,7 +205,7 @@ func (cn *Connections) queueTally(c *hostCoflow) {
 // fill puts into a report what is due, and returns whether some tallies did not fit.
 func (cn *Connections) fill(r *wire.Report, rates *quota.Buckets) (more bool) {
 	r.RefusedMoves = cn.refused.Take(r.Full)
-	r.HadConnections = cn.hadAny
+	r.HadConnections = cn.talliedRevived || cn.sawHostLeave
 	r.Unread = cn.unread.Oldest()
 	r.Tallies, more = cn.takeTallies(r.Full, rates)
 	return more
@@ -242,12 +246,13 @@ func (cn *Connections) takeTallies(full bool, rates *quota.Buckets) (tallies []w
 }
 
 // HostHasLeft says that the cluster has lost a host, and with it what that knew of its connections.
-func (cn *Connections) HostHasLeft() { cn.hadAny = true }
+func (cn *Connections) HostHasLeft() { cn.sawHostLeave = true }
 
 // hear takes a lease, and the fence of the one before it.
 func (cn *Connections) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {
 	if l.Fence.Epoch != previous.Epoch {
 		cn.fenced = outcome.Recent[bool]{} // A restore may have undone their seals.
+		cn.talliedRevived = false
 		due := cn.coflows.pastTallies.Repeat()
 		if due {
 			cn.timer.ReportBy(now)
@@ -256,6 +261,7 @@ func (cn *Connections) hear(now coflow.Time, l *wire.Lease, previous wire.Fence)
 	for _, id := range l.Fenced {
 		cn.fence(id)
 	}
+	cn.talliedRevived = cn.talliedRevived || slices.ContainsFunc(l.Revived, cn.tallied.MayHave)
 	if l.Prompt && !cn.unread.Any() { // A delay's end brings a report, and an earlier one would only bring another prompt.
 		cn.timer.ReportUrgently(now)
 	}

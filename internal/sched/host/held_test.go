@@ -134,3 +134,21 @@ func TestAFenceOutlivesItsAgent(t *testing.T) {
 		t.Error("the next agent takes a tunnel for which no seal will wait")
 	}
 }
+
+// D230.
+func TestOnlyConnectionsOfARevivedCoflowCastDoubtAfterARestore(t *testing.T) {
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	conn := a.Connections.Open(s.now, ticket)
+	a.Connections.Begin(s.now, conn)
+	a.Connections.End(s.now, conn)
+	s.endCoflow(coflow.Complete)
+	s.run(2 * linger)
+	for _, revived := range []coflow.ID{ticket.Coflow + 1, ticket.Coflow} {
+		a.lease(func(l *wire.Lease) { l.Fence.Epoch, l.Revived = 1, []coflow.ID{revived} })
+		s.run(time.Second)
+		if had := a.reports[len(a.reports)-1].HadConnections; had != (revived == ticket.Coflow) {
+			t.Errorf("of coflow %d the host says that it had connections: %v", revived, had)
+		}
+	}
+}

@@ -235,6 +235,9 @@ func (c *activeCoflow) doubtOf(h *host, as role) coflow.Tally {
 	switch {
 	case h == nil:
 		doubt.Cause = "it was removed from the cluster before it had answered the seal"
+	case h.hasTwoAgents():
+		doubt.Cause = "two agents have reported as that host: stop the one that runs from a copy of its directory, and then restart the other"
+		return doubt
 	case c.revived && (c.seal.Tunnels || as != bystander || h.hadConnections || !h.hasRunSince(c.turnover) || c.givesUpOn(h)):
 		doubt.Cause = "the cluster has been restored or recovered since the coflow was registered"
 		return doubt

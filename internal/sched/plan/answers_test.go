@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 var (
@@ -389,5 +390,45 @@ func TestNoCheckpointExcusesAHostWhoseOrdersWait(t *testing.T) {
 	l.beat(5*time.Second, 1, 2)
 	l.want(coflow.Active, "")
 	l.beat(time.Second, 0)
+	l.want(coflow.Complete, "")
+}
+
+// RC2.
+func TestNeitherOfTwoLivingAgentsAnswersForTheirHost(t *testing.T) {
+	for want, reports := range map[coflow.State][]uint64{coflow.Complete: {1, 2, 1}, coflow.Unverified: {1, 2, 1, 2}} {
+		l := newTerm(t, Progress{})
+		for _, incarnation := range reports {
+			l.pass(time.Second)
+			l.incarnations[0], l.seq[0] = incarnation, 0
+			l.report(0, wire.Report{SentAt: l.now})
+		}
+		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 3, Weight: 1}, Turnover: l.lastTurnover()})
+		l.Seal(l.now, 3, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+		l.beat(time.Second, 0)
+		l.want(want, "")
+	}
+}
+
+// Its ticket may be an older build's, which works on any host.
+func TestASealBeforeTheUpgradeWaitsForAHostThatIsCutOff(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "AB5", Symptom: "the coflow is complete"}) {
+		return
+	}
+	l := newTerm(t, Progress{}).failOver()
+	l.logIsOlder = true
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+	l.beat(2*ackGracePeriod, 0)
+	l.want(coflow.Active, "")
+}
+
+func TestABystandersRestartLeavesNoCoflowUnverified(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U20", Symptom: "the coflow is unverified"}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	l.beat(time.Second, 0, 1, 2)
+	l.restart(2, wire.Report{})
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
+	l.beat(time.Second, 0, 1, 2)
 	l.want(coflow.Complete, "")
 }

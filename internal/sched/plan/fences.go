@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // A host's answer to a seal holds only if the host takes no connection afterwards, even one that has never heard of the coflow.
@@ -26,11 +26,14 @@ func (c *activeCoflow) fenceAskedHosts() {
 	c.unfenced = nil
 }
 
-func (h *host) appendFenced(ids []coflow.ID) []coflow.ID {
+func (h *host) addFences(l *wire.Lease) {
 	for _, f := range h.fences {
-		ids = append(ids, f.coflow.ticket.Coflow)
+		c := f.coflow
+		l.Fenced = append(l.Fenced, c.ticket.Coflow)
+		if c.revived && !c.seal.Tunnels {
+			l.Revived = append(l.Revived, c.ticket.Coflow)
+		}
 	}
-	return ids
 }
 
 // dropFences forgets the fences of ended coflows, and those of a lease that the host has accepted.

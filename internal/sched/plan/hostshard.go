@@ -45,6 +45,7 @@ type host struct {
 	sessionAt     coflow.Time // when the session's first report came
 	startedAt     coflow.Time // of its agent, or 0 if that is not known
 	replaced      replacedAgent
+	returns       int   // how often in a row the replaced agent has come back
 	recorded      Start // the last that the log has
 	startProposed bool
 
@@ -244,9 +245,10 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 
 		Retries:        l.Retries[:0],
 		CommitsRetries: true,
-		Fenced:         h.appendFenced(l.Fenced[:0]),
+		Fenced:         l.Fenced[:0],
 	}
 	p.answerHeldRetries(l, h)
+	h.addFences(l)
 	if h.crowded {
 		l.Missing = p.missing
 	}

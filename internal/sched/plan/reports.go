@@ -289,6 +289,10 @@ func (c *activeCoflow) setPorts(hc *hostCoflow, ports *[2]wire.PortCoflow, held 
 func (s *hostShard) beginSession(now coflow.Time, h *host, incarnation uint64) {
 	s.endSession(h)
 	if incarnation != h.incarnation {
+		h.returns++
+		if h.seq == 0 || incarnation != h.replaced.incarnation {
+			h.returns = 0
+		}
 		if h.seq > 0 {
 			h.replaced = replacedAgent{h.incarnation, h.answers + now - h.heardAt}
 		}

@@ -37,6 +37,10 @@ func (a replacedAgent) hasSent(r *wire.Report) bool {
 	return r.Incarnation == a.incarnation && r.SentAt < a.at
 }
 
+// hasTwoAgents reports whether each of two agents has come back after the other had replaced it, so that both must have run.
+// One return shows nothing, since a dead agent's report may come late. It holds until a third agent starts.
+func (h *host) hasTwoAgents() bool { return h.returns >= 2 }
+
 // A Removal is a host that has left the cluster.
 type Removal struct {
 	Host   coflow.Host

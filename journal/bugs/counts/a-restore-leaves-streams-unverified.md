@@ -8,8 +8,13 @@
 
 **Cause.** It is the price of [that fix](../../decisions/committed-before-it-starts.md): a new agent cannot say that its host had no connection.
 
-**Fix.** None yet. A registration that rules connections out would close it.
+Any agent that had ever had a connection, of whichever coflow, had the same effect.
 
-**Cost.** None.
+**Fix.** For the second cause, an agent remembers its last 50,000 or more coflows with connections. Leases name the revived coflows of streams, and only those count.
 
-**Test.** `TestARestoredCoflowOfStreamsCompletesUnderNewAgents` in `test/members` is expected to fail.
+**Cost.** Up to 100,000 IDs in an agent's memory.
+
+**What is left.** An agent that has restarted, is away, or has seen a host leave still leaves them unverified. So does one that had a connection of another revived coflow of streams.
+No rule can trust a restarted agent: in D121's run, let both agents return with their disks from before the lost upload. Every node is then as in a sound run. Only a registration that rules connections out would tell the two apart.
+
+**Test.** `TestOnlyConnectionsOfARevivedCoflowCastDoubtAfterARestore` in `internal/sched/host`. `TestARestoredCoflowOfStreamsCompletesUnderNewAgents` in `test/members` is expected to fail.

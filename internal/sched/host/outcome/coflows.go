@@ -6,11 +6,17 @@ import "github.com/shufflefair/shufflefair/internal/coflow"
 const maxCoflows = 50_000
 
 // Recent holds a value for each of the coflows that were put last. The zero value is empty.
-type Recent[V any] struct{ newer, older map[coflow.ID]V }
+type Recent[V any] struct {
+	newer, older  map[coflow.ID]V
+	forgottenUpTo coflow.ID
+}
 
 // Put may forget the older half.
 func (r *Recent[V]) Put(id coflow.ID, value V) {
 	if r.newer == nil || len(r.newer) >= maxCoflows {
+		for id := range r.older {
+			r.forgottenUpTo = max(r.forgottenUpTo, id)
+		}
 		r.newer, r.older = map[coflow.ID]V{}, r.newer
 	}
 	r.newer[id] = value
@@ -22,6 +28,12 @@ func (r *Recent[V]) Find(id coflow.ID) (value V, known bool) {
 		value, known = r.older[id]
 	}
 	return value, known
+}
+
+// MayHave reports whether a coflow was put, or may have been and is forgotten.
+func (r *Recent[V]) MayHave(id coflow.ID) bool {
+	_, known := r.Find(id)
+	return known || id <= r.forgottenUpTo
 }
 
 // Coflows remembers those that a host has forgotten and that did not complete, since their tickets outlast them. The
