@@ -648,8 +648,10 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [VB6: A coflow that was queued at the backup completed after a loss](counts/a-queued-coflow-escaped-the-restores-doubt.md)
 - 2027-01-09 [VB4: A listener opened a retry that nobody had accepted](streams/a-listener-opened-a-retry-unasked.md)
 - 2027-01-09 [VB1: A failed attempt ends the wait for a lower one](counts/a-failed-attempt-ended-a-lower-one.md)
+- 2027-01-09 [RC3: A retry that had been given up ran on](counts/a-written-off-retry-ran-on.md)
 - 2027-01-09 [C160: No retry begins in an outage](streams/no-retry-begins-in-an-outage.md)
 - 2027-01-09 [VB7: An entrance that has answered the seal still takes connections](endings/an-answer-fences-nothing.md)
+- 2027-01-09 [RC2: A clone answered the seal for its original](endings/a-clone-answered-the-seal.md)
 - 2027-01-09 [VB3: A host that has added itself waits for a caller who does not exist](endings/an-added-entrance-waits-for-no-caller.md)
 - 2027-01-09 [Complete while a first attempt still delivered (C161)](endings/complete-while-a-first-attempt-delivered.md)
 - 2027-01-09 [D230: A restore can leave a sound coflow of streams unverified](counts/a-restore-leaves-streams-unverified.md)

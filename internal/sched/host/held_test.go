@@ -93,7 +93,8 @@ func TestARetryThatWasGivenUpDoesNotRunOn(t *testing.T) {
 			s.run(2 * readerTimeout)
 			in, err := a.Receiver.Attach(s.now, ticket, retry, 10, coflow.MB)
 			if !keepsDisk {
-				if a.Receiver.BeginRetry(s.now, in); !in.IsHeld() {
+				a.Receiver.BeginRetry(s.now, in)
+				if !in.IsHeld() {
 					t.Fatal("the retry goes on before the leader has been asked")
 				}
 				a.lease(func(l *wire.Lease) { l.CommitsRetries, l.FailedRetries = true, []coflow.FlowKey{retry} })

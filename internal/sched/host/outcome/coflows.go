@@ -24,7 +24,8 @@ func (r *Recent[V]) Put(id coflow.ID, value V) {
 
 // Find returns the value that was put last.
 func (r *Recent[V]) Find(id coflow.ID) (value V, known bool) {
-	if value, known = r.newer[id]; !known {
+	value, known = r.newer[id]
+	if !known {
 		value, known = r.older[id]
 	}
 	return value, known
