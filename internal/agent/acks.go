@@ -15,17 +15,14 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// A task may exit as soon as it hears of its flow's success, and until a leader has saved that, only the flow's two agents
-// know of it. The same goes for the bytes that a reader has had. So an agent appends each acknowledgement to a file before
-// it tells the task, and each watermark before the reader gets the bytes. The file then outlives a kill. It outlives a loss of
-// power once it is synced, which a success waits for, and payload does not. The agent also writes
+// Until a leader has saved how many bytes a reader has had, only the flow's two agents know of it. So an agent appends each
+// watermark to a file before the reader gets the bytes, and each acknowledgement too (successes.go). The file then outlives a
+// kill. It outlives a loss of power once it is synced, which payload does not wait for. The agent also writes
 // the file anew when it stops, and while no leader answers it. A copy in memory outlives a lost disk: see package acks.
 const (
 	acksName   = "acks"
 	acksPeriod = 250 * time.Millisecond
-	// acksPatience is how long successes wait for a disk that does not answer. No others wait until it has.
-	acksPatience = time.Second
-	// countsPatience is the same for payload, which must not wait for long enough to break a promise of rates.
+	// countsPatience is how long payload waits for a disk that does not answer. That must not break a promise of rates.
 	countsPatience = 50 * time.Millisecond
 	// countsPeriod is how often watermarks are appended that no message waits for, such as those of connections in place.
 	countsPeriod = 100 * time.Millisecond
@@ -45,15 +42,15 @@ type acksWriter struct {
 	loop      *loop
 
 	// The agent's lock guards these.
-	acks               *host.Acks
-	counts             *host.Counts
-	leasedAt           coflow.Time // when the last lease came
-	payload, successes waitingList
-	appended           waitingList   // successes that now wait for a sync
-	unsynced, syncing  bool          // Acknowledgements wait for the next sync, or for the one in progress.
-	writing            bool          // An append is in progress.
-	appendTime         time.Duration // a moving mean
-	wokenAt            coflow.Time
+	acks       *host.Acks
+	counts     *host.Counts
+	leasedAt   coflow.Time // when the last lease came
+	payload    waitingList
+	successes  successes
+	copied     []host.SavedAcks // what the copy in memory had at the start, and the file may lack
+	writing    bool             // An append is in progress.
+	appendTime time.Duration    // a moving mean
+	wokenAt    coflow.Time
 
 	// mu is held for an append, and guards the copy. Never take it under the agent's lock.
 	mu sync.Mutex
@@ -63,7 +60,7 @@ type acksWriter struct {
 	records    []byte
 }
 
-// A waitingList has messages to clients, in order, that wait for an append, or for a sync in its place.
+// A waitingList has messages to clients, in order, that wait for an append.
 type waitingList struct {
 	held     []func() // for the next append
 	flying   []func() // for the one in progress
@@ -92,9 +89,8 @@ func (a *Agent) restoreAcks(inMemory string) {
 
 func newAcksWriter(owner acks.Owner, lp *loop) *acksWriter {
 	f := &acksWriter{owner: owner, wake: make(chan struct{}, 1), loop: lp, acks: lp.core.Acks, counts: lp.core.Counts}
-	f.initWaitingList(&f.payload, countsPatience)
-	f.initWaitingList(&f.successes, acksPatience)
-	f.initWaitingList(&f.appended, acksPatience)
+	f.payload = waitingList{patience: countsPatience, timer: f.stoppedTimer(f.payload.giveUp)}
+	f.successes.timer = f.stoppedTimer(f.turnToLog)
 	f.wakeSyncs = make(chan struct{}, 1)
 	return f
 }
@@ -109,6 +105,7 @@ func (f *acksWriter) open(onDisk, inMemory string, lineage func() []byte, log *s
 	f.file, saved = acks.OpenFile(onDisk, source)
 	f.copy, copied = acks.OpenCopy(inMemory, lineage, source)
 	saved.Add(copied)
+	f.copied, f.successes.restored = copied.Acks, len(saved.Acks) > 0
 	return saved
 }
 
@@ -126,15 +123,19 @@ func (f *acksWriter) version() uint64 {
 	return version
 }
 
-// initWaitingList has a list give up on the disk after a while, since a sick one must not stop flows.
-func (f *acksWriter) initWaitingList(l *waitingList, patience time.Duration) {
-	l.patience = patience
-	l.timer = time.AfterFunc(math.MaxInt64, func() {
+// stoppedTimer returns a timer that calls do under the agent's lock, once it has been reset.
+func (f *acksWriter) stoppedTimer(do func()) *time.Timer {
+	return time.AfterFunc(math.MaxInt64, func() {
 		f.loop.lock()
 		defer f.loop.stepAndUnlock()
-		l.overdue = !l.isEmpty() || l.overdue
-		l.tellAll()
+		do()
 	})
+}
+
+// giveUp stops waiting for the disk, since a sick one must not stop flows.
+func (l *waitingList) giveUp() {
+	l.overdue = !l.isEmpty() || l.overdue
+	l.tellAll()
 }
 
 func (l *waitingList) isEmpty() bool { return len(l.held)+len(l.flying) == 0 }
@@ -185,20 +186,9 @@ func (f *acksWriter) onceCountsAreSaved(tell func()) {
 	f.payload.add(tell, f.appendTime < slowAppends && (f.writing || f.counts.HasUnsaved()))
 }
 
-// onceAcksAreSaved is the same for acknowledgements, and also waits for a sync. Its calls follow the earlier ones of onceCountsAreSaved.
-func (f *acksWriter) onceAcksAreSaved(tell func()) {
-	onceSynced := func() {
-		f.appended.add(tell, f.unsynced || f.syncing)
-		if !f.appended.isEmpty() {
-			clock.Wake(f.wakeSyncs)
-		}
-	}
-	f.successes.add(onceSynced, f.writing || !f.payload.isEmpty() || f.acks.HasNew())
-}
-
 // stepped follows each step, so that one append takes a whole batch of frames. It returns when to call it again.
 func (f *acksWriter) stepped(now coflow.Time) coflow.Time {
-	isAwaited := len(f.payload.held)+len(f.successes.held) > 0 || f.acks.HasNew()
+	isAwaited := len(f.payload.held) > 0 || f.hasNewAcks()
 	switch {
 	case !isAwaited && !f.counts.HasUnsaved():
 	case !isAwaited && now < f.wokenAt+countsPeriod:
@@ -228,29 +218,12 @@ func (f *acksWriter) run(ctx context.Context) {
 	syncs.Wait()
 }
 
-// syncSuccesses syncs the file, and then tells the successes that were appended before.
-func (f *acksWriter) syncSuccesses() {
-	f.loop.mu.Lock()
-	due := f.unsynced
-	f.unsynced, f.syncing = false, due
-	f.appended.beginAppend()
-	f.loop.mu.Unlock()
-	if due {
-		f.file.Sync()
-	}
-	f.loop.lock()
-	defer f.loop.stepAndUnlock()
-	f.syncing = false
-	f.appended.endAppend()
-}
-
 // appendNews adds the new acknowledgements and watermarks to the file, and then sends the messages that have waited for them.
 func (f *acksWriter) appendNews() {
 	f.loop.mu.Lock()
-	news := f.acks.TakeNew()
+	news := f.takeNewAcks()
 	f.watermarks = f.counts.AppendUnsaved(f.watermarks[:0])
 	f.payload.beginAppend()
-	f.successes.beginAppend()
 	f.writing = true
 	f.loop.mu.Unlock()
 
@@ -262,13 +235,13 @@ func (f *acksWriter) appendNews() {
 
 	f.loop.lock()
 	f.writing = false
-	f.unsynced = f.unsynced || len(news) > 0
+	f.successes.appended = f.successes.taken
+	f.askForSync()
 	if len(f.records) > 0 {
 		f.appendTime += (took - f.appendTime) / 16
 	}
-	waited := !f.payload.isEmpty() || !f.successes.isEmpty()
+	waited := !f.payload.isEmpty()
 	f.payload.endAppend()
-	f.successes.endAppend()
 	if f.appendTime >= slowAppends {
 		f.payload.tellAll()
 	}
@@ -297,6 +270,7 @@ func (f *acksWriter) tidy(ctx context.Context) {
 		unanswered := began-f.leasedAt > unansweredAfter
 		f.loop.mu.Unlock()
 		f.file.Tidy(unanswered)
+		clock.Wake(f.wakeSyncs)                       // The disk may be well again.
 		rest = max(acksPeriod, 4*(clock.Now()-began)) // Millions of them must not keep the disk busy.
 	}
 }
@@ -305,8 +279,8 @@ func (f *acksWriter) tidy(ctx context.Context) {
 func (f *acksWriter) close() {
 	f.loop.mu.Lock()
 	f.payload.tellAll() // Their clients are gone, and their payload must be let go.
-	f.successes.tellAll()
-	f.appended.tellAll()
+	f.successes.held = nil
+	f.successes.timer.Stop()
 	f.loop.mu.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()

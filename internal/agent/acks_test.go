@@ -1,8 +1,11 @@
 package agent
 
 import (
+	"io"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -54,15 +57,29 @@ func (b *testbed) hangDisk(a *Agent) (release func()) {
 	return func() { reader() }
 }
 
-func TestAHungDiskHoldsUpNoFlow(t *testing.T) {
+// A73. No leader runs, so nothing can stand in for the disks.
+func TestAHungDiskHoldsUpSuccessesButNoBytes(t *testing.T) {
 	b := newTestbed(t, 2)
-	for _, a := range b.agents {
-		b.hangDisk(a)
-	}
+	releaseSender, releaseReceiver := b.hangDisk(b.agents[0]), b.hangDisk(b.agents[1])
 	from := b.client(0)
 	to := b.client(1)
+	var told atomic.Int32
+	var ends []func() error
 	for id := range 20 {
-		b.transfer(from, to, "h1", id, 10)
+		w, r := b.writer(from, id, "h1"), b.reader(to, id)
+		ends = append(ends, inBackground(func() error { defer told.Add(1); return send(w, 10) }))
+		must(io.ReadFull(r, make([]byte, 9)))
+		ends = append(ends, inBackground(func() error { defer told.Add(1); _, err := io.ReadAll(r); return err }))
+	}
+	time.Sleep(2 * acksPatience)
+	isReplaced := func(a *Agent) bool { return must(os.Stat(a.acksPath())).Mode().IsRegular() }
+	if n := told.Load(); n > 0 && !slices.ContainsFunc(b.agents, isReplaced) {
+		t.Errorf("%d tasks have heard of successes that are saved nowhere", n)
+	}
+	releaseSender()
+	releaseReceiver()
+	for _, end := range ends {
+		b.expect(end(), nil)
 	}
 }
 

@@ -268,6 +268,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			a.followLeader(a.epochs.leadersLife, l.Fence.Epoch)
 			a.core.Lease(a.now, l)
 			a.acks.leasedAt = a.now
+			a.acks.successes.logged(l.SavedAcks)
 			a.stepAndUnlock()
 			if !l.IsRenewal() {
 				noteLeased()

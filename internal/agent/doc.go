@@ -41,7 +41,8 @@
 // These serve an agent that restarts:
 //
 //	state.go      the saved settings and directory; catchup.go brings them up to date
-//	acks.go       waiting until package acks has saved acknowledgements and counts
+//	acks.go       waiting until package acks has saved counts
+//	successes.go  waiting until the disk or the log has a flow's success
 //	memory.go     where in the machine's memory they are saved
 //	met.go        how each end of a flow learns that the other has come
 //

@@ -55,7 +55,8 @@ type session struct {
 	scarce    bool         // so much is unread in the client that each flow keeps to its fair window
 	unread    coflow.Bytes // the sum over its sinks
 
-	heldBack []*source // those whose OpMet has not been written, oldest first
+	heldSuccesses int       // how many wait to be saved
+	heldBack      []*source // those whose OpMet has not been written, oldest first
 	// remembered has the coflows whose finished or aborted flows the client remembers.
 	remembered map[coflow.ID]bool
 }
@@ -334,7 +335,7 @@ func (s *session) authorize(t coflow.Ticket, m *wire.Local) error {
 func (s *session) forget(id coflow.ID) {
 	if s.remembered[id] {
 		delete(s.remembered, id)
-		streamAddress{session: s}.sendOnceSaved(wire.Local{Op: wire.OpForget, Key: coflow.FlowKey{Coflow: id}})
+		s.agent.acks.sendEnded(s, id)
 	}
 }
 
@@ -379,22 +380,12 @@ func (at streamAddress) closeAfter(delivered coflow.Bytes, err error) {
 	}
 	switch {
 	case err == nil && at.key.Flow < coflow.FirstTunnelFlow:
-		at.sendOnceSaved(m)
+		at.session.agent.acks.sendOnceSaved(at, m)
 	case receiving:
 		k.send(m)
 	default:
 		at.send(m, nil)
 	}
-}
-
-// sendOnceSaved is for a flow's success, and for what must not overtake one.
-func (at streamAddress) sendOnceSaved(m wire.Local) {
-	a := at.session.agent
-	a.acks.onceAcksAreSaved(func() {
-		if at.session.isOpen() {
-			at.send(m, nil)
-		}
-	})
 }
 
 func errUnexpected(m *wire.Local) error {

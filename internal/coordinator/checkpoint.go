@@ -3,7 +3,6 @@ package coordinator
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -24,64 +23,61 @@ const (
 // checkpoint saves attained service until the term ends. Its proposals overlap, so a slow disk delays each by one write
 // and not by a queue of writes. Checkpoints can be merged in any order.
 //
-// Until the hosts have been heard, each checkpoint is a full one, since the term may not last for a round of the shards.
+// Until the living hosts have been heard, each checkpoint is a full one, since the term may not last for a round of the shards.
 func (t *term) checkpoint() {
 	inFlight := make(chan struct{}, maxCheckpoints)
 	buffers := sync.Pool{New: func() any { return new(plan.CheckpointBuffer) }}
-	var caughtUp bool
-	var fullSaves sync.WaitGroup
+	inherited := t.inherited.Load()
 	for due := clock.Now(); clock.Pause(t.ctx, due-clock.Now()); due = max(due+plan.CheckpointPeriod, clock.Now()) {
-		if len(inFlight) > maxCheckpoints-maxPieces {
+		t.noteSaves()
+		if max(len(inFlight), len(t.saved.flying)) > maxCheckpoints-maxPieces {
 			continue
 		}
-		full, buffer := !caughtUp, buffers.Get().(*plan.CheckpointBuffer)
-		var progress []plan.Progress
-		var upTo coflow.Time
-		t.withPlanner(func(p *plan.Planner, now coflow.Time) {
-			t.backlogLock.Lock()
-			upTo = t.backlog.TakenUpTo(now)
-			t.backlogLock.Unlock()
-			if !full {
-				progress = p.CheckpointIn(buffer)
-				return
-			}
-			progress, caughtUp = p.FullCheckpoint()
-			caughtUp = caughtUp || !awaitsHosts(now-t.ready, p.HostsKeepComing(now)) && !t.lacksLivingHosts(p, now) && !p.AwaitsLateHosts(now)
-		})
-		pieces, taken := cut(progress), clock.Now()
-		if full {
-			fullSaves.Add(len(pieces))
-		}
+		buffer := buffers.Get().(*plan.CheckpointBuffer)
+		progress, taken := t.takeCheckpoint(buffer, inherited)
+		inherited = taken.inherited
+		pieces, began := cut(progress), clock.Now()
+		taken.unsavedPieces.Store(int32(len(pieces)))
+		t.saved.flying = append(t.saved.flying, taken)
+		t.noteSaves()
 		if len(pieces) == 0 && len(inFlight) == 0 {
-			t.intake.noteSaved(upTo)
+			t.intake.noteSaved(taken.reportsUpTo)
 		}
-		var saved atomic.Int32
 		for i, piece := range pieces {
-			at := taken + plan.CheckpointPeriod*time.Duration(i)/time.Duration(len(pieces))
+			at := began + plan.CheckpointPeriod*time.Duration(i)/time.Duration(len(pieces))
 			inFlight <- struct{}{}
 			t.workers.Go(func() {
-				if clock.Pause(t.ctx, at-clock.Now()) {
-					t.save(piece)
-				}
-				if full {
-					fullSaves.Done()
-				}
-				if int(saved.Add(1)) == len(pieces) {
+				if clock.Pause(t.ctx, at-clock.Now()) && t.save(piece) && taken.unsavedPieces.Add(-1) == 0 {
 					buffers.Put(buffer)
-					t.intake.noteSaved(upTo)
+					t.intake.noteSaved(taken.reportsUpTo)
 				}
 				<-inFlight
 			})
 		}
-		if full && caughtUp {
-			t.workers.Go(func() {
-				fullSaves.Wait()
-				if t.ctx.Err() == nil {
-					close(t.countsSaved)
-				}
-			})
-		}
 	}
+}
+
+// takeCheckpoint is given what the planner lacked at the last one.
+func (t *term) takeCheckpoint(buffer *plan.CheckpointBuffer, last *inheritedCounts) (progress []plan.Progress, taken *takenCheckpoint) {
+	taken = &takenCheckpoint{inherited: last}
+	t.withPlanner(func(p *plan.Planner, now coflow.Time) {
+		t.backlogLock.Lock()
+		taken.reportsUpTo = t.backlog.TakenUpTo(now)
+		t.backlogLock.Unlock()
+		taken.bytesUpTo, taken.after = taken.reportsUpTo-p.MarksToldWithin(), p.LastCheckpoint()
+		if last.heardLiving && !p.IsSmall() {
+			progress = p.CheckpointIn(buffer)
+		} else {
+			progress, _ = p.FullCheckpoint()
+		}
+		taken.number = p.LastCheckpoint()
+		p.Saved(now, t.saved.upTo)
+		if !last.areWhole() {
+			heard := last.heardLiving || p.HasHeardAll() || !awaitsHosts(now-t.ready, p.HostsKeepComing(now)) && !t.lacksLivingHosts(p, now)
+			taken.inherited = &inheritedCounts{p.Gaps(now), heard, make(chan struct{})}
+		}
+	})
+	return progress, taken
 }
 
 // cut divides a checkpoint into at most maxPieces pieces.
@@ -98,7 +94,8 @@ func cut(progress []plan.Progress) [][]plan.Progress {
 }
 
 // save repeats a proposal until it is durable. A checkpoint holds only what has changed, so none may be lost.
-func (t *term) save(progress registry.Checkpoint) {
+// It returns false if the term ends first.
+func (t *term) save(progress registry.Checkpoint) bool {
 	for i := range progress {
 		progress[i].Sort()
 	}
@@ -110,9 +107,11 @@ func (t *term) save(progress registry.Checkpoint) {
 			t.lateSaves.Add(-1)
 		}
 	}()
-	if t.insist(entry) {
-		t.options.Timed(Checkpointing, time.Since(began))
+	if !t.insist(entry) {
+		return false
 	}
+	t.options.Timed(Checkpointing, time.Since(began))
+	return true
 }
 
 func (t *term) savesAreLate() bool { return t.lateSaves.Load() > 0 }

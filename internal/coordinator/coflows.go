@@ -363,12 +363,13 @@ func (c call) cancel(request *apiv1.CancelRequest, done reply) (_ func()) {
 		}
 		return found, cancel, nil
 	}
-	if found, _, _ := c.term.state.lookUp(look); !c.term.hasInherited(found) || !c.term.countsLag() {
+	found, _, _ := c.term.state.lookUp(look)
+	if !c.term.mayLag()(found) {
 		c.readOrWrite(done, look)
 		return nil
 	}
 	go func() { // The cancellation makes the count final.
-		if err := c.term.awaitCounts(); err != nil {
+		if err := c.term.awaitCounts(found.Tenant); err != nil {
 			done(registry.Coflow{}, err)
 		} else {
 			c.readOrWrite(done, look)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -59,3 +60,22 @@ func (c *Coordinator) IsAwaited(id coflow.ID) bool {
 	defer t.waiters.mu.Unlock()
 	return t.waiters.byCoflow[id] != nil
 }
+
+// AbsentHosts returns those that the log lists.
+func (c *Coordinator) AbsentHosts() []coflow.Host {
+	c.state.mu.RLock()
+	defer c.state.mu.RUnlock()
+	return c.state.registry.Predecessor().Absent
+}
+
+// InheritedGaps returns what the leader lacks, and whether it has heard its living hosts.
+func (c *Coordinator) InheritedGaps() (plan.Gaps, bool) {
+	if t := c.leading(); t != nil {
+		counts := t.inherited.Load()
+		return counts.Gaps, counts.heardLiving
+	}
+	return plan.Gaps{}, false
+}
+
+// JudgeCounts returns what the leader's leases would say. It takes no lock that StallPlanner holds.
+func (c *Coordinator) JudgeCounts() (lag, current bool) { return c.leading().judgeCounts(clock.Now()) }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,12 +12,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
-// The last leader may have saved no count for many seconds, as when its log took no entries, and nothing in the log shows
-// that. So a new leader shows the count of a coflow that it has inherited only once it has heard the hosts, and saved
-// what they say.
-
-// maxRollback is how much of a count a failover may lose.
-const maxRollback = time.Second
+// The last leader may have saved no count for many seconds, as when its log took no entries. So a new leader shows the count
+// of a coflow that it has inherited only once it has heard the hosts that may know more, and saved what they say.
+// Package plan's inherited.go says which those are.
 
 // countsPatience bounds a call's wait for that. The call then fails, and is safe to repeat.
 const countsPatience = 5 * time.Second
@@ -30,61 +28,87 @@ func awaitsHosts(age time.Duration, keepComing bool) bool {
 // lacksLivingHosts reports whether a first report is still on its way: from an agent that some member hears, in a socket
 // that has been left unread, or in the backlog. The term waits for those however long its own load makes that take.
 func (t *term) lacksLivingHosts(p *plan.Planner, now coflow.Time) bool {
-	deafAt := coflow.Time(t.backlogFullAt.Load())
-	return deafAt != 0 && now < deafAt+failoverBacklog || p.LacksFirstReport(now, t.renewals.appendHosts(t.agentServer.Bridged()))
+	return t.wasDeaf(now) || p.LacksFirstReport(now, t.renewals.appendHosts(t.agentServer.Bridged()))
 }
 
 var errCountsUnsaved = errors.New("the new leader has yet to save the coflows' counts")
 
-// countsLag reports whether the counts of inherited coflows may still be the last leader's. Ask before reading them.
-func (t *term) countsLag() bool {
-	select {
-	case <-t.countsSaved:
-		return false
-	default:
-		return true
+// inheritedCounts says what the log may lack of the counts from before the term. It is replaced, and never changed.
+type inheritedCounts struct {
+	plan.Gaps
+	heardLiving bool          // The log has the first reports of the hosts that are not late.
+	replaced    chan struct{} // is closed then
+}
+
+func (c *inheritedCounts) areWhole() bool { return c.heardLiving && len(c.Hosts)+len(c.Tenants) == 0 }
+
+func (c *inheritedCounts) have(tenant coflow.Tenant) bool {
+	return c.heardLiving && len(c.Hosts) == 0 && !slices.Contains(c.Tenants, tenant)
+}
+
+// mayLag returns a test for the coflows whose counts may still be the last leader's. Call it before reading them.
+func (t *term) mayLag() func(registry.Coflow) bool {
+	counts := t.inherited.Load()
+	return func(c registry.Coflow) bool {
+		return c.State == coflow.Active && c.Arrival.Or(c.ID) <= t.lastInherited && !counts.have(c.Tenant)
 	}
 }
 
-func (t *term) hasInherited(c registry.Coflow) bool {
-	return c.State == coflow.Active && c.Arrival.Or(c.ID) <= t.lastInherited
+func (t *term) awaitCounts(tenant coflow.Tenant) error {
+	return t.awaitInherited(func(c *inheritedCounts) bool { return c.have(tenant) })
 }
 
-func (t *term) awaitCounts() error {
-	select {
-	case <-t.countsSaved:
-		return nil
-	case <-t.ctx.Done():
-		return replica.ErrLeadershipLost
-	case <-time.After(countsPatience):
-		return unavailable(errCountsUnsaved)
+func (t *term) awaitInherited(enough func(*inheritedCounts) bool) error {
+	timeout := time.After(countsPatience)
+	for counts := t.inherited.Load(); !enough(counts); counts = t.inherited.Load() {
+		select {
+		case <-counts.replaced:
+		case <-t.ctx.Done():
+			return replica.ErrLeadershipLost
+		case <-timeout:
+			return unavailable(t.whyUnsaved(counts))
+		}
 	}
+	return nil
+}
+
+func (t *term) whyUnsaved(counts *inheritedCounts) error {
+	if len(counts.Hosts) == 0 {
+		return errCountsUnsaved
+	}
+	first, _ := t.Setup().Host(counts.Hosts[0])
+	return fmt.Errorf("%w, since it waits for silent hosts (%d, the first being %s): start their agents, or drop them with `shufflefair host remove`",
+		errCountsUnsaved, len(counts.Hosts), first.Name)
 }
 
 // currentCoflows is like Coflows, but waits for any count that may lag.
 func (t *term) currentCoflows(q registry.Query) ([]registry.Coflow, error) {
-	lagged := t.countsLag()
-	if found := t.Coflows(q); !lagged || !slices.ContainsFunc(found, t.hasInherited) {
-		return found, nil
+	for {
+		mayLag := t.mayLag()
+		found := t.Coflows(q)
+		first := slices.IndexFunc(found, mayLag)
+		if first < 0 {
+			return found, nil
+		}
+		if err := t.awaitCounts(found[first].Tenant); err != nil {
+			return nil, err
+		}
 	}
-	if err := t.awaitCounts(); err != nil {
-		return nil, err
-	}
-	return t.Coflows(q), nil
 }
 
 // withCurrentCount returns a reply that holds back a coflow whose count may lag, and then passes it on with its new count.
 func (t *term) withCurrentCount(done reply) reply {
-	if !t.countsLag() {
+	if t.inherited.Load().areWhole() {
 		return done
 	}
+	mayLag := t.mayLag()
 	return func(found registry.Coflow, err error) {
-		if err != nil || !t.hasInherited(found) {
+		if err != nil || !mayLag(found) {
 			done(found, err)
 			return
 		}
 		go func() {
-			err := t.awaitCounts()
+			err := t.awaitCounts(found.Tenant)
 			t.state.read(func(r *registry.Registry) {
 				now, _ := r.Get(registry.Caller{Admin: true}, found.ID)
 				found.Service = max(found.Service, now.Service)

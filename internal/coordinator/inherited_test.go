@@ -3,13 +3,16 @@ package coordinator_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // restartAndTell restarts a lone member, and has a host tell its new term of some marks. No agent runs. On a crowded
@@ -95,4 +98,39 @@ func TestANewLeadersCountIsALowerBoundUntilALateHostRaisesIt(t *testing.T) {
 		p.Hear(now, &wire.Report{Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Watermark{{Coflow: cf.ID, Bytes: 1000}}})
 	})
 	eventually(t, "the late host's count", func() bool { return must(job.Get(ctx, cf.ID))(t).Service == 1000 })
+}
+
+// U8. A stalled planner makes no lease, so only renewals can warn the hosts. One host has left long before, and is not waited for.
+func TestANewLeaderWaitsForAHostThatLeftWhileThePlannerStalled(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	must(0, c.StartAgents())(t)
+	cf := must(connect(t, c, "ads").Register(patient(t), client.Registration{}))(t)
+	old, early, late := c.Members[c.Leader(t)], c.Agents[2], c.Agents[3]
+	early.Close()
+	eventually(t, "the log lists one absent host", func() bool { return slices.Equal(old.AbsentHosts(), []coflow.Host{early.Host()}) })
+
+	resume := old.StallPlanner()
+	eventually(t, "the leader knows that it lags", func() bool { lag, _ := old.JudgeCounts(); return lag })
+	sent := old.LeasesSent()
+	eventually(t, "more renewals", func() bool { return old.LeasesSent() > sent+2*coordinatortest.Hosts })
+	late.Close()
+	c.CutFromAgents(0)
+	resume()
+	must(0, c.Stop(0))(t)
+	c.Heal()
+	must(0, c.Restart(0))(t)
+
+	eventually(t, "the new leader lacks the late host", func() bool {
+		gaps, heard := c.Members[0].InheritedGaps()
+		return heard && gaps.Lagged && slices.Equal(gaps.Hosts, []coflow.Host{late.Host()})
+	})
+	job := connect(t, c, "ads")
+	must(job.Register(patient(t), client.Registration{}))(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if shown, err := job.Get(ctx, cf.ID); err == nil {
+		t.Errorf("it shows a count of %d, which it cannot know", shown.Service)
+	}
 }

@@ -69,8 +69,10 @@ func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainRespon
 		if !clock.Pause(ctx, max(watchFor, e.CountedWithin+wire.Heartbeat/2)) {
 			return nil, ctx.Err()
 		}
-		if err := t.awaitCounts(); err != nil {
-			return nil, err
+		if t.mayLag()(e.Coflow) {
+			if err := t.awaitCounts(e.Coflow.Tenant); err != nil {
+				return nil, err
+			}
 		}
 		err = c.gather(&e, id)
 	}
@@ -128,7 +130,7 @@ func (c call) describe(ids []coflow.ID) (shown []*apiv1.ActiveCoflow) {
 		var view plan.CoflowView
 		if found, ok := c.term.inferrer.get(c.by, id); ok {
 			cf, view = asRegistered(found), asPlanned(found)
-		} else if found := c.term.coflowsByID(c.by, []coflow.ID{id}); len(found) > 0 && !(c.term.countsLag() && c.term.hasInherited(found[0])) {
+		} else if found := c.term.coflowsByID(c.by, []coflow.ID{id}); len(found) > 0 && !c.term.mayLag()(found[0]) {
 			cf = found[0]
 			c.term.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { view, _ = p.Coflow(id) })
 		}

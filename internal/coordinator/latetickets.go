@@ -25,11 +25,26 @@ type lateTicket struct {
 	proceed func(coflow.Bytes, error)
 }
 
+// askOfLateTicket does not wait. A ticket from before the term may have had a count under the last leader.
+func (t *term) askOfLateTicket(ticket lateTicket, tenant coflow.Tenant, arrival coflow.Arrival) {
+	if arrival >= t.firstArrival || t.inherited.Load().have(tenant) {
+		t.lateTickets.add(ticket, t.askOfLateTickets)
+		return
+	}
+	go func() {
+		if err := t.awaitCounts(tenant); err != nil {
+			ticket.proceed(0, err)
+		} else {
+			t.lateTickets.add(ticket, t.askOfLateTickets)
+		}
+	}()
+}
+
 // askOfLateTickets takes the planner's lock once for all. After a pause every ticket is late, and a queue of tens of
 // thousands at that lock would make the next ones late too.
 func (t *term) askOfLateTickets(tickets []lateTicket) {
 	services, missed := make([]coflow.Bytes, len(tickets)), map[plan.Turnover][]coflow.MissedStart{}
-	err := t.awaitCounts()
+	err := t.awaitInherited(func(c *inheritedCounts) bool { return c.heardLiving })
 	if err == nil {
 		t.withPlanner(func(p *plan.Planner, now coflow.Time) {
 			for i, ticket := range tickets {

@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/inferred"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -68,7 +69,9 @@ type term struct {
 	renewals      renewals
 
 	lastInherited coflow.Arrival // the order of the newest coflow at the term's start
-	countsSaved   chan struct{}  // closed once the log has the hosts' first reports; see inherited.go
+	firstArrival  coflow.Arrival // Provisional tickets from then on are of this term.
+	inherited     atomic.Pointer[inheritedCounts]
+	saved         savedCounts
 
 	ticketOffset atomic.Int64 // See ticketLag.
 	lateSaves    atomic.Int64 // how many checkpoints have waited for the log for over plan.LateSave
@@ -125,9 +128,11 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	config.SavesAreLate = t.savesAreLate
 	c.state.read(func(r *registry.Registry) {
 		config.ClosedUpTo, t.lastInherited = r.ClosedUpTo(), r.LastArrival()
+		config.Predecessor = r.Predecessor()
 		t.reserve = registry.Reserve{Term: number, Above: unusedID(r.LastID(), time.Now())}
 	})
-	t.countsSaved = make(chan struct{})
+	t.firstArrival = arrivalNow()
+	t.inherited.Store(&inheritedCounts{replaced: make(chan struct{})})
 	t.planner = plan.New(clock.Now(), config)
 	t.backlog.Shards = t.planner.Shards()
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
@@ -135,6 +140,9 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	c.state.observe(t)
 	context.AfterFunc(ctx, t.waiters.failAll)
 	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), t.reserve), First: true, Done: func(any, error) {}})
+	if protocol := t.Setup().Protocol(); protocol >= compat.Committed && !config.Predecessor.ListedAbsent {
+		t.replica.Submit(replica.Proposal{Entry: registry.Encode(protocol, wallTime(), registry.Absent{Epoch: epoch}), First: true, Done: func(any, error) {}})
+	}
 	t.setTicketClock()
 	t.ready = clock.Now()
 	t.intake.noteSaved(t.ready)
@@ -403,9 +411,9 @@ func (t *term) leaseSender(now coflow.Time) func(*wire.Lease) {
 	}
 	wall := wallTime()
 	wallClock, ticketLag := max(int64(wall/time.Second), 0), int64(t.ticketLag(wall)/time.Second)
-	countsLag := now-coflow.Time(t.intake.savedUpTo.Load()) > maxRollback
+	countsLag, countsCurrent := t.judgeCounts(now)
 	return func(l *wire.Lease) {
-		l.CountsLag = countsLag
+		l.CountsLag, l.CountsCurrent = countsLag, countsCurrent
 		l.WallClock, l.TicketLag = wallClock, ticketLag
 		l.KeepMarks = l.KeepMarks || t.savesAreLate()
 		t.renewals.noteLease(now, l)
@@ -425,6 +433,7 @@ func (t *term) housekeeping() {
 		if expire, due := t.state.expiry(wallTime(), clock.Now(), clock.Now()-t.began); due {
 			_, _ = t.propose(t.ctx, expire) // After a failure, the next round tries again.
 		}
+		t.listAbsent()
 		t.adoptTickets()
 		t.fenceQuotas(quotaAges)
 		t.followWallClock()

@@ -177,7 +177,7 @@ func TestASuccessSurvivesAPowerCut(t *testing.T) {
 	s.kill("c0")
 	for id := range client.FlowID(flows) {
 		task := c.OnHost(s.socket("h1"))
-		s.succeedWithin(task, cf, id)
+		s.must(<-s.carryWithin(task, cf, id))
 		_ = task.Close()
 		if id%2 == 1 { // A sync in the background would now be resting from the flow before.
 			s.powerCut("h1")
@@ -192,19 +192,25 @@ func TestASuccessSurvivesAPowerCut(t *testing.T) {
 	}
 }
 
-// C132. The only host that knows the count is paused for the new leader's first seconds.
+// C132. The only host that knows the count is paused, for longer than a leader waits that has no word of a lag.
 func TestANewLeaderWaitsForALateHostIfTheLastCouldNotSave(t *testing.T) {
 	t.Parallel()
-	failOverWithALateHost(t, "c0", "h0", "h1")
+	failOverWithALateHost(t, 13*time.Second, "c0", "h0", "h1")
 }
 
 func TestANewLeaderThatHearsNoHostShowsNoOldCount(t *testing.T) {
+	t.Parallel()
+	failOverWithALateHost(t, 6*time.Second, "c0", "h1")
+}
+
+// Nothing that the leader can hear tells this from a site that has lost power, and whose hosts are not coming back.
+func TestANewLeaderThatHearsNoHostForLongShowsNoOldCount(t *testing.T) {
 	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "C132", Symptom: "the new leader shows 0 bytes of 400000: <nil>", Parallel: true}) {
-		failOverWithALateHost(t, "c0", "h1")
+		failOverWithALateHost(t, 50*time.Second, "c0", "h1")
 	}
 }
 
-func failOverWithALateHost(t *testing.T, nodes ...string) {
+func failOverWithALateHost(t *testing.T, away time.Duration, nodes ...string) {
 	const size = 100_000
 	s := newSite(t, 1, 2)
 	d := s.onDrive("c0", 256<<20)
@@ -225,7 +231,7 @@ func failOverWithALateHost(t *testing.T, nodes ...string) {
 	s.powerCut("c0")
 	s.start("c0")
 	s.awaitReady("c0")
-	defer time.AfterFunc(6*time.Second, func() { _ = syscall.Kill(late, syscall.SIGCONT) }).Stop()
+	defer time.AfterFunc(away, func() { _ = syscall.Kill(late, syscall.SIGCONT) }).Stop()
 	if shown, err := c.Get(s.within(time.Minute), cf.ID); err != nil || shown.Service != 4*size {
 		t.Errorf("the new leader shows %d bytes of %d: %v", shown.Service, 4*size, err)
 	}
@@ -263,23 +269,77 @@ func TestACountSurvivesAPowerCutBeforeItsSync(t *testing.T) {
 	}
 }
 
-func TestASuccessSurvivesAPowerCutWhileItsDiskHangs(t *testing.T) {
+// wiped has a task work on h1, which then loses its disk and its memory. No leader runs, so no report can outrun the loss.
+func wiped(t *testing.T, work func(*site, *client.Client, client.Coflow)) (*site, *client.Client, client.Coflow) {
+	s := newSite(t, 1, 2)
+	s.start("c0", "h1")
+	s.awaitReady("c0", "h1")
+	c := s.connect("ads")
+	task, cf := c.OnHost(s.socket("h1")), s.register(c, "wiped")
+	s.kill("c0")
+	work(s, task, cf)
+	s.stop("h1")
+	_ = task.Close()
+	s.must(os.RemoveAll(s.disk("h1")))
+	s.must(agent.ForgetMemory(s.home("h1")))
+	s.start("c0", "h1")
+	s.awaitReady("c0", "h1")
+	return s, c, cf
+}
+
+func TestACountSurvivesTheLossOfAllItsRecords(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N30", Symptom: "the leader shows 0 bytes", Parallel: true}) {
+		return
+	}
+	s, c, cf := wiped(t, func(s *site, task *client.Client, cf client.Coflow) { s.deliverWithin(task, cf)(1000) })
+	if shown, err := c.Get(s.within(time.Minute), cf.ID); shown.Service != 1000 {
+		s.must(err)
+		t.Errorf("the leader shows %d bytes of 1000", shown.Service)
+	}
+}
+
+func TestASuccessSurvivesTheLossOfAllItsRecords(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A73", Symptom: "does not complete", Parallel: true}) {
 		return
 	}
-	s, c, cf := unsynced(t, func(s *site, task *client.Client, cf client.Coflow) { s.succeedWithin(task, cf, 0) })
-	if _, err := c.SealAndWait(s.within(10*time.Second), cf.ID, client.FirstFlows(1)); err != nil {
+	s, c, cf := wiped(t, func(s *site, task *client.Client, cf client.Coflow) { s.must(<-s.carryWithin(task, cf, 0)) })
+	if _, err := c.SealAndWait(s.within(5*time.Second), cf.ID, client.FirstFlows(1)); err != nil {
 		t.Errorf("its flow has succeeded, and the coflow does not complete: %v", err)
 	}
 }
 
-// succeedWithin carries an empty flow within h1.
-func (s *site) succeedWithin(task *client.Client, cf client.Coflow, id client.FlowID) {
+// A73. With a sick disk and no leader, a success is not told. Once it has been, it outlives both the host and the leader.
+func TestASuccessSurvivesAPowerCutWhileItsDiskIsSick(t *testing.T) {
+	for name, sick := range map[string]condition{"hung": hung, "failing": failing} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, c, cf := unsynced(t, func(s *site, task *client.Client, cf client.Coflow) {
+				s.drives["h1"].set(sick)
+				told := s.carryWithin(task, cf, 0)
+				select {
+				case err := <-told:
+					s.must(err)
+				case <-time.After(3 * time.Second):
+					s.start("c0")
+					s.must(<-told)
+					s.kill("c0")
+				}
+			})
+			if _, err := c.SealAndWait(s.within(30*time.Second), cf.ID, client.FirstFlows(1)); err != nil {
+				t.Errorf("its flow has succeeded, and the coflow does not complete: %v", err)
+			}
+		})
+	}
+}
+
+// carryWithin starts an empty flow within h1, and returns how it ends for its reader.
+func (s *site) carryWithin(task *client.Client, cf client.Coflow, id client.FlowID) <-chan error {
 	r, err := task.Receive(s.within(time.Minute), cf.Ticket, client.Flow{ID: id})
 	s.must(err)
 	w, err := task.Send(s.within(time.Minute), cf.Ticket, client.Flow{ID: id}, "h1")
 	s.must(err)
 	go w.Close()
-	_, err = io.ReadAll(r)
-	s.must(err)
+	told := make(chan error, 1)
+	go func() { _, err := io.ReadAll(r); told <- err }()
+	return told
 }

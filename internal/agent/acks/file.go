@@ -1,6 +1,7 @@
 package acks
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,29 +93,41 @@ func (f *File) KeepSynced(ctx context.Context) {
 			return
 		}
 		began := clock.Now()
-		f.finishSync(durable.SyncFile(f.path))
+		_ = f.finishSync(durable.SyncFile(f.path))                  // The next Sync returns a failure too.
 		rest = min(max(syncGap, 4*(clock.Now()-began)), maxSyncGap) // A busy disk is left mostly to others.
 	}
 }
 
-// Sync returns once the records so far outlive a loss of power, unless the disk has failed. While the file is written anew,
-// either of the two may be the one that survives.
-func (f *File) Sync() {
+// Sync returns nil once the records so far outlive a loss of power. After an error, only Tidy can bring that about. While the
+// file is written anew, either of the two may be the one that survives.
+func (f *File) Sync() error {
 	f.mu.Lock()
-	files := []*os.File{f.current.file}
+	current, failure := f.current.file, cmp.Or(f.current.err, f.syncErr)
+	var next *os.File
 	if f.next != nil {
-		files = append(files, f.next.file)
+		next, failure = f.next.file, cmp.Or(failure, f.next.err)
 	}
 	f.mu.Unlock()
-	for _, file := range files {
-		if err := file.Sync(); file != nil && !errors.Is(err, os.ErrClosed) {
-			f.finishSync(err)
-		}
+	var err error
+	switch {
+	case failure != nil:
+		return failure
+	case current == nil: // It has only what earlier agents have saved.
+		err = durable.SyncFile(f.path)
+	default:
+		err = current.Sync()
 	}
+	if err == nil && next != nil {
+		err = next.Sync()
+	}
+	if errors.Is(err, os.ErrClosed) { // Tidy has finished meanwhile.
+		return f.Sync()
+	}
+	return f.finishSync(err)
 }
 
 // finishSync takes the result of a sync. The first that succeeds is followed by one of the file's name.
-func (f *File) finishSync(err error) {
+func (f *File) finishSync(err error) error {
 	if err == nil && !f.named.Load() {
 		err = durable.SyncDir(filepath.Dir(f.path))
 		f.named.Store(err == nil)
@@ -122,6 +135,7 @@ func (f *File) finishSync(err error) {
 	if err != nil {
 		f.failedToSync(err)
 	}
+	return err
 }
 
 // failedToSync has the file written anew, since a second sync would not bring back the pages that the kernel has dropped.
@@ -132,6 +146,9 @@ func (f *File) failedToSync(err error) {
 		f.warn(err)
 	}
 	f.syncErr = err
+	if f.next != nil {
+		f.next.err = cmp.Or(f.next.err, err) // It may be the one that has failed.
+	}
 }
 
 // Tidy replaces the file with all that the source has, if it has grown or failed. If eager is set, any change is enough.
@@ -150,7 +167,7 @@ func (f *File) Tidy(eager bool) {
 	if replaced {
 		f.current, *next = *next, f.current
 		f.wholeSize, f.version = f.current.size, version
-		f.syncErr = nil
+		f.syncErr = err        // The new name may not have been synced.
 		clock.Wake(f.unsynced) // It may have had appends since the draft's own sync.
 	}
 	f.mu.Unlock()

@@ -39,6 +39,8 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		}}
 	case Starts:
 		out.Kind = &storev1.Command_Starts{Starts: &storev1.Starts{All: each(c, encodeStart)}}
+	case Absent:
+		out.Kind = &storev1.Command_Absent{Absent: encodeAbsent(c)}
 	case PutJobs:
 		out.Kind = &storev1.Command_PutJobs{PutJobs: encodePutJobs(c)}
 	case Use:
@@ -134,6 +136,8 @@ func (d *decoder) command(in *storev1.Command) Command {
 		return Starts(nil)
 	case *storev1.Command_Starts:
 		return Starts(each(kind.Starts.GetAll(), decodeStart))
+	case *storev1.Command_Absent:
+		return decodeAbsent(kind.Absent)
 	case *storev1.Command_PutJobs:
 		return decodePutJobs(kind.PutJobs)
 	case *storev1.Command_Use:

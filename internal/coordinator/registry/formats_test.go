@@ -72,6 +72,7 @@ func TestFormatsArePinned(t *testing.T) {
 		func(packed []byte) (record, error) { return unpackEnded(0, packed), nil })
 	pinCommand[Starts](t, "starts") // The first samples are protocol 11's Date entries, which are read as empty.
 	pinCommand[PutJobs](t, "put-jobs")
+	pinCommand[Absent](t, "absent")
 	pinCommand[Use](t, "use")
 	pinCommand[Expire](t, "expire")
 	pinCommand[Configure](t, "configure")
@@ -82,7 +83,7 @@ func TestFormatsArePinned(t *testing.T) {
 	}}
 	live.Turnover = 1013
 	snapshot := &Snapshot{
-		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, clock: 1006, closedUpTo: 1007,
+		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, clock: 1006, closedUpTo: 1007, absent: compattest.Filled[Absent](),
 		quotas: []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true}},
 		live:   []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
 		starts: compattest.Filled[[]plan.Start](), turnover: 1016, intactFrom: 1010, jobs: []*pastRuns{{1023, 1024, []coflow.Bytes{1025}}},

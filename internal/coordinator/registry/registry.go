@@ -68,6 +68,7 @@ type Registry struct {
 	starts        map[coflow.Host]plan.Start
 	turnover      plan.Turnover
 	departures    []departure // the oldest first
+	absent        Absent
 	ledger        ledger
 	observer      Observer
 	snapshots     uint64 // how many have been taken

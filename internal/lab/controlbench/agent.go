@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
@@ -166,6 +167,7 @@ type agent struct {
 	pace                    pace.Pace
 	missing                 []coflow.Host
 	markBudget              uint32
+	witness                 counts.Witness
 	leaseEnds               coflow.Time // of the last lease that was live when it came, or 0
 	leaseLife               time.Duration
 	renewedAt               coflow.Time
@@ -347,6 +349,7 @@ func (a *agent) takeLease(now coflow.Time, l *wire.Lease) {
 	last := a.report.Lease
 	if l.IsRenewal() {
 		a.renewedAt = max(a.renewedAt, l.Renews)
+		a.hearOfCounts(l)
 		if l.Prolongs(last) && now < a.leaseEnds {
 			a.prolongLease(now, l)
 		}
@@ -359,6 +362,7 @@ func (a *agent) takeLease(now coflow.Time, l *wire.Lease) {
 		a.resync(now)
 	}
 	a.report.Lease = l.Fence
+	a.hearOfCounts(l)
 	a.pace.Hear(l)
 	a.markBudget = l.MarkBudget
 	a.missing = append(a.missing[:0], l.Missing...)
@@ -378,6 +382,11 @@ func (a *agent) takeLease(now coflow.Time, l *wire.Lease) {
 			a.schedules = a.schedules[:len(a.schedules)-1]
 		}
 	}
+}
+
+func (a *agent) hearOfCounts(l *wire.Lease) {
+	a.witness.Hear(l, a.report.Lease)
+	a.witness.Tell(&a.report)
 }
 
 func (a *agent) prolongLease(now coflow.Time, l *wire.Lease) {

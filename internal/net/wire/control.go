@@ -32,10 +32,14 @@ type Report struct {
 	// HadConnections says that this agent may have had a connection of a coflow that a lease of this epoch has called Revived,
 	// or has seen a host leave that may have had one.
 	HadConnections bool
-	// CountsLagged repeats CountsLag of the last lease.
+	// CountsTerm is that of the last leader that has set CountsLag or CountsCurrent, or 0. CountsLagged says which it was.
+	CountsTerm   uint64
 	CountsLagged bool
 	// HeldRetries lists up to MaxHeldRetries whose readers wait here until the log has them. It is whole in every report.
 	HeldRetries []coflow.FlowKey
+	// UnsavedAcks lists up to MaxUnsavedAcks delivered flows whose tasks wait for the log, since the disk here has failed them.
+	// It is whole in every report.
+	UnsavedAcks []coflow.FlowKey
 
 	Coflows   []HostCoflow
 	Acks      []Acked       // Any that do not fit follow in the next reports, even after a full one.
@@ -242,8 +246,11 @@ type Lease struct {
 	Fenced []coflow.ID
 	// Revived are those of them that are from before a restore, and whose seals name only streams.
 	Revived []coflow.ID
+	// SavedAcks are those of the last report's UnsavedAcks that the log has.
+	SavedAcks []coflow.FlowKey
 	// CountsLag says that the log's counts may be over a second old, so that the next leader must hear every host.
-	CountsLag bool
+	// CountsCurrent says that they are not. A leader that does not know sets neither.
+	CountsLag, CountsCurrent bool
 	// CommitsRetries is false only from a leader of protocol 12, which knows nothing of held retries.
 	CommitsRetries bool
 	// Missing tells a Crowded host which others are silent or have just lost their records, and with them their sums.
@@ -260,8 +267,12 @@ type Lease struct {
 // MaxHeldRetries bounds a report's HeldRetries.
 const MaxHeldRetries = 1 << 10
 
+// MaxUnsavedAcks bounds a report's UnsavedAcks.
+const MaxUnsavedAcks = 1 << 10
+
 // IsRenewal reports whether the message only lets the host's present terms count from Renews, on its own clock. A leader
-// whose planner is behind sends those. They have nothing else but the host, its incarnation, the epoch and the term.
+// whose planner is behind sends those. They have nothing else but the host, its incarnation, the epoch, the term,
+// and CountsLag or CountsCurrent.
 func (l *Lease) IsRenewal() bool { return l.Renews != 0 }
 
 // Prolongs reports whether a renewal applies to a lease with some fence. A new leader can keep its predecessor's alive.

@@ -17,7 +17,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
 	r.MoreAcks, r.Uncounted, r.RefusedMoves, r.Bursts = nil, nil, nil, nil // Each report may keep its own, which are nearly always empty.
-	r.Used, r.Delays, r.HeldRetries = nil, nil, nil
+	r.Used, r.Delays, r.HeldRetries, r.UnsavedAcks = nil, nil, nil, nil
 	return decode(src, r, (*Report).walk)
 }
 
@@ -50,6 +50,8 @@ func (r *Report) walk(f *fields) {
 	list(f, 62, &r.HeldRetries, walkKey)
 	boolean(f, 63, &r.HadConnections)
 	boolean(f, 64, &r.CountsLagged)
+	integer(f, 80, &r.CountsTerm)
+	list(f, 81, &r.UnsavedAcks, walkKey)
 	list(f, 90, &r.Bursts, (*Burst).walk)
 	list(f, 91, &r.Used, (*Used).walk)
 	list(f, 95, &r.Delays, (*PathDelay).walk)
@@ -199,6 +201,7 @@ func (l *Lease) Set(from *Lease) {
 	l.Ended = append(old.Ended[:0], from.Ended...)
 	l.Closed = append(old.Closed[:0], from.Closed...)
 	l.AckRates = slices.Clone(from.AckRates)
+	l.SavedAcks = slices.Clone(from.SavedAcks)
 	l.Missing = slices.Clone(from.Missing)
 	l.Uplink = slices.Clone(from.Uplink)
 	l.Retries = slices.Clone(from.Retries)
@@ -241,6 +244,8 @@ func (l *Lease) walk(f *fields) {
 	list(f, 74, &l.Fenced, walkID)
 	list(f, 75, &l.FailedRetries, walkKey)
 	list(f, 76, &l.Revived, walkID)
+	boolean(f, 80, &l.CountsCurrent)
+	list(f, 81, &l.SavedAcks, walkKey)
 }
 
 func walkID(id *coflow.ID, f *fields) { integer(f, 1, id) }

@@ -70,3 +70,6 @@ func (a *Acks) log(now coflow.Time, c *hostCoflow, ack acklog.Entry) {
 func (a *Acks) tooMany(c *hostCoflow) bool {
 	return c.ticketed && !a.logs.HasRoom(c.ticket.Tenant)
 }
+
+// Hurry has a report made soon, since a task waits for the log to have its acknowledgement.
+func (a *Acks) Hurry(now coflow.Time) { a.timer.ReportUrgently(now) }

@@ -27,7 +27,7 @@ type reporter struct {
 	finalCounts []finalCount
 	answeredAt  coflow.Time // A leader has read all reports up to the one that was made then.
 	savesLateAt coflow.Time // when a leader last said that it had not saved them all
-	countsLag   bool        // as the last lease says
+	witness     counts.Witness
 	sweptAt     coflow.Time // answeredAt, when counts were last forgotten
 
 	connections *Connections
@@ -44,7 +44,7 @@ func (rp *reporter) fill(now coflow.Time, r *wire.Report, jitter float64) {
 	rp.seq++
 	r.Seq, r.Full = rp.seq, rp.full
 	rp.full = false
-	r.CountsLagged = rp.countsLag
+	rp.witness.Tell(r)
 	r.Crowded = rp.counts.keeper.IsCrowded(rp.coflows.flows)
 	withCounts := rp.timer.Begin(now, jitter)
 	rp.quota.Begin(now)
@@ -121,7 +121,7 @@ func (rp *reporter) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {
 	if !l.Resync && !rp.full {
 		rp.answeredAt = l.Answers
 	}
-	rp.countsLag = l.CountsLag
+	rp.witness.Hear(l, l.Fence)
 	if l.KeepMarks {
 		rp.savesLateAt = now
 	}

@@ -132,15 +132,8 @@ func (p *Planner) FullCheckpoint() (_ []Progress, heardAll bool) {
 	return p.checkpoint(shards, new(CheckpointBuffer)), p.HasHeardAll()
 }
 
-// lateHostPatience bounds what a dead host adds to a failover from a leader whose counts lagged.
-const lateHostPatience = 10 * time.Second
-
-// AwaitsLateHosts reports whether an earlier leader's counts are known to have lagged, and a host has yet to report. Any whose
-// agent has ever run may then have bytes that no checkpoint has, so it is waited for.
-func (p *Planner) AwaitsLateHosts(now coflow.Time) bool {
-	return now < p.startedAt+lateHostPatience && slices.ContainsFunc(p.hostShards, func(s *hostShard) bool { return s.countsLagged }) &&
-		slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced && h.recorded.Number != 0 })
-}
+// IsSmall reports whether every checkpoint can be a full one, which leaves most of a failover's second to the disks.
+func (p *Planner) IsSmall() bool { return len(p.sortedHosts) <= 100 && len(p.active) <= 256 }
 
 // HasHeardAll reports whether every host has sent a full report.
 func (p *Planner) HasHeardAll() bool {

@@ -79,6 +79,9 @@ type host struct {
 	hadConnections bool             // See wire.Report.
 	heldRetries    []coflow.FlowKey // as of the last report
 	fences         []fence
+
+	awaitedAcks awaitedAcks
+	first       firstReport
 }
 
 func (h *host) portRate() coflow.Rate { return cmp.Or(h.capacity, h.configured) }
@@ -118,7 +121,6 @@ type update struct {
 // to those hosts, and to their entries in coflows' hostTables.
 type hostShard struct {
 	planner      *Planner
-	countsLagged bool                         // A host has said so of an earlier leader.
 	lostHosts    bool                         // A session has ended since the last sweep.
 	withMoreAcks map[coflow.Tenant]int        // how many of its hosts have each tenant in moreAcks
 	shares       map[coflow.Tenant]wire.Share // what its hosts have gained since TakeShares
@@ -246,6 +248,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Retries:        l.Retries[:0],
 		CommitsRetries: true,
 		Fenced:         l.Fenced[:0],
+		SavedAcks:      p.savedAcks(h),
 	}
 	p.answerHeldRetries(l, h)
 	h.addFences(l)

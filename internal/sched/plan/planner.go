@@ -63,7 +63,8 @@ type Planner struct {
 	newMissing         []coflow.Host // those of which no round of leases has told yet
 	nextMissing        coflow.Time
 	housekeepingRounds uint64
-	checkpoints        uint64 // how many times a shard has been saved
+	checkpoints        uint64           // how many times a shard has been saved
+	savedUpTo          CheckpointNumber // See Saved.
 	hasOldEarlyReports bool
 	hasNewRetries      bool // See Retried.
 	logIsOlder         bool // See Cluster.

@@ -63,7 +63,8 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	s.setMoreAcks(h, r.MoreAcks)
 	h.heldRetries = r.HeldRetries[:min(len(r.HeldRetries), wire.MaxHeldRetries)]
 	h.hadConnections = r.HadConnections
-	s.countsLagged = s.countsLagged || r.CountsLagged && r.Lease != s.planner.fence(r.Lease.Seq)
+	h.awaitedAcks = h.awaitedAcks.following(r)
+	s.planner.followFirstReport(now, h, r)
 	h.busy = r.Busy
 	h.draining = r.Draining
 	h.crowded = r.Crowded

@@ -13,6 +13,8 @@ type Config struct {
 	Hosts int
 	// ClosedUpTo is an Arrival above which no coflow was cancelled or failed before the term.
 	ClosedUpTo coflow.Arrival
+	// Predecessor is what the log says of the last leader.
+	Predecessor Predecessor
 	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.
 	StateOf func(coflow.ID) coflow.State
 	// Expects asks whether such a coflow may be about to be admitted. It is optional, and is called as StateOf is.

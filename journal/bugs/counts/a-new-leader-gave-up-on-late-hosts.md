@@ -8,10 +8,13 @@
 
 **Cause.** A new leader waited one second for hosts, since nothing told it whether the log was current.
 
-**Fix.** A lease says when its leader's checkpoints are over a second behind. Hosts repeat that to the next leader, which then waits up to 10 s for every host whose agent has ever run.
+**First fix.** A lease says when its leader's checkpoints are over a second behind. Hosts repeat that to the next leader, which then waits up to 10 s for every host whose agent has ever run.
 
 **Cost.** If such a host is dead, calls about older coflows and late redemptions wait for those 10 s. The first version waited a minute, and also warned in each term's first second. An independent tester showed that a rolling restart with one stopped host then held calls for 59 s (VB11).
 
-**What is left.** The warning is lost if no host that had it reaches the new leader within a second, if two failovers come within a second, or if the planner had stalled and sent only renewals. Waiting for every host after every failover would close that, but one dead host would then make each failover last a minute. That was not built.
+That warning was lost if no host that had it reached the new leader within a second, if two failovers came within a second, or if the planner had stalled and sent only renewals.
 
-**Test.** `TestANewLeaderWaitsForALateHostIfTheLastCouldNotSave` in `test/disks`. `TestANewLeaderThatHearsNoHostShowsNoOldCount` shows what is left.
+**Second fix.** [A new leader knows, or waits](../../decisions/a-new-leader-knows-or-waits.md), which also has the cost and what is left.
+
+**Tests.** `TestANewLeaderWaitsForALateHostIfTheLastCouldNotSave` and `TestANewLeaderThatHearsNoHostShowsNoOldCount` in `test/disks`, `TestANewLeaderWaitsForAHostThatLeftWhileThePlannerStalled` in `coordinator`, and `inherited_test.go` in `sched/plan`.
+`TestANewLeaderThatHearsNoHostForLongShowsNoOldCount` shows what is left.

@@ -8,10 +8,18 @@
 
 **Cause.** A success waited for its append, and the sync followed in the background, up to 250 ms later.
 
-**Fix.** A success also waits for a sync. Those that wait together share one, and payload does not wait behind it.
+**First fix.** A success also waits for a sync. Those that wait together share one, and payload does not wait behind it.
 
 **Cost.** One sync at each end of a stream. An earlier trial measured about 1 ms for one.
 
-**What is left.** A success is still told unsaved if the disk has failed or takes over a second, and two lost disks still lose it. Waiting for the leader's commit would close both, but no flow could then end in an outage. That was not built.
+**Second fix.** A success was still told unsaved if the disk had failed or took over a second. Now the log stands in for such a disk: reports name the flows that wait, and a lease names those that a durable checkpoint has.
+The same mistake was in two more places. A restarted agent confirmed a flow from its predecessor's records, which might be unsynced or only in memory. And a sync counted although an earlier append or sync had failed.
 
-**Test.** `TestASuccessSurvivesAPowerCut` in `test/disks`. `TestASuccessSurvivesAPowerCutWhileItsDiskHangs` shows what is left.
+**Its cost.** On a host with a sick disk, the first success waits up to a second, and each waits for a checkpoint. If no leader runs either, or the leader is of release 0.3.0, it waits until one of the two is back or the coflow has ended. Bytes never wait.
+In `TestOneBadDiskStopsNoShuffle` the longest shuffle took 2.2 s, in one run.
+
+**What is left.** Both hosts may lose their disks and their memory, and the reader exit, before a leader has saved the success. All that remains is then the same as if the flow had never been sent, and `complete_after_ack` forbids completing that coflow.
+Only a success that always waits for the log could differ. But then no stream could end in an outage, and a job that sends one after another would freeze, which the brief forbids. The coflow fails as abandoned, and no byte is lost. No second reader has checked this yet.
+
+**Tests.** `TestASuccessSurvivesAPowerCut` and `TestASuccessSurvivesAPowerCutWhileItsDiskIsSick` in `test/disks`, `TestAHungDiskHoldsUpSuccessesButNoBytes` in `agent`, and `savedacks_test.go` in `sched/plan`.
+`TestASuccessSurvivesTheLossOfAllItsRecords` shows what is left.

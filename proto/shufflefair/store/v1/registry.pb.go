@@ -43,6 +43,7 @@ type Command struct {
 	//	*Command_Date
 	//	*Command_PutJobs
 	//	*Command_Use
+	//	*Command_Absent
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -227,6 +228,15 @@ func (x *Command) GetUse() *Use {
 	return nil
 }
 
+func (x *Command) GetAbsent() *Absent {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Absent); ok {
+			return x.Absent
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -291,6 +301,10 @@ type Command_Use struct {
 	Use *Use `protobuf:"bytes,60,opt,name=use,oneof"`
 }
 
+type Command_Absent struct {
+	Absent *Absent `protobuf:"bytes,70,opt,name=absent,oneof"`
+}
+
 func (*Command_Register) isCommand_Kind() {}
 
 func (*Command_Seal) isCommand_Kind() {}
@@ -320,6 +334,8 @@ func (*Command_Date) isCommand_Kind() {}
 func (*Command_PutJobs) isCommand_Kind() {}
 
 func (*Command_Use) isCommand_Kind() {}
+
+func (*Command_Absent) isCommand_Kind() {}
 
 type Register struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1903,6 +1919,59 @@ func (x *Retry) GetHost() uint32 {
 	return 0
 }
 
+// Absent lists the silent hosts of which the log has all that a leader was told. It replaces the last list.
+type Absent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch" json:"epoch,omitempty"`
+	Hosts         []uint32               `protobuf:"varint,2,rep,packed,name=hosts" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absent) Reset() {
+	*x = Absent{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absent) ProtoMessage() {}
+
+func (x *Absent) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absent.ProtoReflect.Descriptor instead.
+func (*Absent) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Absent) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Absent) GetHosts() []uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 type Starts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*Start               `protobuf:"bytes,1,rep,name=all" json:"all,omitempty"`
@@ -1912,7 +1981,7 @@ type Starts struct {
 
 func (x *Starts) Reset() {
 	*x = Starts{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1993,7 @@ func (x *Starts) String() string {
 func (*Starts) ProtoMessage() {}
 
 func (x *Starts) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2006,7 @@ func (x *Starts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starts.ProtoReflect.Descriptor instead.
 func (*Starts) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Starts) GetAll() []*Start {
@@ -1958,7 +2027,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2039,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2052,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Start) GetHost() uint32 {
@@ -2016,7 +2085,7 @@ type Date struct {
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2097,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2110,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 type Expire struct {
@@ -2056,7 +2125,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2137,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2150,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Expire) GetSpareQueued() bool {
@@ -2134,7 +2203,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2215,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2228,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Configure) GetRevision() uint64 {
@@ -2311,7 +2380,7 @@ type Uplinks struct {
 
 func (x *Uplinks) Reset() {
 	*x = Uplinks{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2392,7 @@ func (x *Uplinks) String() string {
 func (*Uplinks) ProtoMessage() {}
 
 func (x *Uplinks) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2405,7 @@ func (x *Uplinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplinks.ProtoReflect.Descriptor instead.
 func (*Uplinks) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Uplinks) GetAll() []*Uplink {
@@ -2357,7 +2426,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2438,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2451,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Uplink) GetRack() string {
@@ -2410,7 +2479,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2491,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2504,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2465,7 +2534,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2546,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2559,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -2545,7 +2614,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2626,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2639,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -2650,7 +2719,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2731,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2744,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -2741,7 +2810,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2822,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2835,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Host) GetId() uint32 {
@@ -2862,7 +2931,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2943,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2956,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -2909,7 +2978,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +2990,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3003,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -2967,7 +3036,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3048,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3061,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -3013,7 +3082,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3094,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3107,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -3064,7 +3133,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3145,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3158,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -3113,7 +3182,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3194,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3207,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Issuer) GetName() string {
@@ -3195,7 +3264,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3276,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3289,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Rule) GetClaim() string {
@@ -3260,7 +3329,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3341,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3354,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -3305,7 +3374,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3386,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3399,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AddedMember) GetName() string {
@@ -3370,13 +3439,14 @@ type Registry struct {
 	Jobs          []*PastRuns `protobuf:"bytes,40,rep,name=jobs" json:"jobs,omitempty"`
 	Usage         []*Usage    `protobuf:"bytes,60,rep,name=usage" json:"usage,omitempty"`
 	Archives      []*Archive  `protobuf:"bytes,61,rep,name=archives" json:"archives,omitempty"`
+	Absent        *Absent     `protobuf:"bytes,70,opt,name=absent" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3458,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3471,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -3516,6 +3586,13 @@ func (x *Registry) GetArchives() []*Archive {
 	return nil
 }
 
+func (x *Registry) GetAbsent() *Absent {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
 // An Archive is a tenant's ended coflows, in the order in which they ended. The registry's encoding_ended.go has the layout.
 type Archive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3527,7 +3604,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3616,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3629,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Archive) GetTenant() uint32 {
@@ -3582,7 +3659,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3671,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3684,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Departure) GetHost() uint32 {
@@ -3671,7 +3748,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3760,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3773,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -3878,7 +3955,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3890,7 +3967,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3903,7 +3980,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -3979,7 +4056,7 @@ type SoleCaller struct {
 
 func (x *SoleCaller) Reset() {
 	*x = SoleCaller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4068,7 @@ func (x *SoleCaller) String() string {
 func (*SoleCaller) ProtoMessage() {}
 
 func (x *SoleCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4081,7 @@ func (x *SoleCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
 func (*SoleCaller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SoleCaller) GetHost() uint32 {
@@ -4025,7 +4102,7 @@ var File_shufflefair_store_v1_registry_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xfd\x06\n" +
+	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xb5\a\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.shufflefair.store.v1.RegisterH\x00R\bregister\x127\n" +
@@ -4045,7 +4122,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\bdelegate\x18\r \x01(\v2\x1e.shufflefair.store.v1.DelegateH\x00R\bdelegate\x120\n" +
 	"\x04date\x18\x14 \x01(\v2\x1a.shufflefair.store.v1.DateH\x00R\x04date\x12:\n" +
 	"\bput_jobs\x18( \x01(\v2\x1d.shufflefair.store.v1.PutJobsH\x00R\aputJobs\x12-\n" +
-	"\x03use\x18< \x01(\v2\x19.shufflefair.store.v1.UseH\x00R\x03useB\x06\n" +
+	"\x03use\x18< \x01(\v2\x19.shufflefair.store.v1.UseH\x00R\x03use\x126\n" +
+	"\x06absent\x18F \x01(\v2\x1c.shufflefair.store.v1.AbsentH\x00R\x06absentB\x06\n" +
 	"\x04kind\"\xb4\x03\n" +
 	"\bRegister\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x12\n" +
@@ -4178,7 +4256,10 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
 	"\x04over\x18\x03 \x01(\rR\x04over\x12\x12\n" +
 	"\x04only\x18\x04 \x01(\rR\x04only\x12\x12\n" +
-	"\x04host\x18\x05 \x01(\rR\x04host\"7\n" +
+	"\x04host\x18\x05 \x01(\rR\x04host\"4\n" +
+	"\x06Absent\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05hosts\x18\x02 \x03(\rR\x05hosts\"7\n" +
 	"\x06Starts\x12-\n" +
 	"\x03all\x18\x01 \x03(\v2\x1b.shufflefair.store.v1.StartR\x03all\"U\n" +
 	"\x05Start\x12\x12\n" +
@@ -4294,7 +4375,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xf0\x05\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xa6\x06\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -4316,7 +4397,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"departures\x122\n" +
 	"\x04jobs\x18( \x03(\v2\x1e.shufflefair.store.v1.PastRunsR\x04jobs\x121\n" +
 	"\x05usage\x18< \x03(\v2\x1b.shufflefair.store.v1.UsageR\x05usage\x129\n" +
-	"\barchives\x18= \x03(\v2\x1d.shufflefair.store.v1.ArchiveR\barchivesJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"9\n" +
+	"\barchives\x18= \x03(\v2\x1d.shufflefair.store.v1.ArchiveR\barchives\x124\n" +
+	"\x06absent\x18F \x01(\v2\x1c.shufflefair.store.v1.AbsentR\x06absentJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"9\n" +
 	"\aArchive\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x16\n" +
 	"\x06packed\x18\x02 \x01(\fR\x06packed\"i\n" +
@@ -4383,7 +4465,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -4407,33 +4489,34 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Progress)(nil),     // 19: shufflefair.store.v1.Progress
 	(*Tally)(nil),        // 20: shufflefair.store.v1.Tally
 	(*Retry)(nil),        // 21: shufflefair.store.v1.Retry
-	(*Starts)(nil),       // 22: shufflefair.store.v1.Starts
-	(*Start)(nil),        // 23: shufflefair.store.v1.Start
-	(*Date)(nil),         // 24: shufflefair.store.v1.Date
-	(*Expire)(nil),       // 25: shufflefair.store.v1.Expire
-	(*Configure)(nil),    // 26: shufflefair.store.v1.Configure
-	(*Uplinks)(nil),      // 27: shufflefair.store.v1.Uplinks
-	(*Uplink)(nil),       // 28: shufflefair.store.v1.Uplink
-	(*AdminCall)(nil),    // 29: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 30: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 31: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 32: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 33: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 34: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 35: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 36: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 37: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 38: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 39: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 40: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 41: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 42: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 43: shufflefair.store.v1.Registry
-	(*Archive)(nil),      // 44: shufflefair.store.v1.Archive
-	(*Departure)(nil),    // 45: shufflefair.store.v1.Departure
-	(*Coflow)(nil),       // 46: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 47: shufflefair.store.v1.Unfinished
-	(*SoleCaller)(nil),   // 48: shufflefair.store.v1.SoleCaller
+	(*Absent)(nil),       // 22: shufflefair.store.v1.Absent
+	(*Starts)(nil),       // 23: shufflefair.store.v1.Starts
+	(*Start)(nil),        // 24: shufflefair.store.v1.Start
+	(*Date)(nil),         // 25: shufflefair.store.v1.Date
+	(*Expire)(nil),       // 26: shufflefair.store.v1.Expire
+	(*Configure)(nil),    // 27: shufflefair.store.v1.Configure
+	(*Uplinks)(nil),      // 28: shufflefair.store.v1.Uplinks
+	(*Uplink)(nil),       // 29: shufflefair.store.v1.Uplink
+	(*AdminCall)(nil),    // 30: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 31: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 32: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 33: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 34: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 35: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 36: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 37: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 38: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 39: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 40: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 41: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 42: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 43: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 44: shufflefair.store.v1.Registry
+	(*Archive)(nil),      // 45: shufflefair.store.v1.Archive
+	(*Departure)(nil),    // 46: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 47: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 48: shufflefair.store.v1.Unfinished
+	(*SoleCaller)(nil),   // 49: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
@@ -4441,65 +4524,67 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	15, // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
 	16, // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
 	18, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
-	25, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
-	26, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
+	26, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
+	27, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
 	12, // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
 	9,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
-	22, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
+	23, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
 	1,  // 10: shufflefair.store.v1.Command.redeem:type_name -> shufflefair.store.v1.Register
 	10, // 11: shufflefair.store.v1.Command.delegate:type_name -> shufflefair.store.v1.Delegate
-	24, // 12: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
+	25, // 12: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
 	5,  // 13: shufflefair.store.v1.Command.put_jobs:type_name -> shufflefair.store.v1.PutJobs
 	2,  // 14: shufflefair.store.v1.Command.use:type_name -> shufflefair.store.v1.Use
-	9,  // 15: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
-	8,  // 16: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
-	3,  // 17: shufflefair.store.v1.Use.all:type_name -> shufflefair.store.v1.Used
-	6,  // 18: shufflefair.store.v1.PutJobs.jobs:type_name -> shufflefair.store.v1.JobRuns
-	11, // 19: shufflefair.store.v1.Delegate.quota:type_name -> shufflefair.store.v1.Quota
-	9,  // 20: shufflefair.store.v1.Delegate.reserve:type_name -> shufflefair.store.v1.Reserve
-	14, // 21: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
-	17, // 22: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
-	19, // 23: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
-	21, // 24: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
-	20, // 25: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
-	23, // 26: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
-	30, // 27: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	31, // 28: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	34, // 29: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	41, // 30: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	32, // 31: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	33, // 32: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	36, // 33: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	38, // 34: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	36, // 35: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	29, // 36: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	27, // 37: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
-	28, // 38: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
-	35, // 39: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	37, // 40: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	39, // 41: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	40, // 42: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	42, // 43: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	26, // 44: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	12, // 45: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	46, // 46: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	46, // 47: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	23, // 48: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
-	11, // 49: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
-	45, // 50: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
-	7,  // 51: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
-	4,  // 52: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
-	44, // 53: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
-	47, // 54: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	14, // 55: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	19, // 56: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	8,  // 57: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	48, // 58: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	22, // 15: shufflefair.store.v1.Command.absent:type_name -> shufflefair.store.v1.Absent
+	9,  // 16: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
+	8,  // 17: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
+	3,  // 18: shufflefair.store.v1.Use.all:type_name -> shufflefair.store.v1.Used
+	6,  // 19: shufflefair.store.v1.PutJobs.jobs:type_name -> shufflefair.store.v1.JobRuns
+	11, // 20: shufflefair.store.v1.Delegate.quota:type_name -> shufflefair.store.v1.Quota
+	9,  // 21: shufflefair.store.v1.Delegate.reserve:type_name -> shufflefair.store.v1.Reserve
+	14, // 22: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
+	17, // 23: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
+	19, // 24: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
+	21, // 25: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
+	20, // 26: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
+	24, // 27: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
+	31, // 28: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	32, // 29: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	35, // 30: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	42, // 31: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	33, // 32: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	34, // 33: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	37, // 34: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	39, // 35: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	37, // 36: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	30, // 37: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	28, // 38: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
+	29, // 39: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
+	36, // 40: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	38, // 41: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	40, // 42: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	41, // 43: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	43, // 44: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	27, // 45: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	12, // 46: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	47, // 47: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	47, // 48: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	24, // 49: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
+	11, // 50: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
+	46, // 51: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	7,  // 52: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
+	4,  // 53: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
+	45, // 54: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
+	22, // 55: shufflefair.store.v1.Registry.absent:type_name -> shufflefair.store.v1.Absent
+	48, // 56: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	14, // 57: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	19, // 58: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	8,  // 59: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	49, // 60: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -4523,6 +4608,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 		(*Command_Date)(nil),
 		(*Command_PutJobs)(nil),
 		(*Command_Use)(nil),
+		(*Command_Absent)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4530,7 +4616,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,86 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+func succeeding(t *testing.T, last Predecessor) *term {
+	l := newTerm(t, Progress{})
+	l.config.Term, l.config.Predecessor = last.Term+1, last
+	return l
+}
+
+// C132 and U8. Host 2 is silent.
+func TestANewLeaderWaitsForASilentHostUnlessItKnowsThatCountsWereCurrent(t *testing.T) {
+	current, lagged := wire.Report{CountsTerm: 5}, wire.Report{CountsTerm: 5, CountsLagged: true}
+	last := Predecessor{Term: 5, ListedAbsent: true}
+	for name, story := range map[string]struct {
+		last          Predecessor
+		words         [2]wire.Report
+		atFirst, ever bool
+	}{
+		"they were current":            {last, [2]wire.Report{current, {}}, false, false},
+		"one knows that they lagged":   {last, [2]wire.Report{current, lagged}, true, true},
+		"nobody knows":                 {last, [2]wire.Report{}, true, false},
+		"only an older leader said so": {last, [2]wire.Report{{CountsTerm: 4}, {}}, true, false},
+		"it had left before":           {Predecessor{5, true, []coflow.Host{2}}, [2]wire.Report{lagged, lagged}, false, false},
+		"a backup":                     {Predecessor{Term: 5}, [2]wire.Report{}, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := succeeding(t, story.last)
+			l.report(0, story.words[0])
+			l.report(1, story.words[1])
+			for after, waits := range map[time.Duration]bool{0: story.atFirst, time.Hour: story.ever} {
+				if hosts := l.Gaps(l.now + after).Hosts; slices.Equal(hosts, []coflow.Host{2}) != waits || len(hosts) > 1 {
+					t.Errorf("after %v it waits for %v", after, hosts)
+				}
+			}
+			l.removeHost2(4)
+			if hosts := l.Gaps(l.now).Hosts; len(hosts) > 0 {
+				t.Errorf("it waits for %v after their removal", hosts)
+			}
+		})
+	}
+}
+
+func TestANewLeaderGivesTheRestartedAgentsPeersTime(t *testing.T) {
+	l := succeeding(t, Predecessor{Term: 5, ListedAbsent: true})
+	l.report(0, wire.Report{CountsTerm: 5, CountsLagged: true})
+	l.report(1, wire.Report{})
+	l.restart(2, wire.Report{})
+	if now, later := l.Gaps(l.now), l.Gaps(l.now+peersTellWithin); len(now.Hosts) != 1 || len(later.Hosts) != 0 {
+		t.Errorf("it lacks %+v, and later %+v", now, later)
+	}
+}
+
+// N33. A full report has only as many watermarks as their tenant's rate allows.
+func TestANewLeaderWaitsForTheMarksThatAFirstReportLeftOut(t *testing.T) {
+	l := succeeding(t, Predecessor{Term: 5})
+	for _, step := range []struct{ more, lacks []coflow.Tenant }{
+		{[]coflow.Tenant{7, 8}, []coflow.Tenant{7, 8}},
+		{[]coflow.Tenant{8, 9}, []coflow.Tenant{8}},
+		{[]coflow.Tenant{7}, nil},
+	} {
+		l.report(0, wire.Report{MoreAcks: step.more})
+		if lacks := l.Gaps(l.now).Tenants; !slices.Equal(lacks, step.lacks) {
+			t.Errorf("it lacks counts of tenants %v, want %v", lacks, step.lacks)
+		}
+	}
+}
+
+func TestAHostIsAbsentOnlyOnceAllThatItToldIsSaved(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(1, wire.Report{})
+	l.beat(2*absentAfter, 0)
+	if absent := l.Absent(l.now, time.Second, []coflow.Host{0, 2}); !slices.Equal(absent, []coflow.Host{2}) {
+		t.Errorf("while the log lags, %v are absent", absent)
+	}
+	if absent := l.Absent(l.now, l.now, nil); !slices.Equal(absent, []coflow.Host{1, 2}) {
+		t.Errorf("%v are absent", absent)
+	}
+}

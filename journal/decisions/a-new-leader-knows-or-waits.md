@@ -1,0 +1,53 @@
+# A new leader knows, or waits
+
+2027-01-09
+
+Status: current
+
+## The problem
+
+A failover may roll a count back by one second. A leader whose disk or planner stalls goes on serving its hosts, and the log does not show for how long.
+Living hosts tell the next leader all again. But a silent host may be the only one that knows of some bytes, as those of a flow within it, or to another silent host (C132, U8).
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Wait 1 s for silent hosts. | Release 0.3.0. It showed 0 of 400,000 bytes. |
+| Leases warn of a lag, and the next leader then waits 10 s. | [The first fix](../bugs/counts/a-new-leader-gave-up-on-late-hosts.md). No news passed for good news, a stalled planner sent no warning, and 10 s only moved the bug. Its measure of the lag also left out the heartbeat and the round of shards, which are 0.6 s. |
+| Always wait for every host. | Among 2,000 hosts one is always dead. Every failover would then hide all older coflows. |
+| A leader that lags resigns, or hosts stop sending. | Slow disks would cause elections without end, or break `progress`. |
+| Time the last leader's end by Raft's heartbeats. | Not built. The only member of a cluster has none, and neither have members that all lost power. |
+| **Hosts bear witness either way, and the log lists the absent ones.** | Chosen. |
+
+## The rule
+
+A leader knows up to when the log has all delivered bytes. That is a heartbeat before the reports of the last checkpoint whose whole round is durable.
+Each lease and renewal says whether that was over a second ago. When the answer changes, 64 hosts get a renewal at once, from a goroutine that needs neither the planner nor the log.
+
+| what the new leader's hosts say | it waits for a silent host |
+| --- | --- |
+| Any says that the counts lagged. | until that host is heard or removed. Its own leases pass the warning on. |
+| Some say that they were current, under the last leader that the log knows of. | for a second, as before |
+| None knows. | for 10 s |
+
+It never waits for a host that the log lists as absent. A leader lists one once the log has all reports from 3 s after its last.
+A restarted agent counts as heard a second after its first report, since its peers must first tell what it may have forgotten.
+A tenant's calls also wait, for up to 10 s, while a first report has left out some of its marks (N33).
+
+Up to 100 hosts and 256 active coflows, each checkpoint now takes all shards. A commit may then take 0.7 s before the counts lag. Beyond that size it may take about 0.3 s. Both figures are arithmetic.
+
+## The cost
+
+Suppose that a leader fails while it lags, and a host falls silent then, or in the 3 s before the lag. Until that host returns or is removed, every call that would show an older active coflow fails after 5 s, and names the host.
+That includes a list that has one, a cancel, the answer to a seal, and the redemption of an older ticket. New coflows, flows and endings go on. With disks slower than the figures above, a leader always lags.
+
+The log has a new entry, `Absent`, from protocol 13 on. Before that, and in the first term after a restore, a known lag is waited out for only 10 s, and an unknown one not at all.
+
+## What is left, and why
+
+If no host that heard the warning reaches the new leader in 10 s, a count can still roll back. Take two runs of a lone member with one host. In the first its disk hangs, bytes move for 4 s, and both lose power.
+In the second both lose power at the moment of that hang, and the host never returns. The member's disk is the same in both. In the second, `registration_durable` demands that it shows the coflow, with no more bytes than were sent.
+So it shows the same in the first, if the host stays away for as long. Only an operator could tell the runs apart, and we do not make a look-up after a site's restart wait for one. No second reader has checked this yet.
+
+An absent host that returns while the log is stalled, and falls silent again before the next leader hears it, is not waited for either. Nor is a host whose first start the log has missed.
