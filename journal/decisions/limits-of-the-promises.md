@@ -44,7 +44,7 @@ After lost disks and reboots it then lacks the flow's last 0.5 s, or all that mo
 [Crowded hosts](../../docs/api.md#service-counts) have told only a sum. That stays in the count, but later bytes do not add to it until they make up for the marks that both have lost.
 A tunnel that has ended is also counted in its entrance's ledger, which outlives a disk but not a reboot. If both are lost and the seal accepts broken connections, nothing names the exit. Nor does anything name the sender of a stream whose receiver has lost both and cannot check the reader's receipt.
 Such a coflow waits until every host has reported, but for 10 s at most. Its count lacks what only a host knew that was away for longer (N110).
-If the last leader's log took no entries, the next one has the newer counts only from the hosts, and waits a second for them (C132).
+If the last leader's log took no entries, the next one has the newer counts only from the hosts, and waits a second for them (C132). That is [superseded](a-new-leader-knows-or-waits.md).
 If over 64 hosts fall silent at once, their crowded peers tell their marks only once the links break, and until then the silent hosts' last heartbeat is not counted.
 
 No system can count those bytes afterwards, since nothing that is left differs from a run in which they were never sent, and a count may not exceed what was sent. It could only keep them from the reader until they are on record.
@@ -59,7 +59,7 @@ An overloaded leader saves counts late. We have seen that with 10,000 hosts and 
 
 ### Completion after several crashes
 
-Each agent writes a flow's success to disk before `Close` or `Confirm` reports it there, unless the disk fails or takes over a second. Both agents tell the leader with their next reports, and a reader that lives on tells each new agent.
+Each agent writes a flow's success to disk before `Close` or `Confirm` reports it there, unless the disk fails or takes over a second ([since mended](../bugs/counts/a-success-was-told-before-its-sync.md)). Both agents tell the leader with their next reports, and a reader that lives on tells each new agent.
 If the reader has exited, and both hosts reboot and lose their disks before a leader has saved the success, or their power before [their next syncs](limits-of-the-promises.md#byte-counts-after-crashes), nothing shows that the flow arrived. Its coflow then fails as abandoned (A73).
 
 ### No leader although a majority runs
