@@ -34,6 +34,6 @@ The JDK's HTTP clients connect again unasked, which would skip the look. So the 
 
 ## What it does not cover
 
-- Systems other than Linux, and an address that is not on loopback.
+- Systems other than Linux, and an address that is not on loopback. Clients first let those pass, and [now refuse them](../bugs/security/wildcard-address-skips-the-port-check.md).
 - Programs that call the API themselves, such as `curl`.
 - In a user namespace, the agent shows as nobody, and so does every stranger. Clients there refuse it until `SHUFFLEFAIR_AGENT_UID=65534` is set, which is safe in a pod with its own network.

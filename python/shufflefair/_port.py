@@ -34,9 +34,16 @@ def connect(host: str, port: int, timeout: float, agent_socket: Path) -> socket.
 
 
 def _connect(ip: str, port: int, timeout: float, agent_socket: Path) -> socket.socket:
-    address = ipaddress.ip_address(ip)
-    if sys.platform != "linux" or not address.is_loopback:  # No agent listens beyond loopback: that is a proxy of the user's choice.
+    if os.environ.get("SHUFFLEFAIR_AGENT_UID") == "any":
         return socket.create_connection((ip, port), timeout)
+    address = ipaddress.ip_address(ip)
+    address = getattr(address, "ipv4_mapped", None) or address
+    if address.is_unspecified:  # That leads to loopback.
+        address = ipaddress.ip_address("127.0.0.1" if address.version == 4 else "::1")
+    ip = str(address)
+    if sys.platform != "linux" or not address.is_loopback:
+        advice = "if no other user can take that port, set SHUFFLEFAIR_AGENT_UID=any"
+        raise ConnectionRefusedError(f"nothing was sent, since only Linux's loopback shows who listens; {advice}")
     user, inode = _listener_at(address.packed, port)
     if not _is_trusted(user, agent_socket):
         advice = f"if the agent runs as that user, set SHUFFLEFAIR_AGENT_UID={user}"

@@ -38,6 +38,10 @@ func TestNoClientSpeaksToAStrangerOnTheAgentsPort(t *testing.T) {
 				return err
 			})
 		},
+		"Python at a wildcard": func(context.Context) (any, error) { // GB9
+			out, err := b.runBlocks(fmt.Sprintf("import shufflefair\nwith shufflefair.Client(agent=%q).coflow(): pass", strings.Replace(address, "127.0.0.1", "0.0.0.0", 1)))
+			return string(out), err
+		},
 		"Python": func(context.Context) (any, error) {
 			out, err := b.runBlocks("import shufflefair\nwith shufflefair.Client().coflow(): pass")
 			return string(out), err

@@ -19,6 +19,7 @@ import (
 
 const (
 	agentUserVariable = "SHUFFLEFAIR_AGENT_UID"
+	anyUser           = "any" // This value turns the check off.
 	usualAgentHome    = "/var/lib/shufflefair"
 	unmappedUser      = 65534 // In a user namespace, this stands for everyone outside.
 )
@@ -30,7 +31,7 @@ type AgentDialer struct {
 	Socket string // the agent's Unix socket, if that is known
 }
 
-// DialContext does not check an address beyond loopback, at which no agent listens. That is a proxy of the user's choice.
+// DialContext refuses a listener that it cannot check, as beyond loopback, unless the user trusts any.
 func (d AgentDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	var before portHolder
 	dialer := net.Dialer{FallbackDelay: -1, Control: func(_, resolved string, _ syscall.RawConn) (err error) {
@@ -49,14 +50,19 @@ func (d AgentDialer) DialContext(ctx context.Context, network, address string) (
 }
 
 func (d AgentDialer) holderOf(address string) (portHolder, error) {
-	at, err := netip.ParseAddrPort(address)
-	if err != nil || !at.Addr().IsLoopback() {
+	if os.Getenv(agentUserVariable) == anyUser {
+		return portHolder{}, nil
+	}
+	at, err := reachedBy(address)
+	if err != nil {
 		return portHolder{}, err
+	} else if !at.Addr().IsLoopback() {
+		return portHolder{}, errUnchecked
 	}
 	holder, err := listenerAt(at)
 	switch {
 	case errors.Is(err, errNotLinux):
-		return holder, nil
+		err = errUnchecked
 	case err == nil && !d.trusts(holder.user):
 		err = fmt.Errorf("%w: user %d has the port, and was sent nothing; if the agent runs as that user, set %s=%[2]d",
 			syscall.ECONNREFUSED, holder.user, agentUserVariable)
@@ -64,7 +70,22 @@ func (d AgentDialer) holderOf(address string) (portHolder, error) {
 	return holder, err
 }
 
-var errNotLinux = errors.New("only Linux tells whose a listener is")
+// reachedBy returns where a dial leads. That is loopback if its address is a wildcard.
+func reachedBy(address string) (netip.AddrPort, error) {
+	host, port, _ := net.SplitHostPort(address)
+	switch host {
+	case "", "0.0.0.0":
+		host = "127.0.0.1"
+	case "::":
+		host = "::1"
+	}
+	return netip.ParseAddrPort(net.JoinHostPort(host, port))
+}
+
+var (
+	errNotLinux  = errors.New("only Linux tells whose a listener is")
+	errUnchecked = fmt.Errorf("nothing was sent, since only Linux's loopback shows who listens; if no other user can take that port, set %s=%s", agentUserVariable, anyUser)
+)
 
 func (d AgentDialer) trusts(user uint32) bool {
 	homes := []string{usualAgentHome}

@@ -14,8 +14,8 @@ import (
 
 // U22.
 func TestAnAgentsPortIsDialledOnlyIfItsUserIsKnown(t *testing.T) {
-	for listening, dialled := range map[string]string{"127.0.0.1": "localhost", "0.0.0.0": "127.0.0.1", "127.0.0.9": "127.0.0.9"} {
-		t.Run(listening, func(t *testing.T) {
+	for dialled, listening := range map[string]string{"localhost": "127.0.0.1", "127.0.0.1": "0.0.0.0", "127.0.0.9": "127.0.0.9", "0.0.0.0": "127.0.0.1", "": "127.0.0.1"} {
+		t.Run(dialled, func(t *testing.T) {
 			listener := testenv.ListenAs(t, 4242, listening+":0")
 			_, port, _ := net.SplitHostPort(listener.Addr().String())
 			home := t.TempDir()
@@ -42,5 +42,14 @@ func TestAnAgentsPortIsDialledOnlyIfItsUserIsKnown(t *testing.T) {
 				t.Error("a free port gave", err)
 			}
 		})
+	}
+}
+
+func TestAPortThatCannotBeCheckedIsRefusedByDefault(t *testing.T) {
+	for setting, want := range map[string]error{"": errUnchecked, anyUser: nil} {
+		t.Setenv(agentUserVariable, setting)
+		if _, err := new(AgentDialer).holderOf("192.0.2.1:7404"); err != want { // This dials nothing.
+			t.Errorf("with the setting %q it gave %v", setting, err)
+		}
 	}
 }

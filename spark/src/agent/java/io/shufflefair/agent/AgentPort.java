@@ -39,11 +39,20 @@ public final class AgentPort {
     if (uri.getPort() < 0) {
       throw new ConnectException("its address must be a host and a port");
     }
-    InetSocketAddress at = new InetSocketAddress(InetAddress.getByName(uri.getHost()), uri.getPort());
-    // No agent listens beyond loopback: that is a proxy of the user's choice.
-    if (!System.getProperty("os.name").equals("Linux") || !at.getAddress().isLoopbackAddress()) {
+    InetAddress ip = InetAddress.getByName(uri.getHost());
+    if (ip.isAnyLocalAddress()) {
+      ip = InetAddress.getByName(ip.getAddress().length == 4 ? "127.0.0.1" : "::1");
+    }
+    InetSocketAddress at = new InetSocketAddress(ip, uri.getPort());
+    if ("any".equals(System.getenv(USER_VARIABLE))) {
       socket.connect(at, timeoutMs);
       return;
+    }
+    if (!System.getProperty("os.name").equals("Linux") || !ip.isLoopbackAddress()) {
+      throw new ConnectException(
+          "nothing was sent, since only Linux's loopback shows who listens; if no other user can take that port, set "
+              + USER_VARIABLE
+              + "=any");
     }
     String[] before = listenerAt(at);
     if (!isTrusted(before[USER])) {

@@ -26,10 +26,13 @@ class AgentTest {
     Process stranger = new ProcessBuilder("python3", "-c", script).start();
     try (BufferedReader told = new BufferedReader(new InputStreamReader(stranger.getInputStream(), "UTF-8"));
         Socket pool = new Socket()) {
-      Agent agent = new Agent("127.0.0.1:" + told.readLine(), () -> "token");
-      String message = assertThrows(Failure.class, agent::hello).getMessage();
-      assertTrue(message.contains("user 4242 has the port"), message);
-      assertThrows(ConnectException.class, () -> agent.connect(pool));
+      String port = told.readLine();
+      for (String host : new String[] {"127.0.0.1", "0.0.0.0"}) {
+        Agent agent = new Agent(host + ":" + port, () -> "token");
+        String message = assertThrows(Failure.class, agent::hello).getMessage();
+        assertTrue(message.contains("user 4242 has the port"), message);
+        assertThrows(ConnectException.class, () -> agent.connect(pool));
+      }
       stranger.getOutputStream().close();
       assertEquals("0 callers", told.readLine());
     } finally {
