@@ -58,13 +58,40 @@ func (s site) shell(ticket, script string) *exec.Cmd {
 	return cmd
 }
 
-func TestSendEndsAFlowCleanlyOnlyIfItsProducerHasNotFailed(t *testing.T) {
+func needExitStatuses(t *testing.T) {
 	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
 	var major, minor int
 	fmt.Sscanf(string(release), "%d.%d", &major, &minor)
 	if major*100+minor < 615 {
 		t.Skip("before Linux 6.15, only its parent learns how a process has ended")
 	}
+}
+
+// QC1. A Python that fails closes the pipe before it exits.
+func TestSendEndsAFlowCleanlyOnlyIfItsParentHasNotFailed(t *testing.T) {
+	needExitStatuses(t)
+	testenv.Need(t, "python3")
+	s := newSite(t)
+	for ending, whole := range map[string]bool{"sum(range(10**6)); 1 / 0": false, "sys.exit(send.wait())": true} {
+		ticket := s.register("ann").Ticket
+		parent := `import subprocess, sys; send = subprocess.Popen(sys.argv[1:], 0, stdin=subprocess.PIPE); send.stdin.write(b"part"); sys.stdin.read(); send.stdin.close(); ` + ending
+		cmd := s.shell(ticket, fmt.Sprintf(`exec python3 -c '%s' "$0" send --quiet --to h1 --agent %s`, parent, s.Socket(0)))
+		input, err := cmd.StdinPipe()
+		s.check(err)
+		s.check(cmd.Start())
+		r := s.receive(s.on(1), ticket, 0)
+		_, err = io.ReadFull(r, make([]byte, len("part")))
+		s.check(err)
+		s.check(input.Close())
+		read := <-drain(r)
+		if ran := cmd.Wait(); (ran == nil) != whole || (read == nil) != whole {
+			t.Errorf("after %q, the parent gave %v and the reader %v", ending, ran, read)
+		}
+	}
+}
+
+func TestSendEndsAFlowCleanlyOnlyIfItsProducerHasNotFailed(t *testing.T) {
+	needExitStatuses(t)
 	s := newSite(t)
 	for ending, whole := range map[string]bool{"kill -9 $$": false, "exit 3": false, "exec >&-; sleep 0.2; exit 2": false, "exit 0": true, "grep none /dev/null || true": true} {
 		ticket := s.register("ann").Ticket

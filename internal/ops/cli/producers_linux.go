@@ -42,8 +42,8 @@ func watchProducers(in io.Reader) (failure func() error) {
 		deadline := time.Now().Add(exitPatience)
 		for pid, p := range producers {
 			if _, isChild := producers[p.parent]; err == nil && (!isChild || p.parent == ownParent) {
-				if pid != ownParent && pid != os.Getpid() { // Those wait for this command.
-					p.awaitExit(deadline)
+				if pid != os.Getpid() {
+					p.awaitExit(deadline, pid == ownParent)
 				}
 				err = p.failure()
 			}
@@ -96,9 +96,14 @@ func nameOfPipe(in io.Reader) (name string) {
 // exitPatience is how long a producer may take to exit once it has closed its output, which tar does first.
 const exitPatience = 5 * time.Second
 
-func (p producer) awaitExit(deadline time.Time) {
+// awaitExit also returns once this command's parent is asleep, since that waits for it. One that is on its way out runs,
+// as does an interpreter that closes its files before it exits.
+func (p producer) awaitExit(deadline time.Time, isParent bool) {
 	for p.pidfd >= 0 && time.Now().Before(deadline) {
 		if ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(p.pidfd), Events: unix.POLLIN}}, 100); ready > 0 {
+			return
+		}
+		if state, _ := readProcessState(p.stat); isParent && state.asleep {
 			return
 		}
 	}
@@ -122,11 +127,12 @@ func (p producer) failure() error {
 
 type processState struct {
 	name   string
+	asleep bool
 	parent int
 	exit   unix.WaitStatus // The kernel sets this before it closes the process's files.
 }
 
-// readProcessState reads the fields that proc_pid_stat(5) numbers 2, 4, 9 and 52.
+// readProcessState reads the fields that proc_pid_stat(5) numbers 2, 3, 4, 9 and 52.
 func readProcessState(stat *os.File) (state processState, _ error) {
 	text, err := io.ReadAll(io.NewSectionReader(stat, 0, 4096))
 	from, to := bytes.IndexByte(text, '('), bytes.LastIndexByte(text, ')')
@@ -140,6 +146,7 @@ func readProcessState(stat *os.File) (state processState, _ error) {
 		return n
 	}
 	state.name, state.parent = string(text[from+1:to]), field(parent)
+	state.asleep = fields[0] == "S"
 	if field(flags)&exiting != 0 {
 		state.exit = unix.WaitStatus(field(exitCode))
 	}
