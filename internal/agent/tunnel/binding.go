@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -55,6 +56,8 @@ type binding struct {
 	sent     uint64    // the offset at which they did end; set before read is closed
 	received uint64    // the offset at which the other program's bytes ended; set before written is closed
 	cutAt    time.Time // when the far agent first could not be dialled, while an earlier binding was open
+
+	died atomic.Bool // Its program's death has ended it.
 
 	beforeBreak func(why error) // nil at the entrance. See reportFirst.
 
@@ -279,6 +282,7 @@ func (c *pooled) send(l *binding, out *stream.Writer) error {
 		}
 		if err == io.EOF {
 			if err = c.socket.checkNotReset(); err == nil {
+				l.died.Store(deaths.Ended(c.socket.conn))
 				c.closeAfterBindings(&Error{c.socket.fault, closedByProgram})
 				c.endBinding(l, new(c.relayed))
 				break
@@ -352,9 +356,14 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	if late != nil && !isUnconfirmed(late) {
 		return late
 	}
+	if unread == nil && l.died.Load() {
+		unread = errDiedInBinding
+	}
 	c.announce(l, unread)
 	return cmp.Or(confirm(c.ctx, in, unread), late)
 }
+
+var errDiedInBinding = &Error{Unconfirmed, "the program of a pooled connection has died before that was parked, and may have had more to write"}
 
 // nextRequestGrace is the time that a client has to close or be parked before it is reset, once its binding has ended unasked
 // and it has read the last answer. Its owner has as long again to tell how much it had written.
@@ -398,7 +407,7 @@ func (l *binding) hasLateBytes(written uint64) bool {
 // awaitRelease waits up to nextRequestGrace for the owner's order, or the client's close.
 func (c *pooled) awaitRelease(l *binding) {
 	for until := time.Now().Add(nextRequestGrace); l.releasedAt.Load() == nil; {
-		if c.socket.hungUp() && c.socket.checkNotReset() == nil {
+		if c.socket.hungUp() && c.socket.checkNotReset() == nil && !deaths.Ended(c.socket.conn) {
 			l.releasedAt.CompareAndSwap(nil, &l.sent)
 		} else if time.Now().After(until) || !clock.Pause(c.ctx, nextRequestGrace/30) {
 			reading, cancel := context.WithTimeout(c.ctx, parkGrace) // The agent may have stood still, with the order unread.
