@@ -245,8 +245,10 @@ class Coflow:
                         connection.finish(Deadline(None))
                 except Error as error:
                     self._note(error)
-            if sum(c.withheld for c in self._connections) >= MAX_WITHHELD:
-                advice = "call shutdown(SHUT_WR) on each that is whole"
+            withheld = sum(c.withheld for c in self._connections)
+            _kernel.allow_files(4 * withheld)  # Each holds two, and they take at most half.
+            if withheld >= MAX_WITHHELD:
+                advice = "call shutdown(SHUT_WR), or asyncio's write_eof(), on each that is whole"
                 raise Error("agent_full", f"{MAX_WITHHELD} closed sockets wait for the end of the block: {advice}")
 
     def _end(self) -> list[Connection]:

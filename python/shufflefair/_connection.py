@@ -149,13 +149,9 @@ class Connection:
     def is_over(self) -> bool:
         """Ends what need not wait for the block, and reports whether the agent has said how the connection ended."""
         stream = self._stream
-        if self._is_in_use():
+        if (self.withheld and stream.buffers) or self._is_in_use():  # A server that has hung up may still be reading.
             return False
-        if self.withheld:
-            if stream.buffers and stream.heard is not Heard.NOTHING and _kernel.has_hung_up(stream.kept):
-                stream.state = State.OPEN  # The server has had its last word, so only other users can still hold the end up.
-                stream.close()
-        elif any(s.detached for s in self._sockets):
+        if not self.withheld and any(s.detached for s in self._sockets):
             self._reset_if_left_behind(_kernel.descriptors)
         if stream.state is State.WHOLE and _kernel.has_unread(stream.kept):
             stream.clear_unread()

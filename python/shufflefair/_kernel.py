@@ -17,7 +17,6 @@ import termios
 RESET = struct.pack("ii", 1, 0)  # The values of SO_LINGER.
 CLEAN = struct.pack("ii", 0, 0)
 
-CLOSE_WAIT = b"\x08"  # the state with which Linux's struct tcp_info begins
 KEEP_ALIVE_SECONDS = 15
 TCP_INQ = 36  # With this option of Linux, a read tells how much is left. The peer's end counts as a byte for ever.
 
@@ -77,12 +76,12 @@ def is_connected(s: socket.socket) -> bool:
     return True
 
 
-def has_hung_up(s: socket.socket) -> bool:
-    """Reports whether the peer has sent its end, and this side has not."""
-    try:
-        return s.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == CLOSE_WAIT
-    except (OSError, AttributeError):
-        return False
+def allow_files(count: int) -> None:
+    """Raises this process's soft limit on files to that many, as far as it may."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if 0 <= soft < count:
+        with contextlib.suppress(OSError, ValueError):
+            resource.setrlimit(resource.RLIMIT_NOFILE, (count if hard < 0 else min(count, hard), hard))
 
 
 def has_unread(s: socket.socket) -> bool:

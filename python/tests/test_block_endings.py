@@ -17,6 +17,7 @@ import multiprocessing
 import os
 import pickle
 import queue
+import resource
 import select
 import signal
 import socket
@@ -517,19 +518,24 @@ class Endings(unittest.TestCase):
                     self.assertEqual(answer.read(), b"?")
             self.assertLess(len(os.listdir("/proc/self/fd")), 100)
 
-    def test_answered_writers_of_asyncio_in_turn_hold_few_files(self):
-        async def ask(c):
+    def test_answered_writers_of_asyncio_in_turn_use_up_no_files(self):
+        async def ask(c, ends):
             for _ in range(100):
                 reader, writer = await asyncio.open_connection(sock=c.connect("h1", PORT))
                 writer.write(b"?")
                 self.assertEqual(await reader.read(), b"?")
+                if ends:
+                    writer.write_eof()
                 writer.close()
                 await writer.wait_closed()
 
         self.serve(lambda connection: connection.sendall(connection.recv(1)))
         with self.client.coflow() as c:
-            asyncio.run(ask(c))
+            asyncio.run(ask(c, ends=True))
             self.assertLess(len(os.listdir("/proc/self/fd")), 100)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (100, 1024))
+        with self.client.coflow() as c:
+            asyncio.run(ask(c, ends=False))
 
     def test_bytes_in_a_wrapped_sockets_file_are_sent_or_missed(self):
         outcomes = self.serve(read_to_the_end)

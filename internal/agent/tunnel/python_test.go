@@ -16,9 +16,6 @@ func TestAWriterThatWasGivenUpAfterAGreetingIsReset(t *testing.T) {
 }
 
 func TestAConnectSendsNoHeldEndAfterAGreeting(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QB4", Symptom: "read a clean end", Parallel: true}) {
-		return
-	}
 	demandResetAfterAGreeting(t, "writer.close(); await writer.wait_closed(); c.connect('h1', 8080); await asyncio.sleep(10); 1 / 0")
 }
 

@@ -6,8 +6,10 @@
 
 **How it showed.** A server greeted, half-closed and read on. One task closed its asyncio writer after another had failed, and a third connected. The block raised, but the server had read a clean end.
 
-**Cause.** `connect` ends a closed writer whose server has answered and hung up, so that a long job keeps few files. It [cannot tell](../../decisions/a-python-block-does-not-guess.md#what-is-left-of-t210) a half-close from a close.
+**Cause.** `connect` ended a closed writer whose server had answered and hung up, so that a long job kept few files. It [cannot tell](../../decisions/a-python-block-does-not-guess.md#what-is-left-of-t210) a half-close from a close.
 
-**Fix.** None yet. Holding every such end is simple, and was not built. An ordinary asyncio client would then use up 1,024 files within about 500 requests. We also expect a server's kernel to answer an end that is over a minute late with a reset. The far agent should say whether the server has closed.
+**Fix.** Every such end waits for the block. We had first rejected that, since an ordinary asyncio client would use up 1,024 files within 500 requests. So the block raises the soft limit on files as held ends grow. The far agent could say whether the server has closed, which was not built.
 
-**Test.** `TestAConnectSendsNoHeldEndAfterAGreeting` is expected to fail.
+**Cost.** Each closed writer holds two files and its connection until the block ends, and a block can have 4,096. A job that calls `write_eof()` first pays nothing.
+
+**Tests.** `TestAConnectSendsNoHeldEndAfterAGreeting`, and the case `answered_writers_of_asyncio_in_turn_use_up_no_files`.
