@@ -68,6 +68,7 @@ type socket struct {
 	device     atomic.Uint32 // the interface to which the program has bound its end, if that is known
 	written    atomic.Uint64 // how many bytes the program has been sent
 	taken      atomic.Uint64 // how many of them it is known to have read
+	wasSeen    atomic.Bool   // The kernel has shown the program's socket.
 	noting     atomic.Bool   // noteLater has a timer running
 
 	peeking sync.Mutex

@@ -43,7 +43,9 @@ func (s *socket) ends() (program, ours netip.AddrPort) {
 // has vanished proves nothing, since a program that closes with bytes unread makes it vanish.
 func (s *socket) awaitRead(ctx context.Context, n uint64) error {
 	began := time.Now()
-	for searched := false; ctx.Err() == nil; {
+	var giveUpAt time.Time // This is set once the socket has been searched for.
+	for ctx.Err() == nil {
+		overdue := !giveUpAt.IsZero() && time.Now().After(giveUpAt)
 		if s.taken.Load() >= n {
 			return nil
 		}
@@ -60,11 +62,11 @@ func (s *socket) awaitRead(ctx context.Context, n uint64) error {
 			return nil
 		case own.reset:
 			return s.failed(errors.New("it closed the connection before it was seen to read all that it had been sent"))
-		case hidden && written >= n+own.unacked && searched:
+		case hidden && written >= n+own.unacked && overdue:
 			return errUnconfirmed
-		case hidden && written >= n+own.unacked:
+		case hidden && written >= n+own.unacked && giveUpAt.IsZero():
 			s.searchInterfaces()
-			searched = true
+			giveUpAt = time.Now().Add(s.resetPatience())
 		}
 		pause := min(max(time.Since(began)/4, minReadPoll), maxReadPoll)
 		if pause < time.Millisecond {
@@ -76,11 +78,23 @@ func (s *socket) awaitRead(ctx context.Context, n uint64) error {
 	return context.Cause(ctx)
 }
 
+// resetPatience is how long a reset may follow the vanishing of the program's socket. The kernel drops a socket before it sends
+// the reset, and may lose its processor in between. A program that was never in sight is not waited for.
+func (s *socket) resetPatience() time.Duration {
+	if s.wasSeen.Load() || s.fault == ClientFailed && !s.multipath {
+		return time.Second
+	}
+	return 0
+}
+
 var errHidden = errors.New("the socket has closed already, or cannot be seen")
 
 // noteTaken raises s.taken to what the kernel shows to have been read.
 func (s *socket) noteTaken() error {
 	n, err := s.readSoFar()
+	if err == nil {
+		s.wasSeen.Store(true)
+	}
 	for old := s.taken.Load(); n > old && !s.taken.CompareAndSwap(old, n); {
 		old = s.taken.Load()
 	}
