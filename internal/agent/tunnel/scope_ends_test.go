@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // uploadPart returns both ends of a connection from Connect, whose server has read a part.
@@ -320,5 +321,27 @@ func TestARefusedConnectIsNoConnectionOfAGoJob(t *testing.T) {
 	})
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestATryThatAGoJobClosesAfterAnAnswerDoesNotEndCleanly(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U2", Symptom: "a clean end", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	var first <-chan error
+	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.uploadPart(s, target)
+		must(far.Write([]byte{1}))
+		must(near.Read(make([]byte, 1)))
+		near.Close()
+		first = endOf(far)
+		near, far = b.uploadPart(s, target)
+		endOf(far)
+		return near.CloseWrite()
+	})
+	if <-first == nil {
+		t.Error("the first server read a clean end")
 	}
 }

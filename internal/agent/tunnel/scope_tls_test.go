@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A tlsbed has a strict server of TLS, whose session tickets follow the handshake, as OpenSSL's do.
@@ -163,5 +164,24 @@ func TestAConnectionThatNetHTTPClosesEndsBeforeItsJob(t *testing.T) {
 		if err != nil {
 			t.Errorf("with HTTP/2 %v: %v", http2, err)
 		}
+	}
+}
+
+func TestAServerThatLeavesOnlyTheClosingMessageUnreadFailsNoGoBlock(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U14", Symptom: "a whole exchange gave", Parallel: true}) {
+		return
+	}
+	b := newTLSbed(t)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.upload(s, false)
+		must(far.Write([]byte{1}))
+		must(near.Read(make([]byte, 1)))
+		must(0, near.CloseWrite())
+		below := far.NetConn().(endless).Conn.(*net.TCPConn)
+		b.awaitUnread(below, 1)
+		return below.Close()
+	})
+	if err != nil {
+		t.Error("a whole exchange gave", err)
 	}
 }

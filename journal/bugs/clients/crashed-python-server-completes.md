@@ -8,6 +8,16 @@
 
 **Control,** which passes: SIGKILL.
 
-**Cause,** by reading. The interpreter closes its sockets before it exits, and dying.h asks for PF_EXITING. The program catches and closes nothing. If it cannot be mended, narrow the documents.
+**Cause.** The interpreter closes its sockets itself, and exits later. At the close, the kernel sees a living process. The same holds for any `with`, `defer` or destructor that runs on the way out.
 
-**Still open.** No fix has been tried, and it has no test yet.
+**Still open.** Only the later exit tells this close from that of a sound server, which never exits. So an agent would have to wait at every close.
+
+| option | result |
+| --- | --- |
+| Wait a fixed time. | No time is enough. From the close to the exit took 7 to 14 ms with an empty heap, and 268 to 371 ms with three million lists, in five runs each on a busy machine. Every fetch would pay the longest. |
+| Wait until the closing thread sleeps or exits. | Not built. It needs a program on each context switch, or polling. A busy server's ends would all be late, and a failing one that sleeps would still pass. |
+| Recognise an interpreter that is finalizing, by its signal handlers. | Not built. It is a guess about one language, and misses `with`. |
+
+A server can protect its clients by setting `SO_LINGER` to 0 until its answer is whole, as the blocks do.
+
+**Test.** `TestAPythonServerThatDiesOfAnExceptionResetsItsTunnel` is expected to fail.
