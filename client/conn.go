@@ -52,6 +52,8 @@ type Conn struct {
 	inHandshake bool   // only TLS's handshake has read
 	alert       []byte // TLS's closing message, while it is kept back together with TCP's end
 
+	discarding sync.Mutex // held until discarded is up to date
+
 	closed atomic.Bool // by the job, or by its end
 	copied atomic.Bool // the job has called File, and may go on with the copy
 }

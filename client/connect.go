@@ -219,6 +219,8 @@ func (s *Scope) admit(conn *Conn, awaitEnd func() error) error {
 		defer close(conn.judged)
 		if err := awaitEnd(); err != nil {
 			s.fail(conn.server, conn.explain(err))
+		} else {
+			s.failHere(conn, conn.checkDiscarded())
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()

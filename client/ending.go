@@ -139,14 +139,19 @@ func (c *Conn) takeFromJob() (descriptor, error) {
 	return kept, nil
 }
 
-// finishLeftOpen fails if somebody still wanted the bytes that it has discarded.
-func (c *Conn) finishLeftOpen(kept descriptor) error {
+func (c *Conn) finishLeftOpen(kept descriptor) {
 	defer context.AfterFunc(c.scope.ctx, func() { _ = c.reset(kept) })()
-	trailer := c.trailer()
 	c.finish(kept, unbounded, time.Now())
+}
+
+// checkDiscarded follows the agent's word that all has been read. It fails if a reader still wanted what was discarded.
+func (c *Conn) checkDiscarded() error {
+	c.discarding.Lock()
+	defer c.discarding.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.lastRead == readPending && c.discarded > trailer {
+	mayBeTrailer := (c.library || c.underTLS) && c.discarded <= maxTrailer
+	if c.lastRead == readPending && c.discarded > 0 && !mayBeTrailer {
 		return errors.New("its answer was still being read when the job returned: wait for the goroutine that reads it")
 	}
 	return nil
@@ -177,6 +182,8 @@ var errUnread = errors.New("it was closed with an answer unread")
 
 // discard reads until that fails, or until more than so many bytes have come.
 func (c *Conn) discard(d descriptor, most int64) error {
+	c.discarding.Lock()
+	defer c.discarding.Unlock()
 	var n int64
 	var err error
 	if c.copied.Load() { // Whoever has the copy would find a gap, and then a clean end.

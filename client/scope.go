@@ -253,7 +253,7 @@ func (s *Scope) succeed() error {
 			continue
 		}
 		if kept, err := conn.takeFromJob(); err == nil { // Otherwise it is reset, which the agent tells.
-			s.watchers.Go(func() { s.failHere(conn, conn.finishLeftOpen(kept)) })
+			s.watchers.Go(func() { conn.finishLeftOpen(kept) })
 		}
 	}
 	return nil

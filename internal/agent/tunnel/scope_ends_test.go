@@ -277,24 +277,29 @@ func TestAReaderThatOutlastsItsGoJobGetsNoShortCleanEnd(t *testing.T) {
 		io.Copy(io.Discard, far)
 		far.Write(make([]byte, rest))
 	}
-	var n int64
-	ended := make(chan error, 1)
-	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		near, far := b.uploadPart(s, target)
-		go func() {
-			go answerLate(far)
-			var err error
-			n, err = io.Copy(io.Discard, near)
-			ended <- err
-		}()
-		return nil
-	})
-	if read := <-ended; read == nil || err == nil {
-		t.Errorf("a goroutine read %d bytes and then %v, and the call gave %v", n, read, err)
+	for _, closes := range []bool{false, true} {
+		var n int64
+		ended := make(chan error, 1)
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near, far := b.uploadPart(s, target)
+			if closes {
+				defer near.Close()
+			}
+			go func() {
+				go answerLate(far)
+				var err error
+				n, err = io.Copy(io.Discard, near)
+				ended <- err
+			}()
+			return nil
+		})
+		if read := <-ended; read == nil || err == nil {
+			t.Errorf("with Close %v a goroutine read %d bytes and then %v, and the call gave %v", closes, n, read, err)
+		}
 	}
 
 	var copied *os.File
-	_, err = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 		near, far := b.uploadPart(s, target)
 		copied = must(near.File())
 		go answerLate(far)
