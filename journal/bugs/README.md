@@ -140,6 +140,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A closed pool refused megabytes of orders to nobody](tunnels/a-closed-pool-refused-megabytes-of-orders.md)
 - 2027-01-09 [An agent that had just started missed a death (QC7)](tunnels/a-new-agent-missed-a-death.md)
 - 2027-01-09 [`forward` exited if its agent restarted during a drain (QC8)](tunnels/forward-left-during-a-drain.md)
+- 2027-01-09 [A death in a pool's binding completed its coflow (T322)](tunnels/a-death-in-a-pools-binding-completed-its-coflow.md)
+- 2027-01-09 [A late reset passed for a program out of sight](tunnels/a-late-reset-passed-for-a-hidden-program.md)
 
 ## Connections in place
 
@@ -338,6 +340,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [`CloseWrite` ended a stream cleanly after another had broken](clients/closewrite-ignored-a-known-break.md)
 - 2027-01-09 [A Flink job failed when its exchange passed `queue-for` (QC3)](clients/a-flink-job-failed-when-its-queue-ran-out.md)
 - 2027-01-09 [A long Spark task's coflow failed as abandoned (QC6)](clients/a-long-spark-task-abandoned-its-coflow.md)
+- 2027-01-09 [`send` missed the failure of a producer that was its parent (QC1)](clients/send-missed-a-failing-parent.md)
 
 ## Streams and files
 
