@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -59,6 +58,7 @@ type apiServer struct {
 	frames   *budget.Pool // bytes of long frames of package rpc
 	slots    sync.Map     // net.Conn to *connlimit.Slot
 	readers  sync.Map     // from a caller to its rpc.Turns
+	logged   loggedSetup
 
 	strangersBodies *budget.Pool // instead of bodies, for callers with no known token
 	renewals        *budget.Pool // renewals in progress, by address
@@ -318,18 +318,13 @@ func (a *apiServer) answer(w http.ResponseWriter, r *http.Request, h http.Handle
 	h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, c)))
 }
 
-// here returns a handler that runs h at this member, whoever leads. A member that has applied none of the log knows no
-// tokens, so it accepts an administrator's token from the configuration file. It has only its own health to show then.
+// here returns a handler that runs h at this member, whoever leads.
 func (a *apiServer) here(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		by, err := a.authenticate(tokenOf(r))
-		if err != nil && a.Setup().Revision == 0 {
-			if !slices.Contains(a.node.AdminTokens, trust.HashToken(tokenOf(r))) {
-				a.noLeader(w, r)
-				return
-			}
-			by = registry.Caller{Admin: true}
-			err = nil
+		by, err := a.authenticateByLog(tokenOf(r))
+		if err == errTokensUnknown {
+			a.noLeader(w, r)
+			return
 		}
 		if err != nil {
 			a.fail(w, r, err)

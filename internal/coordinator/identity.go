@@ -19,7 +19,11 @@ import (
 
 // authenticate says whose token this is, as far as this member knows. It does not block.
 func (c *Coordinator) authenticate(token string) (registry.Caller, error) {
-	by, err := c.identify(token)
+	return c.authenticateIn(c.Setup(), token)
+}
+
+func (c *Coordinator) authenticateIn(setup *registry.Setup, token string) (registry.Caller, error) {
+	by, err := c.identify(setup, token)
 	switch {
 	case errors.Is(err, issuer.ErrNoKeys):
 		return registry.Caller{}, unavailable(err)
@@ -29,8 +33,7 @@ func (c *Coordinator) authenticate(token string) (registry.Caller, error) {
 	return by, nil
 }
 
-func (c *Coordinator) identify(token string) (registry.Caller, error) {
-	setup := c.Setup()
+func (c *Coordinator) identify(setup *registry.Setup, token string) (registry.Caller, error) {
 	if token == "" {
 		return registry.Caller{}, errNoToken
 	}

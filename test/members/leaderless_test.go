@@ -5,12 +5,12 @@ package members
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // restartWithoutTheOthers leaves c0 waiting in its guard, with only its snapshot applied.
@@ -36,20 +36,21 @@ func TestNoCommandGoesByTheStateOfAMemberWithNoLeader(t *testing.T) {
 	}
 }
 
+// RA2
 func TestARevokedTokenStaysRevokedAtAMemberThatWaits(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RA2", Symptom: "a revoked token has listed", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	s := newSite(t, 3, 0)
 	s.start("c0", "c1", "c2")
 	s.awaitHealth(3)
-	s.run("token", "create", "--admin")
+	valid := filepath.Join(t.TempDir(), "token")
+	s.must(os.WriteFile(valid, []byte(s.run("token", "create", "--admin")), 0o600))
 	s.run("token", "revoke", trust.HashToken(s.clientConfig("admin").Token).ID())
 	s.register(s.connect("ads"), "later")
 	s.restartWithoutTheOthers()
 	if _, err := s.try("member", "list", "--timeout", "15s"); err == nil {
 		t.Error("a revoked token has listed the members")
 	}
+	s.run("member", "list", "--timeout", "15s", "--token-file", valid)
 }
 
 // RA6
