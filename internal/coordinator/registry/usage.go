@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -104,6 +105,17 @@ func (r *Registry) clearNamesakes(next *Setup) {
 			r.ledger.setAside(t.Name)
 		}
 	}
+}
+
+// CheckNewTenant refuses a name under which a new tenant would get a removed one's rows. Members of protocol 12 cannot move
+// those, and nothing would later tell them from its own.
+func (r *Registry) CheckNewTenant(name string) error {
+	for _, tenants := range r.ledger.days {
+		if len(tenants[name]) > 0 && r.setup.Protocol() < compat.Committed {
+			return fmt.Errorf("%w: a new tenant %s would see the usage of the removed one: run `shufflefair upgrade finish` first, or choose another name", ErrConflict, name)
+		}
+	}
+	return nil
 }
 
 func (l *ledger) appendDay(rows []Usage, day Day, wanted func(tenant string) bool) []Usage {

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const day = 24 * time.Hour
@@ -83,15 +83,20 @@ func TestANewTenantInheritsNoRowsOfANamesake(t *testing.T) {
 	}
 }
 
-func TestANamesakeFromBeforeTheUpgradeIsFinishedInheritsNoRows(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OB3", Symptom: "the new tenant sees"}) {
-		return
-	}
+// OB3
+func TestANamesakeMustWaitUntilTheUpgradeIsFinished(t *testing.T) {
 	r := New()
 	apply(t, r, 0, Configure{Protocol: compat.Oldest, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "t", Weight: 1}}})
 	apply(t, r, day, Use{{Bytes: 5}})
-	apply(t, r, day, Configure{Revision: r.setup.Revision, RemoveTenants: []coflow.Tenant{0}, Tenants: []Tenant{{ID: 1, Name: "t", Weight: 1}}})
+	apply(t, r, day, Configure{Revision: r.setup.Revision, RemoveTenants: []coflow.Tenant{0}})
+	if namesake, other := r.CheckNewTenant("t"), r.CheckNewTenant("u"); !errors.Is(namesake, ErrConflict) || other != nil {
+		t.Fatalf("a namesake gets %v, and another tenant %v", namesake, other)
+	}
 	apply(t, r, day, Configure{Revision: r.setup.Revision, Protocol: compat.Newest})
+	if err := r.CheckNewTenant("t"); err != nil {
+		t.Fatal(err)
+	}
+	apply(t, r, day, Configure{Revision: r.setup.Revision, Tenants: []Tenant{{ID: 1, Name: "t", Weight: 1}}})
 	if got := usageOf(r, Caller{Tenant: 1}); len(got) > 0 {
 		t.Errorf("the new tenant sees %v", got)
 	}
