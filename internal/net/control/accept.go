@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"net"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -16,10 +15,8 @@ import (
 )
 
 const (
-	// A handshake costs about half a millisecond. Spacing handshakes keeps a crowd of agents from starving Raft's heartbeats.
-	handshakeGap   = 2 * time.Millisecond // divided by the cores, up to handshakeCores
-	handshakeCores = 8
-	handshakeBurst = 20 * time.Millisecond
+	// A handshake costs about half a millisecond. So many in a second keep a crowd of agents from starving Raft's heartbeats.
+	handshakesPerThread = 500
 
 	memberKeepAlive = 5 * time.Second
 	memberTimeout   = 15 * time.Second
@@ -30,9 +27,7 @@ var errNoFiles = errors.New("this coordinator has no open files left for agents:
 func (s *Server) accept(listener net.Listener) {
 	defer listener.Close()
 	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
-	gap := handshakeGap / time.Duration(min(runtime.GOMAXPROCS(0), handshakeCores))
 	room := roomForAgents()
-	var busyUntil time.Time // The handshakes so far have used up the time until then.
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) || err != nil && s.ctx.Err() != nil {
@@ -49,13 +44,6 @@ func (s *Server) accept(listener net.Listener) {
 		}
 		leave := s.limiter.Admit(conn).Release
 		s.running.Go(func() { s.admit(conn, leave) })
-		if now := time.Now(); busyUntil.Before(now) {
-			busyUntil = now
-		}
-		busyUntil = busyUntil.Add(gap)
-		if ahead := time.Until(busyUntil); ahead > handshakeBurst {
-			clock.Pause(s.ctx, ahead-handshakeBurst/2)
-		}
 	}
 }
 

@@ -68,6 +68,7 @@ type Server struct {
 	ctx     context.Context
 	running sync.WaitGroup
 	limiter *connlimit.Limiter
+	pace    *connlimit.Handshakes
 
 	shards         []*shard
 	connections    atomic.Int32 // that the shards serve
@@ -97,11 +98,12 @@ type Server struct {
 // NewServer returns a server that does nothing until Serve.
 func NewServer(config ServerConfig) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	// The pace of accept is enough for agents. Strangers could open many connections first, and say hello on all at once.
-	config.TLS = connlimit.NewHandshakes(int(2*time.Second/handshakeGap)).Pace(config.TLS, nil)
+	handshakes := connlimit.NewHandshakes(handshakesPerThread)
+	config.TLS = handshakes.Pace(config.TLS, nil)
 	s := &Server{
 		config:   config,
 		limiter:  connlimit.New(config.Log),
+		pace:     handshakes,
 		outdated: make(chan struct{}, 1),
 		agents:   map[coflow.Host][]*agentConn{},
 	}
@@ -119,7 +121,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	for _, sh := range s.shards {
 		s.running.Go(sh.write)
 	}
-	s.accept(listener)
+	s.accept(s.pace.Listener(listener))
 	s.running.Wait()
 }
 
