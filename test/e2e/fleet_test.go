@@ -310,3 +310,16 @@ func TestAHostMovesExpiresReturnsAndJoinsAnew(t *testing.T) {
 	f.admin(t, "host remove rov*")
 	f.awaitReachable(peer, f.boot("disk", "rover", f.SpareAddress(2)))
 }
+
+// OC4. The leader cannot tell this host from one that is cut off, and whose flows go on.
+func TestAnExpiredHostIsNotTakenForDrained(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	f := newFleet(t)
+	f.admin(t, "settings --expire-hosts 2s")
+	f.boot("disk", "rover", f.SpareAddress(0)).kill()
+	f.awaitStatus(1, 1, 1)
+	if o := run(t, f.as(f.Layout.AdminToken(), "host drain rover --wait --timeout 5s")); o.code == 0 {
+		t.Errorf("the drain has succeeded:\n%s", o.out)
+	}
+}

@@ -133,14 +133,14 @@ run unscheduled instead, at both ends and from now on.`,
 }
 
 // awaitDrained returns once it has seen the hosts drained twice, so that a flow that was just opening is not missed.
-// A host that the leader does not hear may still have flows, until it has expired.
+// A host that the leader does not hear may still have flows, even once it has expired.
 func awaitDrained(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {
 	for wasDrained := false; ; {
 		hosts, err := findHosts(ctx, c, names)
 		if err != nil {
 			return nil, err
 		}
-		pending := slices.IndexFunc(hosts, func(h *apiv1.Host) bool { return !h.Drained && !h.Expired })
+		pending := slices.IndexFunc(hosts, func(h *apiv1.Host) bool { return !h.Drained })
 		if pending < 0 && wasDrained {
 			return hosts, nil
 		}
