@@ -4,21 +4,30 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // maxNamed is how many nodes a refusal to finish an upgrade names.
 const maxNamed = 5
 
+// absentAfter is how long a new leader gives a running agent to notice a broken connection, dial again and report.
+const absentAfter = 20 * time.Second
+
 func (s adminService) FinishUpgrade(ctx context.Context, _ *apiv1.FinishUpgradeRequest) (*apiv1.FinishUpgradeResponse, error) {
 	previous := s.Setup().Protocol()
 	what := fmt.Sprint("finished the upgrade to protocol ", compat.Newest)
-	setup, err := s.applyChange(ctx, what, func(_ *registry.Setup, change *registry.Configure) error {
+	setup, err := s.applyChange(ctx, what, func(old *registry.Setup, change *registry.Configure) error {
 		change.Protocol = compat.Newest
-		return checkUpgraded(s.Status(ctx, registry.Caller{Admin: true}, true))
+		status := s.Status(ctx, registry.Caller{Admin: true}, true)
+		if err := checkUpgraded(status); err != nil || old.Protocol() == compat.Newest {
+			return err
+		}
+		return checkAbsent(status.Hosts, clock.Now()-callOf(ctx).term.began)
 	})
 	if err != nil {
 		return nil, err
@@ -54,6 +63,17 @@ func checkUpgraded(status *apiv1.GetStatusResponse) error {
 	}
 	return fmt.Errorf("%w: the leader speaks protocol %v, but %s: run the new release on every node first",
 		registry.ErrConflict, compat.Supported(), strings.Join(others, ", "))
+}
+
+// checkAbsent refuses while a host that a new leader has yet to hear may be running the previous release.
+func checkAbsent(hosts []*apiv1.Host, led time.Duration) error {
+	for _, h := range hosts {
+		if led < absentAfter && !h.Live && !h.Expired && compat.ParseRange(h.Protocols).Newest != compat.Newest {
+			return fmt.Errorf("%w: the leader is new, and has yet to hear which release %s runs: try again in %v",
+				registry.ErrConflict, h.Name, (absentAfter-led).Truncate(time.Second)+time.Second)
+		}
+	}
+	return nil
 }
 
 func (m *stateMachine) noteProtocol(stored []byte) {
