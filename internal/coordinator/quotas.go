@@ -180,6 +180,9 @@ func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequ
 	if request.Spent != nil {
 		return new(apiv1.HandOverResponse), c.term.release(ctx, agent.Host, request.Spent.FirstIds)
 	}
+	if request.UnderQuota != 0 {
+		return new(apiv1.HandOverResponse), c.endUnderQuota(ctx, agent.Host, request)
+	}
 	ticket, err := s.node.Trust.CheckTicket(registration.GetProvisionalTicket(), time.Time{})
 	if err != nil || ticket.Origin.Quota == 0 || ticket.Origin.Home != agent.Host {
 		return nil, errNotItsHome
@@ -192,6 +195,28 @@ func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequ
 		_, err = await(ctx, call.seal, seal)
 	}
 	return new(apiv1.HandOverResponse), err
+}
+
+var errNotItsQuota = connect.NewError(connect.CodePermissionDenied, errors.New("that quota has ended, or is another host's"))
+
+// endUnderQuota makes a job's seal or cancel for a home that no longer has the job's token. The quota shows that it has
+// had one of that tenant's, which has not been revoked.
+func (c call) endUnderQuota(ctx context.Context, h coflow.Host, request *apiv1.HandOverRequest) (err error) {
+	var held bool
+	c.term.state.read(func(r *registry.Registry) { c.by, held = r.HolderOf(h, coflow.ID(request.UnderQuota)) })
+	ctx = context.WithValue(ctx, callKey{}, c)
+	switch {
+	case !held:
+		err = errNotItsQuota
+	case request.Seal != nil:
+		request.Seal.Wait = nil
+		_, err = await(ctx, call.seal, request.Seal)
+	case request.Cancel != nil:
+		_, err = coflowService{c.term.Coordinator}.Cancel(ctx, request.Cancel)
+	default:
+		err = invalid("request: give a seal or a cancel with the quota")
+	}
+	return err
 }
 
 func (t *term) release(ctx context.Context, h coflow.Host, firsts []uint64) error {

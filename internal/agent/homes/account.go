@@ -24,6 +24,7 @@ type account struct {
 	resumed  bool          // Its quota is the last agent's.
 	template coflow.Ticket // of its latest quota, with the token's fingerprint
 	name     string        // its tenant's
+	leased   *signal       // nil, or raised by the answer to its latest request for a quota
 }
 
 // An owner stands for a Credential where the token may not go.
@@ -68,7 +69,7 @@ func (s *Service) accountOf(by Credential) *account {
 
 // keep asks the leader an account's questions until the account is closed, or its token is refused.
 func (s *Service) keep(a *account) {
-	if !s.await(s.agent.Leased()) { // A quota must come behind this agent's start in the log, or its connections would be unverified.
+	if !await(s.ctx, s.agent.Leased()) { // A quota must come behind this agent's start in the log, or its connections would be unverified.
 		return
 	}
 	issuer := s.trust.Issuer()
@@ -104,22 +105,29 @@ func (s *Service) ask(a *account) error {
 	if s.leaving {
 		question.Slots = 0
 	}
+	answered := new(signal)
+	if question.Slots > 0 {
+		a.leased = answered
+	}
 	s.mu.Unlock()
 	call := NewQuotaCall(s.trust, question)
 	call.Request.Tenant = a.Tenant
-	if err := s.call(s.ctx, a.Token, apiv1.CoflowServiceLeaseQuotaProcedure, call.Request, call.Answer); err != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+	err := s.call(s.ctx, a.Token, apiv1.CoflowServiceLeaseQuotaProcedure, call.Request, call.Answer)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	answered.raise()
+	if err != nil {
 		if s.ctx.Err() == nil {
 			a.core.Retire()
 			s.storeQuota(a)
 		}
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.forgetQuotas(question.Release)
 	given := call.Given(s.agent.Host())
 	if given != nil {
+		first := given.Template.Origin.Quota
+		s.store.put(heldName(first), first) // If that fails, the leader's fence is left.
 		a.useTemplate(given.Template, call.Answer.Quota.TenantName)
 	}
 	a.core.Answer(clock.Now(), question, given, NewsOf(call.Answer.News))

@@ -276,11 +276,9 @@ func TestACancelThatNoLeaderAnsweredTakesEffectAfterTheOutage(t *testing.T) {
 	}
 }
 
+// V1.
 func TestACancelOutlastsARestartInTheSameOutage(t *testing.T) {
 	testenv.Long(t)
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "V1", Symptom: "is not cancelled", Parallel: true}) {
-		return
-	}
 	b := newTestbed(t)
 	id := b.post("/v1/register", nil).ID
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))

@@ -2,10 +2,14 @@ package homes
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -13,13 +17,17 @@ import (
 
 // A job that ends during an outage cannot seal or cancel its coflow, which would hold its tenant's place until it was
 // abandoned. So the home goes on with the call. The job has been told that it failed, and may or may not take effect.
-// That is why memory will do, and why a call may be left out.
+//
+// The token may expire first, and the next agent will not have it. So if it has a quota here, the call is also stored, and
+// can be handed over under that quota, which is kept until then.
 
 const (
 	// maxEndings holds for each token that has had a quota here, and for all other tokens together, since any user can show those.
 	maxEndings = 1024
 	// endingPatience is the longest idle time-out.
 	endingPatience = 24 * time.Hour
+
+	endingPrefix = "ending-"
 )
 
 type endings struct {
@@ -30,64 +38,133 @@ type endings struct {
 func newEndings() endings { return endings{map[endingKey]*ending{}, map[*account]int{}} }
 
 type endingKey struct {
-	token  trust.TokenHash
-	coflow coflow.ID
+	Token  trust.TokenHash
+	Coflow coflow.ID
 }
 
+func (k endingKey) name() string { return fmt.Sprintf("%s%d-%x", endingPrefix, k.Coflow, k.Token[:]) }
+
 type ending struct {
-	procedure         string
-	request, response proto.Message
-	stop              context.CancelFunc
+	request *apiv1.HandOverRequest // with a seal or a cancel
+	stop    context.CancelFunc
+	over    signal
+}
+
+type storedEnding struct {
+	Key     endingKey
+	Request []byte
 }
 
 // PursueSeal repeats a seal until a leader answers, unless the coflow's seal or cancel is being pursued already.
-// With Received it frees the coflow's slot, but only if it is repeated: the coflow would otherwise stay active above the limit.
+// With Received it frees the coflow's slot, but only if it is stored: the coflow could otherwise stay active above the limit.
 func (s *Service) PursueSeal(token string, r *apiv1.SealRequest) {
 	id := coflow.ID(r.Id)
-	taken := s.pursue(token, id, &ending{procedure: apiv1.CoflowServiceSealProcedure, request: r, response: new(apiv1.SealResponse)})
-	if taken && r.Received {
+	if s.pursue(token, id, &apiv1.HandOverRequest{Seal: r}) && r.Received {
 		s.freeSlot(token, id)
 	}
 }
 
 // PursueCancel repeats a cancel until a leader answers, in place of any seal.
 func (s *Service) PursueCancel(token string, r *apiv1.CancelRequest) {
-	s.pursue(token, coflow.ID(r.Id), &ending{procedure: apiv1.CoflowServiceCancelProcedure, request: r, response: new(apiv1.CancelResponse)})
+	s.pursue(token, coflow.ID(r.Id), &apiv1.HandOverRequest{Cancel: r})
 }
 
-func (e *ending) isSeal() bool { return e.procedure == apiv1.CoflowServiceSealProcedure }
-
-func (s *Service) pursue(token string, id coflow.ID, e *ending) (taken bool) {
+func (s *Service) pursue(token string, id coflow.ID, request *apiv1.HandOverRequest) (stored bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	by, key := Credential{Token: token}, endingKey{trust.HashToken(token), id}
-	payer := s.accounts[by]
+	key, payer := endingKey{trust.HashToken(token), id}, s.accounts[Credential{Token: token}]
 	if payer != nil && payer.template.Origin.Quota == 0 {
 		payer = nil
 	}
 	switch earlier := s.endings.pursued[key]; {
-	case earlier != nil && earlier.isSeal() && !e.isSeal():
+	case earlier != nil && earlier.request.Seal != nil && request.Seal == nil:
 		earlier.stop()
 	case earlier != nil || s.endings.counts[payer] >= maxEndings:
 		return false
 	}
-	ctx, stop := context.WithTimeout(s.ctx, endingPatience)
-	e.stop, s.endings.pursued[key] = stop, e
+	if request.UnderQuota = uint64(s.quotaBehind(token, id)); request.UnderQuota != 0 {
+		encoded, err := proto.Marshal(request)
+		stored = err == nil && s.store.put(key.name(), storedEnding{key, encoded})
+	}
 	s.endings.counts[payer]++
-	s.spawn(func() {
-		defer stop()
-		if s.AwaitSaved(ctx, by, "", id) == nil {
-			_ = s.call(ctx, token, e.procedure, e.request, e.response) // Nobody waits for the answer.
+	e := s.startEnding(key, request, func(ctx context.Context) {
+		if err := s.end(ctx, token, request); errors.Is(err, client.ErrDenied) && request.UnderQuota != 0 {
+			s.handOver(ctx, id, request)
 		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.endings.pursued[key] == e {
-			delete(s.endings.pursued, key)
-		}
+	})
+	e.over.after(func() {
 		s.endings.counts[payer]--
 		if s.endings.counts[payer] == 0 {
 			delete(s.endings.counts, payer)
 		}
 	})
-	return true
+	return stored
+}
+
+// quotaBehind returns the quota of a coflow's unsettled ticket, or else the token's latest, or 0.
+func (s *Service) quotaBehind(token string, id coflow.ID) coflow.ID {
+	by := Credential{Token: token}
+	if c := s.find(token, id); c != nil {
+		ticket, _ := trust.ReadTicket(c.Ticket) // This home has signed it.
+		return ticket.Origin.Quota
+	} else if q := s.inherited[by.owner().quotaName()]; q != nil {
+		return q.Used.First
+	} else if a := s.accounts[by]; a != nil {
+		return a.template.Origin.Quota
+	}
+	return 0
+}
+
+func (s *Service) end(ctx context.Context, token string, r *apiv1.HandOverRequest) error {
+	if r.Seal != nil {
+		return s.call(ctx, token, apiv1.CoflowServiceSealProcedure, r.Seal, new(apiv1.SealResponse))
+	}
+	return s.call(ctx, token, apiv1.CoflowServiceCancelProcedure, r.Cancel, new(apiv1.CancelResponse))
+}
+
+// startEnding is called with the lock held. It has send called once the coflow's registration has been answered.
+func (s *Service) startEnding(key endingKey, request *apiv1.HandOverRequest, send func(context.Context)) *ending {
+	ctx, stop := context.WithTimeout(s.ctx, endingPatience)
+	e := &ending{request: request, stop: stop}
+	s.endings.pursued[key] = e
+	registered := &signal{raised: true}
+	if c := s.unsettled[key.Coflow]; c != nil && c.owner.Token == key.Token {
+		registered = &c.settled
+	}
+	due := registered.channel()
+	s.spawn(func() {
+		defer stop()
+		if await(ctx, due) {
+			send(ctx)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.endings.pursued[key] == e && s.ctx.Err() == nil {
+			delete(s.endings.pursued, key)
+			s.store.remove(key.name())
+		}
+		e.over.raise()
+	})
+	return e
+}
+
+// inheritEndings is called with the lock held.
+func (s *Service) inheritEndings() {
+	for _, found := range load[storedEnding](&s.store, endingPrefix) {
+		request := new(apiv1.HandOverRequest)
+		_ = proto.Unmarshal(found.Request, request) // The leader refuses what lacks a quota.
+		s.startEnding(found.Key, request, func(ctx context.Context) { s.handOver(ctx, found.Key.Coflow, request) })
+	}
+}
+
+// endingsUnder returns the events by which the endings that need some quotas are over.
+func (s *Service) endingsUnder(quotas []coflow.ID) (events []<-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.endings.pursued {
+		if slices.Contains(quotas, coflow.ID(e.request.UnderQuota)) {
+			events = append(events, e.over.channel())
+		}
+	}
+	return events
 }

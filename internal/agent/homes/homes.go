@@ -192,7 +192,7 @@ func (s *Service) Redeem(c *Coflow) bool {
 			return agent.As(c.account.Token).Redeem(s.ctx, request, answer, c.asked)
 		})
 		if errors.Is(err, client.ErrDenied) { // The token may have expired while no leader answered.
-			s.handOver(c.ID, c.owed)
+			s.handOver(s.ctx, c.ID, c.owed)
 		} else if err != nil && s.ctx.Err() == nil {
 			s.log.Warn("the leader has turned down a provisional ticket", "coflow", c.ID, "error", err)
 		}

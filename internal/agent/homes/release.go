@@ -16,6 +16,9 @@ import (
 const leavingPatience = 500 * time.Millisecond
 
 func (s *Service) release(ctx context.Context, quotas []coflow.ID) (committed bool) {
+	if !await(ctx, s.endingsUnder(quotas)...) {
+		return false
+	}
 	spent := new(apiv1.SpentQuotas)
 	for _, first := range quotas {
 		spent.FirstIds = append(spent.FirstIds, uint64(first))
@@ -23,10 +26,19 @@ func (s *Service) release(ctx context.Context, quotas []coflow.ID) (committed bo
 	err := s.persist(ctx, func(agent *client.Client) error {
 		return agent.Call(ctx, apiv1.CoflowServiceHandOverProcedure, &apiv1.HandOverRequest{Spent: spent}, new(apiv1.HandOverResponse))
 	})
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() != nil {
+		return false
+	} else if err != nil {
 		s.log.Info("the leader does not take quotas back, so their slots stay in use for some minutes", "error", err)
 	}
+	s.forgetQuotas(quotas)
 	return err == nil
+}
+
+func (s *Service) forgetQuotas(released []coflow.ID) {
+	for _, first := range released {
+		s.store.remove(heldName(first))
+	}
 }
 
 // settlements is called with the lock held. It returns the events by which the chosen coflows are settled.
@@ -43,7 +55,7 @@ func (s *Service) settlements(chosen func(*Coflow) bool) (events []<-chan struct
 func (s *Service) releaseRefused(a *account) {
 	settled := s.settlements(func(c *Coflow) bool { return c.account == a })
 	s.spawn(func() {
-		if !s.await(settled...) {
+		if !await(s.ctx, settled...) {
 			return
 		}
 		s.mu.Lock()
@@ -56,7 +68,8 @@ func (s *Service) releaseRefused(a *account) {
 }
 
 // Leave releases the quotas of an agent that is about to stop, since its host may not come back. If no leader can commit
-// that, they stay in the store, so that the next agent admits from them.
+// that, they stay in the store, so that the next agent admits from them. That agent also releases those for which
+// the time runs out later.
 func (s *Service) Leave() {
 	ctx, cancel := context.WithTimeout(s.ctx, leavingPatience)
 	defer cancel()
@@ -66,9 +79,11 @@ func (s *Service) Leave() {
 	if unused || !s.agent.HasLease() || !s.release(ctx, nil) {
 		return
 	}
+	patience, cancel := context.WithTimeout(ctx, leavingPatience/2)
+	defer cancel()
+	await(patience, s.stopAdmitting()...)
 	var spent []coflow.ID
 	s.mu.Lock()
-	s.leaving = true
 	for _, a := range s.accounts {
 		s.abandonIfLeased(a)
 		a.core.Retire()
@@ -77,4 +92,18 @@ func (s *Service) Leave() {
 	}
 	s.mu.Unlock()
 	s.release(ctx, spent)
+}
+
+// stopAdmitting returns the events after which no ticket and no quota is on its way.
+func (s *Service) stopAdmitting() []<-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leaving = true
+	events := s.settlements(func(*Coflow) bool { return true })
+	for _, a := range s.accounts {
+		if a.leased != nil {
+			events = append(events, a.leased.channel())
+		}
+	}
+	return events
 }

@@ -161,3 +161,13 @@ func TestUnknownTokensDoNotHideAStoredQuota(t *testing.T) {
 		t.Errorf("the answer was %+v", got)
 	}
 }
+
+// VB9. The stopping agent cannot release a quota of which a ticket is still on its way.
+func TestAnAgentThatStopsWhileItRegistersLeavesItsTenantAllItsRoom(t *testing.T) {
+	b := newTestbed(t, smallTenant)
+	if b.takeTicket(b.Secrets.TenantTokens[cluster.DefaultTenant]) == "" {
+		t.Fatal("the home gave no ticket")
+	}
+	b.check(must(b.Inject(b.ctx, fault.RestartAgent, 0))())
+	b.admitMany(smallLimit)
+}

@@ -1,6 +1,7 @@
 package homes
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -23,6 +24,8 @@ import (
 
 const (
 	quotaPrefix, owedPrefix = "quota-", "owed-"
+	// heldPrefix is for the first ID of each quota, in use or not, until its release is committed.
+	heldPrefix = "held-"
 	// handOversAtOnce lets several share a commit.
 	handOversAtOnce = 32
 )
@@ -95,7 +98,7 @@ func (s *Service) abandonIfLeased(a *account) {
 // releaseInherited releases the last agent's quotas, once no agent can admit from them and the leader has all their tickets.
 // The store had each one in use, since a job gets none before that.
 func (s *Service) releaseInherited(quotas []coflow.ID) {
-	if len(quotas) == 0 || !s.await(s.agent.Leased()) {
+	if len(quotas) == 0 || !await(s.ctx, s.agent.Leased()) {
 		return
 	}
 	s.mu.Lock()
@@ -108,21 +111,23 @@ func (s *Service) releaseInherited(quotas []coflow.ID) {
 	}
 	settled := s.settlements(func(*Coflow) bool { return true })
 	s.mu.Unlock()
-	if s.await(settled...) {
+	if await(s.ctx, settled...) {
 		s.release(s.ctx, quotas)
 	}
 }
 
-// await reports whether all the events have happened before the service has stopped.
-func (s *Service) await(events ...<-chan struct{}) bool {
+// await reports whether all the events have happened before ctx has ended.
+func await(ctx context.Context, events ...<-chan struct{}) bool {
 	for _, event := range events {
 		select {
 		case <-event:
-		case <-s.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
-	return s.ctx.Err() == nil
+	return ctx.Err() == nil
 }
+
+func heldName(first coflow.ID) string { return fmt.Sprint(heldPrefix, first) }
 
 func owedName(id coflow.ID) string { return fmt.Sprint(owedPrefix, id) }
 
@@ -133,8 +138,13 @@ func (s *Service) storeOwed(c *Coflow) (stored bool) {
 
 // inherit takes over what the last agent has stored.
 func (s *Service) inherit() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	byFirst := map[coflow.ID]*inheritedQuota{}
 	quotas := map[coflow.ID]bool{}
+	for _, first := range load[coflow.ID](&s.store, heldPrefix) {
+		quotas[first] = true
+	}
 	for name, q := range load[storedQuota](&s.store, quotaPrefix) {
 		quotas[q.Used.First] = true
 		if clock.Now()-q.AskedAt >= q.Lifetime {
@@ -159,7 +169,7 @@ func (s *Service) inherit() {
 		s.noteName(key)
 		s.unsaved[key], s.unsettled[c.ID] = c, c
 		handOvers = append(handOvers, func() error {
-			s.handOver(c.ID, request)
+			s.handOver(s.ctx, c.ID, request)
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			if s.ctx.Err() == nil {
@@ -169,6 +179,7 @@ func (s *Service) inherit() {
 			return nil
 		})
 	}
+	s.inheritEndings()
 	s.running.Go(func() {
 		var all errgroup.Group
 		all.SetLimit(handOversAtOnce)
@@ -180,11 +191,11 @@ func (s *Service) inherit() {
 	s.running.Go(func() { s.releaseInherited(slices.Collect(maps.Keys(quotas))) })
 }
 
-func (s *Service) handOver(id coflow.ID, request *apiv1.HandOverRequest) {
-	err := s.persist(s.ctx, func(agent *client.Client) error {
-		return agent.Call(s.ctx, apiv1.CoflowServiceHandOverProcedure, request, new(apiv1.HandOverResponse))
+func (s *Service) handOver(ctx context.Context, id coflow.ID, request *apiv1.HandOverRequest) {
+	err := s.persist(ctx, func(agent *client.Client) error {
+		return agent.Call(ctx, apiv1.CoflowServiceHandOverProcedure, request, new(apiv1.HandOverResponse))
 	})
-	if err != nil && s.ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil {
 		s.log.Warn("the leader has turned down what this agent held for a job", "coflow", id, "error", err)
 	}
 }

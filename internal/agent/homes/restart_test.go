@@ -73,8 +73,9 @@ func TestAHomeOutlastsRestartsOfItsAgentInAnOutage(t *testing.T) {
 				b.restartHome(kind)
 			}
 			b.check(revive())
-			for _, cf := range all {
-				b.finishElsewhere(cf)
+			for _, cf := range all { // VB10: nobody repeats their seals.
+				b.awaitName(cf.Name)
+				b.expectComplete(cf)
 			}
 			if len(all) != 36 {
 				t.Errorf("36 coflows had %d IDs", len(all))

@@ -21,6 +21,11 @@ const (
 	minQuota = 4
 	// fenceAfter leaves a home time to redeem the last tickets of a quota.
 	fenceAfter = coflow.QuotaLifetime + time.Minute
+	// revivedPatience is as much for a quota from a backup, once a coflow waits for its room. Its home has most likely
+	// released it since the backup, and will never do so again.
+	revivedPatience = 15 * time.Second
+	// revocationSpread allows for the tickets that a home signs until it hears of a revocation.
+	revocationSpread = 5 * time.Second
 )
 
 // A Quota is one that has been committed, and neither released nor fenced.
@@ -67,14 +72,22 @@ func (d Delegate) apply(r *Registry, now coflow.Time) (Coflow, error) {
 func (r *Registry) Releases(h coflow.Host, firsts []coflow.ID) (commands []Delegate) {
 	byTenant := map[coflow.Tenant][]coflow.ID{}
 	for _, first := range firsts {
-		if q := r.quotaWith(first); q != nil && q.First == first && q.Home == h {
-			byTenant[q.Tenant] = append(byTenant[q.Tenant], first)
+		if by, held := r.HolderOf(h, first); held {
+			byTenant[by.Tenant] = append(byTenant[by.Tenant], first)
 		}
 	}
 	for tenant, own := range byTenant {
 		commands = append(commands, Delegate{Quota: Quota{Tenant: tenant, Home: h}, Release: own})
 	}
 	return commands
+}
+
+// HolderOf returns for whom a home holds a quota, and whether it does.
+func (r *Registry) HolderOf(h coflow.Host, first coflow.ID) (Caller, bool) {
+	if q := r.quotaWith(first); q != nil && q.First == first && q.Home == h {
+		return Caller{Tenant: q.Tenant}, true
+	}
+	return Caller{}, false
 }
 
 // SlotsFor returns how many slots a wanted quota would get. Quotas come only from the lower half of each limit, so homes
@@ -125,15 +138,21 @@ func (r *Registry) countSlots(q Quota, sign int) {
 	}
 }
 
-// dropQuotas makes the unredeemed tickets of the chosen quotas void.
-func (r *Registry) dropQuotas(chosen func(Quota) bool) {
+// dropQuotas ends the quotas that the setup no longer allows, and so makes their unredeemed tickets void. It returns the
+// order up to which hosts must now ask before they serve a ticket, or 0.
+func (r *Registry) dropQuotas(now coflow.Time) (voidUpTo coflow.Arrival) {
 	r.quotas = slices.DeleteFunc(r.quotas, func(q Quota) bool {
-		dropped := chosen(q)
+		dropped := !r.setup.allows(q)
 		if dropped {
 			r.countSlots(q, -1)
+			voidUpTo = max(r.clock, coflow.Arrival(0).Add(now)).Add(revocationSpread)
 		}
 		return dropped
 	})
+	if r.setup.Protocol() >= compat.Committed {
+		r.closedUpTo = max(r.closedUpTo, voidUpTo)
+	}
+	return voidUpTo
 }
 
 // QuotaOf returns the quota that a Delegate has made of wanted.
@@ -200,11 +219,15 @@ func (seen QuotaAges) Overdue(r *Registry, now coflow.Time) (fences []Delegate) 
 	for _, q := range r.quotas {
 		if since, known := seen[q.First]; !known {
 			seen[q.First] = now
-		} else if now-since >= fenceAfter {
+		} else if now-since >= fenceAfter || q.revived && now-since >= revivedPatience && r.keepsOthersWaiting(q) {
 			fences = append(fences, Delegate{Quota: Quota{Tenant: q.Tenant, Home: q.Home}, Release: []coflow.ID{q.First}})
 		}
 	}
 	return fences
+}
+
+func (r *Registry) keepsOthersWaiting(q Quota) bool {
+	return len(r.tenants[q.Tenant].queued) > 0 || r.counts.Queued > 0 && r.held() >= r.setup.Enforced().Active
 }
 
 func encodeQuota(q Quota) *storev1.Quota {

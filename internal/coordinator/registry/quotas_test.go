@@ -14,6 +14,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 // delegate commits a quota for host 0.
@@ -340,5 +341,46 @@ func TestAQuotaFromABackupIsRecalled(t *testing.T) {
 	}
 	if next := delegate(t, r, Quota{Slots: 8}); r.News(0, next.Tenant, next.First).Recalled {
 		t.Error("a quota from after the restore is recalled")
+	}
+}
+
+// VB8
+func TestAQuotaFromABackupSoonGivesWayToAQueuedCoflow(t *testing.T) {
+	r := newCluster(t, Limits{TenantActive: 16}, 1, 1, 1)
+	stale, bystander := delegate(t, r, Quota{Slots: 4}), delegate(t, r, Quota{Tenant: 1, Slots: 4})
+	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Era: 1})
+	for i := range 16 {
+		apply(t, r, 0, Register{Name: fmt.Sprint("c", i)})
+	}
+	ages := QuotaAges{}
+	if len(ages.Overdue(r, 0))+len(ages.Overdue(r, revivedPatience-1)) > 0 || r.CountsOf(0).Queued != 4 {
+		t.Fatalf("its home has had no time to redeem its tickets, and the tenant has %+v", r.CountsOf(0))
+	}
+	for _, fence := range ages.Overdue(r, revivedPatience) {
+		apply(t, r, 0, fence)
+	}
+	if r.CountsOf(0).Active != 16 || r.Expects(stale.First) || !r.Expects(bystander.First) {
+		t.Errorf("the tenant has %+v, and the quotas are %+v", r.CountsOf(0), r.quotas)
+	}
+}
+
+type setupWatcher struct {
+	Observer
+	cluster plan.Cluster
+}
+
+func (w *setupWatcher) Configure(c plan.Cluster) { w.cluster = c }
+
+// GA10
+func TestARevocationHasHostsAskAboutTheTicketsThatItVoids(t *testing.T) {
+	r, token := newCluster(t, Limits{}, 1, 1), TokenHash{1, 0}
+	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Newest})
+	q := delegate(t, r, Quota{Slots: 4, Token: token})
+	signedAt := r.News(coflow.Arrival(0).Add(time.Hour), 0, q.First).Clock
+	watcher := &setupWatcher{Observer: r.observer}
+	r.observer = watcher
+	apply(t, r, time.Hour, Configure{Revision: r.Setup().Revision, Revoked: &[]Expiry{{Token: token}}})
+	if watcher.cluster.ClosedUpTo < signedAt || r.ClosedUpTo() < signedAt {
+		t.Errorf("a ticket of %d is void. This leader doubts up to %d, and the next up to %d", signedAt, watcher.cluster.ClosedUpTo, r.ClosedUpTo())
 	}
 }

@@ -260,8 +260,9 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	r.noteDepartures(c)
 	r.clearNamesakes(next)
 	r.setSetup(next)
-	r.dropQuotas(func(q Quota) bool { return !next.allows(q) })
-	r.observer.Configure(r.cluster())
+	cluster := r.cluster()
+	cluster.ClosedUpTo = r.dropQuotas(now)
+	r.observer.Configure(cluster)
 	r.admitQueued(now)
 	return Coflow{}, nil
 }

@@ -24,3 +24,15 @@ func TestAFloodOfCancellationsAddsOneRowToALease(t *testing.T) {
 		}
 	}
 }
+
+// GA10
+func TestLeasesTellOfTicketsThatASetupHasMadeVoid(t *testing.T) {
+	l := newTerm(t, Progress{})
+	for _, upTo := range []coflow.Arrival{77, 0} {
+		l.Configure(l.now, Cluster{Settings: l.rules.Settings, Hosts: map[coflow.Host]coflow.Rate{0: coflow.Mbps}, ClosedUpTo: upTo})
+		l.report(0, wire.Report{SentAt: 1, Prompt: true})
+		if got := l.leases[0].ClosedUpTo; got != 77 {
+			t.Errorf("the lease doubts up to %d", got)
+		}
+	}
+}

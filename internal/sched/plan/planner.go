@@ -137,6 +137,7 @@ func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 	p.revision = cluster.Revision
 	p.names = cluster.Names
 	p.logIsOlder = cluster.LogIsOlder
+	p.config.ClosedUpTo = max(p.config.ClosedUpTo, cluster.ClosedUpTo)
 	p.idle = cluster.Idle
 	p.weights = cluster.Weights
 	newRules := cluster.Settings != p.rules.Settings

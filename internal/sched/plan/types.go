@@ -41,6 +41,8 @@ type Cluster struct {
 	Removals []Removal                   // as far as an unfinished coflow may have used their hosts
 	// LogIsOlder says that the cluster has yet to be upgraded to compat.Committed.
 	LogIsOlder bool
+
+	ClosedUpTo coflow.Arrival // raises that of the Config, if this change has made tickets void
 }
 
 // Observes reports whether any host is in observe mode.

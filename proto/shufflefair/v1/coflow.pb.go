@@ -639,12 +639,15 @@ type HandOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It redeems a provisional ticket that the calling agent has signed.
 	Registration *RegisterRequest `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
-	// Of the same coflow, if an agent of protocol 12 has stored one.
+	// Of the same coflow, if an agent of protocol 12 has stored one. See also under_quota.
 	Seal *SealRequest `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The hash of the job's token. Only a leader of release 0.3.0 reads it.
 	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	// In place of all the above.
-	Spent         *SpentQuotas `protobuf:"bytes,4,opt,name=spent,proto3" json:"spent,omitempty"`
+	Spent *SpentQuotas `protobuf:"bytes,4,opt,name=spent,proto3" json:"spent,omitempty"`
+	// In place of a registration, a quota that the calling host still has. The seal, or else the cancel, is made for its tenant.
+	UnderQuota    uint64         `protobuf:"varint,5,opt,name=under_quota,json=underQuota,proto3" json:"under_quota,omitempty"`
+	Cancel        *CancelRequest `protobuf:"bytes,6,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +706,20 @@ func (x *HandOverRequest) GetTokenHash() []byte {
 func (x *HandOverRequest) GetSpent() *SpentQuotas {
 	if x != nil {
 		return x.Spent
+	}
+	return nil
+}
+
+func (x *HandOverRequest) GetUnderQuota() uint64 {
+	if x != nil {
+		return x.UnderQuota
+	}
+	return 0
+}
+
+func (x *HandOverRequest) GetCancel() *CancelRequest {
+	if x != nil {
+		return x.Cancel
 	}
 	return nil
 }
@@ -2271,13 +2288,16 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.shufflefair.v1.MissedStartR\x06starts\"\\\n" +
 	"\vMissedStart\x12\x1a\n" +
 	"\bturnover\x18\x01 \x01(\rR\bturnover\x121\n" +
-	"\x06uptime\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"\xd9\x01\n" +
+	"\x06uptime\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"\xb1\x02\n" +
 	"\x0fHandOverRequest\x12C\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1f.shufflefair.v1.RegisterRequestR\fregistration\x12/\n" +
 	"\x04seal\x18\x02 \x01(\v2\x1b.shufflefair.v1.SealRequestR\x04seal\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x121\n" +
-	"\x05spent\x18\x04 \x01(\v2\x1b.shufflefair.v1.SpentQuotasR\x05spent\"*\n" +
+	"\x05spent\x18\x04 \x01(\v2\x1b.shufflefair.v1.SpentQuotasR\x05spent\x12\x1f\n" +
+	"\vunder_quota\x18\x05 \x01(\x04R\n" +
+	"underQuota\x125\n" +
+	"\x06cancel\x18\x06 \x01(\v2\x1d.shufflefair.v1.CancelRequestR\x06cancel\"*\n" +
 	"\vSpentQuotas\x12\x1b\n" +
 	"\tfirst_ids\x18\x01 \x03(\x04R\bfirstIds\"\x12\n" +
 	"\x10HandOverResponse\",\n" +
@@ -2463,50 +2483,51 @@ var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	3,  // 8: shufflefair.v1.HandOverRequest.registration:type_name -> shufflefair.v1.RegisterRequest
 	14, // 9: shufflefair.v1.HandOverRequest.seal:type_name -> shufflefair.v1.SealRequest
 	7,  // 10: shufflefair.v1.HandOverRequest.spent:type_name -> shufflefair.v1.SpentQuotas
-	1,  // 11: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
-	29, // 12: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
-	13, // 13: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
-	34, // 14: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
-	1,  // 15: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 16: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 17: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
-	0,  // 18: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
-	1,  // 19: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
-	34, // 20: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
-	1,  // 21: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
-	34, // 22: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
-	28, // 23: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
-	29, // 24: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
-	34, // 25: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
-	30, // 26: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	30, // 27: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
-	3,  // 28: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	14, // 29: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	16, // 30: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	18, // 31: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	20, // 32: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	22, // 33: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	24, // 34: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
-	26, // 35: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
-	6,  // 36: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
-	9,  // 37: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
-	31, // 38: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	12, // 39: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	15, // 40: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	17, // 41: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	19, // 42: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	21, // 43: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	23, // 44: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	25, // 45: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
-	27, // 46: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
-	8,  // 47: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
-	10, // 48: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
-	32, // 49: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	39, // [39:50] is the sub-list for method output_type
-	28, // [28:39] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	16, // 11: shufflefair.v1.HandOverRequest.cancel:type_name -> shufflefair.v1.CancelRequest
+	1,  // 12: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
+	29, // 13: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
+	13, // 14: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
+	34, // 15: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
+	1,  // 16: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 17: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 18: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
+	0,  // 19: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
+	1,  // 20: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
+	34, // 21: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	1,  // 22: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
+	34, // 23: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
+	28, // 24: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
+	29, // 25: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
+	34, // 26: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
+	30, // 27: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	30, // 28: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	3,  // 29: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
+	14, // 30: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	16, // 31: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	18, // 32: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	20, // 33: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	22, // 34: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	24, // 35: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	26, // 36: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
+	6,  // 37: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
+	9,  // 38: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
+	31, // 39: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	12, // 40: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	15, // 41: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	17, // 42: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	19, // 43: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	21, // 44: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	23, // 45: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	25, // 46: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	27, // 47: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
+	8,  // 48: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
+	10, // 49: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
+	32, // 50: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	40, // [40:51] is the sub-list for method output_type
+	29, // [29:40] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_coflow_proto_init() }

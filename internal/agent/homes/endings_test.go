@@ -1,0 +1,39 @@
+package homes_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+func TestAHomeEndsOnlyCoflowsOfATenantWhoseQuotaItStillHas(t *testing.T) {
+	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1}, config.Tenant{Name: "other", Weight: 1})
+	cancel := func(host, ticket string, id client.ID) error {
+		pass := must(config.LoadAgent(config.Overrides{File: b.Layout.Host(host) + "/" + config.FileName})).Trust.Pass()
+		return b.to.As(pass).Call(b.ctx, apiv1.CoflowServiceHandOverProcedure, &apiv1.HandOverRequest{
+			UnderQuota: uint64(must(trust.ReadTicket(ticket)).Origin.Quota), Cancel: &apiv1.CancelRequest{Id: uint64(id)},
+		}, new(apiv1.HandOverResponse))
+	}
+	token := must(b.Admin.Admin().CreateToken(b.ctx, &apiv1.CreateTokenRequest{Tenant: cluster.DefaultTenant}))
+	revoked := b.awaitQuota(b.job.As(token.Token))
+	must(b.Admin.Admin().RevokeToken(b.ctx, &apiv1.RevokeTokenRequest{Id: token.Id}))
+	own, others := must(b.job.Register(b.ctx, client.Registration{})), must(b.Client("other", 0).Register(b.ctx, client.Registration{}))
+	held := b.takeTicket(b.Secrets.TenantTokens[cluster.DefaultTenant]) // It keeps its quota from being released.
+	for who, err := range map[string]error{"another host": cancel("h1", held, own.ID), "a revoked token's home": cancel("h0", revoked, own.ID)} {
+		if !errors.Is(err, client.ErrDenied) {
+			t.Errorf("%s: %v", who, err)
+		}
+	}
+	if err := cancel("h0", held, others.ID); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("another tenant's coflow: %v", err)
+	}
+	b.check(cancel("h0", held, own.ID))
+	if state := must(b.to.Get(b.ctx, own.ID)).State; state != client.Cancelled {
+		t.Errorf("the tenant's own coflow is %v", state)
+	}
+}
