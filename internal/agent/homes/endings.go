@@ -82,7 +82,8 @@ func (s *Service) pursue(token string, id coflow.ID, request *apiv1.HandOverRequ
 	case earlier != nil || s.endings.counts[payer] >= maxEndings:
 		return false
 	}
-	if request.UnderQuota = uint64(s.quotaBehind(token, id)); request.UnderQuota != 0 {
+	request.UnderQuota = uint64(s.quotaBehind(token, id))
+	if request.UnderQuota != 0 {
 		encoded, err := proto.Marshal(request)
 		stored = err == nil && s.store.put(key.name(), storedEnding{key, encoded})
 	}

@@ -36,7 +36,7 @@ func TestAnAgentOvertakesTheHellosOfAnotherAddress(t *testing.T) {
 		flood = append(flood, conn)
 	}
 	startAgent(t, ca.Agent(1), m.address)
-	next(t, m.hellos)
+	eventually(t, "the agent is admitted", func() bool { return m.connections.Load() > 0 })
 	late := flood[len(flood)-50]
 	_ = late.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
 	if _, err := late.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
