@@ -118,6 +118,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [One protocol number, and an upgrade that the operator finishes](decisions/upgrades.md)
 - 2027-01-08 [Release 0.3.0 talks only to itself, and opens what earlier ones stored](decisions/one-protocol-a-release.md)
 - 2027-01-08 [Addresses, numbers and files as people write them](decisions/reading-what-people-write.md)
+- 2027-01-09 [What the model of trust leaves open](decisions/what-the-model-of-trust-leaves-open.md)
 
 ### Testing and measuring
 

@@ -458,6 +458,11 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A host's first `join --config` ignored the coordinators, and undid its edits (OC7)](log/a-hosts-first-file-was-compared-with-the-defaults.md)
 - 2027-01-09 [The runbook grew a cluster of one in the wrong order (OC6)](log/the-runbook-grew-a-cluster-in-the-wrong-order.md)
 - 2027-01-09 [A recall of quotas could be lost](log/a-recall-of-quotas-was-lost.md)
+- 2027-01-09 [VB9: A busy agent's stop leaked its slots](log/a-stop-leaked-slots.md)
+- 2027-01-09 [VB8: Quotas from a backup queued a tenant that had room](log/restored-quotas-blocked-a-tenant.md)
+- 2027-01-09 [VB10: A restart forgot the seals that had freed slots](log/a-restart-forgot-seals-that-freed-slots.md)
+- 2027-01-09 [OC4: An expired host passed for drained](log/an-expired-host-passed-for-drained.md)
+- 2027-01-09 [OC5: A new leader finished an upgrade past an old agent](log/a-new-leader-finished-an-upgrade-too-soon.md)
 
 ## Identity and security
 
@@ -548,7 +553,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [GA1: A token that was too long was tried for ever](security/a-long-token-was-tried-for-ever.md)
 - 2027-01-09 [GA7: Unknown tokens hid a stored quota](security/unknown-tokens-hid-a-stored-quota.md)
 - 2027-01-09 [A stranger on the agent's port was sent tokens (U22)](security/a-stranger-on-the-agents-port.md)
-- 2027-01-09 [A member that waits goes by old tokens (RA2)](security/a-waiting-member-goes-by-old-tokens.md)
+- 2027-01-09 [A member that waits went by old tokens (RA2)](security/a-waiting-member-goes-by-old-tokens.md)
 - 2027-01-09 [An exchange that was not admitted went in clear (EB1)](security/an-unadmitted-exchange-went-in-clear.md)
 - 2027-01-09 [A claimed connection stayed clear when its host traded `in_place` for encryption (EB4)](security/a-claim-outlived-in-place-and-stayed-clear.md)
 - 2027-01-09 [A wildcard address skips the check of the agent's port (GB9)](security/wildcard-address-skips-the-port-check.md)
@@ -556,6 +561,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Joining anew as root left a key that the agent could not read (OC2)](security/joining-anew-as-root-locked-the-agent-out.md)
 - 2027-01-09 [A block's connection stayed clear when its host began to encrypt (QC2)](security/a-blocks-connection-stayed-clear.md)
 - 2027-01-09 [Valid calls deposed a leader on a slow machine (X93, X100, U29)](security/valid-calls-deposed-a-leader-on-a-slow-machine.md)
+- 2027-01-09 [A namesake from before `upgrade finish` kept a removed tenant's usage (OB3)](security/a-namesake-before-the-upgrade-was-finished.md)
+- 2027-01-09 [A ticket that a revocation had voided delivered a flow (GA10)](security/a-void-ticket-delivered-a-flow.md)
+- 2027-01-09 [A stranger's hellos kept all agents from dialling in (X92)](security/hellos-kept-agents-from-a-coordinator.md)
 
 ## Scheduling
 

@@ -30,8 +30,4 @@ A stopping agent first has an empty release committed. If that fails it keeps it
 A host that dies, reboots without stopping its agent, or is cut off keeps its slots until the fence. All such slots together take at most half of a limit.
 The leader hears the same from a dead home and from one that is cut off and running a coflow in each slot. To admit others in their place would exceed the limit in the second case, so it must wait in both.
 
-An independent tester then found three cases that can be mended, and are not yet:
-
-- VB9. A stop removes the record of every quota, but releases only those with no ticket on its way. Eight restarts of a busy agent left a tenant 63 of its 100 places. The release at a stop brought this about.
-- VB8. A restore revives quotas that their homes have released and forgotten. A home that told the leader which quotas it still has would close both.
-- VB10. A seal that frees a slot is only in memory, so a restart in the outage left 40 coflows active under a limit of 16. The seal could be stored with the registration.
+An independent tester then found three more cases, which are mended: [a busy agent's stop](../bugs/log/a-stop-leaked-slots.md), which the release at a stop had brought about, [a restore](../bugs/log/restored-quotas-blocked-a-tenant.md), and [forgotten seals](../bugs/log/a-restart-forgot-seals-that-freed-slots.md).

@@ -279,7 +279,21 @@ func TestACancelThatNoLeaderAnsweredTakesEffectAfterTheOutage(t *testing.T) {
 // V1.
 func TestACancelOutlastsARestartInTheSameOutage(t *testing.T) {
 	testenv.Long(t)
+	newTestbed(t).cancelAcrossARestart()
+}
+
+func TestACancelWithNoQuotaOutlastsARestartInTheSameOutage(t *testing.T) {
+	testenv.Long(t)
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "V1", Symptom: "is not cancelled", Parallel: true}) {
+		return
+	}
 	b := newTestbed(t)
+	unused := must(b.Admin.Admin().CreateToken(b.ctx, &apiv1.CreateTokenRequest{Tenant: cluster.DefaultTenant}))
+	b.Secrets.TenantTokens[cluster.DefaultTenant] = unused.Token
+	b.cancelAcrossARestart()
+}
+
+func (b *testbed) cancelAcrossARestart() {
 	id := b.post("/v1/register", nil).ID
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	b.inVain("/v1/cancel", map[string]any{"id": id})
@@ -288,6 +302,6 @@ func TestACancelOutlastsARestartInTheSameOutage(t *testing.T) {
 	brief, cancel := context.WithTimeout(b.ctx, 10*time.Second)
 	defer cancel()
 	if ended, err := b.to.Wait(brief, id); ended.State != client.Cancelled {
-		t.Errorf("the coflow is not cancelled: %v", err)
+		b.t.Errorf("the coflow is not cancelled: %v", err)
 	}
 }

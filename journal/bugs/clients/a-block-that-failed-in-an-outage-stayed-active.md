@@ -8,6 +8,8 @@
 
 **Cause.** A block tried its cancel for 5 s, and nobody tried after that.
 
-**Fix.** The agent repeats a cancel that no leader has answered, and does the same for a seal that it relays. The call still fails. It does so only by ID, since a name may be another run's by then. If the agent restarts in the same outage, the coflow is still abandoned.
+**Fix.** The agent repeats a cancel that no leader has answered, and does the same for a seal that it relays. The call still fails. It does so only by ID, since a name may be another run's by then. If the token has a quota there, the call [outlasts a restart](../log/a-restart-forgot-seals-that-freed-slots.md).
 
-**Test.** `TestACancelThatNoLeaderAnsweredTakesEffectAfterTheOutage` in `homes`.
+**Still open.** With no quota, the next agent has nothing that shows its right to the call, since no token is stored. The coflow is then abandoned.
+
+**Test.** `TestACancelThatNoLeaderAnsweredTakesEffectAfterTheOutage` and `TestACancelOutlastsARestartInTheSameOutage` in `homes`. `TestACancelWithNoQuotaOutlastsARestartInTheSameOutage` is expected to fail.

@@ -13,4 +13,4 @@ Rows are not moved at the removal, so that the last bill of a tenant that has si
 
 **Test.** `TestANewTenantInheritsNoRowsOfANamesake` in `registry`.
 
-**Still open (OB3).** An independent tester showed that a namesake which is made before `upgrade finish` keeps the rows, since members of protocol 12 must apply the same change.
+See also [a namesake from before `upgrade finish`](a-namesake-before-the-upgrade-was-finished.md).

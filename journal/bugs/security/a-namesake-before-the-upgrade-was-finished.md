@@ -1,0 +1,14 @@
+# A namesake from before `upgrade finish` kept a removed tenant's usage (OB3)
+
+2027-01-09
+
+**Found by.** An independent tester.
+
+**How it showed.** After `tenant remove`, `tenant set` and then `upgrade finish`, the new tenant's token read the former one's `usage`.
+
+**Cause.** [The rows move](a-new-tenant-read-a-namesakes-usage.md) only in protocol 13, since older members must apply the same change.
+
+**Fix.** Until the upgrade is finished, the leader refuses a new tenant whose name has rows, and says why. Moving them at the finish was not built: protocol 12 records neither when a tenant was made nor whose a row is.
+For that reason a namesake that release 0.3.0 has made keeps the rows that it has already been shown.
+
+**Tests.** `TestANamesakeMustWaitUntilTheUpgradeIsFinished` in `registry`.
