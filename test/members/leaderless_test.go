@@ -43,7 +43,10 @@ func TestARevokedTokenStaysRevokedAtAMemberThatWaits(t *testing.T) {
 	s.start("c0", "c1", "c2")
 	s.awaitHealth(3)
 	valid := filepath.Join(t.TempDir(), "token")
-	s.must(os.WriteFile(valid, []byte(s.run("token", "create", "--admin")), 0o600))
+	s.run("member", "lead", "c0") // A follower's log might lack the changes.
+	token, err := s.Command("token", "create", "--admin").Output()
+	s.must(err)
+	s.must(os.WriteFile(valid, token, 0o600))
 	s.run("token", "revoke", trust.HashToken(s.clientConfig("admin").Token).ID())
 	s.register(s.connect("ads"), "later")
 	s.restartWithoutTheOthers()

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
@@ -49,7 +50,8 @@ func (n *Node) Trust(a *Authority) error {
 	case k.trusts(a.cert):
 		return nil
 	}
-	return n.install(k, Credentials{slices.Concat(k.text.Roots, a.PEM()), k.text.Node, k.text.Authority})
+	roots := fmt.Appendf(nil, "%s\n%s", bytes.TrimSpace(k.text.Roots), a.PEM()) // The file may lack its last newline.
+	return n.install(k, Credentials{roots, k.text.Node, k.text.Authority})
 }
 
 // SignWith makes a coordinator sign certificates and tickets with the given authority. The coordinator's own certificate

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -368,5 +369,17 @@ func TestASecretIsANodesOwnAndHasOnePurpose(t *testing.T) {
 	secret := one.Secret("receipts")
 	if secret != one.Secret("receipts") || secret == other.Secret("receipts") || secret == one.Secret("else") {
 		t.Error("it changes by itself, or is shared")
+	}
+}
+
+// OC9
+func TestAnAuthorityIsAddedToRootsThatEndWithNoNewline(t *testing.T) {
+	for _, end := range []string{"", "\n# a comment"} {
+		credentials := must(trusttest.New(t).Issue(trust.Coordinator, "c1", 0))
+		credentials.Roots = []byte(strings.TrimSpace(string(credentials.Roots)) + end)
+		node, next := must(trust.NewNode(credentials)), must(trust.NewAuthority("test"))
+		if err := errors.Join(node.Trust(next), node.SignWith(next)); err != nil {
+			t.Errorf("after %q: %v", end, err)
+		}
 	}
 }

@@ -175,6 +175,9 @@ func (q *analysis) limit() (apiv1.Limit, *port) {
 	if p := q.first(func(p *port) bool { return p.Stalled > 0 }); p != nil { // A sender hears of a stall too, but is not to blame.
 		return apiv1.Limit_LIMIT_RECEIVER, cmp.Or(q.first(func(p *port) bool { return p.Stalled > 0 && p.side == coflow.Ingress }), p)
 	}
+	if p := q.first((*port).isCutOff); p != nil {
+		return apiv1.Limit_LIMIT_NETWORK, p
+	}
 	if len(q.ports) > 0 {
 		return apiv1.Limit_LIMIT_SENDER, cmp.Or(q.first(func(p *port) bool { return p.side == coflow.Egress }), q.ports[0])
 	}
@@ -189,6 +192,11 @@ func (q *analysis) first(wanted func(*port) bool) *port {
 }
 
 func (p *port) full() bool { return p.load >= full*p.view.Capacity }
+
+// isCutOff reports whether bytes wait to be sent that no gate and no reader holds back.
+func (p *port) isCutOff() bool {
+	return p.side == coflow.Egress && p.Buffered > 0 && p.Backlogged+p.Stalled == 0 && p.rate == 0
+}
 
 func (p *port) hasRivals() bool { return len(p.ahead)+p.beside > 0 }
 

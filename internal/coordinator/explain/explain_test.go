@@ -99,6 +99,9 @@ func TestWhatIsBlamed(t *testing.T) {
 		"behind ones that have gone":  {func(s *scene) { s.moves(0.1, 1) }, "NETWORK", "have since finished"},
 		"under fair sharing":          {func(s *scene) { s.meets(9, 1, 0); s.Setup.Settings.Policy = coflow.Fair }, "NETWORK", "shares that with 1 other"},
 		"over its allowance":          {func(s *scene) { s.meets(11, 1, 9); s.receiver().ThrottledTo = 10 }, "ALLOWANCE", "as if it were in queue 10"},
+		"cut off from its receiver (OC8)": {func(s *scene) {
+			s.sender().Backlogged, s.sender().Buffered, s.receiver().Backlogged = 0, 1000, 0
+		}, "NETWORK", "does not hear that of their receiver"},
 		"behind an uplink that is nearly as fast as its port": {func(s *scene) {
 			s.inRacks("a", "b", 0.85)
 			s.Setup.Uplinks[0].Capacity = 0.85 * capacity

@@ -85,6 +85,9 @@ func (q *analysis) verdict(limit apiv1.Limit, p *port) string {
 			"rank below their queues and other tenants go first. That wears off once it lets up, and splitting the work into more coflows does not help.", p)
 	case apiv1.Limit_LIMIT_NETWORK:
 		switch outside := p.view.Totals[p.side].Outside; {
+		case p.isCutOff():
+			return fmt.Sprintf("The limit is the network: bytes wait on %s, whose agent does not hear that of their receiver. "+
+				"That agent is down, or the path to it is cut, which `shufflefair doctor` tests.", p.name)
 		case !p.full() && outside > 0:
 			return fmt.Sprintf("The limit is the network: %v also carries %s that no agent schedules, and coflows have %s of its %s. "+
 				"They compete with that traffic as one TCP stream would.", p, speed(outside), speed(p.load), speed(p.view.Capacity))
@@ -112,6 +115,9 @@ func (q *analysis) verdict(limit apiv1.Limit, p *port) string {
 		switch {
 		case p.side == coflow.Ingress:
 			return fmt.Sprintf("The limit is its own sender. A receiver on %s waits for %s that no sender has open.", p.name, count(int(p.Open), "flow"))
+		case p.Backlogged == 0 && !q.rules.TakesHints(): // Hosts then report no bytes that wait.
+			return fmt.Sprintf("The limit is on the sending side. It has %s open on %s, and either its program writes nothing, "+
+				"or that host does not hear the receiver's agent.", count(int(p.Open), "flow"), p.name)
 		case p.Backlogged == 0:
 			return fmt.Sprintf("The limit is its own sender. It has %s open on %s, with nothing written to send.", count(int(p.Open), "flow"), p.name)
 		}
