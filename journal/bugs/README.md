@@ -463,6 +463,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [VB10: A restart forgot the seals that had freed slots](log/a-restart-forgot-seals-that-freed-slots.md)
 - 2027-01-09 [OC4: An expired host passed for drained](log/an-expired-host-passed-for-drained.md)
 - 2027-01-09 [OC5: A new leader finished an upgrade past an old agent](log/a-new-leader-finished-an-upgrade-too-soon.md)
+- 2027-01-09 [OC10: Idle quotas keep new jobs from theirs](log/idle-quotas-keep-new-jobs-from-theirs.md)
 
 ## Identity and security
 
@@ -564,6 +565,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A namesake from before `upgrade finish` kept a removed tenant's usage (OB3)](security/a-namesake-before-the-upgrade-was-finished.md)
 - 2027-01-09 [A ticket that a revocation had voided delivered a flow (GA10)](security/a-void-ticket-delivered-a-flow.md)
 - 2027-01-09 [A stranger's hellos kept all agents from dialling in (X92)](security/hellos-kept-agents-from-a-coordinator.md)
+- 2027-01-09 [OC11: A removed issuer's JWT kept its quota](security/a-removed-issuers-quota-lived-on.md)
+- 2027-01-09 [OC9: `certs trust` needed a last newline in `ca.pem`](security/certs-trust-needed-a-last-newline.md)
 
 ## Scheduling
 
@@ -598,6 +601,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-08 [A real-time thread waited for Go's monitor](scheduling/a-real-time-thread-waited-for-the-monitor.md)
 - 2027-01-09 [Too many handshakes hid small coflows, and slow ones timed out](scheduling/handshakes-hid-small-coflows-and-timed-out.md)
 - 2027-01-09 [G110. A silent peer lessens the share of one that is short of processor time](scheduling/G110-a-silent-peer-dilutes-a-starved-one.md)
+- 2027-01-09 [OC8: `explain` blamed the sender for a cut path](scheduling/explain-blamed-a-sender-for-a-cut.md)
 
 ## Counts and endings of coflows
 

@@ -171,3 +171,20 @@ func TestAnAgentThatStopsWhileItRegistersLeavesItsTenantAllItsRoom(t *testing.T)
 	b.check(must(b.Inject(b.ctx, fault.RestartAgent, 0))())
 	b.admitMany(smallLimit)
 }
+
+func TestAnIdleQuotaGivesWayToANewJobs(t *testing.T) {
+	testenv.Long(t)
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OC10", Symptom: "has no quota", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1, MaxActive: 16}) // There is room for one quota.
+	b.check(b.job.Close())
+	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(200 * time.Millisecond) {
+		cf := must(b.from.Register(b.ctx, client.Registration{Provisional: true}))
+		if cf.Provisional {
+			return
+		}
+		must(b.from.SealAndWait(b.ctx, cf.ID, client.FirstFlows(0)))
+	}
+	t.Error("the only running job has no quota")
+}

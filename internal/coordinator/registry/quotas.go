@@ -112,6 +112,26 @@ func (s *Setup) allows(q Quota) bool {
 	return tenant && host && !slices.ContainsFunc(s.Revoked, func(e Expiry) bool { return e.Token == q.Token })
 }
 
+// mayShutOut reports whether a quota may be that of a JWT which an earlier setup took, and this one does not. The log has
+// only the JWT's hash, so any issuer that could have vouched for the tenant counts.
+func (s *Setup) mayShutOut(q Quota, before *Setup) bool {
+	if _, stored := before.Caller(q.Token); stored || before.Protocol() < compat.Committed {
+		return false
+	}
+	for _, old := range before.Issuers {
+		for n, rule := range old.Rules {
+			keeps := func(i Issuer) bool {
+				sameKeys := i.URL == old.URL && i.Audience == old.Audience && i.CA == old.CA && i.Keys == old.Keys
+				return sameKeys && len(i.Rules) > n && slices.Equal(i.Rules[:n+1], old.Rules[:n+1])
+			}
+			if rule.As.Owns(q.Tenant) && !slices.ContainsFunc(s.Issuers, keeps) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // held is what counts against the limit on active coflows.
 func (r *Registry) held() int {
 	return r.counts.Active + r.countedSlots(r.slots, r.setup.Enforced().Active)
@@ -140,9 +160,9 @@ func (r *Registry) countSlots(q Quota, sign int) {
 
 // dropQuotas ends the quotas that the setup no longer allows, and so makes their unredeemed tickets void. It returns the
 // order up to which hosts must now ask before they serve a ticket, or 0.
-func (r *Registry) dropQuotas(now coflow.Time) (voidUpTo coflow.Arrival) {
+func (r *Registry) dropQuotas(now coflow.Time, before *Setup) (voidUpTo coflow.Arrival) {
 	r.quotas = slices.DeleteFunc(r.quotas, func(q Quota) bool {
-		dropped := !r.setup.allows(q)
+		dropped := !r.setup.allows(q) || r.setup.mayShutOut(q, before)
 		if dropped {
 			r.countSlots(q, -1)
 			voidUpTo = max(r.clock, coflow.Arrival(0).Add(now)).Add(revocationSpread)

@@ -384,3 +384,29 @@ func TestARevocationHasHostsAskAboutTheTicketsThatItVoids(t *testing.T) {
 		t.Errorf("a ticket of %d is void. This leader doubts up to %d, and the next up to %d", signedAt, watcher.cluster.ClosedUpTo, r.ClosedUpTo())
 	}
 }
+
+// OC11
+func TestAJWTsQuotaEndsWithItsIssuerOrRule(t *testing.T) {
+	theirs, own := Rule{Claim: "sub", Value: "b", As: Caller{Tenant: 1}}, Rule{Claim: "sub", Value: "a"}
+	issuer := func(audience string, rules ...Rule) []Issuer {
+		return []Issuer{{Name: "sso", URL: "https://sso.example", Audience: audience, Rules: rules}}
+	}
+	for name, c := range map[string]struct {
+		next             []Issuer
+		kept, othersKept bool
+	}{
+		"no issuer":        {[]Issuer{}, false, false},
+		"another audience": {issuer("y", theirs, own), false, false},
+		"no rule":          {issuer("x", theirs), false, true},
+		"a further rule":   {issuer("x", theirs, own, Rule{Claim: "sub", Value: "c"}), true, true},
+	} {
+		r := newCluster(t, Limits{}, 1, 1, 1)
+		apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Newest, Issuers: new(issuer("x", theirs, own))})
+		jwts, others := delegate(t, r, Quota{Slots: 4, Token: TokenHash{9}}), delegate(t, r, Quota{Tenant: 1, Slots: 4, Token: TokenHash{8}})
+		tokens := delegate(t, r, Quota{Slots: 4, Token: TokenHash{1, 0}})
+		apply(t, r, 0, Configure{Revision: r.Setup().Revision, Issuers: &c.next})
+		if r.Expects(jwts.First) != c.kept || r.Expects(others.First) != c.othersKept || !r.Expects(tokens.First) {
+			t.Errorf("with %s, the quotas are %+v", name, r.quotas)
+		}
+	}
+}

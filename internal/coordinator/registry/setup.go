@@ -259,9 +259,10 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	}
 	r.noteDepartures(c)
 	r.clearNamesakes(next)
+	before := r.setup
 	r.setSetup(next)
 	cluster := r.cluster()
-	cluster.ClosedUpTo = r.dropQuotas(now)
+	cluster.ClosedUpTo = r.dropQuotas(now, before)
 	r.observer.Configure(cluster)
 	r.admitQueued(now)
 	return Coflow{}, nil
