@@ -667,6 +667,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [C160: No retry begins in an outage](streams/no-retry-begins-in-an-outage.md)
 - 2027-01-09 [VB7: An entrance that has answered the seal still takes connections](endings/an-answer-fences-nothing.md)
 - 2027-01-09 [RC2: A clone answered the seal for its original](endings/a-clone-answered-the-seal.md)
+- 2027-01-09 [RC4: A seal before the redemption asked every host](endings/a-seal-before-the-redemption-asked-every-host.md)
 - 2027-01-09 [VB3: A host that has added itself waits for a caller who does not exist](endings/an-added-entrance-waits-for-no-caller.md)
 - 2027-01-09 [Complete while a first attempt still delivered (C161)](endings/complete-while-a-first-attempt-delivered.md)
 - 2027-01-09 [D230: A restore can leave a sound coflow of streams unverified](counts/a-restore-leaves-streams-unverified.md)

@@ -307,6 +307,8 @@ func (r *Registry) announce(c *record, inherited bool) {
 		Inherited: inherited,
 		Turnover:  c.Turnover,
 		Revived:   c.live.revived,
+
+		AssumesAnyHost: c.assumesAnyHost(),
 	})
 	if c.Sealed {
 		r.observer.Seal(c.ID, c.live.seal)

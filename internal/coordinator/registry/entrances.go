@@ -37,17 +37,26 @@ const guestCaller = math.MaxUint64 - 3
 func (c *record) describeEntrances() {
 	c.HasEntrance = len(c.entrances) > 0 && !slices.ContainsFunc(c.live.soleCallers, func(s soleCaller) bool { return s.caller == agentCaller })
 	c.listed, c.anyEntrance = coflow.ListEntrances(c.entrances...), has(c.entrances, coflow.AnyHost)
-	c.anyEntrance = c.anyEntrance && !slices.Contains(c.live.soleCallers, assumedEntrance)
+	asked := c.live.seal.Hosts
+	c.anyEntrance = c.anyEntrance && !c.assumesAnyHost() && (len(asked) == 0 || has(asked, coflow.AnyHost))
 }
 
 // assumedEntrance says that an adopted ticket may work on any host. No ticket of the leader's relies on that.
 var assumedEntrance = soleCaller{coflow.AnyHost, adoptedCaller}
 
+func (c *record) assumesAnyHost() bool { return slices.Contains(c.live.soleCallers, assumedEntrance) }
+
 // dropAssumedEntrance follows a redemption which shows that the ticket does not. It makes each list anew.
 func (c *record) dropAssumedEntrance() {
-	if i := slices.Index(c.live.soleCallers, assumedEntrance); i >= 0 {
-		c.live.soleCallers = slices.Delete(slices.Clone(c.live.soleCallers), i, i+1)
-		c.entrances = without(c.entrances, []coflow.Host{coflow.AnyHost})
+	i := slices.Index(c.live.soleCallers, assumedEntrance)
+	if i < 0 {
+		return
+	}
+	c.live.soleCallers = slices.Delete(slices.Clone(c.live.soleCallers), i, i+1)
+	if anyHost := []coflow.Host{coflow.AnyHost}; c.Sealed { // Its digest covers the entrances.
+		c.live.seal.Hosts = without(c.live.seal.Hosts, anyHost)
+	} else {
+		c.entrances = without(c.entrances, anyHost)
 	}
 }
 

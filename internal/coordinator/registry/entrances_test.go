@@ -233,3 +233,23 @@ func TestAHostThatHasAddedItselfNeedsTheWordOfEveryCaller(t *testing.T) {
 		}
 	}
 }
+
+// RC4.
+func TestARedemptionNarrowsASealThatCameFirst(t *testing.T) {
+	for _, anywhere := range []bool{false, true} {
+		r := newCluster(t, Limits{}, 4, 1)
+		apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Committed})
+		r.quotas = []Quota{{First: coflow.QuotaIDs, Home: 1}}
+		const id = coflow.QuotaIDs + coflow.FirstEntranceID
+		apply(t, r, 0, Redeem{ID: id})
+		apply(t, r, 0, Seal{Coflow: id})
+		c := apply(t, r, 0, Redeem{ID: id, Name: "job", Caller: 7, Entrances: r.Setup().WithAnyEntrance([]coflow.Host{1}, anywhere)})
+		apply(t, r, 0, Seal{Coflow: id}) // A repeat is no conflict.
+		if hosts := observe(r).sealed[id].Hosts; has(hosts, coflow.AnyHost) != anywhere || !has(hosts, 1) {
+			t.Errorf("the seal asks %v", hosts)
+		}
+		if r.Setup().Ticket(c).HasEntrance(2) != anywhere {
+			t.Errorf("the ticket works on any host: %v", !anywhere)
+		}
+	}
+}

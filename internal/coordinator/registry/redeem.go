@@ -126,7 +126,7 @@ func (r *Registry) rename(a *tenantState, c *record, reg Register) {
 	}
 	a.unfinished[c.Name] = c
 	r.countLists(c, -1)
-	if !c.Sealed && !slices.Contains(reg.Entrances, coflow.AnyHost) {
+	if !slices.Contains(reg.Entrances, coflow.AnyHost) {
 		c.dropAssumedEntrance()
 	}
 	c.live.identifyCaller(reg.Caller)

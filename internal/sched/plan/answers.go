@@ -25,6 +25,8 @@ type inquiry struct {
 	sealedAt  coflow.Time
 	turnover  Turnover // See Admission.
 	revived   bool     // See Admission.
+
+	assumesAnyHost bool // See Admission.
 }
 
 // A question waits for a host's answer.
@@ -207,10 +209,14 @@ func (c *activeCoflow) hasReported(q question) bool {
 // takeAnswers closes the questions that have been answered, or never will be.
 func (c *activeCoflow) takeAnswers() {
 	c.reported = 0
+	awaitsRedemption := c.awaitsRedemption()
 	c.questions = slices.DeleteFunc(c.questions, func(q question) bool {
 		h := c.shard.planner.hosts[q.host]
 		hc := c.hosts.find(q.host)
 		if pending := !c.hasReported(q) || h != nil && hc != nil && hc.open() > 0; pending && !c.givesUpOn(h) {
+			return false
+		}
+		if awaitsRedemption && q.role == bystander && c.doubtOf(h, q.role).Outcome != coflow.Clean {
 			return false
 		}
 		if q.role != farEnd || h == nil && c.seal.Tunnels {
@@ -219,6 +225,21 @@ func (c *activeCoflow) takeAnswers() {
 		}
 		return true
 	})
+}
+
+func namesAnyHost(s *coflow.Seal) bool { return slices.Contains(s.Hosts, coflow.AnyHost) }
+
+// awaitsRedemption reports whether the coflow may yet complete despite a doubtful bystander, which then is not recorded.
+func (c *activeCoflow) awaitsRedemption() bool {
+	if !c.assumesAnyHost || !namesAnyHost(c.seal) {
+		return false
+	}
+	for r := range c.evidence.All() {
+		if r.Outcome != coflow.Clean {
+			return false
+		}
+	}
+	return true
 }
 
 // revivedPatience is ample for an agent to find a restored cluster.
@@ -284,6 +305,7 @@ func (c *activeCoflow) judge(now coflow.Time, timedOut bool) {
 	}
 	p := c.shard.planner
 	facts := verdict.Case{Seal: c.seal, FlowsArrived: c.allAcked(now), TimedOut: timedOut}
+	c.assumesAnyHost = c.assumesAnyHost && !timedOut
 	if c.listed {
 		c.takeAnswers()
 		facts.Hosts = c.hostsToJudge(now)
@@ -324,7 +346,9 @@ func (c *activeCoflow) hostsToJudge(now coflow.Time) (all []verdict.Host) {
 		}
 	}
 	for _, q := range c.questions {
-		if c.seal.Tunnels || q.role != farEnd {
+		if p.hosts[q.host] == nil { // See awaitsRedemption.
+			all = append(all, verdict.Host{ID: q.host, Stage: verdict.Pending})
+		} else if c.seal.Tunnels || q.role != farEnd {
 			await(q.host)
 		}
 	}

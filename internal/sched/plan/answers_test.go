@@ -432,3 +432,23 @@ func TestABystandersRestartLeavesNoCoflowUnverified(t *testing.T) {
 	l.beat(time.Second, 0, 1, 2)
 	l.want(coflow.Complete, "")
 }
+
+// RC4. Host 1 is dead, and host 2 has restarted.
+func TestARedemptionFreesASealedCoflowFromBystanders(t *testing.T) {
+	for want, redeemed := range map[coflow.State]bool{coflow.Complete: true, coflow.Unverified: false} {
+		l := newTerm(t, Progress{})
+		adopted := Admission{Ticket: coflow.Ticket{Coflow: 3, Weight: 1}, Turnover: 3, Idle: time.Minute, AssumesAnyHost: true}
+		l.Admit(l.now, adopted)
+		l.restart(2, wire.Report{})
+		l.Seal(l.now, 3, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0, coflow.AnyHost}})
+		l.beat(10*time.Second, 0, 2)
+		l.want(coflow.Active, "")
+		if redeemed {
+			adopted.AssumesAnyHost = false
+			l.Admit(l.now, adopted)
+			l.Seal(l.now, 3, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+		}
+		l.beat(time.Minute, 0, 2)
+		l.want(want, "")
+	}
+}

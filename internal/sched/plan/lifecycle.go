@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -60,6 +61,9 @@ func (c *activeCoflow) takeSeal(now coflow.Time, s *coflow.Seal) {
 		s.Vouched = nil
 	}
 	again := c.seal != nil
+	if again && namesAnyHost(c.seal) && !namesAnyHost(s) { // A redemption has shown that the ticket lists its entrances.
+		c.questions, c.reported = slices.DeleteFunc(c.questions, func(q question) bool { return q.role == bystander }), 0
+	}
 	c.seal = s
 	c.shard.sealed = append(c.shard.sealed, c)
 	if again {

@@ -193,7 +193,7 @@ func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 		admittedAt:  now,
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, proposedService: math.MaxInt64},
 	}
-	c.turnover, c.revived = a.Turnover, a.Revived
+	c.turnover, c.revived, c.assumesAnyHost = a.Turnover, a.Revived, a.AssumesAnyHost
 	c.restore(now, a.Progress)
 	c.marks.sinks.expected = int32(len(a.Hosts) / 2)
 	s.coflows.add(a.Ticket.Coflow, c)
