@@ -153,3 +153,19 @@ func TestOnlyConnectionsOfARevivedCoflowCastDoubtAfterARestore(t *testing.T) {
 		}
 	}
 }
+
+// RC3.
+func TestARetryStaysGivenUpAfterAnotherRestart(t *testing.T) {
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	a.Receiver.Attach(s.now, ticket, retry, 0, coflow.MB)
+	for range 2 {
+		s.run(2 * readerTimeout)
+		saved, _ := a.Acks.Save()
+		a.start()
+		a.RestoreAcks(s.now, saved)
+	}
+	if _, err := a.Receiver.Attach(s.now, ticket, retry, 10, coflow.MB); !errors.Is(err, ErrPeerLost) {
+		t.Errorf("its reader got %v", err)
+	}
+}

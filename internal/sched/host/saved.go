@@ -98,6 +98,7 @@ func (a *Acks) restoreCoflow(now coflow.Time, c *hostCoflow, acks []acklog.Entry
 		}
 	}
 	received := map[uint32][]coflow.FlowID{} // by attempt
+	var failed []coflow.FlowKey
 	for _, ack := range acks {
 		a.log(now, c, ack)
 		key := coflow.FlowKey{Coflow: c.id, Flow: ack.Flow, Attempt: ack.Attempt}
@@ -112,6 +113,8 @@ func (a *Acks) restoreCoflow(now coflow.Time, c *hostCoflow, acks []acklog.Entry
 			}
 		case ack.Stage == wire.Begun:
 			a.former.begun = append(a.former.begun, ack.Acked)
+		case ack.Stage == wire.Failed && ack.Receiver == a.self:
+			failed = append(failed, key)
 		case ack.Stage == acklog.GivenUp && ack.Receiver == a.self:
 			c.ports[coflow.Ingress].outcomes.Add(key, outcome.Flow{Err: errGivenUp})
 		case ack.Stage == acklog.GivenUp:
@@ -124,6 +127,17 @@ func (a *Acks) restoreCoflow(now coflow.Time, c *hostCoflow, acks []acklog.Entry
 		}
 		c.restored[attempt] = c.restored[attempt].Union(coflow.SetOf(flows))
 	}
+	for _, key := range failed { // Their coflow no longer waits for them.
+		if !a.wasDelivered(c, key) {
+			c.ports[coflow.Ingress].outcomes.Add(key, outcome.Flow{Err: errWrittenOff})
+		}
+	}
+}
+
+// wasDelivered reports whether an earlier agent has received an attempt whole.
+func (a *Acks) wasDelivered(c *hostCoflow, key coflow.FlowKey) bool {
+	_, delivered := a.coflows.oldDeliveries.Find(key)
+	return delivered || c.restored[key.Attempt].Has(key.Flow)
 }
 
 // formerRetries are the retries that readers have asked earlier agents for. Their coflows wait for them, and a reader
@@ -145,9 +159,8 @@ func (a *Acks) reviewFormerRetries(now coflow.Time, writeOff func(coflow.Time, *
 	}
 	for _, ack := range a.former.begun {
 		key := coflow.FlowKey{Coflow: ack.Coflow, Flow: ack.Flow, Attempt: ack.Attempt}
-		_, delivered := a.coflows.oldDeliveries.Find(key)
 		c := a.coflows.byID[key.Coflow]
-		if c != nil && !delivered && !c.restored[ack.Attempt].Has(ack.Flow) && writeOff(now, c, key) { // If it has ended otherwise, saying so twice does no harm.
+		if c != nil && !a.wasDelivered(c, key) && writeOff(now, c, key) { // If it has ended otherwise, saying so twice does no harm.
 			ack.Stage = wire.Failed
 			a.log(now, c, acklog.Entry{Acked: ack})
 		}

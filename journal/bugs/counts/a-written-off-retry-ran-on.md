@@ -13,4 +13,4 @@ An agent with an empty disk cannot, so a reader that returns after 5 s is held a
 
 **Cost.** A retry whose reader is away for over 5 s after its agent's restart fails, even if its writer was away too.
 
-**Test.** `TestAFailureOnOneHostEndsARetryOnlyThere` in `internal/sched/plan`. `TestARetryThatWasGivenUpDoesNotRunOn` and `TestASecondWriterThatGivesUpFailsNoRetry` in `internal/sched/host`.
+**Test.** `TestAFailureOnOneHostEndsARetryOnlyThere` in `internal/sched/plan`. `TestARetryThatWasGivenUpDoesNotRunOn`, `TestARetryStaysGivenUpAfterAnotherRestart` and `TestASecondWriterThatGivesUpFailsNoRetry` in `internal/sched/host`.
