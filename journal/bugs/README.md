@@ -341,6 +341,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A Flink job failed when its exchange passed `queue-for` (QC3)](clients/a-flink-job-failed-when-its-queue-ran-out.md)
 - 2027-01-09 [A long Spark task's coflow failed as abandoned (QC6)](clients/a-long-spark-task-abandoned-its-coflow.md)
 - 2027-01-09 [`send` missed the failure of a producer that was its parent (QC1)](clients/send-missed-a-failing-parent.md)
+- 2027-01-09 [Rotating a token fails a Flink job that runs on its standing ticket (QC13)](clients/a-rotation-voids-flinks-standing-ticket.md)
 
 ## Streams and files
 

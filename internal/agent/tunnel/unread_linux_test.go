@@ -154,6 +154,17 @@ func TestAServerThatItsKernelSoonForgetsFailsNoCoflow(t *testing.T) {
 // T45. What is left looks the same as if the server had dropped unread bytes, and its reset had been lost.
 func TestAServerThatIsForgottenWhileItsAgentStandsStillFailsNoCoflow(t *testing.T) {
 	testenv.Long(t)
+	forgetServer(t, client.Complete, client.Unverified)
+}
+
+func TestAServerThatIsForgottenWhileItsAgentStandsStillCompletesItsCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T45", Symptom: "unverified", Parallel: true}) {
+		return
+	}
+	forgetServer(t, client.Complete)
+}
+
+func forgetServer(t *testing.T, want ...client.State) {
 	t.Parallel()
 	b := newTestbed(t)
 	near, far := b.connect(b.open(b.request()), b.listen(allowedPort))
@@ -163,7 +174,7 @@ func TestAServerThatIsForgottenWhileItsAgentStandsStillFailsNoCoflow(t *testing.
 	time.Sleep(3 * time.Second)
 	b.check(resume())
 	near.Close()
-	b.expectState(b.coflow, client.Complete, client.Unverified)
+	b.expectState(b.coflow, want...)
 }
 
 func TestUrgentDataBreaksATunnel(t *testing.T) {
