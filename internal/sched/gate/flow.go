@@ -147,7 +147,8 @@ type Class int
 // Between TopClass and BulkClass, each of the top queues is a class.
 const (
 	OverdueClass Class = iota
-	FaultyClass        // overdue too, but from or to a Faulty peer; and large probes
+	FaultyClass        // overdue too, but from or to a Faulty peer
+	ProbeClass         // large probes, whose credit comes unasked, and can fill any window
 	TopClass
 	BulkClass = TopClass + policy.TopQueues
 )
@@ -157,7 +158,9 @@ func (g *Gate) Class(f *Flow) Class {
 	switch {
 	case !g.Urgent(f):
 		return BulkClass
-	case f.rank.Level == policy.Overdue && (f.health < Suspect || g.ranksAsLargeProbe(f)):
+	case f.rank.Level == policy.Overdue && g.ranksAsLargeProbe(f):
+		return ProbeClass
+	case f.rank.Level == policy.Overdue && f.health < Suspect:
 		return FaultyClass
 	case f.rank.Level == policy.Overdue:
 		return OverdueClass

@@ -186,3 +186,15 @@ func TestAPortWithoutALeaseIsBehindByWhatTheOtherPortsSay(t *testing.T) {
 		t.Error("the tenant has had nothing for twice its grace, and the port has reserved nothing")
 	}
 }
+
+// A sender's window for a class is shared with those before it, and a crowd's probes keep theirs full.
+func TestLargeProbesTakeNoWindowFromTheSliceOfAFaultyPeer(t *testing.T) {
+	b := newBench(slowPort, false)
+	due, probed := b.add(1, 1, coflow.TB), b.add(2, 1, coflow.TB)
+	b.SetBacklog(b.now, due, Faulty)
+	b.reserve(due, coflow.MB)
+	b.ProbeFor(1, probed, 0, segment)
+	if b.Class(due) >= b.Class(probed) || b.Class(probed) >= TopClass {
+		t.Errorf("the slice has class %d, the probe %d, and the top queue %d", b.Class(due), b.Class(probed), TopClass)
+	}
+}

@@ -30,7 +30,7 @@ func (w *window) allowed(class gate.Class, window time.Duration) time.Duration {
 		return window
 	}
 	queue := w.queue.Median
-	if class == gate.FaultyClass {
+	if class < gate.TopClass {
 		return window - min(max(queue-overdueQueue, 0), window*3/8)
 	}
 	tolerated := urgentQueue
