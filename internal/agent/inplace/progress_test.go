@@ -206,6 +206,8 @@ func TestStarvedConnectionsKeepMoving(t *testing.T) {
 	for _, links := range []netns.Config{{MTU: 1500, Congestion: "cubic"}, {MTU: 9000, Congestion: "bbr"}, {MTU: 60_000, Congestion: "cubic"}, {MTU: 60_000, Congestion: "bbr"}} {
 		t.Run(fmt.Sprint(links.Congestion, " with MTU ", links.MTU), func(t *testing.T) {
 			b := newTestbedOn(t, links, cluster.Options{Hosts: 2})
+			// The first servers would otherwise take seconds to fill 600 MB of buffers, while the last had nothing to send.
+			b.run(1, "sysctl", "net.ipv4.tcp_wmem=4096 16384 524288")
 			go serveNoise(b.servers[1])
 			ctx, stop := context.WithTimeout(b.ctx, 12*time.Second)
 			defer stop()

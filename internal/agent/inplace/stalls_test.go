@@ -202,10 +202,12 @@ func TestManyConnectionsThatStartAtOnceKeepToThePort(t *testing.T) {
 	}
 }
 
-// A warm connection is claimed for the lowest queue on a full port, and writes as soon as the claim has returned.
+// A warm connection is claimed for the lowest queue on a full port, and writes as soon as the claim has returned. It may have
+// the port's turn until the test gets to look, so that port is slow, and what it carries meanwhile is allowed for.
 func TestAClaimHoldsFromTheMomentThatItReturns(t *testing.T) {
 	testenv.Long(t)
-	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
+	const most = 70 * coflow.KB // TCP counts a segment that was held back as sent.
+	b := newSlowTestbed(t)
 	for range 8 {
 		hog := b.claim(b.connect(0, 1), b.register())
 		flood(hog.client, hog.server)
@@ -218,15 +220,16 @@ func TestAClaimHoldsFromTheMomentThatItReturns(t *testing.T) {
 		b.transfer(p.client, p.server, 4*coflow.MB)
 		before := bytesSent(p.client)
 		b.claim(p, lowest)
-		p.client.SetWriteDeadline(time.Now().Add(2 * time.Millisecond))
+		claimed := time.Now()
+		p.client.SetWriteDeadline(claimed.Add(2 * time.Millisecond))
 		p.client.Write(data)
-		if sent := bytesSent(p.client) - before; sent > 100_000 {
+		if sent := bytesSent(p.client) - before; sent > int64(most+slowCapacity.Over(time.Since(claimed))) {
 			early = append(early, sent)
 		}
 		p.client.SetLinger(0)
 		p.close()
 	}
 	if len(early) > 0 {
-		t.Errorf("%d of 200 connections sent over 100 KB at once, and one sent %d bytes", len(early), slices.Max(early))
+		t.Errorf("%d of 200 connections sent over %d bytes at once, and one sent %d", len(early), most, slices.Max(early))
 	}
 }
