@@ -35,6 +35,8 @@ type InPlace interface {
 	Stepped() (afterUnlock func())
 	// UpdateCounts comes before a stopping agent saves its watermarks, since a reboot may follow.
 	UpdateCounts()
+	// Fault says why connections that the host is set to schedule would run free now. It is empty if none would.
+	Fault() string
 }
 
 // A Valve is the Owner of an outbound flow in place.
@@ -225,4 +227,11 @@ func (a *Agent) receive(peer coflow.Host, f *peerFrame) error {
 		in.Owner.(*sink).deliver(&f.payload, f.Ready > f.Offset+f.Bytes)
 	}
 	return nil
+}
+
+func (a *Agent) inPlaceFault() string {
+	if a.inPlace == nil {
+		return ""
+	}
+	return a.inPlace.Fault()
 }

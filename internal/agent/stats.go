@@ -39,6 +39,7 @@ type Stats struct {
 	Drained      bool
 	Leader       string // the address of the coordinator that it follows, if any
 	Coordinators int    // to which it is connected
+	InPlaceFault string // See InPlace.
 }
 
 // Stats takes a snapshot.
@@ -54,6 +55,7 @@ func (a *Agent) Stats() Stats {
 		Drained:      a.directory.Host(a.Host()).Drained,
 		Leader:       a.control.Leader(),
 		Coordinators: a.control.Connected(),
+		InPlaceFault: a.inPlaceFault(),
 	}
 	for l := range a.links.all() {
 		if l.isUp() {

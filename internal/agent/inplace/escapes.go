@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
@@ -30,6 +31,7 @@ const (
 var (
 	errUnreported   = errors.New("the kernel could not hold them, and they were too many to note each one's cause")
 	errOtherLayout  = errors.New("another release held them, and its programs have been replaced")
+	errHiddenPins   = errors.New("an earlier agent's programs held them, and their pins are hidden, as by a second mount of the BPF file system")
 	errNoPeerSocket = errors.New("its server's host has no such socket, as when its addresses are translated on the way")
 )
 
@@ -77,6 +79,17 @@ func (s *Service) Diagnose(ctx context.Context) (d Diagnosis) {
 	return d
 }
 
+// Fault implements agent.InPlace.
+func (s *Service) Fault() string {
+	switch {
+	case len(s.node.InPlace.Interfaces) == 0 || !isClosed(s.loaded):
+		return ""
+	case s.unavailable != nil:
+		return s.unavailable.Error()
+	}
+	return cmp.Or(strings.Join(s.diagnosis.Faults, "; "), s.podFault)
+}
+
 // followInterfaces logs each new kind of failure once.
 func (s *Service) followInterfaces() {
 	moves, err := s.kernel.FollowInterfaces()
@@ -84,7 +97,10 @@ func (s *Service) followInterfaces() {
 	if err != nil {
 		faults = []string{err.Error()}
 	}
+	unreported, letGo := s.kernel.Unreported()
 	s.agent.WithLock(func() {
+		s.reportEscapes(unreported, errUnreported)
+		s.reportEscapes(letGo, errHiddenPins)
 		d := &s.diagnosis
 		for _, move := range moves {
 			s.log.Warn("another tcx program ran before the agent's, which has moved in front again", "interface", move.Interface, "programs", move.Programs)
@@ -102,16 +118,12 @@ func (s *Service) followInterfaces() {
 func (s *Service) watchMisses(ctx context.Context) {
 	<-s.running
 	for clock.Pause(ctx, missPeriod) {
-		misses, more := s.kernel.Misses()
-		for batch := range slices.Chunk(s.locator.sift(misses), 64) {
+		for batch := range slices.Chunk(s.locator.sift(s.kernel.Misses()), 64) {
 			s.agent.WithLock(func() {
 				for _, m := range batch {
 					s.interceptLate(m)
 				}
 			})
-		}
-		if more > 0 {
-			s.agent.WithLock(func() { s.reportEscapes(more, errUnreported) })
 		}
 		s.locateHosts(ctx)
 	}
@@ -181,8 +193,10 @@ func (s *Service) noteCause(connections uint64, cause error) {
 }
 
 func (s *Service) reportEscapes(connections uint64, cause error) {
-	s.stats.Escaped += connections
-	s.log.Warn("connections run unscheduled", "connections", connections, "reason", cause)
+	if connections > 0 {
+		s.stats.Escaped += connections
+		s.log.Warn("connections run unscheduled", "connections", connections, "reason", cause)
+	}
 }
 
 func (c *connection) reportEscape(why error) {

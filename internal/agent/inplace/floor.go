@@ -11,13 +11,8 @@ import (
 // While an agent is absent, its kernel holds each connection to a floor in both directions. The agent at the other end has no
 // flows for that connection then. So it leaves the connection to its own kernel's floor, for which its gates keep room.
 
-const (
-	// unheldFloor is the floor of a host that observes. 200 ms of it must stay well within TCP's sequence numbers.
-	unheldFloor = 25_000 * coflow.Mbps
-
-	// An agent that has owed an answer for this long is paused. One that is merely slow must keep control of its port.
-	pausedAfter = 2500 * time.Millisecond
-)
+// An agent that has owed an answer for this long is paused. One that is merely slow must keep control of its port.
+const pausedAfter = 2500 * time.Millisecond
 
 // A floorState is that of a connection whose other agent is absent.
 type floorState struct {

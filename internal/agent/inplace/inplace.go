@@ -182,29 +182,40 @@ func (s *Service) load() {
 	}
 	s.kernel = kernel
 	s.identity = kernel.Identity()
-	if dropped := kernel.Dropped(); dropped > 0 {
-		s.reportEscapes(uint64(dropped), errOtherLayout)
-	}
+	s.reportEscapes(uint64(kernel.Dropped()), errOtherLayout)
 	s.unclaimedState = newUnclaimedState(n.InPlace, log)
 	s.firstSinceBoot = first
 	kernel.NameHost(n.Name, n.Self.Number, func(port uint16) bool {
-		return n.TunnelPorts.Contains(port) || n.InPlace.UnclaimedPorts.Contains(port) || port == n.InPlace.Probe()
+		return n.InPlace.UnclaimedPorts.Contains(port) || n.InPlace.Pods != "" && (n.TunnelPorts.Contains(port) || port == n.InPlace.Probe())
 	})
 	kernel.Intercept(n.InPlace.UnclaimedPorts.Contains)
 	log.Info("scheduling connections in place", "interfaces", n.InPlace.Interfaces, "pins", pins)
 }
 
-// Unavailable says why this host takes no claims, if it takes none. It waits for the programs to load.
+// Unavailable says why this host takes no claims now, if it takes none. It waits for the programs to load.
 func (s *Service) Unavailable() error {
+	if !s.hasKernel() {
+		return s.unavailable
+	}
+	if err := s.kernel.CheckInterfaces(); err != nil {
+		return obstruction{s.node.Self.Name, err}
+	}
+	return nil
+}
+
+// hasKernel waits for the programs to load, and reports whether they have.
+func (s *Service) hasKernel() bool {
 	<-s.loaded
-	return s.unavailable
+	return s.kernel != nil
 }
 
 // IsReady reports whether a claim would be taken up at once.
-func (s *Service) IsReady() bool {
+func (s *Service) IsReady() bool { return isClosed(s.running) && s.Unavailable() == nil }
+
+func isClosed(c <-chan struct{}) bool {
 	select {
-	case <-s.running:
-		return s.unavailable == nil
+	case <-c:
+		return true
 	default:
 		return false
 	}
@@ -215,7 +226,7 @@ func (s *Service) Close() error {
 	s.offers.Wait()
 	s.injector.delivering.Lock()
 	defer s.injector.delivering.Unlock()
-	if s.Unavailable() == nil {
+	if s.hasKernel() {
 		s.kernel.Close()
 	}
 	return nil
@@ -240,13 +251,14 @@ func (s *Service) takeOverKernel() {
 
 // Run implements agent.InPlace.
 func (s *Service) Run(ctx context.Context) {
-	if s.Unavailable() != nil {
+	if !s.hasKernel() {
 		close(s.running)
 		return
 	}
 	if s.inBackground {
 		s.agent.WithLock(s.takeOverKernel)
 	}
+	s.followInterfaces()
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	intercepts := len(s.node.InPlace.UnclaimedPorts) > 0
@@ -303,11 +315,11 @@ func (s *Service) renewHeartbeat() {
 	settings, _ := s.locked.Core().Terms()
 	floor := s.locked.Core().Kernel.Floor()
 	if settings.Mode == coflow.Observe { // Then the floor may not hold a connection back.
-		floor = unheldFloor
+		floor = clamp.UnheldFloor
 	}
 	s.floor = floor / coflow.Rate(max(len(s.byNumber), 1))
 	if s.locked.IsReleased(s.node.Self.Number) { // The kernel goes on intercepting once this agent has stopped.
-		floor = unheldFloor
+		floor = clamp.UnheldFloor
 	}
 	now := s.locked.Now()
 	s.renewedAt = now
@@ -326,7 +338,10 @@ func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
 			return c, nil
 		}
 	}
-	var err error
+	err := s.Unavailable()
+	if err != nil {
+		return nil, err
+	}
 	conn := s.kept.take(t)
 	if conn == nil {
 		conn, err = s.kernel.Adopt(t)

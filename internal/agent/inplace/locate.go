@@ -124,6 +124,7 @@ func (s *Service) locateHosts(ctx context.Context) {
 	}
 	found := s.lookUp(ctx, servers)
 	hosts := map[netip.Addr]coflow.Host{}
+	var own []netip.Addr
 	var exempt []netip.AddrPort
 	l.located = entries
 	l.names = map[string][]netip.Addr{}
@@ -134,6 +135,8 @@ func (s *Service) locateHosts(ctx context.Context) {
 		for _, address := range found[i] {
 			if i < len(entries) && entries[i].Host != s.node.Self.Number { // A pod's connection to its own host passes no port.
 				hosts[address.Unmap()] = entries[i].Host
+			} else if i < len(entries) {
+				own = append(own, address.Unmap())
 			}
 			if port != 0 && s.node.InPlace.UnclaimedPorts.Contains(uint16(port)) {
 				exempt = append(exempt, netip.AddrPortFrom(address.Unmap(), uint16(port)))
@@ -142,7 +145,7 @@ func (s *Service) locateHosts(ctx context.Context) {
 	}
 	l.hosts, l.exempt = hosts, exempt
 	s.agent.WithLock(func() { s.hosts = hosts })
-	err := s.kernel.SetCluster(slices.Collect(maps.Keys(hosts)), exempt)
+	err := s.kernel.SetCluster(own, slices.Collect(maps.Keys(hosts)), exempt)
 	if err != nil {
 		s.log.Warn("cannot tell the kernel of the hosts, so unclaimed connections may begin unscheduled", "error", err)
 	}

@@ -54,7 +54,7 @@ func (s *Service) followPods(ctx context.Context) {
 
 // ServePods runs serve for each pod, with a context that ends when the pod goes. It returns once ctx and those calls have ended.
 func (s *Service) ServePods(ctx context.Context, serve func(context.Context, *Pod)) {
-	if s.node.InPlace.Pods == "" || s.Unavailable() != nil {
+	if s.node.InPlace.Pods == "" || !s.hasKernel() {
 		return
 	}
 	var servers sync.WaitGroup
@@ -82,7 +82,7 @@ func (s *Service) ServePods(ctx context.Context, serve func(context.Context, *Po
 
 // CheckPod refuses a connection whose local address is not that of the caller's pod, or of the host if pod is nil.
 func (s *Service) CheckPod(t clamp.Tuple, pod *Pod) error {
-	if s.Unavailable() == nil && s.kernel.PodAt(t.Local.Addr()) != pod {
+	if s.hasKernel() && s.kernel.PodAt(t.Local.Addr()) != pod {
 		return fmt.Errorf("%w: %v is an address of another network namespace than the caller's", ErrNotOwner, t.Local.Addr())
 	}
 	return nil

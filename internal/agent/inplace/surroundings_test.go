@@ -1,19 +1,24 @@
 package inplace_test
 
 import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/cilium/ebpf/link"
+	"github.com/cilium/ebpf"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // These tests change a host's network, mounts or role around its agent.
@@ -28,57 +33,97 @@ func (b *testbed) expectTakenUp(p pair) {
 	b.expectScheduled(p)
 }
 
+// awaitReadiness waits until a host's /readyz tells of a fault with some words, or with "" of none.
+func (b *testbed) awaitReadiness(host int, words string) {
+	b.Helper()
+	b.eventually(fmt.Sprintf("the host's fault is %q", words), func() bool {
+		answer := must(b.caller(host).HTTP.Get("http://" + metricsAddress + "/readyz"))
+		defer answer.Body.Close()
+		return (answer.StatusCode == http.StatusOK) == (words == "") && strings.Contains(string(must(io.ReadAll(answer.Body))), words)
+	})
+}
+
 func TestAnAgentTakesUpAnInterfaceThatComesAfterIt(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "W1", Symptom: neverTakenUp, Parallel: true}) {
-		return
-	}
 	b := newTestbed(t, intercepting(2))
-	b.reconfigure(0, func(p *config.InPlace) { p.Interfaces = append(p.Interfaces, "late0") })
-	b.run(0, "ip", "link", "add", "late0", "up", "type", "bridge")
-	time.Sleep(3 * time.Second)
-	b.expectTakenUp(b.connect(0, 1))
+	for host := range 2 {
+		b.reconfigure(host, func(p *config.InPlace) { p.Interfaces = append(p.Interfaces, "late0") })
+		b.awaitReadiness(host, `there is no interface "late0"`)
+	}
+	early := b.connect(0, 1)
+	b.expectTakenUp(early)
+	early.close()
+	b.expectNothingLeft()
+
+	for host, address := range []string{"192.0.2.1/24", "192.0.2.2/24"} {
+		b.run(host, "ip", "link", "add", "late0", "up", "type", "vxlan", "id", "1", "dstport", "8472", "remote", b.network.Addr(1-host).String())
+		b.run(host, "ip", "address", "add", address, "dev", "late0")
+		b.awaitReadiness(host, "")
+	}
+	b.expectTakenUp(b.dial(0, 1, netip.AddrPortFrom(netip.MustParseAddr("192.0.2.2"), serverPort), b.servers[1]))
 }
 
 func TestAListedPortIsScheduledAtAHostsOtherAddress(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "W2", Symptom: neverTakenUp, Parallel: true}) {
-		return
-	}
 	b := newTestbed(t, intercepting(2))
-	other := b.network.Addr(20)
-	b.run(1, "ip", "address", "add", other.String(), "dev", netns.Interface)
-	time.Sleep(3 * time.Second)
-	b.expectTakenUp(b.dial(0, 1, netip.AddrPortFrom(other, serverPort), b.servers[1]))
+	b.expectTakenUp(b.dial(0, 1, b.addOtherAddress(1), b.servers[1]))
 }
 
-// A second mount of the BPF file system hides the pins, while their links live on.
-func TestAnAgentDetachesProgramsWhosePinsAreHidden(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "W3", Symptom: "is still attached", Parallel: true}) {
-		return
-	}
+func (b *testbed) addOtherAddress(host int) (server netip.AddrPort) {
+	other := b.network.Addr(20)
+	b.run(host, "ip", "address", "add", other.String(), "dev", netns.Interface)
+	return netip.AddrPortFrom(other, serverPort)
+}
+
+func TestAPathThatDropsAHostsNameStillConnects(t *testing.T) {
 	b := newTestbed(t, intercepting(2))
+	b.run(0, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp option 253 exists counter drop")
+	for _, server := range []netip.AddrPort{netip.AddrPortFrom(b.network.Addr(1), serverPort), b.addOtherAddress(1)} {
+		p := b.dial(0, 1, server, b.servers[1])
+		b.transfer(p.client, p.server, 100*coflow.KB)
+		if named := !strings.Contains(b.run(0, "nft", "list ruleset"), "packets 0 "); named != (server.Addr() != b.network.Addr(1)) {
+			t.Errorf("the host was named at %v: %v", server, named)
+		}
+	}
+}
+
+// The agents cannot tell pins that have moved from those that a second mount of the BPF file system hides.
+func TestProgramsWhosePinsAreHiddenHoldNothingBack(t *testing.T) {
+	b := newTestbed(t, intercepting(2))
+	old := b.connect(0, 1)
+	b.expectTakenUp(old)
+	hidden := b.pins(0) + "-hidden"
+	b.Cleanup(func() { os.RemoveAll(hidden) })
 	restart := b.inject(fault.KillAgent, 0)
-	hidden := must(link.LoadPinnedLink(must(filepath.Glob(filepath.Join(b.pins(0), "link_*")))[0], nil))
-	defer hidden.Close()
-	b.check(os.RemoveAll(b.pins(0)))
+	b.check(os.Rename(b.pins(0), hidden))
+	restart()
+	b.eventually("the old connection counts as an escape", func() bool { return strings.Contains(b.log(0), "their pins are hidden") })
+	b.transfer(old.client, old.server, coflow.MB)
+	b.expectScheduled(b.connect(0, 1))
+	slots := must(ebpf.LoadPinnedMap(filepath.Join(hidden, "slot_numbers"), nil))
+	defer slots.Close()
+	if must(slots.NextKeyBytes(must(slots.NextKeyBytes(nil)))) != nil {
+		t.Error("the hidden programs have intercepted a new connection, and hold it at the floor")
+	}
+
+	restart = b.inject(fault.KillAgent, 0)
+	b.check(errors.Join(os.RemoveAll(b.pins(0)), os.Rename(hidden, b.pins(0))))
 	restart()
 	b.check(b.AwaitLeases(b.ctx))
-	if must(hidden.Info()).TCX().Ifindex != 0 {
-		t.Error("the last agent's program is still attached, and holds the host at the floor")
-	}
+	b.expectScheduled(b.claim(b.connect(0, 1), b.register()))
 }
 
+// The SYN-ACK shows whether the kernel holds a connection, whose window is then 4 KB. It would wait for TCP's probe.
 func TestAReleasedHostWithNoAgentHoldsNoNewConnection(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "O1", Symptom: "waited for TCP's probe", Parallel: true}) {
-		return
-	}
-	const firstProbe = 200 * time.Millisecond
 	b := newTestbed(t, intercepting(2))
 	b.drain(1, true)
 	b.inject(fault.KillAgent, 1)
-	time.Sleep(3 * time.Second)
+	time.Sleep(300 * time.Millisecond) // Its heartbeat runs out.
 	for range 5 {
-		if p := b.connect(1, 0); b.transfer(p.client, p.server, 100*coflow.KB) >= firstProbe {
-			t.Fatal("a new connection waited for TCP's probe")
+		p := b.connect(1, 0)
+		_, window, _ := strings.Cut(b.run(1, "ss", "--tcp", "--info", "src", p.client.LocalAddr().String()), "snd_wnd:")
+		if n := must(strconv.Atoi(strings.Fields(window)[0])); n < 32<<10 {
+			t.Fatalf("a new connection has a window of %d bytes", n)
 		}
+		b.transfer(p.client, p.server, 100*coflow.KB)
+		b.transfer(p.server, p.client, 100*coflow.KB)
 	}
 }

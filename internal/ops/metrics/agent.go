@@ -22,16 +22,19 @@ const sharePeriod = 5 * time.Second
 
 const pingTimeout = 2 * time.Second
 
-// ServeAgent listens at the node's address for metrics, if it has one. An agent is ready while it has a lease, and
-// answers a new client.
+// ServeAgent listens at the node's address for metrics, if it has one. An agent is ready while it has a lease,
+// schedules in place as it is set to, and answers a new client.
 func ServeAgent(a *agent.Agent, tunnels *tunnel.Service, n *config.Node[config.Host]) (*Server, error) {
 	var shares atomic.Pointer[survey.Shares]
 	shares.Store(new(survey.Shares))
 	return node{
 		address: n.Self.Metrics, trust: n.Trust,
 		problem: func() string {
-			if a.Stats().Core.Floor {
+			switch stats := a.Stats(); {
+			case stats.Core.Floor:
 				return "it has no lease, and runs at the floor"
+			case stats.InPlaceFault != "":
+				return "connections in place may run unscheduled: " + stats.InPlaceFault
 			}
 			if err := stream.Ping(stream.Unix(n.Paths.Socket), pingTimeout); err != nil {
 				return "jobs cannot use it: " + err.Error()

@@ -11,6 +11,7 @@
 #include "intercept.h"
 #include "lane.h"
 #include "stale.h"
+#include "successor.h"
 #include "window.h"
 
 #define NEXT_PROGRAM -1 // TCX_NEXT, which leaves the packet to whatever else is attached.
@@ -59,7 +60,7 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	struct agent *agent = find_agent();
 	struct segment s = {};
 	__u32 number, flags;
-	if (!agent)
+	if (!agent || take_notice(skb, agent))
 		return NEXT_PROGRAM;
 	enum purpose purpose = take_purpose(skb, agent, &number, &flags);
 	if (purpose)
@@ -240,6 +241,6 @@ SEC("tc") int on_ingress_ip(struct __sk_buff *skb) { return ingress(skb, 0); }
 SEC("tc") int on_egress_ip(struct __sk_buff *skb) { return egress(skb, 0); }
 
 // Nothing calls this. It puts the types that no map has into the object, for bpf2go.
-static __attribute__((used)) void export_types(void (*f)(struct signal, enum mode, enum event, enum held, enum owner_flag, enum progress, enum prompt_option)) {}
+static __attribute__((used)) void export_types(void (*f)(struct signal, enum mode, enum event, enum held, enum owner_flag, enum progress, enum prompt_option, enum floor, enum special_port)) {}
 
 char LICENSE[] SEC("license") = "Dual BSD/GPL";

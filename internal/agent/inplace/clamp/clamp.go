@@ -6,7 +6,7 @@
 // process's heartbeat is overdue, the kernel raises each limit at a floor rate by itself.
 package clamp
 
-//go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs -type signal -type socket_info -type mode -type event -type held -type owner_flag -type progress -type prompt_option -type obstacle -type receive_window -type lanes -type terms -type budget -type rank -type naming -type server_info bpf clamp.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
+//go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs -type signal -type socket_info -type mode -type event -type held -type owner_flag -type progress -type prompt_option -type obstacle -type receive_window -type lanes -type terms -type budget -type rank -type floor -type special_port -type naming -type server_info bpf clamp.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
 
 import (
 	"errors"
@@ -53,7 +53,7 @@ type Kernel struct {
 }
 
 // Open takes over the maps and programs that are pinned in a directory, or loads them, and attaches to the named interfaces
-// and to no others. If pods is not empty, it also attaches inside each network namespace whose file matches that pattern.
+// that exist, and to no others. If pods is not empty, it also attaches inside each network namespace whose file matches that pattern.
 func Open(pins string, interfaces []string, pods string) (*Kernel, error) {
 	if runtime.GOOS != "linux" {
 		return nil, errors.New("the agent needs Linux")
@@ -106,6 +106,11 @@ func (k *Kernel) load() error {
 	err = os.MkdirAll(k.pins, 0o700)
 	if err != nil {
 		return fmt.Errorf("the agent needs a directory of its own on a BPF file system: %w", err)
+	}
+	if areRetired(k.pins) {
+		if _, err := Remove(k.pins); err != nil {
+			return err
+		}
 	}
 	k.loaded = k.inherit(spec)
 	if k.loaded == nil {
@@ -244,12 +249,15 @@ func setPorts(set []uint64, chosen func(port uint16) bool) {
 	}
 }
 
-// SetCluster names the hosts' addresses, and the servers on them whose connections are never intercepted. It may run
+// SetCluster names this host's addresses, the other hosts', and the servers whose connections are never intercepted. It may run
 // beside other calls.
-func (k *Kernel) SetCluster(hosts []netip.Addr, exempt []netip.AddrPort) error {
+func (k *Kernel) SetCluster(own, hosts []netip.Addr, exempt []netip.AddrPort) error {
 	entries := slices.Clone(exempt) // These go first, or their connections could be intercepted meanwhile.
 	for _, host := range hosts {
 		entries = append(entries, netip.AddrPortFrom(host, 0))
+	}
+	for _, address := range own {
+		entries = append(entries, netip.AddrPortFrom(address, uint16(bpfSpecialPortOWN_ADDRESS)))
 	}
 	keys := make([]bpfEndpoint, len(entries))
 	for i, entry := range entries {
@@ -283,6 +291,9 @@ func replaceSet[K comparable](set *ebpf.Map, keys []K, within func(K) bool) erro
 	}
 	return err
 }
+
+// UnheldFloor is the floor of a host that is to hold nothing back. 200 ms of it stay well within TCP's sequence numbers.
+const UnheldFloor = coflow.Rate(bpfFloorUNHELD_FLOOR)
 
 // Heartbeat says that the agent raises the limits until a time, and what rate so many connections are to share from then on.
 // It returns the time that the last call gave.

@@ -49,8 +49,8 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	__u32 ack = bpf_ntohl(s->tcp.ack);
 	__u32 interface = skb->ifindex;
 	bool answers = tp && after(ack, tp->snd_una) && !after(ack, tp->write_seq);
-	if (answers && agent->has_pods)
-		note_server(skb, s, sk);
+	if (answers)
+		note_server(skb, agent, s, sk);
 	answers = answers && (is_reserved || classify_server(agent, &s->tuple, server_of(sk)) == LISTED_SERVER);
 	answers = answers && !obstacle_in_segment(skb, s) && !obstacle_now(tp, &interface);
 	__u64 namespace = tp ? namespace_of(tp) : 0;
@@ -94,5 +94,6 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	slot->tuple = s->tuple;
 	__sync_fetch_and_add(&agent->connections, 1);
 	bpf_map_update_elem(&slot_numbers, &s->tuple, &number, BPF_ANY);
-	lower_window(skb, s, room);
+	if (is_limited(slot))
+		lower_window(skb, s, room);
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -27,14 +28,15 @@ type path struct {
 	insisting atomic.Bool
 
 	attaching sync.Mutex              // It guards the fields below.
-	detached  bool                    // An interface has been made again, and lacks its programs.
+	detached  bool                    // An interface has come or gone since the programs were attached.
 	overtaken map[ebpf.ProgramID]bool // The programs have moved in front of these since the last Insist.
 }
 
-// A device is one of the attached interfaces. Its index changes if it is deleted and made again.
+// A device is one of the listed interfaces. Its index is 0 while the host has none of its name that can take the programs.
 type device struct {
-	name   string
-	latest atomic.Pointer[net.Interface]
+	name      string
+	latest    atomic.Pointer[net.Interface]
+	hadNotice bool // See giveNotice.
 }
 
 func (d *device) now() net.Interface { return *d.latest.Load() }
@@ -44,17 +46,14 @@ func carriesBareIP(device net.Interface) bool {
 	return len(device.HardwareAddr) == 0 && device.Flags&net.FlagLoopback == 0
 }
 
+func canTakePrograms(device net.Interface) bool {
+	return len(device.HardwareAddr) == macLength || carriesBareIP(device)
+}
+
 func (p *path) findDevices(names []string) error {
 	for _, name := range names {
-		found, err := net.InterfaceByName(name)
-		if err != nil {
-			return fmt.Errorf("there is no interface %q: `ip link` lists them", name)
-		}
-		if len(found.HardwareAddr) != macLength && !carriesBareIP(*found) {
-			return fmt.Errorf("%s is neither an Ethernet interface nor an IP tunnel", name)
-		}
 		d := &device{name: name}
-		d.latest.Store(found)
+		d.latest.Store(new(net.Interface))
 		p.devices = append(p.devices, d)
 	}
 	return p.lookAtInterfaces()
@@ -67,18 +66,55 @@ func (p *path) lookAtInterfaces() error {
 	}
 	p.all.Store(&all)
 	for _, d := range p.devices {
-		i := slices.IndexFunc(all, func(found net.Interface) bool { return found.Name == d.name })
-		if i >= 0 && d.latest.Swap(&all[i]).Index != all[i].Index {
+		found := new(net.Interface)
+		if i := slices.IndexFunc(all, d.is); i >= 0 && canTakePrograms(all[i]) {
+			found = &all[i]
+		}
+		if d.latest.Swap(found).Index != found.Index {
 			p.detached = true
 		}
 	}
 	return nil
 }
 
+func (d *device) is(found net.Interface) bool { return found.Name == d.name }
+
+// present returns the listed interfaces that the host had at the last look.
+func (p *path) present() (devices []net.Interface) {
+	for _, d := range p.devices {
+		if device := d.now(); device.Index != 0 {
+			devices = append(devices, device)
+		}
+	}
+	return devices
+}
+
+// missing says what is wrong with the first of the others.
+func (p *path) missing() error {
+	for _, d := range p.devices {
+		switch {
+		case d.now().Index != 0:
+		case slices.ContainsFunc(*p.all.Load(), d.is):
+			return fmt.Errorf("%s is neither an Ethernet interface nor an IP tunnel", d.name)
+		default:
+			return fmt.Errorf("there is no interface %q: `ip link` lists them", d.name)
+		}
+	}
+	return nil
+}
+
+// CheckInterfaces fails while the host has none of the listed ones. It may run beside other calls.
+func (p *path) CheckInterfaces() error {
+	if len(p.present()) > 0 {
+		return nil
+	}
+	return p.missing()
+}
+
 // listed finds an attached interface by its index.
 func (p *path) listed(index uint32) (device net.Interface, found bool) {
 	for _, d := range p.devices {
-		if device := d.now(); device.Index == int(index) {
+		if device := d.now(); index != 0 && device.Index == int(index) {
 			return device, true
 		}
 	}
@@ -104,8 +140,8 @@ type hook struct {
 }
 
 func (k *Kernel) hooks() (hooks []hook) {
-	for _, d := range k.devices {
-		hooks = append(hooks, k.hooksOf(d.now(), linkPrefix)...)
+	for _, device := range k.present() {
+		hooks = append(hooks, k.hooksOf(device, linkPrefix)...)
 	}
 	return hooks
 }
@@ -151,6 +187,9 @@ func attachAll(hooks []hook) error {
 // listInterfaces tells the programs where in a namespace they are attached.
 func (k *Kernel) listInterfaces(namespace uint64, hooks []hook) error {
 	var keys []bpfInterface
+	if namespace == k.namespace { // What escapes is counted even while it has no interface.
+		keys = append(keys, bpfInterface{Namespace: namespace})
+	}
 	for _, h := range hooks {
 		keys = append(keys, bpfInterface{Namespace: namespace, Index: uint64(h.Interface)}, bpfInterface{Namespace: namespace})
 	}
@@ -230,6 +269,7 @@ func (k *Kernel) FollowInterfaces() (moves []Overtaking, err error) {
 		err = k.attach()
 		k.detached = err != nil
 	}
+	k.giveNotice()
 	for _, h := range k.hooks() {
 		others, failure := h.inFront()
 		if slices.ContainsFunc(others, func(id ebpf.ProgramID) bool { return !k.overtaken[id] }) {
@@ -244,7 +284,7 @@ func (k *Kernel) FollowInterfaces() (moves []Overtaking, err error) {
 			k.overtaken[id] = true
 		}
 	}
-	return moves, err
+	return moves, cmp.Or(err, k.missing())
 }
 
 // Insist has FollowInterfaces overtake every other program again. It may run beside other calls.
@@ -268,12 +308,19 @@ type Miss struct {
 	Cause error // It is or wraps an Obstacle.
 }
 
-// Misses returns those since the last call, and how many more found no room in the queue. It may run beside other calls.
-func (k *Kernel) Misses() (misses []Miss, more uint64) {
+// Misses returns those since the last call. It may run beside other calls.
+func (k *Kernel) Misses() (misses []Miss) {
 	queue := k.loaded.Maps["misses"]
 	var m bpfMiss
 	for len(misses) < int(queue.MaxEntries()) && queue.LookupAndDelete(nil, &m) == nil {
 		misses = append(misses, Miss{m.Tuple.parse(), m.User, k.explain(Obstacle(m.Obstacle), m.Interface)})
 	}
-	return misses, atomic.SwapUint64(&k.agent.Unreported, 0)
+	return misses
+}
+
+// Unreported returns how many misses have found no room in the queue since the last call, and how many connections an earlier
+// agent's hidden programs have let go. It may run beside other calls.
+func (k *Kernel) Unreported() (misses, letGo uint64) {
+	both := atomic.SwapUint64(&k.agent.Unreported, 0)
+	return both & math.MaxUint32, both >> 32
 }

@@ -61,13 +61,6 @@ static __always_inline void review_obstacle(struct slot *slot, struct tcp_sock *
 		slot->obstacle = obstacle_now(tp, &slot->interface) ?: slot->bypassed > BYPASS_TOLERANCE ? BYPASSED : NO_OBSTACLE;
 }
 
-static __always_inline bool is_in_cluster(__u32 *address, __be16 port)
-{
-	struct endpoint e = {.port = port};
-	__builtin_memcpy(e.address, address, sizeof e.address);
-	return bpf_map_lookup_elem(&cluster, &e);
-}
-
 static __always_inline bool is_cluster_host(struct tuple *t) { return is_in_cluster(t->peer, 0); }
 
 enum listing { UNLISTED_SERVER, LISTED_SERVER, LISTED_PORT_ELSEWHERE };

@@ -301,7 +301,7 @@ func (k *Kernel) attachIn(p *Pod) error {
 	var hooks []hook
 	for _, device := range all {
 		addresses := addressesOf(device)
-		if len(addresses) > 0 && device.Flags&net.FlagLoopback == 0 && (len(device.HardwareAddr) == macLength || carriesBareIP(device)) {
+		if len(addresses) > 0 && device.Flags&net.FlagLoopback == 0 && canTakePrograms(device) {
 			found.devices = append(found.devices, device)
 			found.addresses = append(found.addresses, addresses...)
 			hooks = append(hooks, k.hooksOf(device, p.pinPrefix())...)
@@ -340,14 +340,13 @@ func (k *Kernel) tidyUpAfter(pods []*Pod) error {
 	}))
 }
 
-// NameHost has the SYN-ACKs of servers on the chosen ports name this host, if it has pods. server.h says how.
+// NameHost has the SYN-ACKs of servers on the chosen ports name this host, where their addresses may not. server.h says how.
 func (k *Kernel) NameHost(cluster string, host coflow.Host, chosen func(port uint16) bool) {
-	hasPods := k.pods.pattern != ""
 	k.agent.Cluster, k.agent.Host, k.agent.HasPods = crc32.ChecksumIEEE([]byte(cluster)), uint32(host), 0
-	if hasPods {
+	if k.pods.pattern != "" {
 		k.agent.HasPods = 1
 	}
-	setPorts(k.agent.NamedPorts[:], func(port uint16) bool { return hasPods && host <= highestNamedHost && chosen(port) })
+	setPorts(k.agent.NamedPorts[:], func(port uint16) bool { return host <= highestNamedHost && chosen(port) })
 }
 
 // ErrUnnamed says that a connection's handshake named no host.
@@ -361,7 +360,7 @@ type Server struct {
 
 // ServerOf returns the server that has answered a connection, or else ErrUnnamed or Translated. It may run beside other calls.
 func (k *Kernel) ServerOf(t Tuple) (server Server, err error) {
-	if k.pods.pattern == "" {
+	if k.pods.pattern == "" && !k.isListedElsewhere(t.Peer) {
 		return server, ErrUnnamed
 	}
 	server.Host, err = k.hostThatSees(t, t)
@@ -372,6 +371,15 @@ func (k *Kernel) ServerOf(t Tuple) (server Server, err error) {
 		}
 	}
 	return server, err
+}
+
+// isListedElsewhere reports whether a server has one of the ports to Intercept, at an address that SetCluster has not named.
+func (k *Kernel) isListedElsewhere(server netip.AddrPort) bool {
+	if k.agent.Ports[server.Port()/64]>>(server.Port()%64)&1 == 0 {
+		return false
+	}
+	_, known := lookUp[bpfEndpoint, uint8](k.loaded.Maps["cluster"], endpointOf(netip.AddrPortFrom(server.Addr(), 0)))
+	return !known
 }
 
 func (k *Kernel) hostThatSees(t, outer Tuple) (coflow.Host, error) {

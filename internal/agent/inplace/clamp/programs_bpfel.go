@@ -76,6 +76,12 @@ const (
 	bpfEventRESET_CAME   bpfEvent = 1024
 )
 
+type bpfFloor uint32
+
+const (
+	bpfFloorUNHELD_FLOOR bpfFloor = 4294967295
+)
+
 type bpfHeld uint32
 
 const (
@@ -292,6 +298,12 @@ type bpfSocketInfo struct {
 	BbrMisled   uint32
 }
 
+type bpfSpecialPort uint32
+
+const (
+	bpfSpecialPortOWN_ADDRESS bpfSpecialPort = 65535
+)
+
 type bpfTag struct {
 	_          structs.HostLayout
 	Number     uint32
@@ -331,6 +343,7 @@ const (
 	bpfMapSlots        = "slots"
 	bpfMapTags         = "tags"
 	bpfProgFindServer  = "find_server"
+	bpfProgGiveNotice  = "give_notice"
 	bpfProgHoldGently  = "hold_gently"
 	bpfProgInject      = "inject"
 	bpfProgInspect     = "inspect"
@@ -390,6 +403,7 @@ type bpfSpecs struct {
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfProgramSpecs struct {
 	FindServer  *ebpf.ProgramSpec `ebpf:"find_server"`
+	GiveNotice  *ebpf.ProgramSpec `ebpf:"give_notice"`
 	HoldGently  *ebpf.ProgramSpec `ebpf:"hold_gently"`
 	Inject      *ebpf.ProgramSpec `ebpf:"inject"`
 	Inspect     *ebpf.ProgramSpec `ebpf:"inspect"`
@@ -489,6 +503,7 @@ type bpfVariables struct {
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfPrograms struct {
 	FindServer  *ebpf.Program `ebpf:"find_server"`
+	GiveNotice  *ebpf.Program `ebpf:"give_notice"`
 	HoldGently  *ebpf.Program `ebpf:"hold_gently"`
 	Inject      *ebpf.Program `ebpf:"inject"`
 	Inspect     *ebpf.Program `ebpf:"inspect"`
@@ -508,6 +523,7 @@ type bpfPrograms struct {
 func (p *bpfPrograms) Close() error {
 	return _BpfClose(
 		p.FindServer,
+		p.GiveNotice,
 		p.HoldGently,
 		p.Inject,
 		p.Inspect,

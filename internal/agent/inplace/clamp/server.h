@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
 //
-// Which host a server is on. A pod's address does not tell, so the server's kernel says it in an option of the SYN-ACK.
-// That holds for just one connection, and so cannot go out of date when an address is given to another pod.
+// Which host a server is on. A pod's address does not tell, nor does a host's second one, so the server's kernel says it in an
+// option of the SYN-ACK. That holds for just one connection, and so cannot go out of date when an address moves.
 
 #pragma once
 
@@ -23,6 +23,28 @@ static __always_inline bool has_port(__u64 *set, __be16 port)
 	return set[number / 64] >> number % 64 & 1;
 }
 
+static __always_inline bool is_in_cluster(__u32 *address, __be16 port)
+{
+	struct endpoint e = {.port = port};
+	__builtin_memcpy(e.address, address, sizeof e.address);
+	return bpf_map_lookup_elem(&cluster, &e);
+}
+
+struct request_sock {
+	__u8 num_retrans;
+} __attribute__((preserve_access_index));
+
+// needs_name reports whether a SYN-ACK from a listed port must name its host. A host without pods gives up after two tries,
+// since its clients' paths may drop the option.
+static __always_inline bool needs_name(struct __sk_buff *skb, struct agent *agent, struct tuple *t)
+{
+	if (agent->has_pods)
+		return true;
+	struct bpf_sock *sk = skb->sk;
+	struct request_sock *request = sk ? (void *)bpf_skc_to_tcp_request_sock(sk) : NULL;
+	return !(request && request->num_retrans) && !is_in_cluster(t->local, OWN_ADDRESS);
+}
+
 // check_of is the same at both ends, unless they see different addresses or belong to different clusters.
 static __always_inline __u32 check_of(struct agent *agent, struct tuple *t)
 {
@@ -39,7 +61,7 @@ static __always_inline void name_host(struct __sk_buff *skb, __u32 link_header, 
 	__u32 header = 4 * (s->tcp.words >> 4), end = s->tcp_offset + header;
 	if (!has_port(agent->named_ports, s->tuple.local_port) || end != skb->len || header + sizeof option > sizeof s->tcp + MAX_OPTIONS)
 		return;
-	if (obstacle_in_segment(skb, s) == SIGNED || bpf_skb_change_tail(skb, end + sizeof option, 0))
+	if (!needs_name(skb, agent, &s->tuple) || obstacle_in_segment(skb, s) == SIGNED || bpf_skb_change_tail(skb, end + sizeof option, 0))
 		return;
 	option.value = bpf_htonl(agent->host << CHECK_BITS | check_of(agent, &s->tuple));
 	bpf_skb_store_bytes(skb, end, &option, sizeof option, 0);
@@ -60,7 +82,7 @@ static __always_inline void name_host(struct __sk_buff *skb, __u32 link_header, 
 }
 
 // note_server keeps with a socket what the SYN-ACK for it says. The option comes last.
-static __always_inline void note_server(struct __sk_buff *skb, struct segment *s, struct bpf_sock *sk)
+static __always_inline void note_server(struct __sk_buff *skb, struct agent *agent, struct segment *s, struct bpf_sock *sk)
 {
 	struct host_option option;
 	__u32 header = 4 * (s->tcp.words >> 4);
@@ -68,8 +90,10 @@ static __always_inline void note_server(struct __sk_buff *skb, struct segment *s
 		return;
 	if (option.kind != OPTION_EXPERIMENT || option.length != sizeof option || option.experiment != bpf_htons(EXPERIMENT))
 		return;
-	struct server *server = bpf_sk_storage_get(&servers, sk, NULL, BPF_SK_STORAGE_GET_F_CREATE);
 	__u32 value = bpf_ntohl(option.value);
+	if (!agent->has_pods && (value & CHECK_MASK) != check_of(agent, &s->tuple)) // Only a pod's addresses may be translated.
+		return;
+	struct server *server = bpf_sk_storage_get(&servers, sk, NULL, BPF_SK_STORAGE_GET_F_CREATE);
 	if (server)
 		*server = (struct server){.host = value >> CHECK_BITS, .check = value & CHECK_MASK};
 }

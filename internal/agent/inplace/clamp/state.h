@@ -25,6 +25,7 @@
 
 enum side { EGRESS, INGRESS, SIDES };
 enum stage { ASK, CREDIT, SEND, STAGES }; // Package lane describes them.
+enum floor { UNHELD_FLOOR = 0xffffffff }; // This floor says that the host holds nothing back while its agent is absent.
 enum mode { WATCHED, SENDING, BOTH_WAYS };
 enum event {
 	FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16, READS_HIDDEN = 32, RESERVED = 64, WRITES_SHUT = 128,
@@ -172,7 +173,7 @@ struct agent {
 	__u64 floor;       // The connections then share so many bytes a second, each way.
 	__u64 lots_paid_at[STAGES];
 	__u64 left_to_floor; // So many connections are at the floor while this agent is present.
-	__u64 unreported;  // So many misses have found their queue full.
+	__u64 unreported;  // So many misses have found their queue full. The high half counts what retired programs have let go.
 	__u32 host, cluster; // These are the host's number, and a hash of the cluster's name.
 	__u64 has_pods;
 	__u32 secret[2];   // This marks the packets that the programs pass to each other.
@@ -248,6 +249,8 @@ struct {
 } servers SEC(".maps");
 
 // An address with port 0 is a host of the cluster. One with a port is where an agent or a coordinator listens.
+// One with OWN_ADDRESS for its port is an address by which the others know this host.
+enum special_port { OWN_ADDRESS = 0xffff };
 struct {
 	__uint(type, BPF_MAP_TYPE_HASH);
 	__uint(map_flags, BPF_F_NO_PREALLOC);
@@ -346,10 +349,12 @@ static __always_inline void record_ack(struct slot *slot, __u32 ack, __u32 edge)
 	}
 }
 
+// find_agent finds none once the programs have retired.
 static __always_inline struct agent *find_agent(void)
 {
 	__u32 only = 0;
-	return bpf_map_lookup_elem(&agents, &only);
+	struct agent *agent = bpf_map_lookup_elem(&agents, &only);
+	return agent && (agent->secret[0] | agent->secret[1]) ? agent : NULL;
 }
 
 static __always_inline struct slot *slot_at(__u32 number) { return bpf_map_lookup_elem(&slots, &number); }
