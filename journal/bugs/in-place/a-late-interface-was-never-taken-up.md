@@ -4,10 +4,13 @@
 
 **Found by.** An independent tester.
 
-**How it shows.** With `flannel.1` listed and made just after the start, not even `eth0` is scheduled. `/readyz` passes.
+**How it showed.** With `flannel.1` listed and made just after the start, not even `eth0` was scheduled. `/readyz` passed.
 
-**Cause,** by reading. One missing name fails the load, which is never repeated.
+**Cause.** One missing name failed the load, which was never repeated.
 
-**Still open;** no fix has been tried. The agent already follows interfaces that are made again, and could start with those that exist.
+**Fix.** The agent attaches to the listed interfaces that exist, and takes up the others within a second of their coming. With none it refuses claims, so programs take tunnels.
+While one is missing, or the programs cannot be loaded or attached, `/readyz` fails.
 
-**Test.** `TestAnAgentTakesUpAnInterfaceThatComesAfterIt` is expected to fail.
+**Cost.** A rolling update under Kubernetes now stops at nodes that are set to schedule in place and cannot. A connection that opens on a new interface within that second runs free, and counts as an escape.
+
+**Test.** `TestAnAgentTakesUpAnInterfaceThatComesAfterIt`.
