@@ -220,6 +220,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A block completed although its server had died before the claim (QC4)](in-place/a-server-died-before-its-claim.md)
 - 2027-01-09 [io_uring hid a death (QC5)](in-place/a-ring-hid-a-death.md)
 - 2027-01-09 [A block failed if it outlived its server's socket (RC1)](in-place/a-block-outlived-its-servers-socket.md)
+- 2027-01-09 [A crowd's probes shut out the share of a host that is short of processor time](in-place/a-crowds-probes-shut-out-a-share.md)
+- 2027-01-09 [A late agent lengthened a crowd's round](in-place/a-late-agent-lengthened-a-crowds-round.md)
 
 ## Clients and commands
 
@@ -706,3 +708,4 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [A193: A test's silent connections timed out before they had reached the bound](tests/silent-connections-timed-out-before-the-bound.md)
 - 2027-01-09 [Two tests timed the machine, and not the scheduler](tests/two-tests-timed-the-machine.md)
 - 2027-01-09 [A test's search for a dial outlasted the dial](tests/a-search-for-a-dial-outlasted-the-dial.md)
+- 2027-01-09 [Two tests in place timed their own process](tests/two-tests-in-place-timed-their-own-process.md)
