@@ -221,7 +221,6 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [io_uring hid a death (QC5)](in-place/a-ring-hid-a-death.md)
 - 2027-01-09 [A block failed if it outlived its server's socket (RC1)](in-place/a-block-outlived-its-servers-socket.md)
 - 2027-01-09 [A crowd's probes shut out the share of a host that is short of processor time](in-place/a-crowds-probes-shut-out-a-share.md)
-- 2027-01-09 [A late agent lengthened a crowd's round](in-place/a-late-agent-lengthened-a-crowds-round.md)
 
 ## Clients and commands
 
