@@ -129,6 +129,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	c.state.read(func(r *registry.Registry) {
 		config.ClosedUpTo, t.lastInherited = r.ClosedUpTo(), r.LastArrival()
 		config.Predecessor = r.Predecessor()
+		t.usage.begin(r.UsedBatches())
 		t.reserve = registry.Reserve{Term: number, Above: unusedID(r.LastID(), time.Now())}
 	})
 	t.firstArrival = arrivalNow()
@@ -412,8 +413,12 @@ func (t *term) leaseSender(now coflow.Time) func(*wire.Lease) {
 	wall := wallTime()
 	wallClock, ticketLag := max(int64(wall/time.Second), 0), int64(t.ticketLag(wall)/time.Second)
 	countsLag, countsCurrent := t.judgeCounts(now)
+	confirmsUsage := t.Setup().Protocol() >= compat.Committed
 	return func(l *wire.Lease) {
 		l.CountsLag, l.CountsCurrent = countsLag, countsCurrent
+		if confirmsUsage {
+			l.NextUsed = t.usage.nextUsed(l)
+		}
 		l.WallClock, l.TicketLag = wallClock, ticketLag
 		l.KeepMarks = l.KeepMarks || t.savesAreLate()
 		t.renewals.noteLease(now, l)

@@ -2,20 +2,23 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const (
-	// usagePeriod is how often the leader saves what hosts have told it, and so what a failover can lose of that.
+	// usagePeriod is how often the leader saves what hosts have told it.
 	usagePeriod = 2 * time.Second
 	// Beyond maxUnsaved applications in one period, only tenants are told apart.
 	maxUnsaved       = 4096
@@ -25,20 +28,42 @@ const (
 // A usageMeter adds up the bytes of the coflows that are not registered.
 type usageMeter struct {
 	mu      sync.Mutex
-	unsaved map[registry.Used]coflow.Bytes // The keys have no Bytes.
+	unsaved map[registry.Used]coflow.Bytes                     // The keys have no Bytes.
+	taken   map[coflow.Host]registry.UsedBatch                 // each host's last
+	saved   atomic.Pointer[map[coflow.Host]registry.UsedBatch] // the same, as the log has them
+}
+
+// begin comes before the term's first report.
+func (m *usageMeter) begin(saved map[coflow.Host]registry.UsedBatch) {
+	m.taken = maps.Clone(saved)
+	m.saved.Store(&saved)
+}
+
+// nextUsed returns a lease's NextUsed.
+func (m *usageMeter) nextUsed(l *wire.Lease) uint64 {
+	if last := (*m.saved.Load())[l.Host]; last.Incarnation == l.Incarnation {
+		return last.Number + 1
+	}
+	return 1
 }
 
 func (m *usageMeter) record(reports []*wire.Report) {
 	for _, r := range reports {
 		if len(r.Used) > 0 {
-			m.add(r.Used)
+			m.add(r.Used, registry.UsedBatch{Host: r.Host, Incarnation: r.Incarnation, Number: r.UsedNumber})
 		}
 	}
 }
 
-func (m *usageMeter) add(all []wire.Used) {
+func (m *usageMeter) add(all []wire.Used, batch registry.UsedBatch) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if batch.Number != 0 {
+		if last := m.taken[batch.Host]; last.Incarnation == batch.Incarnation && last.Number >= batch.Number {
+			return
+		}
+		m.taken[batch.Host] = batch
+	}
 	if m.unsaved == nil {
 		m.unsaved = map[registry.Used]coflow.Bytes{}
 	}
@@ -51,24 +76,34 @@ func (m *usageMeter) add(all []wire.Used) {
 	}
 }
 
-func (m *usageMeter) take() (use registry.Use) {
+func (m *usageMeter) take() (news registry.BatchedUse) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for used, n := range m.unsaved {
 		used.Bytes = n
-		use = append(use, used)
+		news.Use = append(news.Use, used)
 	}
 	m.unsaved = nil
-	return use
+	saved := *m.saved.Load()
+	for host, batch := range m.taken {
+		if saved[host] != batch {
+			news.Batches = append(news.Batches, batch)
+		}
+	}
+	return news
 }
 
 // saveUsage runs until the term ends.
 func (t *term) saveUsage() {
 	for clock.Pause(t.ctx, usagePeriod) {
-		if use := t.usage.take(); len(use) > 0 {
-			if _, err := t.propose(t.ctx, use); err != nil && t.ctx.Err() == nil {
+		switch news, protocol := t.usage.take(), t.Setup().Protocol(); {
+		case len(news.Use) == 0:
+		case len(news.Batches) == 0 || protocol < compat.Committed:
+			if _, err := t.propose(t.ctx, news.Use); err != nil && t.ctx.Err() == nil {
 				t.log.Warn("cannot save the usage of unregistered traffic", "error", err)
 			}
+		case t.insist(registry.Encode(protocol, wallTime(), news)):
+			t.state.read(func(r *registry.Registry) { t.usage.saved.Store(new(r.UsedBatches())) })
 		}
 	}
 }

@@ -45,6 +45,8 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		out.Kind = &storev1.Command_PutJobs{PutJobs: encodePutJobs(c)}
 	case Use:
 		out.Kind = &storev1.Command_Use{Use: &storev1.Use{All: each(c, encodeUsed)}}
+	case BatchedUse:
+		out.Kind = &storev1.Command_Use{Use: &storev1.Use{All: each(c.Use, encodeUsed), Batches: each(c.Batches, encodeUsedBatch)}}
 	case Expire:
 		out.Kind = &storev1.Command_Expire{Expire: &storev1.Expire{SpareQueued: c.SpareQueued, SpareEnded: c.SpareEnded, MaxForgotten: int64(c.MaxForgotten)}}
 	case Configure:
@@ -141,7 +143,7 @@ func (d *decoder) command(in *storev1.Command) Command {
 	case *storev1.Command_PutJobs:
 		return decodePutJobs(kind.PutJobs)
 	case *storev1.Command_Use:
-		return Use(each(kind.Use.GetAll(), decodeUsed))
+		return decodeUse(kind.Use)
 	case *storev1.Command_Expire:
 		return Expire{kind.Expire.GetSpareQueued(), kind.Expire.GetSpareEnded(), int(kind.Expire.GetMaxForgotten())}
 	case *storev1.Command_Configure:

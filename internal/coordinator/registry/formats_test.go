@@ -74,6 +74,7 @@ func TestFormatsArePinned(t *testing.T) {
 	pinCommand[PutJobs](t, "put-jobs")
 	pinCommand[Absent](t, "absent")
 	pinCommand[Use](t, "use")
+	pinCommand[BatchedUse](t, "batched-use")
 	pinCommand[Expire](t, "expire")
 	pinCommand[Configure](t, "configure")
 
@@ -84,8 +85,9 @@ func TestFormatsArePinned(t *testing.T) {
 	live.Turnover = 1013
 	snapshot := &Snapshot{
 		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, clock: 1006, closedUpTo: 1007, absent: compattest.Filled[Absent](),
-		quotas: []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true}},
-		live:   []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
+		usedBatches: compattest.Filled[[]UsedBatch](),
+		quotas:      []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true}},
+		live:        []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
 		starts: compattest.Filled[[]plan.Start](), turnover: 1016, intactFrom: 1010, jobs: []*pastRuns{{1023, 1024, []coflow.Bytes{1025}}},
 		usage: []Usage{{1026, "tenant", "application", 1027}}, archives: []endedRun{{1028, [][]byte{appendEnded(nil, &ended)}}},
 	}

@@ -70,6 +70,7 @@ type Registry struct {
 	departures    []departure // the oldest first
 	absent        Absent
 	ledger        ledger
+	usedBatches   []UsedBatch // by host. Snapshots share the list.
 	observer      Observer
 	snapshots     uint64 // how many have been taken
 }

@@ -29,6 +29,7 @@ type Snapshot struct {
 	absent            Absent
 	jobs              []*pastRuns
 	usage             []Usage
+	usedBatches       []UsedBatch
 	intactFrom        coflow.ID // Only a snapshot of protocol 11 has it. Coflows with lower IDs are revived.
 }
 
@@ -38,7 +39,7 @@ func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
 		setup: r.setup, lastID: r.lastID, reservingTerm: r.reservingTerm,
 		live: make([]*record, 0, len(r.live)), turnover: r.turnover, absent: r.absent,
-		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo, usage: r.ledger.all(),
+		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo, usage: r.ledger.all(), usedBatches: r.usedBatches,
 	}
 	for _, q := range r.quotas {
 		q.redeemed = slices.Clone(q.redeemed)
@@ -74,7 +75,7 @@ func (s *Snapshot) Encode() []byte {
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), IntactFrom: uint64(s.intactFrom),
 		ReservingTerm: s.reservingTerm, Quotas: each(s.quotas, encodeQuota), Ended: each(s.ended, encodeRecord), Starts: each(s.starts, encodeStart),
 		Departures: each(s.departures, encodeDeparture), Turnover: uint64(s.turnover), Clock: uint64(s.clock), ClosedUpTo: uint64(s.closedUpTo),
-		Absent: encodeAbsent(s.absent),
+		Absent: encodeAbsent(s.absent), UsedBatches: each(s.usedBatches, encodeUsedBatch),
 	})
 	// Protobuf messages that are laid end to end merge, so the coflows need not all be converted at once. One may have
 	// millions of ranges.
@@ -132,7 +133,7 @@ func Restore(data []byte) (*Registry, error) {
 			c.live.revived = true
 		}
 	}
-	r.departures, r.absent = s.departures, s.absent
+	r.departures, r.absent, r.usedBatches = s.departures, s.absent, s.usedBatches
 	r.quotas, r.clock, r.closedUpTo = s.quotas, s.clock, s.closedUpTo
 	for _, q := range s.quotas {
 		if !s.setup.allows(q) {
@@ -239,7 +240,7 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 		reservingTerm: in.ReservingTerm, quotas: each(in.Quotas, d.quota), starts: each(in.Starts, decodeStart),
 		departures: each(in.Departures, decodeDeparture), turnover: plan.Turnover(in.Turnover), absent: decodeAbsent(in.Absent),
 		clock: coflow.Arrival(in.Clock), closedUpTo: coflow.Arrival(in.ClosedUpTo), jobs: each(in.Jobs, decodePastRuns),
-		usage: each(in.Usage, decodeUsage), archives: each(in.Archives, decodeEndedRun),
+		usage: each(in.Usage, decodeUsage), usedBatches: each(in.UsedBatches, decodeUsedBatch), archives: each(in.Archives, decodeEndedRun),
 	}
 	return s, d.err
 }

@@ -52,6 +52,7 @@ func (r *Report) walk(f *fields) {
 	boolean(f, 64, &r.CountsLagged)
 	integer(f, 80, &r.CountsTerm)
 	list(f, 81, &r.UnsavedAcks, walkKey)
+	integer(f, 82, &r.UsedNumber)
 	list(f, 90, &r.Bursts, (*Burst).walk)
 	list(f, 91, &r.Used, (*Used).walk)
 	list(f, 95, &r.Delays, (*PathDelay).walk)
@@ -246,6 +247,7 @@ func (l *Lease) walk(f *fields) {
 	list(f, 76, &l.Revived, walkID)
 	boolean(f, 80, &l.CountsCurrent)
 	list(f, 81, &l.SavedAcks, walkKey)
+	integer(f, 82, &l.NextUsed)
 }
 
 func walkID(id *coflow.ID, f *fields) { integer(f, 1, id) }

@@ -28,7 +28,7 @@ func newUsageCommand() *cobra.Command {
 for the last 400 days that had traffic. A tenant's token shows that tenant's rows. --csv and --json give every day.
 
 A registered coflow's application is the first two parts of a name like spark/nightly/stage-3. That of an unclaimed
-connection is its user, cgroup or workload. Its bytes are missed while an agent is down, and for a few seconds at a failover.`,
+connection is its user, cgroup or workload. Its bytes are missed while an agent is down, or if it stops before a leader has saved them.`,
 		Example: "  shufflefair usage\n  shufflefair usage --from 2027-01-01 --to 2027-01-31 --csv > january.csv",
 		Args:    cobra.NoArgs,
 	}

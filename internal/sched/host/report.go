@@ -63,7 +63,7 @@ func (rp *reporter) fill(now coflow.Time, r *wire.Report, jitter float64) {
 	if rp.sharesAreDue(now) {
 		r.Shares = rp.usage.TakeShares()
 		if !rp.terms.AtFloor() { // Otherwise no leader may hear this report.
-			r.Used = rp.usage.TakeUsed()
+			r.Used, r.UsedNumber = rp.usage.TakeUsed()
 		}
 		rp.sharedAt = now
 	}
@@ -122,6 +122,7 @@ func (rp *reporter) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {
 		rp.answeredAt = l.Answers
 	}
 	rp.witness.Hear(l, l.Fence)
+	rp.usage.Hear(l)
 	if l.KeepMarks {
 		rp.savesLateAt = now
 	}

@@ -1,5 +1,5 @@
-// Package usage gathers the figures that a host reports only for people to see. None is ever repeated, so a report that is
-// lost takes its figures with it. Too little is a better error than too much.
+// Package usage gathers the figures that a host reports only for people to see. What applications have used is repeated until
+// the log has it. A report that is lost takes its other figures with it.
 package usage
 
 import (
@@ -18,6 +18,11 @@ type Book struct {
 	toldShares []wire.Share // the same, as of the last TakeShares
 	used       []wire.Used
 	bursts     []wire.Burst
+
+	// Used bytes go to the log in numbered batches, one at a time.
+	unsaved     []wire.Used
+	number      uint64 // of the last batch
+	isConfirmed bool   // The leader says which batches the log has.
 }
 
 // AddShare adds to what a tenant has received on this host, and has been entitled to.
@@ -63,10 +68,26 @@ func (b *Book) AddUsed(tenant coflow.Tenant, application string, n coflow.Bytes)
 	b.used[i].Bytes += n
 }
 
-// TakeUsed returns what has been added since the last call.
-func (b *Book) TakeUsed() (used []wire.Used) {
-	used, b.used = b.used, nil
-	return used
+// TakeUsed returns a report's Used and UsedNumber.
+func (b *Book) TakeUsed() (used []wire.Used, number uint64) {
+	switch {
+	case b.unsaved != nil && b.isConfirmed:
+	case b.used != nil && b.isConfirmed:
+		b.unsaved, b.used = b.used, nil
+		b.number++
+	default: // This leader would count a repeat twice, and too little is the better error.
+		used, b.used, b.unsaved = b.used, nil, nil
+		return used, 0
+	}
+	return slices.Clone(b.unsaved), b.number
+}
+
+// Hear takes a lease.
+func (b *Book) Hear(l *wire.Lease) {
+	b.isConfirmed = l.NextUsed != 0
+	if l.NextUsed > b.number {
+		b.unsaved = nil
+	}
 }
 
 // AddBurst keeps a burst of an inferred coflow, if a report has room for it.

@@ -494,8 +494,10 @@ func (x *Register) GetJob() string {
 }
 
 type Use struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	All           []*Used                `protobuf:"bytes,1,rep,name=all" json:"all,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	All   []*Used                `protobuf:"bytes,1,rep,name=all" json:"all,omitempty"`
+	// From protocol 13 on, the hosts' batches that are in the sums.
+	Batches       []*UsedBatch `protobuf:"bytes,2,rep,name=batches" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +539,73 @@ func (x *Use) GetAll() []*Used {
 	return nil
 }
 
+func (x *Use) GetBatches() []*UsedBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+type UsedBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation" json:"incarnation,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsedBatch) Reset() {
+	*x = UsedBatch{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsedBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsedBatch) ProtoMessage() {}
+
+func (x *UsedBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsedBatch.ProtoReflect.Descriptor instead.
+func (*UsedBatch) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UsedBatch) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *UsedBatch) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *UsedBatch) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type Used struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        uint32                 `protobuf:"varint,1,opt,name=tenant" json:"tenant,omitempty"`
@@ -548,7 +617,7 @@ type Used struct {
 
 func (x *Used) Reset() {
 	*x = Used{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +629,7 @@ func (x *Used) String() string {
 func (*Used) ProtoMessage() {}
 
 func (x *Used) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[3]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +642,7 @@ func (x *Used) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Used.ProtoReflect.Descriptor instead.
 func (*Used) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{3}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Used) GetTenant() uint32 {
@@ -609,7 +678,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +690,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[4]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +703,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{4}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Usage) GetDay() uint32 {
@@ -675,7 +744,7 @@ type PutJobs struct {
 
 func (x *PutJobs) Reset() {
 	*x = PutJobs{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +756,7 @@ func (x *PutJobs) String() string {
 func (*PutJobs) ProtoMessage() {}
 
 func (x *PutJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +769,7 @@ func (x *PutJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutJobs.ProtoReflect.Descriptor instead.
 func (*PutJobs) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PutJobs) GetTenant() uint32 {
@@ -727,7 +796,7 @@ type JobRuns struct {
 
 func (x *JobRuns) Reset() {
 	*x = JobRuns{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +808,7 @@ func (x *JobRuns) String() string {
 func (*JobRuns) ProtoMessage() {}
 
 func (x *JobRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[6]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +821,7 @@ func (x *JobRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRuns.ProtoReflect.Descriptor instead.
 func (*JobRuns) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JobRuns) GetJob() string {
@@ -781,7 +850,7 @@ type PastRuns struct {
 
 func (x *PastRuns) Reset() {
 	*x = PastRuns{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +862,7 @@ func (x *PastRuns) String() string {
 func (*PastRuns) ProtoMessage() {}
 
 func (x *PastRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[7]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +875,7 @@ func (x *PastRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastRuns.ProtoReflect.Descriptor instead.
 func (*PastRuns) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PastRuns) GetTenant() uint32 {
@@ -840,7 +909,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +921,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[8]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +934,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reading) GetClock() uint64 {
@@ -893,7 +962,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +974,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[9]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +987,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reserve) GetTerm() uint64 {
@@ -953,7 +1022,7 @@ type Delegate struct {
 
 func (x *Delegate) Reset() {
 	*x = Delegate{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1034,7 @@ func (x *Delegate) String() string {
 func (*Delegate) ProtoMessage() {}
 
 func (x *Delegate) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[10]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1047,7 @@ func (x *Delegate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegate.ProtoReflect.Descriptor instead.
 func (*Delegate) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Delegate) GetQuota() *Quota {
@@ -1020,7 +1089,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1101,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[11]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1114,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Quota) GetFirst() uint64 {
@@ -1121,7 +1190,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1202,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[12]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1215,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fence) GetTenant() uint32 {
@@ -1176,7 +1245,7 @@ type SealCommand struct {
 
 func (x *SealCommand) Reset() {
 	*x = SealCommand{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1257,7 @@ func (x *SealCommand) String() string {
 func (*SealCommand) ProtoMessage() {}
 
 func (x *SealCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[13]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1270,7 @@ func (x *SealCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCommand.ProtoReflect.Descriptor instead.
 func (*SealCommand) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SealCommand) GetTenant() uint32 {
@@ -1255,7 +1324,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1336,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[14]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1349,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seal) GetFlows() []uint64 {
@@ -1344,7 +1413,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1425,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[15]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1438,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cancel) GetTenant() uint32 {
@@ -1409,7 +1478,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1490,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[16]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1503,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *End) GetEndings() []*Ending {
@@ -1460,7 +1529,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1541,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1554,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ending) GetCoflow() uint64 {
@@ -1541,7 +1610,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1622,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1635,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Checkpoint) GetCoflows() []*Progress {
@@ -1617,7 +1686,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1698,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1711,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Progress) GetCoflow() uint64 {
@@ -1772,7 +1841,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1853,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1866,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Tally) GetHost() uint32 {
@@ -1856,7 +1925,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1937,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1950,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Retry) GetFlow() uint64 {
@@ -1930,7 +1999,7 @@ type Absent struct {
 
 func (x *Absent) Reset() {
 	*x = Absent{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2011,7 @@ func (x *Absent) String() string {
 func (*Absent) ProtoMessage() {}
 
 func (x *Absent) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2024,7 @@ func (x *Absent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absent.ProtoReflect.Descriptor instead.
 func (*Absent) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Absent) GetEpoch() uint64 {
@@ -1981,7 +2050,7 @@ type Starts struct {
 
 func (x *Starts) Reset() {
 	*x = Starts{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2062,7 @@ func (x *Starts) String() string {
 func (*Starts) ProtoMessage() {}
 
 func (x *Starts) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2075,7 @@ func (x *Starts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starts.ProtoReflect.Descriptor instead.
 func (*Starts) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Starts) GetAll() []*Start {
@@ -2027,7 +2096,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2108,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2121,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Start) GetHost() uint32 {
@@ -2085,7 +2154,7 @@ type Date struct {
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2166,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2179,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 type Expire struct {
@@ -2125,7 +2194,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2206,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2219,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Expire) GetSpareQueued() bool {
@@ -2203,7 +2272,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2284,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2297,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Configure) GetRevision() uint64 {
@@ -2380,7 +2449,7 @@ type Uplinks struct {
 
 func (x *Uplinks) Reset() {
 	*x = Uplinks{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2461,7 @@ func (x *Uplinks) String() string {
 func (*Uplinks) ProtoMessage() {}
 
 func (x *Uplinks) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2474,7 @@ func (x *Uplinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplinks.ProtoReflect.Descriptor instead.
 func (*Uplinks) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Uplinks) GetAll() []*Uplink {
@@ -2426,7 +2495,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2507,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2520,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Uplink) GetRack() string {
@@ -2479,7 +2548,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2560,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2573,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2534,7 +2603,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2615,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2628,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -2614,7 +2683,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2695,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2708,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -2719,7 +2788,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2800,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2813,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -2810,7 +2879,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2891,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2904,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Host) GetId() uint32 {
@@ -2931,7 +3000,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3012,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3025,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -2978,7 +3047,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3059,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3072,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -3036,7 +3105,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3117,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3130,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -3082,7 +3151,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3163,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3176,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -3133,7 +3202,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3214,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3227,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -3182,7 +3251,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3263,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3276,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Issuer) GetName() string {
@@ -3264,7 +3333,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3345,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3358,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Rule) GetClaim() string {
@@ -3329,7 +3398,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3410,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3423,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -3374,7 +3443,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3455,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3468,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AddedMember) GetName() string {
@@ -3436,17 +3505,18 @@ type Registry struct {
 	IntactFrom uint64       `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
 	Departures []*Departure `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
 	// Each tenant's are in the order in which they last ran.
-	Jobs          []*PastRuns `protobuf:"bytes,40,rep,name=jobs" json:"jobs,omitempty"`
-	Usage         []*Usage    `protobuf:"bytes,60,rep,name=usage" json:"usage,omitempty"`
-	Archives      []*Archive  `protobuf:"bytes,61,rep,name=archives" json:"archives,omitempty"`
-	Absent        *Absent     `protobuf:"bytes,70,opt,name=absent" json:"absent,omitempty"`
+	Jobs          []*PastRuns  `protobuf:"bytes,40,rep,name=jobs" json:"jobs,omitempty"`
+	Usage         []*Usage     `protobuf:"bytes,60,rep,name=usage" json:"usage,omitempty"`
+	Archives      []*Archive   `protobuf:"bytes,61,rep,name=archives" json:"archives,omitempty"`
+	UsedBatches   []*UsedBatch `protobuf:"bytes,62,rep,name=used_batches,json=usedBatches" json:"used_batches,omitempty"`
+	Absent        *Absent      `protobuf:"bytes,70,opt,name=absent" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3528,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3541,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -3586,6 +3656,13 @@ func (x *Registry) GetArchives() []*Archive {
 	return nil
 }
 
+func (x *Registry) GetUsedBatches() []*UsedBatch {
+	if x != nil {
+		return x.UsedBatches
+	}
+	return nil
+}
+
 func (x *Registry) GetAbsent() *Absent {
 	if x != nil {
 		return x.Absent
@@ -3604,7 +3681,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3693,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3706,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Archive) GetTenant() uint32 {
@@ -3659,7 +3736,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3748,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3761,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Departure) GetHost() uint32 {
@@ -3748,7 +3825,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3837,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3850,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -3955,7 +4032,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4044,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4057,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -4056,7 +4133,7 @@ type SoleCaller struct {
 
 func (x *SoleCaller) Reset() {
 	*x = SoleCaller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4068,7 +4145,7 @@ func (x *SoleCaller) String() string {
 func (*SoleCaller) ProtoMessage() {}
 
 func (x *SoleCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4081,7 +4158,7 @@ func (x *SoleCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
 func (*SoleCaller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SoleCaller) GetHost() uint32 {
@@ -4143,9 +4220,14 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\aservice\x18\x1e \x01(\x03R\aservice\x12\x1a\n" +
 	"\bturnover\x18\f \x01(\x04R\bturnover\x12\x18\n" +
 	"\aarrival\x18\r \x01(\x04R\aarrival\x12\x10\n" +
-	"\x03job\x18( \x01(\tR\x03job\"3\n" +
+	"\x03job\x18( \x01(\tR\x03job\"n\n" +
 	"\x03Use\x12,\n" +
-	"\x03all\x18\x01 \x03(\v2\x1a.shufflefair.store.v1.UsedR\x03all\"V\n" +
+	"\x03all\x18\x01 \x03(\v2\x1a.shufflefair.store.v1.UsedR\x03all\x129\n" +
+	"\abatches\x18\x02 \x03(\v2\x1f.shufflefair.store.v1.UsedBatchR\abatches\"Y\n" +
+	"\tUsedBatch\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\rR\x04host\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"V\n" +
 	"\x04Used\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12 \n" +
 	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x14\n" +
@@ -4375,7 +4457,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xa6\x06\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xea\x06\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -4397,7 +4479,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"departures\x122\n" +
 	"\x04jobs\x18( \x03(\v2\x1e.shufflefair.store.v1.PastRunsR\x04jobs\x121\n" +
 	"\x05usage\x18< \x03(\v2\x1b.shufflefair.store.v1.UsageR\x05usage\x129\n" +
-	"\barchives\x18= \x03(\v2\x1d.shufflefair.store.v1.ArchiveR\barchives\x124\n" +
+	"\barchives\x18= \x03(\v2\x1d.shufflefair.store.v1.ArchiveR\barchives\x12B\n" +
+	"\fused_batches\x18> \x03(\v2\x1f.shufflefair.store.v1.UsedBatchR\vusedBatches\x124\n" +
 	"\x06absent\x18F \x01(\v2\x1c.shufflefair.store.v1.AbsentR\x06absentJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"9\n" +
 	"\aArchive\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x16\n" +
@@ -4465,126 +4548,129 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
 	(*Use)(nil),          // 2: shufflefair.store.v1.Use
-	(*Used)(nil),         // 3: shufflefair.store.v1.Used
-	(*Usage)(nil),        // 4: shufflefair.store.v1.Usage
-	(*PutJobs)(nil),      // 5: shufflefair.store.v1.PutJobs
-	(*JobRuns)(nil),      // 6: shufflefair.store.v1.JobRuns
-	(*PastRuns)(nil),     // 7: shufflefair.store.v1.PastRuns
-	(*Reading)(nil),      // 8: shufflefair.store.v1.Reading
-	(*Reserve)(nil),      // 9: shufflefair.store.v1.Reserve
-	(*Delegate)(nil),     // 10: shufflefair.store.v1.Delegate
-	(*Quota)(nil),        // 11: shufflefair.store.v1.Quota
-	(*Fence)(nil),        // 12: shufflefair.store.v1.Fence
-	(*SealCommand)(nil),  // 13: shufflefair.store.v1.SealCommand
-	(*Seal)(nil),         // 14: shufflefair.store.v1.Seal
-	(*Cancel)(nil),       // 15: shufflefair.store.v1.Cancel
-	(*End)(nil),          // 16: shufflefair.store.v1.End
-	(*Ending)(nil),       // 17: shufflefair.store.v1.Ending
-	(*Checkpoint)(nil),   // 18: shufflefair.store.v1.Checkpoint
-	(*Progress)(nil),     // 19: shufflefair.store.v1.Progress
-	(*Tally)(nil),        // 20: shufflefair.store.v1.Tally
-	(*Retry)(nil),        // 21: shufflefair.store.v1.Retry
-	(*Absent)(nil),       // 22: shufflefair.store.v1.Absent
-	(*Starts)(nil),       // 23: shufflefair.store.v1.Starts
-	(*Start)(nil),        // 24: shufflefair.store.v1.Start
-	(*Date)(nil),         // 25: shufflefair.store.v1.Date
-	(*Expire)(nil),       // 26: shufflefair.store.v1.Expire
-	(*Configure)(nil),    // 27: shufflefair.store.v1.Configure
-	(*Uplinks)(nil),      // 28: shufflefair.store.v1.Uplinks
-	(*Uplink)(nil),       // 29: shufflefair.store.v1.Uplink
-	(*AdminCall)(nil),    // 30: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 31: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 32: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 33: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 34: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 35: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 36: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 37: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 38: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 39: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 40: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 41: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 42: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 43: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 44: shufflefair.store.v1.Registry
-	(*Archive)(nil),      // 45: shufflefair.store.v1.Archive
-	(*Departure)(nil),    // 46: shufflefair.store.v1.Departure
-	(*Coflow)(nil),       // 47: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 48: shufflefair.store.v1.Unfinished
-	(*SoleCaller)(nil),   // 49: shufflefair.store.v1.SoleCaller
+	(*UsedBatch)(nil),    // 3: shufflefair.store.v1.UsedBatch
+	(*Used)(nil),         // 4: shufflefair.store.v1.Used
+	(*Usage)(nil),        // 5: shufflefair.store.v1.Usage
+	(*PutJobs)(nil),      // 6: shufflefair.store.v1.PutJobs
+	(*JobRuns)(nil),      // 7: shufflefair.store.v1.JobRuns
+	(*PastRuns)(nil),     // 8: shufflefair.store.v1.PastRuns
+	(*Reading)(nil),      // 9: shufflefair.store.v1.Reading
+	(*Reserve)(nil),      // 10: shufflefair.store.v1.Reserve
+	(*Delegate)(nil),     // 11: shufflefair.store.v1.Delegate
+	(*Quota)(nil),        // 12: shufflefair.store.v1.Quota
+	(*Fence)(nil),        // 13: shufflefair.store.v1.Fence
+	(*SealCommand)(nil),  // 14: shufflefair.store.v1.SealCommand
+	(*Seal)(nil),         // 15: shufflefair.store.v1.Seal
+	(*Cancel)(nil),       // 16: shufflefair.store.v1.Cancel
+	(*End)(nil),          // 17: shufflefair.store.v1.End
+	(*Ending)(nil),       // 18: shufflefair.store.v1.Ending
+	(*Checkpoint)(nil),   // 19: shufflefair.store.v1.Checkpoint
+	(*Progress)(nil),     // 20: shufflefair.store.v1.Progress
+	(*Tally)(nil),        // 21: shufflefair.store.v1.Tally
+	(*Retry)(nil),        // 22: shufflefair.store.v1.Retry
+	(*Absent)(nil),       // 23: shufflefair.store.v1.Absent
+	(*Starts)(nil),       // 24: shufflefair.store.v1.Starts
+	(*Start)(nil),        // 25: shufflefair.store.v1.Start
+	(*Date)(nil),         // 26: shufflefair.store.v1.Date
+	(*Expire)(nil),       // 27: shufflefair.store.v1.Expire
+	(*Configure)(nil),    // 28: shufflefair.store.v1.Configure
+	(*Uplinks)(nil),      // 29: shufflefair.store.v1.Uplinks
+	(*Uplink)(nil),       // 30: shufflefair.store.v1.Uplink
+	(*AdminCall)(nil),    // 31: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 32: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 33: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 34: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 35: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 36: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 37: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 38: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 39: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 40: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 41: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 42: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 43: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 44: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 45: shufflefair.store.v1.Registry
+	(*Archive)(nil),      // 46: shufflefair.store.v1.Archive
+	(*Departure)(nil),    // 47: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 48: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 49: shufflefair.store.v1.Unfinished
+	(*SoleCaller)(nil),   // 50: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
-	13, // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
-	15, // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
-	16, // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
-	18, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
-	26, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
-	27, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
-	12, // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
-	9,  // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
-	23, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
+	14, // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
+	16, // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
+	17, // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
+	19, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
+	27, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
+	28, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
+	13, // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
+	10, // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
+	24, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
 	1,  // 10: shufflefair.store.v1.Command.redeem:type_name -> shufflefair.store.v1.Register
-	10, // 11: shufflefair.store.v1.Command.delegate:type_name -> shufflefair.store.v1.Delegate
-	25, // 12: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
-	5,  // 13: shufflefair.store.v1.Command.put_jobs:type_name -> shufflefair.store.v1.PutJobs
+	11, // 11: shufflefair.store.v1.Command.delegate:type_name -> shufflefair.store.v1.Delegate
+	26, // 12: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
+	6,  // 13: shufflefair.store.v1.Command.put_jobs:type_name -> shufflefair.store.v1.PutJobs
 	2,  // 14: shufflefair.store.v1.Command.use:type_name -> shufflefair.store.v1.Use
-	22, // 15: shufflefair.store.v1.Command.absent:type_name -> shufflefair.store.v1.Absent
-	9,  // 16: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
-	8,  // 17: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
-	3,  // 18: shufflefair.store.v1.Use.all:type_name -> shufflefair.store.v1.Used
-	6,  // 19: shufflefair.store.v1.PutJobs.jobs:type_name -> shufflefair.store.v1.JobRuns
-	11, // 20: shufflefair.store.v1.Delegate.quota:type_name -> shufflefair.store.v1.Quota
-	9,  // 21: shufflefair.store.v1.Delegate.reserve:type_name -> shufflefair.store.v1.Reserve
-	14, // 22: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
-	17, // 23: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
-	19, // 24: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
-	21, // 25: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
-	20, // 26: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
-	24, // 27: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
-	31, // 28: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	32, // 29: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	35, // 30: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	42, // 31: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	33, // 32: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	34, // 33: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	37, // 34: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	39, // 35: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	37, // 36: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	30, // 37: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	28, // 38: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
-	29, // 39: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
-	36, // 40: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	38, // 41: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	40, // 42: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	41, // 43: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	43, // 44: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	27, // 45: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	12, // 46: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	47, // 47: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	47, // 48: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	24, // 49: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
-	11, // 50: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
-	46, // 51: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
-	7,  // 52: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
-	4,  // 53: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
-	45, // 54: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
-	22, // 55: shufflefair.store.v1.Registry.absent:type_name -> shufflefair.store.v1.Absent
-	48, // 56: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	14, // 57: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	19, // 58: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	8,  // 59: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	49, // 60: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	23, // 15: shufflefair.store.v1.Command.absent:type_name -> shufflefair.store.v1.Absent
+	10, // 16: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
+	9,  // 17: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
+	4,  // 18: shufflefair.store.v1.Use.all:type_name -> shufflefair.store.v1.Used
+	3,  // 19: shufflefair.store.v1.Use.batches:type_name -> shufflefair.store.v1.UsedBatch
+	7,  // 20: shufflefair.store.v1.PutJobs.jobs:type_name -> shufflefair.store.v1.JobRuns
+	12, // 21: shufflefair.store.v1.Delegate.quota:type_name -> shufflefair.store.v1.Quota
+	10, // 22: shufflefair.store.v1.Delegate.reserve:type_name -> shufflefair.store.v1.Reserve
+	15, // 23: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
+	18, // 24: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
+	20, // 25: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
+	22, // 26: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
+	21, // 27: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
+	25, // 28: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
+	32, // 29: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	33, // 30: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	36, // 31: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	43, // 32: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	34, // 33: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	35, // 34: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	38, // 35: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	40, // 36: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	38, // 37: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	31, // 38: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	29, // 39: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
+	30, // 40: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
+	37, // 41: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	39, // 42: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	41, // 43: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	42, // 44: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	44, // 45: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	28, // 46: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	13, // 47: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	48, // 48: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	48, // 49: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	25, // 50: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
+	12, // 51: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
+	47, // 52: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	8,  // 53: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
+	5,  // 54: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
+	46, // 55: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
+	3,  // 56: shufflefair.store.v1.Registry.used_batches:type_name -> shufflefair.store.v1.UsedBatch
+	23, // 57: shufflefair.store.v1.Registry.absent:type_name -> shufflefair.store.v1.Absent
+	49, // 58: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	15, // 59: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	20, // 60: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	9,  // 61: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	50, // 62: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -4616,7 +4702,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
