@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A ledger holds what the cluster has acknowledged.
@@ -312,5 +313,29 @@ func TestDamageAfterAPowerCutIsNotTakenForATornWrite(t *testing.T) {
 	s.must(os.WriteFile(segments[0], text, 0o600))
 	if out, err := s.try("recover", "--yes", "--config", s.config("c0")); err == nil || !strings.Contains(out, "damaged") {
 		t.Errorf("a log that lacks an acknowledged registration passed for whole: %v\n%s", err, out)
+	}
+}
+
+func TestAnEndingOutlivesALoneMembersOldDisk(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U6", Symptom: "the cancelled coflow is active", Parallel: true}) {
+		return
+	}
+	s := newSite(t, 1, 0)
+	s.start("c0")
+	c, old := s.connect("ads"), filepath.Join(s.dir, "old")
+	cf := s.register(c, "revived")
+	s.stop("c0")
+	s.shell("cp", "-a", s.home("c0"), old)
+	s.start("c0")
+	_, err := c.Cancel(s.within(time.Minute), cf.ID, "")
+	s.must(err)
+	s.stop("c0")
+	s.must(os.RemoveAll(s.home("c0")))
+	s.must(os.Rename(old, s.home("c0")))
+	s.start("c0")
+	shown, err := c.Get(s.within(time.Minute), cf.ID)
+	s.must(err)
+	if shown.State != client.Cancelled {
+		t.Errorf("the cancelled coflow is %v", shown.State)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A throng has host 0 send host 1 many coflows, under the leases of a cluster of 2,000 hosts.
@@ -124,8 +125,19 @@ func TestOnlyATenantBeyondItsRateHasLateCounts(t *testing.T) {
 
 // N111. Each of the tenant's coflows is on all 2,000 hosts, and the registry would refuse one more.
 func TestATenantAtItsBoundHasCurrentCounts(t *testing.T) {
+	expectCurrentCounts(t, plan.MaxTenantWidth/2000)
+}
+
+// Its coflows have stated no hosts, and widened after their admission.
+func TestATenantBeyondItsBoundHasCurrentCounts(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "N111", Symptom: "heartbeats late"}) {
+		expectCurrentCounts(t, 4*plan.MaxTenantWidth/2000)
+	}
+}
+
+func expectCurrentCounts(t *testing.T, coflows int) {
 	s := newThrong(t)
-	s.stream(1, plan.MaxTenantWidth/2000)
+	s.stream(1, coflows)
 	for range 30 {
 		s.move()
 		if lag := s.lag(1); lag > 1 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const exact, lowerBound = true, false
@@ -143,4 +144,18 @@ func TestAFinalCountHasATunnelThatOnlyAnAbsentExitKnows(t *testing.T) {
 			t.Errorf("it is %v with a count of %d, and its tunnel had 7 bytes", want, count)
 		}
 	}
+}
+
+func TestAFinalCountHasWhatOnlyALongAbsentHostKnows(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N110", Symptom: "the count is"}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	l.beat(time.Second, 0, 1, 2)
+	l.report(2, delivered(0, 2))
+	l.completeAtOnce()
+	l.beat(2*finalCountPatience, 0, 2)
+	l.report(1, moved(1, 1, 40, 0))
+	l.beat(time.Second, 0, 1, 2)
+	l.wantFinalCount(flowSize+40, lowerBound)
 }
