@@ -444,6 +444,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A crash record could lose log entries (C141)](log/a-crash-record-lost-entries.md)
 - 2027-01-09 [Running agents never found a cluster that was restored elsewhere (O2)](log/agents-missed-a-cluster-restored-elsewhere.md)
 - 2027-01-09 [Damage after a power cut passed for a torn write (U7)](log/damage-after-a-power-cut-passed-for-a-torn-write.md)
+- 2027-01-09 [An old disk revives an ended coflow (U6)](log/an-old-disk-revives-a-coflow.md)
 - 2027-01-09 [Hand-overs had no slack](log/hand-overs-had-no-slack.md)
 - 2027-01-09 [Commands went by a leaderless member's state (RA1)](log/commands-went-by-a-leaderless-members-state.md)
 - 2027-01-09 [A lone member could not move (RA6)](log/a-lone-member-could-not-move.md)
@@ -658,6 +659,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [AB5: An unlisted entrance was still left out around an upgrade](counts/an-unlisted-entrance-outlasted-the-upgrade.md)
 - 2027-01-09 [A73: A success was told before it was synced](counts/a-success-was-told-before-its-sync.md)
 - 2027-01-09 [C132, U8: A new leader showed an old count while a host was late](counts/a-new-leader-gave-up-on-late-hosts.md)
+- 2027-01-09 [U12: A failover lost the usage of unclaimed traffic](counts/a-failover-lost-unclaimed-usage.md)
+- 2027-01-09 [N30, N32, T346, U9, N110, N111: Counts that stay short or late](counts/counts-that-stay-short.md)
 - 2027-01-09 [U10: A pool that closed unconfirmed failed its coflow](endings/a-closed-pool-failed-without-a-loss.md)
 - 2027-01-09 [S47: A log that stopped just before a time-out abandoned the coflow](counts/a-late-stop-of-the-log-abandoned-a-coflow.md)
 - 2027-01-09 [C116: Retries counted against the bound on blocks of flows](counts/retries-counted-as-blocks-of-flows.md)
