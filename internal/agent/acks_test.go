@@ -68,7 +68,7 @@ func TestAHungDiskHoldsUpSuccessesButNoBytes(t *testing.T) {
 	for id := range 20 {
 		w, r := b.writer(from, id, "h1"), b.reader(to, id)
 		ends = append(ends, inBackground(func() error { defer told.Add(1); return send(w, 10) }))
-		must(io.ReadFull(r, make([]byte, 9)))
+		must(io.ReadFull(r, make([]byte, 10)))
 		ends = append(ends, inBackground(func() error { defer told.Add(1); _, err := io.ReadAll(r); return err }))
 	}
 	time.Sleep(2 * acksPatience)

@@ -28,8 +28,8 @@ Each lease and renewal says whether that was over a second ago. When the answer 
 | what the new leader's hosts say | it waits for a silent host |
 | --- | --- |
 | Any says that the counts lagged. | until that host is heard or removed. Its own leases pass the warning on. |
-| Some say that they were current, under the last leader that the log knows of. | for a second, as before |
-| None knows. | for 10 s |
+| One whose lease still runs, or else most, say that they were current under the last leader that the log knows of. An absent host has no say. | for a second, as before |
+| Neither. | for 10 s |
 
 It never waits for a host that the log lists as absent. A leader lists one once the log has all reports from 3 s after its last.
 A restarted agent counts as heard a second after its first report, since its peers must first tell what it may have forgotten.
@@ -44,10 +44,14 @@ That includes a list that has one, a cancel, the answer to a seal, and the redem
 
 The log has a new entry, `Absent`, from protocol 13 on. Before that, and in the first term after a restore, a known lag is waited out for only 10 s, and an unknown one not at all.
 
-## What is left, and why
+## What is left
 
-If no host that heard the warning reaches the new leader in 10 s, a count can still roll back. Take two runs of a lone member with one host. In the first its disk hangs, bytes move for 4 s, and both lose power.
-In the second both lose power at the moment of that hang, and the host never returns. The member's disk is the same in both. In the second, `registration_durable` demands that it shows the coflow, with no more bytes than were sent.
-So it shows the same in the first, if the host stays away for as long. Only an operator could tell the runs apart, and we do not make a look-up after a site's restart wait for one. No second reader has checked this yet.
+C132 stays open, in these cases.
 
-An absent host that returns while the log is stalled, and falls silent again before the next leader hears it, is not waited for either. Nor is a host whose first start the log has missed.
+- No host that heard the warning reaches the new leader in 10 s. The leader cannot tell that from a site's restart after which a host never returns.
+- The hosts that vouch were cut off just before the lag, and all that heard the warning are over a second late.
+- An absent host returns while the log is stalled, and falls silent again. The same goes for a host whose first start the log has missed.
+- The cluster is at protocol 12, or in its first term after a restore.
+
+We first called that a limit, since `registration_durable` would demand an answer. A second reader rejected the proof, because that promise sets no deadline.
+Two fixes are untried. Look-ups could fail until every host is heard or removed, which would make a restarted site wait for an operator. Or they could show no count, which older clients would read as zero.

@@ -36,6 +36,7 @@ type firstReport struct {
 	at              coflow.Time
 	restarted       bool            // It is from a later agent than the log knew of.
 	current, lagged bool            // what the host was last told of the counts, if by the predecessor or since
+	leased          bool            // Its lease had yet to expire, so that word is recent.
 	untold          []coflow.Tenant // those whose counts it left out, and that have had more to tell ever since
 }
 
@@ -46,7 +47,7 @@ func (p *Planner) followFirstReport(now coflow.Time, h *host, r *wire.Report) {
 		return
 	}
 	if r.Lease.Epoch == p.config.Epoch && max(p.config.Predecessor.Term, 1) <= r.CountsTerm && r.CountsTerm < p.config.Term {
-		f.current, f.lagged = !r.CountsLagged, r.CountsLagged
+		f.current, f.lagged, f.leased = !r.CountsLagged, r.CountsLagged, !r.Floor
 	}
 	f.restarted = f.restarted || !h.isRecorded() && h.recorded.Number != 0
 	if r.Full {
@@ -63,9 +64,8 @@ type Gaps struct {
 
 // Gaps returns them as of the reports that have been taken.
 func (p *Planner) Gaps(now coflow.Time) (g Gaps) {
-	var current bool
 	for _, h := range p.sortedHosts {
-		current, g.Lagged = current || h.first.current, g.Lagged || h.first.lagged
+		g.Lagged = g.Lagged || h.first.lagged
 		if now < h.first.at+unknownPatience {
 			g.Tenants = append(g.Tenants, h.first.untold...)
 		}
@@ -74,15 +74,38 @@ func (p *Planner) Gaps(now coflow.Time) (g Gaps) {
 	g.Tenants = slices.Compact(g.Tenants)
 
 	last, young := &p.config.Predecessor, now < p.startedAt+unknownPatience
-	if g.Lagged && (last.ListedAbsent || young) || !current && last.ListedAbsent && young {
+	if g.Lagged && (last.ListedAbsent || young) || last.ListedAbsent && young && !p.countsWereCurrent() {
 		for _, h := range p.sortedHosts {
-			_, absent := slices.BinarySearch(last.Absent, h.id)
-			if h.recorded.Number != 0 && !absent && (!h.first.taken || h.first.restarted && now < h.first.at+peersTellWithin) {
+			if p.wasInContact(h) && (!h.first.taken || h.first.restarted && now < h.first.at+peersTellWithin) {
 				g.Hosts = append(g.Hosts, h.id)
 			}
 		}
 	}
 	return g
+}
+
+func (p *Planner) wasInContact(h *host) bool {
+	_, absent := slices.BinarySearch(p.config.Predecessor.Absent, h.id)
+	return h.recorded.Number != 0 && !absent
+}
+
+// countsWereCurrent weighs the hosts' words. One that has long heard no leader may have been cut off before a lag began, so
+// such words count only from most of those that were in contact.
+func (p *Planner) countsWereCurrent() bool {
+	var hosts, words int
+	for _, h := range p.sortedHosts {
+		if !p.wasInContact(h) {
+			continue
+		}
+		if h.first.current && h.first.leased {
+			return true
+		}
+		hosts++
+		if h.first.current {
+			words++
+		}
+	}
+	return 2*words > hosts
 }
 
 // Absent lists the silent hosts that the next leader need not wait for. Those that the log lists already stay until they are

@@ -18,6 +18,7 @@ func succeeding(t *testing.T, last Predecessor) *term {
 // C132 and U8. Host 2 is silent.
 func TestANewLeaderWaitsForASilentHostUnlessItKnowsThatCountsWereCurrent(t *testing.T) {
 	current, lagged := wire.Report{CountsTerm: 5}, wire.Report{CountsTerm: 5, CountsLagged: true}
+	old := wire.Report{CountsTerm: 5, Floor: true}
 	last := Predecessor{Term: 5, ListedAbsent: true}
 	for name, story := range map[string]struct {
 		last          Predecessor
@@ -27,6 +28,9 @@ func TestANewLeaderWaitsForASilentHostUnlessItKnowsThatCountsWereCurrent(t *test
 		"they were current":            {last, [2]wire.Report{current, {}}, false, false},
 		"one knows that they lagged":   {last, [2]wire.Report{current, lagged}, true, true},
 		"nobody knows":                 {last, [2]wire.Report{}, true, false},
+		"VC2: an absent host's word":   {Predecessor{5, true, []coflow.Host{0}}, [2]wire.Report{current, {}}, true, false},
+		"one host's old word":          {last, [2]wire.Report{old, {}}, true, false},
+		"most hosts' old words":        {last, [2]wire.Report{old, old}, false, false},
 		"only an older leader said so": {last, [2]wire.Report{{CountsTerm: 4}, {}}, true, false},
 		"it had left before":           {Predecessor{5, true, []coflow.Host{2}}, [2]wire.Report{lagged, lagged}, false, false},
 		"a backup":                     {Predecessor{Term: 5}, [2]wire.Report{}, false, false},

@@ -18,3 +18,6 @@ That warning was lost if no host that had it reached the new leader within a sec
 
 **Tests.** `TestANewLeaderWaitsForALateHostIfTheLastCouldNotSave` and `TestANewLeaderThatHearsNoHostShowsNoOldCount` in `test/disks`, `TestANewLeaderWaitsForAHostThatLeftWhileThePlannerStalled` in `coordinator`, and `inherited_test.go` in `sched/plan`.
 `TestANewLeaderThatHearsNoHostForLongShowsNoOldCount` shows what is left.
+
+**A hole in the second fix (VC2).** An independent tester cut a bystander off for 8 s, and then made the leader's disk fail. The bystander reached the next leader first, and said that the counts had been current. That showed 0 of 400,000 bytes after a second.
+An absent host now has no say, and hosts whose leases have expired count only as a majority. `TestANewLeaderWaitsForASilentHostUnlessItKnowsThatCountsWereCurrent` has both cases.

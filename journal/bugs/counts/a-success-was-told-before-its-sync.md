@@ -19,7 +19,8 @@ The same mistake was in two more places. A restarted agent confirmed a flow from
 In `TestOneBadDiskStopsNoShuffle` the longest shuffle took 2.2 s, in one run.
 
 **What is left.** Both hosts may lose their disks and their memory, and the reader exit, before a leader has saved the success. All that remains is then the same as if the flow had never been sent, and `complete_after_ack` forbids completing that coflow.
-Only a success that always waits for the log could differ. But then no stream could end in an outage, and a job that sends one after another would freeze, which the brief forbids. The coflow fails as abandoned, and no byte is lost. No second reader has checked this yet.
+The coflow fails as abandoned, and no byte is lost. We first called that a limit, since streams must be able to end in an outage. A second reader showed that this holds only for two hosts that are cut off from all others.
+So A73 stays open. The untried fix is to wait for the log whenever a leader is in contact, and otherwise for a third agent's copy.
 
 **Tests.** `TestASuccessSurvivesAPowerCut` and `TestASuccessSurvivesAPowerCutWhileItsDiskIsSick` in `test/disks`, `TestAHungDiskHoldsUpSuccessesButNoBytes` in `agent`, and `savedacks_test.go` in `sched/plan`.
 `TestASuccessSurvivesTheLossOfAllItsRecords` shows what is left.
