@@ -28,6 +28,7 @@ type ending struct {
 	CutShort string `json:",omitempty"` // See claimProgress. Only a judge is told.
 	FinDue   bool   `json:",omitempty"` // The flow's end is announced although its FIN has no ACK.
 	FinLost  bool   `json:",omitempty"` // The program has ended its stream with this flow, and its pod has gone with no way to say so.
+	ResetDue bool   `json:",omitempty"` // This is FinLost for a program that has died.
 }
 
 type fixedHeader struct {

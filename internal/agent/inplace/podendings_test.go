@@ -1,10 +1,12 @@
 package inplace_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -68,6 +70,17 @@ func TestAPodThatOwesAnAcknowledgementLeavesNoCoflowWaiting(t *testing.T) {
 			d.expectToRead(d.left, "")
 			d.check(d.left.Close())
 			d.expectToEnd(client.Complete, "")
+		},
+		"it has died with no interface": func(d doomedPair) { // QC11
+			d.run(d.doomed.host, "ip", "link", "del", d.doomed.device)
+			testenv.KillWith(d.T, d.lost)
+			d.check(os.Remove(d.doomed.file))
+			d.check(d.left.SetReadDeadline(time.Now().Add(30 * time.Second)))
+			if _, err := io.ReadAll(d.left); !errors.Is(err, syscall.ECONNRESET) {
+				d.Fatal("its peer read to", err)
+			}
+			d.check(d.left.Close())
+			d.expectToEnd(client.Unverified, "")
 		},
 		"it has not closed": func(d doomedPair) {
 			d.remove(d.doomed)

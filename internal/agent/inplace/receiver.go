@@ -150,8 +150,11 @@ func (r *receiver) confirm(st clamp.State) {
 	}
 	missing := r.end() - r.ruler.offset(st.Received, st.ReceivedTotal)
 	r.taken = r.taken || unread <= 0 || !cl.isJudged()
-	if r.ending.FinLost && unread == 0 && !st.Has(clamp.FinSeen|clamp.Gone) {
+	switch awaitsEnd := unread == 0 && !st.Has(clamp.FinSeen|clamp.Gone); {
+	case awaitsEnd && r.ending.FinLost:
 		cl.conn.inject(endStream)
+	case awaitsEnd && r.ending.ResetDue:
+		cl.conn.mustReset = true
 	}
 	switch {
 	case !r.taken && (st.Has(clamp.Abandoned) || st.Has(clamp.Gone) && missing > 0):

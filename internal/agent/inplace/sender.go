@@ -143,8 +143,8 @@ func (s *sender) ending(st clamp.State) ending {
 	if !cl.Ours {
 		e.CutShort = cl.CutShort
 	}
-	if st.Has(clamp.Gone) && st.Has(clamp.Shut) && !st.Has(clamp.WriterDied) && cl.isJudged() {
-		e.FinLost = cl.conn.IsCutOff() && cl.Size == cl.sentOffset(st.Written, st)
+	if st.Has(clamp.Gone) && st.Has(clamp.Shut) && cl.isJudged() && cl.conn.IsCutOff() && cl.Size == cl.sentOffset(st.Written, st) {
+		e.FinLost, e.ResetDue = !st.Has(clamp.WriterDied), st.Has(clamp.WriterDied)
 	}
 	return e
 }
