@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import functools
 import os
+from collections.abc import Callable
 from typing import Any
 
 from distributed import Scheduler, SchedulerPlugin
@@ -24,6 +25,8 @@ MAX_JOBS = 10_000
 TOKEN_PATIENCE = 15
 # A barrier waits this many seconds to learn whether its coflow was cancelled. In an outage it then goes on.
 SEAL_PATIENCE = 2.0
+# A queued shuffle waits this many seconds for a place that another of its scheduler's may hold.
+SIBLING_PATIENCE = 5.0
 
 
 class Run:
@@ -36,6 +39,7 @@ class Run:
         self._name = name
         self._registration = {"name": name, "job": job, "idle_ms": IDLE_MS, "provisional": True}
         self._admission = self._register()
+        self.standing_ticket: str | None = None  # The run goes on under this, and has given its own coflow up.
         self._ending: asyncio.Future[Error | None] | None = None
 
     def _register(self) -> asyncio.Future[dict[str, Any]]:
@@ -52,10 +56,24 @@ class Run:
             await asyncio.sleep(1)
         return await patiently(attempt)
 
-    async def ticket(self) -> str:
-        if self._admission.done() and self._admission.exception():
+    @property
+    def holds_a_place(self) -> bool:
+        return self._admission.done() and not self._admission.exception() and not self._ending
+
+    async def ticket(self, sibling_holds_a_place: Callable[[], bool]) -> str:
+        """A run that waits keeps its workers' threads, without which a sibling might never finish and free its place."""
+        if self._admission.done() and self._admission.exception() and not self.standing_ticket:
             self._admission = self._register()
-        ticket: str = (await asyncio.shield(self._admission))["ticket"]
+        admission = self._admission
+        while not admission.done() and not self.standing_ticket:
+            await asyncio.wait([admission], timeout=SIBLING_PATIENCE)
+            if not admission.done() and sibling_holds_a_place():
+                hello = await self._call("/v1/hello", {})
+                if not admission.done():
+                    self.standing_ticket = hello.get("standing_ticket")
+        if self.standing_ticket:
+            self.end("run in the standing coflow, since another of its scheduler's held its place")
+        ticket: str = self.standing_ticket or admission.result()["ticket"]
         return ticket
 
     def end(self, outcome: str) -> asyncio.Future[Error | None]:
@@ -116,13 +134,13 @@ class Coflows(SchedulerPlugin):
             name = f"dask/{self._scheduler.id[-12:]}/{shuffle_id}.{run_id}"
             run = self._runs[shuffle_id] = Run(self._client, run_id, name, self._job_of(shuffle_id))
         run.hosts.add(host)
-        return await run.ticket()
+        return await run.ticket(lambda: any(other.holds_a_place for other in self._runs.values()))
 
     async def _barrier(self, id: str, run_id: int, consistent: bool) -> None:
         """Workers that have sent their last shards would not notice a cancellation themselves."""
         await self._scheduler.plugins["shuffle"].barrier(id, run_id, consistent)
         run = self._runs.get(id)
-        if consistent and run and run.id == run_id:
+        if consistent and run and run.id == run_id and not run.standing_ticket:
             ending = run.end("memory")
             await asyncio.wait([ending], timeout=SEAL_PATIENCE)
             if ending.done() and (cancellation := ending.result()):

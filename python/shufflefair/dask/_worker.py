@@ -19,6 +19,8 @@ from ._tunnel import Tunnel
 
 # A run keeps this many unused connections, and closes the oldest.
 MAX_IDLE = 256
+# An unused tunnel is closed after so many seconds. Another worker may be waiting for its place among the host's `max_tunnels`.
+IDLE_SECONDS = 2.0
 
 
 class Senders(WorkerPlugin):
@@ -62,6 +64,7 @@ class Pool:
         self._ticket: str | None = None
         self._idle: dict[Comm, str] = {}  # with its peer's address, the oldest first
         self._tunnels: dict[Comm, Tunnel] = {}
+        self._expiries: dict[Comm, asyncio.TimerHandle] = {}  # of the idle tunnels
         self._not_in_place: set[str] = set()
         self._closed = False
 
@@ -71,7 +74,7 @@ class Pool:
 
     async def connect(self, address: str) -> Comm:
         for comm in [comm for comm, peer in self._idle.items() if peer == address]:
-            del self._idle[comm]
+            self._take(comm)
             if not comm.closed():
                 return comm
             self._discard(comm)
@@ -127,12 +130,19 @@ class Pool:
             self._discard(comm)
             return
         self._idle[comm] = address
+        if comm in self._tunnels:
+            self._expiries[comm] = asyncio.get_running_loop().call_later(IDLE_SECONDS, self._discard, comm)
         if len(self._idle) > MAX_IDLE:
             self._discard(next(iter(self._idle)))
 
+    def _take(self, comm: Comm) -> None:
+        self._idle.pop(comm, None)
+        if expiry := self._expiries.pop(comm, None):
+            expiry.cancel()
+
     def _discard(self, comm: Comm) -> None:
         """Closes a connection that is not in use, so each of its requests has been answered or has failed."""
-        self._idle.pop(comm, None)
+        self._take(comm)
         comm.abort()
         if tunnel := self._tunnels.pop(comm, None):
             asyncio.get_running_loop().run_in_executor(None, tunnel.await_end)

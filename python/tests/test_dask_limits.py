@@ -1,0 +1,48 @@
+"""The connector for Dask at the cluster's limits, with a mock agent. `make test-engines` runs these, since they need Dask."""
+
+import asyncio
+import unittest
+from unittest import mock
+
+from shufflefair import Error
+from shufflefair.dask import _scheduler, _worker
+
+
+class Limits(unittest.IsolatedAsyncioTestCase):
+    @mock.patch.object(_scheduler, "SIBLING_PATIENCE", 0.05, create=True)
+    async def test_a_shuffle_does_not_wait_for_a_place_that_its_sibling_holds(self):
+        """QC9."""
+
+        def agent(path, body):
+            if path == "/v1/hello":
+                return {"standing_ticket": "standing"}
+            if "/first." not in body["name"]:
+                raise Error("not_admitted", "the tenant has one place")
+            return {"id": 1, "ticket": "own"}
+
+        scheduler = mock.MagicMock(id="scheduler")
+        scheduler.plugins["shuffle"].active_shuffles.get().run_id = 1
+        coflows = _scheduler.Coflows(scheduler)
+        coflows._client = mock.Mock(_call_once=agent)
+        second = asyncio.ensure_future(coflows._ticket("second", 1, "h0"))
+        await asyncio.wait([second], timeout=0.3)
+        self.assertFalse(second.done(), "with no sibling, it must wait for its turn")
+        self.assertEqual(await coflows._ticket("first", 1, "h0"), "own")
+        self.assertEqual(await asyncio.wait_for(second, 30), "standing")
+
+    @mock.patch.object(_worker, "IDLE_SECONDS", 0.05, create=True)
+    async def test_only_an_idle_tunnel_gives_its_place_up(self):
+        """QC10."""
+        pool, closed = _worker.Pool(mock.Mock(), mock.Mock(), {}, in_place=False), asyncio.Event()
+        comm = mock.Mock(closed=closed.is_set, abort=closed.set)
+        pool._tunnels[comm] = mock.Mock()
+        pool.reuse("peer", comm)
+        self.assertIs(await pool.connect("peer"), comm)
+        await asyncio.sleep(0.3)
+        self.assertFalse(closed.is_set())
+        pool.reuse("peer", comm)
+        await asyncio.wait_for(closed.wait(), 30)
+
+
+if __name__ == "__main__":
+    unittest.main()
