@@ -414,6 +414,28 @@ class Rules(unittest.TestCase):
                     c.connect("h1", PORT, timeout=0.2)
             self.assertEqual(c.state, "active")
 
+    def test_an_exception_resets_no_connection_between_two_requests_of_http(self):
+        """QC12. urllib3 closes a spare connection while it handles its pool's queue.Full."""
+
+        def echo_and_read_on(connection):
+            echo_once(connection)
+            return read_to_the_end(connection)
+
+        outcomes = self.serve(echo_and_read_on)
+        for status, more, is_over in (b"200", b"", True), (b"100", b"", False), (b"200", b"PUT", False):
+            with self.client.coflow() as c:
+                c.accept_broken()
+                s = c.connect("h1", PORT)
+                s.sendall(b"HTTP/1.1 " + status)
+                s.recv_into(bytearray(12), 12, socket.MSG_WAITALL)
+                if more:
+                    s.sendall(more)
+                try:
+                    raise queue.Full
+                except queue.Full:
+                    s.close()
+            self.assertEqual((c.state == "complete", outcomes.get(timeout=30) != "reset"), (is_over, is_over))
+
 
 if __name__ == "__main__":
     unittest.main()
