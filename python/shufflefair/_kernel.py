@@ -8,6 +8,7 @@ import fcntl
 import glob
 import os
 import resource
+import signal
 import socket
 import stat
 import struct
@@ -114,6 +115,8 @@ def is_held_elsewhere(inode: int) -> bool:
 
 def reaped() -> object:
     """Returns a value that changes whenever this process has waited for a child."""
+    if signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN:  # The kernel then reaps them, and keeps no account.
+        return object()
     return resource.getrusage(resource.RUSAGE_CHILDREN)
 
 

@@ -12,6 +12,7 @@ import gc
 import os
 import queue
 import select
+import signal
 import socket
 import struct
 import subprocess
@@ -344,6 +345,11 @@ class Rules(unittest.TestCase):
                 launcher.wait()
             launcher.communicate(bytes(7))
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 7 bytes")
+
+    def test_a_worker_is_not_cut_short_though_its_job_ignores_sigchld(self):
+        """QC14."""
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        self.test_a_worker_that_outlives_its_launcher_is_not_cut_short()
 
     def test_a_block_that_fails_at_once_leaves_a_reset_or_no_connection(self):
         """Its cancel races the tunnel's dial."""
