@@ -221,6 +221,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [io_uring hid a death (QC5)](in-place/a-ring-hid-a-death.md)
 - 2027-01-09 [A block failed if it outlived its server's socket (RC1)](in-place/a-block-outlived-its-servers-socket.md)
 - 2027-01-09 [A crowd's probes shut out the share of a host that is short of processor time](in-place/a-crowds-probes-shut-out-a-share.md)
+- 2027-01-09 [A pod that was killed with no interface left its reader hanging (QC11)](in-place/a-killed-pod-with-no-interface-left-its-reader.md)
 
 ## Clients and commands
 
@@ -343,6 +344,10 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A long Spark task's coflow failed as abandoned (QC6)](clients/a-long-spark-task-abandoned-its-coflow.md)
 - 2027-01-09 [`send` missed the failure of a producer that was its parent (QC1)](clients/send-missed-a-failing-parent.md)
 - 2027-01-09 [Rotating a token fails a Flink job that runs on its standing ticket (QC13)](clients/a-rotation-voids-flinks-standing-ticket.md)
+- 2027-01-09 [Dask's shuffles waited for each other at the tenant's limit (QC9)](clients/dasks-shuffles-waited-for-each-other.md)
+- 2027-01-09 [A Dask shuffle waited for its own idle tunnels (QC10)](clients/a-dask-shuffle-waited-for-its-idle-tunnels.md)
+- 2027-01-09 [A full pool of urllib3 failed a sound block (QC12)](clients/a-full-pool-of-urllib3-failed-a-block.md)
+- 2027-01-09 [An ignored SIGCHLD hid a background worker (QC14)](clients/an-ignored-sigchld-hid-a-worker.md)
 
 ## Streams and files
 
