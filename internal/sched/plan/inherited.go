@@ -35,7 +35,7 @@ type firstReport struct {
 	taken           bool
 	at              coflow.Time
 	restarted       bool            // It is from a later agent than the log knew of.
-	current, lagged bool            // what the host was last told of the counts, if by the predecessor or since
+	current, lagged uint64          // One is the earlier term whose leader last told the host of the counts, by what it said.
 	leased          bool            // Its lease had yet to expire, so that word is recent.
 	untold          []coflow.Tenant // those whose counts it left out, and that have had more to tell ever since
 }
@@ -46,8 +46,12 @@ func (p *Planner) followFirstReport(now coflow.Time, h *host, r *wire.Report) {
 		f.untold = slices.DeleteFunc(f.untold, func(t coflow.Tenant) bool { return !slices.Contains(r.MoreAcks, t) })
 		return
 	}
-	if r.Lease.Epoch == p.config.Epoch && max(p.config.Predecessor.Term, 1) <= r.CountsTerm && r.CountsTerm < p.config.Term {
-		f.current, f.lagged, f.leased = !r.CountsLagged, r.CountsLagged, !r.Floor
+	switch {
+	case r.Lease.Epoch != p.config.Epoch || r.CountsTerm >= p.config.Term:
+	case r.CountsLagged:
+		f.lagged = r.CountsTerm
+	case f.current == 0: // A lease of this term would not make the word recent.
+		f.current, f.leased = r.CountsTerm, !r.Floor
 	}
 	f.restarted = f.restarted || !h.isRecorded() && h.recorded.Number != 0
 	if r.Full {
@@ -64,12 +68,14 @@ type Gaps struct {
 
 // Gaps returns them as of the reports that have been taken.
 func (p *Planner) Gaps(now coflow.Time) (g Gaps) {
+	var lagged, current uint64
 	for _, h := range p.sortedHosts {
-		g.Lagged = g.Lagged || h.first.lagged
+		lagged, current = max(lagged, h.first.lagged), max(current, h.first.current)
 		if now < h.first.at+unknownPatience {
 			g.Tenants = append(g.Tenants, h.first.untold...)
 		}
 	}
+	g.Lagged = lagged != 0 && lagged >= current // A warning stands until a later leader has made up for it.
 	slices.Sort(g.Tenants)
 	g.Tenants = slices.Compact(g.Tenants)
 
@@ -97,11 +103,12 @@ func (p *Planner) countsWereCurrent() bool {
 		if !p.wasInContact(h) {
 			continue
 		}
-		if h.first.current && h.first.leased {
+		vouches := h.first.current >= max(p.config.Predecessor.Term, 1)
+		if vouches && h.first.leased {
 			return true
 		}
 		hosts++
-		if h.first.current {
+		if vouches {
 			words++
 		}
 	}

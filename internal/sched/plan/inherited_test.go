@@ -28,6 +28,8 @@ func TestANewLeaderWaitsForASilentHostUnlessItKnowsThatCountsWereCurrent(t *test
 		"they were current":            {last, [2]wire.Report{current, {}}, false, false},
 		"one knows that they lagged":   {last, [2]wire.Report{current, lagged}, true, true},
 		"nobody knows":                 {last, [2]wire.Report{}, true, false},
+		"VC4: an older leader lagged":  {last, [2]wire.Report{{CountsTerm: 4, CountsLagged: true}, {}}, true, true},
+		"the last made up for that":    {last, [2]wire.Report{{CountsTerm: 4, CountsLagged: true}, current}, false, false},
 		"VC2: an absent host's word":   {Predecessor{5, true, []coflow.Host{0}}, [2]wire.Report{current, {}}, true, false},
 		"one host's old word":          {last, [2]wire.Report{old, {}}, true, false},
 		"most hosts' old words":        {last, [2]wire.Report{old, old}, false, false},

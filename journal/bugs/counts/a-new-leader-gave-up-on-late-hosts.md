@@ -21,3 +21,6 @@ That warning was lost if no host that had it reached the new leader within a sec
 
 **A hole in the second fix (VC2).** An independent tester cut a bystander off for 8 s, and then made the leader's disk fail. The bystander reached the next leader first, and said that the counts had been current. That showed 0 of 400,000 bytes after a second.
 An absent host now has no say, and hosts whose leases have expired count only as a majority. `TestANewLeaderWaitsForASilentHostUnlessItKnowsThatCountsWereCurrent` has both cases.
+
+**Another (VC4).** The same tester put a term of 0.3 s, which heard no host, between the lagging leader and the next. That one ignored warnings from before its predecessor, and showed 0 after 10 s.
+A warning now stands until some host has heard a later leader call the counts current. The same test has that case.
