@@ -64,7 +64,7 @@ func TestABlockFailsIfItsKilledServerHadLeftItsSocketToARing(t *testing.T) {
 }
 
 const outlivesServer = `
-import select, shufflefair, socket
+import contextlib, select, shufflefair, socket, sys
 with shufflefair.Client().coflow() as c:
     s = c.connect("h1", 8080)
     s.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
@@ -75,19 +75,33 @@ with shufflefair.Client().coflow() as c:
     reset = select.poll()
     reset.register(s, select.POLLHUP)
     reset.poll()
+    for late in sys.argv[1:]:
+        with contextlib.suppress(OSError), s:
+            s.sendall(late.encode())
     s.close()
 print(c.state)
 `
 
-// RC1
-func TestABlockOutlivesItsServersSocket(t *testing.T) {
+func outliveServer(t *testing.T, lateWrites ...string) block {
 	testenv.Need(t, "python3", "sysctl")
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	must(b.caller(1).InPlace(b.ctx))
 	b.run(1, "sysctl", "net.ipv4.tcp_fin_timeout=1")
-	k := b.startBlock([]string{"python3", "-B", "-c", outlivesServer})
+	k := b.startBlock(append([]string{"python3", "-B", "-c", outlivesServer}, lateWrites...))
 	conn := k.sendHalf()
 	must(io.WriteString(conn, "answer"))
 	b.check(conn.Close())
-	k.expectComplete()
+	return k
+}
+
+func TestABlockOutlivesItsServersSocket(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RC1", Symptom: "it was reset", Parallel: true}) {
+		return
+	}
+	outliveServer(t).expectComplete()
+}
+
+// QD1
+func TestAWriteAfterItsServersSocketHasGoneFailsTheBlock(t *testing.T) {
+	outliveServer(t, "the rest").expectError("it was reset")
 }

@@ -18,18 +18,12 @@ func (cl *claim) noteEndOfWrites(st clamp.State) {
 		cl.CutShort = "its program on " + here + " has died, and may have had more to write"
 	case cl.NeedsWitness && st.Has(clamp.FinSent) && !st.Has(clamp.Shut):
 		cl.CutShort = "its stream from " + here + " ended before it was claimed, and its program has died or was not watched"
-	case st.Has(clamp.Gone) && !st.Has(clamp.Shut|clamp.FinSent) && !cl.hasOutlivedServer(st):
+	case st.Has(clamp.Gone) && !st.Has(clamp.Shut|clamp.FinSent):
 		cl.CutShort = "it was reset or lost before its program on " + here + " had ended its stream"
 	default:
 		return
 	}
 	cl.doubt(cl.CutShort)
-}
-
-// hasOutlivedServer reports whether a reset takes nothing from a block's connection. A block may withhold its FIN for longer
-// than a kernel remembers a socket that its server has closed. Each host still checks that its program reads all.
-func (cl *claim) hasOutlivedServer(st clamp.State) bool {
-	return cl.Reserved && cl.Ours && st.WasResetAfterFin() && st.Acked.Since(st.Written) >= 0
 }
 
 // doubtIfUrgent is needed because TCP counts an urgent byte as read even if its program has skipped it.

@@ -153,7 +153,7 @@ func (v *Reservation) abandonIfGone() error {
 
 // loseIfReset holds a reserved connection to a tunnel's rule: a reset breaks it, even if all that was written has been read.
 func (cl *claim) loseIfReset(st clamp.State) {
-	if cl.Reserved && cl.Established && cl.failure == nil && st.Has(clamp.Gone) && !st.Has(clamp.FinSent) && !cl.hasOutlivedServer(st) {
+	if cl.Reserved && cl.Established && cl.failure == nil && st.Has(clamp.Gone) && !st.Has(clamp.FinSent) {
 		cl.abort(fmt.Errorf("%w: it was reset, as %s has seen", errLoss, cl.conn.service.node.Self.Name))
 	}
 }

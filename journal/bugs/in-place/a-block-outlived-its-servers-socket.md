@@ -8,6 +8,9 @@
 
 **Cause.** A block withholds its FIN until it ends. The server's kernel forgets a closed socket after `tcp_fin_timeout`, so a keep-alive drew a reset, and any reset before our FIN counted as a loss.
 
-**Fix.** A reset from a server that has ended its stream, and acknowledged all of ours, is none. Each host still checks that its program has read every byte. A reset that the job's own library makes still breaks the connection.
+**A fix that we undid.** A reset from a server that had ended its stream, and acknowledged all of ours, was no loss. An independent tester broke that within the hour (QD1). A job that wrote again after the reset got `EPIPE`, which no agent sees.
+The clients trusted the agent's good verdict, so the block completed with half its upload lost, in four kinds of job. Go's `Close` also still took the reset for a break (QD2). A false `complete` is worse than this failure.
 
-**Test.** `TestABlockOutlivesItsServersSocket`.
+**Open.** Two ways are untried. The clients could keep the last word on a connection whose write has failed. Or no keep-alive need leave once the server's FIN has come, which would put off the reset until our own FIN.
+
+**Tests.** The marked `TestABlockOutlivesItsServersSocket`, and `TestAWriteAfterItsServersSocketHasGoneFailsTheBlock` for QD1.

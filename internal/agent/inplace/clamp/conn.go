@@ -210,9 +210,6 @@ func (c *Conn) Refresh() {
 	}
 }
 
-// WasResetAfterFin reports whether the peer has ended its stream, and then sent a reset.
-func (s State) WasResetAfterFin() bool { return s.Has(FinSeen) && s.Has(resetCame) }
-
 func (s State) isFinAcked() bool { return s.Has(FinSent) && s.Acked == s.Sent }
 
 // Expected returns the first byte that the socket lacks. Unlike State's Received, it never lies beyond a gap.
