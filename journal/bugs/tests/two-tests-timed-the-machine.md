@@ -14,6 +14,7 @@ That is by design: longer windows would queue in front of small coflows, and no 
 | Lower the two limits | That would loosen them on every machine. |
 | **Measure against a lone flow** | Chosen. It runs at the same time in a cluster of its own, and fills its port on a quiet machine, where the limits are so unchanged. |
 
-What this no longer shows is that a lone flow of real processes fills its port. `TestALoneFlowFillsALongPath` shows it in virtual time, and the benchmarks on real ones.
+An independent reader rejected our first form: the lone flow has the same scheduler, so a bug that halved every port would have passed. It now counts only while stolen time or oversleeping shows that the machine is late,
+and for no less than a third of a port.
 
 Our first comparison of old and new was void: these tests run their own program as the nodes, and ignore `SHUFFLEFAIR_BINARY`.
