@@ -16,7 +16,7 @@ An independent reader listed these at `70aa5d5f`. We kept the stronger promise w
 | No byte moves without a grant. | Connections can escape. | The first. Each escape is a known issue. |
 | The kernel's floor is 17% at most. | Two thirds of the widest slice is 27%. | The first. The code counts at most a slice of 25%. |
 | Only `forward`, blocks and Spark get their hosts asked. | Every entrance is. | The second. |
-| Wall clocks hardly matter. | A restore needs the time, and a jump expires tickets. | The jump is the bug N82. The restore's need is now among the assumptions. |
+| Wall clocks hardly matter. | A restore needs the time, and a jump expires tickets. | The first. Those are the bugs D60 and N82. An independent reader refused D60 as a new assumption. |
 | `delivered` means that no retry runs. | C113 allowed one. | The first. |
 | Only nameless coflows are provisional. | Named ones can be. | Only those that ask, and nameless blocks. |
 | `Close` holds the end back. | It can end at once. | `Scope.Connect` and `Scope.DialContext` differ, and each says how. |
