@@ -674,6 +674,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [VB4: A listener opened a retry that nobody had accepted](streams/a-listener-opened-a-retry-unasked.md)
 - 2027-01-09 [VB1: A failed attempt ends the wait for a lower one](counts/a-failed-attempt-ended-a-lower-one.md)
 - 2027-01-09 [RC3: A retry that had been given up ran on](counts/a-written-off-retry-ran-on.md)
+- 2027-01-09 [VC1: A speculative reader on a dead host failed its coflow](counts/a-dead-speculation-failed-its-coflow.md)
+- 2027-01-09 [VC3: A second writer freed a retry](counts/a-second-writer-freed-a-retry.md)
 - 2027-01-09 [C160: No retry begins in an outage](streams/no-retry-begins-in-an-outage.md)
 - 2027-01-09 [VB7: An entrance that has answered the seal still takes connections](endings/an-answer-fences-nothing.md)
 - 2027-01-09 [RC2: A clone answered the seal for its original](endings/a-clone-answered-the-seal.md)

@@ -35,10 +35,10 @@ The proof needs a retry whose agents cannot rule out that another attempt is del
 
 If all earlier attempts have failed, the coflow cannot complete without this one or a higher one, so the leader need not know of it. Either agent may know that:
 
-- The receiver's has seen each earlier attempt fail there, with both ends present, before its end had arrived or by its reader's own abort.
-- The sender's has seen each fail before its last byte and end were sent, or by its reader's abort. It says so in `Open`.
+- The receiver's has seen each earlier attempt fail there, with a writer and a reader, before its end had arrived or by its reader's own abort.
+- The sender's has seen each meet its reader, and fail before its last byte and end were sent, or by its reader's abort. It says so in `Open`.
 
-So a task that dies in mid-flow can be run again on any host in an outage. This assumes, as the API demands, that an attempt has one writer.
+So a task that dies in mid-flow can be run again on any host in an outage. One end alone proves nothing, since it may be a duplicate (VC3).
 A retry still waits for a leader if an earlier attempt was delivered or still runs, if attempts' numbers were skipped, or if both of its agents are new to the flow.
 
 ## Accept
@@ -51,5 +51,5 @@ A retry still waits for a leader if an earlier attempt was delivered or still ru
 
 ## The audits
 
-The black-box audit has no excuse for retries any more. The built-in one, whose jobs also repeat delivered flows, leaves out a held retry's time without a leader, unless its sender's agent had seen all earlier attempts fail unclosed.
+The black-box audit has no excuse for retries any more. The built-in one, whose jobs also repeat delivered flows, leaves out a held retry's time without a leader, unless its sender's agent had seen all earlier attempts fail in mid-flow.
 On real processes it now counts a retry as backlogged from the call of `Receive`.

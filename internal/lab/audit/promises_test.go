@@ -492,10 +492,16 @@ func TestProgress(t *testing.T) {
 		plant{"the retry of a failed flow, held while its host has none", "backlogged for", func(s *scene) {
 			s.run.Listening = true
 			j := s.job("ads")
-			j.unnamed(500*ms, coflow.FlowKey{}, 0, 1).end(600*ms, false, false)
+			first := j.unnamed(500*ms, coflow.FlowKey{}, 0, 1)
+			first.frame(550*ms, 100)
+			first.end(600*ms, false, false)
 			j.unnamed(sec, coflow.FlowKey{Attempt: 1}, 0, 1)
 			s.events = slices.DeleteFunc(s.events, func(e hostEvent) bool { return e.Kind == record.Reading })
 			s.fault(record.AgentCut, 0, 10*sec, 1)
+		}},
+		plant{"a retry that is held while a follower is down", "for 9.000 s", func(s *scene) {
+			heldRetry(s)
+			s.fault(record.Coordinators, 0, 10*sec)
 		}},
 		plant{"a retry whose Receive does not return under a leader", "for 9.000 s", func(s *scene) {
 			heldRetry(s)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 )
 
@@ -24,20 +25,37 @@ func (m *merge) excuseHeldRetries(s *coflowRecord) {
 			continue
 		}
 		in := *f.in
-		leaderless := union(slices.Concat(m.outOfContact(f), m.under(f, record.Coordinators)))
+		leaderless := union(slices.Concat(m.outOfContact(f), m.mayLackCommits()))
 		in.reading = in.reading.minus(leaderless.minus(spans{{in.opened, coflow.Never}}))
 		f.in = &in
 	}
 }
 
-// replacesAll reports whether the agent of a retry's sender has seen every earlier attempt fail before its writer closed it.
+// mayLackCommits is when a member's disk was full, or two faults of the coordinators overlapped. A leader may outlast either.
+func (m *merge) mayLackCommits() (lacking spans) {
+	until := always
+	for _, f := range m.faults { // They are in order of their starts.
+		if f.Effect != record.Coordinators {
+			continue
+		}
+		x := span{f.Start, f.End + recovery}.grow(m.clockError)
+		if f.Name == string(fault.FullDisk) {
+			lacking.push(x)
+		}
+		lacking.push(span{x.from, min(x.to, until)})
+		until = max(until, x.to)
+	}
+	return lacking
+}
+
+// replacesAll reports whether the agent of a retry's sender has seen every earlier attempt fail between its first byte and its close.
 func (m *merge) replacesAll(f *flow, before []flow) bool {
 	first := len(before) - int(f.key.Attempt)
 	if first < 0 {
 		return false
 	}
 	for attempt, e := range before[first:] {
-		if e.key.Flow != f.key.Flow || int(e.key.Attempt) != attempt || e.out == nil || e.src != f.src || e.out.size >= 0 || e.out.ended > f.out.opened {
+		if e.key.Flow != f.key.Flow || int(e.key.Attempt) != attempt || e.out == nil || e.src != f.src || e.out.size >= 0 || e.taken() == 0 || e.out.ended > f.out.opened {
 			return false
 		}
 	}

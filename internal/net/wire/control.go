@@ -150,7 +150,7 @@ type Acked struct {
 	Bytes    coflow.Bytes // the flow's size, if it is delivered
 	Attempt  uint32
 	Stage    Stage
-	Unproved bool // The flow is delivered, but its size is not known. Bytes is then 0.
+	Unproved bool // The flow is delivered, but its size is not known. Bytes is then 0. Or it was given up by a writer that may be a duplicate.
 }
 
 // A Stage is a step in the life of an attempt. For a flow's first attempt, only Delivered is reported.

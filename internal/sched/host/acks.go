@@ -31,11 +31,11 @@ func (a *Acks) acknowledge(now coflow.Time, c *hostCoflow, key coflow.FlowKey, r
 }
 
 // noteRetry tells the leader that a later attempt has begun or failed, since its coflow waits for it meanwhile.
-func (a *Acks) noteRetry(now coflow.Time, f *flow, stage wire.Stage) {
+func (a *Acks) noteRetry(now coflow.Time, f *flow, stage wire.Stage, unproved bool) {
 	if f.Key.Attempt == 0 || !f.coflow.ticketed {
 		return
 	}
-	ack := wire.Acked{Coflow: f.Key.Coflow, Flow: f.Key.Flow, Attempt: f.Key.Attempt, Stage: stage, Receiver: f.Peer}
+	ack := wire.Acked{Coflow: f.Key.Coflow, Flow: f.Key.Flow, Attempt: f.Key.Attempt, Stage: stage, Receiver: f.Peer, Unproved: unproved}
 	if f.side == coflow.Ingress {
 		ack.Receiver = a.self
 		a.timer.ReportUrgently(now)

@@ -115,7 +115,7 @@ func TestASecondWriterThatGivesUpFailsNoRetry(t *testing.T) {
 	second, _ := s.hosts[2].Sender.Open(s.now, ticket, retry, 1, 0, "")
 	s.hosts[2].Sender.Abort(s.now, second, "its task died")
 	s.run(time.Second)
-	if got := s.hosts[2].acks(); len(got) > 0 {
+	if got := s.hosts[2].acks(); len(got) != 1 || !got[0].Unproved {
 		t.Errorf("the leader was told %+v", got)
 	}
 }
@@ -167,5 +167,25 @@ func TestARetryStaysGivenUpAfterAnotherRestart(t *testing.T) {
 	}
 	if _, err := a.Receiver.Attach(s.now, ticket, retry, 10, coflow.MB); !errors.Is(err, ErrPeerLost) {
 		t.Errorf("its reader got %v", err)
+	}
+}
+
+// VC3. Host 2 aborts attempt 0 before it has met a reader, and then sends attempt 1 to the same host.
+func TestAWriterAloneFreesNoRetry(t *testing.T) {
+	for _, hasReader := range []bool{false, true} {
+		s := newTestNet(t, 3)
+		b := s.hosts[1]
+		b.lease(func(l *wire.Lease) { l.CommitsRetries = true })
+		out, _ := s.hosts[2].Sender.Open(s.now, ticket, first, 1, 0, "")
+		s.hosts[2].Sender.Abort(s.now, out, "its task died")
+		s.run(100 * time.Millisecond)
+		if hasReader {
+			b.Receiver.Attach(s.now, ticket, first, 0, 1000)
+		}
+		s.flow(retry, 2, 1, 100, 1000)
+		s.run(900 * time.Millisecond)
+		if got := b.Receiver.Reading(2, retry).offset; got > 0 != hasReader {
+			t.Errorf("attempt 0 had a reader: %v, and the retry has had %d bytes", hasReader, got)
+		}
 	}
 }

@@ -70,21 +70,20 @@ func (l *lifecycle) timedOut(now coflow.Time, f *flow) bool {
 	return !regained || now-at >= min(catchUpGap, l.config.PeerTimeout)
 }
 
-// closed takes an ended flow away from its gate and its coflow, and remembers how it ended. MayArrive says that
-// a reader may have confirmed it, or yet do so, despite an error.
-func (l *lifecycle) closed(now coflow.Time, f *flow, err error, mayArrive bool) {
+// closed takes an ended flow away from its gate and its coflow, and remembers how it ended. The facts count only for a failure.
+func (l *lifecycle) closed(now coflow.Time, f *flow, err error, facts outcome.Facts) {
 	l.coflows.flows--
 	l.port.leave(now, f)
 	f.ended = true
 	f.closeCount(err)
 	pc := f.portCoflow()
-	failed := err != nil && !errors.Is(err, ErrDuplicateFlow) // A refused duplicate says nothing of the attempt itself.
-	pc.outcomes.Add(f.Key, outcome.Flow{Peer: f.Peer, Spent: failed && !mayArrive, Writer: f.Writer, Size: f.offset, Err: err})
-	// A writer that gives up before it has met a reader may be a duplicate too. If it is none, the receiver tells of the failure.
-	out, sends := f.gated.Owner.(*Outbound)
-	if failed && !(sends && !out.hadReader && errors.Is(err, ErrAborted)) {
-		l.acks.noteRetry(now, f, wire.Failed)
+	how := outcome.Flow{Peer: f.Peer, Writer: f.Writer, Size: f.offset, Err: err}
+	if err != nil && !errors.Is(err, ErrDuplicateFlow) { // A refused duplicate says nothing of the attempt itself.
+		how.Facts = facts
+		mayBeDuplicate := f.side == coflow.Egress && facts&outcome.HadReader == 0 && errors.Is(err, ErrAborted)
+		l.acks.noteRetry(now, f, wire.Failed, mayBeDuplicate)
 	}
+	pc.outcomes.Add(f.Key, how)
 	pc.Open--
 	f.coflow.stirredAt = now
 	if err == nil {

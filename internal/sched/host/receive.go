@@ -105,6 +105,7 @@ func (r *Receiver) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey
 	in := r.flows.byKey[key]
 	if in == nil {
 		if err := r.admit(now, c, key); err != nil {
+			c.ports[coflow.Ingress].outcomes.Learn(key, outcome.HadReader)
 			return nil, err
 		}
 		in = r.add(c, key)
@@ -124,7 +125,7 @@ func (r *Receiver) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey
 	in.reviewed = from
 	in.limit = limit
 	in.readTo = from
-	r.acks.noteRetry(now, &in.flow, wire.Begun)
+	r.acks.noteRetry(now, &in.flow, wire.Begun, false)
 	r.holdIfRetry(now, in)
 	r.sched.join(&in.flow)
 	if in.linked() {
@@ -388,6 +389,7 @@ func (r *Receiver) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) 
 			r.net.tell(now, peer, wire.Message{Key: m.Key, Kind: wire.Done, Offset: past.Size})
 			return
 		}
+		c.ports[coflow.Ingress].outcomes.Learn(m.Key, outcome.HadWriter)
 		err = r.admit(now, c, m.Key)
 	} else if in.linked() || in.opened() && in.Peer != peer || in.Writer.Differs(writer) {
 		err = ErrDuplicateFlow
@@ -463,10 +465,14 @@ func (r *Receiver) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *
 		past := &c.ports[coflow.Ingress].outcomes
 		if _, known := past.Find(m.Key); !known {
 			c.hearTenant(m.Tenant)
-			past.Add(m.Key, outcome.Flow{Peer: peer, Err: err})
+			past.Add(m.Key, outcome.Flow{Peer: peer, Facts: outcome.Undelivered, Err: err})
+		}
+		if !r.acks.wasDelivered(c, m.Key) {
+			past.Learn(m.Key, outcome.HadWriter)
 		}
 	} else if !in.opened() || in.Peer == peer {
 		r.end(now, in, err)
+		in.portCoflow().outcomes.Learn(m.Key, outcome.HadWriter)
 	}
 }
 
@@ -563,7 +569,7 @@ func (r *Receiver) end(now coflow.Time, in *Inbound, err error) {
 	if !in.opened() {
 		r.opened(now, in.coflow)
 	}
-	r.closed(now, &in.flow, err, !in.opened() || !in.hasReader() || in.finished && !in.givenUp)
+	r.closed(now, &in.flow, err, in.facts())
 	if err != nil {
 		err = fmt.Errorf("%v: %w", in.Key, err)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/outcome"
 )
 
 // A coflow must wait for a retry, which may be read on any host. So a retry is held, and its reader gets nothing, until the log
@@ -39,6 +40,21 @@ func (r *Receiver) holdIfRetry(now coflow.Time, in *Inbound) {
 	}
 }
 
+func (out *Outbound) facts() outcome.Facts {
+	return outcome.HadWriter | factIf(out.hadReader, outcome.HadReader) | factIf(!out.mayArrive, outcome.Undelivered)
+}
+
+func (in *Inbound) facts() outcome.Facts {
+	return factIf(in.opened(), outcome.HadWriter) | factIf(in.hasReader(), outcome.HadReader) | factIf(!in.finished || in.givenUp, outcome.Undelivered)
+}
+
+func factIf(holds bool, fact outcome.Facts) outcome.Facts {
+	if holds {
+		return fact
+	}
+	return 0
+}
+
 // replacesAll reports whether a flow is a retry, and this port knows that no earlier attempt can be delivered.
 func (f *flow) replacesAll() bool {
 	if !f.Key.IsRetry() || f.Key.Attempt > maxReplaced {
@@ -46,7 +62,7 @@ func (f *flow) replacesAll() bool {
 	}
 	for earlier := f.Key; earlier.Attempt > 0; {
 		earlier.Attempt--
-		if how, _ := f.portCoflow().outcomes.Find(earlier); !how.Spent {
+		if how, _ := f.portCoflow().outcomes.Find(earlier); how.Facts != outcome.Spent {
 			return false
 		}
 	}

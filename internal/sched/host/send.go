@@ -484,7 +484,7 @@ func (s *Sender) end(now coflow.Time, out *Outbound, err error) {
 	out.dropCredit()
 	s.sched.commit(out, 0, 0)
 	s.flows.remove(out)
-	s.closed(now, &out.flow, err, out.mayArrive)
+	s.closed(now, &out.flow, err, out.facts())
 	if err != nil {
 		err = fmt.Errorf("%v: %w", out.Key, err)
 	}

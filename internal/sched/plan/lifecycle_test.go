@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // beat has some hosts report, with nothing to say, for a while.
@@ -463,7 +464,10 @@ func TestAnAcknowledgementIsInTheNextCheckpoint(t *testing.T) {
 }
 
 func TestAFailedAttemptEndsNoWaitForALowerOne(t *testing.T) {
-	l := newTerm(t, Progress{})
+	newTerm(t, Progress{}).failAHigherAttempt()
+}
+
+func (l *term) failAHigherAttempt() {
 	for _, r := range []wire.Report{ack(0, 1), attempt(0, 1, wire.Begun, 1), attempt(0, 2, wire.Begun, 2), attempt(0, 2, wire.Failed, 2)} {
 		l.report(r.Acks[0].Receiver, r)
 	}
@@ -519,4 +523,40 @@ func TestAFailureOnOneHostEndsARetryOnlyThere(t *testing.T) {
 	if l.askForRetry() || len(l.leases[1].FailedRetries) != 1 {
 		t.Errorf("a reader for which nothing waits gets the lease %+v", l.leases[1])
 	}
+}
+
+// VC1.
+func TestAnAbortThatMayBeADuplicatesCountsOnlyIfTheReadersHostIsSilent(t *testing.T) {
+	l := newTerm(t, Progress{})
+	abort := attempt(0, 1, wire.Failed, 2)
+	abort.Acks[0].Unproved = true
+	l.report(0, abort)
+	l.report(2, attempt(0, 1, wire.Begun, 2))
+	l.report(1, ack(0, 1))
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.beat(2*readerPatience, 0, 1, 2)
+	l.want(coflow.Active, "")
+	l.beat(2*readerPatience, 0, 1)
+	l.want(coflow.Complete, "")
+}
+
+// VC1.
+func TestNoCoflowWaitsForAReaderOnARemovedHost(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.report(2, attempt(0, 1, wire.Begun, 2))
+	l.report(1, ack(0, 1))
+	l.removeHost2(4)
+	l.beat(2*housekeepingPeriod, 0, 1)
+	l.want(coflow.Complete, "")
+}
+
+// VB1, as long as the log is of protocol 12.
+func TestAFailedAttemptEndsNoOtherWaitBeforeTheUpgrade(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "AB5", Symptom: "the coflow is complete"}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	l.logIsOlder = true
+	l.failAHigherAttempt()
 }

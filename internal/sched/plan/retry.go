@@ -77,6 +77,7 @@ type retries struct {
 
 type knownRetry struct {
 	Retry
+	aborted   bool   // by a writer that may be a duplicate
 	committed uint32 // the higher of Begun and Over, as the log has them
 }
 
@@ -131,7 +132,8 @@ func (r *retries) merge(heard Retry) (news bool) {
 	first, found := slices.BinarySearchFunc(ofFlow, heard, knownRetry.compare)
 	end, after := first, knownRetry{Retry: heard}
 	if found {
-		end, after = first+1, knownRetry{ofFlow[first].merge(heard), ofFlow[first].committed}
+		end, after = first+1, ofFlow[first]
+		after.Retry = after.merge(heard)
 		if after == ofFlow[first] {
 			return false
 		}
@@ -208,7 +210,7 @@ func (r *retries) isCommitted(key coflow.FlowKey, h coflow.Host) bool {
 
 func (r *retries) hasFailed(key coflow.FlowKey, h coflow.Host) bool {
 	known := r.find(retryKey{key.Flow, key.Attempt, h})
-	return known != nil && !known.running()
+	return known != nil && known.Over != 0
 }
 
 // A begunRetry waits for Planner.Retries.
@@ -295,6 +297,14 @@ func (r *retries) noteReader(heard Retry, h *host) {
 func (c *activeCoflow) noteRetry(now coflow.Time, ack wire.Acked) {
 	p := c.shard.planner
 	heard := c.retries.recordOf(ack, p.logIsOlder)
+	if ack.Stage == wire.Failed && ack.Unproved && heard.Only != 0 {
+		heard.Over = 0
+		c.retries.merge(heard)
+		if known := c.retries.find(heard.key()); known != nil {
+			known.aborted = true
+		}
+		return
+	}
 	if c.retries.note(heard) {
 		c.activeAt = now
 		c.unsaved = true
@@ -303,6 +313,13 @@ func (c *activeCoflow) noteRetry(now coflow.Time, ack wire.Acked) {
 		}
 	}
 	c.retries.noteReader(heard, p.hosts[ack.Receiver])
+}
+
+// hasLostItsHost reports whether the host of a retry's reader has been removed, or is too silent to confirm a writer's abort.
+func (c *activeCoflow) hasLostItsHost(retry Retry) bool {
+	p := c.shard.planner
+	h := p.hosts[retry.Host]
+	return retry.Only != 0 && (h == nil || p.plannedAt-h.heardAt >= readerPatience && c.retries.find(retry.key()).aborted)
 }
 
 // dropGoneRetries stops waiting for the retries whose readers no agent has. An agent says so itself, unless it has lost its
@@ -324,6 +341,11 @@ func (c *activeCoflow) dropGoneRetries() {
 			if _, known := c.retries.readers[retry.key()]; !known && retry.running() {
 				gone = append(gone, retry)
 			}
+		}
+	}
+	for retry := range c.retries.all {
+		if retry.running() && c.hasLostItsHost(retry) {
+			gone = append(gone, retry)
 		}
 	}
 	for _, retry := range gone {

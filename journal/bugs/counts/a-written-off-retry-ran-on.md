@@ -8,7 +8,7 @@
 
 **Cause.** The leader took any host's word that an attempt had failed, and nothing stopped the attempt afterwards.
 
-**Fix.** A failure counts only for the host of its reader. A writer that gives up before it has met a reader reports none, since it may be a duplicate. An agent that gives a retry up refuses its reader from then on.
+**Fix.** A failure counts only for the host of its reader. A writer that gives up before it has met a reader may be a duplicate, so [its word alone is not enough](a-dead-speculation-failed-its-coflow.md). An agent that gives a retry up refuses its reader from then on.
 An agent with an empty disk cannot, so a reader that returns after 5 s is held again, and fails if the leader has given it up.
 
 **Cost.** A retry whose reader is away for over 5 s after its agent's restart fails, even if its writer was away too.

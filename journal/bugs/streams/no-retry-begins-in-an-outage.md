@@ -12,6 +12,6 @@
 
 **Cost.** A coflow waits for an accepted retry only from its first `Read`'s return.
 
-**What is left.** A retry waits if, for all its agents know, another attempt may be delivered. [No rule avoids that](../../decisions/which-retries-need-a-leader.md) in every case.
+**What is left.** A retry waits if, for all its agents know, another attempt may be delivered. [No rule avoids that](../../decisions/which-retries-need-a-leader.md) for hosts that are cut off from all others. For a plain outage, witnesses among the agents could, and were not tried.
 
 **Test.** `TestWhichRetriesNeedALeader` in `internal/sched/host`. `TestTheRetryOfAFailedFlowMovesInAnOutage` and `TestAHeldRetryGivesNoByteAndKeepsNoFlowFromItsListener` in `internal/agent/homes`, where `TestARetryMovesInAnOutage` shows what is left.

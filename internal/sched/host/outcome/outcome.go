@@ -20,11 +20,24 @@ const (
 type Flow struct {
 	Peer    coflow.Host
 	AnyPeer bool // The sender is not known, since the flow ended under an earlier agent.
-	Spent   bool // It has failed, and no reader can have confirmed it.
+	Facts   Facts
 	Writer  coflow.Writer
 	Size    coflow.Bytes
 	Err     error
 }
+
+// Facts are what a port knows of a flow that has failed.
+type Facts uint8
+
+// The facts.
+const (
+	Undelivered Facts = 1 << iota // No reader can have confirmed what passed this port.
+	HadWriter
+	HadReader
+
+	// Spent says that the attempt cannot be delivered. One end alone may have been a duplicate.
+	Spent = Undelivered | HadWriter | HadReader
+)
 
 // DeliveredBy reports whether that sender has delivered the flow whole.
 func (f Flow) DeliveredBy(peer coflow.Host, writer coflow.Writer) bool {
@@ -48,6 +61,16 @@ func (c *Cache) Add(key coflow.FlowKey, how Flow) {
 	c.newer.size += entrySize
 	if how.Err != nil {
 		c.newer.size += len(how.Err.Error())
+	}
+}
+
+// Learn adds to the facts of a flow that is remembered.
+func (c *Cache) Learn(key coflow.FlowKey, facts Facts) {
+	for _, g := range []generation{c.newer, c.older} {
+		if how, known := g.byKey[key]; known {
+			how.Facts |= facts
+			g.byKey[key] = how
+		}
 	}
 }
 
