@@ -25,6 +25,7 @@ const (
 var errNoFiles = errors.New("this coordinator has no open files left for agents: raise its limit")
 
 func (s *Server) accept(listener net.Listener) {
+	listener = s.pace.Listener(listener)
 	defer listener.Close()
 	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
 	room := roomForAgents()

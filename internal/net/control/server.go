@@ -121,7 +121,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	for _, sh := range s.shards {
 		s.running.Go(sh.write)
 	}
-	s.accept(s.pace.Listener(listener))
+	s.accept(listener)
 	s.running.Wait()
 }
 
