@@ -125,7 +125,7 @@ func (j *joiner) run(ctx context.Context, c *client.Client) (outcome string, err
 	if err != nil {
 		return "", err
 	}
-	if wasRemoved(ctx, node) || j.missedNewAuthority(ctx, node) {
+	if j.wasRemoved(ctx, node) || j.missedNewAuthority(ctx, node) {
 		fmt.Fprintf(j.cmd.ErrOrStderr(), "The cluster no longer knows %s, so it joins anew.\n", node.Self.Name)
 		return j.join(ctx, c)
 	}
@@ -148,11 +148,15 @@ func (j *joiner) run(ctx context.Context, c *client.Client) (outcome string, err
 	return fmt.Sprintf("has moved from %s to %s", was.Address, self.Address), saveConfig(j.file(), cluster)
 }
 
-// wasRemoved reports whether a leader refuses the node's certificate.
-func wasRemoved(ctx context.Context, node *config.Node[config.Host]) bool {
+// wasRemoved reports whether a leader refuses the node's certificate. A restored cluster may be at none of the node's addresses.
+func (j *joiner) wasRemoved(ctx context.Context, node *config.Node[config.Host]) bool {
+	given, _ := j.cmd.Flags().GetStringSlice("coordinators") // The call fails only for an unknown flag.
+	all := func() []string {
+		return slices.Compact(slices.Sorted(slices.Values(append(given, node.APIAddresses()...))))
+	}
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
 	defer cancel()
-	return connect.CodeOf(node.Trust.Renew(ctx, false, renewer(node.APIAddresses, node.Trust))) == connect.CodeUnauthenticated
+	return connect.CodeOf(node.Trust.Renew(ctx, false, renewer(all, node.Trust))) == connect.CodeUnauthenticated
 }
 
 // missedNewAuthority reports whether a coordinator that --ca vouches for is signed by an authority that the node lacks.

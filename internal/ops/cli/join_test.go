@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -150,4 +151,20 @@ func TestAHostsFirstFileGivesItCoordinatorsAndLeavesItsEdits(t *testing.T) {
 	if own, err = config.Read(file); err != nil || own.MaxTunnels != 7 || own.Coordinators[0].Name != "c9" {
 		t.Errorf("the host has %+v: %v", own, err)
 	}
+}
+
+// OC12
+func TestAHostAsksTheGivenCoordinatorsWhetherItStillBelongs(t *testing.T) {
+	t.Parallel()
+	d, dir := newRunbookTest(t), t.TempDir()
+	join, file := d.joinInto(dir), filepath.Join(dir, config.FileName)
+	d.exits(exitOK, "has joined", join...)
+	outdated, err := config.Read(file)
+	d.must(err)
+	for i := range outdated.Coordinators {
+		outdated.Coordinators[i].API = fmt.Sprint("127.0.0.1:", 2+i)
+	}
+	d.must(outdated.Write(file))
+	d.exits(exitOK, "", d.asAdmin("host", "remove", "new")...)
+	d.exits(exitOK, "joins anew", join...)
 }
