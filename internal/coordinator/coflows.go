@@ -452,13 +452,13 @@ func (s coflowService) GetStandingTicket(ctx context.Context, request *apiv1.Get
 	}
 	setup := s.Setup()
 	id, err := callOf(ctx).tenant(setup, request.Tenant)
-	if err != nil {
+	if err := cmp.Or(err, callOf(ctx).checkToken()); err != nil {
 		return nil, err
 	}
 	tenant, _ := setup.Tenant(id)
 	standing := coflow.StandingTicket(id, tenant.Weight)
 	standing.Life = setup.Life()
-	standing.Token = callOf(ctx).token.Fingerprint()
+	standing.Token = callOf(ctx).ticketsToken(setup).Fingerprint()
 	now, life := time.Now(), trust.TicketLifetime
 	if end := setup.ExpiryOf(callOf(ctx).token); end != 0 { // Nobody would revoke a token that has expired.
 		life = min(life, time.Unix(end, 0).Sub(now))

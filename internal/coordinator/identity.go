@@ -140,6 +140,7 @@ func (s adminService) PutIssuer(ctx context.Context, request *apiv1.PutIssuerReq
 		issuers := append(otherIssuers(old, i.Name), i)
 		slices.SortFunc(issuers, func(a, b registry.Issuer) int { return strings.Compare(a.Name, b.Name) })
 		change.Issuers = &issuers
+		revokeShutOut(old, change)
 		return nil
 	})
 	return &apiv1.PutIssuerResponse{Issuer: given}, err
@@ -152,6 +153,7 @@ func otherIssuers(s *registry.Setup, name string) []registry.Issuer {
 func (s adminService) RemoveIssuer(ctx context.Context, request *apiv1.RemoveIssuerRequest) (*apiv1.RemoveIssuerResponse, error) {
 	_, err := s.applyChange(ctx, "removed issuer "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
 		change.Issuers = new(otherIssuers(old, request.Name))
+		revokeShutOut(old, change)
 		if len(*change.Issuers) == len(old.Issuers) {
 			return fmt.Errorf("%w: there is no issuer %.64q; `shufflefair issuer list` shows them", registry.ErrNotFound, request.Name)
 		}

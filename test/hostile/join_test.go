@@ -22,6 +22,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -239,5 +240,27 @@ func TestAStrangerKeepsNoHostFromJoining(t *testing.T) {
 	began := time.Now()
 	if err := s.join(file, "b", "during", s.machine()+":7403"); err != nil || time.Since(began) > 5*time.Second {
 		t.Errorf("after %d kB from a stranger, the join took %v and ended with error %v", len(watches)/1000, time.Since(began).Round(time.Second), err)
+	}
+}
+
+func TestAJoinTokenStopsNoTunnelToAnotherHost(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U27", Symptom: "beside the squatter", Parallel: true}) {
+		return
+	}
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	hers := s.machine()
+	file, _ := s.invite()
+	check(t, s.join(file, "v", "victim", hers+":7403"))
+	s.startAgent("v")
+	s.awaitLive("victim")
+	s.serve("the real server", hers, serverPort)
+	if s.join(file, "s", "squatter", hers+":7503") == nil {
+		s.startAgent("s", "--listen", s.machine()+":7403")
+		s.awaitLive("squatter")
+	}
+	for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(time.Second) { // The directory may be late.
+		if got := s.annReaches(hers, serverPort); got != "the real server" {
+			t.Fatalf("beside the squatter, ann's tunnel gets %q", got)
+		}
 	}
 }
