@@ -6,26 +6,25 @@ Status: current
 
 ## The problem
 
-U26 to U29 and T47 are listed as holes. For each part we asked whether a tenant or a stranger can read, end or lock out another's work by it. [The model](../../docs/security.md#who-is-trusted) trusts the operator, root on every machine, and the coordinators. A tenant may run any program on any host. All of this is by reading.
+U26 to U29 and T47 are listed as holes. For each part we asked whether a tenant or a stranger can read, end or lock out another's work by it. [The model](../../docs/security.md#who-is-trusted) trusts the operator, root on every machine, and the coordinators. A tenant may run any program on any host. All of this is by reading. An independent reader accepted the table, and rejected three further arguments of ours, which are below.
 
 ## Within the model
 
 | ID | part | why | what another design would cost |
 | --- | --- | --- | --- |
 | U26 | One JWT cannot be revoked. | The issuer that the operator trusts says who is a tenant, and until when. `issuer set` and `issuer remove` shut its holder out at once. | A list of revoked JWTs, which is a new feature. |
-| U26 | A JWT's standing ticket lasts 14 days. | It opens only connections to `tunnel_ports`, at the lowest rank, and only for a user of one of the hosts. It makes no call, and touches no other coflow. Its bytes do share that tenant's slice. | If it ended with the JWT, no job of such a tenant could start in a longer outage. |
 | U26 | A restore undoes revocations. | Only the operator restores, and so asks for the state of the backup. The later log is lost. The command's help and the runbook say to repeat them. | Voiding all tokens at a restore would stop every tenant. |
 | U26 | A cancelled ticket works on a new host while the leader is silent. | It is a bearer secret for its own coflow, and opens no other. The host cannot tell it from a live one. | No coflow could start without a leader, against `floor` and `progress`. |
-| U27 | A join token can add a host at an existing address, which stops tunnels to it. | Only an administrator makes one, for root on a new machine. Tunnels are refused, and never misled. `token invite --host` makes a narrower one. | Agents could not share a machine, nor could a new machine take a dead one's address. |
 | U27 | A removed coordinator keeps the authority. Renewing revokes no certificate. | Only root there has either key. A leak of each has its own remedy. | Every removal would replace the authority on all hosts. |
 | U28 | Every tenant reaches all `tunnel_ports`. | It may run a program on the server's host, and connect from there. Servers must check their own clients. | Ports for each tenant, which would keep nobody out. |
 | U28 | Any SQL session can name any tenant in `tokenDir`. | All sessions are one process of one user, to whom the operator has given those tokens. The server can forbid changes of the key. | The plugin would have to authenticate the server's users. |
 | U28 | Metrics need no credentials, shared pages may be charged to the agent, and an agent for pods is as mighty as root. | The operator chooses each. Metrics hold no payload, token or ticket. | |
 | U29 | `HandOver` took a token's hash on the agent's word. | It no longer reads the hash. | |
 
-T47 does let another user fail a coflow, but only on an agent without its capabilities, where [no fix is possible](../bugs/endings/a-reset-writer-was-taken-for-a-stranger.md).
-
 ## Not within it
 
 - U24 [delays other tenants' seals](../bugs/tunnels/a-pool-can-delay-other-tenants-seals.md), and X92 [new connections from one address](../bugs/security/hellos-kept-agents-from-a-coordinator.md).
 - U29. Calls now [wait for the leader to catch up](calls-wait-for-the-process.md), however many tenants make them. The reports of several tenants' wide coflows can still overload it. That has no test, since one would need more cores than the leader has.
+- U26. We had held a JWT's standing ticket harmless. But after `issuer remove` its holder is no tenant, and took part of one's share for 14 days. [That is mended](../bugs/security/a-jwts-standing-ticket-outlived-its-issuer.md).
+- U27. We had held a join token's holder to be root. But that token is meant to give only a free name, and a second host at an existing address stops all tunnels to it. Refusing such a join was not built. It would not do alone, since a host can join elsewhere and then announce that address. `TestAJoinTokenStopsNoTunnelToAnotherHost` is expected to fail.
+- T47. We had held that [no fix is possible](../bugs/endings/a-reset-writer-was-taken-for-a-stranger.md). But an agent without its capabilities could refuse to open ports unless it is told that its host has one user. That is untried. There is no marked test, since the outcome depends on the kernel.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const day = 24 * time.Hour
@@ -97,6 +98,20 @@ func TestANamesakeMustWaitUntilTheUpgradeIsFinished(t *testing.T) {
 		t.Fatal(err)
 	}
 	apply(t, r, day, Configure{Revision: r.setup.Revision, Tenants: []Tenant{{ID: 1, Name: "t", Weight: 1}}})
+	if got := usageOf(r, Caller{Tenant: 1}); len(got) > 0 {
+		t.Errorf("the new tenant sees %v", got)
+	}
+}
+
+func TestANamesakeThatAnEarlierReleaseMadeInheritsNoRows(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OB3", Symptom: "the new tenant sees"}) {
+		return
+	}
+	r := New()
+	apply(t, r, 0, Configure{Protocol: compat.Oldest, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "t", Weight: 1}}})
+	apply(t, r, day, Use{{Bytes: 5}})
+	apply(t, r, day, Configure{Revision: r.setup.Revision, RemoveTenants: []coflow.Tenant{0}, Tenants: []Tenant{{ID: 1, Name: "t", Weight: 1}}})
+	apply(t, r, day, Configure{Revision: r.setup.Revision, Protocol: compat.Newest})
 	if got := usageOf(r, Caller{Tenant: 1}); len(got) > 0 {
 		t.Errorf("the new tenant sees %v", got)
 	}

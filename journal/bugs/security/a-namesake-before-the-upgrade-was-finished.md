@@ -11,4 +11,4 @@
 **Fix.** Until the upgrade is finished, the leader refuses a new tenant whose name has rows, and says why. Moving them at the finish was not built: protocol 12 records neither when a tenant was made nor whose a row is.
 For that reason a namesake that release 0.3.0 has made keeps the rows that it has already been shown.
 
-**Tests.** `TestANamesakeMustWaitUntilTheUpgradeIsFinished` in `registry`.
+**Tests.** `TestANamesakeMustWaitUntilTheUpgradeIsFinished` in `registry`, and `TestTheAPIRefusesANamesakeBeforeTheUpgradeIsFinished`. `TestANamesakeThatAnEarlierReleaseMadeInheritsNoRows` is expected to fail.
