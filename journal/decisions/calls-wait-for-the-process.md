@@ -26,6 +26,8 @@ We had guessed that the second option would do. It did nothing for HTTP/2, becau
 
 Not built: a fixed rate for each tenant, which would be too low for one machine and too high for another, and which several tenants would add up. A longer election time-out would slow every failover.
 
+The leader still needs a share of a core. Beside the simulator and four clusters under the race detector, all on the same three cores, it once lost its term as the flood began.
+
 ## Cost
 
 A caller that keeps a thread busy loses a millisecond in five. While more than four goroutines for each thread are ready, each caller may get as few as 32 frames for each thread in 50 ms. Throughput was not measured.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func TestAFloodOfCancellationsAddsOneRowToALease(t *testing.T) {
@@ -34,5 +35,18 @@ func TestLeasesTellOfTicketsThatASetupHasMadeVoid(t *testing.T) {
 		if got := l.leases[0].ClosedUpTo; got != 77 {
 			t.Errorf("the lease doubts up to %d", got)
 		}
+	}
+}
+
+func TestHostsAreToldToAskAboutACompleteCoflowsTicket(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "GA9", Symptom: "no host would ask"}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	l.report(0, wire.Report{})
+	l.End(1, coflow.Complete)
+	l.report(0, wire.Report{SentAt: 1, Prompt: true})
+	if got := l.leases[0].Closed; !slices.Equal(got, []wire.Closed{{UpTo: 1}}) {
+		t.Errorf("no host would ask before it takes a claim: %v", got)
 	}
 }
