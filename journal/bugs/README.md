@@ -222,6 +222,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A block failed if it outlived its server's socket (RC1)](in-place/a-block-outlived-its-servers-socket.md)
 - 2027-01-09 [A crowd's probes shut out the share of a host that is short of processor time](in-place/a-crowds-probes-shut-out-a-share.md)
 - 2027-01-09 [A pod that was killed with no interface left its reader hanging (QC11)](in-place/a-killed-pod-with-no-interface-left-its-reader.md)
+- 2027-01-09 [GA9: A claim for a complete coflow is accepted, and runs free](in-place/a-late-claim-is-accepted.md)
 
 ## Clients and commands
 
@@ -575,6 +576,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A stranger's hellos kept all agents from dialling in (X92)](security/hellos-kept-agents-from-a-coordinator.md)
 - 2027-01-09 [OC11: A removed issuer's JWT kept its quota](security/a-removed-issuers-quota-lived-on.md)
 - 2027-01-09 [OC9: `certs trust` needed a last newline in `ca.pem`](security/certs-trust-needed-a-last-newline.md)
+- 2027-01-09 [U26: A JWT's standing ticket outlived its issuer](security/a-jwts-standing-ticket-outlived-its-issuer.md)
+- 2027-01-09 [OC12: `join` asked only a host's old coordinators](security/join-asked-only-the-old-coordinators.md)
 
 ## Scheduling
 
