@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -51,6 +52,10 @@ type Conn struct {
 	underTLS    bool   // TLS has written its hello or its closing message
 	inHandshake bool   // only TLS's handshake has read
 	alert       []byte // TLS's closing message, while it is kept back together with TCP's end
+
+	heard   atomic.Bool             // The server has sent something.
+	release context.CancelCauseFunc // ends the wait for the job
+	held    context.Context         // ends with the job, or before
 
 	discarding sync.Mutex // held until discarded is up to date
 
@@ -122,6 +127,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	})
 	n, err := c.TCPConn.Read(p)
 	c.noteReset(err)
+	if n > 0 {
+		c.heard.Store(true)
+	}
 	c.locked(func() { c.noteRead(p[:n], err) })
 	return n, err
 }
@@ -232,7 +240,7 @@ func (c *Conn) declareWhole() (err error) {
 	if c.closed.Load() {
 		return net.ErrClosed
 	}
-	if c.scope.sawBreak.Load() && !c.scope.acceptBroken.Load() && c.giveUp() {
+	if c.scope.isFailing() && c.giveUp() {
 		_ = c.Close()
 		return errAfterBreak
 	}

@@ -214,6 +214,10 @@ func (s *Scope) admit(conn *Conn, awaitEnd func() error) error {
 		return errReturned
 	}
 	s.made++
+	conn.held, conn.release = context.WithCancelCause(s.job)
+	if conn.library {
+		go s.freeWorkersFor(conn)
+	}
 	s.open[conn], s.unjudged[conn] = struct{}{}, struct{}{}
 	s.watchers.Go(func() {
 		defer close(conn.judged)
@@ -225,6 +229,9 @@ func (s *Scope) admit(conn *Conn, awaitEnd func() error) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.unjudged, conn)
+		if !conn.copied.Load() { // Nothing is left to hold, unless a copy has yet to read the end.
+			conn.release(nil)
+		}
 	})
 	return nil
 }
@@ -241,7 +248,8 @@ func whyBroken(events *json.Decoder, symptom error) error {
 
 // DialContext is Connect for a library that takes a dialer, such as http.Transport. The coflow's context governs.
 // Such a library never calls CloseWrite, so its protocol must mark the ends of its requests. Its Close ends a connection at once
-// after an answer in plain HTTP/1, or to net/http. Otherwise the end waits for the job to return nil.
+// after an answer in plain HTTP/1, or to net/http. Otherwise the end waits for the job to return nil. After an answer in TLS,
+// it also leaves once that server ignores a new connection, since it may have no other worker.
 func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
 	host, digits, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(digits, 10, 16)

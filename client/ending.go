@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // This file decides whether a Conn's server is shown a clean end or a reset. See journal/decisions/explicit-ends-in-go.md.
@@ -160,7 +164,7 @@ func (c *Conn) checkDiscarded() error {
 // awaitVerdict reports whether a connection that the job has closed may end cleanly. It may not if it breaks first, or
 // brings an answer that nobody will read.
 func (c *Conn) awaitVerdict(kept descriptor) bool {
-	job := c.scope.job
+	job := c.held
 	if !c.copied.Load() {
 		woken := make(chan struct{})
 		defer context.AfterFunc(job, func() {
@@ -177,6 +181,29 @@ func (c *Conn) awaitVerdict(kept descriptor) bool {
 	<-job.Done()
 	return context.Cause(job) == errSucceeded
 }
+
+// busyPatience is how long a server may ignore a library's new connection, before it is taken to have no worker free.
+const busyPatience = 250 * time.Millisecond
+
+// freeWorkersFor lets a server see the ends that it may be waiting for, for as long as it ignores a new connection. Those are of
+// libraries' connections that were closed after an answer in TLS, whose handshake an idle server would answer at once.
+func (s *Scope) freeWorkersFor(ignored *Conn) {
+	for clock.Pause(s.job, busyPatience) && !ignored.heard.Load() && !ignored.closed.Load() {
+		s.mu.Lock()
+		conns := slices.Collect(maps.Keys(s.unjudged))
+		s.mu.Unlock()
+		for _, c := range conns {
+			c.locked(func() {
+				answered := c.library && c.underTLS && c.answer != unanswered && c.lastRead != readTimedOut
+				if answered && c.server == ignored.server && c.closed.Load() && !s.isFailing() {
+					c.release(errSucceeded)
+				}
+			})
+		}
+	}
+}
+
+func (s *Scope) isFailing() bool { return s.sawBreak.Load() && !s.acceptBroken.Load() }
 
 var errUnread = errors.New("it was closed with an answer unread")
 

@@ -33,6 +33,8 @@ A library never calls `CloseWrite`, and a long job would run out of connections.
 Now only HTTP's do, whose requests mark their own ends. In clear text the answer shows that. Under TLS the stack shows that net/http is closing a connection with which it has finished.
 That rests on unexported names. If Go changes them, the end merely waits for the job, and `TestAConnectionThatNetHTTPClosesEndsBeforeItsJob` fails.
 
+Holding all others [hung servers with few workers](../bugs/clients/held-ends-used-up-a-servers-workers.md), so one that is busy is still sent some.
+
 ## TLS's closing message
 
 `tls.Conn.Close` and `CloseWrite` make the same calls with the same bytes. In TLS 1.3, two bytes of data look the same too.
