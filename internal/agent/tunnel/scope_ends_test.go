@@ -350,3 +350,24 @@ func TestATryThatAGoJobClosesAfterAnAnswerDoesNotEndCleanly(t *testing.T) {
 		t.Error("the first server read a clean end")
 	}
 }
+
+func TestALibrarysCallsInClearShareAServerWithOneWorker(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QD3", Symptom: "still waits", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.sendPart(s, target)
+		must(far.Write([]byte{1}))
+		must(near.Read(make([]byte, 1)))
+		near.Close()
+		must(s.DialContext(b.ctx, "tcp", "h1:8080"))
+		select {
+		case <-endOf(far):
+		case <-time.After(5 * time.Second):
+			t.Error("the worker still waits for the end of the first call")
+		}
+		return errJob
+	})
+}
