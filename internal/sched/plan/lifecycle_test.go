@@ -560,3 +560,20 @@ func TestAFailedAttemptEndsNoOtherWaitBeforeTheUpgrade(t *testing.T) {
 	l.logIsOlder = true
 	l.failAHigherAttempt()
 }
+
+// The retry runs from host 1 to host 2, which are cut off. Host 0 has aborted a second writer of it.
+func TestADuplicatesAbortEndsNoRetryWhoseHostsAreCutOff(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VC1", Symptom: "the coflow is complete"}) {
+		return
+	}
+	l := newTerm(t, Progress{})
+	l.report(1, ack(0, 1))
+	l.report(2, attempt(0, 1, wire.Begun, 2))
+	l.report(2, receivingOn(2, 1, 1))
+	abort := attempt(0, 1, wire.Failed, 2)
+	abort.Acks[0].Unproved = true
+	l.report(0, abort)
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.beat(2*readerPatience, 0)
+	l.want(coflow.Active, "")
+}

@@ -12,4 +12,4 @@
 
 **Cost.** Those 10 s. If the writer was a duplicate, and the real retry's host is cut off for as long, the coflow can complete during that retry.
 
-**Test.** `TestAnAbortThatMayBeADuplicatesCountsOnlyIfTheReadersHostIsSilent` and `TestNoCoflowWaitsForAReaderOnARemovedHost` in `internal/sched/plan`.
+**Test.** `TestAnAbortThatMayBeADuplicatesCountsOnlyIfTheReadersHostIsSilent` and `TestNoCoflowWaitsForAReaderOnARemovedHost` in `internal/sched/plan`, where `TestADuplicatesAbortEndsNoRetryWhoseHostsAreCutOff` shows what is left.
