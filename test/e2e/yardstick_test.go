@@ -21,7 +21,7 @@ func newYardstick(t *testing.T) yardstick {
 // during returns what a full port should carry while something runs. That is its capacity, unless probes that share no code
 // with the scheduler find the machine late.
 func (y yardstick) during(work func()) coflow.Rate {
-	const lateNap, stolenCores = 300 * time.Microsecond, 0.1
+	const lateNap, stolenPart = 300 * time.Microsecond, 0.05
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	overslept := make(chan time.Duration, 1)
@@ -30,7 +30,7 @@ func (y yardstick) during(work func()) coflow.Rate {
 	work()
 	stop()
 	seconds := time.Since(start).Seconds()
-	if <-overslept < lateNap && stolenSeconds()-stolen < stolenCores*seconds {
+	if <-overslept < lateNap && stolenSeconds()-stolen < stolenPart*seconds {
 		return capacity
 	}
 	return min(max(coflow.Rate(float64(y.flow.received.Load()-before)/seconds), capacity/3), capacity)
@@ -47,9 +47,9 @@ func meanOversleep(ctx context.Context) time.Duration {
 	}
 }
 
-// stolenSeconds is 0 where the system does not tell.
+// stolenSeconds is the mean over all cores, or 0 where the system does not tell.
 func stolenSeconds() float64 {
 	proc, _ := procfs.NewDefaultFS()
 	stat, _ := proc.Stat()
-	return stat.CPUTotal.Steal
+	return stat.CPUTotal.Steal / float64(max(len(stat.CPU), 1))
 }
