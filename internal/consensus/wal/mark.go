@@ -42,6 +42,7 @@ func (m *mark) set(number uint64, sync bool) error {
 		if err != nil {
 			return err
 		}
+		durable.GiveToDirectorysOwner(file)
 		if err := durable.SyncDir(filepath.Dir(m.path)); err != nil {
 			return errors.Join(err, file.Close())
 		}

@@ -41,6 +41,13 @@ func keepOwner(file *os.File, old fs.FileInfo) {
 	_ = file.Chown(int(owner.Uid), -1)
 }
 
+// GiveToDirectorysOwner keeps a file that root has made from locking out the daemon whose directory it is in.
+func GiveToDirectorysOwner(file *os.File) {
+	if dir, err := os.Stat(filepath.Dir(file.Name())); err == nil {
+		keepOwner(file, dir)
+	}
+}
+
 // CreateForUser is like Create, for a directory that nobody tidies. Where the file system allows, the draft has no name,
 // so a process that is killed leaves nothing. It gets the mode of the file that it replaces, or else what the umask allows.
 func CreateForUser(path string) (*Draft, error) {

@@ -2,7 +2,7 @@
 
 2027-01-09
 
-**Found by.** Independent testers and the outside audit. All six are still open. Each such count says that it is a lower bound, and no byte is lost. No second reader has checked the arguments below.
+**Found by.** Independent testers and the outside audit. All six are still open. Each such count says that it is a lower bound, and no byte is lost. A second reader found that the arguments below cover only outages and hung disks. With a leader in contact, all could be mended at a cost.
 
 | ID | how it shows | can it be mended? | its marked test |
 | --- | --- | --- | --- |

@@ -9,6 +9,6 @@
 **Cause.** The ending was only on disks that are gone.
 
 **No fix is possible.** A machine that is rolled back whole is the same, bit for bit, as one that has been off since that moment, and which must serve. Agents do not help, since none need have heard of the coflow.
-Neither does a client, which need not be the one that saw the ending. `--trust-disk` is the operator's word in just such a case. Both lose a majority's writes, which `registration_durable` does not cover. No second reader has checked this yet.
+Neither does a client, which need not be the one that saw the ending. `--trust-disk` is the operator's word in just such a case. Both lose a majority's writes, which `registration_durable` does not cover. A second reader has accepted this.
 
 **Test.** `TestAnEndingOutlivesALoneMembersOldDisk` in `test/disks` is expected to fail.

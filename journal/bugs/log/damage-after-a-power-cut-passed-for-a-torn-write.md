@@ -27,3 +27,6 @@ Writing each frame twice would need one sync, but a new format, and neighbouring
 
 We first tried the other three alone. With flushes of 1.2 s a failover then took 12 to 19 s. One of four runs of `TestSlowDisksElectALeader` failed, when busy cores caused an election within the 20 s of its first registration.
 So with peers and a slow disk, a damaged end still counts as an old disk, which the promises allow in a minority.
+
+**It caused VC5.** An independent tester deleted the mark, as the runbook allows, and ran `recover` as root. The new mark was root's, and the coordinator, which had ignored such a failure, now exited.
+The mark is given to its directory's owner. `TestANewMarkBelongsToTheLogsOwner` shows that.
