@@ -525,8 +525,10 @@ func TestAFailureOnOneHostEndsARetryOnlyThere(t *testing.T) {
 	}
 }
 
-// VC1.
-func TestAnAbortThatMayBeADuplicatesCountsOnlyIfTheReadersHostIsSilent(t *testing.T) {
+func TestAnAbortedRetryWhoseReadersHostHasDiedHoldsUpNoCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VC1", Symptom: "the coflow is active"}) {
+		return
+	}
 	l := newTerm(t, Progress{})
 	abort := attempt(0, 1, wire.Failed, 2)
 	abort.Acks[0].Unproved = true
@@ -563,9 +565,6 @@ func TestAFailedAttemptEndsNoOtherWaitBeforeTheUpgrade(t *testing.T) {
 
 // The retry runs from host 1 to host 2, which are cut off. Host 0 has aborted a second writer of it.
 func TestADuplicatesAbortEndsNoRetryWhoseHostsAreCutOff(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VC1", Symptom: "the coflow is complete"}) {
-		return
-	}
 	l := newTerm(t, Progress{})
 	l.report(1, ack(0, 1))
 	l.report(2, attempt(0, 1, wire.Begun, 2))

@@ -77,7 +77,6 @@ type retries struct {
 
 type knownRetry struct {
 	Retry
-	aborted   bool   // by a writer that may be a duplicate
 	committed uint32 // the higher of Begun and Over, as the log has them
 }
 
@@ -297,12 +296,7 @@ func (r *retries) noteReader(heard Retry, h *host) {
 func (c *activeCoflow) noteRetry(now coflow.Time, ack wire.Acked) {
 	p := c.shard.planner
 	heard := c.retries.recordOf(ack, p.logIsOlder)
-	if ack.Stage == wire.Failed && ack.Unproved && heard.Only != 0 {
-		heard.Over = 0
-		c.retries.merge(heard)
-		if known := c.retries.find(heard.key()); known != nil {
-			known.aborted = true
-		}
+	if ack.Stage == wire.Failed && ack.Unproved && heard.Only != 0 { // Its writer may be a duplicate, which only the reader's host knows.
 		return
 	}
 	if c.retries.note(heard) {
@@ -315,11 +309,9 @@ func (c *activeCoflow) noteRetry(now coflow.Time, ack wire.Acked) {
 	c.retries.noteReader(heard, p.hosts[ack.Receiver])
 }
 
-// hasLostItsHost reports whether the host of a retry's reader has been removed, or is too silent to confirm a writer's abort.
+// hasLostItsHost reports whether the host of a retry's reader has been removed.
 func (c *activeCoflow) hasLostItsHost(retry Retry) bool {
-	p := c.shard.planner
-	h := p.hosts[retry.Host]
-	return retry.Only != 0 && (h == nil || p.plannedAt-h.heardAt >= readerPatience && c.retries.find(retry.key()).aborted)
+	return retry.Only != 0 && c.shard.planner.hosts[retry.Host] == nil
 }
 
 // dropGoneRetries stops waiting for the retries whose readers no agent has. An agent says so itself, unless it has lost its

@@ -8,8 +8,11 @@
 
 **Cause.** That fix left it to the receiver to report such an abort. And nothing ended the wait for a removed host's readers.
 
-**Fix.** The sender reports the abort as unproved. It counts once the reader's host has been silent for 10 s. A removal ends the wait too.
+**Fix.** A removal ends the wait.
 
-**Cost.** Those 10 s. If the writer was a duplicate, and the real retry's host is cut off for as long, the coflow can complete during that retry.
+**A fix that we undid.** The writer's abort also counted once the reader's host had been silent for 10 s. If that writer was a duplicate, and the real retry's host was only cut off, the coflow then completed during the retry.
+An independent reader refused that trade of a needless failure for a wrong answer.
 
-**Test.** `TestAnAbortThatMayBeADuplicatesCountsOnlyIfTheReadersHostIsSilent` and `TestNoCoflowWaitsForAReaderOnARemovedHost` in `internal/sched/plan`, where `TestADuplicatesAbortEndsNoRetryWhoseHostsAreCutOff` shows what is left.
+**Open.** The coflow waits for a dead host that nobody removes. The leader sees the same reports in both cases.
+
+**Tests.** In `internal/sched/plan`: `TestNoCoflowWaitsForAReaderOnARemovedHost`, `TestADuplicatesAbortEndsNoRetryWhoseHostsAreCutOff`, and the marked `TestAnAbortedRetryWhoseReadersHostHasDiedHoldsUpNoCoflow`.
