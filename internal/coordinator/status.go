@@ -153,6 +153,7 @@ func (c *Coordinator) showHost(h registry.Host, view plan.HostView) *apiv1.Host 
 		Live:         live, AtFloor: live && view.Floor, Coflows: uint32(view.Coflows),
 		Drained:      h.Draining && live && view.Draining && view.Busy == 0,
 		Released:     h.Released,
+		InPlaceFault: live && view.InPlaceFault,
 		Mode:         c.Setup().Settings.On(h.Mode).Mode.String(),
 		PeerProtocol: uint32(software.protocols.Newest), Protocols: showProtocols(software.protocols),
 	}

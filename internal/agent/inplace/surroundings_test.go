@@ -19,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // These tests change a host's network, mounts or role around its agent.
@@ -33,13 +34,15 @@ func (b *testbed) expectTakenUp(p pair) {
 	b.expectScheduled(p)
 }
 
-// awaitReadiness waits until a host's /readyz tells of a fault with some words, or with "" of none.
+// awaitReadiness waits until a host's /readyz and the cluster's status tell of a fault with some words, or with "" of none.
 func (b *testbed) awaitReadiness(host int, words string) {
 	b.Helper()
 	b.eventually(fmt.Sprintf("the host's fault is %q", words), func() bool {
 		answer := must(b.caller(host).HTTP.Get("http://" + metricsAddress + "/readyz"))
 		defer answer.Body.Close()
-		return (answer.StatusCode == http.StatusOK) == (words == "") && strings.Contains(string(must(io.ReadAll(answer.Body))), words)
+		shown := must(b.Admin.Admin().GetStatus(b.ctx, &apiv1.GetStatusRequest{Hosts: true})).Hosts[host]
+		return shown.Live && shown.InPlaceFault == (words != "") && (answer.StatusCode == http.StatusOK) == (words == "") &&
+			strings.Contains(string(must(io.ReadAll(answer.Body))), words)
 	})
 }
 

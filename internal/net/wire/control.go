@@ -35,6 +35,8 @@ type Report struct {
 	// CountsTerm is that of the last leader that has set CountsLag or CountsCurrent, or 0. CountsLagged says which it was.
 	CountsTerm   uint64
 	CountsLagged bool
+	// InPlaceFault says that connections which the host is set to schedule in place may run free.
+	InPlaceFault bool
 	// HeldRetries lists up to MaxHeldRetries whose readers wait here until the log has them. It is whole in every report.
 	HeldRetries []coflow.FlowKey
 	// UnsavedAcks lists up to MaxUnsavedAcks delivered flows whose tasks wait for the log, since the disk here has failed them.

@@ -200,8 +200,11 @@ func (e *examination) agents() {
 	if e.status == nil {
 		return
 	}
-	var absent, floored []string
+	var absent, floored, unscheduled []string
 	for _, h := range e.status.Hosts {
+		if h.InPlaceFault {
+			unscheduled = append(unscheduled, h.Name)
+		}
 		if !h.Live && !h.Draining && !h.Expired {
 			absent = append(absent, h.Name)
 		} else if h.Live && h.AtFloor {
@@ -211,6 +214,8 @@ func (e *examination) agents() {
 	switch {
 	case len(absent) > 0:
 		e.addFinding(check, Failed, "the leader does not hear from %s: start the agent there, or drain or remove the host", examples(absent))
+	case len(unscheduled) > 0:
+		e.addFinding(check, Warning, "connections in place may run unscheduled on %s: run 'shufflefair doctor' there", examples(unscheduled))
 	case len(floored) > 0:
 		e.addFinding(check, Warning, "no lease has reached %s in time: unless the agent has just started, look for a slow path to the leader", examples(floored))
 	case e.status.HostsExpired > 0:

@@ -66,3 +66,11 @@ func TestAnAgentThatWasRefusedRealTimeGetsAWarningWithTheRemedy(t *testing.T) {
 		t.Errorf("got %+v", f)
 	}
 }
+
+func TestTheClustersDoctorNamesAHostThatCannotScheduleInPlace(t *testing.T) {
+	e := examination{status: &apiv1.GetStatusResponse{Hosts: []*apiv1.Host{{Name: "h0", Live: true}, {Name: "h1", Live: true, InPlaceFault: true}}}}
+	e.agents()
+	if f := e.findings[0]; f.Verdict != Warning || !strings.Contains(f.Detail, "unscheduled on h1") {
+		t.Errorf("the doctor says %+v", f)
+	}
+}

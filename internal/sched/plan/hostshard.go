@@ -32,6 +32,7 @@ type host struct {
 	inContact bool // A session is under way.
 	synced    bool // No report has been missed since a full one.
 	floor     bool
+	isLeaky   bool // See wire.Report.InPlaceFault.
 	draining  bool
 	crowded   bool
 	busy      uint32

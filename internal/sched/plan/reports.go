@@ -59,7 +59,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	h.seq = r.Seq
 	h.answers = r.SentAt
 	h.heardAt = now
-	h.floor = r.Floor
+	h.floor, h.isLeaky = r.Floor, r.InPlaceFault
 	s.setMoreAcks(h, r.MoreAcks)
 	h.heldRetries = r.HeldRetries[:min(len(r.HeldRetries), wire.MaxHeldRetries)]
 	h.hadConnections = r.HadConnections

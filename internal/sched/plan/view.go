@@ -54,6 +54,8 @@ type HostView struct {
 	Draining    bool // Its agent has heard that it is drained.
 	Totals      [2]wire.PortTotals
 	Delays      []wire.PathDelay // on the paths into it. The caller must not change them.
+
+	InPlaceFault bool // as in its last report
 }
 
 // delaysLast outlasts the time between two reports that have Delays.
@@ -129,7 +131,8 @@ func (p *Planner) Host(now coflow.Time, id coflow.Host) HostView {
 	}
 	view := HostView{
 		Host: h.id, Contact: h.inContact, HeardAt: h.heardAt, Silent: now - h.heardAt, Incarnation: h.incarnation, Floor: h.floor,
-		Capacity: h.portRate(), Coflows: int(h.coflows), Totals: h.totals,
+		InPlaceFault: h.isLeaky,
+		Capacity:     h.portRate(), Coflows: int(h.coflows), Totals: h.totals,
 		Busy: int(h.busy), Draining: h.draining,
 	}
 	if now-h.delaysAt < delaysLast {

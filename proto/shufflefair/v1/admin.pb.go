@@ -459,7 +459,9 @@ type Host struct {
 	// Empty if it has none.
 	Rack string `protobuf:"bytes,15,opt,name=rack,proto3" json:"rack,omitempty"`
 	// It drains, and the connections that nobody claims run unscheduled to and from it.
-	Released      bool `protobuf:"varint,30,opt,name=released,proto3" json:"released,omitempty"`
+	Released bool `protobuf:"varint,30,opt,name=released,proto3" json:"released,omitempty"`
+	// It is set to schedule connections in place, and some or all may run free. Its /readyz says why.
+	InPlaceFault  bool `protobuf:"varint,31,opt,name=in_place_fault,json=inPlaceFault,proto3" json:"in_place_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +604,13 @@ func (x *Host) GetRack() string {
 func (x *Host) GetReleased() bool {
 	if x != nil {
 		return x.Released
+	}
+	return false
+}
+
+func (x *Host) GetInPlaceFault() bool {
+	if x != nil {
+		return x.InPlaceFault
 	}
 	return false
 }
@@ -3199,7 +3208,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\rR\tmaxQueued\x12\x1b\n" +
 	"\ttoken_ids\x18\x06 \x03(\tR\btokenIds\x120\n" +
-	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xa3\x03\n" +
+	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xc9\x03\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3217,7 +3226,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\tprotocols\x18\r \x01(\tR\tprotocols\x12\x18\n" +
 	"\adrained\x18\x0e \x01(\bR\adrained\x12\x12\n" +
 	"\x04rack\x18\x0f \x01(\tR\x04rack\x12\x1a\n" +
-	"\breleased\x18\x1e \x01(\bR\breleased\"\xe5\x01\n" +
+	"\breleased\x18\x1e \x01(\bR\breleased\x12$\n" +
+	"\x0ein_place_fault\x18\x1f \x01(\bR\finPlaceFault\"\xe5\x01\n" +
 	"\x04Rack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x1f\n" +
