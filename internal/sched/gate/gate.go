@@ -25,6 +25,7 @@ type Gate struct {
 	frame     coflow.Bytes // the largest grant to an urgent flow
 	bulkFrame coflow.Bytes // the largest grant to any other flow
 	bucket    bucket
+	missed    missedTime
 	kept      coflow.Bytes // the part of every 100 ms that is left for bytes that pass with no grant
 	certain   coflow.Bytes // so much of that is kept even in front of the slice
 	floorRoom coflow.Bytes // so much of it is for a kernel's floor
@@ -100,7 +101,10 @@ func (g *Gate) SetTerms(now coflow.Time, t Terms) {
 func (g *Gate) Idle() bool { return len(g.tenants) == 0 }
 
 // TimerLate tells the gate how late its user's timer has woken it.
-func (g *Gate) TimerLate(by time.Duration) { g.bucket.late(by) }
+func (g *Gate) TimerLate(by time.Duration) {
+	g.bucket.late(by)
+	g.missed.add(g.probes.now, by-g.bucket.depth)
+}
 
 // Frame is the largest grant to a flow.
 func (g *Gate) Frame(f *Flow) coflow.Bytes {
@@ -180,9 +184,9 @@ func (g *Gate) OpensAt(now coflow.Time, f *Flow, n, held coflow.Bytes) coflow.Ti
 	if at > now {
 		return at
 	}
-	limit := g.terms.Capacity * bulkLimit
+	limit := g.limit(now, bulkLimit)
 	if urgent {
-		limit = g.terms.Capacity * urgentLimit
+		limit = g.limit(now, urgentLimit)
 	}
 	kept := g.kept
 	if kept > 0 {
@@ -202,7 +206,7 @@ func (g *Gate) SpareRoom() coflow.Bytes { return (g.bucket.rate - g.sliceRate())
 func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {
 	g.countForProbes(now, f, n)
 	g.chargeYielding(now, f, n)
-	g.bucket.take(now, n, g.Urgent(f))
+	g.bucket.take(now, n-g.makeUp(now, f, n), g.Urgent(f))
 	if g.terms.Floor {
 		g.pause(now, f, n)
 	}

@@ -198,3 +198,28 @@ func TestLargeProbesTakeNoWindowFromTheSliceOfAFaultyPeer(t *testing.T) {
 		t.Errorf("the slice has class %d, the probe %d, and the top queue %d", b.Class(due), b.Class(probed), TopClass)
 	}
 }
+
+func TestACrowdedPortMakesUpForALateAgent(t *testing.T) {
+	const span = 20 * time.Second
+	b := newBench(slowPort/20, false)
+	b.reviewAt = coflow.Never
+	crowd := b.addCrowd(1, 160)
+	for _, f := range crowd {
+		b.Align(f, 0, segment)
+	}
+	for pause := time.Millisecond; b.now < span; pause = pause%(14*time.Millisecond) + time.Millisecond {
+		b.runCrowd(crowd, 12*time.Millisecond, func(*Flow) {})
+		due := b.OpensAt(b.now, b.First(NeedGrant), segment, 0)
+		b.now = due + pause
+		b.TimerLate(pause)
+	}
+	if load := float64(b.Granted) / float64(b.Rate().Over(b.now)); load < 0.9 {
+		t.Errorf("the port carried %.0f%% of its capacity", 100*load)
+	}
+	most := int(1.05 * float64(b.Rate().Over(window)) / segment)
+	for i, g := range b.grants[most:] {
+		if g.at-b.grants[i].at < window {
+			t.Fatalf("over %d segments were granted in the window up to %v", most, g.at)
+		}
+	}
+}
