@@ -139,6 +139,13 @@ func TestWhatCannotBeHeldIsLeftAloneAndCounted(t *testing.T) {
 	}
 }
 
+func TestAMultipathClientOfAListedPortIsScheduled(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "U25", Symptom: neverTakenUp, Parallel: true}) {
+		b := newTestbed(t, intercepting(2))
+		b.expectTakenUp(b.serveAs(unholdables[0].prepare)())
+	}
+}
+
 func TestWhatCannotBeHeldCannotBeClaimed(t *testing.T) {
 	movesLittle(t)
 	for _, kind := range unholdables {
