@@ -223,6 +223,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A crowd's probes shut out the share of a host that is short of processor time](in-place/a-crowds-probes-shut-out-a-share.md)
 - 2027-01-09 [A pod that was killed with no interface left its reader hanging (QC11)](in-place/a-killed-pod-with-no-interface-left-its-reader.md)
 - 2027-01-09 [GA9: A claim for a complete coflow is accepted, and runs free](in-place/a-late-claim-is-accepted.md)
+- 2027-01-09 [A late agent lengthened a crowd's round (part of V2)](in-place/a-late-agent-lengthened-a-crowds-round.md)
+- 2027-01-09 [A crowd gets half of the floor (T400)](in-place/a-crowd-gets-half-of-the-floor.md)
 
 ## Clients and commands
 

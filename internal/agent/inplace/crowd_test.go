@@ -151,3 +151,28 @@ func TestAWideShareIsPaidBesideACrowdWithJumboFrames(t *testing.T) {
 		t.Error("that is over a second's share short")
 	}
 }
+
+func TestACrowdGetsTheFloorWhileItsAgentIsDown(t *testing.T) {
+	testenv.Long(t)
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T400", Symptom: "of the floor", Parallel: true}) {
+		return
+	}
+	const span = 5 * time.Second
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
+	watches := b.startCrowd(300, 0, 1)
+	total := func() (n float64) {
+		for _, w := range watches {
+			n += float64(w.got.Load())
+		}
+		return n
+	}
+	time.Sleep(time.Second)
+	b.inject(fault.KillAgent, 0)
+	time.Sleep(2 * time.Second)
+	before, began := total(), time.Now()
+	time.Sleep(span)
+	floor := capacity * coflow.Rate(coflow.DefaultSettings().Slice*2/3)
+	if part := (total() - before) / float64(floor.Over(time.Since(began))); part < 0.9 {
+		t.Errorf("the connections got %.0f%% of the floor", 100*part)
+	}
+}

@@ -58,6 +58,7 @@ type testbed struct {
 	servers []net.Listener
 
 	lastRegistered, lastOutlived atomic.Uint64 // See bestEnd.
+	firstWrites                  sync.Map      // See timedListener.
 }
 
 // running bounds how many testbeds run at once. They mostly wait.

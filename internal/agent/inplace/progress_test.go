@@ -127,12 +127,37 @@ func TestStandingWindowsCountAgainstThePorts(t *testing.T) {
 // A stallMeter is a reader that reports each wait for bytes that is longer than any before.
 type stallMeter struct {
 	net.Conn
-	longest *atomic.Int64
+	longest     *atomic.Int64
+	firstWrites *sync.Map
+}
+
+// A timedListener notes when each server first writes, by its client's address. Until then nothing is backlogged.
+type timedListener struct {
+	net.Listener
+	firstWrites *sync.Map
+}
+
+func (l timedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return timedConn{conn, sync.OnceFunc(func() { l.firstWrites.Store(conn.RemoteAddr().String(), time.Now()) })}, err
+}
+
+type timedConn struct {
+	net.Conn
+	noteWrite func()
+}
+
+func (c timedConn) Write(p []byte) (int, error) {
+	c.noteWrite()
+	return c.Conn.Write(p)
 }
 
 func (m stallMeter) Read(p []byte) (int, error) {
 	began := time.Now()
 	n, err := m.Conn.Read(p)
+	if at, found := m.firstWrites.LoadAndDelete(m.LocalAddr().String()); found {
+		began = at.(time.Time)
+	}
 	m.longest.Store(max(m.longest.Load(), int64(time.Since(began))))
 	return n, err
 }
@@ -192,7 +217,7 @@ func (b *testbed) fetchAsCoflow(ctx context.Context, from, to int, size int64, l
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	err := b.caller(from).Claim(b.ctx, pair{client: conn.(*net.TCPConn), to: to}.claimFor(cf))
 	if err == nil {
-		err = fetch(stallMeter{conn, longestStall}, size)
+		err = fetch(stallMeter{conn, longestStall, &b.firstWrites}, size)
 	}
 	if err != nil && ctx.Err() == nil {
 		b.Error(err)
@@ -206,9 +231,7 @@ func TestStarvedConnectionsKeepMoving(t *testing.T) {
 	for _, links := range []netns.Config{{MTU: 1500, Congestion: "cubic"}, {MTU: 9000, Congestion: "bbr"}, {MTU: 60_000, Congestion: "cubic"}, {MTU: 60_000, Congestion: "bbr"}} {
 		t.Run(fmt.Sprint(links.Congestion, " with MTU ", links.MTU), func(t *testing.T) {
 			b := newTestbedOn(t, links, cluster.Options{Hosts: 2})
-			// The first servers would otherwise take seconds to fill 600 MB of buffers, while the last had nothing to send.
-			b.run(1, "sysctl", "net.ipv4.tcp_wmem=4096 16384 524288")
-			go serveNoise(b.servers[1])
+			go serveNoise(timedListener{b.servers[1], &b.firstWrites}) // The last servers wait for a core while the first fill their sockets.
 			ctx, stop := context.WithTimeout(b.ctx, 12*time.Second)
 			defer stop()
 			var clients sync.WaitGroup

@@ -19,6 +19,7 @@ var timedTests = []func(*testing.T){
 	TestAConnectionThatLeavesTheClusterIsLeftAloneWithNoAgent,
 	TestAConnectionTowardsAPausedAgentGetsTheFloor,
 	TestACountInPlaceIsAtLeastWhatWasDelivered,
+	TestACrowdGetsTheFloorWhileItsAgentIsDown,
 	TestACrowdOfProbesStarvesNoOtherTenant,
 	TestALongRetransmissionTimeoutStallsNothing,
 	TestALostWindowUpdateIsRepeated,

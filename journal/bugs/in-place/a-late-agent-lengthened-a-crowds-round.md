@@ -17,11 +17,13 @@ With six clusters on one core, the longest gaps were 2.0 to 3.3 s in six runs of
 
 | time is made up | % of the port |
 | --- | --- |
-| never | 88 to 103 |
+| never | up to 104 |
 | for any large probe | 104, and once in eight runs **106** |
 | the same, with the window's grants held to 100% | 103 to 105 |
 | the same, with 95% | 102 to 105 |
-| as above. Chosen. | 102 to 104 |
+| as above. Chosen. | up to 104, in 36 runs |
+
+With four copies of that test on three cores, 6 of 24 runs broke `progress`, and 2 of 4 without the fix.
 
 **Cost.** Such a port can put 20 ms on the wire at once, and a slow one loses up to 3% while the lower limit holds. A port is crowded only if a segment for each coflow takes 300 ms, which at 25 Gbps is 400,000 coflows.
 

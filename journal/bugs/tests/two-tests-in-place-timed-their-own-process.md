@@ -7,5 +7,5 @@ of 1,200 samples the largest were 90 KB after 13.5 ms and 92 KB after 14.9 ms, o
 That is less than before for any look within 60 ms.
 
 **`TestStarvedConnectionsKeepMoving`,** found by a developer. With an MTU of 60,000 its long stalls came at the start, while its own 150 servers made noise for buffers of 4 MB each, on the agents' cores.
-The buffers now hold 512 KB, which keeps each connection backlogged. With three copies on three cores, half of whose time was stolen, the longest stall fell from a median of 1.56 s to 0.82 s, and 4 of 11 runs failed instead of 10 of 12 (emulated).
-So it still fails on a machine that is overloaded that far.
+A connection's first wait now counts from its server's first write. The workload and the limit are as before.
+Buffers of 512 KB were tried first. With three copies on three cores, half of whose time was stolen, 4 of 11 runs then failed, instead of 10 of 12 (emulated). A second reader rejected that, since it changed the workload and kept the mistake.
