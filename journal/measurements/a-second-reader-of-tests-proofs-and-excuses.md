@@ -2,21 +2,26 @@
 
 2027-01-09
 
-An independent reader, who wrote none of them, judged these at `f5408696`. The verdicts are model-labelled, and come from reading unless a run is named. The reader built none of the fixes that it suggests.
+An independent reader, who wrote none of them, judged these up to `0e1a13e3`. The verdicts are model-labelled, and come from reading unless a run is named. The reader built none of the fixes that it suggests.
 
 ## Tests that changed since `7b89d1b3`
 
 | change | verdict |
 | --- | --- |
-| The tests of steering and the doctor measure against a lone flow. | **Rejected.** That flow has the same scheduler and no lower limit, so a bug that halves every port passes. Keep the old limits unless an independent probe finds the machine late. |
-| `excuseHeldRetries` | **Rejected,** though narrower than before. Any member's fault excuses the wait, even a follower's under a healthy leader. The README does not say that this audit overlooks C160. |
-| VB3's test is unmarked, and first finishes the upgrade. | **Rejected.** The old case still fails, as does VB1's, with no test and no row in the README. |
-| OB3's test demands that a namesake is refused. | **Rejected.** It passes even if the API never asks. A namesake that 0.3.0 made keeps the rows, and is not listed. |
+| `TestStarvedConnectionsKeepMoving` has smaller buffers. | **Rejected.** Its workload changed after it failed, and its mistake stays: it counts the time before a server has written. It should keep the buffers, and count from each first write. |
+| The tests of steering and the doctor measure against a lone flow. | Rejected at first, since a bug that halves every port would pass. Accepted now that the old limits hold unless an independent probe finds the machine late. There they are **looser.** |
+| `excuseHeldRetries` | Rejected at first, since a follower's fault excused the wait. Accepted now. It still **overlooks C160,** a little more of it since VC3's fix, and the README says so. |
+| VB3's test is unmarked, and first finishes the upgrade. | Rejected at first. Accepted now that the cases before the upgrade are listed and marked as AB5. |
+| OB3's test demands that a namesake is refused. | Rejected at first. Accepted now that one test uses the API, and the rest is listed and marked. |
+| A second writer's abort may be reported, as unproved. | Rejected at first, since it allowed a false `complete`. That fix is undone, and VC1's test is marked. |
+| RC1's test is marked again. | Accepted. Its fix caused a false `complete`, which a new test forbids. |
+| A claim's test allows for the time until it looks. | Accepted. The old one counted granted bytes. The limit is lower for any look within 60 ms. |
+| W3's test asks for no detaching, and O1's reads a window. X92's runs in virtual time. | Accepted. Each still checks its bug's cause. |
 | `wasLeftBehind` (C161) | Accepted. The old check was wrong, since a higher attempt had satisfied the seal. Stricter than in 0.3.0, with a planted case on each side. |
 | The black-box audit loses `withoutHeldRetries`. Real runs count from the call of `Receive`. | Stricter. |
 | The listener's test lets `Accept` return, but no byte. | As strict for C113, and adds VB12. |
 | The oracle of retries counts each attempt. | The old one demanded VB1. |
-| The agent's hung disk holds up successes. | The old test demanded A73. The new one reads only 9 of 10 bytes, but passed 3 runs of 3 with all 10. |
+| The agent's hung disk holds up successes. | Accepted. The old test demanded A73. All bytes must still arrive. |
 | A power cut with a sick disk starts a leader, and waits 30 s in place of 10. | Accepted. No success could come otherwise, and a lost one never completes. It adds a failing disk. |
 | A late host is away 13 s in place of 6. | Stricter. |
 | Three tests know the health `Silent`. | As strict. The shares that they demand are unchanged. |
@@ -29,7 +34,7 @@ An independent reader, who wrote none of them, judged these at `f5408696`. The v
 
 ## Proofs
 
-A cost in speed or availability is no proof.
+A cost in speed or availability is no proof. The authors have withdrawn each rejected argument. U26's bug is mended, and the README lists the others as open.
 
 | claim | verdict |
 | --- | --- |
@@ -41,16 +46,19 @@ A cost in speed or availability is no proof.
 | [U26](../decisions/what-the-model-of-trust-leaves-open.md): a JWT's standing ticket | **Rejected.** After `issuer remove` its holder is a stranger, and takes of the tenant's share for 14 days. The ticket could be revoked with its issuer. |
 | U27: a join at an existing address | **Rejected.** That token may only take a free name, yet stops tunnels to another host. A living host's address could be refused. |
 | The rest of U26 and U27, U28, and U29's `HandOver` | Accepted as within the model of trust. |
+| [U6](../bugs/log/an-old-disk-revives-a-coflow.md) | Accepted. A majority's writes are lost. |
+| [N30, N32, T346, U9, N110, N111](../bugs/counts/counts-that-stay-short.md) | Sound only for outages and hung disks. They stay open. |
 | U24, U25, U29's overload, X92, T322, U2 | No proof is offered, and all are listed as open. A Go block could demand `CloseWrite` always, and `send` could run its producer. |
 
 ## The promises since `70aa5d5f`
 
 | change | verdict |
 | --- | --- |
-| A restore now "needs about the right time". | **Rejected:** a new assumption, and no listed bug. |
-| P106 leaves out a cut handshake. P141 admits `unverified` with no fault, after a reset or urgent data. | **Rejected:** neither is a listed bug. |
-| P90 is "tested". | **Rejected:** V2 and T341 still break it. |
-| The exception to `service_rollback`, P127, P18, and the limits that became open bugs | Stronger than before. |
+| A restore needed "about the right time". | Rejected, and withdrawn. It is the open bug D60. |
+| P106 left out a cut handshake. P141 admitted `unverified` with no fault. | Rejected, and withdrawn. They are the open bugs T411 and T410. |
+| P90 was "tested". | Rejected, and withdrawn. V2 and T341 break it. |
+| The exception to `service_rollback` | It now names C132, which was listed before, and is narrower. |
+| P127, P18, and the limits that became open bugs | No weaker. |
 | P13 and P148 | Their words are unchanged. The verdicts state what the fixes of K61 and U3 cost. |
 
 ## Limits and excuses that followed failing runs
@@ -59,7 +67,7 @@ A cost in speed or availability is no proof.
 | --- | --- | --- | --- |
 | `10b3f5b1` | Counts can roll back. | Narrowed. The rest is a bug. | C132 |
 | `68a16e56` | The job may vouch. | Sound: a connector may pass on its receivers' word. | |
-| `962281b2` and four more | racks | Undeclared: sound, as no share is promised there. Declared, with no leader: **a bug.** | U34, G83 |
+| `962281b2` and four more | racks | Undeclared: sound, as no share is promised there. Declared, with no leader: **a bug,** with no marked test. | U34, G83 |
 | `75d5b0fe`, `38d0f6dc` | TCP's repeats; a pause of 4 s | **Bugs.** | U30, U32 |
 | `b4ca00ee` | a missed connection; an urgent byte | Gone. | the rest: VB13, AB5 |
 | `c742e5fe` and two more | "limits of the design" | Gone. T300 is mended. | T322, T342 |
@@ -71,11 +79,11 @@ A cost in speed or availability is no proof.
 | `6814eeb3` | bytes dated anew | Sound, with a test. The cause on 50 hosts is only inferred. | V3, U30 |
 | `2bcf2d4f` | `tcp_sent` every 50 ms | Still looser, and **can hide an excess.** | U30, but not this gap |
 | `d2698804` | late heartbeats | Sound. It still fails on any new term. | |
-| `72e5d465` | Pausing may gain 1.25. | Fitted to the result, but it hides no broken promise: only the slice is guaranteed. | no |
-| `30262786` and four more | tests of limits | C113's is gone. G34 and T220 are sound. N30, N32, C132, A73, T28 and T131 have marked tests. **K113, T45, T47, G35 and N110 have only tests that pass.** | all the bugs |
+| `72e5d465` | Pausing may gain 1.25. | Fitted to the result, but it hides no broken promise: only the slice is guaranteed. | T342 |
+| `30262786` and four more | tests of limits | C113's is gone. G34 and T220 are sound. N30, N32, C132, A73, T28, T45, T131 and N110 have marked tests. **K113, T47 and G35 have only tests that pass.** | all the bugs |
 | `d88f7830`, `f18d60f0` | named entrances | **The gap stays:** the outside audit's load adds no entrance. The built-in load does. | VB13, but not this gap |
 | `d9a15484` | T210 and K61 dropped | Gone. | T210, VB13, AB5 |
 | `32051c3a` | G84 dropped | Sound now. The seed's `unverified` followed a pause of an own host. | G83 |
 | `e372a92a`, `9a9376a1` | A89 and T310 dropped | Gone for A89. T310 left again after two mends, though its first case has no trace. | A89 |
 | `d45e34ac` | counts dropped | Gone. N33 is mended, with only a unit test. | N110, N111, K113 |
-| | guards that are off | `WaitForCommits` and `ConfirmExplicitly` are sound. Clear payload and the open port are **holes.** | U22, but not U23 |
+| | guards that are off | `WaitForCommits` and `ConfirmExplicitly` are sound. Clear payload and the open port are **holes.** | U22, U23 |
