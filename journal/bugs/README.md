@@ -616,6 +616,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Too many handshakes hid small coflows, and slow ones timed out](scheduling/handshakes-hid-small-coflows-and-timed-out.md)
 - 2027-01-09 [G110. A silent peer lessens the share of one that is short of processor time](scheduling/G110-a-silent-peer-dilutes-a-starved-one.md)
 - 2027-01-09 [OC8: `explain` blamed the sender for a cut path](scheduling/explain-blamed-a-sender-for-a-cut.md)
+- 2027-01-09 [Coflows stall on crowded cores (V2)](scheduling/coflows-stall-on-crowded-cores.md)
 
 ## Counts and endings of coflows
 
