@@ -100,7 +100,10 @@ func (s *Service) followInterfaces() {
 	unreported, letGo := s.kernel.Unreported()
 	s.agent.WithLock(func() {
 		s.reportEscapes(unreported, errUnreported)
-		s.reportEscapes(letGo, errHiddenPins)
+		if letGo > 0 {
+			s.reportEscapes(letGo, errHiddenPins)
+			s.noteCause(letGo, errHiddenPins)
+		}
 		d := &s.diagnosis
 		for _, move := range moves {
 			s.log.Warn("another tcx program ran before the agent's, which has moved in front again", "interface", move.Interface, "programs", move.Programs)

@@ -99,6 +99,9 @@ func TestProgramsWhosePinsAreHiddenHoldNothingBack(t *testing.T) {
 	b.check(os.Rename(b.pins(0), hidden))
 	restart()
 	b.eventually("the old connection counts as an escape", func() bool { return strings.Contains(b.log(0), "their pins are hidden") })
+	if f := b.examine(0); !strings.Contains(f.Detail, "their pins are hidden") {
+		t.Errorf("the doctor says %+v", f)
+	}
 	b.transfer(old.client, old.server, coflow.MB)
 	b.expectScheduled(b.connect(0, 1))
 	slots := must(ebpf.LoadPinnedMap(filepath.Join(hidden, "slot_numbers"), nil))

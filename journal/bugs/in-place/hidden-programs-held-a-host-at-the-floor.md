@@ -15,7 +15,7 @@
 | **The new programs give the old ones notice.** | Chosen. |
 
 **Fix.** A running agent sends one packet through each interface's ingress hook, with its cluster, host and secret in the control block. Programs of the same host with another secret erase theirs, and then leave every packet alone.
-They answer with the number of their connections, which count as escapes. An agent that finds such retired pins again removes them. No map's layout changes.
+They answer with the number of their connections, which count as escapes. An independent tester found that `doctor` passed all the same, since their cause was not kept (GC3). It now fails. An agent that finds such retired pins again removes them. No map's layout changes.
 
 **What is left.** Retired programs keep their memory until the hidden mount goes. Those of 0.3.0 take no notice.
 
