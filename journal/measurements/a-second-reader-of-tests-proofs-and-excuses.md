@@ -2,13 +2,13 @@
 
 2027-01-09
 
-An independent reader, who wrote none of them, judged these up to `0e1a13e3`. The verdicts are model-labelled, and come from reading unless a run is named. The reader built none of the fixes that it suggests.
+An independent reader, who wrote none of them, judged these up to `75cd8212`. The verdicts are model-labelled, and come from reading unless a run is named. The reader built none of the fixes that it suggests.
 
 ## Tests that changed since `7b89d1b3`
 
 | change | verdict |
 | --- | --- |
-| `TestStarvedConnectionsKeepMoving` has smaller buffers. | **Rejected.** Its workload changed after it failed, and its mistake stays: it counts the time before a server has written. It should keep the buffers, and count from each first write. |
+| `TestStarvedConnectionsKeepMoving` counts from each first write. | Accepted, since nothing is backlogged before. Its first change, smaller buffers, was rejected and is undone. |
 | The tests of steering and the doctor measure against a lone flow. | Rejected at first, since a bug that halves every port would pass. Accepted now that the old limits hold unless an independent probe finds the machine late. There they are **looser.** |
 | `excuseHeldRetries` | Rejected at first, since a follower's fault excused the wait. Accepted now. It still **overlooks C160,** a little more of it since VC3's fix, and the README says so. |
 | VB3's test is unmarked, and first finishes the upgrade. | Rejected at first. Accepted now that the cases before the upgrade are listed and marked as AB5. |
