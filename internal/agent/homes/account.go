@@ -24,6 +24,7 @@ type account struct {
 	resumed  bool          // Its quota is the last agent's.
 	template coflow.Ticket // of its latest quota, with the token's fingerprint
 	name     string        // its tenant's
+	goodTill coflow.Time   // when its latest quota lapses, which is no later than its token does
 	leased   *signal       // nil, or raised by the answer to its latest request for a quota
 }
 
@@ -101,7 +102,8 @@ func (s *Service) ask(a *account) error {
 	s.mu.Lock()
 	s.abandonIfLeased(a)
 	s.storeQuota(a)
-	question := a.core.Question(clock.Now())
+	askedAt := clock.Now()
+	question := a.core.Question(askedAt)
 	if s.leaving {
 		question.Slots = 0
 	}
@@ -129,6 +131,7 @@ func (s *Service) ask(a *account) error {
 		first := given.Template.Origin.Quota
 		s.store.put(heldName(first), first) // If that fails, the leader's fence is left.
 		a.useTemplate(given.Template, call.Answer.Quota.TenantName)
+		a.goodTill = askedAt + given.Lifetime
 	}
 	a.core.Answer(clock.Now(), question, given, NewsOf(call.Answer.News))
 	s.storeQuota(a)

@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -102,15 +103,15 @@ func (s *Service) pursue(token string, id coflow.ID, request *apiv1.HandOverRequ
 	return stored
 }
 
-// quotaBehind returns the quota of a coflow's unsettled ticket, or else the token's latest, or 0.
+// quotaBehind returns the quota of a coflow's unsettled ticket, or else the token's latest if that has not lapsed, or 0.
 func (s *Service) quotaBehind(token string, id coflow.ID) coflow.ID {
 	by := Credential{Token: token}
 	if c := s.find(token, id); c != nil {
 		ticket, _ := trust.ReadTicket(c.Ticket) // This home has signed it.
 		return ticket.Origin.Quota
-	} else if q := s.inherited[by.owner().quotaName()]; q != nil {
+	} else if q := s.inherited[by.owner().quotaName()]; q != nil && clock.Now() < q.AskedAt+q.Lifetime {
 		return q.Used.First
-	} else if a := s.accounts[by]; a != nil {
+	} else if a := s.accounts[by]; a != nil && clock.Now() < a.goodTill {
 		return a.template.Origin.Quota
 	}
 	return 0

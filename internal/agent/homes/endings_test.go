@@ -1,13 +1,19 @@
 package homes_test
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -35,5 +41,31 @@ func TestAHomeEndsOnlyCoflowsOfATenantWhoseQuotaItStillHas(t *testing.T) {
 	b.check(cancel("h0", held, own.ID))
 	if state := must(b.to.Get(b.ctx, own.ID)).State; state != client.Cancelled {
 		t.Errorf("the tenant's own coflow is %v", state)
+	}
+}
+
+// GC1
+func TestATokenThatHasExpiredEndsNoCoflowInAnOutage(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t)
+	victim, witness := b.post("/v1/register", nil).ID, b.post("/v1/register", nil).ID
+	const life = 10 * time.Second
+	brief := must(b.Admin.Admin().CreateToken(b.ctx, &apiv1.CreateTokenRequest{Tenant: cluster.DefaultTenant, ValidFor: durationpb.New(life)})).Token
+	expired := time.After(life + time.Second)
+	b.awaitQuota(b.job.As(brief))
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	<-expired
+	b.inVain("/v1/cancel", map[string]any{"id": witness})
+	b.Secrets.TenantTokens[cluster.DefaultTenant] = brief
+	b.inVain("/v1/cancel", map[string]any{"id": victim})
+	b.check(revive())
+	if ended, err := b.to.Wait(b.ctx, witness); ended.State != client.Cancelled {
+		t.Fatalf("the good token's cancel was lost: %v", err)
+	}
+	soon, cancel := context.WithTimeout(b.ctx, 3*time.Second)
+	defer cancel()
+	b.to.Wait(soon, victim)
+	if state := must(b.to.Get(b.ctx, victim)).State; state != client.Active {
+		t.Errorf("the coflow is %v", state)
 	}
 }

@@ -78,7 +78,7 @@ func (s *Service) resume(a *account) {
 		q.Quota.Key = q.Key
 		a.core.Resume(q.SavedQuota, q.running)
 		a.useTemplate(q.Template, q.TenantName)
-		a.stored, a.resumed = q.Revision(), true
+		a.stored, a.resumed, a.goodTill = q.Revision(), true, q.AskedAt+q.Lifetime
 	}
 }
 
