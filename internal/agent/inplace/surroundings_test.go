@@ -88,6 +88,15 @@ func TestAPathThatDropsAHostsNameStillConnects(t *testing.T) {
 	}
 }
 
+// GC7
+func TestAPathThatDropsAHostsNameConnectsUnderSYNCookies(t *testing.T) {
+	b := newTestbed(t, intercepting(2))
+	b.run(0, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp option 253 exists drop")
+	b.run(1, "sysctl", "net.ipv4.tcp_syncookies=2")
+	p := b.dial(0, 1, b.addOtherAddress(1), b.servers[1])
+	b.transfer(p.client, p.server, 100*coflow.KB)
+}
+
 // The agents cannot tell pins that have moved from those that a second mount of the BPF file system hides.
 func TestProgramsWhosePinsAreHiddenHoldNothingBack(t *testing.T) {
 	b := newTestbed(t, intercepting(2))

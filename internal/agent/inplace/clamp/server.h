@@ -35,14 +35,14 @@ struct request_sock {
 } __attribute__((preserve_access_index));
 
 // needs_name reports whether a SYN-ACK from a listed port must name its host. A host without pods gives up after two tries,
-// since its clients' paths may drop the option.
+// since its clients' paths may drop the option. Under SYN cookies it cannot count them, and makes none.
 static __always_inline bool needs_name(struct __sk_buff *skb, struct agent *agent, struct tuple *t)
 {
 	if (agent->has_pods)
 		return true;
 	struct bpf_sock *sk = skb->sk;
 	struct request_sock *request = sk ? (void *)bpf_skc_to_tcp_request_sock(sk) : NULL;
-	return !(request && request->num_retrans) && !is_in_cluster(t->local, OWN_ADDRESS);
+	return request && !request->num_retrans && !is_in_cluster(t->local, OWN_ADDRESS);
 }
 
 // check_of is the same at both ends, unless they see different addresses or belong to different clusters.
