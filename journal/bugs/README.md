@@ -225,6 +225,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [GA9: A claim for a complete coflow is accepted, and runs free](in-place/a-late-claim-is-accepted.md)
 - 2027-01-09 [A late agent lengthened a crowd's round (part of V2)](in-place/a-late-agent-lengthened-a-crowds-round.md)
 - 2027-01-09 [A crowd gets half of the floor (T400)](in-place/a-crowd-gets-half-of-the-floor.md)
+- 2027-01-09 [Under SYN cookies, a path that drops option 253 could not connect (GC7)](in-place/syn-cookies-kept-a-path-from-connecting.md)
+- 2027-01-09 [Hidden programs of 0.3.0 stay after the upgrade (GC6)](in-place/hidden-programs-of-the-last-release-stay.md)
 
 ## Clients and commands
 
@@ -581,6 +583,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OC9: `certs trust` needed a last newline in `ca.pem`](security/certs-trust-needed-a-last-newline.md)
 - 2027-01-09 [U26: A JWT's standing ticket outlived its issuer](security/a-jwts-standing-ticket-outlived-its-issuer.md)
 - 2027-01-09 [OC12: `join` asked only a host's old coordinators](security/join-asked-only-the-old-coordinators.md)
+- 2027-01-09 [An expired token ended other jobs' coflows (GC1)](security/an-expired-token-ended-others-coflows.md)
 
 ## Scheduling
 
@@ -689,6 +692,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [RC4: A seal before the redemption asked every host](endings/a-seal-before-the-redemption-asked-every-host.md)
 - 2027-01-09 [VB3: A host that has added itself waits for a caller who does not exist](endings/an-added-entrance-waits-for-no-caller.md)
 - 2027-01-09 [Complete while a first attempt still delivered (C161)](endings/complete-while-a-first-attempt-delivered.md)
+- 2027-01-09 [A restart loses the cancel of a job that names its tenant (GC5)](endings/a-restart-lost-a-cancel-that-named-its-tenant.md)
 - 2027-01-09 [D230: A restore can leave a sound coflow of streams unverified](counts/a-restore-leaves-streams-unverified.md)
 
 ## Tests

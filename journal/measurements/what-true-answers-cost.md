@@ -21,3 +21,21 @@ In place adds `--links 1 --headroom 0.03 --transports in-place --congestion cubi
 
 The last row is probably a retry that waits for a leader (C160). The three runs together took 117; 134; 115 s of processor time before, and 145; 136; 137 s after, which we did not trace.
 One link, and the figures in the manual, were not measured again.
+
+## With fences, and successes that wait for their sync
+
+The same runs, `70aa5d5f` against `0e1a13e3`. The first new run waited 5.9 s for processors, and the others under 1 s.
+
+| ms | old | new |
+| --- | --- | --- |
+| streams: mean CCT | 818; 819; 818 | 829; 822; 817 |
+| streams: small coflows' mean | 29.6; 29.7; 30.5 | 31.4; 30.8; 32.2 |
+| streams: median registration | 0.65; 0.78; 0.71 | 1.25; 1.16; 1.35 |
+| in place: mean CCT | 877; 883; 891 | 887; 872; 880 |
+| in place: small coflows' mean | 40.4; 39.9; 40.3 | 45.4; 43.7; 43.5 |
+| outage: small coflows' mean until complete | 1,292; 1,320; 1,469 | 1,400; 1,404; 1,462 |
+| outage: the same until delivered | 28.2; 28.4; 28.7 | 1,400; 1,404; 1,462 |
+| outage: p99 of a small transfer's excess | 6.0; 10.0; 9.9 | 201; 7.4; 28.4 |
+| processor time of all three, in s | 115; 121; 122 | 168; 140; 146 |
+
+The wait of 1.8 s in an outage has gone. The processor time is still not traced.

@@ -11,3 +11,5 @@
 **Fix.** It compares both with what the leader gave. Only the run that joins keeps the leader's coordinators. A host that joined under 0.3.0 has no record of what it was given, so each key that the file sets still replaces its own, and `join` names them.
 
 **Test.** `TestAHostsFirstFileGivesItCoordinatorsAndLeavesItsEdits`.
+
+Another independent tester showed that rest on a real upgrade. It is open as GC4, with no test.
