@@ -354,6 +354,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A full pool of urllib3 failed a sound block (QC12)](clients/a-full-pool-of-urllib3-failed-a-block.md)
 - 2027-01-09 [An ignored SIGCHLD hid a background worker (QC14)](clients/an-ignored-sigchld-hid-a-worker.md)
 - 2027-01-09 [Held ends used up a server's workers (QD3), and a late hang-up fails a block (QD4)](clients/held-ends-used-up-a-servers-workers.md)
+- 2027-01-09 [An answer in HTTP excused an exception (VD1)](clients/an-answer-in-http-excused-an-exception.md)
 
 ## Streams and files
 

@@ -205,13 +205,13 @@ class Socket(Watched):
     def recv(self, size: int, /, *args: Any) -> bytes:
         data = super().recv(size, *args)
         if size:
-            self._stream.note_read(data, len(data))
+            self._stream.note_read(len(data))
         return data
 
     def recv_into(self, buffer: Any, *args: Any, **settings: Any) -> int:
         count = super().recv_into(buffer, *args, **settings)
         if count or memoryview(buffer).nbytes:
-            self._stream.note_read(buffer, count)
+            self._stream.note_read(count)
         return count
 
     def dup(self) -> Socket:

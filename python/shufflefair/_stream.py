@@ -16,12 +16,10 @@ from __future__ import annotations
 import contextlib
 import enum
 import os
-import re
 import socket
 import threading
 import time
 from collections.abc import Callable
-from typing import Any
 
 from . import _kernel
 from ._failure import current_failure
@@ -31,8 +29,6 @@ from ._sharing import Sharing
 WRITE_PATIENCE = 1.0
 # So many bytes that nobody can read are dropped, to let an upload finish. TLS's tickets and closing message fit.
 MAX_DISCARDED = 1 << 16
-
-FINAL_STATUS = re.compile(rb"HTTP/1\.. [2-5]")
 
 
 class State(enum.Enum):
@@ -58,7 +54,6 @@ class Stream:
         self.sharing = Sharing(kept)
         self.state = State.OPEN
         self.heard = Heard.NOTHING
-        self._heard_http = False  # The last answer began as one of HTTP/1 does.
         self.why_reset = ""
         self.has_parts = False  # It has duplicates or files, so one close does not show that all have succeeded.
         self.dropped = False  # What closes it may be a finalizer, which does not speak for the program.
@@ -77,11 +72,8 @@ class Stream:
     def undecided(self) -> bool:
         return self.state in (State.OPEN, State.HELD)
 
-    def note_read(self, data: Any, count: int) -> None:
-        """Is given a buffer, and how much of it a read has filled."""
+    def note_read(self, count: int) -> None:
         if count:
-            if self.heard is Heard.NOTHING:
-                self._heard_http = bool(FINAL_STATUS.match(data, 0, count))
             self.heard = Heard.ANSWER
         elif self.heard is Heard.ANSWER:
             self.heard = Heard.ANSWER_AND_END
@@ -97,8 +89,6 @@ class Stream:
 
     def reset_if_failing(self, error: BaseException | None) -> None:
         """Is given the exception, if any, under which the program is ending the stream."""
-        if self._heard_http and self.heard is not Heard.NOTHING:  # Its request is over, and had marked its own end.
-            return
         if self.undecided and error is not None and error is not self._earlier_error:
             self.reset(f"it was reset, since it was ended while {type(error).__name__} was being raised or handled")
 

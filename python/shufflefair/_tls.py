@@ -29,7 +29,7 @@ class TLSSocket(Watched, ssl.SSLSocket):  # type: ignore[misc]
         finally:
             self.suppress_ragged_eofs = suppress
         if len or result:
-            self._stream.note_read(*((result, memoryview(result).nbytes) if buffer is None else (buffer, result)))
+            self._stream.note_read(bool(result))
         return result
 
     def write(self, data: Any) -> int:

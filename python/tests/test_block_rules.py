@@ -20,6 +20,7 @@ import sys
 import tempfile
 import threading
 import time
+import types
 import unittest
 from unittest import mock
 
@@ -46,6 +47,7 @@ def send_and_wait(size):
 class Rules(unittest.TestCase):
     setUp = endings.Endings.setUp
     serve = endings.Endings.serve
+    reach = endings.Endings.reach
     serve_tls = endings.Endings.serve_tls
     check_a_try = endings.Endings.check_a_try
     cut_short = endings.Endings.cut_short
@@ -420,27 +422,45 @@ class Rules(unittest.TestCase):
                     c.connect("h1", PORT, timeout=0.2)
             self.assertEqual(c.state, "active")
 
-    def test_an_exception_resets_no_connection_between_two_requests_of_http(self):
-        """QC12. urllib3 closes a spare connection while it handles its pool's queue.Full."""
+    def test_an_answer_in_http_excuses_no_exception(self):
+        """VD1. A stream with no marks follows the answer to CONNECT."""
+        outcomes = self.serve(lambda connection: echo_once(connection) or read_to_the_end(connection))
+        for command in "exit 1", "echo half; exit 1":
+            with self.assertRaisesRegex(shufflefair.Error, "CalledProcessError"), self.client.coflow() as c:
+                with contextlib.suppress(subprocess.CalledProcessError), c.connect("h1", PORT) as s:
+                    s.sendall(b"HTTP/1.1 200")
+                    s.recv(12, socket.MSG_WAITALL)
+                    subprocess.run(["sh", "-c", command], stdout=s, check=True)
+            self.assertEqual(outcomes.get(timeout=30), "reset")
 
-        def echo_and_read_on(connection):
-            echo_once(connection)
-            return read_to_the_end(connection)
+    def test_a_full_pool_of_urllib3_is_no_failure(self):
+        """QC12. Any other full queue is one, and so is an exception that the pool's interrupts."""
+        pool = {"__name__": "urllib3.connectionpool", "queue": queue}  # The package and its tests need no urllib3.
 
-        outcomes = self.serve(echo_and_read_on)
-        for status, more, is_over in (b"200", b"", True), (b"100", b"", False), (b"200", b"PUT", False):
-            with self.client.coflow() as c:
-                c.accept_broken()
-                s = c.connect("h1", PORT)
-                s.sendall(b"HTTP/1.1 " + status)
-                s.recv_into(bytearray(12), 12, socket.MSG_WAITALL)
-                if more:
-                    s.sendall(more)
+        def _put_conn(s):
+            try:
+                raise queue.Full
+            except queue.Full:
+                s.close()
+
+        spare = types.FunctionType(_put_conn.__code__, pool)
+
+        def while_full(close):
+            def fail(s):
                 try:
                     raise queue.Full
                 except queue.Full:
-                    s.close()
-            self.assertEqual((c.state == "complete", outcomes.get(timeout=30) != "reset"), (is_over, is_over))
+                    close(s)
+
+            return fail
+
+        outcomes = self.serve(read_to_the_end)
+        for close in spare, while_full(spare), while_full(lambda s: s.close()):
+            with self.client.coflow() as c:
+                c.accept_broken()
+                close(self.reach(c))
+            want = ("complete", "a clean end after 0 bytes") if close is spare else ("unverified", "reset")
+            self.assertEqual((c.state, outcomes.get(timeout=30)), want)
 
 
 if __name__ == "__main__":

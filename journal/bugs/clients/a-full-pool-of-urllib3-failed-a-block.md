@@ -8,6 +8,8 @@
 
 **Cause.** urllib3 closes a spare connection while it handles `queue.Full`, and a close under an exception resets.
 
-**Fix.** An exception does not count once a final status of HTTP/1 has answered the last write. No server can take that end for a request's. Go has the same rule. We did not spare every answered connection, since an upload can fail after an acknowledgement.
+**A fix that we undid.** An exception did not count once HTTP/1 had answered the last write. That [lost data](an-answer-in-http-excused-an-exception.md).
 
-**Test.** The case `an_exception_resets_no_connection_between_two_requests_of_http`.
+**Fix.** Only that one exception does not count: `queue.Full`, caught in urllib3's `_put_conn`, which is given no connection in mid-request. An exception that it interrupts still does. If urllib3 renames the function, the block fails again, and loses nothing.
+
+**Test.** The case `a_full_pool_of_urllib3_is_no_failure`.
