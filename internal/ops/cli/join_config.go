@@ -36,7 +36,7 @@ func (j *joiner) followClusterFile() error {
 	wanted := now
 	was, err := config.Read(j.followedFile())
 	if errors.Is(err, fs.ErrNotExist) {
-		was, wanted = j.firstChange(now)
+		was, wanted = j.firstChange(own, now)
 	} else if err != nil {
 		return badInputf("%w; if you delete that file, each key that %s sets replaces this host's", err, path)
 	}
@@ -50,13 +50,20 @@ func (j *joiner) followClusterFile() error {
 }
 
 // firstChange is for a host that has followed no file yet. It leads from what the leader gave to that with the file's keys.
-func (j *joiner) firstChange(file *config.Cluster) (was, wanted *config.Cluster) {
+func (j *joiner) firstChange(own, file *config.Cluster) (was, wanted *config.Cluster) {
 	unset := config.Default(file.Name)
 	was = j.lastGiven(*unset)
 	wanted = new(*was)
 	wanted.Follow(unset, file)
 	if j.hasJustJoined { // The file's list may be older than the leader's.
 		wanted.Coordinators = was.Coordinators
+	}
+	if _, err := config.Read(j.givenFile()); err != nil { // Any key that this host sets may be an edit.
+		edits := *own
+		edits.Coordinators = unset.Coordinators
+		if kept := wanted.Follow(unset, &edits); len(kept) > 0 {
+			fmt.Fprintf(j.cmd.ErrOrStderr(), "Kept this host's own %s. Edit %s if you want other values.\n", strings.Join(kept, ", "), j.file())
+		}
 	}
 	return was, wanted
 }

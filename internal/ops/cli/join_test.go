@@ -153,6 +153,28 @@ func TestAHostsFirstFileGivesItCoordinatorsAndLeavesItsEdits(t *testing.T) {
 	}
 }
 
+// GC4. Release 0.3.0 kept no copy of what the leader gave.
+func TestAFirstFileLeavesTheEditsOfAHostThatAnEarlierReleaseJoined(t *testing.T) {
+	t.Parallel()
+	d, dir := newRunbookTest(t), t.TempDir()
+	join, file, clusters := d.joinInto(dir), filepath.Join(dir, config.FileName), *d.Config
+	d.exits(exitOK, "has joined", join...)
+	d.must(os.Remove(filepath.Join(dir, "given.toml")))
+	own, err := config.Read(file)
+	d.must(err)
+	own.MaxTunnels, clusters.MaxTunnels, clusters.EncryptPayload = 7, 70, true
+	clusters.Coordinators = []config.Coordinator{{Name: "c9", API: "c9:1", Raft: "c9:2", Agents: "c9:3"}}
+	later := filepath.Join(t.TempDir(), config.FileName)
+	d.must(own.Write(file))
+	d.must(clusters.Write(later))
+	for _, says := range []string{"Kept this host's own max_tunnels.", "had joined already"} {
+		d.exits(exitOK, says, append(join, "--config", later)...)
+		if own, err := config.Read(file); err != nil || own.MaxTunnels != 7 || !own.EncryptPayload || own.Coordinators[0].Name != "c9" {
+			t.Errorf("the host has %+v: %v", own, err)
+		}
+	}
+}
+
 // OC12
 func TestAHostAsksTheGivenCoordinatorsWhetherItStillBelongs(t *testing.T) {
 	t.Parallel()
