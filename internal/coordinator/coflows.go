@@ -458,7 +458,11 @@ func (s coflowService) GetStandingTicket(ctx context.Context, request *apiv1.Get
 	tenant, _ := setup.Tenant(id)
 	standing := coflow.StandingTicket(id, tenant.Weight)
 	standing.Life = setup.Life()
-	standing.Token = callOf(ctx).ticketsToken(setup).Fingerprint()
+	token, err := callOf(ctx).revocableToken(setup)
+	if err != nil {
+		return nil, err
+	}
+	standing.Token = token.Fingerprint()
 	now, life := time.Now(), trust.TicketLifetime
 	if end := setup.ExpiryOf(callOf(ctx).token); end != 0 { // Nobody would revoke a token that has expired.
 		life = min(life, time.Unix(end, 0).Sub(now))
@@ -481,6 +485,9 @@ func (c call) wait(request *apiv1.WaitRequest, done reply) (abandon func()) {
 	if err != nil {
 		done(registry.Coflow{}, err)
 		return nil
+	}
+	if request.KeepAlive {
+		c.keepAlive(coflow.ID(request.Id))
 	}
 	return c.startWait(&waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, maxDelay: maxDelay}, c.term.withCurrentCount(c.whileTokenHolds(done)))
 }

@@ -168,7 +168,7 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 			return h, connect.NewError(connect.CodePermissionDenied, err)
 		}
 	}
-	h.Address = self.Address
+	h = s.Moved(h, self.Address)
 	h.Capacity = coflow.Rate(self.Capacity)
 	h.JoinKey = sha256.Sum256(key)
 	h.ExpiredAt = 0

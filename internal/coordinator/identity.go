@@ -38,7 +38,8 @@ func (c *Coordinator) identify(setup *registry.Setup, token string) (registry.Ca
 		return registry.Caller{}, errNoToken
 	}
 	if issuer.IsJWT(token) {
-		by, err := c.issuers.Identify(token)
+		admitted, err := c.issuers.Identify(token)
+		by := admitted.As
 		if _, exists := setup.Tenant(by.Tenant); err == nil && !by.Admin && !exists {
 			err = errors.New("the JWT's tenant has been removed")
 		}

@@ -1,49 +1,98 @@
 package coordinator
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/auth/issuer"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 )
 
-// A standing ticket names the token that got it, so that a revocation voids it. No JWT is stored, so all of one caller's
-// share a stand-in, which is revoked when a rule that admitted that caller goes.
+// A standing ticket or a quota names the token that got it, so that a revocation voids it. No JWT is stored, so all that one
+// rule admits share a stand-in, which is revoked when that rule goes. An issuer's stand-ins share their ID. Revoking that
+// voids the tickets of them all, even of those which a restore has made the cluster forget.
+//
+// Each stand-in and ID is the first of a series that has not been revoked. So those revocations must never expire.
 
-// ticketsToken returns the token whose revocation voids the caller's standing ticket.
-func (c call) ticketsToken(s *registry.Setup) trust.TokenHash {
-	if issuer.IsJWT(c.secret) {
-		return standInFor(s, c.by)
-	}
-	return c.token
+// An issuersRule is a rule, with all that tells its issuer's JWTs from another's.
+type issuersRule struct {
+	url, audience string
+	registry.Rule
 }
 
-// standInFor returns the first of a caller's stand-ins that has not been revoked. So those revocations must never expire.
-func standInFor(s *registry.Setup, by registry.Caller) trust.TokenHash {
+func rulesOf(issuers []registry.Issuer) (rules []issuersRule) {
+	for _, i := range issuers {
+		for _, rule := range i.Rules {
+			rules = append(rules, issuersRule{i.URL, i.Audience, rule})
+		}
+	}
+	return rules
+}
+
+// revocableToken returns the token whose revocation voids what the caller is about to get.
+func (c call) revocableToken(s *registry.Setup) (trust.TokenHash, error) {
+	if !issuer.IsJWT(c.secret) {
+		return c.token, nil
+	}
+	admitted, err := c.term.issuers.Identify(c.secret)
+	rule := issuersRule{admitted.URL, admitted.Audience, admitted.Rule}
+	if err != nil || rule.As != c.by || !slices.Contains(rulesOf(s.Issuers), rule) {
+		return trust.TokenHash{}, unavailable(errors.New("the JWT has just expired, or its issuer has changed"))
+	}
+	return rule.standIn(s), nil
+}
+
+func (r issuersRule) issuersID(s *registry.Setup) trust.TokenHash {
 	for n := 0; ; n++ {
-		hash := trust.HashToken(fmt.Sprintf("JWTs %t %d %d", by.Admin, by.Tenant, n))
-		if !slices.ContainsFunc(s.Revoked, func(e registry.Expiry) bool { return e.Token == hash }) {
+		id, _ := trust.HashOfID(trust.HashToken(fmt.Sprintf("issuer %q %q %d", r.url, r.audience, n)).ID())
+		if !s.HasRevoked(id) {
+			return id
+		}
+	}
+}
+
+func (r issuersRule) standIn(s *registry.Setup) trust.TokenHash {
+	id := r.issuersID(s)
+	for n := range math.MaxUint16 {
+		drawn := trust.HashToken(fmt.Sprintf("rule %q %q %t %d %d", r.Claim, r.Value, r.As.Admin, r.As.Tenant, n)).Fingerprint()
+		var hash trust.TokenHash
+		binary.BigEndian.PutUint64(hash[:], id.Fingerprint()+drawn-trust.ShortFingerprint(drawn))
+		if hash != id && !s.HasRevoked(hash) {
 			return hash
 		}
 	}
+	return id
+}
+
+// isCurrent reports whether a token is a stored one, or the stand-in of a present rule.
+func isCurrent(s *registry.Setup, token trust.TokenHash) bool {
+	_, stored := s.Caller(token)
+	return stored || slices.ContainsFunc(rulesOf(s.Issuers), func(r issuersRule) bool { return r.standIn(s) == token })
 }
 
 // revokeShutOut completes a change of the issuers. New keys revoke nothing, since replacing those is routine.
 func revokeShutOut(old *registry.Setup, change *registry.Configure) {
 	revoked := slices.Clone(old.Revoked)
-	for _, was := range old.Issuers {
-		for _, rule := range was.Rules {
-			keeps := func(i registry.Issuer) bool {
-				return i.URL == was.URL && i.Audience == was.Audience && slices.Contains(i.Rules, rule)
-			}
-			standIn := registry.Expiry{Token: standInFor(old, rule.As), At: math.MaxInt64}
-			if !slices.ContainsFunc(*change.Issuers, keeps) && !slices.Contains(revoked, standIn) {
-				revoked = append(revoked, standIn)
-				change.Revoked = &revoked
-			}
+	revoke := func(token trust.TokenHash) {
+		if e := (registry.Expiry{Token: token, At: math.MaxInt64}); !slices.Contains(revoked, e) {
+			revoked = append(revoked, e)
+			change.Revoked = &revoked
+		}
+	}
+	kept := rulesOf(*change.Issuers)
+	for _, rule := range rulesOf(old.Issuers) {
+		if slices.Contains(kept, rule) {
+			continue
+		}
+		revoke(rule.standIn(old))
+		isSibling := func(r issuersRule) bool { return r.url == rule.url && r.audience == rule.audience }
+		if !slices.ContainsFunc(kept, isSibling) || mayHaveLostTokens(old, replica.Era()) {
+			revoke(rule.issuersID(old))
 		}
 	}
 }

@@ -1,53 +1,107 @@
 package coordinator_test
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"encoding/json"
+	"path/filepath"
 	"testing"
-	"time"
 
-	"github.com/go-jose/go-jose/v4"
-	"github.com/go-jose/go-jose/v4/jwt"
-
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/directory"
+	"github.com/shufflefair/shufflefair/internal/agent/homes"
+	"github.com/shufflefair/shufflefair/internal/auth/issuer/issuertest"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sched/home"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
+
+// refusal returns what agents say to a ticket.
+func refusal(t *testing.T, c *cluster, ticket string) error {
+	agents := directory.New(c.Members[0].Directory(), nil)
+	return agents.CheckAccess(must(trust.ReadTicket(ticket))(t))
+}
 
 // U26
 func TestAJWTsStandingTicketEndsWithItsIssuer(t *testing.T) {
 	t.Parallel()
-	const url = "https://issuer.invalid"
-	c := coordinatortest.New(t, 1)
+	c, sso := coordinatortest.New(t, 1), issuertest.New(t)
 	ctx, admin := patient(t), connect(t, c, "admin")
-	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))(t)
-	keys := must(json.Marshal(jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: key.Public()}}}))(t)
-	signer := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: key}, nil))(t)
-	claims := map[string]any{"iss": url, "aud": "shufflefair", "sub": "ann", "exp": time.Now().Add(time.Hour).Unix()}
-	ann := admin.As(must(jwt.Signed(signer).Claims(claims).Serialize())(t))
-	put := &apiv1.PutIssuerRequest{Issuer: &apiv1.Issuer{
-		Name: "sso", Url: url, Audience: "shufflefair", Keys: string(keys), Rules: []*apiv1.Rule{{Claim: "sub", Value: "ann", Tenant: "ads"}},
-	}}
-	refusal := func(ticket string) error {
-		agents := directory.New(c.Members[0].Directory(), nil)
-		return agents.CheckAccess(must(trust.ReadTicket(ticket))(t))
-	}
+	ann, put := admin.As(sso.JWT("ann")), sso.Rules("ads", "ann")
 	var tickets []string
 	for round := range 2 {
 		must(admin.Admin().PutIssuer(ctx, put))(t)
 		tickets = append(tickets, must(ann.StandingTicket(ctx))(t))
 		must(admin.Admin().PutIssuer(ctx, put))(t)
-		if err := refusal(tickets[round]); err != nil {
+		if err := refusal(t, c, tickets[round]); err != nil {
 			t.Fatalf("in round %d, a sound ticket gets %v", round, err)
 		}
 		must(admin.Admin().RemoveIssuer(ctx, &apiv1.RemoveIssuerRequest{Name: "sso"}))(t)
 		for i, ticket := range tickets {
-			if refusal(ticket) == nil {
+			if refusal(t, c, ticket) == nil {
 				t.Errorf("after round %d, agents take ticket %d", round, i)
 			}
 		}
+	}
+}
+
+// VD6
+func TestARemovedRuleVoidsOnlyItsOwnTickets(t *testing.T) {
+	t.Parallel()
+	c, sso := coordinatortest.New(t, 1), issuertest.New(t)
+	ctx, admin := patient(t), connect(t, c, "admin")
+	must(admin.Admin().PutIssuer(ctx, sso.Rules("ads", "ann", "bob")))(t)
+	anns, bobs := must(admin.As(sso.JWT("ann")).StandingTicket(ctx))(t), must(admin.As(sso.JWT("bob")).StandingTicket(ctx))(t)
+	must(admin.Admin().PutIssuer(ctx, sso.Rules("ads", "ann")))(t)
+	if kept, removed := refusal(t, c, anns), refusal(t, c, bobs); kept != nil || removed == nil {
+		t.Errorf("the kept rule's ticket gets %v, and the removed one's %v", kept, removed)
+	}
+}
+
+// VD5
+func TestRemovingAnIssuerVoidsTheTicketsOfWhatARestoreHasUndone(t *testing.T) {
+	t.Parallel()
+	c, sso := coordinatortest.New(t, 1), issuertest.New(t)
+	ctx, admin := patient(t), connect(t, c, "admin")
+	must(admin.Admin().PutIssuer(ctx, sso.Rules("ads", "ann", "bob")))(t)
+	restore := c.Members[0].BackUpState()
+	var tickets []string
+	for _, subjects := range [][]string{{"ann"}, {"bob", "ann"}, {"eve", "ann"}} {
+		must(admin.Admin().PutIssuer(ctx, sso.Rules("ads", subjects...)))(t)
+		tickets = append(tickets, must(admin.As(sso.JWT(subjects[0])).StandingTicket(ctx))(t))
+	}
+	if err := restore(); err != nil {
+		t.Fatal(err)
+	}
+	must(admin.Admin().RemoveIssuer(ctx, &apiv1.RemoveIssuerRequest{Name: issuertest.Name}))(t)
+	for i, ticket := range tickets {
+		if refusal(t, c, ticket) == nil {
+			t.Errorf("agents take ticket %d", i)
+		}
+	}
+}
+
+// GC1
+func TestARemovedIssuersQuotaEndsNothingBeforeTheUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	c, sso := coordinatortest.New(t, 1), issuertest.New(t)
+	ctx, admin := patient(t), connect(t, c, "admin")
+	must(admin.Admin().PutIssuer(ctx, sso.Rules("ads", "ann")))(t)
+	if err := c.Members[0].TakeOlderState("former"); err != nil {
+		t.Fatal(err)
+	}
+	agent := must(config.LoadAgent(config.Overrides{File: filepath.Join(c.Host("h0"), config.FileName)}))(t).Trust
+	ann, lease := admin.As(sso.JWT("ann")), homes.NewQuotaCall(agent, home.Question{Slots: 8})
+	if err := ann.Call(ctx, apiv1.CoflowServiceLeaseQuotaProcedure, lease.Request, lease.Answer); err != nil {
+		t.Fatal(err)
+	}
+	first, second := must(ann.Register(ctx, client.Registration{}))(t), must(ann.Register(ctx, client.Registration{}))(t)
+	cancel := func(id client.ID) error {
+		request := &apiv1.HandOverRequest{UnderQuota: lease.Answer.Quota.GetFirstId(), Cancel: &apiv1.CancelRequest{Id: uint64(id)}}
+		return admin.As(agent.Pass()).Call(ctx, apiv1.CoflowServiceHandOverProcedure, request, new(apiv1.HandOverResponse))
+	}
+	before := cancel(first.ID)
+	must(admin.Admin().RemoveIssuer(ctx, &apiv1.RemoveIssuerRequest{Name: issuertest.Name}))(t)
+	if after := cancel(second.ID); before != nil || after == nil {
+		t.Errorf("a cancel gets %v before the removal, and %v after it", before, after)
 	}
 }

@@ -99,9 +99,11 @@ func (t *turnover) of(tenant coflow.Tenant) *turnover {
 var errRecalled = errors.New("a coflow of the tenant was queued")
 
 // recallQuotas answers a tenant's homes at once, so that they stop admitting ahead of its queue, and give their slots back.
-func (t *term) recallQuotas(tenant coflow.Tenant) {
+func (t *term) recallQuotas(tenant coflow.Tenant) { t.answerHomes(tenant, errRecalled) }
+
+func (t *term) answerHomes(tenant coflow.Tenant, why error) {
 	if own, had := t.turnover.Load().byTenant.LoadAndDelete(tenant); had {
-		own.(*turnover).end(errRecalled)
+		own.(*turnover).end(why)
 	}
 }
 
@@ -115,7 +117,10 @@ func (t *term) noteTurnover() {
 func (c *Coordinator) news(tenant coflow.Tenant, id coflow.ID) *apiv1.QuotaNews {
 	var news home.News
 	c.state.read(func(r *registry.Registry) { news = r.News(arrivalNow(), tenant, id) })
-	return &apiv1.QuotaNews{Recalled: news.Recalled, Clock: uint64(news.Clock), Turnover: news.Turnover, HostsGone: news.HostsGone}
+	return &apiv1.QuotaNews{
+		Recalled: news.Recalled, Clock: uint64(news.Clock), Turnover: news.Turnover, HostsGone: news.HostsGone,
+		RivalUnused: c.rivals.unused(clock.Now(), tenant),
+	}
 }
 
 func arrivalNow() coflow.Arrival { return coflow.Arrival(1).Add(wallTime()) }
@@ -130,13 +135,23 @@ func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1
 	if !t.isMember(agent) {
 		return nil, errNotAnAgent
 	}
-	command := registry.Delegate{Quota: registry.Quota{Tenant: tenant, Home: agent.Host, Slots: int(request.Slots), Token: c.token}, Reserve: t.reserve}
+	token, err := c.revocableToken(t.Setup())
+	if err != nil {
+		return nil, err
+	}
+	command := registry.Delegate{Quota: registry.Quota{Tenant: tenant, Home: agent.Host, Slots: int(request.Slots), Token: token}, Reserve: t.reserve}
 	if request.Slots > 0 && len(request.Key) != len(command.Key) || len(request.Release) > maxReleased {
 		return nil, invalid("request: give an Ed25519 key with the slots, and release at most %d quotas", maxReleased)
 	}
 	copy(command.Key[:], request.Key)
 	command.Release = quotaIDs(request.Release)
-	t.state.read(func(r *registry.Registry) { command.Slots = r.SlotsFor(command.Quota) })
+	var crowded bool
+	t.state.read(func(r *registry.Registry) {
+		command.Slots, crowded = r.SlotsFor(command.Quota), r.IsCrowdedByQuotas(tenant)
+	})
+	if crowded && request.Slots > 0 && len(request.Release) == 0 && request.Unused != nil && t.rivals.note(clock.Now(), tenant, max(request.Unused.AsDuration(), 0)) {
+		t.answerHomes(tenant, nil)
+	}
 	if command.Slots > 0 && !t.awaitIDs(ctx) {
 		command.Slots = 0
 	}
@@ -180,8 +195,8 @@ func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequ
 	if request.Spent != nil {
 		return new(apiv1.HandOverResponse), c.term.release(ctx, agent.Host, request.Spent.FirstIds)
 	}
-	if request.UnderQuota != 0 {
-		return new(apiv1.HandOverResponse), c.endUnderQuota(ctx, agent.Host, request)
+	if request.UnderQuota != 0 || len(request.EncryptedToken) > 0 {
+		return new(apiv1.HandOverResponse), c.endForJob(ctx, agent.Host, request)
 	}
 	ticket, err := s.node.Trust.CheckTicket(registration.GetProvisionalTicket(), time.Time{})
 	if err != nil || ticket.Origin.Quota == 0 || ticket.Origin.Home != agent.Host {
@@ -195,28 +210,6 @@ func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequ
 		_, err = await(ctx, call.seal, seal)
 	}
 	return new(apiv1.HandOverResponse), err
-}
-
-var errNotItsQuota = connect.NewError(connect.CodePermissionDenied, errors.New("that quota has ended, or is another host's"))
-
-// endUnderQuota makes a job's seal or cancel for a home that no longer has the job's token. The quota shows that it has
-// had one of that tenant's, which has not been revoked.
-func (c call) endUnderQuota(ctx context.Context, h coflow.Host, request *apiv1.HandOverRequest) (err error) {
-	var held bool
-	c.term.state.read(func(r *registry.Registry) { c.by, held = r.HolderOf(h, coflow.ID(request.UnderQuota)) })
-	ctx = context.WithValue(ctx, callKey{}, c)
-	switch {
-	case !held:
-		err = errNotItsQuota
-	case request.Seal != nil:
-		request.Seal.Wait = nil
-		_, err = await(ctx, call.seal, request.Seal)
-	case request.Cancel != nil:
-		_, err = coflowService{c.term.Coordinator}.Cancel(ctx, request.Cancel)
-	default:
-		err = invalid("request: give a seal or a cancel with the quota")
-	}
-	return err
 }
 
 func (t *term) release(ctx context.Context, h coflow.Host, firsts []uint64) error {
@@ -271,7 +264,14 @@ func (c call) quotaLifetime() time.Duration {
 // fenceQuotas ends the quotas of homes that are gone.
 func (t *term) fenceQuotas(ages registry.QuotaAges) {
 	var overdue []registry.Delegate
-	t.state.read(func(r *registry.Registry) { overdue = ages.Overdue(r, clock.Now()) })
+	isLeased := func(id coflow.Host) bool {
+		h := t.monitoring.summary.Load().Hosts[id]
+		return h.Live && !h.Floor
+	}
+	t.state.read(func(r *registry.Registry) {
+		ages.EndInherited(r, clock.Now(), isLeased)
+		overdue = ages.Overdue(r, clock.Now())
+	})
 	for _, fence := range overdue {
 		_, _ = t.propose(t.ctx, fence) // After a failure, the next round tries again.
 	}

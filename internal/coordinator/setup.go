@@ -110,8 +110,7 @@ func (t *term) saveAddresses() {
 	_, err := t.reconfigure(t.ctx, func(s *registry.Setup, change *registry.Configure) error {
 		for id, address := range moved {
 			if h, known := s.Host(id); known {
-				h.Address = address
-				change.Hosts = append(change.Hosts, h)
+				change.Hosts = append(change.Hosts, s.Moved(h, address))
 			}
 		}
 		return nil
@@ -165,6 +164,7 @@ func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
 	d := wire.Directory{Version: versionOf(s), Settings: s.Settings, NextHost: s.NextHost(), NextTenant: s.NextTenant()}
 	d.Life, d.Unlinked = s.Life(), uint8(c.unlinked())
+	d.KeepsAlive = s.Protocol() >= compat.Committed
 	for _, e := range s.Revoked {
 		d.RevokedTokens = append(d.RevokedTokens, trust.TokenHash(e.Token).Fingerprint())
 	}
@@ -176,11 +176,11 @@ func (c *Coordinator) directory() wire.Directory {
 	}
 	slices.Sort(d.Members)
 	d.Members = slices.Compact(d.Members)
-	uplinks := s.UplinksByRack()
+	uplinks, latecomers := s.UplinksByRack(), s.Latecomers()
 	for _, h := range s.Hosts {
 		d.Hosts = append(d.Hosts, wire.HostEntry{
 			Host: h.ID, Name: h.Name, Address: h.Address, Drained: h.Draining, Expired: h.Vacated(), Capacity: h.Capacity, Mode: h.Mode,
-			NameInDNS: h.NameInDNS, Rack: h.Rack, Uplink: uplinks[h.Rack], Released: h.Released,
+			NameInDNS: h.NameInDNS, Rack: h.Rack, Uplink: uplinks[h.Rack], Released: h.Released, Latecomer: latecomers[h.ID],
 		})
 	}
 	for _, t := range s.Tenants {

@@ -87,6 +87,7 @@ type term struct {
 	turnover     atomic.Pointer[turnover]
 	quotasGiven  atomic.Int64
 	redeeming    sync.Map // from the ID of each provisional ticket that is on its way into the log, to a channel; see isRedeeming
+	keptAlive    sync.Map // the IDs that keepAlive has noted
 	lateTickets  batches[lateTicket]
 	checks       leadershipChecks
 	configuring  sync.Mutex // allows one change of the setup at a time
@@ -440,6 +441,7 @@ func (t *term) housekeeping() {
 		}
 		t.listAbsent()
 		t.adoptTickets()
+		t.passOnKeepAlives()
 		t.fenceQuotas(quotaAges)
 		t.followWallClock()
 		t.saveAddresses()

@@ -22,7 +22,6 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -244,9 +243,6 @@ func TestAStrangerKeepsNoHostFromJoining(t *testing.T) {
 }
 
 func TestAJoinTokenStopsNoTunnelToAnotherHost(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U27", Symptom: "beside the squatter", Parallel: true}) {
-		return
-	}
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	hers := s.machine()
 	file, _ := s.invite()

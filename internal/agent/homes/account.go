@@ -15,7 +15,7 @@ import (
 // a registration goes to the leader, unless the last agent has left a quota for its token.
 const maxAccounts, maxUnproven = 1024, 128
 
-// An account is what the home has for one credential. The token stays in memory, and is written nowhere.
+// An account is what the home has for one credential. Its token is written nowhere in clear.
 type account struct {
 	Credential
 	owner    owner
@@ -81,7 +81,7 @@ func (s *Service) keep(a *account) {
 	s.unproven--
 	for open := true; open && s.ctx.Err() == nil; {
 		period := max(a.core.Pause(clock.Now()), pacer.Take(clock.Now()))
-		open = err == nil && a.template.Origin.Quota != 0 && !a.core.Closed(clock.Now())
+		open = err == nil && (a.template.Origin.Quota != 0 || a.core.AwaitsRoom()) && !a.core.Closed(clock.Now())
 		s.mu.Unlock()
 		if clock.Pause(s.ctx, period) && open { // An account that has got nothing stays for a period, so that it is not asked for again at once.
 			err = s.ask(a)

@@ -284,9 +284,6 @@ func TestACancelOutlastsARestartInTheSameOutage(t *testing.T) {
 
 func TestACancelWithNoQuotaOutlastsARestartInTheSameOutage(t *testing.T) {
 	testenv.Long(t)
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "V1", Symptom: "is not cancelled", Parallel: true}) {
-		return
-	}
 	b := newTestbed(t)
 	unused := must(b.Admin.Admin().CreateToken(b.ctx, &apiv1.CreateTokenRequest{Tenant: cluster.DefaultTenant}))
 	b.Secrets.TenantTokens[cluster.DefaultTenant] = unused.Token

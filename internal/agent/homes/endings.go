@@ -19,12 +19,14 @@ import (
 // A job that ends during an outage cannot seal or cancel its coflow, which would hold its tenant's place until it was
 // abandoned. So the home goes on with the call. The job has been told that it failed, and may or may not take effect.
 //
-// The token may expire first, and the next agent will not have it. So if it has a quota here, the call is also stored, and
-// can be handed over under that quota, which is kept until then.
+// The call is stored for the next agent, with a copy of the token that only a coordinator can read. The token may expire
+// first. So if it has a quota here, the call can also be handed over under that quota, which is kept until then.
 
 const (
 	// maxEndings holds for each token that has had a quota here, and for all other tokens together, since any user can show those.
 	maxEndings = 1024
+	// maxUnprovenEnding bounds the bytes that are stored for each ending of those other tokens.
+	maxUnprovenEnding = 8 << 10
 	// endingPatience is the longest idle time-out.
 	endingPatience = 24 * time.Hour
 
@@ -73,45 +75,56 @@ func (s *Service) PursueCancel(token string, r *apiv1.CancelRequest) {
 func (s *Service) pursue(token string, id coflow.ID, request *apiv1.HandOverRequest) (stored bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	key, payer := endingKey{trust.HashToken(token), id}, s.accounts[Credential{Token: token}]
-	if payer != nil && payer.template.Origin.Quota == 0 {
-		payer = nil
-	}
+	key, payer := endingKey{trust.HashToken(token), id}, s.latestAccountOf(token)
 	switch earlier := s.endings.pursued[key]; {
 	case earlier != nil && earlier.request.Seal != nil && request.Seal == nil:
 		earlier.stop()
 	case earlier != nil || s.endings.counts[payer] >= maxEndings:
 		return false
 	}
-	request.UnderQuota = uint64(s.quotaBehind(token, id))
-	if request.UnderQuota != 0 {
-		encoded, err := proto.Marshal(request)
-		stored = err == nil && s.store.put(key.name(), storedEnding{key, encoded})
+	request.UnderQuota, request.EncryptedToken = uint64(s.quotaBehind(token, id, payer)), s.trust.EncryptToken(token)
+	if encoded, err := proto.Marshal(request); err == nil && (request.UnderQuota != 0 || len(encoded) <= maxUnprovenEnding) {
+		stored = s.store.put(key.name(), storedEnding{key, encoded})
 	}
-	s.endings.counts[payer]++
-	e := s.startEnding(key, request, func(ctx context.Context) {
+	s.charge(payer, s.startEnding(key, request, func(ctx context.Context) {
 		if err := s.end(ctx, token, request); errors.Is(err, client.ErrDenied) && request.UnderQuota != 0 {
 			s.handOver(ctx, id, request)
 		}
-	})
+	}))
+	return stored
+}
+
+// charge counts an ending against maxEndings until it is over.
+func (s *Service) charge(payer *account, e *ending) {
+	s.endings.counts[payer]++
 	e.over.after(func() {
 		s.endings.counts[payer]--
 		if s.endings.counts[payer] == 0 {
 			delete(s.endings.counts, payer)
 		}
 	})
-	return stored
+}
+
+// latestAccountOf returns the account whose quota lasts longest, whichever tenant it names, or nil if the token has had none.
+func (s *Service) latestAccountOf(token string) (latest *account) {
+	hash := trust.HashToken(token)
+	for _, a := range s.accounts {
+		if a.owner.Token == hash && a.template.Origin.Quota != 0 && (latest == nil || a.goodTill > latest.goodTill) {
+			latest = a
+		}
+	}
+	return latest
 }
 
 // quotaBehind returns the quota of a coflow's unsettled ticket, or else the token's latest if that has not lapsed, or 0.
-func (s *Service) quotaBehind(token string, id coflow.ID) coflow.ID {
+func (s *Service) quotaBehind(token string, id coflow.ID, a *account) coflow.ID {
 	by := Credential{Token: token}
 	if c := s.find(token, id); c != nil {
 		ticket, _ := trust.ReadTicket(c.Ticket) // This home has signed it.
 		return ticket.Origin.Quota
 	} else if q := s.inherited[by.owner().quotaName()]; q != nil && clock.Now() < q.AskedAt+q.Lifetime {
 		return q.Used.First
-	} else if a := s.accounts[by]; a != nil && clock.Now() < a.goodTill {
+	} else if a != nil && clock.Now() < a.goodTill {
 		return a.template.Origin.Quota
 	}
 	return 0
@@ -154,8 +167,11 @@ func (s *Service) startEnding(key endingKey, request *apiv1.HandOverRequest, sen
 func (s *Service) inheritEndings() {
 	for _, found := range load[storedEnding](&s.store, endingPrefix) {
 		request := new(apiv1.HandOverRequest)
-		_ = proto.Unmarshal(found.Request, request) // The leader refuses what lacks a quota.
-		s.startEnding(found.Key, request, func(ctx context.Context) { s.handOver(ctx, found.Key.Coflow, request) })
+		_ = proto.Unmarshal(found.Request, request) // The leader refuses what lacks a token and a quota.
+		e := s.startEnding(found.Key, request, func(ctx context.Context) { s.handOver(ctx, found.Key.Coflow, request) })
+		if request.UnderQuota == 0 {
+			s.charge(nil, e)
+		}
 	}
 }
 

@@ -69,3 +69,44 @@ func TestATokenThatHasExpiredEndsNoCoflowInAnOutage(t *testing.T) {
 		t.Errorf("the coflow is %v", state)
 	}
 }
+
+// GC5. The token expires too, so only its quota can vouch for the call.
+func TestACancelOutlastsARestartIfItsJobNamesItsTenant(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t)
+	const life = 20 * time.Second
+	token := must(b.Admin.Admin().CreateToken(b.ctx, &apiv1.CreateTokenRequest{Admin: true, ValidFor: durationpb.New(life)})).Token
+	expired := time.After(life + time.Second)
+	var cf client.Coflow
+	for job := b.job.As(token); !cf.Provisional; time.Sleep(100 * time.Millisecond) {
+		cf = must(job.Register(b.ctx, client.Registration{Provisional: true, Tenant: cluster.DefaultTenant}))
+	}
+	must(cf.Durable(b.ctx))
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	b.Secrets.TenantTokens[cluster.DefaultTenant] = token
+	b.inVain("/v1/cancel", map[string]any{"id": cf.ID})
+	b.restartHome(fault.KillAgent)
+	<-expired
+	b.check(revive())
+	if ended, err := b.to.Wait(b.ctx, cf.ID); ended.State != client.Cancelled {
+		t.Errorf("the coflow is not cancelled: %v", err)
+	}
+}
+
+func TestAnEncryptedTokenEndsOnlyWhatItCouldItself(t *testing.T) {
+	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1}, config.Tenant{Name: "other", Weight: 1})
+	agent := must(config.LoadAgent(config.Overrides{File: b.Layout.Host("h1") + "/" + config.FileName})).Trust
+	id := b.post("/v1/register", nil).ID
+	cancel := func(token string) error {
+		request := &apiv1.HandOverRequest{EncryptedToken: agent.EncryptToken(token), Cancel: &apiv1.CancelRequest{Id: uint64(id)}}
+		return b.to.As(agent.Pass()).Call(b.ctx, apiv1.CoflowServiceHandOverProcedure, request, new(apiv1.HandOverResponse))
+	}
+	revoked := must(b.Admin.Admin().CreateToken(b.ctx, &apiv1.CreateTokenRequest{Tenant: cluster.DefaultTenant}))
+	must(b.Admin.Admin().RevokeToken(b.ctx, &apiv1.RevokeTokenRequest{Id: revoked.Id}))
+	for token, want := range map[string]error{"": client.ErrDenied, "junk": client.ErrDenied, revoked.Token: client.ErrDenied, b.Secrets.TenantTokens["other"]: client.ErrNotFound} {
+		if err := cancel(token); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+	b.check(cancel(b.Secrets.TenantTokens[cluster.DefaultTenant]))
+}

@@ -13,7 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// A store keeps small records for the host's next agent, each in a file in memory. It has no token.
+// A store keeps small records for the host's next agent, each in a file in memory. It has no token in clear.
 type store struct {
 	dir  string // empty if the host has no such place
 	log  *slog.Logger

@@ -33,6 +33,7 @@ const readTimeout = 10 * time.Second
 type Server struct {
 	Tunnels *tunnel.Service
 
+	agent        *agent.Agent
 	node         *config.Node[config.Host]
 	log          *slog.Logger
 	address      *net.TCPAddr
@@ -56,7 +57,7 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Tunnels: tunnel.Start(a, inPlace, n, address.IP, log), node: n, log: log, address: address, standing: standingTickets{}}
+	s := &Server{Tunnels: tunnel.Start(a, inPlace, n, address.IP, log), agent: a, node: n, log: log, address: address, standing: standingTickets{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	if err := s.useCoordinators(n.APIAddresses()); err != nil {
 		s.Close()
@@ -101,7 +102,7 @@ func chooseAddress(n *config.Node[config.Host]) (*net.TCPAddr, error) {
 }
 
 func (s *Server) listen() error {
-	s.running.Go(s.followAuthority)
+	s.running.Go(s.keepStandingCurrent)
 	listener, err := net.ListenTCP("tcp", s.address)
 	if err != nil {
 		return err

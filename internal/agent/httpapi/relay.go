@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -35,8 +36,8 @@ func relay[In any](s *Server, call func(context.Context, *client.Client, In) (an
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var in In
 		err := decode(w, r, &in)
-		if reg, registers := any(&in).(*registration); registers && err == nil {
-			err = reg.takeQuery(r.URL.Query())
+		if asks, hasQuery := any(&in).(interface{ takeQuery(url.Values) error }); hasQuery && err == nil {
+			err = asks.takeQuery(r.URL.Query())
 		}
 		if err != nil {
 			refuse(w, err)
@@ -93,6 +94,7 @@ type registration struct {
 	Provisional bool `json:"provisional"`
 
 	anyEntrance bool
+	keptAliveMs uint32 // in place of IdleMs, if the caller's keep-alives will count
 }
 
 // takeQuery reads what is in the URL so that an agent of protocol 12, whose tickets all work on any host, skips it.
@@ -101,6 +103,11 @@ func (r *registration) takeQuery(query url.Values) error {
 	if r.anyEntrance && query.Get("entrances") != "any" {
 		return &tunnel.Error{Code: tunnel.BadRequest, Message: "entrances: give 'any', or leave it out for this host alone"}
 	}
+	ms, err := strconv.ParseUint(cmp.Or(query.Get("kept_alive_ms"), "0"), 10, 32)
+	if err != nil {
+		return &tunnel.Error{Code: tunnel.BadRequest, Message: "kept_alive_ms: give a number of milliseconds"}
+	}
+	r.keptAliveMs = uint32(ms)
 	return nil
 }
 
@@ -118,6 +125,9 @@ func credentialOf(ctx context.Context) homes.Credential {
 // register states this host, since the caller may share its name with programs on others.
 func (s *Server) register(ctx context.Context, caller *client.Client, r registration) (any, error) {
 	r.Name = cmp.Or(r.Name, rand.Text())
+	if r.keptAliveMs != 0 && s.agent.KeepsAlive() {
+		r.IdleMs = r.keptAliveMs
+	}
 	by, idle, here := credentialOf(ctx), time.Duration(r.IdleMs)*time.Millisecond, []string{s.node.Self.Name}
 	young := cmp.Or(s.home.Unsaved(by, r.Name, 0), s.home.Admit(by, &apiv1.RegisterRequest{
 		Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: durationpb.New(idle), Entrances: here, AnyEntrance: r.anyEntrance, Caller: r.Caller, Provisional: r.Provisional,
@@ -204,6 +214,16 @@ func isUnanswered(err error) bool {
 type waiting struct {
 	ID    client.ID `json:"id"`
 	Until string    `json:"until"`
+
+	keepAlive bool
+}
+
+func (r *waiting) takeQuery(query url.Values) (err error) {
+	r.keepAlive, err = strconv.ParseBool(cmp.Or(query.Get("keep_alive"), "false"))
+	if err != nil {
+		return &tunnel.Error{Code: tunnel.BadRequest, Message: "keep_alive: give true or false"}
+	}
+	return nil
 }
 
 // awaitCoflow answers when the coflow has ended, or else with its present state in time for relayTimeout.
@@ -214,6 +234,13 @@ func (s *Server) awaitCoflow(ctx context.Context, caller *client.Client, r waiti
 	lookAt := time.Now().Add(relayTimeout * 2 / 3)
 	if err := s.home.AwaitSaved(ctx, credentialOf(ctx), "", r.ID); err != nil {
 		return nil, err
+	}
+	if r.keepAlive {
+		request := &apiv1.WaitRequest{Id: uint64(r.ID), KeepAlive: true, Timeout: durationpb.New(time.Millisecond)}
+		if err := caller.Call(ctx, apiv1.CoflowServiceWaitProcedure, request, new(apiv1.WaitResponse)); err != nil {
+			return nil, err
+		}
+		lookAt = time.Now()
 	}
 	type answer struct {
 		client.Coflow

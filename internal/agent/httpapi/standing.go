@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,7 +27,7 @@ type standingTickets map[tokenDigest]keptTicket
 
 type keptTicket struct {
 	text   string
-	tenant coflow.Tenant
+	claims coflow.Ticket
 	issuer string // the authority behind it
 	token  string // with which to ask for another; it is never written anywhere
 }
@@ -38,19 +39,19 @@ func (all standingTickets) keep(ticket keptTicket) {
 		held := map[coflow.Tenant]int{}
 		var greediest coflow.Tenant
 		for _, kept := range all {
-			held[kept.tenant]++
-			if held[kept.tenant] > held[greediest] {
-				greediest = kept.tenant
+			held[kept.claims.Tenant]++
+			if held[kept.claims.Tenant] > held[greediest] {
+				greediest = kept.claims.Tenant
 			}
 		}
-		maps.DeleteFunc(all, func(_ tokenDigest, kept keptTicket) bool { return kept.tenant == greediest })
+		maps.DeleteFunc(all, func(_ tokenDigest, kept keptTicket) bool { return kept.claims.Tenant == greediest })
 	}
 	all[digest] = ticket
 }
 
 func (s *Server) keepStanding(token, ticket string) {
 	claims, _ := trust.ReadTicket(ticket) // It comes from the coordinators.
-	kept := keptTicket{ticket, claims.Tenant, s.node.Trust.TicketIssuer(ticket), strings.Clone(token)}
+	kept := keptTicket{ticket, claims, s.node.Trust.TicketIssuer(ticket), strings.Clone(token)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.standing.keep(kept)
@@ -69,9 +70,12 @@ func (s *Server) standingTicket(ctx context.Context, caller *client.Client) (str
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ticket = s.standing[digest].text
-	_, unusable := s.node.Trust.CheckTicket(ticket, time.Now())
+	claims, unusable := s.node.Trust.CheckTicket(ticket, time.Now())
 	if unusable != nil || tunnel.WithCode(relayed(err)).Code != tunnel.NoCoordinator {
 		delete(s.standing, digest)
+		return "", err
+	}
+	if !s.agent.Admits(claims, nil, nil) { // It stays, to be renewed.
 		return "", err
 	}
 	return ticket, nil
@@ -81,17 +85,19 @@ func (s *Server) standingTicket(ctx context.Context, caller *client.Client) (str
 // leader and this host may have different authorities for many minutes.
 const maxRenewalGap = time.Minute
 
-// followAuthority renews the kept tickets when this host's certificate comes from a new authority, until the service closes.
-// The old one will be retired, which voids its tickets, and an outage may come before the next greeting.
-func (s *Server) followAuthority() {
-	var issuer string
+// keepStandingCurrent renews the kept tickets that a revocation has voided, and all once this host's certificate comes from a
+// new authority, since the old one will be retired. An outage may come before the next greeting.
+func (s *Server) keepStandingCurrent() {
+	issuer := s.node.Trust.Issuer()
+	announced := issuer
 	var gap time.Duration
 	var tried time.Time
 	for clock.Pause(s.ctx, time.Second) {
-		if now := s.node.Trust.Issuer(); now != issuer {
+		now := s.node.Trust.Issuer()
+		tokens := s.outdatedStanding(now)
+		if now != issuer || len(tokens) == 0 {
 			issuer, gap = now, 0
 		}
-		tokens := s.outdatedStanding(issuer)
 		if len(tokens) == 0 || time.Since(tried) < gap {
 			continue
 		}
@@ -99,18 +105,24 @@ func (s *Server) followAuthority() {
 			s.renewStanding(token)
 		}
 		tried, gap = time.Now(), min(max(2*gap, time.Second), maxRenewalGap)
-		if len(s.outdatedStanding(issuer)) == 0 {
+		switch {
+		case len(s.outdatedStanding(issuer)) > 0:
+		case issuer == announced:
+			s.log.Info("renewed or dropped the standing tickets that were void", "tickets", len(tokens))
+		default:
+			announced = issuer
 			s.log.Info("the standing tickets are now those of the new authority")
 		}
 	}
 }
 
-// outdatedStanding returns the tokens whose tickets come from another authority than issuer.
+// outdatedStanding returns the tokens whose tickets are void, or come from another authority than issuer.
 func (s *Server) outdatedStanding(issuer string) (tokens []string) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, kept := range s.standing {
-		if kept.issuer != issuer {
+	all := slices.Collect(maps.Values(s.standing))
+	s.mu.Unlock()
+	for _, kept := range all {
+		if kept.issuer != issuer || !s.agent.Admits(kept.claims, nil, nil) {
 			tokens = append(tokens, kept.token)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/auth/issuer/issuertest"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
@@ -104,6 +105,25 @@ func TestAStandingTicketOutlastsAChangeOfAuthority(t *testing.T) {
 	if _, err := entrance.CheckTicket(ticket, time.Now()); err != nil {
 		t.Errorf("in the outage, hello gave a ticket that the new authority does not vouch for: %v", err)
 	}
+}
+
+// VD6. Two rules admit the JWT, and its ticket is the first one's.
+func TestAnAgentRenewsAStandingTicketThatARemovedRuleHasVoided(t *testing.T) {
+	testenv.Long(t)
+	b, sso := newPoolbed(t, 0), issuertest.New(t)
+	token := sso.JWT("ann")
+	must(b.Admin.Admin().PutIssuer(b.ctx, sso.Rules(cluster.DefaultTenant, "ann", "a*")))
+	if _, refusal := b.hello(token, ""); refusal != "" {
+		t.Fatalf("hello got %q", refusal)
+	}
+	must(b.Admin.Admin().PutIssuer(b.ctx, sso.Rules(cluster.DefaultTenant, "a*")))
+	if !cluster.Eventually(time.Minute, func() bool { return strings.Contains(b.log("h0"), "renewed or dropped the standing tickets") }) {
+		t.Fatal("the agent has not renewed its standing tickets")
+	}
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	ticket, _ := b.hello(token, "")
+	near, far := b.dial(1, client.Coflow{Ticket: ticket})
+	b.exchange(near, far, coflow.KB)
 }
 
 func TestHelloSaysWhetherTunnelsWouldReachAServer(t *testing.T) {

@@ -152,6 +152,7 @@ func (l *hostList) matching(aliases []string, byName bool) []string {
 func (l *hostList) matchingAmong(expired bool, aliases []string, byName bool) (names []string) {
 	machines := canonical(aliases)
 	var named *wire.HostEntry
+	var owners []string
 	oldest := coflow.Host(math.MaxUint32)
 	for i, h := range l.entries {
 		if h.Expired != expired {
@@ -160,6 +161,9 @@ func (l *hostList) matchingAmong(expired bool, aliases []string, byName bool) (n
 		if h.Address != "" && slices.Contains(machines, l.machines[i]) {
 			names = append(names, h.Name)
 			oldest = min(oldest, h.Host)
+			if !h.Latecomer {
+				owners = append(owners, h.Name)
+			}
 		}
 		if byName && slices.Contains(aliases, h.Name) && (named == nil || h.Host < named.Host) {
 			named = &l.entries[i]
@@ -167,6 +171,9 @@ func (l *hostList) matchingAmong(expired bool, aliases []string, byName bool) (n
 	}
 	if named != nil && (named.Host <= oldest || slices.Contains(names, named.Name) && !named.NameInDNS) {
 		return []string{named.Name}
+	}
+	if len(owners) > 0 {
+		return owners
 	}
 	return names
 }

@@ -54,12 +54,14 @@ type issuerSet struct {
 	verifiers []*oidc.IDTokenVerifier // one for each issuer; nil while that issuer has no keys
 
 	mu       sync.Mutex
-	admitted map[[sha256.Size]byte]admission
+	admitted map[[sha256.Size]byte]Admission
 }
 
-type admission struct {
-	as    registry.Caller
-	until time.Time
+// An Admission says by which rule a JWT is accepted, and until when.
+type Admission struct {
+	URL, Audience string // its issuer's
+	registry.Rule
+	Until time.Time
 }
 
 // New trusts no issuer yet.
@@ -96,27 +98,27 @@ func (t *issuerSet) takeVerifiers(from *issuerSet) {
 }
 
 // Identify says whose JWT this is. Its errors quote nothing secret.
-func (s *Issuers) Identify(token string) (registry.Caller, error) {
+func (s *Issuers) Identify(token string) (Admission, error) {
 	t := s.current.Load()
 	hash := sha256.Sum256([]byte(token))
 	t.mu.Lock()
 	a, known := t.admitted[hash]
 	t.mu.Unlock()
-	if known && time.Now().Before(a.until) {
-		return a.as, nil
+	if known && time.Now().Before(a.Until) {
+		return a, nil
 	}
 	a, err := t.admit(token)
 	if err != nil {
 		s.askForKeys(err)
-		return registry.Caller{}, err
+		return Admission{}, err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.admitted == nil || len(t.admitted) >= maxRemembered {
-		t.admitted = map[[sha256.Size]byte]admission{}
+		t.admitted = map[[sha256.Size]byte]Admission{}
 	}
 	t.admitted[hash] = a
-	return a.as, nil
+	return a, nil
 }
 
 // Expiry returns when a JWT ends that Identify has just accepted, or the zero time if it is not remembered.
@@ -124,21 +126,21 @@ func (s *Issuers) Expiry(token string) time.Time {
 	t := s.current.Load()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.admitted[sha256.Sum256([]byte(token))].until
+	return t.admitted[sha256.Sum256([]byte(token))].Until
 }
 
-func (t *issuerSet) admit(token string) (admission, error) {
+func (t *issuerSet) admit(token string) (Admission, error) {
 	// The claims are read unchecked only to choose an issuer, and to tell a stale token from one that new keys might prove.
 	var claimed jwt.Claims
 	parsed, err := jwt.ParseSigned(token, signatureAlgorithms())
 	if err != nil || parsed.UnsafeClaimsWithoutVerification(&claimed) != nil {
-		return admission{}, errors.New("the token is no JWT, or is not signed with a public key")
+		return Admission{}, errors.New("the token is no JWT, or is not signed with a public key")
 	}
 	if claimed.Expiry == nil || claimed.Expiry.Time().Before(time.Now()) {
-		return admission{}, errors.New("the JWT has expired, or has no expiry: get a new one from its issuer")
+		return Admission{}, errors.New("the JWT has expired, or has no expiry: get a new one from its issuer")
 	}
 	if claimed.NotBefore != nil && time.Until(claimed.NotBefore.Time()) > jwt.DefaultLeeway {
-		return admission{}, errors.New("the JWT is not valid yet: check the clocks of the issuer and the coordinators")
+		return Admission{}, errors.New("the JWT is not valid yet: check the clocks of the issuer and the coordinators")
 	}
 	var first error
 	for n, i := range t.issuers {
@@ -151,7 +153,7 @@ func (t *issuerSet) admit(token string) (admission, error) {
 		}
 		first = cmp.Or(first, err)
 	}
-	return admission{}, cmp.Or(first, fmt.Errorf("the cluster trusts no issuer %.200q for the audience %.200q: see `shufflefair issuer list`",
+	return Admission{}, cmp.Or(first, fmt.Errorf("the cluster trusts no issuer %.200q for the audience %.200q: see `shufflefair issuer list`",
 		claimed.Issuer, strings.Join(claimed.Audience, " ")))
 }
 
@@ -163,24 +165,24 @@ func signatureAlgorithms() []jose.SignatureAlgorithm {
 	return all
 }
 
-func admitBy(i registry.Issuer, verifier *oidc.IDTokenVerifier, token string) (admission, error) {
+func admitBy(i registry.Issuer, verifier *oidc.IDTokenVerifier, token string) (Admission, error) {
 	if verifier == nil {
-		return admission{}, staleError{fmt.Errorf("%w (%s)", ErrNoKeys, i.Name), i.URL}
+		return Admission{}, staleError{fmt.Errorf("%w (%s)", ErrNoKeys, i.Name), i.URL}
 	}
 	verified, err := verifier.Verify(context.Background(), token)
 	var claims map[string]any
 	if err != nil || verified.Claims(&claims) != nil {
-		return admission{}, staleError{fmt.Errorf("%w (%s)", ErrSignature, i.Name), i.URL}
+		return Admission{}, staleError{fmt.Errorf("%w (%s)", ErrSignature, i.Name), i.URL}
 	}
 	if confirmed := claims["email_verified"]; confirmed == false || confirmed == "false" {
 		delete(claims, "email") // Anyone may have entered an unverified address.
 	}
 	for _, rule := range i.Rules {
 		if matches(rule, claims[rule.Claim]) {
-			return admission{rule.As, verified.Expiry}, nil
+			return Admission{i.URL, i.Audience, rule, verified.Expiry}, nil
 		}
 	}
-	return admission{}, fmt.Errorf("no rule of issuer %s admits subject %.200q: ask an administrator for one", i.Name, verified.Subject)
+	return Admission{}, fmt.Errorf("no rule of issuer %s admits subject %.200q: ask an administrator for one", i.Name, verified.Subject)
 }
 
 func matches(rule registry.Rule, claim any) bool {

@@ -18,6 +18,11 @@ type Expiry struct {
 // ExpiryOf returns when a token ends, or 0 for never.
 func (s *Setup) ExpiryOf(token TokenHash) int64 { return s.expiries[token] }
 
+// HasRevoked reports whether a token's revocation is still remembered.
+func (s *Setup) HasRevoked(token TokenHash) bool {
+	return slices.ContainsFunc(s.Revoked, func(e Expiry) bool { return e.Token == token })
+}
+
 // An Issuer is an OpenID Connect provider or a Kubernetes cluster, whose JWTs stand in for tokens.
 type Issuer struct {
 	Name     string

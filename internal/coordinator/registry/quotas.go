@@ -72,8 +72,8 @@ func (d Delegate) apply(r *Registry, now coflow.Time) (Coflow, error) {
 func (r *Registry) Releases(h coflow.Host, firsts []coflow.ID) (commands []Delegate) {
 	byTenant := map[coflow.Tenant][]coflow.ID{}
 	for _, first := range firsts {
-		if by, held := r.HolderOf(h, first); held {
-			byTenant[by.Tenant] = append(byTenant[by.Tenant], first)
+		if q, held := r.QuotaAt(h, first); held {
+			byTenant[q.Tenant] = append(byTenant[q.Tenant], first)
 		}
 	}
 	for tenant, own := range byTenant {
@@ -82,12 +82,12 @@ func (r *Registry) Releases(h coflow.Host, firsts []coflow.ID) (commands []Deleg
 	return commands
 }
 
-// HolderOf returns for whom a home holds a quota, and whether it does.
-func (r *Registry) HolderOf(h coflow.Host, first coflow.ID) (Caller, bool) {
+// QuotaAt returns the tenant and the token of a quota, if a home holds it.
+func (r *Registry) QuotaAt(h coflow.Host, first coflow.ID) (Quota, bool) {
 	if q := r.quotaWith(first); q != nil && q.First == first && q.Home == h {
-		return Caller{Tenant: q.Tenant}, true
+		return Quota{Tenant: q.Tenant, Token: q.Token}, true
 	}
-	return Caller{}, false
+	return Quota{}, false
 }
 
 // SlotsFor returns how many slots a wanted quota would get. Quotas come only from the lower half of each limit, so homes
@@ -97,19 +97,32 @@ func (r *Registry) SlotsFor(wanted Quota) int {
 	if _, repeated := r.QuotaOf(wanted); repeated || !r.setup.allows(wanted) || len(r.tenants[tenant.ID].queued) > 0 {
 		return 0
 	}
-	limit, _ := r.setup.LimitsOf(tenant)
-	room := min(limit/2-r.heldBy(tenant), r.setup.Enforced().Active/2-r.held())
-	if slots := min(wanted.Slots, room/2); slots >= minQuota {
+	if slots := min(wanted.Slots, r.roomForQuotas(tenant)/2); slots >= minQuota {
 		return slots
 	}
 	return 0
+}
+
+// IsCrowdedByQuotas reports whether a tenant has no room for another quota, and would have some but for those that it has.
+func (r *Registry) IsCrowdedByQuotas(id coflow.Tenant) bool {
+	tenant, known := r.setup.Tenant(id)
+	if !known || len(r.tenants[id].queued) > 0 {
+		return false
+	}
+	room := r.roomForQuotas(tenant)
+	return room/2 < minQuota && (room+r.tenants[id].slots)/2 >= minQuota
+}
+
+func (r *Registry) roomForQuotas(tenant Tenant) int {
+	limit, _ := r.setup.LimitsOf(tenant)
+	return min(limit/2-r.heldBy(tenant), r.setup.Enforced().Active/2-r.held())
 }
 
 // allows reports whether a quota's tenant, home and token are all still good.
 func (s *Setup) allows(q Quota) bool {
 	_, tenant := s.Tenant(q.Tenant)
 	_, host := s.Host(q.Home)
-	return tenant && host && !slices.ContainsFunc(s.Revoked, func(e Expiry) bool { return e.Token == q.Token })
+	return tenant && host && !s.HasRevoked(q.Token)
 }
 
 // mayShutOut reports whether a quota may be that of a JWT which an earlier setup took, and this one does not. The log has
@@ -244,6 +257,16 @@ func (seen QuotaAges) Overdue(r *Registry, now coflow.Time) (fences []Delegate) 
 		}
 	}
 	return fences
+}
+
+// EndInherited ends the lifetime of the quotas that keep others waiting, and whose hosts have later agents that hold a lease.
+// No agent admits from those any more, and after a reboot none knows of them, or will release them.
+func (seen QuotaAges) EndInherited(r *Registry, now coflow.Time, isLeased func(coflow.Host) bool) {
+	for _, q := range r.quotas {
+		if since, known := seen[q.First]; known && r.starts[q.Home].Number > q.turnover && r.keepsOthersWaiting(q) && isLeased(q.Home) {
+			seen[q.First] = min(since, now-coflow.QuotaLifetime)
+		}
+	}
 }
 
 func (r *Registry) keepsOthersWaiting(q Quota) bool {

@@ -40,6 +40,7 @@ type Host struct {
 	ExpiredAt coflow.Time // by the registry's clock, or 0; see Absences
 	Displaced bool        // It has expired early, only because another host says that it has the address.
 	NameInDNS bool        // It chose its own name, and programs may mean a machine by that.
+	Arrived   uint64      // the revision at which it last stated a new address, or 0; see Latecomers
 }
 
 // An Invitation is a token with which hosts may join.

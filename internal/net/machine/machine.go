@@ -46,3 +46,6 @@ func IsLoopback(host string) bool {
 	ip, _ := IP(host)
 	return ip.IsLoopback() || Canonical(host) == "localhost"
 }
+
+// AgentPort is where agents listen by default.
+const AgentPort = 7403

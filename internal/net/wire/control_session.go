@@ -133,6 +133,8 @@ type Directory struct {
 	// is below these: it was removed, or a restore has undone it. With a higher number it may be newer than this directory.
 	NextHost   coflow.Host
 	NextTenant coflow.Tenant
+	// KeepsAlive says that every leader takes a job's word that it still needs a coflow. It is false under protocol 12.
+	KeepsAlive bool
 	// Signature is a coordinator's, and covers the other fields. It lets agents pass a directory on without having to trust each other.
 	Signature string
 }
@@ -155,6 +157,7 @@ type HostEntry struct {
 	Mode     coflow.Mode // the host's own mode, or 0 if it follows the cluster's
 	// NameInDNS says that the host chose its own name, and that programs may mean a machine by it.
 	NameInDNS bool
+	Latecomer bool        // another host was on its machine first, and is the one that programs mean by that
 	Rack      string      // or empty
 	Uplink    coflow.Rate // of that rack, or 0
 	Released  bool        // it is Drained, and connections that nobody claims run unscheduled to and from it
@@ -178,6 +181,7 @@ func (d *Directory) walk(f *fields) {
 	integer(f, 10, &d.NextHost)
 	integer(f, 11, &d.NextTenant)
 	integer(f, 15, &d.Unlinked)
+	boolean(f, 16, &d.KeepsAlive)
 }
 
 // A TenantEntry lets an agent schedule a tenant's connections that come with no ticket.
@@ -204,6 +208,7 @@ func (e *HostEntry) walk(f *fields) {
 	boolean(f, 9, &e.NameInDNS)
 	text(f, 10, &e.Rack)
 	double(f, 11, &e.Uplink)
+	boolean(f, 12, &e.Latecomer)
 	boolean(f, 30, &e.Released)
 }
 

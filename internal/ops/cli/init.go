@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
@@ -19,7 +20,7 @@ func init() { register("", newInitCommand) }
 // The default TCP ports. A coordinator also uses the two ports after its API's.
 const (
 	defaultAPIPort   = 7400
-	defaultAgentPort = 7403
+	defaultAgentPort = machine.AgentPort
 )
 
 type initOptions struct {

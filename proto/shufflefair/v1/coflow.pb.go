@@ -646,10 +646,13 @@ type HandOverRequest struct {
 	// In place of all the above.
 	Spent *SpentQuotas `protobuf:"bytes,4,opt,name=spent,proto3" json:"spent,omitempty"`
 	// In place of a registration, a quota that the calling host still has. The seal, or else the cancel, is made for its tenant.
-	UnderQuota    uint64         `protobuf:"varint,5,opt,name=under_quota,json=underQuota,proto3" json:"under_quota,omitempty"`
-	Cancel        *CancelRequest `protobuf:"bytes,6,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnderQuota uint64         `protobuf:"varint,5,opt,name=under_quota,json=underQuota,proto3" json:"under_quota,omitempty"`
+	Cancel     *CancelRequest `protobuf:"bytes,6,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// In place of a registration, the job's token, encrypted to each of the cluster's authorities. The seal, or else the cancel,
+	// is made with that token if it is still good, and otherwise under_quota.
+	EncryptedToken [][]byte `protobuf:"bytes,7,rep,name=encrypted_token,json=encryptedToken,proto3" json:"encrypted_token,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HandOverRequest) Reset() {
@@ -720,6 +723,13 @@ func (x *HandOverRequest) GetUnderQuota() uint64 {
 func (x *HandOverRequest) GetCancel() *CancelRequest {
 	if x != nil {
 		return x.Cancel
+	}
+	return nil
+}
+
+func (x *HandOverRequest) GetEncryptedToken() [][]byte {
+	if x != nil {
+		return x.EncryptedToken
 	}
 	return nil
 }
@@ -1535,7 +1545,9 @@ type WaitRequest struct {
 	// Answer as soon as the coflow is no longer queued.
 	UntilAdmitted bool `protobuf:"varint,2,opt,name=until_admitted,json=untilAdmitted,proto3" json:"until_admitted,omitempty"`
 	// 30 seconds if unset, and 10 minutes at most.
-	Timeout       *durationpb.Duration `protobuf:"bytes,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	Timeout *durationpb.Duration `protobuf:"bytes,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// The caller still needs the coflow, so its idle time-out starts again.
+	KeepAlive     bool `protobuf:"varint,4,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1589,6 +1601,13 @@ func (x *WaitRequest) GetTimeout() *durationpb.Duration {
 		return x.Timeout
 	}
 	return nil
+}
+
+func (x *WaitRequest) GetKeepAlive() bool {
+	if x != nil {
+		return x.KeepAlive
+	}
+	return false
 }
 
 type WaitResponse struct {
@@ -1739,8 +1758,10 @@ type LeaseQuotaRequest struct {
 	// Quotas to give back.
 	Release []uint64 `protobuf:"varint,6,rep,packed,name=release,proto3" json:"release,omitempty"`
 	// With nothing new to say, the answer is held for this long, or until the log's turnover is no longer the one given.
-	Wait          *durationpb.Duration `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
-	Turnover      uint32               `protobuf:"varint,8,opt,name=turnover,proto3" json:"turnover,omitempty"`
+	Wait     *durationpb.Duration `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
+	Turnover uint32               `protobuf:"varint,8,opt,name=turnover,proto3" json:"turnover,omitempty"`
+	// How long ago a job on this host last used the token.
+	Unused        *durationpb.Duration `protobuf:"bytes,9,opt,name=unused,proto3" json:"unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1829,6 +1850,13 @@ func (x *LeaseQuotaRequest) GetTurnover() uint32 {
 		return x.Turnover
 	}
 	return 0
+}
+
+func (x *LeaseQuotaRequest) GetUnused() *durationpb.Duration {
+	if x != nil {
+		return x.Unused
+	}
+	return nil
 }
 
 type LeaseQuotaResponse struct {
@@ -1998,7 +2026,9 @@ type QuotaNews struct {
 	// How many starts and removals of agents the log has recorded.
 	Turnover uint32 `protobuf:"varint,3,opt,name=turnover,proto3" json:"turnover,omitempty"`
 	// How many hosts have left the cluster.
-	HostsGone     uint32 `protobuf:"varint,4,opt,name=hosts_gone,json=hostsGone,proto3" json:"hosts_gone,omitempty"`
+	HostsGone uint32 `protobuf:"varint,4,opt,name=hosts_gone,json=hostsGone,proto3" json:"hosts_gone,omitempty"`
+	// Set if one of the tenant's tokens has got no quota because the others have them all: how long ago that token was last used.
+	RivalUnused   *durationpb.Duration `protobuf:"bytes,5,opt,name=rival_unused,json=rivalUnused,proto3" json:"rival_unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2059,6 +2089,13 @@ func (x *QuotaNews) GetHostsGone() uint32 {
 		return x.HostsGone
 	}
 	return 0
+}
+
+func (x *QuotaNews) GetRivalUnused() *durationpb.Duration {
+	if x != nil {
+		return x.RivalUnused
+	}
+	return nil
 }
 
 // A Leadership is one member's view of who leads.
@@ -2288,7 +2325,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.shufflefair.v1.MissedStartR\x06starts\"\\\n" +
 	"\vMissedStart\x12\x1a\n" +
 	"\bturnover\x18\x01 \x01(\rR\bturnover\x121\n" +
-	"\x06uptime\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"\xb1\x02\n" +
+	"\x06uptime\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"\xda\x02\n" +
 	"\x0fHandOverRequest\x12C\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1f.shufflefair.v1.RegisterRequestR\fregistration\x12/\n" +
 	"\x04seal\x18\x02 \x01(\v2\x1b.shufflefair.v1.SealRequestR\x04seal\x12\x1d\n" +
@@ -2297,7 +2334,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x05spent\x18\x04 \x01(\v2\x1b.shufflefair.v1.SpentQuotasR\x05spent\x12\x1f\n" +
 	"\vunder_quota\x18\x05 \x01(\x04R\n" +
 	"underQuota\x125\n" +
-	"\x06cancel\x18\x06 \x01(\v2\x1d.shufflefair.v1.CancelRequestR\x06cancel\"*\n" +
+	"\x06cancel\x18\x06 \x01(\v2\x1d.shufflefair.v1.CancelRequestR\x06cancel\x12'\n" +
+	"\x0fencrypted_token\x18\a \x03(\fR\x0eencryptedToken\"*\n" +
 	"\vSpentQuotas\x12\x1b\n" +
 	"\tfirst_ids\x18\x01 \x03(\x04R\bfirstIds\"\x12\n" +
 	"\x10HandOverResponse\",\n" +
@@ -2346,17 +2384,19 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\"T\n" +
 	"\fListResponse\x120\n" +
 	"\acoflows\x18\x01 \x03(\v2\x16.shufflefair.v1.CoflowR\acoflows\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"y\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\x98\x01\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0euntil_admitted\x18\x02 \x01(\bR\runtilAdmitted\x123\n" +
-	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\">\n" +
+	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x1d\n" +
+	"\n" +
+	"keep_alive\x18\x04 \x01(\bR\tkeepAlive\">\n" +
 	"\fWaitResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"2\n" +
 	"\x18GetStandingTicketRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"3\n" +
 	"\x19GetStandingTicketResponse\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"\xe0\x01\n" +
+	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"\x93\x02\n" +
 	"\x11LeaseQuotaRequest\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\tR\x04pass\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -2365,7 +2405,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x18\n" +
 	"\arelease\x18\x06 \x03(\x04R\arelease\x12-\n" +
 	"\x04wait\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1a\n" +
-	"\bturnover\x18\b \x01(\rR\bturnover\"p\n" +
+	"\bturnover\x18\b \x01(\rR\bturnover\x121\n" +
+	"\x06unused\x18\t \x01(\v2\x19.google.protobuf.DurationR\x06unused\"p\n" +
 	"\x12LeaseQuotaResponse\x12+\n" +
 	"\x05quota\x18\x01 \x01(\v2\x15.shufflefair.v1.QuotaR\x05quota\x12-\n" +
 	"\x04news\x18\x02 \x01(\v2\x19.shufflefair.v1.QuotaNewsR\x04news\"\xf7\x01\n" +
@@ -2378,13 +2419,14 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06weight\x18\x06 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04life\x18\a \x01(\x04R\x04life\x12\x1f\n" +
 	"\vtenant_name\x18\b \x01(\tR\n" +
-	"tenantName\"x\n" +
+	"tenantName\"\xb6\x01\n" +
 	"\tQuotaNews\x12\x1a\n" +
 	"\brecalled\x18\x01 \x01(\bR\brecalled\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12\x1a\n" +
 	"\bturnover\x18\x03 \x01(\rR\bturnover\x12\x1d\n" +
 	"\n" +
-	"hosts_gone\x18\x04 \x01(\rR\thostsGone\"j\n" +
+	"hosts_gone\x18\x04 \x01(\rR\thostsGone\x12<\n" +
+	"\frival_unused\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\vrivalUnused\"j\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
@@ -2496,38 +2538,40 @@ var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	34, // 21: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
 	1,  // 22: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
 	34, // 23: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
-	28, // 24: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
-	29, // 25: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
-	34, // 26: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
-	30, // 27: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	30, // 28: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
-	3,  // 29: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	14, // 30: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	16, // 31: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	18, // 32: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	20, // 33: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	22, // 34: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	24, // 35: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
-	26, // 36: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
-	6,  // 37: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
-	9,  // 38: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
-	31, // 39: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	12, // 40: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	15, // 41: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	17, // 42: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	19, // 43: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	21, // 44: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	23, // 45: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	25, // 46: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
-	27, // 47: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
-	8,  // 48: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
-	10, // 49: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
-	32, // 50: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	40, // [40:51] is the sub-list for method output_type
-	29, // [29:40] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	34, // 24: shufflefair.v1.LeaseQuotaRequest.unused:type_name -> google.protobuf.Duration
+	28, // 25: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
+	29, // 26: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
+	34, // 27: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
+	34, // 28: shufflefair.v1.QuotaNews.rival_unused:type_name -> google.protobuf.Duration
+	30, // 29: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	30, // 30: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	3,  // 31: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
+	14, // 32: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	16, // 33: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	18, // 34: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	20, // 35: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	22, // 36: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	24, // 37: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	26, // 38: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
+	6,  // 39: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
+	9,  // 40: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
+	31, // 41: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	12, // 42: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	15, // 43: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	17, // 44: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	19, // 45: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	21, // 46: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	23, // 47: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	25, // 48: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	27, // 49: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
+	8,  // 50: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
+	10, // 51: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
+	32, // 52: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	42, // [42:53] is the sub-list for method output_type
+	31, // [31:42] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_coflow_proto_init() }

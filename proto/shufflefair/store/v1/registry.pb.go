@@ -2872,6 +2872,7 @@ type Host struct {
 	Displaced     bool    `protobuf:"varint,9,opt,name=displaced" json:"displaced,omitempty"`
 	NameInDns     bool    `protobuf:"varint,10,opt,name=name_in_dns,json=nameInDns" json:"name_in_dns,omitempty"`
 	Rack          string  `protobuf:"bytes,11,opt,name=rack" json:"rack,omitempty"`
+	Arrived       uint64  `protobuf:"varint,12,opt,name=arrived" json:"arrived,omitempty"`
 	Released      bool    `protobuf:"varint,30,opt,name=released" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2982,6 +2983,13 @@ func (x *Host) GetRack() string {
 		return x.Rack
 	}
 	return ""
+}
+
+func (x *Host) GetArrived() uint64 {
+	if x != nil {
+		return x.Arrived
+	}
+	return 0
 }
 
 func (x *Host) GetReleased() bool {
@@ -4411,7 +4419,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"max_active\x18\x04 \x01(\x03R\tmaxActive\x12\x1d\n" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\x03R\tmaxQueued\x12\x16\n" +
-	"\x06tokens\x18\x06 \x03(\fR\x06tokens\"\xb8\x02\n" +
+	"\x06tokens\x18\x06 \x03(\fR\x06tokens\"\xd2\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -4425,7 +4433,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\tdisplaced\x18\t \x01(\bR\tdisplaced\x12\x1e\n" +
 	"\vname_in_dns\x18\n" +
 	" \x01(\bR\tnameInDns\x12\x12\n" +
-	"\x04rack\x18\v \x01(\tR\x04rack\x12\x1a\n" +
+	"\x04rack\x18\v \x01(\tR\x04rack\x12\x18\n" +
+	"\aarrived\x18\f \x01(\x04R\aarrived\x12\x1a\n" +
 	"\breleased\x18\x1e \x01(\bR\breleased\"A\n" +
 	"\vInvitations\x122\n" +
 	"\x03all\x18\x01 \x03(\v2 .shufflefair.store.v1.InvitationR\x03all\"P\n" +

@@ -1,0 +1,33 @@
+package homes_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// U19
+func TestOnlyItsOwnMasterKeepsAnIdleCoflowAlive(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1}, config.Tenant{Name: "other", Weight: 1})
+	register := func() client.ID {
+		return b.post("/v1/register?kept_alive_ms=5000", map[string]any{"idle_ms": (24 * time.Hour).Milliseconds()}).ID
+	}
+	living, dead, stranger := register(), register(), b.Client("other", 0)
+	for over := false; !over; time.Sleep(200 * time.Millisecond) {
+		over = must(b.to.Get(b.ctx, dead)).State.Ended()
+		stranger.Call(b.ctx, apiv1.CoflowServiceWaitProcedure, &apiv1.WaitRequest{Id: uint64(dead), KeepAlive: true}, new(apiv1.WaitResponse))
+		if got := b.post("/v1/wait?keep_alive=true", map[string]any{"id": living}); got.State != "active" && got.Error != "no_coordinator" {
+			t.Fatalf("the living master hears %+v", got)
+		}
+	}
+	if reason := must(b.to.Get(b.ctx, dead)).Reason; !strings.HasPrefix(reason, "abandoned") {
+		t.Errorf("the dead master's coflow has ended because %q", reason)
+	}
+}
