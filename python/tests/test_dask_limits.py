@@ -30,6 +30,47 @@ class Limits(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await coflows._ticket("first", 1, "h0"), "own")
         self.assertEqual(await asyncio.wait_for(second, 30), "standing")
 
+    @mock.patch.object(_scheduler, "SIBLING_PATIENCE", 0.05)
+    async def test_a_refused_standing_ticket_is_replaced(self):
+        """VD4."""
+        tickets = iter(["revoked", "good"])
+
+        def agent(path, body):
+            if path != "/v1/hello":
+                raise Error("not_admitted", "the tenant has one place")
+            return {"standing_ticket": next(tickets)}
+
+        def tunnel(agent, request):
+            if request["ticket"] != "good":
+                raise Error("bad_token", "get another standing ticket")
+            return mock.AsyncMock()
+
+        scheduler = mock.MagicMock(id="scheduler")
+        scheduler.plugins["shuffle"].active_shuffles.get().run_id = 1
+        coflows = _scheduler.Coflows(scheduler)
+        coflows._client, coflows._runs["sibling"] = mock.Mock(_call_once=agent), mock.Mock(holds_a_place=True)
+        worker = mock.Mock(scheduler=mock.Mock(shufflefair_ticket=coflows._ticket))
+        pool = _worker.Pool(worker, mock.Mock(), {"shuffle_id": "second", "run_id": 1, "host": "h0"}, in_place=False)
+        with mock.patch.object(_worker, "Tunnel", tunnel):
+            self.assertIn(await pool.connect("tcp://h1:7100"), pool._tunnels)
+
+    @mock.patch.object(_scheduler, "KEEP_ALIVE_SECONDS", 0.01, create=True)
+    async def test_a_scheduler_keeps_its_coflow_alive(self):
+        """U19."""
+        calls, loop = asyncio.Queue(), asyncio.get_running_loop()
+
+        def agent(path, body):
+            loop.call_soon_threadsafe(calls.put_nowait, path)
+            if path.startswith("/v1/wait"):
+                raise Error("no_coordinator", "an outage")
+            return {"id": 1, "ticket": "own"}
+
+        run = _scheduler.Run(mock.Mock(_call_once=agent), 1, "name", "")
+        self.assertIn("kept_alive_ms=600000", await calls.get())
+        for _ in range(3):
+            self.assertEqual(await asyncio.wait_for(calls.get(), 30), "/v1/wait?keep_alive=true")
+        await run.end("memory")
+
     @mock.patch.object(_worker, "IDLE_SECONDS", 0.05, create=True)
     async def test_only_an_idle_tunnel_gives_its_place_up(self):
         """QC10."""

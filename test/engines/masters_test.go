@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -40,6 +41,7 @@ func TestJobsFailOnlyWhenTheyShould(t *testing.T) {
 			if name == "flink" { // Dask waits for its turn.
 				step("a full queue", s.fillQueue)
 				step("a queue whose time runs out", s.outlastQueue)
+				step("a rotated token", s.rotateToken)
 			}
 		})
 	}
@@ -117,6 +119,24 @@ func (s *story) outlastQueue() {
 	_, err := s.Admin.Admin().UpdateSettings(s.Context(), &apiv1.UpdateSettingsRequest{Limits: &apiv1.Limits{QueueFor: durationpb.New(time.Second)}})
 	s.check(err)
 	s.expectStock(s.run(job, nil))
+}
+
+// QC13. The queue is still full, and the JobManager has the old token's standing ticket.
+func (s *story) rotateToken() {
+	gate := filepath.Join(s.dir, "producing")
+	s.check(os.Mkdir(gate, 0o755))
+	fmt.Fprintln(s.orders, job)
+	s.await("the producers", func() bool {
+		tasks, _ := os.ReadDir(gate)
+		return len(tasks) == hosts
+	})
+	next, err := s.Admin.Admin().CreateToken(s.Context(), &apiv1.CreateTokenRequest{Tenant: cluster.DefaultTenant})
+	s.check(err)
+	s.check(os.WriteFile(s.Layout.TenantToken(cluster.DefaultTenant), []byte(next.Token), 0o600))
+	_, err = s.Admin.Admin().RevokeToken(s.Context(), &apiv1.RevokeTokenRequest{Id: trust.HashToken(s.Secrets.TenantTokens[cluster.DefaultTenant]).ID()})
+	s.check(err)
+	s.check(os.RemoveAll(gate))
+	s.expectStock(s.result())
 }
 
 // E5

@@ -155,6 +155,11 @@ func (r *rig) run(order string, strike func()) string {
 		}
 		strike()
 	}
+	return r.result()
+}
+
+func (r *rig) result() string {
+	r.Helper()
 	select {
 	case result, ok := <-r.results:
 		if !ok {

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 import os
 from collections.abc import Callable
@@ -17,7 +18,10 @@ from .._coflow import Client
 from ._patience import logger, patiently
 from ._worker import Senders
 
-# A shuffle may pause for as long as its inputs take to compute. Only a dead scheduler's coflows reach this time-out.
+# A shuffle may pause for as long as its inputs take to compute. So its scheduler keeps its coflow alive, and only a dead
+# one's reach KEPT_ALIVE_MS. IDLE_MS is for a cluster that takes no keep-alives.
+KEEP_ALIVE_SECONDS = 30.0
+KEPT_ALIVE_MS = 600 * 1000
 IDLE_MS = 24 * 3600 * 1000
 # The coordinators keep no more of a tenant's jobs than this.
 MAX_JOBS = 10_000
@@ -41,9 +45,17 @@ class Run:
         self._admission = self._register()
         self.standing_ticket: str | None = None  # The run goes on under this, and has given its own coflow up.
         self._ending: asyncio.Future[Error | None] | None = None
+        self._keeping_alive = asyncio.ensure_future(self._keep_alive())
 
     def _register(self) -> asyncio.Future[dict[str, Any]]:
-        return asyncio.ensure_future(self._call("/v1/register?entrances=any", self._registration))
+        return asyncio.ensure_future(self._call(f"/v1/register?entrances=any&kept_alive_ms={KEPT_ALIVE_MS}", self._registration))
+
+    async def _keep_alive(self) -> None:
+        while True:
+            await asyncio.sleep(KEEP_ALIVE_SECONDS)
+            if self.holds_a_place:
+                with contextlib.suppress(Error, OSError):
+                    await asyncio.to_thread(self._client._call_once, "/v1/wait?keep_alive=true", {"id": self._admission.result()["id"]})
 
     async def _call(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
         attempt = functools.partial(self._client._call_once, path, body)
@@ -60,7 +72,7 @@ class Run:
     def holds_a_place(self) -> bool:
         return self._admission.done() and not self._admission.exception() and not self._ending
 
-    async def ticket(self, sibling_holds_a_place: Callable[[], bool]) -> str:
+    async def ticket(self, sibling_holds_a_place: Callable[[], bool], refused: str | None) -> str:
         """A run that waits keeps its workers' threads, without which a sibling might never finish and free its place."""
         if self._admission.done() and self._admission.exception() and not self.standing_ticket:
             self._admission = self._register()
@@ -71,6 +83,8 @@ class Run:
                 hello = await self._call("/v1/hello", {})
                 if not admission.done():
                     self.standing_ticket = hello.get("standing_ticket")
+        if refused and refused == self.standing_ticket:  # Its token may have been replaced.
+            self.standing_ticket = (await self._call("/v1/hello", {}))["standing_ticket"]
         if self.standing_ticket:
             self.end("run in the standing coflow, since another of its scheduler's held its place")
         ticket: str = self.standing_ticket or admission.result()["ticket"]
@@ -78,6 +92,7 @@ class Run:
 
     def end(self, outcome: str) -> asyncio.Future[Error | None]:
         """Seals the coflow if the barrier has passed, and otherwise cancels it. The result tells if someone else has cancelled it."""
+        self._keeping_alive.cancel()
         self._ending = self._ending or asyncio.ensure_future(self._end(outcome))
         return self._ending
 
@@ -123,7 +138,7 @@ class Coflows(SchedulerPlugin):
         scheduler.handlers["shuffle_barrier"] = self._barrier
         await scheduler.register_worker_plugin(None, dumps(Senders()), name="shufflefair", idempotent=False)
 
-    async def _ticket(self, shuffle_id: str, run_id: int, host: str) -> str | None:
+    async def _ticket(self, shuffle_id: str, run_id: int, host: str, refused: str | None = None) -> str | None:
         """Returns None if that run is over."""
         shuffle = self._scheduler.plugins["shuffle"].active_shuffles.get(shuffle_id)
         if shuffle is None or shuffle.run_id != run_id or self._scheduler.tasks[barrier_key(shuffle_id)].state == "memory":
@@ -134,7 +149,7 @@ class Coflows(SchedulerPlugin):
             name = f"dask/{self._scheduler.id[-12:]}/{shuffle_id}.{run_id}"
             run = self._runs[shuffle_id] = Run(self._client, run_id, name, self._job_of(shuffle_id))
         run.hosts.add(host)
-        return await run.ticket(lambda: any(other.holds_a_place for other in self._runs.values()))
+        return await run.ticket(lambda: any(other.holds_a_place for other in self._runs.values()), refused)
 
     async def _barrier(self, id: str, run_id: int, consistent: bool) -> None:
         """Workers that have sent their last shards would not notice a cancellation themselves."""

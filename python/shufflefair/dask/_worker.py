@@ -78,7 +78,16 @@ class Pool:
             if not comm.closed():
                 return comm
             self._discard(comm)
-        self._ticket = self._ticket or await self._worker.scheduler.shufflefair_ticket(**self._run)
+        ticket = self._ticket = self._ticket or await self._worker.scheduler.shufflefair_ticket(**self._run)
+        try:
+            return await self._open(address)
+        except Error as error:
+            if error.code != "bad_token":
+                raise
+        self._ticket = await self._worker.scheduler.shufflefair_ticket(**self._run, refused=ticket)  # A standing one ends with its token.
+        return await self._open(address)
+
+    async def _open(self, address: str) -> Comm:
         if self._ticket is None:
             raise ShuffleClosedError(f"shuffle {self._run['shuffle_id']} is over")
         if self._may_claim and address not in self._not_in_place:

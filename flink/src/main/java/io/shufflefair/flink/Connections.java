@@ -2,6 +2,7 @@ package io.shufflefair.flink;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,12 @@ import org.apache.flink.util.concurrent.ExecutorThreadFactory;
 
 /** A TaskManager's part: the readers of one exchange share a connection to each producer, which belongs to its coflow. */
 final class Connections extends NettyConnectionManager {
+  /** A refused standing ticket is asked for again so often, a second apart, while the JobManager gets another. */
+  private static final int RENEWAL_TRIES = 15;
+
   private final Agent agent;
-  private final Map<List<Object>, Shared> shared = new HashMap<>(); // by the ticket and the producer's address
+  private final JobManagers jobManagers;
+  private final Map<List<Object>, Shared> shared = new HashMap<>(); // by the job, the exchange, the ticket and the producer's address
   private final ExecutorService endings = Executors.newCachedThreadPool(new ExecutorThreadFactory("shufflefair"));
 
   private static final class Shared {
@@ -33,9 +38,11 @@ final class Connections extends NettyConnectionManager {
     int readers; // guarded by the map
   }
 
-  Connections(Agent agent, ResultPartitionProvider partitions, TaskEventPublisher events, NettyShuffleEnvironmentConfiguration network) {
+  Connections(
+      Agent agent, JobManagers jobManagers, ResultPartitionProvider partitions, TaskEventPublisher events, NettyShuffleEnvironmentConfiguration network) {
     super(partitions, events, network.nettyConfig(), network.isConnectionReuseEnabled());
     this.agent = agent;
+    this.jobManagers = jobManagers;
   }
 
   @Override
@@ -43,14 +50,14 @@ final class Connections extends NettyConnectionManager {
     if (!(peer.getAddress() instanceof Ticketed)) {
       return super.createPartitionRequestClient(peer);
     }
-    String ticket = ((Ticketed) peer.getAddress()).ticket;
-    List<Object> key = List.of(ticket, peer.getAddress());
+    Ticketed producer = (Ticketed) peer.getAddress();
+    List<Object> key = Arrays.asList(producer.job, producer.exchange, producer.ticket, producer);
     Shared connection = hold(key);
     try {
       connection.dialling.lockInterruptibly();
       try {
         if (connection.channel == null || !ShufflefairAccess.isSound(connection.channel)) {
-          connection.channel = open(ticket, peer.getAddress());
+          connection.channel = producer.ticket != null ? open(producer.ticket, producer) : openWithPresentTicket(producer);
         }
         return ShufflefairAccess.client(this, connection.channel, peer, () -> release(key));
       } finally {
@@ -79,6 +86,22 @@ final class Connections extends NettyConnectionManager {
           ShufflefairAccess.close(connection.channel);
         }
       }
+    }
+  }
+
+  /** A standing ticket ends with its token, which may have been replaced. */
+  private Channel openWithPresentTicket(Ticketed producer) throws IOException, InterruptedException {
+    String ticket = "";
+    for (int tries = 0; ; tries++) {
+      ticket = jobManagers.ticketFor(producer, ticket);
+      try {
+        return open(ticket, producer);
+      } catch (Agent.Refusal refusal) {
+        if (!refusal.code.equals("bad_token") || tries > RENEWAL_TRIES) {
+          throw refusal;
+        }
+      }
+      Thread.sleep(tries == 0 ? 0 : 1000);
     }
   }
 

@@ -13,12 +13,16 @@ import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.core.execution.JobExecutionStatusEvent;
 import org.apache.flink.core.execution.JobStatusChangedListener;
 import org.apache.flink.core.execution.JobStatusChangedListenerFactory;
-import org.apache.flink.runtime.io.network.NettyShuffleEnvironment;
 import org.apache.flink.runtime.io.network.NettyShuffleServiceFactory;
+import org.apache.flink.runtime.io.network.partition.ResultPartition;
 import org.apache.flink.runtime.io.network.partition.ResultPartitionManager;
+import org.apache.flink.runtime.io.network.partition.consumer.SingleInputGate;
+import org.apache.flink.runtime.shuffle.NettyShuffleDescriptor;
 import org.apache.flink.runtime.shuffle.NettyShuffleMaster;
+import org.apache.flink.runtime.shuffle.ShuffleEnvironment;
 import org.apache.flink.runtime.shuffle.ShuffleEnvironmentContext;
 import org.apache.flink.runtime.shuffle.ShuffleMasterContext;
+import org.apache.flink.runtime.shuffle.ShuffleServiceFactory;
 import org.apache.flink.runtime.taskmanager.NettyShuffleEnvironmentConfiguration;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.JsonNode;
 
@@ -26,7 +30,8 @@ import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.JsonNode;
  * Makes each blocking exchange of a Flink job a coflow. docs/connectors.md is the guide, and
  * journal/decisions/connectors.md has the reasons.
  */
-public final class Connector extends NettyShuffleServiceFactory implements JobStatusChangedListenerFactory {
+public final class Connector
+    implements ShuffleServiceFactory<NettyShuffleDescriptor, ResultPartition, SingleInputGate>, JobStatusChangedListenerFactory {
   static final ConfigOption<String> AGENT = ConfigOptions.key("shufflefair.agent").stringType().defaultValue("127.0.0.1:7404");
   static final ConfigOption<String> TOKEN_FILE = ConfigOptions.key("shufflefair.token-file").stringType().noDefaultValue();
 
@@ -48,27 +53,29 @@ public final class Connector extends NettyShuffleServiceFactory implements JobSt
   }
 
   @Override
-  public NettyShuffleEnvironment createShuffleEnvironment(ShuffleEnvironmentContext context) {
+  public ShuffleEnvironment<ResultPartition, SingleInputGate> createShuffleEnvironment(ShuffleEnvironmentContext context) {
     NettyShuffleEnvironmentConfiguration network =
         NettyShuffleEnvironmentConfiguration.fromConfiguration(
             context.getConfiguration(), context.getNetworkMemorySize(), context.isLocalCommunicationOnly(), context.getHostAddress());
     if (network.nettyConfig() == null) {
-      return super.createShuffleEnvironment(context);
+      return new NettyShuffleServiceFactory().createShuffleEnvironment(context);
     }
     Agent agent = agent(context.getConfiguration(), null);
     greet(agent);
     ResultPartitionManager partitions =
         new ResultPartitionManager(network.getPartitionRequestListenerTimeout(), context.getScheduledExecutor());
-    return createNettyShuffleEnvironment(
-        network,
-        context.getTaskExecutorResourceId(),
-        context.getEventPublisher(),
-        partitions,
-        new Connections(agent, partitions, context.getEventPublisher(), network),
-        context.getParentMetricGroup(),
-        context.getIoExecutor(),
-        context.getNumberOfSlots(),
-        context.getTmpDirPaths());
+    JobManagers jobManagers = new JobManagers();
+    return jobManagers.notingTasks(
+        NettyShuffleServiceFactory.createNettyShuffleEnvironment(
+            network,
+            context.getTaskExecutorResourceId(),
+            context.getEventPublisher(),
+            partitions,
+            new Connections(agent, jobManagers, partitions, context.getEventPublisher(), network),
+            context.getParentMetricGroup(),
+            context.getIoExecutor(),
+            context.getNumberOfSlots(),
+            context.getTmpDirPaths()));
   }
 
   @Override

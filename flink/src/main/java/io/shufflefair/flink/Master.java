@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.JobStatus;
 import org.apache.flink.runtime.io.network.partition.ResultPartitionType;
@@ -39,6 +40,7 @@ final class Master extends NettyShuffleMaster {
     volatile String name = "";
     volatile boolean finished;
     volatile JobMasterGateway gateway;
+    volatile Master master;
   }
 
   private final Agent agent;
@@ -46,6 +48,8 @@ final class Master extends NettyShuffleMaster {
 
   /** For partitions that cannot wait for their coflow. With no ticket at all, they would be neither scheduled nor encrypted. */
   private volatile String standingTicket;
+
+  private final AtomicBoolean renewing = new AtomicBoolean();
 
   Master(ShuffleMasterContext context, Agent agent, JsonNode hello) {
     super(context);
@@ -74,7 +78,19 @@ final class Master extends NettyShuffleMaster {
     // An exchange's ID is new in each run, while its producer's follows from the job's graph.
     String recurring = "flink/" + known.name + "/" + producer.getProducerExecutionId().getJobVertexId();
     Coflow coflow = known.coflows.computeIfAbsent(partition.getResultId(), exchange -> begin(job, known, exchange, recurring));
-    return stock.thenCombine(coflow.ticket(), (descriptor, ticket) -> Ticketed.describe(descriptor, producer, ticket.orElse(standingTicket)));
+    return stock.thenCombine(
+        coflow.ticket(), (descriptor, ticket) -> new Ticketed(producer, job, partition.getResultId(), ticket.orElse(null)).describe(descriptor, producer));
+  }
+
+  /** Returns an exchange's own ticket, or else the standing one, which is renewed if it has been refused. It does not block. */
+  static String presentTicket(JobID id, IntermediateDataSetID exchange, String refused) {
+    Job job = JOBS.get(id);
+    Optional<String> own = job.coflows.get(exchange).ticket().exceptionally(failure -> Optional.empty()).getNow(Optional.empty());
+    String standing = job.master.standingTicket;
+    if (standing.equals(refused)) {
+      job.master.calls.execute(job.master::renewStandingTicket);
+    }
+    return own.orElse(standing);
   }
 
   private Coflow begin(JobID id, Job job, IntermediateDataSetID exchange, String recurring) {
@@ -96,17 +112,24 @@ final class Master extends NettyShuffleMaster {
     try {
       Field gateway = context.getClass().getDeclaredField("jobMasterGateway");
       gateway.setAccessible(true);
-      JOBS.computeIfAbsent(context.getJobId(), id -> new Job()).gateway = (JobMasterGateway) gateway.get(context);
+      Job job = JOBS.computeIfAbsent(context.getJobId(), id -> new Job());
+      job.gateway = (JobMasterGateway) gateway.get(context);
+      job.master = this;
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("shufflefair: the connector does not fit this release of Flink", e);
     }
   }
 
   private void renewStandingTicket() {
+    if (!renewing.compareAndSet(false, true)) {
+      return;
+    }
     try {
       standingTicket = agent.call("/v1/hello", Map.of()).get("standing_ticket").asText();
     } catch (Agent.Refusal refusal) {
       LOG.debug("The last standing ticket stays in use", refusal);
+    } finally {
+      renewing.set(false);
     }
   }
 

@@ -31,9 +31,24 @@ public final class Shuffles {
         Thread.sleep(10);
       }
     }
+
+    /** Notes this task in a directory, and waits for as long as that exists. */
+    void waitIn(String name) throws InterruptedException {
+      File directory = new File(System.getProperty("java.io.tmpdir"), name);
+      new File(directory, "task" + getRuntimeContext().getTaskInfo().getIndexOfThisSubtask()).mkdir();
+      while (directory.exists()) {
+        Thread.sleep(10);
+      }
+    }
   }
 
   private static final class Generate extends Spread<Long, byte[]> {
+    @Override
+    public void open(OpenContext context) throws Exception {
+      super.open(context);
+      waitIn("producing");
+    }
+
     @Override
     public byte[] map(Long seed) {
       byte[] record = new byte[1000];
@@ -68,14 +83,9 @@ public final class Shuffles {
       return record.length;
     }
 
-    /** Notes in the directory "held" that all has been read, and waits for as long as that exists. */
     @Override
     public void close() throws Exception {
-      File held = new File(System.getProperty("java.io.tmpdir"), "held");
-      new File(held, "task" + getRuntimeContext().getTaskInfo().getIndexOfThisSubtask()).mkdir();
-      while (held.exists()) {
-        Thread.sleep(10);
-      }
+      waitIn("held");
     }
   }
 

@@ -144,11 +144,13 @@ final class Claim extends Carrier {
       Reason reason = why instanceof Failure ? ((Failure) why).reason : null;
       CompletableFuture<Void> done;
       boolean usable;
+      boolean concernsNoStage;
       synchronized (Claim.this) {
         attempt = null;
         sameHost = reason == Reason.SAME_HOST;
         boolean untouched = reason == Reason.AGENT_DOWN || reason == Reason.PEER_DOWN;
         usable = sameHost || untouched && held != null;
+        concernsNoStage = ticket.text.equals(ticket.standingText) || !ticket.sameAs(wanted);
         done = settled;
       }
       if (usable) {
@@ -159,6 +161,9 @@ final class Claim extends Carrier {
         endCause.complete(new Failure(Reason.PEER_UNREACHABLE, why.getMessage()));
       } else if (reason == Reason.AGENT_FULL) { // Tunnels have a limit of their own.
         endCause.complete(new Failure(Reason.NOT_IN_PLACE, why.getMessage()));
+      } else if (concernsNoStage && reason != null && reason.remedy == Failure.Remedy.NONE) {
+        // A stage that has taken the connection over meanwhile has a ticket of its own.
+        endCause.complete(new Failure(Reason.STALE, why.getMessage()));
       } else {
         endCause.complete(why);
       }
