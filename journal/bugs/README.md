@@ -349,6 +349,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A long Spark task's coflow failed as abandoned (QC6)](clients/a-long-spark-task-abandoned-its-coflow.md)
 - 2027-01-09 [`send` missed the failure of a producer that was its parent (QC1)](clients/send-missed-a-failing-parent.md)
 - 2027-01-09 [Rotating a token fails a Flink job that runs on its standing ticket (QC13)](clients/a-rotation-voids-flinks-standing-ticket.md)
+- 2027-01-09 [U19: A dead Dask or Flink master's coflows held their places for a day](clients/a-dead-masters-coflows-held-their-places.md)
+- 2027-01-09 [EE1: After a token's rotation, a Spark stage inherited a park's refusal](clients/a-stage-inherited-a-parks-refusal.md)
+- 2027-01-09 [VD4: Rotating a token failed a Dask shuffle on its standing ticket](clients/a-rotation-voided-dasks-standing-ticket.md)
 - 2027-01-09 [Dask's shuffles waited for each other at the tenant's limit (QC9)](clients/dasks-shuffles-waited-for-each-other.md)
 - 2027-01-09 [A Dask shuffle waited for its own idle tunnels (QC10)](clients/a-dask-shuffle-waited-for-its-idle-tunnels.md)
 - 2027-01-09 [A full pool of urllib3 failed a sound block (QC12)](clients/a-full-pool-of-urllib3-failed-a-block.md)
@@ -583,6 +586,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OC11: A removed issuer's JWT kept its quota](security/a-removed-issuers-quota-lived-on.md)
 - 2027-01-09 [OC9: `certs trust` needed a last newline in `ca.pem`](security/certs-trust-needed-a-last-newline.md)
 - 2027-01-09 [U26: A JWT's standing ticket outlived its issuer](security/a-jwts-standing-ticket-outlived-its-issuer.md)
+- 2027-01-09 [U27: A second host at an address stopped the tunnels to it](security/a-second-host-stopped-a-machines-tunnels.md)
+- 2027-01-09 [VD6: In an outage, a greeting gave a good JWT a void ticket](security/hello-gave-a-void-ticket.md)
+- 2027-01-09 [VD5: After a restore, a JWT's standing ticket outlived its issuer](security/a-restore-rewound-a-jwts-stand-in.md)
 - 2027-01-09 [OC12: `join` asked only a host's old coordinators](security/join-asked-only-the-old-coordinators.md)
 - 2027-01-09 [An expired token ended other jobs' coflows (GC1)](security/an-expired-token-ended-others-coflows.md)
 

@@ -19,7 +19,7 @@ Each has a few hundred lines, because of three things that Spark's plugin does a
 | seals a coflow that is unused for 5 s, and registers its successor | ask for an idle time-out of 24 hours | a dead master's coflows keep their places for a day |
 | has a setting for a missing agent | wait for 10 minutes | no way to go direct |
 
-The default time-out of 10 minutes would not do. Flink requests all of a join's inputs at once and reads them in turn, and a coflow that is abandoned resets its connections.
+The default time-out of 10 minutes would not do. Flink requests all of a join's inputs at once and reads them in turn, and a coflow that is abandoned resets its connections. [Keep-alives](../bugs/clients/a-dead-masters-coflows-held-their-places.md) have since superseded the 24 hours.
 
 ## Dask
 

@@ -22,6 +22,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -242,11 +243,20 @@ func TestAStrangerKeepsNoHostFromJoining(t *testing.T) {
 	}
 }
 
-func TestAJoinTokenStopsNoTunnelToAnotherHost(t *testing.T) {
+// U27
+func TestAJoinTokenStopsNoTunnelToAnotherHost(t *testing.T) { squatBeside(t, ":7403") }
+
+func TestAJoinTokenStopsNoTunnelToAHostAtAnotherPort(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "U27", Symptom: "beside the squatter", Parallel: true}) {
+		squatBeside(t, ":7603")
+	}
+}
+
+func squatBeside(t *testing.T, victimsPort string) {
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	hers := s.machine()
 	file, _ := s.invite()
-	check(t, s.join(file, "v", "victim", hers+":7403"))
+	check(t, s.join(file, "v", "victim", hers+victimsPort))
 	s.startAgent("v")
 	s.awaitLive("victim")
 	s.serve("the real server", hers, serverPort)

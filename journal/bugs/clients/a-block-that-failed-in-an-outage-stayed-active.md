@@ -10,6 +10,8 @@
 
 **Fix.** The agent repeats a cancel that no leader has answered, and does the same for a seal that it relays. The call still fails. It does so only by ID, since a name may be another run's by then. If the token has a quota there, the call [outlasts a restart](../log/a-restart-forgot-seals-that-freed-slots.md).
 
-**Still open.** With no quota, the next agent has nothing that shows its right to the call, since no token is stored. The coflow is then abandoned.
+With no quota, the next agent first had nothing that showed its right to the call. So the record now has the token, encrypted by HPKE to the cluster's authorities, and the leader checks it like any other. A hash would not do, since backups have those, and a JWT has none.
 
-**Test.** `TestACancelThatNoLeaderAnsweredTakesEffectAfterTheOutage` and `TestACancelOutlastsARestartInTheSameOutage` in `homes`. `TestACancelWithNoQuotaOutlastsARestartInTheSameOutage` is expected to fail.
+**Cost.** The authority's key decrypts as well as signs. A token that has no quota, and expires before a leader is back, ends nothing.
+
+**Test.** `TestACancelThatNoLeaderAnsweredTakesEffectAfterTheOutage`, `TestACancelOutlastsARestartInTheSameOutage`, `TestACancelWithNoQuotaOutlastsARestartInTheSameOutage` and `TestAnEncryptedTokenEndsOnlyWhatItCouldItself` in `homes`.

@@ -8,4 +8,9 @@
 
 **Cause.** The standing ticket is fixed in the partitions' descriptors, and a revocation voids it. Readers have no token with which to get another.
 
-**Open,** and with no test yet. A reader would have to ask the JobManager for the exchange's present ticket. EB1's fix stays, since clear text is worse than a restart.
+**Fix.** Such a descriptor has no ticket. A reader asks the JobManager when it connects, and again after a refusal. It gets the exchange's own ticket if that has been admitted since, and otherwise the present standing one.
+Flink gives a shuffle service no call to the JobManager, so the question goes as a task's global aggregate. Binding the ticket when descriptors are serialised was not built: Flink caches them for later waves of readers.
+
+**Cost.** One more field of Flink's is read by reflection. A read that is under way on the revoked token's standing ticket still breaks, as a revocation promises.
+
+**Test.** `TestJobsFailOnlyWhenTheyShould/flink/a_rotated_token`.

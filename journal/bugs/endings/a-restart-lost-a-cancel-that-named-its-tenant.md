@@ -8,4 +8,6 @@
 
 **Cause.** The home looks for the token's quota only under the key with no tenant.
 
-**Open,** with no test.
+**Fix.** It takes the token's latest quota, whichever tenant that names. The call also [carries its token](../clients/a-block-that-failed-in-an-outage-stayed-active.md).
+
+**Test.** `TestACancelOutlastsARestartIfItsJobNamesItsTenant`.

@@ -8,8 +8,9 @@
 
 **Cause.** With no earlier copy of the file, `join` compared its keys with the defaults, and its coordinators with themselves.
 
-**Fix.** It compares both with what the leader gave. Only the run that joins keeps the leader's coordinators. A host that joined under 0.3.0 has no record of what it was given, so each key that the file sets still replaces its own, and `join` names them.
+**Fix.** It compares both with what the leader gave. Only the run that joins keeps the leader's coordinators.
 
-**Test.** `TestAHostsFirstFileGivesItCoordinatorsAndLeavesItsEdits`.
+**GC4.** Another independent tester showed that a host which joined under 0.3.0 still lost its edits, since it has no record of what it was given. It now keeps each key that it sets, and `join` names those. It takes the file's other keys and its coordinators.
+That costs an edit by hand if the file has changed such a key. A key that was removed on the host comes back, since that leaves the same bytes as one that was never given.
 
-Another independent tester showed that rest on a real upgrade. It is open as GC4, with no test.
+**Tests.** `TestAHostsFirstFileGivesItCoordinatorsAndLeavesItsEdits` and `TestAFirstFileLeavesTheEditsOfAHostThatAnEarlierReleaseJoined`.

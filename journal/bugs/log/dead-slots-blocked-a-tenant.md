@@ -11,3 +11,7 @@
 **Fix.** [Quotas go back at once](../../decisions/quotas-go-back-at-once.md). Slots count for at most half of the present limit.
 
 **Test.** `TestQuotasLeaveHalfOfALoweredLimit` in `registry`; `TestAnAgentThatStopsForGoodLeavesItsTenantAllItsRoom` and `TestARestartedHomeFreesItsSlotsAndKeepsTheLimit` in `homes`.
+
+**After a reboot** the next agent knows of no quota, and releases none. But once it holds a lease, nobody admits from the older ones. So if a coflow waits for their room, the leader fences them a minute later. `TestARebootedHostsQuotaGivesWayToAQueuedCoflow` shows that.
+
+**Still open** for a host that stays dead or cut off. `TestAHostThatDiesLeavesItsTenantAllItsRoom` is expected to fail.

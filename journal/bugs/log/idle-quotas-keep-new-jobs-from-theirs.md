@@ -8,6 +8,9 @@
 
 **Cause.** A home keeps an unused token's quota for 30 minutes, and another home's need recalls nothing.
 
-**Still open;** no fix was built. A recalled home would ask again at once, and cannot tell a finished job from one that computes between two shuffles. The leader would have to know when each quota was last used.
+**Fix.** Quotas go to the tokens that were used last. A request says how long its token has been unused. If only the tenant's other quotas are in its way, the leader passes that on to their homes. Each one whose token has been unused for 3 s longer releases its quota, and asks again after 3 to 33 s, the most recent first. Nothing is added to the log.
+A plain recall would not do, since each home would ask again at once. A shorter life for all quotas would cost every job that computes between two shuffles.
 
-**Test.** `TestAnIdleQuotaGivesWayToANewJobs` in `homes` is expected to fail.
+**Cost.** A resting job of a crowded tenant is without a quota for those seconds, or until it is next used.
+
+**Tests.** `TestAnIdleQuotaGivesWayToANewJobs` in `homes`, and `TestAnAccountYieldsOnlyToARivalThatWasUsedLater`.

@@ -13,3 +13,5 @@
 **Cost.** That tenant's other JWTs lose their standing tickets and those connections too. Each such revocation stays in the setup for good. Tickets from release 0.3.0 run out as before.
 
 **Test.** `TestAJWTsStandingTicketEndsWithItsIssuer` in `internal/coordinator`.
+
+The stand-ins have since been superseded by [one for each rule](hello-gave-a-void-ticket.md), under [an ID for each issuer](a-restore-rewound-a-jwts-stand-in.md).

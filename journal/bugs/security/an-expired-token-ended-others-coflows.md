@@ -12,6 +12,6 @@
 
 **Cost.** Late in an outage of eight minutes, an ending is no longer stored across the agent's restart.
 
-**Open,** with no test. Before `upgrade finish` a removed issuer's quotas stay, so its JWTs can do the same until those lapse.
+**Before `upgrade finish`** a removed issuer's quotas stayed, so its JWTs could do the same. A JWT's quota now names its rule's stand-in, whose revocation ends it under protocol 12 too. Until the finish, a quota that an older leader gave to a JWT ends nothing.
 
-**Test.** `TestATokenThatHasExpiredEndsNoCoflowInAnOutage`.
+**Tests.** `TestATokenThatHasExpiredEndsNoCoflowInAnOutage` and `TestARemovedIssuersQuotaEndsNothingBeforeTheUpgradeIsFinished`.
