@@ -70,6 +70,20 @@ func (c *Conn) closeTLS(method string, alert []byte) (int, error) {
 	if err := c.declareWhole(); err != nil {
 		return 0, err
 	}
+	return c.writeAlert(alert)
+}
+
+// sendKeptAlert is for a wrapper below TLS whose Close calls CloseWrite.
+func (c *Conn) sendKeptAlert() (err error) {
+	var alert []byte
+	if c.locked(func() { alert, c.alert = c.alert, nil }); alert != nil {
+		_ = c.SetWriteDeadline(time.Now().Add(5 * time.Second)) // TLS gives its alert as long, and then sets the deadline to the past.
+		_, err = c.writeAlert(alert)
+	}
+	return err
+}
+
+func (c *Conn) writeAlert(alert []byte) (int, error) {
 	n, err := c.TCPConn.Write(alert)
 	if err != nil {
 		c.locked(func() { c.stream = cutShort })
@@ -85,7 +99,7 @@ const hangUpPatience = 250 * time.Millisecond
 // and HTTP has no need of it.
 func (c *Conn) sendAlert(d descriptor, closedAt time.Time) error {
 	c.mu.Lock()
-	alert, answered, needless := c.alert, c.answer != unanswered, c.leftByHTTP
+	alert, answered, needless := c.alert, c.answered, c.leftByHTTP || c.unwatched.Load()
 	c.mu.Unlock()
 	if alert == nil || needless {
 		return nil

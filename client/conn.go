@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"regexp"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,27 +19,28 @@ import (
 // CloseWrite says so at once. Close does not, since a job also closes its connections when it fails. The same goes for those
 // methods of a tls.Conn on top of it. If the job fails or its process dies first, the server gets a reset.
 //
-// Returning nil says it too, of the job's only connection, of one from DialContext, and of a fetch: one on which the job has read
-// an answer to its last write, and has then closed it or reached the server's end. Any other upload might be a try that the
-// job gave up, so it is reset, and Client.Coflow fails. So is one of several whose last read has timed out.
-// A job that gives up a connection and goes on says so with SetLinger(0).
+// Returning nil says it too, but only of the job's one connection and of those from DialContext. Any other might be a try that
+// the job gave up. Unless its server closes by itself, and so sees no end, it is reset and Client.Coflow fails. So is a library's
+// whose last read has timed out. A job that gives up a connection and goes on says so with SetLinger(0).
 //
-// So call CloseWrite after each of several uploads, if the job goes on to wait for what the server does at the end of the stream,
-// or if it makes thousands of connections. A connection whose write outlasts the job by a second is reset. An io.Copy counts
-// as one write, so a proxy must call CloseWrite before it stops its copy.
+// So call CloseWrite on each connection that is whole. If a server waits for an end that Close has held back, and meanwhile ignores
+// another connection for 5 s, the first is reset and Client.Coflow fails. A connection whose write outlasts the job by a second
+// is reset too. An io.Copy counts as one write, so a proxy must call CloseWrite before it stops its copy.
 type Conn struct {
 	// TCPConn is not embedded, or net.Buffers would write to it unseen.
 	TCPConn *net.TCPConn
 	tcpMethods
 	scope  *Scope
 	server string
+	handle string        // by which the agent knows it
 	judged chan struct{} // closed once the agent has said how the connection ended
 	// library says that a protocol library may have it, which never calls CloseWrite.
 	library bool
 
 	mu          sync.Mutex
 	stream      streamState
-	answer      answerState
+	socket      descriptor // the job's, or the one that has replaced it
+	answered    bool       // The job has read something since its last write. That shows nothing about the stream's end.
 	lastRead    readState
 	writing     int    // how many calls of Write and ReadFrom have not returned
 	abortive    bool   // the job has asked for a reset, with SetLinger(0)
@@ -48,14 +48,16 @@ type Conn struct {
 	discarded   int64  // So many of the server's bytes have been dropped.
 	wasReset    bool   // a read or a write has shown that
 	isHTTP2     bool   // its server may send frames of its own at any time
+	isConnect   bool   // it began with HTTP's CONNECT, after which nothing marks a request's end
 	leftByHTTP  bool   // net/http has closed it between requests
 	underTLS    bool   // TLS has written its hello or its closing message
 	inHandshake bool   // only TLS's handshake has read
 	alert       []byte // TLS's closing message, while it is kept back together with TCP's end
 
-	heard   atomic.Bool             // The server has sent something.
-	release context.CancelCauseFunc // ends the wait for the job
-	held    context.Context         // ends with the job, or before
+	unwatched atomic.Bool             // Its server is known to have closed, so that nobody can see how it ends.
+	holdsEnd  atomic.Bool             // It is closed, and its end waits for the job.
+	release   context.CancelCauseFunc // ends the wait for the job
+	held      context.Context         // ends with the job, or before
 
 	discarding sync.Mutex // held until discarded is up to date
 
@@ -73,15 +75,6 @@ const (
 	whole                // the job has called CloseWrite
 )
 
-// An answerState says what the job has read since its last write.
-type answerState uint8
-
-const (
-	unanswered answerState = iota
-	answeredOtherwise
-	answeredInHTTP
-)
-
 // A readState says how the job's last read has gone, if it came after its last write.
 type readState uint8
 
@@ -89,7 +82,6 @@ const (
 	readDone    readState = iota
 	readPending           // It has not returned, or has been cut off.
 	readTimedOut
-	readToEnd
 )
 
 var errCutShort = errors.New("its last write or copy failed or outlasted the job: call CloseWrite before you stop a copy that has sent everything")
@@ -127,32 +119,19 @@ func (c *Conn) Read(p []byte) (int, error) {
 	})
 	n, err := c.TCPConn.Read(p)
 	c.noteReset(err)
-	if n > 0 {
-		c.heard.Store(true)
-	}
-	c.locked(func() { c.noteRead(p[:n], err) })
+	c.locked(func() { c.noteRead(n, err) })
 	return n, err
 }
 
-func (c *Conn) noteRead(got []byte, err error) {
+func (c *Conn) noteRead(n int, err error) {
 	switch {
-	case err == nil:
+	case err == nil, err == io.EOF:
 		c.lastRead = readDone
-	case err == io.EOF:
-		c.lastRead = readToEnd
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		c.lastRead = readTimedOut
 	}
-	switch {
-	case c.answer != unanswered, c.inHandshake:
-	case finalStatus.Match(got):
-		c.answer = answeredInHTTP
-	case len(got) > 0, err == io.EOF && c.stream == empty: // A download may be empty.
-		c.answer = answeredOtherwise
-	}
+	c.answered = c.answered || n > 0 && !c.inHandshake
 }
-
-var finalStatus = regexp.MustCompile(`^HTTP/1\.. [2-5]`)
 
 // WriteTo is as in TCP.
 func (c *Conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{c}) }
@@ -174,6 +153,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 	}
 	if bytes.HasPrefix(p, []byte("PRI * HTTP/2.0\r\n")) {
 		c.locked(func() { c.isHTTP2 = c.isHTTP2 || c.stream == empty })
+	} else if bytes.HasPrefix(p, []byte("CONNECT ")) {
+		c.locked(func() { c.isConnect = true })
 	} else if isHandshake(p) {
 		c.locked(func() { c.underTLS, c.inHandshake = true, true })
 	}
@@ -195,7 +176,7 @@ func (c *Conn) watch(write func() (int64, error)) (n int64, err error) {
 		return 0, &net.OpError{Op: "write", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: net.ErrClosed}
 	}
 	c.locked(func() {
-		c.writing, c.answer = c.writing+1, unanswered
+		c.writing, c.answered = c.writing+1, false
 		if c.lastRead == readTimedOut {
 			c.lastRead = readDone
 		}
@@ -230,6 +211,9 @@ func (c *Conn) SyscallConn() (syscall.RawConn, error) {
 // of the Scope is known to have broken, unless the job has called AcceptBroken before.
 func (c *Conn) CloseWrite() error {
 	if err := c.declareWhole(); err != nil {
+		return err
+	}
+	if err := c.sendKeptAlert(); err != nil {
 		return err
 	}
 	return c.TCPConn.CloseWrite()

@@ -31,10 +31,12 @@ func (e *TunnelError) Error() string { return e.Code + ": " + e.Message }
 
 // A tunnelEvent is a line of the agent's answer to a request for a tunnel.
 type tunnelEvent struct {
-	Event string
-	Host  string
-	Port  int
-	From  string
+	Event  string
+	Host   string
+	Port   int
+	From   string
+	Handle string
+	serverView
 	TunnelError
 }
 
@@ -49,10 +51,10 @@ func nextEvent(events *json.Decoder) (e tunnelEvent, err error) {
 }
 
 // awaitAccepted passes over the refusals of other users' connections, which are no fault of the one from this address.
-func awaitAccepted(events *json.Decoder, own string) error {
+func awaitAccepted(events *json.Decoder, own string) (handle string, _ error) {
 	for {
 		if e, err := nextEvent(events); e.Event != "refused" || e.From == own {
-			return err
+			return e.Handle, err
 		}
 	}
 }
@@ -139,6 +141,9 @@ func (s *Scope) beginDial() error {
 	if s.returned {
 		return errReturned
 	}
+	if s.standoff != nil && !s.received.Load() { // Each further one could cost as long a wait.
+		return s.standoff
+	}
 	s.dials.Add(1)
 	return nil
 }
@@ -187,9 +192,9 @@ func (s *Scope) request(host string, port uint16, library, direct bool) (_ *Conn
 		return nil, err
 	}
 	tcp := dialled.(*net.TCPConn)
-	conn := &Conn{TCPConn: tcp, tcpMethods: tcp, scope: s, server: server, library: library, judged: make(chan struct{})}
+	conn := &Conn{TCPConn: tcp, tcpMethods: tcp, socket: tcp, scope: s, server: server, library: library, judged: make(chan struct{})}
 	// The job must not have the socket before the agent has accepted it, since the agent cannot tell who owned a closed one.
-	if err := awaitAccepted(events, dialled.LocalAddr().String()); err != nil {
+	if conn.handle, err = awaitAccepted(events, dialled.LocalAddr().String()); err != nil {
 		_ = dialled.Close()
 		return nil, broke(err)
 	}
@@ -215,9 +220,6 @@ func (s *Scope) admit(conn *Conn, awaitEnd func() error) error {
 	}
 	s.made++
 	conn.held, conn.release = context.WithCancelCause(s.job)
-	if conn.library {
-		go s.freeWorkersFor(conn)
-	}
 	s.open[conn], s.unjudged[conn] = struct{}{}, struct{}{}
 	s.watchers.Go(func() {
 		defer close(conn.judged)
@@ -247,9 +249,9 @@ func whyBroken(events *json.Decoder, symptom error) error {
 }
 
 // DialContext is Connect for a library that takes a dialer, such as http.Transport. The coflow's context governs.
-// Such a library never calls CloseWrite, so its protocol must mark the ends of its requests. Its Close ends a connection at once
-// after an answer in plain HTTP/1, or to net/http. Otherwise the end waits for the job to return nil. After an answer in TLS,
-// it also leaves once that server ignores a new connection, since it may have no other worker.
+// Such a library never calls CloseWrite, so its protocol must mark the ends of its requests. Its connections end when the job
+// returns nil, or when net/http closes them between requests. If the server has few workers, call CloseWrite on each before any
+// other library closes it, or give that library a wrapper whose Close does so. The result is a *Conn.
 func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
 	host, digits, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(digits, 10, 16)

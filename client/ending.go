@@ -6,18 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"net"
 	"os"
-	"slices"
 	"syscall"
 	"time"
-
-	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// This file decides whether a Conn's server is shown a clean end or a reset. See journal/decisions/explicit-ends-in-go.md.
+// This file decides whether a Conn's server is shown a clean end or a reset. See journal/decisions/an-end-needs-a-word-or-no-reader.md.
 
 // writePatience is how long a write may go on after its job has returned. Its connection is then reset.
 const writePatience = time.Second
@@ -54,8 +50,7 @@ type ending uint8
 
 const (
 	endCleanly     ending = iota
-	endWithJob            // cleanly, if that succeeds
-	endWithServer         // likewise, or once the server hangs up, since its protocol marks the ends of requests
+	endWithJob            // cleanly, if that succeeds or the server closes
 	endAfterWrites        // as those under way turn out
 	endInReset
 )
@@ -72,10 +67,8 @@ func (c *Conn) ending() ending {
 		return endCleanly
 	case c.writing > 0:
 		return endAfterWrites
-	case c.library && c.answer == answeredInHTTP:
+	case c.leftByHTTP && c.answered && !c.isConnect:
 		return endCleanly
-	case c.answer == answeredInHTTP:
-		return endWithServer
 	}
 	return endWithJob
 }
@@ -139,6 +132,7 @@ func (c *Conn) takeFromJob() (descriptor, error) {
 		c.locked(func() { c.abortive = true })
 		return nil, errors.Join(err, c.reset(c.TCPConn))
 	}
+	c.locked(func() { c.socket = kept })
 	_ = c.TCPConn.Close()
 	return kept, nil
 }
@@ -164,6 +158,8 @@ func (c *Conn) checkDiscarded() error {
 // awaitVerdict reports whether a connection that the job has closed may end cleanly. It may not if it breaks first, or
 // brings an answer that nobody will read.
 func (c *Conn) awaitVerdict(kept descriptor) bool {
+	c.holdsEnd.Store(true)
+	defer c.holdsEnd.Store(false)
 	job := c.held
 	if !c.copied.Load() {
 		woken := make(chan struct{})
@@ -171,7 +167,7 @@ func (c *Conn) awaitVerdict(kept descriptor) bool {
 			defer close(woken)
 			_ = kept.SetReadDeadline(time.Unix(1, 0))
 		})()
-		if err := c.discard(kept, c.trailer()); err == io.EOF && c.ending() == endWithServer {
+		if err := c.discard(kept, c.trailer()); err == io.EOF && c.awaitServersClose(func(serverView, error) bool { return false }) {
 			return true
 		} else if err != io.EOF && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return false
@@ -180,27 +176,6 @@ func (c *Conn) awaitVerdict(kept descriptor) bool {
 	}
 	<-job.Done()
 	return context.Cause(job) == errSucceeded
-}
-
-// busyPatience is how long a server may ignore a library's new connection, before it is taken to have no worker free.
-const busyPatience = 250 * time.Millisecond
-
-// freeWorkersFor lets a server see the ends that it may be waiting for, for as long as it ignores a new connection. Those are of
-// libraries' connections that were closed after an answer in TLS, whose handshake an idle server would answer at once.
-func (s *Scope) freeWorkersFor(ignored *Conn) {
-	for clock.Pause(s.job, busyPatience) && !ignored.heard.Load() && !ignored.closed.Load() {
-		s.mu.Lock()
-		conns := slices.Collect(maps.Keys(s.unjudged))
-		s.mu.Unlock()
-		for _, c := range conns {
-			c.locked(func() {
-				answered := c.library && c.underTLS && c.answer != unanswered && c.lastRead != readTimedOut
-				if answered && c.server == ignored.server && c.closed.Load() && !s.isFailing() {
-					c.release(errSucceeded)
-				}
-			})
-		}
-	}
 }
 
 func (s *Scope) isFailing() bool { return s.sawBreak.Load() && !s.acceptBroken.Load() }
@@ -300,21 +275,12 @@ func (c *Conn) whyGivenUp() error {
 	return nil
 }
 
-// mayBeGivenUp reports whether the job has done nothing to show that its bytes, if it wrote any, were all.
+// mayBeGivenUp reports whether a server could take a part for the whole, if one of several connections ended with its job.
 func (c *Conn) mayBeGivenUp() bool {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case c.stream == whole, c.leftByHTTP, c.answer == answeredInHTTP:
-		return false
-	case c.lastRead == readTimedOut && !c.inHandshake:
-		return true
-	case c.library:
-		return false
-	case c.copied.Load(), c.answer == unanswered, c.underTLS && c.lastRead == readPending: // TLS reads on after messages of its own.
-		return true
-	}
-	return !c.closed.Load() && c.lastRead != readToEnd
+	ended, timedOut := c.stream == whole || c.leftByHTTP, c.lastRead == readTimedOut && !c.inHandshake
+	c.mu.Unlock()
+	return !ended && (timedOut || !c.library && (c.copied.Load() || !c.endsByItself()))
 }
 
 // explain adds this end's reason, if it has one, to the agent's word that the connection broke.

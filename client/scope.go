@@ -40,7 +40,7 @@ func UntilDelivered() CoflowOption { return CoflowOption{func(*Registration) {}}
 // what their servers still send, and waits until those have closed too. Then it seals the coflow, and waits until it has
 // Succeeded. If job fails, a connection breaks or ctx ends, it cancels the coflow, also one that is still queued. It then resets
 // every socket on which the job has not called CloseWrite, even those that the job has closed. A job that makes several
-// connections must call CloseWrite on each upload that gets no answer: see Conn.
+// connections must call CloseWrite on each whose server waits for its end: see Conn.
 func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error, options ...CoflowOption) (result Coflow, _ error) {
 	entrance, err := c.hostName(ctx)
 	if err != nil {
@@ -55,12 +55,13 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	if err != nil {
 		return cf, err
 	}
-	s := &Scope{client: c, ticket: cf.Ticket, open: map[*Conn]struct{}{}, unjudged: map[*Conn]struct{}{}}
+	s := &Scope{client: c, ticket: cf.Ticket, open: map[*Conn]struct{}{}, unjudged: map[*Conn]struct{}{}, questions: make(chan struct{}, maxQuestions)}
 	var stop context.CancelFunc
 	s.ctx, stop = context.WithCancel(ctx)
 	defer stop()
 	s.job, s.endJob = context.WithCancelCause(ctx)
 	defer context.AfterFunc(ctx, s.abandon)()
+	go s.watchServers()
 	completed := false
 	defer func() { // also after a panic
 		if !completed {
@@ -129,7 +130,8 @@ type Scope struct {
 	job          context.Context // ends with the job, and with errSucceeded if that has gone well
 	endJob       context.CancelCauseFunc
 	withheld     atomic.Int64
-	sawBreak     atomic.Bool // A connection has broken, though the agent may not have said why yet.
+	questions    chan struct{} // one for each that the agent has yet to answer
+	sawBreak     atomic.Bool   // A connection has broken, though the agent may not have said why yet.
 	acceptBroken atomic.Bool
 	received     atomic.Bool
 
@@ -139,6 +141,7 @@ type Scope struct {
 	made     int                // The job has been given so many connections.
 	returned bool               // The job has returned nil.
 	failure  error              // of the first connection that broke
+	standoff error              // The job may take that stream for sent, so AcceptBroken does not excuse it.
 }
 
 func (s *Scope) fail(server string, why error) {
@@ -184,6 +187,9 @@ func (s *Scope) giveWord(seal *Seal) error {
 
 // unexcused is called with the lock held.
 func (s *Scope) unexcused() error {
+	if s.standoff != nil && !s.received.Load() {
+		return s.standoff
+	}
 	if s.failure == nil || s.acceptBroken.Load() {
 		return nil
 	}
@@ -212,7 +218,7 @@ func (s *Scope) finish() error {
 	return cmp.Or(s.ctx.Err(), err) // A job may return nil because its context has ended.
 }
 
-var errUnended = errors.New("may have been given up: call CloseWrite on each upload that is whole, and SetLinger(0) on one that is not")
+var errUnended = errors.New("may have been given up, and its server has not closed: call CloseWrite on each that is whole, and SetLinger(0) on one that is not")
 
 // review finds the failures that this process can know of before its agent tells them.
 func (s *Scope) review() error {
@@ -227,12 +233,12 @@ func (s *Scope) review() error {
 			<-conn.judged // The agent knows why.
 		} else if why := conn.whyGivenUp(); why != nil {
 			s.failHere(conn, why)
-		} else if !several || !conn.mayBeGivenUp() { // Returning nil does not say which of several tries has succeeded.
+		} else if !several || unended != nil || !conn.mayBeGivenUp() { // Returning nil does not say which of several tries has succeeded.
 			continue
 		} else if conn.library && conn.giveUp() { // The job cannot reach it, and so may excuse it.
 			s.failHere(conn, errors.New("its last read has timed out"))
 		} else {
-			unended = fmt.Errorf("the upload to %s %w", conn.server, errUnended)
+			unended = fmt.Errorf("the connection to %s %w", conn.server, errUnended)
 		}
 	}
 	s.mu.Lock()

@@ -73,6 +73,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [No switch for a right answer](decisions/no-switch-for-a-right-answer.md)
 - 2027-01-08 [How a client tells a clean end from a broken one, and when it gives its word](decisions/when-a-client-gives-its-word.md)
 - 2027-01-09 [What ends a Go block's stream cleanly](decisions/explicit-ends-in-go.md)
+- 2027-01-09 [An end needs the job's word, or no reader](decisions/an-end-needs-a-word-or-no-reader.md)
 - 2027-01-08 [A cluster of one grows only on new ports](decisions/growing-from-one.md)
 - 2027-01-08 [Why a coordinator that returns is safe, and when it must wait](decisions/why-recovery-is-safe.md)
 - 2027-01-05 [Rebuilding the count of a dead agent](decisions/bases-and-tails.md): **superseded**

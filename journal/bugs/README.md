@@ -358,6 +358,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [An ignored SIGCHLD hid a background worker (QC14)](clients/an-ignored-sigchld-hid-a-worker.md)
 - 2027-01-09 [Held ends used up a server's workers (QD3), and a late hang-up fails a block (QD4)](clients/held-ends-used-up-a-servers-workers.md)
 - 2027-01-09 [An answer in HTTP excused an exception (VD1)](clients/an-answer-in-http-excused-an-exception.md)
+- 2027-01-09 [Calls over TLS hung a server that shook hands first (VD2)](clients/tls-calls-hung-a-server-that-shook-hands-first.md)
+- 2027-01-09 [A library's retry ended its failed try cleanly (VD3)](clients/a-retry-ended-the-failed-try-cleanly.md)
+- 2027-01-09 [A try that was closed after an answer ended cleanly (U2)](clients/a-try-that-was-closed-after-an-answer-ended-cleanly.md)
 
 ## Streams and files
 

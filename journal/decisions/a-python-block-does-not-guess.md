@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Status: current
+Status: current, except that [no answer ends a stream any more](an-end-needs-a-word-or-no-reader.md)
 
 ## The problem
 

@@ -3,6 +3,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import os
+import random
 import secrets
 import socket
 import threading
@@ -21,6 +22,7 @@ CANCEL_PATIENCE = 5.0
 CLEAN_UP_GRACE = 1.0
 # This bounds the sockets that a program has closed, and whose clean ends wait for the end of the block.
 MAX_WITHHELD = 4096
+WATCH_PERIOD = 1.0
 
 
 def _clean_up(work: Callable[[], None], timeout: float | None) -> None:
@@ -149,7 +151,9 @@ class Coflow:
         self._lock = threading.Lock()
         self._connections: list[Connection] = []
         self._failure: Error | None = None  # of a connection
-        self._ended = False
+        self._ended = threading.Event()
+        self._watcher: threading.Thread | None = None
+        self._had_standoff = False
         self._acknowledge: Callable[[], None] | None = None
         self._accept_broken = False
         self._received = False
@@ -166,7 +170,7 @@ class Coflow:
 
     def _identity(self) -> tuple[int, str]:
         acknowledge = self._acknowledge
-        if acknowledge and not self._ended:
+        if acknowledge and not self._ended.is_set():
             acknowledge()
             self._acknowledge = None
         return self._id, self._name
@@ -186,16 +190,43 @@ class Coflow:
         deadline = Deadline(timeout)
         self._check_open()
         self._forget_finished()
+        if self._had_standoff:  # Each further connection could cost as long a wait.
+            self._raise_unless_excused()
         request = {"ticket": self._ticket, "host": host, "port": port, "once": True}
         connection = persist(functools.partial(self._open, request, deadline), deadline)
         s = connection.first_socket()
         s.settimeout(timeout)
         with self._lock:
-            if self._ended:
+            if self._ended.is_set():
                 connection.reset()
             self._check_open()
             self._connections.append(connection)
+            if self._watcher is None:
+                self._watcher = threading.Thread(target=self._watch_servers, name="shufflefair-watch", daemon=True)
+                self._watcher.start()
         return s
+
+    def _watch_servers(self) -> None:
+        while not self._ended.wait(WATCH_PERIOD):
+            by_server: dict[str, list[Connection]] = {}
+            for connection in self._connections.copy():  # A fork must not find the lock taken.
+                connection.stop_keep_alive_after_end()
+                by_server.setdefault(connection.target, []).append(connection)
+            for connections in by_server.values():
+                self._end_standoff(connections)
+
+    def _end_standoff(self, connections: list[Connection]) -> None:
+        """Resets the connections for whose ends a server waits, while it ignores one that the job has open."""
+        held = [c for c in connections if c.withheld]
+        in_use = held and [c for c in connections if not c.withheld and c.is_in_use()]
+        if not in_use or not random.SystemRandom().choice(in_use).server_is("ignoring", Deadline(None)):
+            return
+        for connection in held:
+            if connection.server_is("idle", Deadline(None)):
+                with self._lock:
+                    if connection.withheld and not self._ended.is_set():
+                        self._note(connection.free_worker())
+                        self._had_standoff = True
 
     def _open(self, request: dict[str, Any], deadline: Deadline) -> Connection:
         try:
@@ -232,7 +263,7 @@ class Coflow:
             raise self._failure
 
     def _check_open(self) -> None:
-        if self._ended:
+        if self._ended.is_set():
             raise Error("coflow_closed", f"the block of coflow {self._name} has been left")
 
     def _forget_finished(self) -> None:
@@ -253,7 +284,7 @@ class Coflow:
 
     def _end(self) -> list[Connection]:
         with self._lock:
-            self._ended = True
+            self._ended.set()
             return self._connections
 
     def _finish(self, deadline: Deadline) -> None:

@@ -6,6 +6,7 @@ import collections
 import contextlib
 import select
 import socket
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -28,6 +29,12 @@ LEFT_OPEN = (
     "close each socket that is whole, after its files, as in `with c.connect(host, port) as s: s.sendall(part)`"
 )
 LEFT_UNREAD = "its answer was left unread: read it, and wait for any thread or child that does, within the block"
+STANDOFF = (
+    "it was reset, since its server was waiting for its end, and served no other: "
+    "call shutdown(SHUT_WR), or asyncio's write_eof(), on each that is whole, before you close it"
+)
+# A server that has ended its answer is given this long to close.
+CLOSE_PATIENCE = 2.0
 # This allows for one lost SYN.
 DIRECT_PATIENCE = 2.0
 
@@ -56,7 +63,8 @@ class Connection:
         return cls(agent, request, deadline)
 
     def __init__(self, agent: Agent, request: dict[str, Any], deadline: Deadline) -> None:
-        self._target = f"{request['host']}:{request['port']}"
+        self.target = f"{request['host']}:{request['port']}"
+        self._agent = agent
         with contextlib.ExitStack() as undo:
             self._events: Answer = agent.open("/v1/tunnel", request, timeout=deadline.limit())
             undo.callback(self._events.close)
@@ -90,7 +98,7 @@ class Connection:
             if direct:
                 raise NotDirect from error
             kind = BrokenAtOnce if isinstance(error, socket.timeout) else Error
-            raise kind("no_agent", f"the agent's port for {self._target} is gone ({error})") from error
+            raise kind("no_agent", f"the agent's port for {self.target} is gone ({error})") from error
 
     def _await_acceptance(self, kept: socket.socket, deadline: Deadline) -> None:
         """Only the agent's word shows that the port was still this request's when the socket reached it."""
@@ -102,6 +110,32 @@ class Connection:
             raise BrokenAtOnce(error.code, self._broke(error.message)) from None
         if (event.get("event"), event.get("from")) != ("accepted", own):
             raise BrokenAtOnce("client_failed", self._broke("another connection has taken its port"))
+        self._handle = event.get("handle", "")
+
+    def server_is(self, what: str, deadline: Deadline) -> bool:
+        """Asks the far agent, since TCP does not show whether a server is "closed", "idle" or "ignoring"."""
+        try:
+            return bool(self._agent.call("/v1/server", {"handle": self._handle}, timeout=deadline.limit())[what])
+        except Error:
+            return False
+
+    def _await_servers_close(self, deadline: Deadline) -> bool:
+        began = time.monotonic()
+        while True:
+            waited = time.monotonic() - began
+            if self.server_is("closed", deadline):
+                return True
+            if waited > CLOSE_PATIENCE:
+                return False
+            deadline.remaining(f"the server at {self.target} has not closed")
+            time.sleep(min(0.001 + waited / 4, deadline.limit()))
+
+    def stop_keep_alive_after_end(self) -> None:
+        _kernel.stop_keep_alive_after_end(self._stream.kept)
+
+    def free_worker(self) -> LeftBehind:
+        self._stream.reset(STANDOFF)
+        return LeftBehind("client_failed", self._broke(STANDOFF))
 
     def first_socket(self) -> socket.socket:
         return self._sockets[0]
@@ -115,7 +149,7 @@ class Connection:
         return BrokenAtOnce("target_failed", self._broke(symptom))
 
     def _broke(self, why: object) -> str:
-        return f"the connection to {self._target} broke: {why}"
+        return f"the connection to {self.target} broke: {why}"
 
     @property
     def withheld(self) -> bool:
@@ -136,7 +170,7 @@ class Connection:
     def is_finished(self) -> bool:
         return not self._sockets
 
-    def _is_in_use(self) -> bool:
+    def is_in_use(self) -> bool:
         return any(self._stream.sharing.has_descriptor(s.descriptor) or s.in_its_with or s.is_closing for s in self._sockets)
 
     def _has_verdict(self, timeout: float | None = 0, or_bytes: bool = False) -> bool:
@@ -149,7 +183,7 @@ class Connection:
     def is_over(self) -> bool:
         """Ends what need not wait for the block, and reports whether the agent has said how the connection ended."""
         stream = self._stream
-        if (self.withheld and stream.buffers) or self._is_in_use():  # A server that has hung up may still be reading.
+        if (self.withheld and stream.buffers) or self.is_in_use():  # A server that has hung up may still be reading.
             return False
         if not self.withheld and any(s.detached for s in self._sockets):
             self._reset_if_left_behind(_kernel.descriptors)
@@ -162,7 +196,7 @@ class Connection:
         stream = self._stream
         stream.reset_if_cut_short()
         self._reset_if_left_behind(descriptors)
-        self._reset_if_left_open()
+        self._reset_if_left_open(deadline)
         if stream.state is State.RESET or self._has_verdict() or (stream.kept.fileno() >= 0 and not _kernel.is_connected(stream.kept)):
             self.finish(deadline)
         else:
@@ -185,13 +219,13 @@ class Connection:
         stream.reset(LEFT_BEHIND)
         raise LeftBehind("client_failed", self._broke(LEFT_BEHIND))
 
-    def _reset_if_left_open(self) -> None:
+    def _reset_if_left_open(self, deadline: Deadline) -> None:
         stream = self._stream
         files = any(not file.closed for s in self._sockets for file in s.files)
         if not (stream.state is State.OPEN or (self.withheld and files)) or not _kernel.can_send(stream.kept):
             return
-        if stream.buffers and stream.heard is Heard.ANSWER_AND_END and not files:  # asyncio's own protocols close at that point.
-            return
+        if stream.heard is Heard.ANSWER_AND_END and not files and self._await_servers_close(deadline):
+            return  # Nobody can see how it ends.
         stream.reset(LEFT_OPEN)
         has_answer = stream.heard is not Heard.NOTHING and not files and not stream.dropped
         raise (Error if has_answer else LeftBehind)("client_failed", self._broke(LEFT_OPEN))
@@ -201,7 +235,7 @@ class Connection:
         stream = self._stream
         if not _kernel.has_unread(stream.kept):
             return False
-        if self._is_in_use() or not stream.clear_unread():
+        if self.is_in_use() or not stream.clear_unread():
             self.reset()
             raise (LeftBehind if stream.heard is Heard.NOTHING else Error)("client_failed", self._broke(LEFT_UNREAD))
         return True
@@ -216,7 +250,7 @@ class Connection:
 
     def finish(self, deadline: Deadline) -> None:
         """Waits until the server has closed too, and raises if the connection broke."""
-        waiting_for = f"the connection to {self._target} has not ended"
+        waiting_for = f"the connection to {self.target} has not ended"
         was_reset = self._stream.state is State.RESET  # In place, the agent cannot tell by which end.
         more_may_come = True
         while not self._has_verdict(deadline.remaining(waiting_for), or_bytes=more_may_come):

@@ -19,6 +19,7 @@ RESET = struct.pack("ii", 1, 0)  # The values of SO_LINGER.
 CLEAN = struct.pack("ii", 0, 0)
 
 KEEP_ALIVE_SECONDS = 15
+CLOSE_WAIT = 8  # In this state of Linux, only the peer has ended its stream.
 TCP_INQ = 36  # With this option of Linux, a read tells how much is left. The peer's end counts as a byte for ever.
 
 
@@ -30,6 +31,14 @@ def bind_to_reserved(s: socket.socket, address: str) -> None:
     for option in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL:
         s.setsockopt(socket.IPPROTO_TCP, option, KEEP_ALIVE_SECONDS)
     s.bind((ip.strip("[]"), int(port)))
+
+
+def stop_keep_alive_after_end(s: socket.socket) -> None:
+    """Spares a socket the reset with which a kernel answers once it has forgotten its own, a minute after the close."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):  # It may be closed.
+            if s.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == CLOSE_WAIT:
+                s.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
 
 
 def disconnect(s: socket.socket) -> None:

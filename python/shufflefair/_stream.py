@@ -5,7 +5,7 @@ holds also if the process is killed, and the block keeps a descriptor of its own
 knows of no failure, and the program
 
 - has shut the socket down or closed it; or
-- has had asyncio read an answer to its last write, up to the server's end, and its block succeeds.
+- has read a whole answer from a server that has then closed, as its agent has seen, and so reads no end.
 
 The block closes no descriptor but its own, and reads only what nobody else can.
 See journal/decisions/a-python-block-does-not-guess.md.

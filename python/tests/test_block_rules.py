@@ -462,6 +462,45 @@ class Rules(unittest.TestCase):
             want = ("complete", "a clean end after 0 bytes") if close is spare else ("unverified", "reset")
             self.assertEqual((c.state, outcomes.get(timeout=30)), want)
 
+    def test_only_a_server_that_has_closed_excuses_a_writer_that_is_left_open(self):
+        """T210. The job sees the same of both servers."""
+
+        async def upload(c):
+            reader, writer = await asyncio.open_connection(sock=c.connect("h1", PORT))
+            server = listener.accept()[0]
+            writer.write(b"?")
+            server.sendall(server.recv(1))
+            server.shutdown(socket.SHUT_WR)
+            await reader.read()
+            return writer, server
+
+        async def job():
+            with self.assertRaisesRegex(shufflefair.Error, "left open"), self.client.coflow(timeout=30) as c:
+                _, server = await upload(c)
+            self.assertEqual(read_to_the_end(server), "reset")
+            with self.client.coflow() as c:
+                _, server = await upload(c)
+                server.close()
+
+        listener = endings.listen()
+        asyncio.run(job())
+
+    def test_a_server_that_waits_for_a_held_end_gets_a_reset_and_its_job_an_error(self):
+        """QD5."""
+
+        async def fetch(c):
+            for _ in range(2):
+                reader, writer = await asyncio.open_connection(sock=c.connect("h1", PORT))
+                self.assertEqual(await asyncio.wait_for(reader.read(), 50), b"hi")
+                writer.close()
+                await writer.wait_closed()
+
+        outcomes = self.serve(greet)
+        with self.assertRaisesRegex(shufflefair.Error, "write_eof"), self.client.coflow() as c:
+            c.accept_broken()
+            asyncio.run(fetch(c))
+        self.assertEqual(outcomes.get(timeout=30), "reset")
+
 
 if __name__ == "__main__":
     unittest.main()

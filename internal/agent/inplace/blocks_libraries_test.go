@@ -21,6 +21,7 @@ const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 
 // goJobs are those that a Go block on h0 can be told to run.
 var goJobs = map[string]func(*client.Scope) error{
+	"outlive": outliveServerInGo,
 	"spare dial": func(s *client.Scope) error {
 		go s.DialContext(context.Background(), "tcp", "h1:8080")
 		_, err := io.ReadAll(os.Stdin)

@@ -8,7 +8,9 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -64,44 +66,74 @@ func TestABlockFailsIfItsKilledServerHadLeftItsSocketToARing(t *testing.T) {
 }
 
 const outlivesServer = `
-import contextlib, select, shufflefair, socket, sys
+import contextlib, select, shufflefair, socket, sys, time
 with shufflefair.Client().coflow() as c:
     s = c.connect("h1", 8080)
-    s.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
-    s.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-    s.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     s.sendall(b"half")
     assert s.makefile("rb").read() == b"answer"
+    for _ in range(200):  # This is the minute for which a kernel keeps a closed socket.
+        time.sleep(0.1 * s.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE))
+    s.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+    s.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
     reset = select.poll()
     reset.register(s, select.POLLHUP)
-    reset.poll()
+    reset.poll(3000)
     for late in sys.argv[1:]:
+        if late == "after a reset":
+            while not reset.poll(10):
+                s.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+                s.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
         with contextlib.suppress(OSError), s:
             s.sendall(late.encode())
     s.close()
 print(c.state)
 `
 
-func outliveServer(t *testing.T, lateWrites ...string) block {
+func outliveServerInGo(s *client.Scope) error {
+	conn := must(s.Connect("h1", serverPort))
+	must(io.WriteString(conn, "half"))
+	must(io.ReadAll(conn))
+	keepsAlive := 1
+	for i := 0; keepsAlive != 0 && i < 200; i++ {
+		time.Sleep(100 * time.Millisecond)
+		must(conn.SyscallConn()).Control(func(fd uintptr) {
+			keepsAlive = must(syscall.GetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_KEEPALIVE))
+		})
+	}
+	conn.SetKeepAlivePeriod(time.Second)
+	time.Sleep(3 * time.Second)
+	return must(s.Connect("h1", serverPort)).CloseWrite()
+}
+
+func outliveServer(t *testing.T, argv ...string) block {
 	testenv.Need(t, "python3", "sysctl")
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	must(b.caller(1).InPlace(b.ctx))
 	b.run(1, "sysctl", "net.ipv4.tcp_fin_timeout=1")
-	k := b.startBlock(append([]string{"python3", "-B", "-c", outlivesServer}, lateWrites...))
+	k := b.startBlock(argv)
 	conn := k.sendHalf()
 	must(io.WriteString(conn, "answer"))
 	b.check(conn.Close())
 	return k
 }
 
+// RC1
 func TestABlockOutlivesItsServersSocket(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RC1", Symptom: "it was reset", Parallel: true}) {
-		return
-	}
-	outliveServer(t).expectComplete()
+	outliveServer(t, "python3", "-B", "-c", outlivesServer).expectComplete()
+}
+
+// QD2
+func TestAGoBlockUploadsAfterAnEarlierServersSocketHasGone(t *testing.T) {
+	k := outliveServer(t, must(os.Executable()), "outlive")
+	k.check(k.accept(true).Close())
+	k.expectComplete()
 }
 
 // QD1
 func TestAWriteAfterItsServersSocketHasGoneFailsTheBlock(t *testing.T) {
-	outliveServer(t, "the rest").expectError("it was reset")
+	outliveServer(t, "python3", "-B", "-c", outlivesServer, "after a reset").expectError("it was reset")
+}
+
+func TestAWriteToAForgottenSocketFailsTheBlock(t *testing.T) {
+	outliveServer(t, "python3", "-B", "-c", outlivesServer, "the rest").expectError("with a loss")
 }

@@ -28,6 +28,7 @@ type entrance struct {
 	events  chan Event   // closed when all is over
 	missed  atomic.Int64 // events that found no room
 	endTurn func()       // lets the next port open, if this one is for a single connection
+	handle  string       // of that connection
 }
 
 // maxEvents is how far an owner may fall behind before it misses some. The log has refusals too.
@@ -77,6 +78,7 @@ func (s *Service) openEntrance(ctx context.Context, r Request, owner uint32) (_ 
 	e.open, e.shut = context.WithCancelCause(ctx)
 	e.endTurn = func() {}
 	if r.Once {
+		e.handle = newHandle()
 		e.endTurn = s.agent.AwaitTunnelTurn(ctx, ticket)
 	}
 	// It is listed before the hold is taken, so that no seal can fall between the two.
@@ -211,8 +213,10 @@ func (e *entrance) serve() {
 		if e.request.Once {
 			e.port.stopTaking()
 		}
+		stopQuestions := e.takeQuestions(e.handle, question{})
 		e.notify(Accepted, conn, nil)
 		connections.Go(func() {
+			defer stopQuestions()
 			defer conn.Close()
 			err := e.count(e.carry(conn))
 			counted.End(err)
@@ -247,6 +251,9 @@ func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
 	event := Event{Kind: kind}
 	if conn != nil {
 		event.From = conn.RemoteAddr().String()
+	}
+	if kind == Accepted {
+		event.Handle = e.handle
 	}
 	if why != nil {
 		event.Error = *WithCode(why)
@@ -293,6 +300,7 @@ func (e *entrance) carryAs(h header, conn *net.TCPConn, intake *intake) (answere
 	if err != nil {
 		return false, err
 	}
+	e.takeQuestions(e.handle, question{h.ticket, e.to, header{verb: ask, after: pair.key.Flow}})
 	client := newSocket(conn, ClientFailed, intake)
 	return true, outcome(splice(ctx, cancel, client, in, pair.out), client.mayBeWhole)
 }

@@ -70,6 +70,7 @@ type Event struct {
 	// Entrance comes with Listening, and is the cluster's name for this host, which the coflow's seal should name.
 	Entrance string `json:"entrance,omitempty"`
 	From     string `json:"from,omitempty"`   // the connection's address
+	Handle   string `json:"handle,omitempty"` // with the Accepted of a request with Once, for ViewServer
 	Missed   int64  `json:"missed,omitempty"` // how many of this entrance's events have been dropped so far, since its owner fell behind
 	Error
 }

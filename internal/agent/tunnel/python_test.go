@@ -4,14 +4,9 @@ import (
 	"io"
 	"net"
 	"testing"
-
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func TestAWriterThatWasGivenUpAfterAGreetingIsReset(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T210", Symptom: "read a clean end", Parallel: true}) {
-		return
-	}
 	demandResetAfterAGreeting(t, "open('/no/such/file')")
 }
 

@@ -67,6 +67,7 @@ func TestAGoBlockThatKnowsOfAFailureEndsNothingCleanly(t *testing.T) {
 }
 
 func TestATryThatAGoJobHasLeftBehindDoesNotEndCleanly(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
@@ -89,17 +90,21 @@ func TestATryThatAGoJobHasLeftBehindDoesNotEndCleanly(t *testing.T) {
 	}
 }
 
-func TestSeveralFetchesOfAGoJobNeedNoCloseWrite(t *testing.T) {
+func TestServersThatCloseByThemselvesNeedNoCloseWrite(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
 	must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		for range 3 {
+		for i := range 4 {
 			near, far := b.uploadPart(s, target)
-			defer near.Close()
-			must(far.Write([]byte{1}))
-			must(near.Read(make([]byte, 1)))
-			endOf(far)
+			if i < 2 {
+				defer near.Close()
+			}
+			if i%2 == 0 {
+				must(far.Write([]byte{1}))
+				must(near.Read(make([]byte, 1)))
+			}
+			far.Close()
 		}
 		return nil
 	}))
@@ -186,6 +191,7 @@ func TestAStallInTheCloseOfTLSEndsNoFailedUploadCleanly(t *testing.T) {
 }
 
 func TestATryOfAGoJobThatGotNowhereDoesNotEndCleanly(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
@@ -330,9 +336,7 @@ func TestARefusedConnectIsNoConnectionOfAGoJob(t *testing.T) {
 }
 
 func TestATryThatAGoJobClosesAfterAnAnswerDoesNotEndCleanly(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U2", Symptom: "a clean end", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
 	var first <-chan error
@@ -349,25 +353,4 @@ func TestATryThatAGoJobClosesAfterAnAnswerDoesNotEndCleanly(t *testing.T) {
 	if <-first == nil {
 		t.Error("the first server read a clean end")
 	}
-}
-
-func TestALibrarysCallsInClearShareAServerWithOneWorker(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QD3", Symptom: "still waits", Parallel: true}) {
-		return
-	}
-	b := newTestbed(t)
-	target := b.listen(allowedPort)
-	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		near, far := b.sendPart(s, target)
-		must(far.Write([]byte{1}))
-		must(near.Read(make([]byte, 1)))
-		near.Close()
-		must(s.DialContext(b.ctx, "tcp", "h1:8080"))
-		select {
-		case <-endOf(far):
-		case <-time.After(5 * time.Second):
-			t.Error("the worker still waits for the end of the first call")
-		}
-		return errJob
-	})
 }

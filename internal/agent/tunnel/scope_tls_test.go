@@ -185,28 +185,3 @@ func TestAServerThatLeavesOnlyTheClosingMessageUnreadFailsNoGoBlock(t *testing.T
 		t.Error("a whole exchange gave", err)
 	}
 }
-
-// QD3.
-func TestALibrarysCallsInTurnShareAServerWithOneWorker(t *testing.T) {
-	t.Parallel()
-	b := newTLSbed(t)
-	go func() {
-		for conn, err := b.target.Accept(); err == nil; conn, err = b.target.Accept() {
-			far := tls.Server(conn, b.server)
-			io.Copy(far, far)
-			far.Close()
-		}
-	}()
-	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) (err error) {
-		for i := 0; i < 3 && err == nil; i++ {
-			near := tls.Client(must(s.DialContext(b.ctx, "tcp", "h1:8080")), &tls.Config{InsecureSkipVerify: true})
-			near.Write([]byte{1})
-			_, err = near.Read(make([]byte, 1))
-			near.Close()
-		}
-		return err
-	})
-	if err != nil {
-		t.Error(err)
-	}
-}

@@ -66,6 +66,9 @@ type Service struct {
 	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
 
+	questions sync.Map // a question for each handle
+	dials     sync.Map // the *targetDial of each plain connection that leaves here, by its forward flow
+
 	lookingAhead sync.Mutex // lets only one pool at a time have a copy of its waiting orders; taken before all other locks
 
 	mu              sync.Mutex // taken under the agent's lock, so never held while calling the agent
@@ -174,6 +177,8 @@ func (s observer) Offered(key coflow.FlowKey, from, text string, hadReader bool)
 		if p == nil || !p.answered(key.Flow, from) {
 			s.spawn(func() { s.agent.Refuse(key, "the tunnel's entrance is gone") })
 		}
+	case h.verb == ask:
+		s.spawn(func() { s.answerQuestion(key, from, h) })
 	case hadReader:
 		s.spawn(func() { s.agent.Refuse(key, "the agent of "+s.node.Self.Name+" has restarted") })
 	case !s.exits[key]:

@@ -13,3 +13,5 @@
 **Cost.** `c.connect(...).sendall(part)` no longer works.
 
 **Test.** `TestHowAPythonBlockEnds` and `TestHowAPythonBlockEndsInPlace`: `a_greeting_ends_no_socket_that_was_given_up` and `a_bare_sendall_is_reset_with_advice`. `TestAWriterThatWasGivenUpAfterAGreetingIsReset` is expected to fail.
+
+**The rest, mended later.** A writer that is left open after an answer is spared only if [the far agent has seen its server close](../../decisions/an-end-needs-a-word-or-no-reader.md). `TestAWriterThatWasGivenUpAfterAGreetingIsReset` now passes, and the case `only_a_server_that_has_closed_excuses_a_writer_that_is_left_open` covers both ways to connect.

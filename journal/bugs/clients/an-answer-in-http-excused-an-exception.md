@@ -8,6 +8,6 @@
 
 **Cause.** The block took any final status of HTTP/1 for the end of a request. After `CONNECT` it starts a stream, and the block does not see a child's writes.
 
-**Fix.** The block no longer looks at what the server says.
+**Fix.** The block no longer looks at what the server says. Go had the same mistake, and lost it too.
 
-**Test.** The case `an_answer_in_http_excuses_no_exception`.
+**Test.** The case `an_answer_in_http_excuses_no_exception`, and `TestAnAnswerToConnectEndsNoFailedGoJobsStream`.

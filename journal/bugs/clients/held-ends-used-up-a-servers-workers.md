@@ -8,8 +8,10 @@
 
 **Cause.** Each worker waited for an end that the block held until the job's return.
 
-**Fix.** Once a server has ignored a library's new connection for 250 ms, the block lets go of libraries' connections to it that were closed after an answer in TLS. That relies on `DialContext`'s rule that the protocol marks the ends of its requests, as the last release did at every such close. Without TLS, a slow answer looks like a busy server, so those calls still hang, as they always have.
+**A fix that we undid.** Once a server had ignored a library's new connection for 250 ms, the block sent it the ends of those that were closed after an answer in TLS. That [lost data](a-retry-ended-the-failed-try-cleanly.md), and [missed some servers](tls-calls-hung-a-server-that-shook-hands-first.md).
 
-**Test.** `TestALibrarysCallsInTurnShareAServerWithOneWorker`.
+**Fix.** Those connections [are reset](../../decisions/an-end-needs-a-word-or-no-reader.md), with TLS or without, and the block fails with the remedy, which is `CloseWrite`.
+
+**Tests.** `TestAServerThatWaitsForAHeldEndGetsAResetAndItsJobAnError` and `TestALibrarysCallsInTurnShareAServerWithOneWorker`.
 
 **QD4 is open,** as part of U14. A server that answers, waits over 250 ms and closes without reading the closing message fails the block. We kept GB6's fix, since without it a strict server drops a whole upload while the block completes. To serve both, the agent must tell how many bytes were unread. `TestAServerThatLeavesOnlyTheClosingMessageUnreadFailsNoGoBlock` is expected to fail.

@@ -11,6 +11,8 @@
 **A fix that we undid.** A reset from a server that had ended its stream, and acknowledged all of ours, was no loss. An independent tester broke that within the hour (QD1). A job that wrote again after the reset got `EPIPE`, which no agent sees.
 The clients trusted the agent's good verdict, so the block completed with half its upload lost, in four kinds of job. Go's `Close` also still took the reset for a break (QD2). A false `complete` is worse than this failure.
 
-**Open.** Two ways are untried. The clients could keep the last word on a connection whose write has failed. Or no keep-alive need leave once the server's FIN has come, which would put off the reset until our own FIN.
+**Fix.** Within a second of the server's FIN, a block turns that socket's keep-alives off. No read can wait any more, and a write has TCP's own time-out. The reset then follows our own FIN, as in plain TCP. No verdict has changed, so a late write still fails the block.
 
-**Tests.** The marked `TestABlockOutlivesItsServersSocket`, and `TestAWriteAfterItsServersSocketHasGoneFailsTheBlock` for QD1.
+**What is left.** A program that claims its own connection, and has keep-alives, still gets that reset. Its coflow is unverified, as after any reset (T410).
+
+**Tests.** `TestABlockOutlivesItsServersSocket` and `TestAGoBlockUploadsAfterAnEarlierServersSocketHasGone`. For QD1, `TestAWriteAfterItsServersSocketHasGoneFailsTheBlock` and `TestAWriteToAForgottenSocketFailsTheBlock`.
