@@ -76,7 +76,8 @@ func (c *Conn) closeTLS(method string, alert []byte) (int, error) {
 // sendKeptAlert is for a wrapper below TLS whose Close calls CloseWrite.
 func (c *Conn) sendKeptAlert() (err error) {
 	var alert []byte
-	if c.locked(func() { alert, c.alert = c.alert, nil }); alert != nil {
+	c.locked(func() { alert, c.alert = c.alert, nil })
+	if alert != nil {
 		_ = c.SetWriteDeadline(time.Now().Add(5 * time.Second)) // TLS gives its alert as long, and then sets the deadline to the past.
 		_, err = c.writeAlert(alert)
 	}

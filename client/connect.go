@@ -194,7 +194,8 @@ func (s *Scope) request(host string, port uint16, library, direct bool) (_ *Conn
 	tcp := dialled.(*net.TCPConn)
 	conn := &Conn{TCPConn: tcp, tcpMethods: tcp, socket: tcp, scope: s, server: server, library: library, judged: make(chan struct{})}
 	// The job must not have the socket before the agent has accepted it, since the agent cannot tell who owned a closed one.
-	if conn.handle, err = awaitAccepted(events, dialled.LocalAddr().String()); err != nil {
+	conn.handle, err = awaitAccepted(events, dialled.LocalAddr().String())
+	if err != nil {
 		_ = dialled.Close()
 		return nil, broke(err)
 	}

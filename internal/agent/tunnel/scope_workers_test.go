@@ -56,7 +56,8 @@ func (b tlsbed) callInTurn(w worker, wrap func(net.Conn) net.Conn) error {
 			if err != nil {
 				return nil
 			}
-			if conn = wrap(conn); w.tls {
+			conn = wrap(conn)
+			if w.tls {
 				conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
 			}
 			conn.Write([]byte{1})
