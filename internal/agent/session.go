@@ -50,10 +50,8 @@ type session struct {
 	handling  sync.Mutex // is held while a frame is handled, and is taken before the agent's lock
 	postponed postponed
 
-	// These fields are for the client's inbound flows. sink.allowed turns the first two into each flow's limit.
-	congested bool         // the client is not reading its socket, so none of its flows gets credit
-	scarce    bool         // so much is unread in the client that each flow keeps to its fair window
-	unread    coflow.Bytes // the sum over its sinks
+	congested bool // the client is not reading its socket, so none of its flows gets credit
+	receiveBudget
 
 	heldSuccesses int       // how many wait to be saved
 	heldBack      []*source // those whose OpMet has not been written, oldest first
@@ -159,6 +157,7 @@ func (a *Agent) serveSession(conn *sock.Conn, user int) {
 		ends:       map[uint64]localEnd{},
 		remembered: map[coflow.ID]bool{},
 	}
+	s.tenants = map[coflow.Tenant]*tenantSinks{}
 	s.ctx, s.cancel = context.WithCancel(a.ctx)
 	defer s.cancel()
 	if s.inProcess {

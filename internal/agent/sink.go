@@ -12,12 +12,10 @@ import (
 )
 
 // Received bytes wait in the client until its application reads them. Each flow has a receive window, as in TCP, and
-// the windows of one client share a budget.
+// the windows of one client share a receiveBudget.
 const (
-	clientReceiveBudget coflow.Bytes = 256 << 20
-	tunnelReceiveBudget coflow.Bytes = 48 << 20 // smaller, since it is the agent's own memory
-	receiveWindowStep   coflow.Bytes = 1 << 10  // or a reader could have its flow sent a byte at a time, which is all headers
-	minReceiveWindow    coflow.Bytes = 16 << 10
+	receiveWindowStep coflow.Bytes = 1 << 10 // or a reader could have its flow sent a byte at a time, which is all headers
+	minReceiveWindow  coflow.Bytes = 16 << 10
 
 	// A full window holds receiveWindowTime of the port, within the two bounds. A flow starts with a quarter of that,
 	// and with no less than firstReceiveWindowTime.
@@ -49,7 +47,8 @@ type sink struct {
 
 	fairWindow coflow.Bytes // the flow's equal part of its client's budget
 	stride     coflow.Bytes // how much the client reads between reports
-	unread     coflow.Bytes // its part of session.unread
+	unread     coflow.Bytes // its part of ofTenant.unread
+	ofTenant   *tenantSinks
 
 	senderKnown bool // the client has been told of the flow's sender, or need not be
 	finished    bool // the client has been told where the flow ends
@@ -74,10 +73,11 @@ func (a *Agent) openSink(at streamAddress, ticket coflow.Ticket, m *wire.Local) 
 	}
 	proven := a.receipts.Proven(at.key, m)
 	k := &sink{streamAddress: at, ticket: ticket, delivered: m.Offset, unproven: proven != m.Offset}
+	k.joinBudget()
 	k.advance(m)
 	in, err := a.core.Receiver.AttachAs(a.now, ticket, at.key, readerOf(m), k.held, k.allowed())
 	if err != nil {
-		k.setUnread(0)
+		k.leaveBudget()
 		claim.Release()
 		return err
 	}
@@ -126,36 +126,11 @@ func (k *sink) advance(m *wire.Local) {
 	first := max(full/4, capacity.Over(firstReceiveWindowTime))
 	from := k.read - k.read%receiveWindowStep
 	window := min(first+2*from, full)
-	equalPart := s.receiveBudget() / coflow.Bytes(len(s.ends)+1)
-	k.fairWindow = max(min(window, equalPart), k.stride, minReceiveWindow)
+	k.fairWindow = max(min(window, k.equalPart()), k.stride, minReceiveWindow)
 
 	k.fullLimit = from + window
 	k.fairLimit = max(k.fairLimit, from+k.fairWindow, k.held)
 	k.updateUnread()
-}
-
-func (s *session) receiveBudget() coflow.Bytes {
-	if s.inProcess {
-		return tunnelReceiveBudget
-	}
-	return clientReceiveBudget
-}
-
-// updateUnread leaves out the last stride, which the application may have read without reporting it. Thousands of such
-// strides would keep a client's budget scarce for good.
-func (k *sink) updateUnread() { k.setUnread(max(k.delivered-k.read-k.stride, 0)) }
-
-// setUnread keeps count of what is unread in the client. Flows are served one at a time, so fair windows alone would
-// not fill the port. They apply only from when a quarter of the budget is unread until an eighth is.
-func (k *sink) setUnread(n coflow.Bytes) {
-	s := k.session
-	s.unread += n - k.unread
-	k.unread = n
-	scarce := s.unread > s.receiveBudget()/4 || s.scarce && s.unread > s.receiveBudget()/8
-	if scarce != s.scarce {
-		s.scarce = scarce
-		s.agent.later(s.updateSinks)
-	}
 }
 
 // allowed returns the offset up to which the flow may be given credit.
@@ -163,7 +138,7 @@ func (k *sink) allowed() coflow.Bytes {
 	switch {
 	case k.session.congested:
 		return k.delivered
-	case k.session.scarce:
+	case k.ofTenant.cramped:
 		return k.fairLimit
 	}
 	return max(k.fairLimit, k.fullLimit)
@@ -288,7 +263,7 @@ func (k *sink) abort(reason string) {
 }
 
 func (k *sink) ended(err error) {
-	k.setUnread(0)
+	k.leaveBudget()
 	k.session.agent.counts.count(coflow.Ingress, err)
 	k.close(err)
 	if err == nil || errors.Is(err, host.ErrAborted) {

@@ -195,7 +195,9 @@ func TestShrinkingRoomNeverSilencesAReader(t *testing.T) {
 		b.eventually("all had readers", func() bool { return b.agents[1].Stats().Core.Flows[coflow.Ingress] > others })
 		b.agents[1].mu.Lock()
 		for s := range b.agents[1].sessions {
-			s.unread += clientReceiveBudget // as if the others had filled it, which would take long
+			for _, tenant := range s.tenants {
+				s.addUnread(tenant, clientReceiveBudget) // as if the others had filled it, which would take long
+			}
 		}
 		b.agents[1].mu.Unlock()
 		_, err := io.CopyBuffer(check, struct{ io.Reader }{r}, make([]byte, 100_000))

@@ -1,0 +1,42 @@
+package agent
+
+import "testing"
+
+// RE1. A flow moves one window in a round trip, so a window that others can shrink is a share that they can take.
+func TestOneTenantsUnreadBytesShrinkNoOthersWindow(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, 2)
+	from := b.client(0)
+	tunnels := b.agents[1].Session()
+	defer tunnels.Close()
+	const idle, resting = 1500, 40
+	for id := range idle {
+		b.reader(tunnels, idle-id)
+	}
+	for id := range resting {
+		go b.writer(from, 1+id, "h1").Write(make([]byte, 2_000_000)) // until its client is closed
+	}
+	inSession := func(holds func(*session) bool) func() bool {
+		return func() bool {
+			b.agents[1].mu.Lock()
+			defer b.agents[1].mu.Unlock()
+			for s := range b.agents[1].sessions {
+				return holds(s)
+			}
+			return false
+		}
+	}
+	b.eventually("the budget was scarce", inSession(func(s *session) bool { return s.scarce && len(s.ends) == idle }))
+
+	b.asOtherTenant()
+	b.reader(tunnels, 0)
+	go b.writer(b.client(0), 0, "h1").Write(make([]byte, 2_000_000))
+	b.eventually("the other tenant had its first window", inSession(func(s *session) bool {
+		for _, e := range s.ends {
+			if k := e.(*sink); k.key.Flow == 0 {
+				return k.delivered >= minFullReceiveWindow/4
+			}
+		}
+		return false
+	}))
+}
