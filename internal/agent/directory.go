@@ -24,6 +24,13 @@ func (a *Agent) Hosts() []wire.HostEntry {
 	return a.directory.All()
 }
 
+// HostNamed finds a host by its name.
+func (a *Agent) HostNamed(name string) (wire.HostEntry, bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.directory.Named(name)
+}
+
 // takeDirectory adopts a new directory. It ends the flows of revoked tickets, and drops the links to hosts that have moved
 // or been revoked.
 func (a *Agent) takeDirectory(received wire.Directory) {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// answerTimeout is how long a claim waits for the other host's agent. Opening a flow needs no turn at a gate.
+	// answerTimeout is how long a claim waits for a silent agent on the other host. Opening a flow needs no turn at a gate.
 	answerTimeout = 3 * time.Second
 	// loadTimeout extends that while the link is new. Its agent may have just booted, and be waiting for its kernel's programs.
 	loadTimeout = 10 * time.Second
@@ -170,13 +170,7 @@ func (cl *claim) giveUp() {
 }
 
 func (cl *claim) isAnsweredWithin(ctx context.Context, patience time.Duration) bool {
-	select {
-	case <-cl.answered:
-		return true
-	case <-time.After(patience):
-	case <-ctx.Done():
-	}
-	return false
+	return cl.conn.service.agent.AwaitAnswer(ctx, cl.Peer, cl.answered, patience)
 }
 
 func (s *Service) timeLeftToLoad(peer coflow.Host) (left time.Duration) {

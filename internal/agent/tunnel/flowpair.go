@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 )
@@ -65,13 +66,20 @@ func (p *flowPair) answered(reverseID coflow.FlowID, from string) bool {
 	return p.reverseID == reverseID
 }
 
-// awaitAnswer returns the reverse flow.
+// awaitAnswer returns the reverse flow. A patience under handshakeTimeout is its caller's own deadline, and so holds
+// even for a far agent that is still heard.
 func (p *flowPair) awaitAnswer(patience time.Duration) (*stream.Reader, error) {
-	select {
-	case <-p.known:
-	case <-p.ctx.Done():
-		return nil, context.Cause(p.ctx)
-	case <-time.After(patience):
+	limit := agent.LongestAnswer
+	if patience < handshakeTimeout {
+		limit = patience
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, limit)
+	defer cancel()
+	peer, _ := p.service.agent.HostNamed(p.to) // The flow to a host that has been removed fails by itself.
+	if !p.service.agent.AwaitAnswer(ctx, peer.Host, p.known, patience) {
+		if p.ctx.Err() != nil {
+			return nil, context.Cause(p.ctx)
+		}
 		return nil, &Error{PeerUnreachable, "the agent of " + p.to + " does not answer"}
 	}
 	in, err := p.service.session.Receive(p.ctx, stream.Flow{Ticket: p.ticket, ID: p.reverseID}, true)

@@ -79,6 +79,9 @@ func (p *Peer) Silence(now coflow.Time) time.Duration {
 	return now - p.awaitedAt
 }
 
+// HeardAt is when the peer's last message came.
+func (p *Peer) HeardAt() coflow.Time { return p.heardAt }
+
 // Health is the failure detector's verdict.
 func (p *Peer) Health(now coflow.Time) gate.Health {
 	switch {

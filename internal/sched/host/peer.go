@@ -40,6 +40,9 @@ func (h *Host) Silence(now coflow.Time, peer coflow.Host) time.Duration {
 	return h.net.peer(peer).Silence(now)
 }
 
+// HeardAt is when a peer's last message came, or 0 if none has.
+func (h *Host) HeardAt(peer coflow.Host) coflow.Time { return h.net.peer(peer).HeardAt() }
+
 // LearnRacks takes the cluster's hosts, of which it needs only the numbers, the racks and the uplinks.
 func (h *Host) LearnRacks(hosts []wire.HostEntry) { h.net.learnRacks(h.config.Host, hosts) }
 

@@ -16,7 +16,21 @@
 
 So the agents mostly lack processor time. With priority they take it from the coordinators and the jobs: 553 of 832 nameless coflows then started late, against 1 of 910.
 
-**Still open.** Two parts are mended: [a share beside probes](../in-place/a-crowds-probes-shut-out-a-share.md), and [a crowd's round](../in-place/a-late-agent-lengthened-a-crowds-round.md).
-Not tried: queueing new coflows that name a starved host, a minimum that the kernel pays by itself, and letting a claim wait beyond its 3 s while the other agent is heard from.
+**Living agents called unreachable.** A claim waited 3 s for the far agent, and a tunnel 10 s, whatever else came from it. Those times now count from its last message, up to 45 s in all.
+The cost is that a connection which a living agent never answers fails after 45 s. `TestOnlyASilentAgentIsGivenUpOn` shows the rule.
 
-**Test.** None. It shows only on overloaded cores, and so cannot fail reliably.
+**A convoy on the agent's lock.** In a dump of the busiest agent's goroutines, about 45 had just handed the lock on and were waiting for a thread, among them 11 of the 12 readers of links.
+Go's mutex passes strictly in turn once its waiters are old, so a link got one frame for each round of all waiters. We built a mutex whose turn lasts a millisecond, however often its holder unlocks. The history has it, as `internal/sys/turnlock`.
+Both builds ran at once on the same cores, of which the host stole 25 to 40% (emulated, 15 s each):
+
+| load | longest stall, s: as it is | with turns | coflows that stood still: as it is | with turns |
+| --- | --- | --- | --- | --- |
+| full | 33.8; 21.4 | 27.1; 22.5 | 428 of 836; 550 of 866 | 497 of 821; 541 of 856 |
+| a quarter | 13.5; 3.9 | 8.0; 5.7 | 185 of 284; 124 of 294 | 163 of 274; 152 of 287 |
+
+That is no gain, so it is not in the product. The queue only moved from the links to the lock. The agent got 12 to 18% of a core, and hundreds of jobs each needed some milliseconds of it. No order of service mends that: fewer jobs must be let in.
+
+**Still open.** Two parts are mended: [a share beside probes](../in-place/a-crowds-probes-shut-out-a-share.md), and [a crowd's round](../in-place/a-late-agent-lengthened-a-crowds-round.md).
+Not tried: queueing new coflows that name a starved host. Most name none until they connect.
+
+**Test.** None for the stalls. They show only on overloaded cores, and so cannot fail reliably.
