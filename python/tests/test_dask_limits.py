@@ -1,6 +1,7 @@
 """The connector for Dask at the cluster's limits, with a mock agent. `make test-engines` runs these, since they need Dask."""
 
 import asyncio
+import itertools
 import unittest
 from unittest import mock
 
@@ -32,16 +33,16 @@ class Limits(unittest.IsolatedAsyncioTestCase):
 
     @mock.patch.object(_scheduler, "SIBLING_PATIENCE", 0.05)
     async def test_a_refused_standing_ticket_is_replaced(self):
-        """VD4."""
-        tickets = iter(["revoked", "good"])
+        """VD4. Two workers wait at once, and each greeting gives another text."""
+        token, serials = "revoked", itertools.count()
 
         def agent(path, body):
             if path != "/v1/hello":
                 raise Error("not_admitted", "the tenant has one place")
-            return {"standing_ticket": next(tickets)}
+            return {"standing_ticket": f"{token} {next(serials)}"}
 
         def tunnel(agent, request):
-            if request["ticket"] != "good":
+            if not request["ticket"].startswith("good"):
                 raise Error("bad_token", "get another standing ticket")
             return mock.AsyncMock()
 
@@ -50,9 +51,14 @@ class Limits(unittest.IsolatedAsyncioTestCase):
         coflows = _scheduler.Coflows(scheduler)
         coflows._client, coflows._runs["sibling"] = mock.Mock(_call_once=agent), mock.Mock(holds_a_place=True)
         worker = mock.Mock(scheduler=mock.Mock(shufflefair_ticket=coflows._ticket))
-        pool = _worker.Pool(worker, mock.Mock(), {"shuffle_id": "second", "run_id": 1, "host": "h0"}, in_place=False)
-        with mock.patch.object(_worker, "Tunnel", tunnel):
-            self.assertIn(await pool.connect("tcp://h1:7100"), pool._tunnels)
+        run = {"shuffle_id": "second", "run_id": 1, "host": "h0"}
+        earlier = await asyncio.gather(coflows._ticket(**run), coflows._ticket(**run))
+        token = "good"
+        for ticket in sorted(earlier, key=coflows._runs["second"].standing_ticket.__eq__):
+            pool = _worker.Pool(worker, mock.Mock(), run, in_place=False)
+            pool._ticket = ticket
+            with mock.patch.object(_worker, "Tunnel", tunnel):
+                self.assertIn(await pool.connect("tcp://h1:7100"), pool._tunnels)
 
     @mock.patch.object(_scheduler, "KEEP_ALIVE_SECONDS", 0.01, create=True)
     async def test_a_scheduler_keeps_its_coflow_alive(self):

@@ -72,7 +72,7 @@ class Run:
     def holds_a_place(self) -> bool:
         return self._admission.done() and not self._admission.exception() and not self._ending
 
-    async def ticket(self, sibling_holds_a_place: Callable[[], bool], refused: str | None) -> str:
+    async def ticket(self, sibling_holds_a_place: Callable[[], bool], refused: bool) -> str:
         """A run that waits keeps its workers' threads, without which a sibling might never finish and free its place."""
         if self._admission.done() and self._admission.exception() and not self.standing_ticket:
             self._admission = self._register()
@@ -83,7 +83,7 @@ class Run:
                 hello = await self._call("/v1/hello", {})
                 if not admission.done():
                     self.standing_ticket = hello.get("standing_ticket")
-        if refused and refused == self.standing_ticket:  # Its token may have been replaced.
+        if refused and self.standing_ticket:  # Its token may have been replaced.
             self.standing_ticket = (await self._call("/v1/hello", {}))["standing_ticket"]
         if self.standing_ticket:
             self.end("run in the standing coflow, since another of its scheduler's held its place")
@@ -138,7 +138,7 @@ class Coflows(SchedulerPlugin):
         scheduler.handlers["shuffle_barrier"] = self._barrier
         await scheduler.register_worker_plugin(None, dumps(Senders()), name="shufflefair", idempotent=False)
 
-    async def _ticket(self, shuffle_id: str, run_id: int, host: str, refused: str | None = None) -> str | None:
+    async def _ticket(self, shuffle_id: str, run_id: int, host: str, refused: bool = False) -> str | None:
         """Returns None if that run is over."""
         shuffle = self._scheduler.plugins["shuffle"].active_shuffles.get(shuffle_id)
         if shuffle is None or shuffle.run_id != run_id or self._scheduler.tasks[barrier_key(shuffle_id)].state == "memory":

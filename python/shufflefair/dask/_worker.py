@@ -78,13 +78,13 @@ class Pool:
             if not comm.closed():
                 return comm
             self._discard(comm)
-        ticket = self._ticket = self._ticket or await self._worker.scheduler.shufflefair_ticket(**self._run)
+        self._ticket = self._ticket or await self._worker.scheduler.shufflefair_ticket(**self._run)
         try:
             return await self._open(address)
         except Error as error:
             if error.code != "bad_token":
                 raise
-        self._ticket = await self._worker.scheduler.shufflefair_ticket(**self._run, refused=ticket)  # A standing one ends with its token.
+        self._ticket = await self._worker.scheduler.shufflefair_ticket(**self._run, refused=True)  # A standing one ends with its token.
         return await self._open(address)
 
     async def _open(self, address: str) -> Comm:
