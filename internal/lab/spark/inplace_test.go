@@ -2,7 +2,9 @@ package spark
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -83,6 +85,18 @@ func TestInPlace(t *testing.T) {
 		if version != newest {
 			return
 		}
+		r.step("a connection is reset in an outage", func(r rig) { // EE2
+			var revive func() error
+			got := must(r.midShuffle(app, job, func(client.Coflow) {
+				revive = must(r.Inject(r.ctx, fault.KillCoordinators, 0))(r)
+				ports := r.Config.TunnelPorts[0]
+				reset := o.Network.Wrap(0, "ss", "--kill", "--tcp", fmt.Sprintf("sport >= :%d and sport <= :%d", ports.First, ports.Last))
+				r.Logf("%s", must(exec.Command(reset[0], reset[1:]...).CombinedOutput())(r))
+			}))(r)
+			if err := revive(); err != nil || got.Value != want {
+				r.Errorf("the sort gave %s, want %s: %v", got.Value, want, err)
+			}
+		})
 		app.Close()
 		r.step("one host cannot, and executors fetch from their own host too", func(r rig) {
 			restart := must(r.Inject(r.ctx, fault.KillAgent, 1))(r)

@@ -217,10 +217,6 @@ final class Connection {
       }
       return endCause;
     }
-    if (interrupted && carrier instanceof Claim) {
-      // A coflow that is cancelled resets its claimed connections, and only the driver can say so.
-      refuseTicket();
-    }
     for (Throwable t = symptom; t != null; t = t.getCause()) {
       if (t instanceof TimeoutException
           && carrier instanceof Tunnel
