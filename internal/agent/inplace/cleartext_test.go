@@ -75,18 +75,27 @@ func TestABlocksConnectionEndsIfItsOwnHostTradesInPlaceForEncryption(t *testing.
 }
 
 func TestAClaimEndsIfBothHostsTradeInPlaceForEncryption(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QC2", Symptom: "still carries clear text", Parallel: true}) {
-		return
-	}
 	b := newTestbed(t, cluster.Options{Hosts: 2})
-	earlier := b.claim(b.connect(0, 1), b.register())
+	b.expectEndedWhenBothHostsTrade(b.claim(b.connect(0, 1), b.register()))
+}
+
+func TestAPodsClaimEndsIfBothHostsTradeInPlaceForEncryption(t *testing.T) {
+	testenv.Long(t)
+	b := newPodbed(t, false, cluster.Options{Hosts: 2})
+	near, far := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
+	earlier := b.between(near, far)
+	b.check(near.api.Claim(b.ctx, byAddresses(earlier, b.register())))
+	b.expectEndedWhenBothHostsTrade(earlier)
+}
+
+func (b *testbed) expectEndedWhenBothHostsTrade(earlier pair) {
 	b.transfer(earlier.client, earlier.server, coflow.KB)
 	b.inject(fault.PauseAgent, 1)
 	b.encrypt(0, false)
 	b.encrypt(1, false)
 	earlier.client.Write([]byte("secret"))
 	if _, err := io.ReadFull(earlier.server, make([]byte, 6)); err == nil {
-		t.Error("the connection still carries clear text")
+		b.Error("the connection still carries clear text")
 	}
 }
 
@@ -97,7 +106,7 @@ func (b *testbed) encrypt(host int, keepInPlace bool) *config.Cluster {
 	settings := must(config.Read(path))
 	settings.EncryptPayload = true
 	if !keepInPlace {
-		settings.InPlace.Interfaces = nil
+		settings.InPlace.Interfaces, settings.InPlace.Pods = nil, ""
 	}
 	b.check(settings.Write(path))
 	restart()

@@ -162,12 +162,10 @@ func (s *Service) load() {
 	defer close(s.loaded)
 	n, log := s.node, s.log
 	pins := n.InPlace.PinsOf(n.Self.Name)
+	s.movePins()
 	if len(n.InPlace.Interfaces) == 0 {
 		s.unavailable = fmt.Errorf("%w on %s: the configuration lists no in_place.interfaces", ErrUnavailable, n.Self.Name)
-		removed, _ := clamp.Remove(pins) // An agent that cannot look there has never pinned anything.
-		if removed {
-			log.Info("removed the programs that scheduled connections in place", "pins", pins)
-		}
+		s.removePrograms(pins)
 		return
 	}
 	first := !hasPins(n)
@@ -180,6 +178,7 @@ func (s *Service) load() {
 		log.Error("cannot schedule connections in place, so programs must use tunnels", "error", err)
 		return
 	}
+	rememberPods(pins, n.InPlace.Pods)
 	s.kernel = kernel
 	s.identity = kernel.Identity()
 	s.reportEscapes(uint64(kernel.Dropped()), errOtherLayout)

@@ -1,6 +1,7 @@
 package inplace
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -81,15 +82,18 @@ func (c *connection) takeOverIntercepted() {
 
 func (c *connection) claimForUser() {
 	s := c.service
-	if c.interception == released && s.releases(c.server) {
+	if c.interception == released && s.releases(c.orSuccessor(c.server)) {
 		return
 	}
 	server, inCluster := c.findServer()
-	if !inCluster {
+	if wasRemoved := c.serverName != "" && s.locked.NameOf(c.server) == ""; !inCluster && wasRemoved {
+		server.Host = c.server
+	} else if !inCluster {
 		c.interception = notIntercepted // Like all traffic that leaves the cluster, it is no agent's to schedule.
 		return
 	}
-	c.server = server.Host
+	c.server = c.orSuccessor(server.Host)
+	c.serverName = cmp.Or(s.locked.NameOf(c.server), c.serverName)
 	if s.releases(c.server) {
 		c.interception = released
 		return
@@ -112,6 +116,21 @@ func (c *connection) claimForUser() {
 		cl.sender.reopenAt = cl.beganAt
 	}
 	s.stats.Unclaimed++
+}
+
+// orSuccessor returns the server's host, or if that has been removed, any that has joined under its name or at its address.
+func (c *connection) orSuccessor(h coflow.Host) coflow.Host {
+	s := c.service
+	if !s.locked.IsReleased(h) || s.locked.NameOf(h) != "" {
+		return h
+	}
+	if next, known := s.hosts[c.Peer.Addr()]; known {
+		return next
+	}
+	if next, known := s.locked.HostNamed(c.serverName); known {
+		return next.Host
+	}
+	return h
 }
 
 // releases reports whether the unclaimed connections with another host are to run free.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shufflefair/shufflefair/internal/agent/inplace"
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
@@ -40,7 +41,7 @@ This removes them. The connections go on at full speed, unscheduled. Stop the ag
 			agent.Close()
 			return fmt.Errorf("the agent of %s is running, and would go on taking claims: stop it first", node.Self.Name)
 		}
-		pins := node.InPlace.PinsOf(node.Self.Name)
+		pins := inplace.LastPins(node)
 		removed, err := clamp.Remove(pins)
 		switch {
 		case err != nil:
