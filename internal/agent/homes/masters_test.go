@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -29,5 +30,19 @@ func TestOnlyItsOwnMasterKeepsAnIdleCoflowAlive(t *testing.T) {
 	}
 	if reason := must(b.to.Get(b.ctx, dead)).Reason; !strings.HasPrefix(reason, "abandoned") {
 		t.Errorf("the dead master's coflow has ended because %q", reason)
+	}
+}
+
+// Spark's driver repeats this call until it is answered.
+func TestAMasterWithNoQuotaGetsATicketInAnOutage(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U19", Symptom: "the stage must wait", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1}, config.Tenant{Name: "small", Weight: 1, MaxActive: 8})
+	b.Secrets.TenantTokens[cluster.DefaultTenant] = b.Secrets.TenantTokens["small"]
+	b.post("/v1/hello", nil)
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	if got := b.post("/v1/register", atOnce); got.Ticket == "" {
+		t.Errorf("the stage must wait: %+v", got)
 	}
 }

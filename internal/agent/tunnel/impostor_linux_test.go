@@ -3,13 +3,16 @@ package tunnel_test
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -52,5 +55,23 @@ func TestNoClientSpeaksToAStrangerOnTheAgentsPort(t *testing.T) {
 				t.Errorf("the stranger was reached: %v; the caller was told %s", reached.Load(), told)
 			}
 		})
+	}
+}
+
+// A program that calls the API itself, as curl does, would send that user its token.
+func TestNoOtherUserCanTakeADeadAgentsPort(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U22", Symptom: "another user has listened", Parallel: true}) {
+		return
+	}
+	testenv.Need(t, "python3")
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, "this test needs root, to act as another user")
+	}
+	b := newTestbed(t)
+	address := netip.MustParseAddrPort(must(b.TunnelAPI(0)))
+	must(b.Inject(b.ctx, fault.KillAgent, 0))
+	script := fmt.Sprintf("import os, socket; os.setuid(4242); socket.create_server((%q, %d))", address.Addr(), address.Port())
+	if exec.CommandContext(b.ctx, "python3", "-c", script).Run() == nil {
+		t.Errorf("another user has listened at %v", address)
 	}
 }
