@@ -228,6 +228,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A crowd gets half of the floor (T400)](in-place/a-crowd-gets-half-of-the-floor.md)
 - 2027-01-09 [Under SYN cookies, a path that drops option 253 could not connect (GC7)](in-place/syn-cookies-kept-a-path-from-connecting.md)
 - 2027-01-09 [Hidden programs of 0.3.0 stay after the upgrade (GC6)](in-place/hidden-programs-of-the-last-release-stay.md)
+- 2027-01-09 [OE5, OE6: Programs at the pins' former place held a host at the floor](in-place/programs-stayed-at-the-former-pins.md)
+- 2027-01-09 [OE4: Connections to a host that had joined anew ran free](in-place/a-host-that-joined-anew-left-connections-free.md)
 
 ## Clients and commands
 
@@ -350,6 +352,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A long Spark task's coflow failed as abandoned (QC6)](clients/a-long-spark-task-abandoned-its-coflow.md)
 - 2027-01-09 [`send` missed the failure of a producer that was its parent (QC1)](clients/send-missed-a-failing-parent.md)
 - 2027-01-09 [Rotating a token fails a Flink job that runs on its standing ticket (QC13)](clients/a-rotation-voids-flinks-standing-ticket.md)
+- 2027-01-09 [EE2: In an outage, one reset stopped a Spark stage](clients/a-reset-stopped-spark-for-an-outage.md)
 - 2027-01-09 [U19: A dead Dask or Flink master's coflows held their places for a day](clients/a-dead-masters-coflows-held-their-places.md)
 - 2027-01-09 [EE1: After a token's rotation, a Spark stage inherited a park's refusal](clients/a-stage-inherited-a-parks-refusal.md)
 - 2027-01-09 [VD4: Rotating a token failed a Dask shuffle on its standing ticket](clients/a-rotation-voided-dasks-standing-ticket.md)

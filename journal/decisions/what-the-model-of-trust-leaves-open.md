@@ -21,6 +21,13 @@ U26 to U29 and T47 are listed as holes. For each part we asked whether a tenant 
 | U28 | Metrics need no credentials, shared pages may be charged to the agent, and an agent for pods is as mighty as root. | The operator chooses each. Metrics hold no payload, token or ticket. | |
 | U29 | `HandOver` took a token's hash on the agent's word. | It no longer reads the hash. | |
 
+## Payload in clear text (U23)
+
+We hold this to be within the model. A second reader has yet to check it.
+
+No promise is of secrecy, and the network is the operator's. An ordinary user can neither read nor forge another's packets: that takes `CAP_NET_RAW`, and a pod's shows only its own interface. A user who takes a dead agent's port 7403 fails mutual TLS before any payload, and cannot relay, since the real agent then cannot listen.
+In place, the bytes are the program's own TCP, and as readable as they are without agents. Encrypting by default would turn off connections in place, and with them all pods.
+
 ## Not within it
 
 - U24 [delays other tenants' seals](../bugs/tunnels/a-pool-can-delay-other-tenants-seals.md), and X92 [new connections from one address](../bugs/security/hellos-kept-agents-from-a-coordinator.md).

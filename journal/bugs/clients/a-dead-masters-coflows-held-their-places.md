@@ -13,6 +13,6 @@ The agent could instead have cancelled when a master's connection closed. That m
 
 **Cost.** A living master that has no agent, or no good token, for 10 minutes loses its idle coflows.
 
-**Still open.** Spark's new stages wait out an outage if the driver's agent has no quota.
+**Still open.** Spark's new stages wait out an outage if the driver's agent has no quota. A fallback on the standing ticket was not built again, since those of Dask and Flink each caused a failure. `TestAMasterWithNoQuotaGetsATicketInAnOutage` is expected to fail.
 
 **Tests.** `TestOnlyItsOwnMasterKeepsAnIdleCoflowAlive` in `homes`, and `test_a_scheduler_keeps_its_coflow_alive` for Dask.

@@ -9,5 +9,6 @@
 **Cause.** The scheduler and the workers each fetched that ticket once.
 
 **Fix.** A worker whose ticket is refused tells the scheduler, which greets its agent again with the present token. Dask itself repeats what the revocation has cut off.
+Our first version renewed only if the refused text was the scheduler's own. It passed the tester's case once, and then failed it twice: workers that wait together each get another text.
 
 **Test.** `test_a_refused_standing_ticket_is_replaced` in `python/tests/test_dask_limits.py`.

@@ -10,7 +10,7 @@
 
 **Fix.** The server's agent does so too, when the refusal names encryption.
 
-**Open.** If both hosts make that trade before either has heard from the other, a connection that began in clear goes on so. Neither agent has the programs with which to reset it.
-To destroy the sockets that the old maps name would miss pods, and hit connections that nobody has claimed. That was not built.
+**Both hosts** could make that trade before either had heard from the other, and then nobody reset anything. So before it removes the programs, such an agent now destroys each socket whose claim the kernel has a note of. A link among the pins tells it where the pods were.
+It logs an error for those that it cannot reach, as when it has lost its capabilities, or another build laid the maps out.
 
-**Tests.** `TestABlocksConnectionEndsIfItsOwnHostTradesInPlaceForEncryption`, and the marked `TestAClaimEndsIfBothHostsTradeInPlaceForEncryption`.
+**Tests.** `TestABlocksConnectionEndsIfItsOwnHostTradesInPlaceForEncryption`, `TestAClaimEndsIfBothHostsTradeInPlaceForEncryption` and `TestAPodsClaimEndsIfBothHostsTradeInPlaceForEncryption`.

@@ -9,6 +9,6 @@
 **Cause.** Only an agent that took over its claims reset them. One that turns `in_place` off lets them all go.
 
 **Fix.** That agent names `encrypt_payload` when it refuses the other host's flow, and the other host resets the connection.
-If both hosts turn `in_place` off at once, no agent knows the connection any more, and it goes on like any that nobody has claimed.
+The case of both hosts at once was [mended later](a-blocks-connection-stayed-clear.md).
 
 **Tests.** `TestAClaimEndsIfAHostTradesInPlaceForEncryption` in `internal/agent/inplace`.
