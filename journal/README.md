@@ -79,6 +79,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Rebuilding the count of a dead agent](decisions/bases-and-tails.md): **superseded**
 - 2027-01-09 [Committed before it starts](decisions/committed-before-it-starts.md)
 - 2027-01-09 [Which retries need a leader](decisions/which-retries-need-a-leader.md)
+- 2027-01-09 [Verdicts in an unfinished upgrade](decisions/verdicts-in-an-unfinished-upgrade.md)
 - 2027-01-09 [A reader cannot know its flow's fate (T220)](decisions/a-reader-cannot-know-its-flows-fate.md)
 - 2027-01-09 [A caller's next calls wait until the process has caught up](decisions/calls-wait-for-the-process.md)
 

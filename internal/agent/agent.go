@@ -74,6 +74,7 @@ type Agent struct {
 	// The loop's lock guards all that follows.
 	met       []*source // have heard of their readers since the last step
 	epochs    epochs
+	fences    entrances.FenceFile
 	directory heldDirectory
 	sessions  map[*session]struct{}
 	offers    offers
@@ -183,6 +184,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		a.log.Warn("keeping no copy of acknowledgements in memory, so only the disk has them", "error", noMemory)
 	}
 	a.restoreAcks(memory)
+	a.restoreFences(memory)
 	a.beforeStep, a.afterStep = a.introduceReaders, a.acks.stepped
 	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
@@ -217,6 +219,7 @@ func (a *Agent) Close() error {
 			a.inPlace.UpdateCounts()
 		}
 		a.trace.Flush()
+		a.fences.Close()
 		a.mu.Unlock()
 		a.acks.close()
 	}
@@ -267,6 +270,7 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			a.lock()
 			a.followLeader(a.epochs.leadersLife, l.Fence.Epoch)
 			a.core.Lease(a.now, l)
+			a.fences.Save(a.now)
 			a.acks.leasedAt = a.now
 			a.acks.successes.logged(l.SavedAcks)
 			a.stepAndUnlock()

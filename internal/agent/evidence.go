@@ -8,6 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // What an agent knows of connections lives only in its memory. It holds a coflow while a connection may yet be opened,
@@ -67,10 +68,11 @@ func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, co
 	if err := a.confirmMembership(t); err != nil {
 		return t, err
 	}
-	if err := a.holdInCore(t, take); err != nil {
+	mayBeSealed, err := a.holdInCore(t, take)
+	if err != nil {
 		return t, err
 	}
-	if err := a.entrances.Enter(a.ctx, a.Host(), t, ticket); err != nil {
+	if err := a.entrances.Enter(a.ctx, a.Host(), t, entrances.Request{Ticket: ticket, UnlessSealed: mayBeSealed}); err != nil {
 		a.Release(t.Coflow)
 		return t, err
 	}
@@ -80,16 +82,25 @@ func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, co
 // AddEntrancesWith gives the agent its way to the leader.
 func (a *Agent) AddEntrancesWith(add entrances.Adder) { a.entrances.AddWith(add) }
 
-func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Connections, coflow.Time, coflow.Ticket) error) error {
+func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Connections, coflow.Time, coflow.Ticket) error) (mayBeSealed bool, _ error) {
 	a.lock()
 	defer a.stepAndUnlock()
 	if err := a.checkTenant(t); err != nil {
-		return err
+		return false, err
 	}
 	if err := take(a.core.Connections, a.now, t); err != nil {
-		return &stream.Error{Cause: causeOf(err), Text: err.Error()}
+		return false, &stream.Error{Cause: causeOf(err), Text: err.Error()}
 	}
-	return nil
+	return a.core.Connections.Fences.MayLack(t), nil
+}
+
+// restoreFences takes a path from memoryPath, which may be empty.
+func (a *Agent) restoreFences(inMemory string) {
+	a.fences = entrances.FenceFile{Header: a.node.Trust.Lineage, Fences: &a.core.Connections.Fences, Log: a.log}
+	if inMemory != "" {
+		a.fences.Path = inMemory + fencesSuffix
+	}
+	a.fences.Open(clock.Now(), a.startedAt)
 }
 
 // Release undoes Hold.

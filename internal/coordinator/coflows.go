@@ -151,6 +151,7 @@ func (c *Coordinator) registered(found registry.Coflow, err error) (*apiv1.Regis
 func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 	began := time.Now()
 	done = c.term.withCurrentCount(done)
+	logIsOlder := c.term.Setup().Protocol() < compat.Committed
 	counted := func(found registry.Coflow, err error) {
 		c.term.counts.registration(found.State, err)
 		if err == nil && found.State == coflow.Queued {
@@ -159,8 +160,8 @@ func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 		if err == nil {
 			c.term.options.Timed(Registering, time.Since(began))
 		}
-		if request.AnyEntrance && c.term.Setup().Protocol() < compat.Committed {
-			found = found.ForAnyEntrance()
+		if err == nil && logIsOlder {
+			found = c.term.noteOlderTicket(request, found)
 		}
 		done(found, err)
 	}

@@ -23,7 +23,7 @@ A seal with `received` ignores even a named host that is silent. So asking more 
 
 A ticket may have 360 characters, which released programs check. That leaves 14 bytes, so it lists the first 7 to 14 entrances. The others ask the leader, which needs no commit for them.
 The released byte "has an entrance" now means "any host", so an agent of protocol 12 takes a new ticket for a plain one, and asks too.
-The log holds "any host" as one more entrance. Protocol 12 cannot, so `upgrade finish` adds it to every unsealed coflow that has an entrance. An adopted ticket counts as working anywhere until its redemption, since its ID does not tell.
+The log holds "any host" as one more entrance. Protocol 12 cannot: see [Verdicts in an unfinished upgrade](verdicts-in-an-unfinished-upgrade.md). An adopted ticket counts as working anywhere until its redemption, since its ID does not tell.
 
 ## Restores (D121)
 

@@ -1,7 +1,8 @@
 // Package entrances tells the leader that a host takes connections for a coflow whose ticket does not name it.
 //
 // A seal need not ask a host that is none of its coflow's entrances. So before an agent takes a connection with such a
-// ticket, it has the leader commit this host as one. See journal/decisions/committed-before-it-starts.md.
+// ticket, it has the leader commit this host as one. It also asks if it may have missed the coflow's seal.
+// See journal/decisions/committed-before-it-starts.md.
 package entrances
 
 import (
@@ -24,10 +25,17 @@ const (
 )
 
 // ErrNoLeader refuses a connection until a leader answers.
-var ErrNoLeader = errors.New("no leader has answered, and the coflow's ticket does not name this host as an entrance: register it as one, and its connections need no leader")
+var ErrNoLeader = errors.New("no leader has answered, and the coflow's ticket does not name this host as an entrance, or is from before the host joined or booted: register it as one, and its connections need no leader")
 
 // An Adder asks the leader to make this host an entrance of a ticket's coflow.
-type Adder func(ctx context.Context, ticket string) error
+type Adder func(context.Context, Request) error
+
+// A Request is what an Adder asks.
+type Request struct {
+	Ticket string
+	// UnlessSealed says that this host may have answered the coflow's seal already, or was never asked to.
+	UnlessSealed bool
+}
 
 // A List has the latest coflows to which this host has added itself. It only spares calls. The zero value is ready, and
 // it is safe for concurrent use.
@@ -47,15 +55,15 @@ func (l *List) AddWith(add Adder) {
 }
 
 // Enter returns nil once no seal of a ticket's coflow can leave out the connections of this host.
-func (l *List) Enter(ctx context.Context, self coflow.Host, t coflow.Ticket, ticket string) error {
-	if t.HasEntrance(self) || t.Coflow.Standing() {
+func (l *List) Enter(ctx context.Context, self coflow.Host, t coflow.Ticket, r Request) error {
+	if t.HasEntrance(self) && !r.UnlessSealed || t.Coflow.Standing() {
 		return nil
 	}
-	_, err, _ := l.calls.Do(fmt.Sprint(t.Coflow), func() (any, error) { return nil, l.enter(ctx, t.Coflow, ticket) })
+	_, err, _ := l.calls.Do(fmt.Sprint(t.Coflow), func() (any, error) { return nil, l.enter(ctx, t.Coflow, r) })
 	return err
 }
 
-func (l *List) enter(ctx context.Context, id coflow.ID, ticket string) error {
+func (l *List) enter(ctx context.Context, id coflow.ID, r Request) error {
 	l.mu.Lock()
 	add, known := l.add, slices.Contains(l.entered, id)
 	l.mu.Unlock()
@@ -67,7 +75,7 @@ func (l *List) enter(ctx context.Context, id coflow.ID, ticket string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := add(ctx, ticket); err != nil {
+	if err := add(ctx, r); err != nil {
 		return err
 	}
 	l.mu.Lock()

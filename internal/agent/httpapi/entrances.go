@@ -12,8 +12,8 @@ import (
 )
 
 // addEntrance is an entrances.Adder.
-func (s *Server) addEntrance(ctx context.Context, ticket string) error {
-	err := s.client().Call(ctx, apiv1.CoflowServiceAddEntranceProcedure, &apiv1.AddEntranceRequest{Ticket: ticket}, new(apiv1.AddEntranceResponse))
+func (s *Server) addEntrance(ctx context.Context, r entrances.Request) error {
+	err := s.client().Call(ctx, apiv1.CoflowServiceAddEntranceProcedure, &apiv1.AddEntranceRequest{Ticket: r.Ticket, UnlessSealed: r.UnlessSealed}, new(apiv1.AddEntranceResponse))
 	switch {
 	case err == nil:
 		return nil

@@ -254,8 +254,8 @@ func (r *Registry) admitQueued(now coflow.Time) {
 		r.dequeue(next, c)
 		r.countLists(c, -1)
 		ticketed := r.turnover
-		if c.live.revived && r.setup.Protocol() >= compat.Committed { // It may have had a ticket in the lost history.
-			ticketed = 0
+		if c.live.revived && (c.Turnover != 0 || r.setup.Protocol() >= compat.Committed) { // It may have had a ticket in the lost history.
+			ticketed = c.Turnover
 		}
 		r.admit(now, next, c, ticketed)
 		r.countLists(c, +1)
@@ -309,6 +309,7 @@ func (r *Registry) announce(c *record, inherited bool) {
 		Revived:   c.live.revived,
 
 		AssumesAnyHost: c.assumesAnyHost(),
+		OlderTickets:   c.live.olderTickets,
 	})
 	if c.Sealed {
 		r.observer.Seal(c.ID, c.live.seal)

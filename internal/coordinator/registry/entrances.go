@@ -160,21 +160,29 @@ func (s *Setup) WithAnyEntrance(entrances []coflow.Host, asked bool) []coflow.Ho
 // ForAnyEntrance returns the coflow for the ticket of a registration that has asked for any host, where the protocol cannot
 // record that.
 func (c Coflow) ForAnyEntrance() Coflow {
-	c.anyEntrance = c.HasEntrance
+	c.anyEntrance = c.HasEntrance && !c.Sealed
 	return c
 }
 
 // recordOlderTickets follows the upgrade to compat.Committed. Until then, the log did not say whose tickets work on any host.
 func (r *Registry) recordOlderTickets() {
-	anyHost := []coflow.Host{coflow.AnyHost}
 	for _, c := range r.live {
-		if c.HasEntrance && !c.Sealed {
-			r.countLists(c, -1)
-			c.entrances = union(c.entrances, anyHost)
-			c.describeEntrances()
-			r.countLists(c, +1)
-		}
+		c.live.olderTickets = c.HasEntrance && c.State == coflow.Active
 	}
+}
+
+// CheckUnsealed refuses a coflow that is sealed or has ended.
+func (r *Registry) CheckUnsealed(by Caller, id coflow.ID) error {
+	c, err := r.find(by, id)
+	switch {
+	case err != nil:
+		return err
+	case c.State.Ended():
+		return fmt.Errorf("%w: coflow %d is %v", ErrConflict, id, c.State)
+	case c.Sealed:
+		return fmt.Errorf("%w: coflow %d is sealed", ErrConflict, id)
+	}
+	return nil
 }
 
 // AddEntrance returns the command that makes a host an entrance of a coflow, or nil if it is one or the seal covers it.
@@ -183,12 +191,10 @@ func (r *Registry) AddEntrance(by Caller, id coflow.ID, host coflow.Host) (Comma
 	switch {
 	case err != nil || has(c.entrances, host):
 		return nil, err
-	case c.State.Ended():
-		return nil, fmt.Errorf("%w: coflow %d is %v", ErrConflict, id, c.State)
-	case c.Tunnels && (len(c.live.seal.Hosts) == 0 || has(c.live.seal.Hosts, host)):
+	case !c.State.Ended() && c.Tunnels && (len(c.live.seal.Hosts) == 0 || has(c.live.seal.Hosts, host)):
 		return nil, nil
-	case c.Sealed:
-		return nil, fmt.Errorf("%w: coflow %d is sealed", ErrConflict, id)
+	case c.State.Ended() || c.Sealed:
+		return nil, r.CheckUnsealed(by, id)
 	}
 	again := Register{Tenant: c.Tenant, Name: c.Name, ID: id, Entrances: []coflow.Host{host}}
 	if !c.HasEntrance {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
@@ -163,12 +164,14 @@ func TestASealOfFlowsReplaysAsItsReleaseAppliedIt(t *testing.T) {
 func TestTheSealOfACoflowFromBeforeTheUpgradeAsksEveryHost(t *testing.T) {
 	r := newCluster(t, Limits{}, 4, 1)
 	old := apply(t, r, 0, Register{Name: "old", Entrances: []coflow.Host{0}})
+	sealed := apply(t, r, 0, Register{Name: "sealed", Entrances: []coflow.Host{0}})
+	apply(t, r, 0, Seal{Coflow: sealed.ID})
 	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Committed})
 	young := apply(t, r, 0, Register{Name: "young", Entrances: []coflow.Host{0}})
-	for id, want := range map[coflow.ID]bool{old.ID: true, young.ID: false} {
+	for id, want := range map[coflow.ID]bool{old.ID: true, sealed.ID: true, young.ID: false} {
 		apply(t, r, 0, Seal{Coflow: id})
-		if hosts := r.live[id].live.seal.Hosts; has(hosts, coflow.AnyHost) != want {
-			t.Errorf("the seal of coflow %d asks %v", id, hosts)
+		if got := r.live[id].live.olderTickets; got != want {
+			t.Errorf("the seal of coflow %d asks every host: %v", id, got)
 		}
 	}
 }
@@ -192,14 +195,15 @@ func TestARedemptionTellsWhetherAnAdoptedTicketWorksOnAnyHost(t *testing.T) {
 }
 
 // VB6.
-func TestNoAgentAnswersForACoflowThatWasQueuedAtTheBackup(t *testing.T) {
+func TestNoLaterAgentAnswersForACoflowThatWasQueuedAtTheBackup(t *testing.T) {
 	r := newCluster(t, Limits{TenantActive: 1}, 4, 1)
 	apply(t, r, 0, Starts{{Host: 0, Incarnation: 1}})
 	ahead, queued := apply(t, r, 0, Register{Name: "ahead"}), apply(t, r, 0, Register{Name: "queued"})
 	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Committed})
 	r.revive()
+	apply(t, r, 0, Starts{{Host: 0, Incarnation: 2}})
 	apply(t, r, 0, Cancel{Coflow: ahead.ID})
-	if a := observe(r).active[queued.ID]; !a.Revived || a.Turnover != 0 {
+	if a := observe(r).active[queued.ID]; !a.Revived || a.Turnover >= r.starts[0].Number {
 		t.Errorf("it is admitted as %+v", a)
 	}
 }
@@ -207,6 +211,17 @@ func TestNoAgentAnswersForACoflowThatWasQueuedAtTheBackup(t *testing.T) {
 func TestAcceptBrokenCoversAHostThatHasAddedItself(t *testing.T) {
 	r := newCluster(t, Limits{}, 4, 1)
 	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Committed})
+	acceptBrokenOnAnAddedHost(t, r)
+}
+
+func TestAcceptBrokenCoversAnAddedHostBeforeTheUpgrade(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB3", Symptom: "a caller who does not exist"}) {
+		return
+	}
+	acceptBrokenOnAnAddedHost(t, newCluster(t, Limits{}, 4, 1))
+}
+
+func acceptBrokenOnAnAddedHost(t *testing.T, r *Registry) {
 	c := apply(t, r, 0, Register{Name: "job", Entrances: []coflow.Host{0}})
 	added, err := r.AddEntrance(Caller{}, c.ID, 2)
 	if err != nil {
@@ -250,6 +265,40 @@ func TestARedemptionNarrowsASealThatCameFirst(t *testing.T) {
 		}
 		if r.Setup().Ticket(c).HasEntrance(2) != anywhere {
 			t.Errorf("the ticket works on any host: %v", !anywhere)
+		}
+	}
+}
+
+// VC6. Agents that start after the backup may have missed a ticket of the lost history.
+func TestARevivedQueuedCoflowIsAsOldAsItsBackup(t *testing.T) {
+	for _, protocol := range []compat.Protocol{0, compat.Committed} {
+		r := newCluster(t, Limits{TenantActive: 1}, 2, 1)
+		apply(t, r, 0, Starts{{Host: 0, Incarnation: 1}, {Host: 1, Incarnation: 1}})
+		first, queued := apply(t, r, 0, Register{Name: "first"}), apply(t, r, 0, Register{Name: "queued"})
+		for era := range uint64(2) {
+			apply(t, r, 0, Configure{Revision: r.Setup().Revision, Era: 1 + era, Protocol: protocol})
+			apply(t, r, 0, Starts{{Host: 1, Incarnation: 2 + era}})
+		}
+		apply(t, r, 0, Cancel{Coflow: first.ID})
+		if got := r.live[queued.ID]; got.State != coflow.Active || got.Turnover != 2 {
+			t.Errorf("the coflow is %v, and dates from start %d", got.State, got.Turnover)
+		}
+	}
+}
+
+func TestASealCanBeRepeatedAfterARedemptionAndAnotherCallersWord(t *testing.T) {
+	r := newCluster(t, Limits{}, 4, 1)
+	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Committed})
+	r.quotas = []Quota{{First: coflow.QuotaIDs, Home: 1}}
+	const id = coflow.QuotaIDs + coflow.FirstEntranceID
+	seal := Seal{Coflow: id, Seal: coflow.Seal{Tunnels: true, Hosts: []coflow.Host{1}}}
+	apply(t, r, 0, Redeem{ID: id})
+	apply(t, r, 0, seal)
+	apply(t, r, 0, Redeem{ID: id, Name: "block", Entrances: []coflow.Host{1}})
+	seal.Seal.Received = true
+	for range 2 {
+		if _, err := r.Apply(0, seal); err != nil {
+			t.Error(err)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func TestFormatsArePinned(t *testing.T) {
 
 	live := &record{entrances: []coflow.Host{1023}, Coflow: compattest.Filled[Coflow](), digest: 1001, live: &liveState{
 		hosts: []coflow.Host{1002}, idle: 1003, seal: compattest.Filled[coflow.Seal](), progress: compattest.Filled[plan.Progress](),
-		asked: []Reading{{1011, 1012}}, revived: true, soleCallers: []soleCaller{{1014, 1015}},
+		asked: []Reading{{1011, 1012}}, revived: true, olderTickets: true, soleCallers: []soleCaller{{1014, 1015}},
 	}}
 	live.Turnover = 1013
 	snapshot := &Snapshot{

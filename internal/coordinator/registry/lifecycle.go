@@ -82,7 +82,8 @@ type liveState struct {
 	asked    []Reading // See Register.
 	revived  bool      // See plan.Admission.
 
-	soleCallers []soleCaller // by host
+	olderTickets bool         // See plan.Admission.
+	soleCallers  []soleCaller // by host
 }
 
 // A Caller is the one on whose behalf a coflow is read or changed.
@@ -177,9 +178,11 @@ func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 	}
 	c := r.live[s.Coflow]
 	s.Seal = c.sealAfter(s)
+	if !c.Sealed { // A redemption may change the hosts later.
+		c.digest = s.digest()
+	}
 	c.Sealed = true
 	c.Flows = s.Seal.Flows.Len()
-	c.digest = s.digest()
 	r.countLists(c, -1)
 	c.live.seal = s.Seal
 	r.countLists(c, +1)

@@ -257,6 +257,7 @@ func encodeRecord(r *record) *storev1.Coflow {
 		out.Unfinished = &storev1.Unfinished{
 			Hosts: convert[uint32](l.hosts), Idle: int64(l.idle), Seal: encodeSeal(l.seal),
 			Asked: each(l.asked, encodeReading), Turnover: uint64(r.Turnover), SoleCallers: each(l.soleCallers, encodeSoleCaller), Revived: l.revived,
+			OlderTickets: l.olderTickets,
 		}
 		if p := &l.progress; isUsual(p) {
 			out.Unfinished.PackedProgress = appendProgress(make([]byte, 0, estimateProgress(p)), p)
@@ -282,7 +283,7 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 			packed.progress(&r.live.progress, new(Arena))
 			d.require(!packed.failed && !packed.more())
 		}
-		r.live.asked, r.live.revived = each(u.Asked, decodeReading), u.Revived
+		r.live.asked, r.live.revived, r.live.olderTickets = each(u.Asked, decodeReading), u.Revived, u.OlderTickets
 		r.Turnover, r.live.soleCallers = plan.Turnover(u.Turnover), each(u.SoleCallers, decodeSoleCaller)
 		r.describeEntrances()
 	}

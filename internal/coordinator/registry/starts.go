@@ -43,6 +43,9 @@ func decodeStart(s *storev1.Start) plan.Start {
 // revive follows a restore. The lost history may have had the end of any unfinished coflow, or of any that a quota allows.
 func (r *Registry) revive() {
 	for _, c := range r.live {
+		if c.State == coflow.Queued && !c.live.revived { // It had no ticket before this point.
+			c.Turnover = r.turnover
+		}
 		c.live.revived = true
 	}
 	for i := range r.quotas {

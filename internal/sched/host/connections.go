@@ -19,12 +19,12 @@ const talliesPerReport = 1 << 14
 // Connections keeps a coflow from completing while this host may still take, or still has, connections for it. How they
 // ended goes into the coflow's tally (package tally), and from there to the leader.
 type Connections struct {
+	Fences Fences
+
 	queued      []*hostCoflow // those whose tallies belong in the next reports
 	unread      tally.Unread  // see DelaySeals
 	refused     tally.Refused
 	formerHolds map[coflow.ID]int // holds on coflows of earlier lives that have not been released
-	// fenced are the coflows that take no more connections here, each with whether orders were unread when the host heard that.
-	fenced outcome.Recent[bool]
 
 	// These are for wire.Report.HadConnections.
 	tallied                      outcome.Recent[struct{}]
@@ -52,15 +52,8 @@ func (cn *Connections) Hold(now coflow.Time, t coflow.Ticket) error {
 	return nil
 }
 
-// fence follows the first news of a coflow's seal.
-func (cn *Connections) fence(id coflow.ID) {
-	if _, known := cn.fenced.Find(id); !known {
-		cn.fenced.Put(id, cn.unread.Any())
-	}
-}
-
 func (cn *Connections) isFenced(c *hostCoflow) bool {
-	_, fenced := cn.fenced.Find(c.id)
+	_, fenced := cn.Fences.all.Find(c.id)
 	return fenced || c.seal != nil
 }
 
@@ -206,6 +199,7 @@ func (cn *Connections) queueTally(c *hostCoflow) {
 func (cn *Connections) fill(r *wire.Report, rates *quota.Buckets) (more bool) {
 	r.RefusedMoves = cn.refused.Take(r.Full)
 	r.HadConnections = cn.talliedRevived || cn.sawHostLeave
+	r.AsksFirst = true
 	r.Unread = cn.unread.Oldest()
 	r.Tallies, more = cn.takeTallies(r.Full, rates)
 	return more
@@ -251,16 +245,13 @@ func (cn *Connections) HostHasLeft() { cn.sawHostLeave = true }
 // hear takes a lease, and the fence of the one before it.
 func (cn *Connections) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {
 	if l.Fence.Epoch != previous.Epoch {
-		cn.fenced = outcome.Recent[bool]{} // A restore may have undone their seals.
 		cn.talliedRevived = false
 		due := cn.coflows.pastTallies.Repeat()
 		if due {
 			cn.timer.ReportBy(now)
 		}
 	}
-	for _, id := range l.Fenced {
-		cn.fence(id)
-	}
+	cn.Fences.hear(l, cn.unread.Any())
 	cn.talliedRevived = cn.talliedRevived || slices.ContainsFunc(l.Revived, cn.tallied.MayHave)
 	if l.Prompt && !cn.unread.Any() { // A delay's end brings a report, and an earlier one would only bring another prompt.
 		cn.timer.ReportUrgently(now)
@@ -270,7 +261,7 @@ func (cn *Connections) hear(now coflow.Time, l *wire.Lease, previous wire.Fence)
 // forgetLife comes before the coflows of that life are forgotten.
 func (cn *Connections) forgetLife() {
 	cn.refused = tally.Refused{}
-	cn.fenced = outcome.Recent[bool]{}
+	cn.Fences.forget()
 	for _, c := range cn.coflows.all {
 		if c.holds > 0 {
 			cn.formerHolds[c.id] += c.holds

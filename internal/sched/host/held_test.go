@@ -120,19 +120,32 @@ func TestASecondWriterThatGivesUpFailsNoRetry(t *testing.T) {
 	}
 }
 
+// VB13.
 func TestAFenceOutlivesItsAgent(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB13", Symptom: "takes a tunnel"}) {
-		return
-	}
 	s := newTestNet(t, 1)
 	a := s.hosts[0]
-	a.lease(func(l *wire.Lease) { l.Fenced = []coflow.ID{ticket.Coflow} })
+	a.lease(func(l *wire.Lease) { l.Fence.Epoch, l.Fenced = 5, []coflow.ID{ticket.Coflow} })
 	s.run(time.Second)
-	saved, _ := a.Acks.Save()
+	saved := a.Connections.Fences.Save()
 	a.start()
-	a.RestoreAcks(s.now, saved)
-	if a.Connections.Hold(s.now, ticket) == nil {
-		t.Error("the next agent takes a tunnel for which no seal will wait")
+	a.Connections.Fences.Restore(saved)
+	for range 2 {
+		if a.Connections.Hold(s.now, ticket) == nil {
+			t.Error("the next agent takes a tunnel for which no seal will wait")
+		}
+		a.lease(func(l *wire.Lease) { l.Fence.Epoch = 5 })
+	}
+}
+
+// The ticket is from before a reboot, which has set the host's clock back.
+func TestAHostWhoseClockIsBehindTakesNoOldTicketForNew(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB13", Symptom: "asks nobody"}) {
+		return
+	}
+	var fences Fences
+	fences.Restore(SavedFences{Began: 1000})
+	if !fences.MayLack(coflow.Ticket{Arrival: 2000}) {
+		t.Error("the agent asks nobody whether the coflow is sealed")
 	}
 }
 

@@ -54,7 +54,7 @@ func (cn *Connections) coflowForOrder(now coflow.Time, t coflow.Ticket) *hostCof
 
 // takesOrders reports whether an order that is read now may have been given before the coflow's seal.
 func (cn *Connections) takesOrders(c *hostCoflow) bool {
-	fencedBehind, _ := cn.fenced.Find(c.id)
+	fencedBehind, _ := cn.Fences.all.Find(c.id)
 	return !cn.isFenced(c) || c.awaitedOrders > 0 || (c.sealedBehind || fencedBehind) && cn.unread.Any()
 }
 

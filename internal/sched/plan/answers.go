@@ -27,6 +27,11 @@ type inquiry struct {
 	revived   bool     // See Admission.
 
 	assumesAnyHost bool // See Admission.
+
+	// These are for an unfinished upgrade.
+	reach      reach
+	loggedSeal *coflow.Seal // as the log has it
+	lastCall   lastCall
 }
 
 // A question waits for a host's answer.
@@ -50,37 +55,43 @@ func (c *activeCoflow) askHosts(now coflow.Time) {
 	p := c.shard.planner
 	c.sealedAt = now
 	for r := range c.evidence.All() {
-		if !r.Answered {
+		if !r.Answered || p.logIsOlder { // An older leader has fenced nobody.
 			c.ask(question{r.Host, entrance, now})
 		}
 	}
 	if c.seal.Tunnels || c.revived {
 		c.list()
 	}
-	askNew := func(id coflow.Host, as role) {
-		_, named := slices.BinarySearch(c.seal.Hosts, id)
-		if _, known := c.evidence.Of(id); !known && (as == entrance || !named) {
-			c.ask(question{id, as, now})
-		}
-	}
 	asksAll := c.seal.Tunnels && len(c.seal.Hosts) == 0 || !c.seal.Tunnels && c.revived // The lost history may have had entrances.
 	for _, id := range c.seal.Hosts {
 		if id == coflow.AnyHost {
 			asksAll = !c.seal.Received
 		} else {
-			askNew(id, entrance)
+			c.askUnlessKnown(question{id, entrance, now})
 		}
 	}
 	if asksAll {
-		c.shard.polledAt = now + 1 // Prompting all hosts would take two messages each, so only their next heartbeats are answered.
-		for _, h := range p.sortedHosts {
-			askNew(h.id, bystander)
+		c.askBystanders(now)
+	}
+}
+
+func (c *activeCoflow) askBystanders(now coflow.Time) {
+	p := c.shard.planner
+	c.shard.polledAt = now + 1 // Prompting all hosts would take two messages each, so only their next heartbeats are answered.
+	for _, h := range p.sortedHosts {
+		c.askUnlessKnown(question{h.id, bystander, now})
+	}
+	for _, gone := range p.removals {
+		if gone.Number > c.turnover || c.turnover == 0 {
+			c.askUnlessKnown(question{gone.Host, bystander, now})
 		}
-		for _, gone := range p.removals {
-			if gone.Number > c.turnover || c.turnover == 0 {
-				askNew(gone.Host, bystander)
-			}
-		}
+	}
+}
+
+func (c *activeCoflow) askUnlessKnown(q question) {
+	_, named := slices.BinarySearch(c.seal.Hosts, q.host)
+	if _, known := c.evidence.Of(q.host); !known && (q.role == entrance || !named) {
+		c.ask(q)
 	}
 }
 
@@ -179,7 +190,7 @@ func (p *Planner) pursueInquiries(now coflow.Time) {
 			for c.reported < len(c.questions) && c.hasReported(c.questions[c.reported]) {
 				c.reported++
 			}
-			if c.due || c.reported == len(c.questions) && c.open == 0 && c.allAcked(now) {
+			if c.due || c.reported == len(c.questions) && c.open == 0 && c.allAcked(now) && c.nextUnheard() == nil {
 				c.due = false
 				c.judge(now, false)
 			}
@@ -312,8 +323,12 @@ func (c *activeCoflow) judge(now coflow.Time, timedOut bool) {
 		facts.FlowsArrived = facts.FlowsArrived && !(c.inherited && p.isCatchingUp(now, c.tallied && !slices.ContainsFunc(facts.Hosts, isDoubtful)))
 	}
 	switch v := verdict.Decide(facts); v.State {
+	case coflow.Active:
+		c.lastCall = lastCall{}
 	case coflow.Complete:
-		c.end(v.State, "")
+		if !c.awaitsLastCall(now) {
+			c.end(v.State, "")
+		}
 	case coflow.Unverified:
 		reason := fmt.Sprintf("%s cannot show that its connections were read to their ends: %s", p.name(v.Host), v.Cause)
 		c.endAs(Ending{State: v.State, Reason: reason, Unaccepted: v.Unaccepted})
@@ -389,6 +404,8 @@ func (c *activeCoflow) missingEvidence() string {
 		return fmt.Sprintf("; %d of the flows in its seal did not arrive", c.awaitedFlows)
 	case c.retries.running > 0:
 		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
+	case c.nextUnheard() != nil:
+		return fmt.Sprintf("; %s is silent, and until `shufflefair upgrade finish` it must report or be removed", c.shard.planner.name(c.nextUnheard().id))
 	case len(c.questions) > 0:
 		return fmt.Sprintf("; a connection on %s has not been seen to end", c.shard.planner.name(c.questions[0].host))
 	}

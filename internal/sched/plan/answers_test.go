@@ -409,18 +409,6 @@ func TestNeitherOfTwoLivingAgentsAnswersForTheirHost(t *testing.T) {
 	}
 }
 
-// Its ticket may be an older build's, which works on any host.
-func TestASealBeforeTheUpgradeWaitsForAHostThatIsCutOff(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "AB5", Symptom: "the coflow is complete"}) {
-		return
-	}
-	l := newTerm(t, Progress{}).failOver()
-	l.logIsOlder = true
-	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
-	l.beat(2*ackGracePeriod, 0)
-	l.want(coflow.Active, "")
-}
-
 func TestABystandersRestartLeavesNoCoflowUnverified(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U20", Symptom: "the coflow is unverified"}) {
 		return

@@ -172,7 +172,7 @@ func TestRetriesComeOutAlikeInAnyOrderOfReportsAndCheckpoints(t *testing.T) {
 			flow := rapid.IntRange(0, 2).Draw(rt, "flow")
 			number := rapid.Uint32Range(1, 3).Draw(rt, "attempt")
 			stage := rapid.SampledFrom([]wire.Stage{wire.Begun, wire.Delivered, wire.Failed}).Draw(rt, "stage")
-			live.note(live.recordOf(wire.Acked{Flow: coflow.FlowID(flow), Attempt: number, Stage: stage}, false))
+			live.note(recordOf(wire.Acked{Flow: coflow.FlowID(flow), Attempt: number, Stage: stage}))
 			said[flow][number][stage] = true
 			if rapid.Bool().Draw(rt, "save") {
 				saves = append(saves, Progress{Retries: live.save()})
@@ -183,7 +183,7 @@ func TestRetriesComeOutAlikeInAnyOrderOfReportsAndCheckpoints(t *testing.T) {
 			all.Merge(save)
 		}
 		var restored retries
-		restored.restore(all.Retries)
+		restored.restore(all.Retries, false)
 		want := 0
 		for _, attempts := range said {
 			for n := len(attempts) - 1; n > 0 && !attempts[n][wire.Delivered]; n-- {
@@ -555,9 +555,6 @@ func TestNoCoflowWaitsForAReaderOnARemovedHost(t *testing.T) {
 
 // VB1, as long as the log is of protocol 12.
 func TestAFailedAttemptEndsNoOtherWaitBeforeTheUpgrade(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "AB5", Symptom: "the coflow is complete"}) {
-		return
-	}
 	l := newTerm(t, Progress{})
 	l.logIsOlder = true
 	l.failAHigherAttempt()

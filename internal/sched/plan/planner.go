@@ -136,7 +136,7 @@ func (p *Planner) runShards(rows int, do func(shard int)) {
 func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 	p.revision = cluster.Revision
 	p.names = cluster.Names
-	p.logIsOlder = cluster.LogIsOlder
+	p.setLogIsOlder(cluster.LogIsOlder)
 	p.config.ClosedUpTo = max(p.config.ClosedUpTo, cluster.ClosedUpTo)
 	p.idle = cluster.Idle
 	p.weights = cluster.Weights
@@ -194,6 +194,9 @@ func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, proposedService: math.MaxInt64},
 	}
 	c.turnover, c.revived, c.assumesAnyHost = a.Turnover, a.Revived, a.AssumesAnyHost
+	if a.OlderTickets || s.planner.logIsOlder {
+		c.reach = unknownReach
+	}
 	c.restore(now, a.Progress)
 	c.marks.sinks.expected = int32(len(a.Hosts) / 2)
 	s.coflows.add(a.Ticket.Coflow, c)
@@ -205,7 +208,7 @@ func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 // restore starts a coflow from what earlier leaders have saved.
 func (c *activeCoflow) restore(now coflow.Time, saved Progress) {
 	c.savedAcks = slices.Clone(saved.Acked)
-	c.retries.restore(saved.Retries)
+	c.retries.restore(saved.Retries, c.shard.planner.logIsOlder)
 	c.savedIdleness = saved.Idle
 	c.activeAt -= saved.Idle.For
 	c.evidence = verdict.Restore(saved.Tallies)

@@ -15,7 +15,7 @@ import (
 type Retry struct {
 	Flow coflow.FlowID
 	// Only, unless it is 0, is the one attempt that the record concerns, and Host is where its reader is. Otherwise Over also
-	// ends all lower attempts, on all hosts. Protocol 12 has only such records, so there a failure does that too.
+	// ends all lower attempts, on all hosts. Protocol 12 has only such records: see inOlderForm.
 	Only  uint32
 	Host  coflow.Host
 	Begun uint32 // the highest attempt that a reader has asked for
@@ -99,15 +99,13 @@ func (r *retries) find(key retryKey) *knownRetry {
 	return nil
 }
 
-// recordOf returns what an acknowledgement of a later attempt says, in a form that the log can hold. An attempt that has
-// begun in the older form ends in it.
-func (r *retries) recordOf(ack wire.Acked, logIsOlder bool) Retry {
+// recordOf returns what an acknowledgement of a later attempt says.
+func recordOf(ack wire.Acked) Retry {
 	heard := Retry{Flow: ack.Flow, Over: ack.Attempt}
 	if ack.Stage == wire.Begun {
 		heard = Retry{Flow: ack.Flow, Begun: ack.Attempt}
 	}
-	ofAll := r.find(heard.key())
-	if ack.Stage != wire.Delivered && !logIsOlder && (ofAll == nil || ofAll.Begun < ack.Attempt) {
+	if ack.Stage != wire.Delivered {
 		heard.Only, heard.Host = ack.Attempt, ack.Receiver
 	}
 	return heard
@@ -115,6 +113,7 @@ func (r *retries) recordOf(ack wire.Acked, logIsOlder bool) Retry {
 
 // note takes what a host has said, and reports whether that was news.
 func (r *retries) note(heard Retry) bool {
+	r.locate(heard)
 	news := r.merge(heard)
 	if news {
 		r.unsaved = append(r.unsaved, heard)
@@ -184,17 +183,48 @@ func (r *retries) save() []Retry {
 	return news
 }
 
-func (r *retries) restore(saved []Retry) {
+// restore keeps an attempt that has begun in the older form as one on any host, until it is heard of. An older leader's
+// Over may stand for a failure, so that is left to the agents to repeat.
+func (r *retries) restore(saved []Retry, logIsOlder bool) {
 	for _, retry := range saved {
-		r.merge(retry)
+		if retry.Only == 0 && retry.running() {
+			r.merge(Retry{Flow: retry.Flow, Only: retry.Begun, Host: coflow.AnyHost, Begun: retry.Begun})
+		}
+		if retry.Only != 0 {
+			r.merge(retry)
+			r.locate(retry)
+		} else if retry.Over > 0 && !logIsOlder {
+			r.merge(Retry{Flow: retry.Flow, Over: retry.Over})
+		}
 	}
 	r.commit(saved)
 }
 
+// locate lets the record of an attempt on one host replace that on any host.
+func (r *retries) locate(heard Retry) {
+	if somewhere := r.find(retryKey{heard.Flow, heard.Only, coflow.AnyHost}); somewhere != nil && heard.Host != coflow.AnyHost {
+		r.merge(somewhere.givenUp())
+	}
+}
+
 func (r *retries) commit(saved []Retry) {
 	for _, retry := range saved {
+		if retry.Only == 0 && retry.Begun > 0 {
+			r.commitUpTo(retry)
+			retry.Begun = 0
+		}
 		if known := r.find(retry.key()); known != nil {
 			known.committed = max(known.committed, retry.Begun, retry.Over)
+		}
+	}
+}
+
+// commitUpTo takes a record of the older form, which stands for all attempts so far.
+func (r *retries) commitUpTo(saved Retry) {
+	ofFlow := r.byFlow[saved.Flow]
+	for i := range ofFlow {
+		if known := &ofFlow[i]; known.Only <= saved.Begun {
+			known.committed = max(known.committed, known.Only)
 		}
 	}
 }
@@ -233,6 +263,9 @@ func (p *Planner) Retries() (news []Progress) {
 			last.Retries = mergeRetries(last.Retries, []Retry{begun.Retry})
 		}
 		s.begun = s.begun[:0]
+	}
+	for i := 0; p.logIsOlder && i < len(news); i++ {
+		news[i].Retries = inOlderForm(news[i].Retries)
 	}
 	return news
 }
@@ -295,13 +328,14 @@ func (r *retries) noteReader(heard Retry, h *host) {
 // noteRetry takes an acknowledgement of a later attempt.
 func (c *activeCoflow) noteRetry(now coflow.Time, ack wire.Acked) {
 	p := c.shard.planner
-	heard := c.retries.recordOf(ack, p.logIsOlder)
-	if ack.Stage == wire.Failed && ack.Unproved && heard.Only != 0 { // Its writer may be a duplicate, which only the reader's host knows.
+	heard := recordOf(ack)
+	if ack.Stage == wire.Failed && ack.Unproved { // Its writer may be a duplicate, which only the reader's host knows.
 		return
 	}
 	if c.retries.note(heard) {
 		c.activeAt = now
 		c.unsaved = true
+		c.lastCall = lastCall{}
 		if ack.Stage == wire.Begun && len(c.shard.begun) < wire.MaxHeldRetries && c.retries.records <= manyRetries {
 			c.shard.begun = append(c.shard.begun, begunRetry{ack.Coflow, heard})
 		}
@@ -311,7 +345,7 @@ func (c *activeCoflow) noteRetry(now coflow.Time, ack wire.Acked) {
 
 // hasLostItsHost reports whether the host of a retry's reader has been removed.
 func (c *activeCoflow) hasLostItsHost(retry Retry) bool {
-	return retry.Only != 0 && c.shard.planner.hosts[retry.Host] == nil
+	return retry.Host != coflow.AnyHost && c.shard.planner.hosts[retry.Host] == nil
 }
 
 // dropGoneRetries stops waiting for the retries whose readers no agent has. An agent says so itself, unless it has lost its

@@ -70,6 +70,8 @@ type Admission struct {
 	Revived bool
 	// AssumesAnyHost says that the ticket is adopted, and that only its redemption will tell whether it works on any host.
 	AssumesAnyHost bool
+	// OlderTickets says that it had an entrance before the upgrade to compat.Committed, so a ticket may work on any host.
+	OlderTickets bool
 }
 
 // An Ending is the planner's finding that a coflow is over. It takes effect once the registry has committed it.

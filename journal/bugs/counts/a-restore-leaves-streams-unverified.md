@@ -15,7 +15,6 @@ Any agent that had ever had a connection, of whichever coflow, had the same effe
 **Cost.** Up to 100,000 IDs in an agent's memory.
 
 **What is left.** An agent that has restarted, is away, or has seen a host leave still leaves them unverified. So does one that had a connection of another revived coflow of streams.
-A coflow that was queued at the backup is always unverified (VC6), since no agent is known to be older than its lost ticket.
 Two fixes were not tried. An agent could hand the set to its successor in the memory directory, which covers restarts but no reboot. A registration that rules connections out would close all of it.
 
 **Test.** `TestOnlyConnectionsOfARevivedCoflowCastDoubtAfterARestore` in `internal/sched/host`. `TestARestoredCoflowOfStreamsCompletesUnderNewAgents` in `test/members` is expected to fail.

@@ -12,6 +12,8 @@
 
 **Cost.** Unless their jobs vouch, those coflows hear from every host.
 
-**What is left.** A seal before `upgrade finish` keeps the old rule for a ticket that an older build has signed, or that was asked for any host.
+**Second fix.** That left a seal before `upgrade finish`, and retries, under the old rule, and caused [OE1](finishing-an-upgrade-failed-open-blocks.md). [Verdicts in an unfinished upgrade](../../decisions/verdicts-in-an-unfinished-upgrade.md) supersedes it, and has the cost.
 
-**Test.** `TestTheSealOfACoflowFromBeforeTheUpgradeAsksEveryHost` in `internal/coordinator/registry`.
+**What is left.** The verdicts of a leader of 0.3.0. And until `finish`, `accept_broken` does not cover a host that has added itself (VB3), which fails a coflow needlessly.
+
+**Tests.** `TestTheSealOfACoflowFromBeforeTheUpgradeAsksEveryHost` and the marked `TestAcceptBrokenCoversAnAddedHostBeforeTheUpgrade` in `internal/coordinator/registry`. `unfinished_test.go` and `TestAFailedAttemptEndsNoOtherWaitBeforeTheUpgrade` in `internal/sched/plan`.

@@ -12,6 +12,6 @@
 
 **Cost.** A few bytes in a lease for each coflow and asked host, and up to 100,000 IDs in an agent's memory.
 
-**What is left.** An agent that restarts after its answer, and hears no leader, has forgotten the fence (VB13). A host that joins after the seal never had it. Refusing older tickets until the first lease would close that, but would fail every job on a host whose agent restarts in an outage. Saving fences was not tried.
+**What was left.** An agent that restarted or joined had no fence. That was [VB13](a-new-agent-had-no-fences.md).
 
-**Test.** `TestAnEntranceThatHasAnsweredTheSealTakesNoConnection` in `internal/agent/tunnel`, `TestEveryLeaseFencesAnAskedHostUntilOneHasArrived` in `internal/sched/plan`, and `TestAFenceHoldsForACoflowThatTheHostHasNeverSeen` in `internal/sched/host`, where `TestAFenceOutlivesItsAgent` shows what is left.
+**Test.** `TestAnEntranceThatHasAnsweredTheSealTakesNoConnection` in `internal/agent/tunnel`, `TestEveryLeaseFencesAnAskedHostUntilOneHasArrived` in `internal/sched/plan`, and `TestAFenceHoldsForACoflowThatTheHostHasNeverSeen` in `internal/sched/host`.

@@ -819,7 +819,9 @@ func (*HandOverResponse) Descriptor() ([]byte, []int) {
 type AddEntranceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ticket with which a program wants to open a connection.
-	Ticket        string `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket string `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Refuses a sealed coflow, even if the seal covers the host. The agent cannot tell whether its host has answered that seal.
+	UnlessSealed  bool `protobuf:"varint,2,opt,name=unless_sealed,json=unlessSealed,proto3" json:"unless_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +861,13 @@ func (x *AddEntranceRequest) GetTicket() string {
 		return x.Ticket
 	}
 	return ""
+}
+
+func (x *AddEntranceRequest) GetUnlessSealed() bool {
+	if x != nil {
+		return x.UnlessSealed
+	}
+	return false
 }
 
 type AddEntranceResponse struct {
@@ -2338,9 +2347,10 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x0fencrypted_token\x18\a \x03(\fR\x0eencryptedToken\"*\n" +
 	"\vSpentQuotas\x12\x1b\n" +
 	"\tfirst_ids\x18\x01 \x03(\x04R\bfirstIds\"\x12\n" +
-	"\x10HandOverResponse\",\n" +
+	"\x10HandOverResponse\"Q\n" +
 	"\x12AddEntranceRequest\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"\x15\n" +
+	"\x06ticket\x18\x01 \x01(\tR\x06ticket\x12#\n" +
+	"\runless_sealed\x18\x02 \x01(\bR\funlessSealed\"\x15\n" +
 	"\x13AddEntranceResponse\"'\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +

@@ -31,6 +31,17 @@ func (r *Recent[V]) Find(id coflow.ID) (value V, known bool) {
 	return value, known
 }
 
+// IDs yields the older half first.
+func (r *Recent[V]) IDs(yield func(coflow.ID) bool) {
+	for _, half := range []map[coflow.ID]V{r.older, r.newer} {
+		for id := range half {
+			if !yield(id) {
+				return
+			}
+		}
+	}
+}
+
 // MayHave reports whether a coflow was put, or may have been and is forgotten.
 func (r *Recent[V]) MayHave(id coflow.ID) bool {
 	_, known := r.Find(id)

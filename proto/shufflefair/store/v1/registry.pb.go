@@ -4034,8 +4034,10 @@ type Unfinished struct {
 	Revived     bool                   `protobuf:"varint,8,opt,name=revived" json:"revived,omitempty"`
 	// Takes the place of progress where it can; as Checkpoint.packed.
 	PackedProgress []byte `protobuf:"bytes,9,opt,name=packed_progress,json=packedProgress" json:"packed_progress,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It had an entrance in protocol 12, so a ticket may work on any host.
+	OlderTickets  bool `protobuf:"varint,15,opt,name=older_tickets,json=olderTickets" json:"older_tickets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Unfinished) Reset() {
@@ -4129,6 +4131,13 @@ func (x *Unfinished) GetPackedProgress() []byte {
 		return x.PackedProgress
 	}
 	return nil
+}
+
+func (x *Unfinished) GetOlderTickets() bool {
+	if x != nil {
+		return x.OlderTickets
+	}
+	return false
 }
 
 type SoleCaller struct {
@@ -4528,7 +4537,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\vlower_bound\x18\x1e \x01(\bR\n" +
 	"lowerBound\x12\x10\n" +
 	"\x03job\x18( \x01(\tR\x03job\x12\x1a\n" +
-	"\bexpected\x18) \x01(\x03R\bexpected\"\xfb\x02\n" +
+	"\bexpected\x18) \x01(\x03R\bexpected\"\xa0\x03\n" +
 	"\n" +
 	"Unfinished\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x12\n" +
@@ -4539,7 +4548,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\bturnover\x18\x06 \x01(\x04R\bturnover\x12C\n" +
 	"\fsole_callers\x18\a \x03(\v2 .shufflefair.store.v1.SoleCallerR\vsoleCallers\x12\x18\n" +
 	"\arevived\x18\b \x01(\bR\arevived\x12'\n" +
-	"\x0fpacked_progress\x18\t \x01(\fR\x0epackedProgress\"8\n" +
+	"\x0fpacked_progress\x18\t \x01(\fR\x0epackedProgress\x12#\n" +
+	"\rolder_tickets\x18\x0f \x01(\bR\folderTickets\"8\n" +
 	"\n" +
 	"SoleCaller\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x16\n" +

@@ -1,0 +1,19 @@
+# A new agent took connections after its host's answer (VB13)
+
+2027-01-09
+
+**Found by.** The author of [VB7's fix](an-answer-fences-nothing.md), by reading.
+
+**How it showed.** A host answered a seal, and its agent restarted. The next agent opened a tunnel with that ticket, for which the coflow did not wait. A host that joined after the seal could do the same.
+
+**Cause.** Fences lived in one agent's memory, and the leader sent each only until one agent had it. So a leader in reach did not help either, if the host was cut off afterwards.
+
+**Fix.** An agent writes each fence to the machine's memory before its next report, with the number of the first start that the file covers. For a ticket from before that start, it asks the leader whether the coflow is sealed.
+The disk would not do, since it can come back old without a sign of that.
+
+**Cost.** A write to memory for each lease with a new fence. After a host's boot or joining, its first connection of each older coflow takes a call to the leader, and is refused in an outage.
+
+**What is left.** A host that no leader has heard since its boot has no number. We first built the rule that it then refuses every ticket. That breaks the promise that a ticket needs no coordinator, which `TestATicketOpensATunnelOnAHostThatHasLostEverythingAndHearsNoLeader` holds us to.
+So it compares the ticket's time with its own at boot. Without a clock it cannot tell a ticket from just after its boot from one that its last agent has answered for. The hole remains if that clock is behind the leader's by more than the ticket's age.
+
+**Tests.** `TestANewAgentTakesNoConnectionAfterItsHostsAnswer` in `internal/agent/tunnel`, and those of `internal/agent/entrances`. In `internal/sched/host`, `TestAFenceOutlivesItsAgent`, and the marked `TestAHostWhoseClockIsBehindTakesNoOldTicketForNew`.
