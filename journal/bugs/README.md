@@ -108,6 +108,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [M6, O7, O8: A token's end lost a confirmed seal](endings/a-tokens-end-lost-a-confirmed-seal.md)
 - 2027-01-09 [M7: A kill emptied a home's record](endings/a-kill-emptied-a-homes-record.md)
 - 2027-01-09 [AB2: An old package took a seal for a delivery](endings/an-old-package-took-a-seal-for-a-delivery.md)
+- 2027-01-09 [VB13: A new agent took connections after its host's answer](endings/a-new-agent-had-no-fences.md)
 
 ## Tunnels and pools
 
@@ -708,6 +709,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Complete while a first attempt still delivered (C161)](endings/complete-while-a-first-attempt-delivered.md)
 - 2027-01-09 [A restart loses the cancel of a job that names its tenant (GC5)](endings/a-restart-lost-a-cancel-that-named-its-tenant.md)
 - 2027-01-09 [D230: A restore can leave a sound coflow of streams unverified](counts/a-restore-leaves-streams-unverified.md)
+- 2027-01-09 [OE1: Finishing an upgrade failed or hung open blocks](counts/finishing-an-upgrade-failed-open-blocks.md)
+- 2027-01-09 [VC6: A coflow of streams that was queued at a backup ended unverified](counts/a-restored-queued-coflow-was-unverified.md)
+- 2027-01-09 [A repeated seal could conflict with itself](counts/a-repeated-seal-conflicted-with-itself.md)
 
 ## Tests
 
