@@ -21,6 +21,8 @@ T = TypeVar("T")
 PROTOCOLS = "12-13"
 # The agent answers every call within a few seconds, even when no coordinator does.
 ANSWER_TIMEOUT = 15.0
+# It may wait for 45 s for a far agent that is alive but overloaded, before it accepts a connection.
+ACCEPT_TIMEOUT = 60.0
 # An agent that refuses connections for this long is not merely restarting.
 RESTART_PATIENCE = 5.0
 TRANSIENT = frozenset({"no_coordinator", "not_admitted", "agent_full", "no_agent"})
@@ -49,11 +51,11 @@ class Deadline:
         self._at = None if timeout is None else time.monotonic() + timeout
         self._cuts_tries = bool(timeout)
 
-    def limit(self) -> float:
+    def limit(self, longest: float = ANSWER_TIMEOUT) -> float:
         """Returns the seconds that the next step of a try may take."""
         if self._at is None or not self._cuts_tries:
-            return ANSWER_TIMEOUT
-        return min(max(self._at - time.monotonic(), 0.001), ANSWER_TIMEOUT)  # With 0, a socket would not block at all.
+            return longest
+        return min(max(self._at - time.monotonic(), 0.001), longest)  # With 0, a socket would not block at all.
 
     def remaining(self, waiting_for: object) -> float | None:
         """Returns the seconds that are left, or raises TimeoutError."""

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from . import _kernel
-from ._agent import Agent, Answer, BrokenAtOnce, Deadline, Error
+from ._agent import ACCEPT_TIMEOUT, Agent, Answer, BrokenAtOnce, Deadline, Error
 from ._socket import Socket, Watched
 from ._stream import Heard, State, Stream
 
@@ -105,7 +105,7 @@ class Connection:
         ip, port = kept.getsockname()[:2]
         own = f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}"
         try:
-            event = self._events.next(deadline.limit(), own=own)
+            event = self._events.next(deadline.limit(ACCEPT_TIMEOUT), own=own)
         except Error as error:
             raise BrokenAtOnce(error.code, self._broke(error.message)) from None
         if (event.get("event"), event.get("from")) != ("accepted", own):

@@ -137,3 +137,18 @@ func TestAWriteAfterItsServersSocketHasGoneFailsTheBlock(t *testing.T) {
 func TestAWriteToAForgottenSocketFailsTheBlock(t *testing.T) {
 	outliveServer(t, "python3", "-B", "-c", outlivesServer, "the rest").expectError("with a loss")
 }
+
+// GB1
+func TestABlockFailsIfItsServerFailsAsItCloses(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	must(b.caller(1).InPlace(b.ctx))
+	answer := func(ending string) block {
+		k := b.startBlock([]string{must(os.Executable())})
+		conn := k.sendHalf()
+		must(io.WriteString(conn, "answer"))
+		testenv.CloseAndThen(t, conn, ending)
+		return k
+	}
+	answer("exit 1").expectError("has died")
+	answer("exit 0").expectSuccess([]byte("answer"))
+}

@@ -302,5 +302,6 @@ func (e *entrance) carryAs(h header, conn *net.TCPConn, intake *intake) (answere
 	}
 	e.takeQuestions(e.handle, question{h.ticket, e.to, header{verb: ask, after: pair.key.Flow}})
 	client := newSocket(conn, ClientFailed, intake)
+	client.ofBlock = e.request.Direct
 	return true, outcome(splice(ctx, cancel, client, in, pair.out), client.mayBeWhole)
 }

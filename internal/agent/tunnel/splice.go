@@ -64,6 +64,7 @@ type socket struct {
 	conn       *net.TCPConn
 	fault      Code
 	multipath  bool // The kernel moves the program's bytes out of the socket that it shows, whether they are read or not.
+	ofBlock    bool // Its program ends a stream only if that is whole.
 	halfClosed atomic.Bool
 	device     atomic.Uint32 // the interface to which the program has bound its end, if that is known
 	written    atomic.Uint64 // how many bytes the program has been sent
@@ -118,7 +119,7 @@ func (s *socket) drain(out *stream.Writer) error {
 		_ = s.noteTaken() // If the program has closed, its kernel may forget the socket within moments.
 		err = s.checkNotReset()
 	}
-	if err == nil && deaths.Ended(s.conn) {
+	if err == nil && deaths.Ended(s.conn, !s.ofBlock) {
 		err = errors.New("its program has died, and may have had more to write")
 	}
 	if err != nil {

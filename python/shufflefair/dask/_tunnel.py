@@ -10,7 +10,7 @@ from distributed.comm import Comm, parse_address, unparse_host_port
 from distributed.comm.registry import get_backend
 from distributed.core import ConnectionPool
 
-from .._agent import Agent, Error
+from .._agent import ACCEPT_TIMEOUT, Agent, Error
 from ._patience import PATIENCE
 
 
@@ -42,7 +42,7 @@ class Tunnel:
     def _await_acceptance(self, own: str, peer: str) -> None:
         """Raises the kind of error after which Dask sends again."""
         try:
-            event = self._events.next(own=own)
+            event = self._events.next(ACCEPT_TIMEOUT, own=own)
         except Error as error:
             raise ConnectionResetError(f"the tunnel to {peer} broke: {error}") from error
         if (event["event"], event.get("from")) != ("accepted", own):

@@ -14,6 +14,12 @@
 #include "dying.h"
 
 #define AF_INET6 10
+#define SHUT_BOTH_WAYS 3
+#define SIGINT 2
+#define SIGTERM 15
+#define SIG_IGN 1
+#define SIGNAL_OF_STATUS 0x7f
+#define MAX_LEVELS 8
 
 // The loader finds these fields in the running kernel by name.
 struct net {
@@ -30,7 +36,41 @@ struct sock {
 		} skc_net;
 		struct in6_addr skc_v6_daddr;
 	} __attribute__((preserve_access_index)) __sk_common;
+	__u8 sk_shutdown;
 } __attribute__((preserve_access_index));
+
+struct pid_namespace {
+	struct {
+		unsigned int inum;
+	} ns;
+} __attribute__((preserve_access_index));
+
+struct upid {
+	int nr;
+	struct pid_namespace *ns;
+};
+
+struct pid {
+	unsigned int level;
+	struct upid numbers[];
+} __attribute__((preserve_access_index));
+
+struct sighand_struct {
+	struct k_sigaction {
+		struct {
+			void *sa_handler;
+		} sa;
+	} __attribute__((preserve_access_index)) action[64];
+} __attribute__((preserve_access_index));
+
+struct task_struct___process {
+	int pid, tgid;
+	struct pid *thread_pid;
+	struct sighand_struct *sighand;
+} __attribute__((preserve_access_index));
+
+// This is the inode of the loader's namespace of process IDs.
+const volatile __u32 own_processes;
 
 struct socket_name {
 	__u64 namespace;
@@ -38,19 +78,65 @@ struct socket_name {
 	__u16 port, peer_port;
 };
 
+struct closing {
+	__u64 at;
+	__u32 process; // It is 0 unless that may be on its way out.
+};
+
 // A name is in the one that fits its latest socket. They are apart so that the many orderly closes push out no death.
 struct {
 	__uint(type, BPF_MAP_TYPE_LRU_HASH);
 	__uint(max_entries, 1 << 14);
 	__type(key, struct socket_name);
-	__type(value, __u8);
+	__type(value, struct closing);
 } died SEC(".maps"), closed SEC(".maps");
 
-static __always_inline void move(struct socket_name *name, void *from, void *to)
+// This has the time at which each process gave up.
+struct {
+	__uint(type, BPF_MAP_TYPE_LRU_HASH);
+	__uint(max_entries, 1 << 13);
+	__type(key, __u32);
+	__type(value, __u64);
+} failed SEC(".maps");
+
+// unwinding_process returns the loader's ID for the running process, if that is of a kind that closes its sockets as it fails. Only
+// its main thread would, and an interpreter has dropped its handlers by then. Go and Java keep theirs, and leave sockets to the kernel.
+static __always_inline __u32 unwinding_process(void)
 {
+	struct task_struct___process *task = (void *)bpf_get_current_task_btf();
+	if (task->pid != task->tgid || (__u64)BPF_CORE_READ(task, sighand, action[SIGTERM - 1].sa.sa_handler) > SIG_IGN)
+		return 0;
+	struct pid *pid = BPF_CORE_READ(task, thread_pid);
+	struct upid *numbers = (void *)pid + bpf_core_field_offset(struct pid, numbers), number;
+	__u32 deepest = BPF_CORE_READ(pid, level);
+	for (__u32 level = 0; level < MAX_LEVELS && level <= deepest; level++) {
+		bpf_probe_read_kernel(&number, sizeof number, numbers + level);
+		struct pid_namespace *ns = number.ns;
+		if (BPF_CORE_READ(ns, ns.inum) == own_processes)
+			return number.nr;
+	}
+	return 0;
+}
+
+static __always_inline void move(struct socket_name *name, void *from, void *to, __u32 process)
+{
+	struct closing closing;
+	__builtin_memset(&closing, 0, sizeof closing);
+	closing.at = bpf_ktime_get_ns();
+	closing.process = process;
 	if (bpf_map_lookup_elem(from, name))
 		bpf_map_delete_elem(from, name);
-	bpf_map_update_elem(to, name, &(__u8){0}, BPF_ANY);
+	bpf_map_update_elem(to, name, &closing, BPF_ANY);
+}
+
+// note_failure leaves out a process that is killed, which cannot have closed anything on that account. Python ends itself with SIGINT.
+SEC("tp_btf/sched_process_exit") int note_failure(__u64 *arguments)
+{
+	int status = bpf_get_current_task_btf()->exit_code;
+	__u32 process = status && (status == SIGINT || !(status & SIGNAL_OF_STATUS)) ? unwinding_process() : 0;
+	if (process)
+		bpf_map_update_elem(&failed, &process, &(__u64){bpf_ktime_get_ns()}, BPF_ANY);
+	return 0;
 }
 
 SEC("tp_btf/inet_sock_set_state") int note_death(__u64 *arguments)
@@ -65,9 +151,9 @@ SEC("tp_btf/inet_sock_set_state") int note_death(__u64 *arguments)
 		bpf_core_read(peer, sizeof peer, &sk->skc_v6_daddr);
 	__builtin_memcpy(name.peer, &peer[3], sizeof name.peer);
 	if (is_dying())
-		move(&name, &closed, &died);
+		move(&name, &closed, &died, 0);
 	else
-		move(&name, &died, &closed);
+		move(&name, &died, &closed, ((struct sock *)arguments[0])->sk_shutdown == SHUT_BOTH_WAYS ? unwinding_process() : 0);
 	return 0;
 }
 

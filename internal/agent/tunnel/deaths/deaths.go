@@ -5,9 +5,11 @@ package deaths
 //go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs bpf deaths.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
@@ -15,14 +17,23 @@ import (
 
 type watcher struct {
 	bpfObjects
-	link link.Link
+	closes, exits link.Link
 }
 
 // watching lasts as long as the process. The kernel then removes the program.
 var watching = sync.OnceValues(func() (w watcher, err error) {
-	err = loadBpfObjects(&w.bpfObjects, nil)
+	spec, err := loadBpf()
+	if err != nil {
+		return w, err
+	}
+	var processes unix.Stat_t
+	_ = unix.Stat("/proc/self/ns/pid", &processes) // Without /proc, no process can be followed after its close.
+	err = errors.Join(spec.Variables["own_processes"].Set(uint32(processes.Ino)), spec.LoadAndAssign(&w.bpfObjects, nil))
 	if err == nil {
-		w.link, err = link.AttachTracing(link.TracingOptions{Program: w.NoteDeath})
+		w.exits, err = link.AttachTracing(link.TracingOptions{Program: w.NoteFailure})
+	}
+	if err == nil {
+		w.closes, err = link.AttachTracing(link.TracingOptions{Program: w.NoteDeath})
 	}
 	return w, err
 })
@@ -34,7 +45,8 @@ func Watch() error {
 }
 
 // Ended reports whether the end of a connection's stream, which must have been read, is known to come of its peer's death.
-func Ended(conn *net.TCPConn) bool {
+// With orFailed, it also waits to see whether a peer that has closed the socket was on its way out.
+func Ended(conn *net.TCPConn, orFailed bool) bool {
 	w, err := watching()
 	raw, closed := conn.SyscallConn()
 	if err != nil || closed != nil {
@@ -44,13 +56,21 @@ func Ended(conn *net.TCPConn) bool {
 	var namespace uint64
 	_ = raw.Control(func(fd uintptr) { namespace, _ = unix.GetsockoptUint64(int(fd), unix.SOL_SOCKET, namespaceCookie) })
 	own, program := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
-	return w.Died.Lookup(nameOf(namespace, program.AddrPort(), own.AddrPort()), new(uint8)) == nil
+	if w.Died.Lookup(nameOf(namespace, program.AddrPort(), own.AddrPort()), new(bpfClosing)) == nil {
+		return true
+	}
+	for began := time.Now(); orFailed; time.Sleep(LookPeriod + time.Since(began)/4) {
+		if fate := FateAfterClose(namespace, program.AddrPort(), own.AddrPort()); fate != Undecided {
+			return fate == Failed
+		}
+	}
+	return false
 }
 
 // ShutInOrder reports whether a socket's program is known to have ended its stream itself. That is kept only briefly.
 func ShutInOrder(namespace uint64, local, peer netip.AddrPort) bool {
 	w, err := watching()
-	return err == nil && w.Closed.Lookup(nameOf(namespace, local, peer), new(uint8)) == nil
+	return err == nil && w.Closed.Lookup(nameOf(namespace, local, peer), new(bpfClosing)) == nil
 }
 
 func nameOf(namespace uint64, local, peer netip.AddrPort) bpfSocketName {
