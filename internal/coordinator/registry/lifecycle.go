@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
@@ -242,7 +243,7 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	c.Reason = clip(e.Reason, MaxReason)
 	c.AcceptBroken = c.AcceptBroken && !e.Unaccepted
 	c.EndedAt = now
-	if !c.State.Finished() {
+	if !c.State.Finished() || r.setup.Protocol() >= compat.Committed {
 		r.closedUpTo = max(r.closedUpTo, c.Arrival)
 	}
 	r.raiseService(now, c, max(c.Service, e.Service))

@@ -410,3 +410,14 @@ func TestAJWTsQuotaEndsWithItsIssuerOrRule(t *testing.T) {
 		}
 	}
 }
+
+// GA9
+func TestTheNextLeaderHasHostsAskAboutACompleteCoflow(t *testing.T) {
+	r := newCluster(t, Limits{}, 1, 1)
+	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Newest})
+	c := apply(t, r, time.Hour, Register{Name: "c", Arrival: 1000})
+	r.end(time.Hour, r.live[c.ID], plan.Ending{Coflow: c.ID, State: coflow.Complete})
+	if c.Arrival <= coflow.Arrival(c.ID) || r.ClosedUpTo() < c.Arrival {
+		t.Errorf("it arrived at %d, and hosts would ask up to %d", c.Arrival, r.ClosedUpTo())
+	}
+}

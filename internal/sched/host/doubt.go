@@ -11,8 +11,8 @@ import (
 )
 
 // A ticket outlasts its coflow, and the leader tells a host of an ending only if that host has reported the coflow.
-// Telling every host of every cancellation would let one tenant load them all. So leases carry one Arrival for each tenant: the
-// latest among its coflows that were cancelled or have failed. A newer coflow starts at once. An older one that is new to
+// Telling every host of every ending would let one tenant load them all. So leases carry one Arrival for each tenant: the
+// latest among its coflows that have ended. A newer coflow starts at once. An older one that is new to
 // this host is in doubt, and its flows open only when the leader has answered a report that names it.
 //
 // A host that hears no leader must go on serving. So nothing waits at the floor, or once the leader has proved slow.

@@ -7,7 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// closures has, for each tenant, the latest Arrival among its coflows that were cancelled or failed in this term. Every host
+// closures has, for each tenant, the latest Arrival among its coflows that have ended in this term. Every host
 // is told with its next lease, and then asks before it serves such a tenant's older coflows. See doubt.go in package host.
 type closures struct {
 	all     []closure // by version

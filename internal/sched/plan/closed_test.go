@@ -6,7 +6,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func TestAFloodOfCancellationsAddsOneRowToALease(t *testing.T) {
@@ -16,8 +15,8 @@ func TestAFloodOfCancellationsAddsOneRowToALease(t *testing.T) {
 		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: id, Tenant: 4, Weight: 1}})
 		l.End(id, coflow.Cancelled)
 	}
-	l.End(1, coflow.Complete)
-	for _, want := range [][]wire.Closed{{{Tenant: 4, UpTo: 1000}}, nil} {
+	l.End(1, coflow.Complete) // GA9: this adds its own tenant's row.
+	for _, want := range [][]wire.Closed{{{UpTo: 1}, {Tenant: 4, UpTo: 1000}}, nil} {
 		before := l.leases[0].Fence
 		l.report(0, wire.Report{SentAt: 1, Prompt: true})
 		if got := l.leases[0]; got.Fence == before || !slices.Equal(got.Closed, want) {
@@ -39,9 +38,6 @@ func TestLeasesTellOfTicketsThatASetupHasMadeVoid(t *testing.T) {
 }
 
 func TestHostsAreToldToAskAboutACompleteCoflowsTicket(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "GA9", Symptom: "no host would ask"}) {
-		return
-	}
 	l := newTerm(t, Progress{})
 	l.report(0, wire.Report{})
 	l.End(1, coflow.Complete)
