@@ -154,9 +154,6 @@ func TestAWideShareIsPaidBesideACrowdWithJumboFrames(t *testing.T) {
 
 func TestACrowdGetsTheFloorWhileItsAgentIsDown(t *testing.T) {
 	testenv.Long(t)
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T400", Symptom: "of the floor", Parallel: true}) {
-		return
-	}
 	const span = 5 * time.Second
 	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
 	watches := b.startCrowd(300, 0, 1)
@@ -172,7 +169,9 @@ func TestACrowdGetsTheFloorWhileItsAgentIsDown(t *testing.T) {
 	before, began := total(), time.Now()
 	time.Sleep(span)
 	floor := capacity * coflow.Rate(coflow.DefaultSettings().Slice*2/3)
-	if part := (total() - before) / float64(floor.Over(time.Since(began))); part < 0.9 {
-		t.Errorf("the connections got %.0f%% of the floor", 100*part)
+	part := (total() - before) / float64(floor.Over(time.Since(began)))
+	t.Logf("the connections got %.0f%% of the floor", 100*part)
+	if part < 0.9 {
+		t.Error("that is under 90%")
 	}
 }

@@ -130,25 +130,26 @@ func (m *machine) needsNoCredit(s *socket) bool {
 	return s.pingedAt != 0 && m.local > max(s.pingedAt, m.floorBegins(s))+unheardWait
 }
 
-func (m *machine) canPayLot(stage lane.Stage, lot coflow.Bytes) bool {
+func (m *machine) takeFloor(stage lane.Stage, n coflow.Bytes, isDue bool) bool {
 	k := &m.kernel
 	rate := k.floor * coflow.Rate(max(k.leftToFloor, 1))
 	if m.local > k.expires {
 		rate = k.floor * coflow.Rate(k.connections)
 	}
-	if k.lotsPaidAt[stage] > m.local {
+	next := max(k.lotsPaidAt[stage], m.local-floorDepth) + max(rate, coflow.Rate(n)).Time(n)
+	if k.lotsPaidAt[stage] > m.local || !isDue && next > m.local-floorDepth/2 {
 		return false
 	}
-	k.lotsPaidAt[stage] = max(k.lotsPaidAt[stage], m.local-floorDepth) + max(rate, coflow.Rate(lot)).Time(lot)
+	k.lotsPaidAt[stage] = next
 	return true
 }
 
 func (m *machine) payFloor(s *socket, stage lane.Stage) {
-	deepest := m.kernel.floor.Over(floorDepth)
+	k := &m.kernel
 	if stage == lane.Credit && s.moved-s.limits[stage] > segment {
 		s.inBand = false
 	}
-	to := s.ready + min(deepest, mostReach)
+	to := s.ready
 	switch {
 	case stage == lane.Credit && !s.inBand:
 		to, s.aloneUntil = lane.Unlimited, m.local+aloneLinger
@@ -157,20 +158,37 @@ func (m *machine) payFloor(s *socket, stage lane.Stage) {
 	case stage != lane.Ask:
 		to = min(to, s.limits[stage-1])
 	}
-	from, paidAt := max(s.limits[stage], s.moved), max(s.floorPaidAt[stage], m.floorBegins(s))
-	if to <= from || m.local < paidAt+floorStep {
+	deepest, savedFor := k.floor.Over(floorDepth), m.local-max(s.floorPaidAt[stage], m.floorBegins(s))
+	isCrowded := deepest < segment
+	furthest, most := s.moved+segment, (k.floor*coflow.Rate(k.connections)).Over(floorDepth)+1
+	if !isCrowded {
+		savedFor = min(savedFor, floorDepth)
+		furthest, most = furthest+deepest, k.floor.Over(savedFor)
+	}
+	from, saved := max(s.limits[stage], s.moved), k.floor.Over(savedFor)
+	wanted := min(to, furthest) - from
+	n := min(wanted, most)
+	if n <= 0 || n < wanted && savedFor < floorStep || !m.takeFloor(stage, n, n <= saved) {
 		return
 	}
 	s.floorPaidAt[stage] = m.local
-	paid := m.kernel.floor.Over(min(m.local-paidAt, floorDepth))
-	if deepest < segment {
-		lot := min(segment, (m.kernel.floor*coflow.Rate(m.kernel.connections)).Over(floorDepth)+1)
-		if coflow.Bytes(m.dice.IntN(int(lot))) >= paid || !m.canPayLot(stage, lot) {
-			return
-		}
-		paid = lot
+	if n < saved && (isCrowded || furthest > to) {
+		s.floorPaidAt[stage] -= min(k.floor.Time(saved-n), savedFor, floorDepth)
 	}
-	m.raise(s, stage, max(min(to, from+paid, s.moved+segment+deepest), from))
+	m.raise(s, stage, from+n)
+}
+
+func (m *machine) expireGrants(s *socket) {
+	if !m.isAtFloor(s) || s.floorPaidAt[lane.Send] >= m.floorBegins(s) {
+		return
+	}
+	s.floorPaidAt[lane.Send] = m.floorBegins(s)
+	kept := s.moved + segment*3/2
+	s.limits[lane.Send] = min(s.limits[lane.Send], kept)
+	if max(s.limits[lane.Ask], s.limits[lane.Credit]) > kept {
+		s.epoch++
+		s.limits[lane.Ask], s.limits[lane.Credit] = kept, min(s.limits[lane.Credit], kept)
+	}
 }
 
 // serve raises one limit as far as the stage before it allows, if the budget or the floor has the bytes.
@@ -215,6 +233,7 @@ func (m *machine) pump(s *socket, flags signalFlags) {
 		m.serve(s, lane.Credit)
 	} else {
 		s.ready = max(s.ready, min(s.written, s.edge, s.moved+min(leastReach+m.Workload.Link.Over(reachTime+2*m.distance(m.id, s.peer)), mostReach)))
+		m.expireGrants(s)
 		m.serve(s, lane.Ask)
 		m.serve(s, lane.Send)
 	}

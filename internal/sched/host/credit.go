@@ -45,6 +45,7 @@ type peerCredit struct {
 type outstandingCredit struct {
 	live, expired coflow.Bytes
 	late          coflow.Bytes // expired, until it is lateCreditTTL old, and then 0
+	old           coflow.Bytes // a lane's expired credit from then on, which its TCP may still use at any time
 	delayed       coflow.Bytes // a lane's late credit, if a queue holds that up
 	inWindow      coflow.Bytes // what live counts for against the port's window; see window.charge
 	path          gate.Path    // as inWindow was counted
@@ -245,9 +246,11 @@ func (s *creditScheduler) countCredit(now coflow.Time, in *Inbound, live coflow.
 	in.live = live
 	in.expired = in.credit - live
 	in.inWindow = s.window.charge(&in.flow, live, creditWindow)
-	in.late, in.delayed = 0, 0
+	in.late, in.old, in.delayed = 0, 0, 0
 	if now-in.creditAt < lateCreditTTL {
 		in.late = in.expired
+	} else if in.lane != nil {
+		in.old = in.expired
 	}
 	if in.late > 0 && in.lane != nil && p.QueuesFor(creditTTL) && s.net.pauses.Flags(now) == 0 {
 		in.delayed = in.late
@@ -257,6 +260,7 @@ func (s *creditScheduler) countCredit(now coflow.Time, in *Inbound, live coflow.
 	}
 	s.live += in.live - was.live
 	s.late += in.late - was.late
+	s.lanes.old += in.old - was.old
 	s.delayed += in.delayed - was.delayed
 	p.late += in.late - was.late
 	in.path = in.gated.Path()

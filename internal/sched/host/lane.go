@@ -50,6 +50,7 @@ type lanePort struct {
 	owed      coflow.Bytes // A review announces the bytes of all lanes at once, so the port keeps room for those messages.
 	units     coflow.Bytes // in unit probes that wait for TCP
 	lateUnits coflow.Bytes // in those that are overdue
+	old       coflow.Bytes // the sum of that field of outstandingCredit
 }
 
 func newLanePort(p *hostPort, book *laneBook) lanePort {
@@ -249,10 +250,10 @@ func (p *lanePort) held() coflow.Bytes {
 	if p.owed > 0 {
 		soon += min(p.owed, p.gate.Rate().Over(mostOwed))
 	}
-	if p.late+p.lateUnits == 0 {
+	if p.late+p.lateUnits+p.old == 0 {
 		return soon
 	}
-	return soon + p.delayed + min(p.late-p.delayed+p.lateUnits, p.gate.SpareRoom())
+	return soon + p.delayed + min(p.late-p.delayed+p.lateUnits+p.old, p.gate.SpareRoom())
 }
 
 // opensAt returns when a port has room for n bytes of a flow. The kernel cannot then spend the same room.

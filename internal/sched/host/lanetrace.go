@@ -30,7 +30,10 @@ func (p *lanePort) traceLook(now coflow.Time, f *flow) {
 			n := max(min(d.Moved, end)-offset, 0)
 			lacking := max(n-l.traced.granted, 0)
 			p.traceGrant(min(d.At, at), f, lacking)
-			p.traceMove(p.whileLent(d.At), f, offset, n) // After a long pause the kernel remembers only the floor's bytes.
+			if d.Moved > end { // After a long pause the kernel remembers only the floor's bytes.
+				d.At = p.whileLent(d.At)
+			}
+			p.traceMove(d.At, f, offset, n)
 			offset, spent = offset+n, spent-lacking
 		}
 	}
@@ -39,6 +42,9 @@ func (p *lanePort) traceLook(now coflow.Time, f *flow) {
 		p.traceBytes(max(at, l.traced.latest), trace.Returned, f, 0, l.Returned)
 	}
 	p.traceMove(at, f, offset, end-offset)
+	if p.side == coflow.Egress { // The floor's bytes must not pass for those of a grant that was taken back.
+		l.traced.granted = min(l.traced.granted, max(l.Limits[lane.Send]-l.Moved, 0))
+	}
 }
 
 // whileLent is the latest time, up to some other, at which the kernel could grant. This agent may have been paused since.

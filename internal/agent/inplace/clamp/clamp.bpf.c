@@ -194,6 +194,7 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 
 	__u32 ack = bpf_ntohl(s.tcp.ack);
 	__u64 now = bpf_ktime_get_ns();
+	expire_grants(number);
 	if (is_held(&s, slot)) {
 		note_held(slot, &s, 0);
 		if (pump(skb, link_header, number, 0, can_copy(skb, link_header, &s)))

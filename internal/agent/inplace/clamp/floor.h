@@ -9,6 +9,7 @@
 
 #define FLOOR_STEP (10 * MILLISECOND)
 #define FLOOR_DEPTH (200 * MILLISECOND)
+#define LONGEST_SAVING (1000 * SECOND) // This keeps the arithmetic within 64 bits.
 // Without signals only the receiver's window keeps many senders within its port. So a sender waits until that host has
 // surely noticed the floor too, and the receiver goes on until its sender has surely left it.
 #define UNHEARD_WAIT (4 * SECOND)
@@ -32,16 +33,23 @@ static __always_inline bool needs_no_credit(struct agent *agent, struct slot *sl
 // floor_over is what the floor gives one connection in some time.
 static __always_inline __u64 floor_over(struct agent *agent, __u64 span) { return agent->floor / (agent->connections ?: 1) * span / SECOND; }
 
-// can_pay_lot is a token bucket for all connections that are at the floor, since any number of them may win together.
-static __always_inline bool can_pay_lot(struct agent *agent, __u64 stage, __u64 lot, __u64 now)
+// take_floor is a token bucket for all connections that are at the floor. What is not due to a connection leaves it half full.
+static __always_inline bool take_floor(struct agent *agent, __u64 stage, __u64 n, bool is_due, __u64 now)
 {
 	__u64 rate = now > agent->expires ? agent->floor : floor_over(agent, SECOND) * (agent->left_to_floor ?: 1);
-	__u64 paid_at = FRESH(agent->lots_paid_at[stage]), next = most(paid_at, now - FLOOR_DEPTH) + lot * SECOND / (__u64)most(rate, lot);
-	return paid_at <= now && __sync_bool_compare_and_swap(&agent->lots_paid_at[stage], paid_at, next);
+	__u64 cost = n * SECOND / (__u64)most(rate, n);
+	for (int try = 0; try < 3; try++) {
+		__u64 paid_at = FRESH(agent->lots_paid_at[stage]), next = most(paid_at, now - FLOOR_DEPTH) + cost;
+		if (is_due ? paid_at > now : next > now - FLOOR_DEPTH / 2)
+			break;
+		if (__sync_bool_compare_and_swap(&agent->lots_paid_at[stage], paid_at, next))
+			return true;
+	}
+	return false;
 }
 
-// pay_floor raises a limit towards an offset. A connection that waits sends only a probe every 200 ms, so it is paid for
-// that long at once.
+// pay_floor raises a limit towards an offset. A connection that waits sends only a probe every 200 ms, so it may save up for
+// that long. In a crowd it saves up for a segment, and meanwhile takes what the others leave.
 __noinline int pay_floor(__u32 number, __u64 stage, __u32 moved, __u32 to, __u32 segment)
 {
 	struct agent *agent = find_agent();
@@ -49,16 +57,40 @@ __noinline int pay_floor(__u32 number, __u64 stage, __u32 moved, __u32 to, __u32
 	if (!agent || !slot || stage >= STAGES)
 		return 0;
 	struct lanes *l = &slot->lanes;
-	__u64 now = bpf_ktime_get_ns(), paid_at = most(l->floor_paid_at[stage], floor_begins(agent, slot));
-	if (now < paid_at + FLOOR_STEP)
+	__s64 now = bpf_ktime_get_ns(), deepest = floor_over(agent, FLOOR_DEPTH);
+	bool is_crowded = deepest < segment;
+	__s64 saved_for = least(now - most(l->floor_paid_at[stage], floor_begins(agent, slot)), is_crowded ? LONGEST_SAVING : FLOOR_DEPTH);
+	__s64 saved = floor_over(agent, most(saved_for, 0));
+	__u32 from = later(l->limit[stage], moved), furthest = moved + segment + (is_crowded ? 0 : deepest);
+	// A crowded connection gets a part of a segment only where a whole one is more than the floor may pay at once.
+	__s64 wanted = since(earlier(to, furthest), from), n = least(wanted, is_crowded ? agent->floor * FLOOR_DEPTH / SECOND + 1 : saved);
+	if (n <= 0 || (n < wanted && saved_for < (__s64)FLOOR_STEP) || !take_floor(agent, stage, n, n <= saved, now))
 		return 0;
-	l->floor_paid_at[stage] = now;
-	__u64 deepest = floor_over(agent, FLOOR_DEPTH), paid = floor_over(agent, least(now - paid_at, FLOOR_DEPTH));
-	// Crowded connections would all have saved up for a segment at the same moment. So they draw lots for whole ones.
-	// A lot is smaller only where a segment is more than the whole floor may pay at once.
-	__u64 lot = least(segment, agent->floor * FLOOR_DEPTH / SECOND + 1);
-	if (deepest < segment)
-		paid = bpf_get_prandom_u32() % lot < paid && can_pay_lot(agent, stage, lot, now) ? lot : 0;
-	__u64 unused = later(l->limit[stage], moved) - moved;
-	return advance(&l->limit[stage], earlier(to, moved + least(unused + paid, segment + deepest)));
+	bool keeps_rest = n < saved && (is_crowded || after(furthest, to));
+	l->floor_paid_at[stage] = now - (keeps_rest ? least(saved - n, deepest) * SECOND / floor_over(agent, SECOND) : 0);
+	return advance(&l->limit[stage], from + n);
+}
+
+// expire_grants takes back a sender's unused grants and credit when its floor begins, since no agent counts them from then on.
+// It keeps enough for a probe or a short request.
+__noinline int expire_grants(__u32 number)
+{
+	struct agent *agent = find_agent();
+	struct slot *slot = slot_at(number);
+	if (!agent || !slot || agent->floor == UNHELD_FLOOR)
+		return 0;
+	struct lanes *l = &slot->lanes;
+	__u64 begins = floor_begins(agent, slot);
+	if (l->floor_paid_at[SEND] >= begins || bpf_ktime_get_ns() <= begins)
+		return 0;
+	__u32 kept = slot->sent + l->segment * 3 / 2, granted = FRESH(l->limit[SEND]);
+	if (after(granted, kept) && __sync_val_compare_and_swap(&l->limit[SEND], granted, kept) == granted)
+		__sync_fetch_and_or(&slot->held, HELD_BYTES);
+	__u64 credit = FRESH(l->credit);
+	if (after(later(credit, l->limit[ASK]), kept)) {
+		FRESH(l->limit[ASK]) = kept;
+		__sync_val_compare_and_swap(&l->credit, credit, (__u64)(__u16)((credit >> 32) + 1) << 32 | earlier(credit, kept));
+	}
+	l->floor_paid_at[SEND] = begins;
+	return 0;
 }

@@ -75,7 +75,7 @@ __noinline int serve(__u32 number, __u64 stage)
 	if (now > floor_begins(agent, slot)) {
 		if (receives && since(moved, limit) > segment) // The peer's kernel no longer holds it.
 			l->in_band = false;
-		__u32 to = ready + least(floor_over(agent, FLOOR_DEPTH), MOST_REACH); // This has its standing grant.
+		__u32 to = ready + (agent->floor == UNHELD_FLOOR ? MOST_REACH : 0); // No port would count a standing grant.
 		if (receives && !l->in_band) {
 			to = moved + FAR_BEHIND;
 			l->alone_until = l->their_key ? now + ALONE_LINGER : 0;
@@ -166,6 +166,7 @@ __noinline int pump(struct __sk_buff *skb, __u32 link_header, __u32 number, __u3
 		return false;
 	record_ready(slot);
 	keep_up(slot);
+	expire_grants(number);
 	int others = slot->events & FIN_SEEN ? 0 : serve(number, CREDIT), sending = 0;
 	if (slot->mode != WATCHED && !(slot->events & FIN_SENT)) {
 		others |= serve(number, ASK);
