@@ -48,6 +48,7 @@ func (m *machine) sweep() {
 	k.sockets = slices.DeleteFunc(k.sockets, func(s *socket) bool { return s.ended })
 	atFloor := 0
 	for _, s := range k.sockets {
+		m.probeShutWindow(s)
 		switch {
 		case m.now < s.visitAt:
 		case m.running():

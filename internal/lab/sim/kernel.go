@@ -8,15 +8,18 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
-// This file follows lane.h, budget.h and floor.h in package clamp, and its functions have the same names. Change both together.
+// This file follows lane.h, budget.h, floor.h and minimum.h in package clamp, and its functions have the same names. Change both together.
 
 const (
-	floorStep   = 10 * time.Millisecond
-	floorDepth  = 200 * time.Millisecond
-	mostReach   = 32 << 20
-	unheardWait = 4 * time.Second
-	aloneLinger = 500 * time.Millisecond
-	wakeUp      = 20 * time.Microsecond // from the kernel's call until its agent runs
+	floorStep    = 10 * time.Millisecond
+	floorDepth   = 200 * time.Millisecond
+	mostReach    = 32 << 20
+	unheardWait  = 4 * time.Second
+	aloneLinger  = 500 * time.Millisecond
+	minimumLasts = 100 * time.Millisecond
+	minimumPart  = 50
+	minimumDepth = 300 * time.Millisecond
+	wakeUp       = 20 * time.Microsecond // from the kernel's call until its agent runs
 )
 
 // A kernel is the part of a machine that goes on while its agent is dead or paused. It implements lane.Kernel.
@@ -33,6 +36,7 @@ type kernel struct {
 
 	connections, leftToFloor int
 	lotsPaidAt               [lane.Stages]coflow.Time
+	minimumPaidAt            [2]coflow.Time
 }
 
 // A budget is what has been lent for one stage, and what has become of it since.
@@ -94,7 +98,14 @@ func (b *budget) spend(s *socket, stage lane.Stage, n coflow.Bytes, now coflow.T
 	if stage != lane.Ask {
 		n = min(n, b.tokens(s.terms.Urgent, frame, now))
 	}
-	if !b.hasTurn(s, now) || room < 0 || n <= 0 || b.spent+n > b.Room[urgency] {
+	if !b.hasTurn(s, now) || room < 0 || n <= 0 {
+		return 0
+	}
+	return b.grant(s, stage, urgency, n, now)
+}
+
+func (b *budget) grant(s *socket, stage lane.Stage, urgency int, n coflow.Bytes, now coflow.Time) coflow.Bytes {
+	if b.spent+n > b.Room[urgency] {
 		return 0
 	}
 	b.spent += n
@@ -167,13 +178,17 @@ func (m *machine) payFloor(s *socket, stage lane.Stage) {
 	}
 	from, saved := max(s.limits[stage], s.moved), k.floor.Over(savedFor)
 	wanted := min(to, furthest) - from
+	if isCrowded && stage == lane.Ask {
+		s.limits[stage] = max(s.limits[stage], from+wanted)
+		return
+	}
 	n := min(wanted, most)
 	if n <= 0 || n < wanted && savedFor < floorStep || !m.takeFloor(stage, n, n <= saved) {
 		return
 	}
 	s.floorPaidAt[stage] = m.local
-	if n < saved && (isCrowded || furthest > to) {
-		s.floorPaidAt[stage] -= min(k.floor.Time(saved-n), savedFor, floorDepth)
+	if n < saved && !isCrowded && furthest > to {
+		s.floorPaidAt[stage] -= min(k.floor.Time(saved-n), savedFor)
 	}
 	m.raise(s, stage, from+n)
 }
@@ -224,6 +239,47 @@ func (m *machine) serve(s *socket, stage lane.Stage) {
 	}
 }
 
+func (m *machine) takeMinimum(side coflow.Side, n coflow.Bytes) bool {
+	k := &m.kernel
+	next := max(k.minimumPaidAt[side], m.local-minimumDepth) + k.budgets[lane.Send].Rate.Time(n*minimumPart)
+	if next <= m.local {
+		k.minimumPaidAt[side] = next
+	}
+	return next <= m.local
+}
+
+func (m *machine) sendMinimum(s *socket) (flags signalFlags) {
+	from, to := max(s.limits[lane.Send], s.moved), min(s.ready, s.moved+segment)
+	if !s.terms.Minimum || !s.inBand || s.moved != s.acked || to <= from ||
+		m.local >= m.kernel.lendsUntil || s.floorFrom != 0 || m.local-s.sentAt < lane.PersistTime {
+		return 0
+	}
+	if m.local >= s.floorPaidAt[lane.Ask]+minimumLasts {
+		if !m.takeMinimum(coflow.Egress, to-from) {
+			return 0
+		}
+		s.floorPaidAt[lane.Ask], s.limits[lane.Ask], flags = m.local, max(s.limits[lane.Ask], to), starved
+	}
+	if to > s.limits[lane.Credit] {
+		return flags
+	}
+	m.grantMinimum(s, lane.Send, from, to)
+	return 0
+}
+
+func (m *machine) creditMinimum(s *socket) {
+	from, to := max(s.limits[lane.Credit], s.moved), min(s.limits[lane.Ask], s.moved+segment)
+	if s.terms.Window > 0 && m.local < m.kernel.lendsUntil && s.floorFrom == 0 && to > from && m.takeMinimum(coflow.Ingress, to-from) {
+		m.grantMinimum(s, lane.Credit, from, to)
+	}
+}
+
+func (m *machine) grantMinimum(s *socket, stage lane.Stage, from, to coflow.Bytes) {
+	if m.kernel.budgets[stage].grant(s, stage, 1, to-from, m.local) > 0 {
+		m.raise(s, stage, to)
+	}
+}
+
 // pump does all that a lane can do when one of its packets passes.
 func (m *machine) pump(s *socket, flags signalFlags) {
 	if !s.paired { // It has no bytes yet, and without an agent it would have no slot.
@@ -236,6 +292,7 @@ func (m *machine) pump(s *socket, flags signalFlags) {
 		m.expireGrants(s)
 		m.serve(s, lane.Ask)
 		m.serve(s, lane.Send)
+		flags |= m.sendMinimum(s)
 	}
 	m.markChanged(s)
 	m.tell(s, flags)

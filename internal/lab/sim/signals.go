@@ -21,6 +21,7 @@ type signalFlags uint8
 const (
 	ping signalFlags = 1 << iota
 	pong
+	starved
 )
 
 // A signal is what one end of a lane tells the other. Its limit is a sender's ask, or a receiver's credit.

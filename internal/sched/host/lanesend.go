@@ -209,6 +209,7 @@ func (s *sendScheduler) reviewLane(now coflow.Time, out *Outbound) {
 	l := out.lane
 	s.lanes.markLane(now, &out.flow)
 	s.lanes.reviewUnit(now, l)
+	s.reviewMinimum(out)
 	if l.Own != l.announced {
 		s.scheduleAsk(out)
 	} else {
@@ -292,6 +293,7 @@ func (s *sendScheduler) closeLane(now coflow.Time, out *Outbound) {
 	if out.usesLane() {
 		s.lookOut(now, out)
 		s.countUnsent(out.lane, 0, false)
+		out.setMinimum(false)
 		s.lanes.close(now, &out.flow)
 	}
 }

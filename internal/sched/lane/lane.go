@@ -80,7 +80,9 @@ var Last = Rank{Level: math.MaxUint8}
 type Terms struct {
 	Rank   Rank
 	Urgent bool
-	Window coflow.Bytes // A sender asks for no more than this beyond what has moved.
+	// Minimum has both kernels grant a sender a segment out of turn, whenever it has sent nothing for PersistTime.
+	Minimum bool
+	Window  coflow.Bytes // A sender asks for no more than this beyond what has moved.
 	// Standing is how far grants may reach beyond Ready, so that the program's next write leaves at once.
 	Standing coflow.Bytes
 	Busiest  coflow.Bytes // as in wire.Message

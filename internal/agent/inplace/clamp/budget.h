@@ -36,28 +36,10 @@ static __always_inline void take_tokens(struct budget *b, __s64 *free_at, __s64 
 	__sync_fetch_and_add(free_at, n * SECOND / b->rate);
 }
 
-// spend raises a lane's limit from one offset towards another, if the budget allows that. It returns by how much.
-__noinline int spend(__u32 number, __u64 stage, __u32 limit, __u32 from, __u32 to)
+// grant raises a limit to n bytes beyond an offset, if the port's 100 ms have room. It returns by how much.
+static __always_inline int grant(struct agent *agent, struct lanes *l, __u32 number, __u64 stage, __u64 urgent, __u32 limit, __u32 from, __s64 n, __s64 now)
 {
-	struct agent *agent = find_agent();
-	struct slot *slot = slot_at(number);
-	if (!agent || !slot || stage >= STAGES)
-		return 0;
-	struct lanes *l = &slot->lanes;
 	struct budget *b = &agent->budgets[stage];
-	struct terms *terms = stage == CREDIT ? &l->terms[INGRESS] : &l->terms[EGRESS];
-	__s64 now = bpf_ktime_get_ns();
-	if (now >= agent->lends_until || !has_turn(b, terms, number, now))
-		return 0;
-
-	__u64 urgent = terms->urgent & 1;
-	__s64 frame = most(b->frame[urgent], stage == CREDIT ? l->their_segment : l->segment);
-	__s64 room = b->most_unused[urgent] - (FRESH(b->spent) - FRESH(b->passed));
-	__s64 n = least(since(to, from), room + frame);
-	if (stage != ASK)
-		n = least(n, tokens(b, urgent, frame, now));
-	if (room < 0 || n <= 0)
-		return 0;
 	// The agent lowers most_spent before it reads spent, so the two never grant the same room.
 	__s64 spent = __sync_fetch_and_add(&b->spent, n) + n;
 	if (spent > FRESH(b->most_spent[urgent]) || __sync_val_compare_and_swap(&l->limit[stage], limit, from + n) != limit) {
@@ -72,6 +54,31 @@ __noinline int spend(__u32 number, __u64 stage, __u32 limit, __u32 from, __u32 t
 	mark_changed(agent, number);
 	__sync_fetch_and_add(&b->settled, n);
 	return n;
+}
+
+// spend raises a lane's limit from one offset towards another, if the budget allows that. It returns by how much.
+__noinline int spend(__u32 number, __u64 stage, __u32 limit, __u32 from, __u32 to)
+{
+	struct agent *agent = find_agent();
+	struct slot *slot = slot_at(number);
+	if (!agent || !slot || stage >= STAGES)
+		return 0;
+	struct lanes *l = &slot->lanes;
+	struct budget *b = &agent->budgets[stage];
+	struct terms *terms = stage == CREDIT ? &l->terms[INGRESS] : &l->terms[EGRESS];
+	__s64 now = bpf_ktime_get_ns();
+	if (now >= agent->lends_until || !has_turn(b, terms, number, now))
+		return 0;
+
+	__u64 urgent = terms->urgent & URGENT_RANK;
+	__s64 frame = most(b->frame[urgent], stage == CREDIT ? l->their_segment : l->segment);
+	__s64 room = b->most_unused[urgent] - (FRESH(b->spent) - FRESH(b->passed));
+	__s64 n = least(since(to, from), room + frame);
+	if (stage != ASK)
+		n = least(n, tokens(b, urgent, frame, now));
+	if (room < 0 || n <= 0)
+		return 0;
+	return grant(agent, l, number, stage, urgent, limit, from, n, now);
 }
 
 // count_passed notes new bytes on a port, which make room for as many unused grants.

@@ -108,7 +108,9 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 		bool owes_room = heard != FORGED && slot->held & HELD_ROOM && !limits_receiving(agent, slot, bpf_ktime_get_ns());
 		if ((heard & ACK_NOW || owes_room) && plausible)
 			send_copy(skb, link_header, number, OLD_BYTES, 0);
-		if (heard != FORGED && pump(skb, link_header, number, heard & PING ? PONG : 0, can_copy(skb, link_header, &s)))
+		if (heard & STARVED)
+			credit_minimum(number);
+		if (heard != FORGED && pump(skb, link_header, number, heard & (PING | STARVED) ? PONG : 0, can_copy(skb, link_header, &s)))
 			show_window(skb, link_header, slot, number, false);
 		return DROP;
 	}
@@ -242,6 +244,6 @@ SEC("tc") int on_ingress_ip(struct __sk_buff *skb) { return ingress(skb, 0); }
 SEC("tc") int on_egress_ip(struct __sk_buff *skb) { return egress(skb, 0); }
 
 // Nothing calls this. It puts the types that no map has into the object, for bpf2go.
-static __attribute__((used)) void export_types(void (*f)(struct signal, enum mode, enum event, enum held, enum owner_flag, enum progress, enum prompt_option, enum floor, enum special_port)) {}
+static __attribute__((used)) void export_types(void (*f)(struct signal, enum mode, enum event, enum held, enum owner_flag, enum progress, enum prompt_option, enum floor, enum special_port, enum urgency)) {}
 
 char LICENSE[] SEC("license") = "Dual BSD/GPL";

@@ -64,10 +64,12 @@ __noinline int pay_floor(__u32 number, __u64 stage, __u32 moved, __u32 to, __u32
 	__u32 from = later(l->limit[stage], moved), furthest = moved + segment + (is_crowded ? 0 : deepest);
 	// A crowded connection gets a part of a segment only where a whole one is more than the floor may pay at once.
 	__s64 wanted = since(earlier(to, furthest), from), n = least(wanted, is_crowded ? agent->floor * FLOOR_DEPTH / SECOND + 1 : saved);
+	if (is_crowded && stage == ASK) // Its sender would otherwise wait for two turns.
+		return advance(&l->limit[ASK], from + wanted);
 	if (n <= 0 || (n < wanted && saved_for < (__s64)FLOOR_STEP) || !take_floor(agent, stage, n, n <= saved, now))
 		return 0;
-	bool keeps_rest = n < saved && (is_crowded || after(furthest, to));
-	l->floor_paid_at[stage] = now - (keeps_rest ? least(saved - n, deepest) * SECOND / floor_over(agent, SECOND) : 0);
+	bool keeps_rest = n < saved && !is_crowded && after(furthest, to);
+	l->floor_paid_at[stage] = now - (keeps_rest ? (saved - n) * SECOND / floor_over(agent, SECOND) : 0);
 	return advance(&l->limit[stage], from + n);
 }
 

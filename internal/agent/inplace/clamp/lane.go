@@ -114,7 +114,10 @@ func (c *Conn) SetTerms(side coflow.Side, t lane.Terms, gossip uint64) {
 		Window: uint32(min(t.Window, math.MaxInt32/8)), Standing: uint32(t.Standing), Dscp: uint32(t.DSCP),
 	}
 	if t.Urgent {
-		terms.Urgent = 1
+		terms.Urgent = uint32(bpfUrgencyURGENT_RANK)
+	}
+	if t.Minimum {
+		terms.Urgent |= uint32(bpfUrgencyGETS_MINIMUM)
 	}
 	c.slot.Lanes.Terms[side] = terms // A mix of the old and the new can only misplace one grant.
 	if gossip != 0 {

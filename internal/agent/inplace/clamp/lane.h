@@ -7,6 +7,7 @@
 #include "budget.h"
 #include "floor.h"
 #include "holdable.h"
+#include "minimum.h"
 #include "signal.h"
 
 #define PING_PERIOD (100 * MILLISECOND)
@@ -90,7 +91,7 @@ __noinline int serve(__u32 number, __u64 stage)
 		return 0;
 	struct budget *b = &agent->budgets[stage];
 	if (stage == ASK) // A large coflow's receiver may be busy, so it is tried with a frame.
-		allowed = moved + least(terms->window, terms->urgent ? terms->window : most(since(allowed, moved), 0) + most(b->frame[false], segment));
+		allowed = moved + least(terms->window, terms->urgent & URGENT_RANK ? terms->window : most(since(allowed, moved), 0) + most(b->frame[false], segment));
 	__u32 to = earlier(ready + terms->standing, allowed);
 	if (stage == ASK ? !is_worth_a_signal(since(to, from), since(from, moved), segment) : !after(to, from))
 		return 0;
@@ -171,6 +172,9 @@ __noinline int pump(struct __sk_buff *skb, __u32 link_header, __u32 number, __u3
 	if (slot->mode != WATCHED && !(slot->events & FIN_SENT)) {
 		others |= serve(number, ASK);
 		sending = serve(number, SEND);
+		enum minimum minimum = send_minimum(number);
+		flags |= minimum == MINIMUM_ASKED ? STARVED : 0;
+		sending |= minimum == MINIMUM_GRANTED ? RAISED : 0;
 	}
 	mark_changed(agent, number);
 	if (tell(skb, link_header, number, flags, can_copy) || (others | sending) & NEEDS_AGENT)

@@ -327,6 +327,13 @@ type bpfTuple struct {
 	PeerPort  uint16
 }
 
+type bpfUrgency uint32
+
+const (
+	bpfUrgencyURGENT_RANK  bpfUrgency = 1
+	bpfUrgencyGETS_MINIMUM bpfUrgency = 2
+)
+
 // Names of all BPF objects in the ELF.
 //
 // Used for safe lookups in a Collection or CollectionSpec.

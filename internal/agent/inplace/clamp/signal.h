@@ -13,7 +13,7 @@
 #define LONGEST_LEAP (1 << 29) // No offset in a signal lies further ahead.
 #define LATE_EPOCHS 8          // A signal is never overtaken by more returns of credit.
 
-enum signal_flag { PING = 1, PONG = 2, ACK_NOW = 4 };
+enum signal_flag { PING = 1, PONG = 2, ACK_NOW = 4, STARVED = 8 };
 
 static __always_inline __u16 epoch_of(__u64 word) { return word >> 32; }
 
@@ -88,7 +88,7 @@ static __always_inline bool hear_want(struct lanes *l, __u16 epoch, __u32 want)
 	return true;
 }
 
-enum heard { FORGED = 8, NEWS = 16 }; // These go with the signal's flags.
+enum heard { FORGED = 16, NEWS = 32 }; // These go with the signal's flags.
 
 // hear takes the signal at an offset in the packet.
 __noinline int hear(struct __sk_buff *skb, __u32 offset, __u32 number)
@@ -109,5 +109,5 @@ __noinline int hear(struct __sk_buff *skb, __u32 offset, __u32 number)
 		FRESH(l->their_owner) = owner << 32 | ready;
 	bool news = hear_want(l, bpf_ntohs(s.want_epoch), want);
 	news |= advance_in_epoch(&l->credit, bpf_ntohs(s.credit_epoch), credit);
-	return (bpf_ntohs(s.flags) & (PING | PONG | ACK_NOW)) | (news ? NEWS : 0);
+	return (bpf_ntohs(s.flags) & (PING | PONG | ACK_NOW | STARVED)) | (news ? NEWS : 0);
 }

@@ -33,6 +33,7 @@ enum event {
 };
 // A window is reopened if the socket has advertised zero and then more, and has received nothing since.
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
+enum urgency { URGENT_RANK = 1, GETS_MINIMUM = 2 };
 enum owner_flag { OWNER_ENDS = 1 };
 enum held {
 	HELD_BYTES = 1, // A segment was held back, so TCP's window is wider than the limit.
@@ -68,7 +69,7 @@ struct rank {
 // These are lane.Terms. The window is 0 while no flow has the lane.
 struct terms {
 	struct rank rank;
-	__u32 urgent, window, standing, dscp;
+	__u32 urgent, window, standing, dscp; // The first has the bits of enum urgency.
 };
 
 // These are the two lanes of a connection. An epoch is the high half of its word, and a sequence number the low half.
