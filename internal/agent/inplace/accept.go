@@ -32,8 +32,8 @@ func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
 			if err == nil && s.locked.IsOffered(key) {
 				err = s.accept(key, from, h, ticket, badTicket)
 			}
-			if err != nil && s.cutOff[claimName{h.Tuple.Mirror(), h.Serial, from}] {
-				err = fmt.Errorf("%w; %w", err, errSocketLost)
+			if fate := s.cutOff[claimName{h.Tuple.Mirror(), h.Serial, from}]; err != nil && fate != nil {
+				err = fmt.Errorf("%w; %w", err, fate)
 			}
 			if err != nil {
 				s.locked.Refuse(key, refusalMark+err.Error())
@@ -113,6 +113,9 @@ const refusalMark = "the claim is void: "
 
 // errSocketLost ends a refusal after which the other host must not let the connection run free.
 var errSocketLost = errors.New("its socket is gone")
+
+// errSocketUnseen ends one after which it may do so only if the socket shows that it can still be reached.
+var errSocketUnseen = errors.New("its pod went unseen")
 
 func (cl *claim) refusalFor(why error) string {
 	if c := cl.conn; cl.Established && c.isLost(c.State()) {

@@ -406,7 +406,7 @@ func (cl *claim) reportLoss(why error) {
 func (cl *claim) abort(why error) {
 	c := cl.conn
 	c.hadAbort = true
-	c.isHalfOpen = c.isHalfOpen || errors.Is(why, errSocketLost)
+	c.notePeersFate(why)
 	if errors.Is(why, errLoss) && !c.State().Has(clamp.Gone) { // The other socket has ended, and its reset may never come.
 		c.mustReset = true
 	}

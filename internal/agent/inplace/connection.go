@@ -2,11 +2,13 @@ package inplace
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
 const (
@@ -86,7 +88,7 @@ func (c *connection) reconcile() {
 			cl.close()
 		}
 	}
-	running := !c.mustReset && !c.isHalfOpen && !st.Has(clamp.Gone)
+	running := !c.mustReset && !c.isHalfOpen && !c.AwaitsPeer() && !st.Has(clamp.Gone)
 	if running && c.interception != notIntercepted && c.current() == nil {
 		c.claimForUser()
 	}
@@ -106,6 +108,7 @@ func (c *connection) reconcile() {
 		return
 	}
 	c.assignLanes(st)
+	c.voidStrayGrants(st)
 	if c.awaitEnds(st) {
 		c.reconcile()
 	}
@@ -152,9 +155,24 @@ func (c *connection) awaitEnds(st clamp.State) (missed bool) {
 
 func passed(from, to, mark clamp.Seq) bool { return mark.Since(from) > 0 && to.Since(mark) >= 0 }
 
+// notePeersFate takes the reason for which a claim is aborted.
+func (c *connection) notePeersFate(why error) {
+	c.isHalfOpen = c.isHalfOpen || errors.Is(why, errSocketLost)
+	if errors.Is(why, errSocketUnseen) {
+		c.AwaitPeer()
+	}
+}
+
+// voidStrayGrants takes back what the last flow towards a lost peer has left unused, which no port counts any longer.
+func (c *connection) voidStrayGrants(st clamp.State) {
+	if len(c.claims) == 0 && (c.isHalfOpen || c.AwaitsPeer()) && c.Lane(coflow.Egress).Limits[lane.Send].Since(st.Sent) > 0 {
+		c.StopAt(st.Sent)
+	}
+}
+
 // isKeptShut reports whether the connection must not run free although it has no claim.
 func (c *connection) isKeptShut() bool {
-	return c.mustReset || c.isHalfOpen || c.service.locked.Now() < c.heldUntil
+	return c.mustReset || c.isHalfOpen || c.AwaitsPeer() || c.service.locked.Now() < c.heldUntil
 }
 
 // setMode has the kernel hold the connection for as long as a claim is current or has bytes that wait for grants.

@@ -92,7 +92,7 @@ type Service struct {
 	byName       map[claimName]*claim
 	claims       map[coflow.Tenant]int
 	lossNotes    map[coflow.ID]uint32
-	cutOff       map[claimName]bool // These claims' pods went with no interface while no agent ran, so no flow could tell their peers.
+	cutOff       map[claimName]error // These claims' pods went while no agent ran, so no flow could tell their peers.
 	reservations map[clamp.Tuple]*Reservation
 	unclaimedState
 	floor           coflow.Rate // Each connection gets this much while either of its agents is absent.

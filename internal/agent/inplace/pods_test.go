@@ -394,22 +394,30 @@ func TestNothingRunsFreeTowardsAPodThatHasLostItsInterface(t *testing.T) {
 	}
 }
 
+// T320
 func TestNothingRunsFreeTowardsAPodThatWasSetDownWithNoAgent(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T320", Symptom: "has let the connection go", Parallel: true}) {
-		return
-	}
+	testenv.Long(t)
 	b := newPodbed(t, false, intercepting(2))
-	doomed := b.start(0, "172.16.0.1")
-	p := b.between(doomed, b.start(1, "172.16.0.2"))
-	b.transfer(p.server, p.client, 300*coflow.KB)
+	doomed, spared, far := b.start(0, "172.16.0.1"), b.start(0, "172.16.0.3"), b.start(1, "172.16.0.2")
+	pairs := []pair{b.between(doomed, far), b.between(far, doomed), b.between(spared, far), b.between(far, spared)}
+	for _, p := range pairs {
+		b.transfer(p.server, p.client, 300*coflow.KB)
+	}
 	restart := b.inject(fault.KillAgent, 0)
 	b.run(0, "ip", "link", "set", doomed.device, "down")
-	b.check(os.Remove(doomed.file))
+	b.check(errors.Join(os.Remove(doomed.file), os.Remove(spared.file)))
+	b.eventually("the far host misses the agent", func() bool { return b.metric(1, "in_place_connections_at_floor") == "4" })
 	restart()
-	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		if b.metric(1, "in_place_connections") == "0" {
-			t.Fatal("the far host has let the connection go, and its next write needs no grant")
-		}
+	b.eventually("the far host has no claim left", func() bool {
+		return b.metric(1, "in_place_connections_at_floor") == "0" && b.metric(1, `port_flows{side="egress"}`) == "0"
+	})
+	b.run(0, "nft", "add chain inet pods in { type filter hook prerouting priority 0; }; add rule inet pods in ip daddr 172.16.0.1 meta length > 200 quota over 8000 bytes counter")
+	go io.Copy(pairs[0].server, noise())
+	go io.Copy(pairs[1].client, noise())
+	b.transfer(pairs[2].server, pairs[2].client, 3*coflow.MB)
+	b.transfer(pairs[3].client, pairs[3].server, 3*coflow.MB)
+	if rule := b.run(0, "nft", "list chain inet pods in"); !strings.Contains(rule, "counter packets 0 ") {
+		t.Errorf("the far host has let a connection go:\n%s", rule)
 	}
 }
 

@@ -78,7 +78,7 @@ func (cl *claim) unsave() {
 
 // restoreClaims takes over an earlier agent's claims, each with its note.
 func (s *Service) restoreClaims() {
-	s.cutOff = map[claimName]bool{}
+	s.cutOff = map[claimName]error{}
 	saved := map[uint32]savedClaim{}
 	for key, text := range s.kernel.Notes() {
 		s.lastNote = max(s.lastNote, key)
@@ -126,7 +126,9 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 	cl.claimProgress = saved.claimProgress
 	cl.answer(nil)
 	if c.State().Has(clamp.Gone) && c.IsCutOff() {
-		c.service.cutOff[cl.name()] = true
+		c.service.cutOff[cl.name()] = errSocketLost
+	} else if c.IsOutOfSight() {
+		c.service.cutOff[cl.name()] = errSocketUnseen
 	}
 	if saved.Closed {
 		cl.sender = &sender{claim: cl, awaits: true, stage: draining}

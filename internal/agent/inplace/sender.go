@@ -230,7 +230,7 @@ func (s *sender) failed(err error) {
 		s.reopenAt = min(s.reopenAt, now+handshakePause(now-cl.beganAt))
 	}
 	switch {
-	case cl.isUnclaimed() && cl.Ours && !cl.closed && !errors.Is(refused, errSocketLost):
+	case cl.isUnclaimed() && cl.Ours && !cl.closed && !errors.Is(refused, errSocketLost) && !errors.Is(refused, errSocketUnseen):
 		cl.failedUnclaimed(err)
 	case isEarly:
 		cl.conn.inject(advertiseReceiveWindow) // The ACK that this causes completes the handshake, if the first was lost.

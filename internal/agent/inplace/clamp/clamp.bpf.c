@@ -44,6 +44,8 @@ static __always_inline void note_urgent(struct slot *slot, struct segment *s)
 static __always_inline void record_segment(struct agent *agent, struct slot *slot, __u32 number, struct segment *s)
 {
 	note_urgent(slot, s);
+	if (slot->held & HELD_UNHEARD)
+		__sync_fetch_and_and(&slot->held, ~HELD_UNHEARD);
 	__u32 ack = bpf_ntohl(s->tcp.ack), fresh = advance(&slot->peer_seq, s->end_seq);
 	if (fresh && slot->receive_window == WINDOW_REOPENED)
 		slot->receive_window = WINDOW_OPEN;

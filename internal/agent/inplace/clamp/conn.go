@@ -275,6 +275,14 @@ func (c *Conn) Intercept(user uint32) {
 // IsHeld reports whether the kernel has held a segment back since TCP was last told of its window.
 func (c *Conn) IsHeld() bool { return bpfHeld(atomic.LoadUint32(&c.slot.Held))&bpfHeldHELD_BYTES != 0 }
 
+// AwaitPeer makes AwaitsPeer true until the peer's TCP next sends a segment.
+func (c *Conn) AwaitPeer() { atomic.OrUint32(&c.slot.Held, uint32(bpfHeldHELD_UNHEARD)) }
+
+// AwaitsPeer follows AwaitPeer.
+func (c *Conn) AwaitsPeer() bool {
+	return bpfHeld(atomic.LoadUint32(&c.slot.Held))&bpfHeldHELD_UNHEARD != 0
+}
+
 // AwaitsPrompt reports whether the kernel has held a segment back where it could not ask for credit.
 func (c *Conn) AwaitsPrompt() bool {
 	return bpfHeld(atomic.LoadUint32(&c.slot.Held))&bpfHeldHELD_UNSEEN != 0

@@ -85,10 +85,11 @@ const (
 type bpfHeld uint32
 
 const (
-	bpfHeldHELD_BYTES  bpfHeld = 1
-	bpfHeldHELD_ACK    bpfHeld = 2
-	bpfHeldHELD_ROOM   bpfHeld = 4
-	bpfHeldHELD_UNSEEN bpfHeld = 8
+	bpfHeldHELD_BYTES   bpfHeld = 1
+	bpfHeldHELD_ACK     bpfHeld = 2
+	bpfHeldHELD_ROOM    bpfHeld = 4
+	bpfHeldHELD_UNSEEN  bpfHeld = 8
+	bpfHeldHELD_UNHEARD bpfHeld = 16
 )
 
 type bpfInterface struct {

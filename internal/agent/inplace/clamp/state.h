@@ -40,6 +40,7 @@ enum held {
 	HELD_ACK = 2,   // That segment had a new ACK, and no other has left since.
 	HELD_ROOM = 4,  // The last segment left while this host limited what it receives.
 	HELD_UNSEEN = 8, // A held segment never reached the interface, so the agent must prompt the connection.
+	HELD_UNHEARD = 16, // The agent waits for a sign of the peer's life, and no segment has come.
 };
 enum obstacle { NO_OBSTACLE, MULTIPATH, SIGNED, IPSEC, REPAIR, UNLISTED_INTERFACE, BYPASSED, TRANSLATED, NO_SLOT, UNKNOWN_HOST };
 
