@@ -70,6 +70,13 @@ func TestAListedPortIsScheduledAtAHostsOtherAddress(t *testing.T) {
 	b.expectTakenUp(b.dial(0, 1, b.addOtherAddress(1), b.servers[1]))
 }
 
+// A SYN-ACK that is repeated for the second time takes the same way (GC2).
+func TestAHostsOtherAddressIsScheduledUnderSYNCookies(t *testing.T) {
+	b := newTestbed(t, intercepting(2))
+	b.run(1, "sysctl", "net.ipv4.tcp_syncookies=2")
+	b.expectTakenUp(b.dial(0, 1, b.addOtherAddress(1), b.servers[1]))
+}
+
 func (b *testbed) addOtherAddress(host int) (server netip.AddrPort) {
 	other := b.network.Addr(20)
 	b.run(host, "ip", "address", "add", other.String(), "dev", netns.Interface)

@@ -159,11 +159,11 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 		return NEXT_PROGRAM;
 	if (purpose == OWN_WINDOW)
 		return become_own_window(skb, link_header, number) ? measure_again(skb, agent) : DROP;
-	if (purpose)
+	if (purpose && purpose != NAMED_SYN_ACK)
 		return purpose == SIGNAL && become_signal(skb, link_header, number, flags) ? measure_again(skb, agent) : DROP;
 	if (!parse(skb, link_header, false, &s))
 		return NEXT_PROGRAM;
-	if (s.tcp.flags & SYN && !skb->ingress_ifindex)
+	if (s.tcp.flags & SYN && !skb->ingress_ifindex && !purpose)
 		end_predecessor(skb, &s.tuple);
 	if ((s.tcp.flags & (SYN | RST | ACK)) == SYN) {
 		check_syn(skb, &s.tuple);
@@ -171,7 +171,7 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 	}
 	if (skb->ingress_ifindex) // This host forwards it. If it is a pod's, it has met this program there.
 		return NEXT_PROGRAM;
-	if ((s.tcp.flags & (SYN | RST | ACK)) == (SYN | ACK))
+	if ((s.tcp.flags & (SYN | RST | ACK)) == (SYN | ACK) && (purpose || needs_name(skb, agent, &s)))
 		name_host(skb, link_header, agent, &s);
 	struct slot *slot = find_slot(&s.tuple, &number);
 	if (slot && s.tcp.flags & RST)

@@ -11,7 +11,7 @@
 #define LARGEST_HEADERS 128
 
 // A copy is to become one of these.
-enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW, OLD_BYTES, AS_IT_IS, WHOLE_WINDOW, OWN_WINDOW };
+enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW, OLD_BYTES, AS_IT_IS, WHOLE_WINDOW, OWN_WINDOW, NAMED_SYN_ACK };
 
 static __always_inline bool leaves(__u32 purpose) { return purpose == SIGNAL || purpose == OWN_WINDOW; }
 
@@ -33,6 +33,18 @@ static __always_inline void set_purpose(struct __sk_buff *skb, struct agent *age
 	skb->cb[3] = flags_and_purpose;
 }
 
+static __always_inline int redirect_copy(struct __sk_buff *skb, struct agent *agent, __u32 number, __u32 flags_and_purpose, __u32 interface, __u64 direction)
+{
+	__u32 saved[] = {skb->cb[0], skb->cb[1], skb->cb[2], skb->cb[3]};
+	set_purpose(skb, agent, number, flags_and_purpose);
+	int failure = bpf_clone_redirect(skb, interface, direction);
+	skb->cb[0] = saved[0];
+	skb->cb[1] = saved[1];
+	skb->cb[2] = saved[2];
+	skb->cb[3] = saved[3];
+	return failure;
+}
+
 // send_copy has a copy leave by the connection's interface, or arrive there. It then takes the same way
 // through the firewall as the peer's packets. The packet in hand stays as it was.
 __noinline int send_copy(struct __sk_buff *skb, __u32 link_header, __u32 number, __u32 purpose, __u32 flags)
@@ -45,13 +57,7 @@ __noinline int send_copy(struct __sk_buff *skb, __u32 link_header, __u32 number,
 	bool readdressed = link_header && leaves(purpose);
 	if (readdressed && bpf_skb_store_bytes(skb, 0, slot->next_hop, sizeof addresses, 0))
 		return -1;
-	__u32 saved[] = {skb->cb[0], skb->cb[1], skb->cb[2], skb->cb[3]};
-	set_purpose(skb, agent, number, flags << 8 | purpose);
-	int failure = bpf_clone_redirect(skb, slot->interface, leaves(purpose) ? 0 : BPF_F_INGRESS);
-	skb->cb[0] = saved[0];
-	skb->cb[1] = saved[1];
-	skb->cb[2] = saved[2];
-	skb->cb[3] = saved[3];
+	int failure = redirect_copy(skb, agent, number, flags << 8 | purpose, slot->interface, leaves(purpose) ? 0 : BPF_F_INGRESS);
 	if (readdressed)
 		bpf_skb_store_bytes(skb, 0, addresses, sizeof addresses, 0);
 	return failure;

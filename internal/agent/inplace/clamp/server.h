@@ -34,17 +34,6 @@ struct request_sock {
 	__u8 num_retrans;
 } __attribute__((preserve_access_index));
 
-// needs_name reports whether a SYN-ACK from a listed port must name its host. A host without pods gives up after two tries,
-// since its clients' paths may drop the option. Under SYN cookies it cannot count them, and makes none.
-static __always_inline bool needs_name(struct __sk_buff *skb, struct agent *agent, struct tuple *t)
-{
-	if (agent->has_pods)
-		return true;
-	struct bpf_sock *sk = skb->sk;
-	struct request_sock *request = sk ? (void *)bpf_skc_to_tcp_request_sock(sk) : NULL;
-	return request && !request->num_retrans && !is_in_cluster(t->local, OWN_ADDRESS);
-}
-
 // check_of is the same at both ends, unless they see different addresses or belong to different clusters.
 static __always_inline __u32 check_of(struct agent *agent, struct tuple *t)
 {
@@ -54,14 +43,12 @@ static __always_inline __u32 check_of(struct agent *agent, struct tuple *t)
 	return sum * 2654435761u >> (32 - CHECK_BITS);
 }
 
-// name_host adds the option to a SYN-ACK that leaves from a listed port, if that has room.
+// name_host adds the option to a SYN-ACK.
 static __always_inline void name_host(struct __sk_buff *skb, __u32 link_header, struct agent *agent, struct segment *s)
 {
 	struct host_option option = {OPTION_EXPERIMENT, sizeof option, bpf_htons(EXPERIMENT)};
 	__u32 header = 4 * (s->tcp.words >> 4), end = s->tcp_offset + header;
-	if (!has_port(agent->named_ports, s->tuple.local_port) || end != skb->len || header + sizeof option > sizeof s->tcp + MAX_OPTIONS)
-		return;
-	if (!needs_name(skb, agent, &s->tuple) || obstacle_in_segment(skb, s) == SIGNED || bpf_skb_change_tail(skb, end + sizeof option, 0))
+	if (bpf_skb_change_tail(skb, end + sizeof option, 0))
 		return;
 	option.value = bpf_htonl(agent->host << CHECK_BITS | check_of(agent, &s->tuple));
 	bpf_skb_store_bytes(skb, end, &option, sizeof option, 0);
@@ -79,6 +66,24 @@ static __always_inline void name_host(struct __sk_buff *skb, __u32 link_header, 
 	bpf_skb_store_bytes(skb, link_header + (is_ipv4 ? offsetof(struct iphdr, tot_len) : offsetof(struct ipv6hdr, payload_len)), &now, sizeof now, 0);
 	if (is_ipv4)
 		bpf_l3_csum_replace(skb, link_header + offsetof(struct iphdr, check), was, now, sizeof now);
+}
+
+// needs_name reports whether a SYN-ACK that leaves must name its host. A client's path may drop the option. So after two
+// tries, or under SYN cookies, which count none, a host without pods leaves it plain, and sends a named copy ahead.
+static __always_inline bool needs_name(struct __sk_buff *skb, struct agent *agent, struct segment *s)
+{
+	__u32 header = 4 * (s->tcp.words >> 4);
+	if (!has_port(agent->named_ports, s->tuple.local_port) || s->tcp_offset + header != skb->len ||
+	    header + sizeof(struct host_option) > sizeof s->tcp + MAX_OPTIONS || obstacle_in_segment(skb, s) == SIGNED)
+		return false;
+	if (agent->has_pods || is_in_cluster(s->tuple.local, OWN_ADDRESS))
+		return agent->has_pods;
+	struct bpf_sock *sk = skb->sk;
+	struct request_sock *request = sk ? (void *)bpf_skc_to_tcp_request_sock(sk) : NULL;
+	if (request && !request->num_retrans)
+		return true;
+	redirect_copy(skb, agent, 0, NAMED_SYN_ACK, skb->ifindex, 0);
+	return false;
 }
 
 // note_server keeps with a socket what the SYN-ACK for it says. The option comes last.
