@@ -120,6 +120,9 @@ func (s *Service) followInterfaces() {
 // watchMisses keeps the hosts' addresses up to date, and attends to the connections that the kernel has not intercepted.
 func (s *Service) watchMisses(ctx context.Context) {
 	<-s.running
+	if s.firstSinceBoot {
+		s.interceptOlder()
+	}
 	for clock.Pause(ctx, missPeriod) {
 		for batch := range slices.Chunk(s.locator.sift(s.kernel.Misses()), 64) {
 			s.agent.WithLock(func() {
@@ -135,20 +138,31 @@ func (s *Service) watchMisses(ctx context.Context) {
 // interceptLate counts a connection that has begun unscheduled, and schedules the rest of it if it can.
 func (s *Service) interceptLate(m clamp.Miss) {
 	if errors.Is(m.Cause, clamp.Bypassed) || errors.Is(m.Cause, clamp.UnknownHost) {
-		c, err := s.adopt(m.Tuple)
+		_, err := s.adoptUnclaimed(m)
 		if obstructed, found := errors.AsType[obstruction](err); found {
 			m.Cause = obstructed.cause
 		}
-		if err == nil && c.interception == notIntercepted {
-			c.Intercept(m.User)
-			c.interception = intercepted
-			c.escaped = true
-			c.update()
-		}
 	}
+	s.countEscape(m.Tuple, m.Cause)
+}
+
+func (s *Service) countEscape(t clamp.Tuple, cause error) {
 	s.stats.Escaped++
-	s.noteCause(1, m.Cause)
-	s.warn("a connection runs unscheduled", m.Tuple, m.Cause)
+	s.noteCause(1, cause)
+	s.warn("a connection runs unscheduled", t, cause)
+}
+
+// adoptUnclaimed schedules a connection as if the kernel had intercepted it, and reports whether it ran free until now.
+func (s *Service) adoptUnclaimed(m clamp.Miss) (isNew bool, err error) {
+	c, err := s.adopt(m.Tuple)
+	if err != nil || c.interception != notIntercepted {
+		return false, err
+	}
+	c.Intercept(m.User)
+	c.interception = intercepted
+	c.escaped = true
+	c.update()
+	return true, nil
 }
 
 // An obstruction is the refusal of a connection that the kernel cannot hold.

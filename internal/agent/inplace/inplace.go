@@ -25,6 +25,7 @@
 //	count.go                           where a claim's bytes lie in the connection, and how they are counted
 //	floor.go                           what an agent does while the other one is absent
 //	unclaimed.go                       connections that nobody claims
+//	older.go                           those that were opened before the agent
 //	owner.go, cgroups.go               whose those are
 //	locate.go                          the addresses of the cluster's hosts
 //	pods.go                            other network namespaces, and the hosts of servers in them

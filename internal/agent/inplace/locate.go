@@ -71,6 +71,13 @@ func (l *locator) leadsToHost(m clamp.Miss) bool {
 	return known
 }
 
+// isListed reports whether a connection leads to a host, and is none of the cluster's own.
+func (l *locator) isListed(m clamp.Miss) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.leadsToHost(m) && !slices.Contains(l.exempt, m.Peer)
+}
+
 // recognize goes through the kept connections after a look-up.
 func (l *locator) recognize() {
 	for _, m := range l.unknown {

@@ -149,3 +149,15 @@ func TestAReleasedHostWithNoAgentHoldsNoNewConnection(t *testing.T) {
 		b.transfer(p.server, p.client, 100*coflow.KB)
 	}
 }
+
+// T352
+func TestAConnectionThatIsOlderThanTheFirstAgentIsTakenUp(t *testing.T) {
+	b := newTestbed(t, intercepting(2))
+	restart := b.inject(fault.KillAgent, 0)
+	b.forgetKernel(0)
+	p := b.connect(0, 1)
+	restart()
+	b.eventually("the agent takes it up", func() bool { return strings.Contains(b.log(0), "are scheduled from now on") })
+	b.check(b.AwaitLeases(b.ctx))
+	b.expectTakenUp(p)
+}

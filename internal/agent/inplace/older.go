@@ -1,0 +1,70 @@
+package inplace
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+)
+
+var errOlder = errors.New("they were opened before the agent's programs were loaded, and are scheduled from now on")
+
+// interceptOlder takes up the connections to listed ports that this host had opened before it had the programs, as at boot.
+func (s *Service) interceptOlder() {
+	dialled, err := dialledConnections()
+	if err != nil {
+		s.log.Warn("cannot list the sockets, so older connections may run unscheduled", "error", err)
+	}
+	var taken uint64
+	for _, m := range dialled {
+		if !s.node.InPlace.UnclaimedPorts.Contains(m.Peer.Port()) || !s.locator.isListed(m) {
+			continue
+		}
+		s.agent.WithLock(func() {
+			isNew, err := s.adoptUnclaimed(m)
+			if obstructed, found := errors.AsType[obstruction](err); found {
+				s.countEscape(m.Tuple, obstructed.cause)
+			} else if isNew {
+				taken++
+			}
+		})
+	}
+	s.agent.WithLock(func() { s.reportEscapes(taken, errOlder) })
+}
+
+// dialledConnections returns the established ones whose own port has no listener.
+func dialledConnections() (dialled []clamp.Miss, err error) {
+	const established, listening = 1, 10
+	proc, err := procfs.NewFS("/proc/thread-self") // The first thread may be in a pod's namespace.
+	if err != nil {
+		return nil, err
+	}
+	sockets, err := proc.NetTCP()
+	more, err6 := proc.NetTCP6()
+	if !errors.Is(err6, os.ErrNotExist) {
+		err = errors.Join(err, err6)
+	}
+	if err != nil {
+		return nil, err
+	}
+	sockets = append(sockets, more...)
+	serves := map[uint64]bool{}
+	for _, s := range sockets {
+		serves[s.LocalPort] = serves[s.LocalPort] || s.St == listening
+	}
+	address := func(ip net.IP, port uint64) netip.AddrPort {
+		a, _ := netip.AddrFromSlice(ip) // The library has checked its length.
+		return netip.AddrPortFrom(a.Unmap(), uint16(port))
+	}
+	for _, s := range sockets {
+		if s.St == established && !serves[s.LocalPort] {
+			t := clamp.Tuple{Local: address(s.LocalAddr, s.LocalPort), Peer: address(s.RemAddr, s.RemPort)}
+			dialled = append(dialled, clamp.Miss{Tuple: t, User: uint32(s.UID)})
+		}
+	}
+	return dialled, nil
+}
