@@ -228,6 +228,21 @@ func TestGrantsDoNotPileUpWhileAPathIsCut(t *testing.T) {
 	s.expectFullPort(1, 0.5)
 }
 
+// Each stalled sender keeps a segment for as long as it likes (U30).
+func TestCreditCountsForAsLongAsItCanBeUsed(t *testing.T) {
+	s := newLaneNet(t, 12)
+	for i := range coflow.Host(500) {
+		s.connect(large(1), 2+i%10, 0, segment).cut = true
+	}
+	s.carry(1500*ms, 0)
+	s.connect(large(2), 1, 0, coflow.GB)
+	s.carry(200*ms, 0)
+	for _, l := range s.lanes {
+		l.cut = false
+	}
+	s.expectFullPort(0, 0.95)
+}
+
 // A few of its bytes would be of no use to TCP, and a probe that went back would have to wait at the receiver again.
 func TestAProbeThatFindsNoRoomStaysWholeAndOutlastsRecalls(t *testing.T) {
 	s := newLaneNet(t, 3)

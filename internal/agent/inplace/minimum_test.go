@@ -1,0 +1,47 @@
+package inplace_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// Both agents are stopped again and again, too briefly for the floor to begin.
+func TestStarvedCoflowsMoveWhileBothAgentsStandStill(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
+	watches := b.startCrowd(20, 0, 1)[10:] // The older ones may have their turns.
+	signalBoth := func(s syscall.Signal) {
+		for host := range 2 {
+			b.check(syscall.Kill(b.AgentPID(host), s))
+		}
+	}
+	moved := map[int]bool{}
+	for stops := 0; len(moved) < len(watches); time.Sleep(40 * time.Millisecond) {
+		if stops == 200 || b.ctx.Err() != nil {
+			t.Fatalf("only %d of %d coflows have moved during %d stops", len(moved), len(watches), stops)
+		}
+		began := time.Now()
+		signalBoth(syscall.SIGSTOP)
+		var got [2][]int64
+		for look, after := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond} {
+			time.Sleep(after)
+			for _, w := range watches {
+				got[look] = append(got[look], w.got.Load())
+			}
+		}
+		if time.Since(began) < 70*time.Millisecond {
+			stops++
+			for i := range watches {
+				if got[1][i] > got[0][i] {
+					moved[i] = true
+				}
+			}
+		}
+		signalBoth(syscall.SIGCONT)
+	}
+}
