@@ -24,6 +24,8 @@ const (
 	inquiryPeriod    = time.Second
 )
 
+var errOvercrowded = errors.New("its port cannot keep more coflows moving; use a tunnel")
+
 var errReadsHidden = errors.New("a layer above its TCP, such as Multipath or the kernel's TLS, hides what its program has read")
 
 // A membership says to which coflow a claim belongs. If it has no ticket, an agent has made the claim for a connection that
@@ -291,6 +293,9 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	core := c.service.locked.Core()
 	if !ticket.Coflow.Standing() && !core.Counts.HasRoom(ticket.Tenant) {
 		return nil, fmt.Errorf("%w: %s has too many of the tenant's to report; try again in a moment", ErrFull, c.service.node.Self.Name)
+	}
+	if !ticket.Coflow.Standing() && !t.Reserved && core.IsOvercrowded(ticket) { // The others' programs would get a reset.
+		return nil, obstruction{c.service.node.Self.Name, errOvercrowded}
 	}
 	// A claim's bytes must not wait behind those of a lower queue, so it takes those along.
 	if old := c.current(); old != nil && old.isUnclaimed() {

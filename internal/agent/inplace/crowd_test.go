@@ -2,10 +2,12 @@ package inplace_test
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -74,6 +76,18 @@ func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
 	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: "coflows stood still for over 1 s", Parallel: true}) {
 		newSlowTestbed(t).expectCrowdToMove(2 * crowd)
 	}
+}
+
+func TestAPortRefusesCoflowsThatItCannotKeepMoving(t *testing.T) {
+	testenv.Long(t)
+	b := newSlowTestbed(t)
+	waiting := b.register()
+	first, second, late, others := b.claim(b.connect(1, 0), waiting), b.connect(1, 0), b.connect(2, 0), b.connect(2, 0)
+	watches := append(b.startCrowd(crowd, 1, 0), watchGaps(first.client, first.server))
+	b.eventually("all wait", func() bool { return !slices.ContainsFunc(watches, func(w *gapWatch) bool { return w.got.Load() == 0 }) })
+	b.expectRefusal(b.caller(2).Claim(b.ctx, late.claimFor(b.register())), tunnel.NotInPlace, "cannot keep more coflows moving")
+	b.claim(second, waiting)
+	b.claim(others, must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{})))
 }
 
 // These buffers are the default before Linux 6.16. Windows then count in units of 128 bytes, and a probe needs only one.

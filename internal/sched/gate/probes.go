@@ -138,6 +138,11 @@ func (g *Gate) IsCrowded(f *Flow) bool {
 	return coflow.Bytes(g.probes.backlogged)*f.segment > g.probeRate(f).Over(crowdedRound)
 }
 
+// ProbeRoom returns how many coflows are backlogged, and what the slice leaves of the port in some time.
+func (g *Gate) ProbeRoom(span time.Duration) (coflows int, room coflow.Bytes) {
+	return g.probes.backlogged, (g.bucket.rate - g.sliceRate()).Over(span)
+}
+
 // CanHurry reports whether a flow's coflow is running out of time, while so few probes wait that
 // whole segments for all would come before TCP sent a part of one.
 func (g *Gate) CanHurry(now coflow.Time, f *Flow) bool {
