@@ -15,8 +15,12 @@ import (
 // Offered implements agent.InPlace. A ticket's signature is checked without the agent's lock.
 func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
 	s.offers.Go(func() {
-		<-s.running
 		h, malformed := decodeHeader([]byte(text))
+		if h.Ours && !h.Established && !h.Reserved && !key.Coflow.Standing() && !s.awaitPrograms() {
+			s.agent.WithLock(func() { s.locked.Refuse(key, refusalMark+obstruction{s.node.Self.Name, errLoading}.Error()) })
+			return
+		}
+		<-s.running
 		ticket, badTicket := h.read(func(text string) (coflow.Ticket, error) { return s.node.Trust.CheckTicket(text, time.Now()) })
 		if badTicket == nil && ticket.Coflow != key.Coflow {
 			badTicket = errors.New("the ticket is for another coflow")
@@ -40,6 +44,19 @@ func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
 			}
 		})
 	})
+}
+
+var errLoading = errors.New("its kernel is still loading the programs; use a tunnel")
+
+// awaitPrograms reports whether they load while a new claim still waits for its answer.
+func (s *Service) awaitPrograms() bool {
+	const answerTakes = time.Second
+	select {
+	case <-s.loaded:
+		return true
+	case <-time.After(max(time.Until(s.openedAt.Add(loadTimeout)), answerTimeout) - answerTakes):
+		return false
+	}
 }
 
 // accept takes a flow that the other host has opened. A claim that is known already outlives its ticket.

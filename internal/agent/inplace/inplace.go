@@ -81,7 +81,8 @@ type Service struct {
 	unavailable error  // This says why kernel is nil.
 
 	loaded       chan struct{} // The fields above may be read once this is closed.
-	inBackground bool          // The agent does not wait for that.
+	openedAt     time.Time
+	inBackground bool // The agent does not wait for that.
 
 	agent  *agent.Agent
 	locked *agent.Locked
@@ -145,6 +146,7 @@ func hasPins(n *config.Node[config.Host]) bool {
 func newService(n *config.Node[config.Host], log *slog.Logger) *Service {
 	return &Service{
 		node:         n,
+		openedAt:     time.Now(),
 		log:          log,
 		byTuple:      map[clamp.Tuple]*connection{},
 		byNumber:     map[uint32]*connection{},

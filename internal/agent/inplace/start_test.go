@@ -11,10 +11,12 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/link"
 
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func (b *testbed) pins(host int) string {
@@ -81,4 +83,15 @@ func TestPinnedProgramsThatDoNotFitAreReplaced(t *testing.T) {
 			b.finish(s)
 		})
 	}
+}
+
+// U17
+func TestAFarAgentThatLoadsForTooLongSendsAClaimToATunnel(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2, SlowKernel: 15 * time.Second})
+	restart := b.inject(fault.KillAgent, 1)
+	b.forgetKernel(1)
+	p, cf := b.connect(0, 1), b.register()
+	restart()
+	b.expectRefusal(b.caller(0).Claim(b.ctx, p.claimFor(cf)), tunnel.NotInPlace, "still loading")
 }
