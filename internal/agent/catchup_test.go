@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // revise tells one agent of a revision in which h0 has that capacity.
@@ -88,5 +89,23 @@ func TestAStartingAgentGivesUpOnASilentPeerOnceAnotherHasAnswered(t *testing.T) 
 	defer visit.Close()
 	if sock.HungUp(visit) {
 		t.Error("the agent waited until its handshake had timed out")
+	}
+}
+
+// Its flows need most of the second that a restart may cost in order to resume.
+func TestAStartingAgentSoonGivesUpOnItsOnlyPeer(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T345", Symptom: "the agent waited for"}) {
+		return
+	}
+	b := newTestbed(t, 2)
+	b.agents[0].Close()
+	b.agents[1].Close()
+	silent := must(net.Listen("tcp", b.nodes[1].Self.Address))
+	defer silent.Close()
+	began := time.Now()
+	b.start(0)
+	<-b.agents[0].caughtUp
+	if took := time.Since(began); took > time.Second/2 {
+		t.Errorf("the agent waited for %v", took)
 	}
 }

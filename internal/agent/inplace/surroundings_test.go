@@ -15,10 +15,12 @@ import (
 
 	"github.com/cilium/ebpf"
 
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -95,10 +97,12 @@ func TestAPathThatDropsAHostsNameStillConnects(t *testing.T) {
 	}
 }
 
+const dropOption253 = "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp option 253 exists drop"
+
 // GC7
 func TestAPathThatDropsAHostsNameConnectsUnderSYNCookies(t *testing.T) {
 	b := newTestbed(t, intercepting(2))
-	b.run(0, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp option 253 exists drop")
+	b.run(0, "nft", dropOption253)
 	b.run(1, "sysctl", "net.ipv4.tcp_syncookies=2")
 	p := b.dial(0, 1, b.addOtherAddress(1), b.servers[1])
 	b.transfer(p.client, p.server, 100*coflow.KB)
@@ -131,6 +135,30 @@ func TestProgramsWhosePinsAreHiddenHoldNothingBack(t *testing.T) {
 	restart()
 	b.check(b.AwaitLeases(b.ctx))
 	b.expectScheduled(b.claim(b.connect(0, 1), b.register()))
+}
+
+// Programs that have forgotten their cluster stand in for those of 0.3.0, since neither takes a notice.
+func TestHiddenProgramsThatTakeNoNoticeHoldNothingBack(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "GC6", Symptom: "still intercept", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t, intercepting(2))
+	hidden := b.pins(0) + "-hidden"
+	b.Cleanup(func() { os.RemoveAll(hidden) })
+	restart := b.inject(fault.KillAgent, 0)
+	b.check(os.Rename(b.pins(0), hidden))
+	var old *clamp.Kernel
+	b.check(b.network.On(0, func() (err error) {
+		old, err = clamp.Open(hidden, []string{netns.Interface}, "")
+		return err
+	}))
+	defer old.Close()
+	old.NameHost("", 0, func(uint16) bool { return false })
+	restart()
+	b.connect(0, 1)
+	if len(old.FindAll()) > 0 {
+		t.Error("the hidden programs still intercept connections, and hold them at the floor")
+	}
 }
 
 // The SYN-ACK shows whether the kernel holds a connection, whose window is then 4 KB. It would wait for TCP's probe.

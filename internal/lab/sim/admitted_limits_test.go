@@ -61,6 +61,20 @@ func TestProgressOfManyCoflowsBehindASlowPath(t *testing.T) {
 	}
 }
 
+func TestProgressAcrossALongPauseOfTheNetwork(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G111", Symptom: "progress", Parallel: true}) {
+		return
+	}
+	pauses := []round{{length: 8 * time.Second}}
+	for range 6 {
+		pauses = append(pauses, round{"unseen-pause", 850 * ms, 0})
+	}
+	playScript(t, testbed{5, 40 * coflow.Mbps, map[string]float64{"red": 4, "green": 4, "blue": 4, victim: 1}, pauses}, func(s *script) {
+		congest(s)
+		coflowEach(fromOne(20))(s)
+	})
+}
+
 // squeezeHost0 has six tenants fill the egress of host 0 with small shuffles, each within its allowance.
 func squeezeHost0(t *testing.T, others map[string]float64, rounds []round, load func(*script)) {
 	for i := range 6 {
