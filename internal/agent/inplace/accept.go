@@ -137,6 +137,8 @@ var errSocketUnseen = errors.New("its pod went unseen")
 func (cl *claim) refusalFor(why error) string {
 	if c := cl.conn; cl.Established && c.isLost(c.State()) {
 		why = fmt.Errorf("%w; %w", why, errSocketLost)
+	} else if fate := c.service.cutOff[cl.name()]; fate != nil {
+		why = fmt.Errorf("%w; %w", why, fate)
 	}
 	return refusalMark + why.Error()
 }

@@ -44,8 +44,6 @@ static __always_inline void note_urgent(struct slot *slot, struct segment *s)
 static __always_inline void record_segment(struct agent *agent, struct slot *slot, __u32 number, struct segment *s)
 {
 	note_urgent(slot, s);
-	if (slot->held & HELD_UNHEARD)
-		__sync_fetch_and_and(&slot->held, ~HELD_UNHEARD);
 	__u32 ack = bpf_ntohl(s->tcp.ack), fresh = advance(&slot->peer_seq, s->end_seq);
 	if (fresh && slot->receive_window == WINDOW_REOPENED)
 		slot->receive_window = WINDOW_OPEN;
@@ -118,6 +116,8 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	}
 	if (plausible && intact)
 		record_segment(agent, slot, number, &s);
+	if (plausible && !purpose && slot->held & HELD_UNHEARD)
+		__sync_fetch_and_and(&slot->held, ~HELD_UNHEARD);
 	pump(skb, link_header, number, 0, can_copy(skb, link_header, &s));
 	lower_window(skb, &s, send_window(number, bpf_ntohl(s.tcp.ack)));
 	if (slot->lanes.sent_before_cut && is_limited(slot))
