@@ -2,6 +2,7 @@ package inplace_test
 
 import (
 	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -31,6 +32,11 @@ func TestAConnectionWithoutSignalsGoesOnWhenItsAgentDies(t *testing.T) {
 	}
 }
 
+func infoOf(conn *net.TCPConn) (info *unix.TCPInfo) {
+	must(conn.SyscallConn()).Control(func(fd uintptr) { info = must(unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO)) })
+	return info
+}
+
 func TestASocketThatWantsErrorsDoesNotBackOffInACut(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T411", Symptom: "it would resume", Parallel: true}) {
 		return
@@ -41,12 +47,8 @@ func TestASocketThatWantsErrorsDoesNotBackOffInACut(t *testing.T) {
 	raw.Control(func(fd uintptr) { b.check(unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_RECVERR, 1)) })
 	b.run(1, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp dport 8080 drop")
 	must(p.client.Write([]byte("lost")))
-	var info *unix.TCPInfo
-	b.eventually("TCP has timed out four times", func() bool {
-		raw.Control(func(fd uintptr) { info = must(unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO)) })
-		return info.Retransmits >= 4
-	})
-	if wait := time.Duration(info.Rto) * time.Microsecond; wait > time.Second {
+	b.eventually("TCP has timed out four times", func() bool { return infoOf(p.client).Retransmits >= 4 })
+	if wait := time.Duration(infoOf(p.client).Rto) * time.Microsecond; wait > time.Second {
 		t.Errorf("it would resume up to %v after a repair", wait)
 	}
 }
@@ -54,8 +56,8 @@ func TestASocketThatWantsErrorsDoesNotBackOffInACut(t *testing.T) {
 func TestAHostsOtherAddressIsScheduledWithoutOption253(t *testing.T) {
 	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "GC2", Symptom: neverTakenUp, Parallel: true}) {
 		b := newTestbed(t, intercepting(2))
-		b.run(0, "nft", dropOption253)
-		b.expectTakenUp(b.dial(0, 1, b.addOtherAddress(1), b.servers[1]))
+		const synAck, hostOption = 0x12, 8
+		b.expectTakenUp(b.middlebox(func(_ int, s []byte) bool { return s[13]&synAck != synAck || s[len(s)-hostOption] != signalOption }))
 	}
 }
 
@@ -66,18 +68,51 @@ func TestASignedConnectionToAListedPortIsScheduled(t *testing.T) {
 	}
 }
 
-// At their share of this port, the handshakes would take 46 s.
-func TestATenantsHandshakesKeepToTheirShare(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T342", Symptom: "connections were opened in", Parallel: true}) {
-		return
-	}
+func newTestbedOfOneMbps(t *testing.T) *testbed {
 	o := intercepting(2)
 	intercept := o.Edit
 	o.Edit = func(c *config.Cluster) {
 		intercept(c)
 		c.Hosts[0].Capacity = config.Rate(coflow.Mbps)
 	}
-	b := newTestbed(t, o)
+	return newTestbed(t, o)
+}
+
+// The client's firewall drops each answer until all have been sent.
+func TestRepeatsAfterACutKeepToThePort(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U30", Symptom: "the port carried", Parallel: true}) {
+		return
+	}
+	const size = 1400
+	b := newTestbedOfOneMbps(t)
+	pairs := make([]pair, 400)
+	for i := range pairs {
+		pairs[i] = b.connect(0, 1)
+	}
+	b.run(0, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp sport 8080 meta length > 200 drop")
+	for _, p := range pairs {
+		must(p.server.Write(make([]byte, size)))
+	}
+	for _, p := range pairs {
+		b.eventually("the answer is sent", func() bool { return infoOf(p.server).Unacked > 0 })
+	}
+	began := time.Now()
+	b.run(0, "nft", "delete table inet t")
+	var got coflow.Bytes
+	for _, p := range pairs {
+		got += coflow.Bytes(must(p.client.Read(make([]byte, size))))
+	}
+	if took := time.Since(began); float64(got) > promised*float64(coflow.Mbps.Over(took)) {
+		t.Errorf("the port carried %v in %v", got, took)
+	}
+}
+
+// At their share of this port, the handshakes would take 46 s.
+func TestATenantsHandshakesKeepToTheirShare(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T342", Symptom: "connections were opened in", Parallel: true}) {
+		return
+	}
+	b := newTestbedOfOneMbps(t)
 	began := time.Now()
 	pairs := make([]pair, 200)
 	for i := range pairs {

@@ -97,12 +97,10 @@ func TestAPathThatDropsAHostsNameStillConnects(t *testing.T) {
 	}
 }
 
-const dropOption253 = "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp option 253 exists drop"
-
 // GC7
 func TestAPathThatDropsAHostsNameConnectsUnderSYNCookies(t *testing.T) {
 	b := newTestbed(t, intercepting(2))
-	b.run(0, "nft", dropOption253)
+	b.run(0, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp option 253 exists drop")
 	b.run(1, "sysctl", "net.ipv4.tcp_syncookies=2")
 	p := b.dial(0, 1, b.addOtherAddress(1), b.servers[1])
 	b.transfer(p.client, p.server, 100*coflow.KB)

@@ -9,7 +9,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const segment = 2048
@@ -230,18 +229,9 @@ func TestGrantsDoNotPileUpWhileAPathIsCut(t *testing.T) {
 }
 
 // Each stalled sender keeps a segment for as long as it likes (U30).
-func TestCreditCountsForAsLongAsItCanBeUsed(t *testing.T) { releaseStalledLanes(t, 500) }
-
-// A port keeps room for at most 45% of its 100 ms, and probes go on beyond that.
-func TestCreditOfThousandsOfStalledLanesKeepsToThePort(t *testing.T) {
-	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "U30", Symptom: `has carried 1\.`}) {
-		releaseStalledLanes(t, 5000)
-	}
-}
-
-func releaseStalledLanes(t *testing.T, lanes coflow.Host) {
+func TestCreditCountsForAsLongAsItCanBeUsed(t *testing.T) {
 	s := newLaneNet(t, 12)
-	for i := range lanes {
+	for i := range coflow.Host(500) {
 		s.connect(large(1), 2+i%10, 0, segment).cut = true
 	}
 	s.carry(1500*ms, 0)
