@@ -188,6 +188,8 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Connections in place, in the simulator](measurements/in-place-in-the-simulator.md)
 - 2027-01-08 [Probes by coflow, and the bound that whole segments set](decisions/probes-by-coflow.md)
 - 2027-01-08 [Probes of one unit of TCP's window](decisions/unit-probes.md)
+- 2027-01-09 [A grant counts until it is used or has expired](decisions/grants-count-until-they-expire.md)
+- 2027-01-09 [The kernel pays a minimum](decisions/the-kernel-pays-a-minimum.md)
 - 2027-01-09 [Only the log confirms](decisions/only-the-log-confirms.md)
 - 2027-01-09 [A new leader knows, or waits](decisions/a-new-leader-knows-or-waits.md)
 - 2027-01-09 [Raft hears of a write before it is durable](decisions/raft-hears-of-a-write-early.md)

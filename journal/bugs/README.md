@@ -224,7 +224,17 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A block failed if it outlived its server's socket (RC1)](in-place/a-block-outlived-its-servers-socket.md)
 - 2027-01-09 [A crowd's probes shut out the share of a host that is short of processor time](in-place/a-crowds-probes-shut-out-a-share.md)
 - 2027-01-09 [A pod that was killed with no interface left its reader hanging (QC11)](in-place/a-killed-pod-with-no-interface-left-its-reader.md)
-- 2027-01-09 [GA9: A claim for a complete coflow is accepted, and runs free](in-place/a-late-claim-is-accepted.md)
+- 2027-01-09 [GA9: A claim for a complete coflow was accepted, and ran free](in-place/a-late-claim-was-accepted.md)
+- 2027-01-09 [The books forgot grants that the kernel kept (V3, U30, U31)](in-place/the-books-forgot-grants-that-the-kernel-kept.md)
+- 2027-01-09 [A lost pod was sent old grants (T359)](in-place/a-lost-pod-was-sent-old-grants.md)
+- 2027-01-09 [A pod that was set down passed for working (T320)](in-place/a-pod-that-was-set-down-passed-for-working.md)
+- 2027-01-09 [Connections that were older than the first agent ran free (T352)](in-place/older-connections-ran-free.md)
+- 2027-01-09 [Multipath clients ran free (U25)](in-place/multipath-clients-ran-free.md)
+- 2027-01-09 [Lost SYN-ACKs freed a connection (GC2)](in-place/lost-syn-acks-freed-a-connection.md)
+- 2027-01-09 [A long load of the programs failed claims (U17)](in-place/a-long-load-failed-claims.md)
+- 2027-01-09 [A port took more coflows than it could keep moving (T91)](in-place/a-port-took-more-coflows-than-it-could-move.md)
+- 2027-01-09 [A starved coflow waited for both agents (T354, T345, U32, T411, G111)](in-place/a-starved-coflow-waited-for-both-agents.md)
+- 2027-01-09 [Handshakes exceed a tenant's share (T342)](in-place/handshakes-exceed-a-share.md)
 - 2027-01-09 [A late agent lengthened a crowd's round (part of V2)](in-place/a-late-agent-lengthened-a-crowds-round.md)
 - 2027-01-09 [A crowd gets half of the floor (T400)](in-place/a-crowd-gets-half-of-the-floor.md)
 - 2027-01-09 [Under SYN cookies, a path that drops option 253 could not connect (GC7)](in-place/syn-cookies-kept-a-path-from-connecting.md)

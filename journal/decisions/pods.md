@@ -60,7 +60,7 @@ No reset can leave it then. Its agent voided the claims, and the far host let th
 The pod's agent says so only if it has seen the socket break, or the namespace had no running interface when its file went.
 The fear had been that a reset discards what a slow server has yet to read. Linux keeps those bytes, and the test checks it.
 A pod that went while its agent was down was at first let go as before, and its port then took up to 276%. But a pinned link shows that its interface has been deleted, so the next agent reads that.
-That alone changed nothing, since the new agent has no flow on which to say so. It now remembers those claims, and says so when the far host opens one. An interface that was only set down still passes for a working one.
+That alone changed nothing, since the new agent has no flow on which to say so. It now remembers those claims, and says so when the far host opens one. An interface that was only set down [passed for a working one](../bugs/in-place/a-pod-that-was-set-down-passed-for-working.md) for longer.
 
 ## What is unscheduled
 

@@ -43,7 +43,9 @@ func dialledConnections() (dialled []clamp.Miss, err error) {
 	if err != nil {
 		return nil, err
 	}
+	//lint:ignore SA1019 Netlink would be faster, but this runs once in each boot.
 	sockets, err := proc.NetTCP()
+	//lint:ignore SA1019 The same goes for this.
 	more, err6 := proc.NetTCP6()
 	if !errors.Is(err6, os.ErrNotExist) {
 		err = errors.Join(err, err6)

@@ -14,6 +14,6 @@ What the kernel waited for is not known. Other tests were making and removing ne
 **A second fix.** In seed 820 a load took 7.4 s, and another host's claims gave up after 3 s. A claim now waits until its link to the far agent is 10 s old, which is how long a tunnel waits.
 To wait so long for every agent would hold up a pool's other claims behind a paused one.
 
-**What is left.** A claim is still refused if the load takes over 10 s. An agent still waits after an upgrade, since its first report must have the connections that it takes over. So does one with `unclaimed_ports`, whose connections would escape while it looked ready.
+**What is left.** A claim is [sent to a tunnel](a-long-load-failed-claims.md) if the load takes over 9 s. An agent still waits after an upgrade, since its first report must have the connections that it takes over. So does one with `unclaimed_ports`, whose connections would escape while it looked ready.
 
 **Test.** `TestAnAgentServesWhileItsKernelProgramsLoad` in `test/e2e`, and `TestAClaimWaitsForAFarAgentThatIsLoadingItsPrograms` in `agent/inplace`.

@@ -8,6 +8,7 @@
 
 **Cause,** by reading. Each connection draws lots for whole segments, separately for its ask, its credit and its sending, and only when a packet passes. It is paid for at most 200 ms, and draws nothing at a stage while the one before has won nothing.
 
-**Still open;** no fix has been tried. One draw could pay both of a sender's stages.
+**Fix.** Nothing is drawn. Each connection saves up for a segment, and any may take what the others leave. The crowd now gets 94 to 100%, and its longest gap is 1.1 to 1.4 s, of which a fair round takes 0.65.
+[A grant counts until it is used or has expired](../../decisions/grants-count-until-they-expire.md) has the options.
 
-**Test.** `TestACrowdGetsTheFloorWhileItsAgentIsDown` is expected to fail.
+**Test.** `TestACrowdGetsTheFloorWhileItsAgentIsDown`.

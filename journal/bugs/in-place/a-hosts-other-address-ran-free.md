@@ -18,6 +18,6 @@
 A client without pods ignores a name whose check does not fit, which is another cluster's but for one case in 4,096.
 
 **What is left.** Where the path removes or drops option 253, or the server's interface is not listed, such a connection still runs free, unseen. A path that drops the option delays it by a second or more.
-An independent tester found that a handshake which loses its first two SYN-ACKs runs free in the same way (GC2). That is open, and has no test.
+An independent tester found that a handshake which loses its first two SYN-ACKs runs free in the same way (GC2). That is [mended since](lost-syn-acks-freed-a-connection.md).
 
 **Tests.** `TestAListedPortIsScheduledAtAHostsOtherAddress`, `TestAPathThatDropsAHostsNameStillConnects`.

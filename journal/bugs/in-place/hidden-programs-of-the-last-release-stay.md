@@ -8,4 +8,6 @@
 
 **Cause.** Those programs take no notice of a successor, and nothing looks for them.
 
-**Open,** with no test.
+**Open;** no fix was built. Telling them from another tool's programs takes `CAP_SYS_ADMIN`, as does detaching them.
+
+**Test.** `TestHiddenProgramsThatTakeNoNoticeHoldNothingBack` is expected to fail. Its programs only stand in for those of 0.3.0.

@@ -8,6 +8,6 @@
 
 **Cause.** The host stops naming itself once it has repeated a SYN-ACK. Under cookies every SYN-ACK is a first one.
 
-**Fix.** A host without pods does not name itself under cookies. Such a connection then runs unscheduled, as it did in 0.3.0, which is part of GC2.
+**Fix.** A host without pods does not name itself under cookies. Such a connection then runs unscheduled, as it did in 0.3.0, which is part of GC2. [Its fix](lost-syn-acks-freed-a-connection.md) supersedes this one.
 
 **Test.** `TestAPathThatDropsAHostsNameConnectsUnderSYNCookies`.

@@ -1,12 +1,16 @@
 package inplace_test
 
 import (
+	"io"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -43,5 +47,27 @@ func TestStarvedCoflowsMoveWhileBothAgentsStandStill(t *testing.T) {
 			}
 		}
 		signalBoth(syscall.SIGCONT)
+	}
+}
+
+// On these ports a busy connection has a standing grant of 64 KB. With no signals, the floor adds nothing for 4 s.
+func TestGrantsExpireWhenTheirAgentDies(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2, Edit: func(c *config.Cluster) {
+		for host := range c.Hosts {
+			c.Hosts[host].Capacity = config.Rate(10_000 * coflow.Mbps)
+		}
+	}})
+	p := b.claim(b.connect(0, 1), b.register())
+	for range 5 {
+		b.transfer(p.client, p.server, coflow.MB)
+	}
+	b.inject(fault.KillAgent, 0)
+	b.inject(fault.KillAgent, 1)
+	b.forgetKernel(1)
+	time.Sleep(300 * time.Millisecond) // The heartbeat runs out.
+	b.check(p.server.SetReadDeadline(time.Now().Add(time.Second)))
+	go p.client.Write(make([]byte, 60*coflow.KB))
+	if got, _ := io.Copy(io.Discard, p.server); got > 4096 {
+		t.Errorf("%d bytes came on grants that no agent counts", got)
 	}
 }
