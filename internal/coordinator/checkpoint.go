@@ -64,7 +64,7 @@ func (t *term) takeCheckpoint(buffer *plan.CheckpointBuffer, last *inheritedCoun
 		t.backlogLock.Lock()
 		taken.reportsUpTo = t.backlog.TakenUpTo(now)
 		t.backlogLock.Unlock()
-		taken.bytesUpTo, taken.after = taken.reportsUpTo-p.MarksToldWithin(), p.LastCheckpoint()
+		taken.bytesUpTo, taken.after = p.CountedUpTo(taken.reportsUpTo), p.LastCheckpoint()
 		if last.heardLiving && !p.IsSmall() {
 			progress = p.CheckpointIn(buffer)
 		} else {
@@ -74,7 +74,7 @@ func (t *term) takeCheckpoint(buffer *plan.CheckpointBuffer, last *inheritedCoun
 		p.Saved(now, t.saved.upTo)
 		if !last.areWhole() {
 			heard := last.heardLiving || p.HasHeardAll() || !awaitsHosts(now-t.ready, p.HostsKeepComing(now)) && !t.lacksLivingHosts(p, now)
-			taken.inherited = &inheritedCounts{p.Gaps(now), heard, make(chan struct{})}
+			taken.inherited = &inheritedCounts{p.Gaps(now), last.owedUpTo, heard, make(chan struct{})}
 		}
 	})
 	return progress, taken

@@ -370,7 +370,7 @@ func (c call) cancel(request *apiv1.CancelRequest, done reply) (_ func()) {
 		return nil
 	}
 	go func() { // The cancellation makes the count final.
-		if err := c.term.awaitCounts(found.Tenant); err != nil {
+		if err := c.term.awaitCounts(found); err != nil {
 			done(registry.Coflow{}, err)
 		} else {
 			c.readOrWrite(done, look)

@@ -86,6 +86,18 @@ func (c *Coordinator) InheritedGaps() (plan.Gaps, bool) {
 // JudgeCounts returns what the leader's leases would say. It takes no lock that StallPlanner holds.
 func (c *Coordinator) JudgeCounts() (lag, current bool) { return c.leading().judgeCounts(clock.Now()) }
 
+// HostReturned is like JudgeCounts.
+func (c *Coordinator) HostReturned() bool { return c.leading().hostReturned() }
+
+// TakeReport is as if an agent had sent one.
+func (c *Coordinator) TakeReport(r *wire.Report) { c.takeReports([]*wire.Report{r}) }
+
+// Predecessor returns what the log would tell the next leader.
+func (c *Coordinator) Predecessor() (last plan.Predecessor) {
+	c.state.read(func(r *registry.Registry) { last = r.Predecessor() })
+	return last
+}
+
 // Directory returns what agents are told.
 func (c *Coordinator) Directory() wire.Directory { return c.directory() }
 

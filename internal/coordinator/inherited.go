@@ -36,26 +36,41 @@ var errCountsUnsaved = errors.New("the new leader has yet to save the coflows' c
 // inheritedCounts says what the log may lack of the counts from before the term. It is replaced, and never changed.
 type inheritedCounts struct {
 	plan.Gaps
-	heardLiving bool          // The log has the first reports of the hosts that are not late.
-	replaced    chan struct{} // is closed then
+	owedUpTo    coflow.Arrival // goes with Owing
+	heardLiving bool           // The log has the first reports of the hosts that are not late.
+	replaced    chan struct{}  // is closed then
 }
 
-func (c *inheritedCounts) areWhole() bool { return c.heardLiving && len(c.Hosts)+len(c.Tenants) == 0 }
+func (c *inheritedCounts) areWhole() bool {
+	return c.heardLiving && len(c.Hosts)+len(c.Owing)+len(c.Tenants) == 0
+}
 
-func (c *inheritedCounts) have(tenant coflow.Tenant) bool {
-	return c.heardLiving && len(c.Hosts) == 0 && !slices.Contains(c.Tenants, tenant)
+func (c *inheritedCounts) have(tenant coflow.Tenant, arrival coflow.Arrival) bool {
+	return c.heardLiving && len(c.Hosts) == 0 && (len(c.Owing) == 0 || arrival > c.owedUpTo) && !slices.Contains(c.Tenants, tenant)
+}
+
+// owed returns what the next leader must go on waiting for.
+func (c *inheritedCounts) owed(lastInherited coflow.Arrival) plan.Owed {
+	switch {
+	case len(c.Hosts) > 0:
+		return plan.Owed{By: union(c.Hosts, c.Owing), UpTo: lastInherited}
+	case len(c.Owing) > 0:
+		return plan.Owed{By: c.Owing, UpTo: c.owedUpTo}
+	}
+	return plan.Owed{}
 }
 
 // mayLag returns a test for the coflows whose counts may still be the last leader's. Call it before reading them.
 func (t *term) mayLag() func(registry.Coflow) bool {
 	counts := t.inherited.Load()
 	return func(c registry.Coflow) bool {
-		return c.State == coflow.Active && c.Arrival.Or(c.ID) <= t.lastInherited && !counts.have(c.Tenant)
+		arrival := c.Arrival.Or(c.ID)
+		return c.State == coflow.Active && arrival <= t.lastInherited && !counts.have(c.Tenant, arrival)
 	}
 }
 
-func (t *term) awaitCounts(tenant coflow.Tenant) error {
-	return t.awaitInherited(func(c *inheritedCounts) bool { return c.have(tenant) })
+func (t *term) awaitCounts(of registry.Coflow) error {
+	return t.awaitInherited(func(c *inheritedCounts) bool { return c.have(of.Tenant, of.Arrival.Or(of.ID)) })
 }
 
 func (t *term) awaitInherited(enough func(*inheritedCounts) bool) error {
@@ -73,12 +88,13 @@ func (t *term) awaitInherited(enough func(*inheritedCounts) bool) error {
 }
 
 func (t *term) whyUnsaved(counts *inheritedCounts) error {
-	if len(counts.Hosts) == 0 {
+	silent := counts.owed(t.lastInherited).By
+	if len(silent) == 0 {
 		return errCountsUnsaved
 	}
-	first, _ := t.Setup().Host(counts.Hosts[0])
+	first, _ := t.Setup().Host(silent[0])
 	return fmt.Errorf("%w, since it waits for silent hosts (%d, the first being %s): start their agents, or drop them with `shufflefair host remove`",
-		errCountsUnsaved, len(counts.Hosts), first.Name)
+		errCountsUnsaved, len(silent), first.Name)
 }
 
 // currentCoflows is like Coflows, but waits for any count that may lag.
@@ -90,7 +106,7 @@ func (t *term) currentCoflows(q registry.Query) ([]registry.Coflow, error) {
 		if first < 0 {
 			return found, nil
 		}
-		if err := t.awaitCounts(found[first].Tenant); err != nil {
+		if err := t.awaitCounts(found[first]); err != nil {
 			return nil, err
 		}
 	}
@@ -108,7 +124,7 @@ func (t *term) withCurrentCount(done reply) reply {
 			return
 		}
 		go func() {
-			err := t.awaitCounts(found.Tenant)
+			err := t.awaitCounts(found)
 			t.state.read(func(r *registry.Registry) {
 				now, _ := r.Get(registry.Caller{Admin: true}, found.ID)
 				found.Service = max(found.Service, now.Service)

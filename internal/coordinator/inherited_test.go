@@ -134,3 +134,66 @@ func TestANewLeaderWaitsForAHostThatLeftWhileThePlannerStalled(t *testing.T) {
 		t.Errorf("it shows a count of %d, which it cannot know", shown.Service)
 	}
 }
+
+// C132. The site restarts, and one host stays down. No later leader shows the older coflow either, but they show the newer ones.
+func TestOnlyTheCountsThatASilentHostMayHaveAreWaitedForInLaterTerms(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	must(0, c.StartAgents())(t)
+	older := must(connect(t, c, "ads").Register(patient(t), client.Registration{}))(t)
+	silent := c.Agents[0].Host()
+	must(0, c.Stop(0))(t)
+	for _, a := range c.Agents {
+		a.Close()
+	}
+	restart := func(word wire.Report) {
+		must(0, c.Restart(0))(t)
+		member := c.Members[c.Leader(t)]
+		word.Lease.Epoch, word.Incarnation, word.Seq, word.Full = member.Setup().Epoch, 1, 1, true
+		member.Inspect(func(p *plan.Planner, now coflow.Time) {
+			for _, a := range c.Agents[1:] {
+				word.Host = a.Host()
+				p.Hear(now, &word)
+			}
+		})
+	}
+	restart(wire.Report{})
+	newer := must(connect(t, c, "ads").Register(patient(t), client.Registration{}))(t)
+	eventually(t, "the leader vouches for its own counts", func() bool { _, current := c.Members[0].JudgeCounts(); return current })
+	eventually(t, "the log names the silent host", func() bool { return slices.Equal(c.Members[0].Predecessor().Owed.By, []coflow.Host{silent}) })
+	term := c.Members[0].Predecessor().Term
+	must(0, c.Stop(0))(t)
+	restart(wire.Report{CountsTerm: term})
+
+	job := connect(t, c, "ads")
+	must(job.Get(patient(t), newer.ID))(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if shown, err := job.Get(ctx, older.ID); err == nil {
+		t.Errorf("it shows a count of %d, which it cannot know", shown.Service)
+	}
+	c.Members[0].Inspect(func(p *plan.Planner, now coflow.Time) {
+		p.Hear(now, &wire.Report{Host: silent, Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Watermark{{Coflow: older.ID, Bytes: 1000}}})
+	})
+	if shown := must(job.Get(patient(t), older.ID))(t); shown.Service != 1000 {
+		t.Errorf("it shows %d bytes of 1000", shown.Service)
+	}
+}
+
+// C132. The planner stalls, so the log goes on listing the host as absent.
+func TestALeaderWarnsOfAReturnThatTheLogHasMissed(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	old := c.Members[c.Leader(t)]
+	eventually(t, "the log lists all hosts as absent", func() bool { return len(old.AbsentHosts()) == coordinatortest.Hosts })
+	defer old.StallPlanner()()
+	if old.HostReturned() {
+		t.Error("no host has returned")
+	}
+	old.TakeReport(&wire.Report{Incarnation: 1, Seq: 1, Full: true})
+	if !old.HostReturned() {
+		t.Error("leases would not say that a host has returned")
+	}
+}

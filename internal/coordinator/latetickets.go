@@ -27,12 +27,13 @@ type lateTicket struct {
 
 // askOfLateTicket does not wait. A ticket from before the term may have had a count under the last leader.
 func (t *term) askOfLateTicket(ticket lateTicket, tenant coflow.Tenant, arrival coflow.Arrival) {
-	if arrival >= t.firstArrival || t.inherited.Load().have(tenant) {
+	isCounted := func(c *inheritedCounts) bool { return c.have(tenant, arrival) }
+	if arrival >= t.firstArrival || isCounted(t.inherited.Load()) {
 		t.lateTickets.add(ticket, t.askOfLateTickets)
 		return
 	}
 	go func() {
-		if err := t.awaitCounts(tenant); err != nil {
+		if err := t.awaitInherited(isCounted); err != nil {
 			ticket.proceed(0, err)
 		} else {
 			t.lateTickets.add(ticket, t.askOfLateTickets)

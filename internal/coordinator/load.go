@@ -25,6 +25,9 @@ const (
 	minBackoff = 32 * time.Millisecond
 	maxBackoff = 243 * time.Millisecond
 
+	// throttlePeriods is how many periods a change of the tenants' rates takes to reach the hosts, and to show in their reports.
+	throttlePeriods = 10
+
 	firstReportCost = 25 * time.Microsecond // about what a host's first report costs
 
 	keptPlanTimes = 1024
@@ -38,6 +41,8 @@ type plannerLoad struct {
 	batches, leftOver int           // the batches of this loadPeriod, and those of them that left reports waiting
 	behind            int           // periods in a row in which every batch left reports waiting
 	backoff           time.Duration // 0 unless the planner is overloaded
+	throttle          int           // See plan.Planner.SetThrottle.
+	strain            int           // periods in a row that the longest backoff has not helped; below 0, those without a backoff
 
 	plans  uint64
 	recent [keptPlanTimes]uint32 // how long the latest plans took in microseconds, as a ring
@@ -95,6 +100,21 @@ func (e *plannerLoad) nextBackoff() time.Duration {
 	return e.backoff
 }
 
+// nextThrottle follows nextBackoff. Fewer reports still carry every coflow's counts, so a planner that stays behind must ask for fewer counts.
+func (e *plannerLoad) nextThrottle() int {
+	switch {
+	case e.backoff == maxBackoff && e.overloaded():
+		e.strain = max(e.strain, 0) + 1
+	case e.backoff == 0:
+		e.strain = min(e.strain, 0) - 1
+	default:
+		e.strain = 0
+	}
+	e.throttle = min(max(e.throttle+e.strain/throttlePeriods, 0), plan.MaxThrottle)
+	e.strain %= throttlePeriods
+	return e.throttle
+}
+
 // spread calls do for each part, on up to so many threads. The caller works too, and does not wait for a thread that is
 // slow to start.
 func spread(threads, parts int, do func(part int)) {
@@ -124,6 +144,7 @@ func (t *term) adjustBackoff() {
 			t.deferReports.Store(t.load.leftOver > 0 || float64(t.load.rows) > deferAboveRows*loadPeriod.Seconds())
 			t.counts.plannerBusy.Add(int64(t.load.busy))
 			backoff := t.load.nextBackoff()
+			p.SetThrottle(t.load.nextThrottle())
 			t.backlogLock.Lock()
 			if backoff == maxBackoff && t.load.overloaded() && t.backlog.FarBehind() {
 				backoff = wire.SheddingBackoff

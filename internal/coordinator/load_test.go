@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
@@ -73,5 +74,52 @@ func TestANewLeaderWaitsForFirstReportsWhileTheyKeepComingButNotForEver(t *testi
 		if now != want {
 			t.Errorf("for %d hosts it waited %v, want %v", living, now, want)
 		}
+	}
+}
+
+// U29. Each of 2,000 hosts reports as the one here, under a real planner's leases. The planner reads four million rows a second.
+func TestAnOverloadBySeveralWideTenantsEndsAndSlowsNoOtherTenant(t *testing.T) {
+	const hosts, wideTenants, wideRows, modestRows = 2000, 12, 100, 5 // The rows are for one loadPeriod.
+	const readable = 4_000_000 / hosts / int(time.Second/loadPeriod)
+	p := plan.New(0, plan.Config{})
+	cluster := plan.Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}}
+	for h := range coflow.Host(hosts) {
+		cluster.Hosts[h] = coflow.Mbps
+	}
+	p.Configure(0, cluster)
+	var (
+		load    plannerLoad
+		rates   quota.Buckets
+		rate    uint32
+		backlog int
+	)
+	for period := 1; period <= 900; period++ {
+		now := time.Duration(period) * loadPeriod
+		p.Hear(now, &wire.Report{Incarnation: 1, Seq: uint64(period), Full: true})
+		p.Plan(now, func(l *wire.Lease) { rates.Hear(l); rate = l.AckRate })
+		rates.Begin(now)
+		report := func(tenant coflow.Tenant, rows int) (left int) {
+			for ; rows > 0 && rates.AllowsRows(tenant); rows-- {
+				rates.SpendRows(tenant, 1)
+				backlog++
+			}
+			return rows
+		}
+		if report(wideTenants, modestRows) > 0 {
+			t.Fatalf("after %v the modest tenant waits", now)
+		}
+		for tenant := coflow.Tenant(0); tenant < wideTenants && now < time.Minute; tenant++ {
+			report(tenant, wideRows)
+		}
+		backlog = max(backlog-readable, 0)
+		load.countBatch(nil, backlog > 0)
+		p.SetBackoff(load.nextBackoff())
+		p.SetThrottle(load.nextThrottle())
+		if behind := time.Duration(backlog/readable) * loadPeriod; now > 40*time.Second && behind > 2*time.Second {
+			t.Fatalf("after %v the planner is %v behind", now, behind)
+		}
+	}
+	if rate != 500 {
+		t.Errorf("after the overload each tenant's rate is %d", rate)
 	}
 }

@@ -70,8 +70,9 @@ func (t *term) renewLeases(epoch uint64) {
 	for clock.Pause(t.ctx, plan.RenewalPeriod) {
 		life := t.Setup().Settings.Lease
 		due := t.renewals.takeDue(life, coflow.Time(t.backlogFullAt.Load()))
-		if lag, current := t.judgeCounts(clock.Now()); lag != lease.CountsLag || current != lease.CountsCurrent {
-			lease.CountsLag, lease.CountsCurrent = lag, current
+		lag, current := t.judgeCounts(clock.Now())
+		if returned := lag && t.hostReturned(); lag != lease.CountsLag || current != lease.CountsCurrent || returned != lease.HostReturned {
+			lease.CountsLag, lease.CountsCurrent, lease.HostReturned = lag, current, returned
 			due = t.renewals.appendWitnesses(due, life)
 		}
 		for _, r := range due {

@@ -8,6 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
@@ -32,6 +33,23 @@ type savedCounts struct {
 	upTo          plan.CheckpointNumber
 
 	whole atomic.Pointer[takenCheckpoint] // the last whose round is in the log, or nil
+
+	hasOwed    atomic.Bool               // The log names the hosts that this term waits for.
+	unexpected atomic.Pointer[hostWatch] // the hosts that the log takes to be out of contact
+}
+
+// A hostWatch notes whether any of some hosts has reported. It needs no planner, which may be stalled.
+type hostWatch struct {
+	hosts []coflow.Host // in order
+	heard atomic.Bool
+}
+
+func (w *hostWatch) hear(reports []*wire.Report) {
+	for _, r := range reports {
+		if _, watched := slices.BinarySearch(w.hosts, r.Host); watched {
+			w.heard.Store(true)
+		}
+	}
 }
 
 // advance follows the pieces that have been saved since its last call.
@@ -63,10 +81,15 @@ func (t *term) judgeCounts(now coflow.Time) (lag, current bool) {
 		return now-t.ready > maxRollback, false
 	case now-max(whole.bytesUpTo, t.ready) > maxRollback || t.wasDeaf(whole.reportsUpTo):
 		return true, false
-	case len(whole.inherited.Hosts) > 0:
+	case len(whole.inherited.Hosts) > 0 && !t.saved.hasOwed.Load():
 		return whole.inherited.Lagged, false
 	}
 	return false, true
+}
+
+// hostReturned returns a lease's HostReturned, if its counts lag. It takes no lock.
+func (t *term) hostReturned() bool {
+	return t.saved.unexpected.Load().heard.Load() || t.inherited.Load().Returned && !t.saved.hasOwed.Load()
 }
 
 // wasDeaf reports whether reports may have been left in their sockets at some time, or since.
@@ -75,7 +98,7 @@ func (t *term) wasDeaf(at coflow.Time) bool {
 	return deafAt != 0 && at < deafAt+failoverBacklog
 }
 
-// listAbsent keeps the log's list of absent hosts up to date.
+// listAbsent keeps the log's lists of absent and owing hosts up to date.
 func (t *term) listAbsent() {
 	setup := t.Setup()
 	if setup.Protocol() < compat.Committed {
@@ -84,12 +107,27 @@ func (t *term) listAbsent() {
 	var listed plan.Predecessor
 	t.state.read(func(r *registry.Registry) { listed = r.Predecessor() })
 	var savedUpTo coflow.Time
-	if whole := t.saved.whole.Load(); whole != nil && whole.inherited.areWhole() && !t.wasDeaf(whole.reportsUpTo) {
-		savedUpTo = whole.reportsUpTo
+	next := registry.Absent{Epoch: setup.Epoch, Hosts: listed.Absent, Owed: listed.Owed}
+	if whole := t.saved.whole.Load(); whole != nil && whole.inherited.heardLiving && len(whole.inherited.Tenants) == 0 && !t.wasDeaf(whole.reportsUpTo) {
+		savedUpTo, next.Owed = whole.reportsUpTo, whole.inherited.owed(t.lastInherited)
 	}
-	absent := listed.Absent
-	t.inspectPlanner(func(p *plan.Planner, now coflow.Time) { absent = p.Absent(now, savedUpTo, listed.Absent) })
-	if !listed.ListedAbsent || !slices.Equal(absent, listed.Absent) {
-		_, _ = t.propose(t.ctx, registry.Absent{Epoch: setup.Epoch, Hosts: absent}) // After a failure, the next call tries again.
+	t.inspectPlanner(func(p *plan.Planner, now coflow.Time) {
+		next.Hosts = p.Absent(now, savedUpTo, listed.Absent)
+		watch := &hostWatch{hosts: union(p.Unexpected(listed.Absent), next.Hosts)} // The log may end up with either list.
+		watch.heard.Store(p.HearsAny(now, watch.hosts))
+		t.saved.unexpected.Store(watch)
+	})
+	if !listed.ListedAbsent || !slices.Equal(next.Hosts, listed.Absent) || !slices.Equal(next.Owed.By, listed.Owed.By) || next.Owed.UpTo != listed.Owed.UpTo {
+		if _, err := t.propose(t.ctx, next); err != nil {
+			return // The next call tries again.
+		}
 	}
+	if savedUpTo != 0 {
+		t.saved.hasOwed.Store(true)
+	}
+}
+
+// union returns the hosts of two lists, in order.
+func union(a, b []coflow.Host) []coflow.Host {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }

@@ -134,7 +134,8 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		t.reserve = registry.Reserve{Term: number, Above: unusedID(r.LastID(), time.Now())}
 	})
 	t.firstArrival = arrivalNow()
-	t.inherited.Store(&inheritedCounts{replaced: make(chan struct{})})
+	t.inherited.Store(&inheritedCounts{owedUpTo: config.Predecessor.Owed.UpTo, replaced: make(chan struct{})})
+	t.saved.unexpected.Store(&hostWatch{hosts: config.Predecessor.Absent})
 	t.planner = plan.New(clock.Now(), config)
 	t.backlog.Shards = t.planner.Shards()
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
@@ -339,6 +340,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 		return
 	}
 	t.renewals.hear(clock.Now(), reports)
+	t.saved.unexpected.Load().hear(reports)
 	t.recorder.record(reports)
 	t.inferrer.record(reports)
 	t.usage.record(reports)
@@ -414,9 +416,10 @@ func (t *term) leaseSender(now coflow.Time) func(*wire.Lease) {
 	wall := wallTime()
 	wallClock, ticketLag := max(int64(wall/time.Second), 0), int64(t.ticketLag(wall)/time.Second)
 	countsLag, countsCurrent := t.judgeCounts(now)
+	hostReturned := countsLag && t.hostReturned()
 	confirmsUsage := t.Setup().Protocol() >= compat.Committed
 	return func(l *wire.Lease) {
-		l.CountsLag, l.CountsCurrent = countsLag, countsCurrent
+		l.CountsLag, l.CountsCurrent, l.HostReturned = countsLag, countsCurrent, hostReturned
 		if confirmsUsage {
 			l.NextUsed = t.usage.nextUsed(l)
 		}

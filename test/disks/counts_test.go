@@ -205,9 +205,9 @@ func TestANewLeaderThatHearsNoHostShowsNoOldCount(t *testing.T) {
 
 // Nothing that the leader can hear tells this from a site that has lost power, and whose hosts are not coming back.
 func TestANewLeaderThatHearsNoHostForLongShowsNoOldCount(t *testing.T) {
-	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "C132", Symptom: "the new leader shows 0 bytes of 400000: <nil>", Parallel: true}) {
-		failOverWithALateHost(t, 50*time.Second, "c0", "h1")
-	}
+	testenv.Long(t)
+	t.Parallel()
+	failOverWithALateHost(t, 50*time.Second, "c0", "h1")
 }
 
 func failOverWithALateHost(t *testing.T, away time.Duration, nodes ...string) {

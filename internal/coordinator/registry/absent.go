@@ -10,6 +10,7 @@ import (
 type Absent struct {
 	Epoch uint64 // The list means nothing in another, as after a restore.
 	Hosts []coflow.Host
+	Owed  plan.Owed
 }
 
 func (a Absent) apply(r *Registry, _ coflow.Time) (Coflow, error) {
@@ -21,7 +22,7 @@ func (a Absent) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 func (r *Registry) Predecessor() plan.Predecessor {
 	last := plan.Predecessor{Term: r.reservingTerm}
 	if r.absent.Epoch != 0 && r.absent.Epoch == r.setup.Epoch {
-		last.ListedAbsent, last.Absent = true, r.absent.Hosts
+		last.ListedAbsent, last.Absent, last.Owed = true, r.absent.Hosts, r.absent.Owed
 	}
 	return last
 }
@@ -30,12 +31,12 @@ func encodeAbsent(a Absent) *storev1.Absent {
 	if a.Epoch == 0 {
 		return nil
 	}
-	return &storev1.Absent{Epoch: a.Epoch, Hosts: convert[uint32](a.Hosts)}
+	return &storev1.Absent{Epoch: a.Epoch, Hosts: convert[uint32](a.Hosts), Owing: convert[uint32](a.Owed.By), OwedUpTo: uint64(a.Owed.UpTo)}
 }
 
 func decodeAbsent(a *storev1.Absent) Absent {
 	if a.GetEpoch() == 0 {
 		return Absent{}
 	}
-	return Absent{a.Epoch, convert[coflow.Host](a.Hosts)}
+	return Absent{a.Epoch, convert[coflow.Host](a.Hosts), plan.Owed{By: convert[coflow.Host](a.Owing), UpTo: coflow.Arrival(a.OwedUpTo)}}
 }

@@ -37,6 +37,8 @@ type Report struct {
 	// CountsTerm is that of the last leader that has set CountsLag or CountsCurrent, or 0. CountsLagged says which it was.
 	CountsTerm   uint64
 	CountsLagged bool
+	// HostReturned is as that leader has set it.
+	HostReturned bool
 	// InPlaceFault says that connections which the host is set to schedule in place may run free.
 	InPlaceFault bool
 	// HeldRetries lists up to MaxHeldRetries whose readers wait here until the log has them. It is whole in every report.
@@ -259,6 +261,8 @@ type Lease struct {
 	// CountsLag says that the log's counts may be over a second old, so that the next leader must hear every host.
 	// CountsCurrent says that they are not. A leader that does not know sets neither.
 	CountsLag, CountsCurrent bool
+	// HostReturned goes with CountsLag. The leader has heard a host that the log still takes for absent.
+	HostReturned bool
 	// CommitsRetries is false only from a leader of protocol 12, which knows nothing of held retries.
 	CommitsRetries bool
 	// Missing tells a Crowded host which others are silent or have just lost their records, and with them their sums.
@@ -280,7 +284,7 @@ const MaxUnsavedAcks = 1 << 10
 
 // IsRenewal reports whether the message only lets the host's present terms count from Renews, on its own clock. A leader
 // whose planner is behind sends those. They have nothing else but the host, its incarnation, the epoch, the term,
-// and CountsLag or CountsCurrent.
+// and what they say of the counts.
 func (l *Lease) IsRenewal() bool { return l.Renews != 0 }
 
 // Prolongs reports whether a renewal applies to a lease with some fence. A new leader can keep its predecessor's alive.

@@ -53,6 +53,7 @@ func (r *Report) walk(f *fields) {
 	integer(f, 80, &r.CountsTerm)
 	list(f, 81, &r.UnsavedAcks, walkKey)
 	integer(f, 82, &r.UsedNumber)
+	boolean(f, 83, &r.HostReturned)
 	list(f, 90, &r.Bursts, (*Burst).walk)
 	list(f, 91, &r.Used, (*Used).walk)
 	list(f, 95, &r.Delays, (*PathDelay).walk)
@@ -250,6 +251,7 @@ func (l *Lease) walk(f *fields) {
 	boolean(f, 80, &l.CountsCurrent)
 	list(f, 81, &l.SavedAcks, walkKey)
 	integer(f, 82, &l.NextUsed)
+	boolean(f, 83, &l.HostReturned)
 }
 
 func walkID(id *coflow.ID, f *fields) { integer(f, 1, id) }

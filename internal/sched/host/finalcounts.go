@@ -34,7 +34,9 @@ func (rp *reporter) tellFinalCounts(r *wire.Report) {
 		f := &rp.finalCounts[i]
 		if r.Full {
 			f.toldAt = coflow.Never
-			f.uncounted = f.uncounted || rp.coflows.byID[f.coflow.id] != f.coflow // It is forgotten, so the report repeats nothing of it.
+			if rp.isForgotten(f.coflow) {
+				r.Marks = rp.counts.keeper.AppendSums(r.Marks, &f.coflow.counts, true, true)
+			}
 		}
 		if f.toldAt == coflow.Never && !slices.Contains(r.MoreAcks, f.coflow.ticket.Tenant) {
 			f.toldAt = r.SentAt
@@ -45,11 +47,15 @@ func (rp *reporter) tellFinalCounts(r *wire.Report) {
 	}
 }
 
-// dropFinalCounts forgets those that the leader has read, or has stopped waiting for.
-func (rp *reporter) dropFinalCounts(now coflow.Time) {
+// isForgotten reports whether nothing but its final count is left of a coflow.
+func (rp *reporter) isForgotten(c *hostCoflow) bool { return rp.coflows.byID[c.id] != c }
+
+// dropFinalCounts forgets those that the leader has read. Only leases bring more, so they do not pile up in an outage.
+// Those of a tenant that always has more to tell would, so they go once a leader has long been reading.
+func (rp *reporter) dropFinalCounts() {
 	rp.finalCounts = slices.DeleteFunc(rp.finalCounts, func(f finalCount) bool {
 		c := f.coflow
-		if rp.answeredAt < f.toldAt && now < c.endedAt+counts.KeptFor {
+		if rp.answeredAt < min(f.toldAt, max(c.endedAt, rp.fullAt)+counts.KeptFor) {
 			return false
 		}
 		rp.drop(c)

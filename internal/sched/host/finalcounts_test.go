@@ -105,11 +105,14 @@ func TestAHostTellsItsLastCountsAfterACancellation(t *testing.T) {
 		rounds int
 		exact  bool
 	}{
-		"marks":                 {0, 0, 1, true},
-		"sums":                  {4, 0, 1, true},
-		"marks that were lost":  {0, time.Second, 1, true},
-		"sums that were lost":   {4, time.Second, 1, true},
-		"none that it has left": {0, linger + time.Second, 0, false},
+		"marks":                {0, 0, 1, true},
+		"sums":                 {4, 0, 1, true},
+		"marks that were lost": {0, time.Second, 1, true},
+		"sums that were lost":  {4, time.Second, 1, true},
+		"N110: marks of a coflow that it has forgotten": {0, linger + time.Second, 1, true},
+		"N110: sums of one":                             {4, linger + time.Second, 1, true},
+		"N110: marks after a long absence":              {0, 3 * counts.KeptFor, 1, false},
+		"N110: sums after one":                          {4, 3 * counts.KeptFor, 1, false},
 	} {
 		for kind, firstFlow := range map[string]coflow.FlowID{"streams": 0, "tunnels": coflow.FirstTunnelFlow} {
 			t.Run(name+" of "+kind, func(t *testing.T) {

@@ -219,7 +219,7 @@ func (h *Host) review(now coflow.Time) {
 	h.Sender.review(now)
 	h.Receiver.review(now)
 	h.Acks.reviewFormerRetries(now, h.Receiver.writeOffRetry)
-	h.reporter.review(now)
+	h.reporter.forgetSavedCounts()
 	if h.terms.Rules().Promises() {
 		for _, c := range h.Coflows.all {
 			h.Receiver.prober.probeIfStalled(now, c)

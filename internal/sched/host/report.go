@@ -85,9 +85,17 @@ func (rp *reporter) repeatAll(now coflow.Time) {
 	rp.fullAt = now
 	rp.counts.keeper.BeginFullReport(rp.seq)
 	rp.acks.logs.BeginFullReport(now)
-	for _, c := range rp.coflows.all {
+	repeat := func(c *hostCoflow) {
 		rp.counts.keeper.Repeat(&c.counts)
 		rp.acks.logs.Repeat(&c.acks)
+	}
+	for _, c := range rp.coflows.all {
+		repeat(c)
+	}
+	for _, f := range rp.finalCounts {
+		if rp.isForgotten(f.coflow) {
+			repeat(f.coflow)
+		}
 	}
 }
 
@@ -120,6 +128,7 @@ func (rp *reporter) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {
 	}
 	if !l.Resync && !rp.full {
 		rp.answeredAt = l.Answers
+		rp.dropFinalCounts()
 	}
 	rp.witness.Hear(l, l.Fence)
 	rp.usage.Hear(l)
@@ -145,12 +154,6 @@ func (rp *reporter) losePeer(now coflow.Time, peer coflow.Host) {
 	if countsAreDue {
 		rp.timer.ReportUrgently(now + pace.Gap)
 	}
-}
-
-// review forgets what the leader no longer needs.
-func (rp *reporter) review(now coflow.Time) {
-	rp.forgetSavedCounts()
-	rp.dropFinalCounts(now)
 }
 
 // forgetSavedCounts forgets the watermarks that checkpoints hold.

@@ -20,6 +20,7 @@ type throng struct {
 	written coflow.Bytes
 
 	// These are what host 1 has reported.
+	leader  *plan.Planner
 	rows    int
 	last    map[coflow.ID]wire.HostCoflow
 	counted map[coflow.ID]coflow.Bytes
@@ -32,6 +33,12 @@ func newThrong(t *testing.T) *throng {
 		testNet: newTestNet(t, 2), last: map[coflow.ID]wire.HostCoflow{}, counted: map[coflow.ID]coflow.Bytes{},
 		tallies: map[coflow.ID]wire.CoflowTally{}, waited: map[coflow.Tenant]bool{},
 	}
+	s.leader = plan.New(s.now, plan.Config{StateOf: func(coflow.ID) coflow.State { return coflow.Active }})
+	hosts := map[coflow.Host]coflow.Rate{}
+	for h := range coflow.Host(2000) {
+		hosts[h] = coflow.Mbps
+	}
+	s.leader.Configure(s.now, plan.Cluster{Settings: coflow.DefaultSettings(), Hosts: hosts})
 	s.beat()
 	return s
 }
@@ -71,6 +78,7 @@ func (s *throng) beat() {
 		a.lease(func(l *wire.Lease) { l.MarkBudget, l.AckRate, l.ReportGap = 65, 500, wire.MaxReportGap })
 	}
 	s.run(wire.MaxReportGap)
+	s.leader.Hear(s.now, s.hosts[1].reports...)
 	for _, r := range s.hosts[1].reports {
 		s.rows += plan.Rows(r)
 		for _, row := range r.Coflows {
@@ -126,6 +134,27 @@ func TestOnlyATenantBeyondItsRateHasLateCounts(t *testing.T) {
 // N111. Each of the tenant's coflows is on all 2,000 hosts, and the registry would refuse one more.
 func TestATenantAtItsBoundHasCurrentCounts(t *testing.T) {
 	expectCurrentCounts(t, plan.MaxTenantWidth/2000)
+}
+
+// N111. A leader must not vouch for counts that still wait on their hosts, or the next would not wait for a host that is silent.
+func TestALeaderKnowsHowLateTheCountsOfATenantBeyondItsBoundAre(t *testing.T) {
+	for coflows, isCurrent := range map[int]bool{plan.MaxTenantWidth / 2000 / 2: true, 4 * plan.MaxTenantWidth / 2000: false} {
+		s := newThrong(t)
+		s.stream(1, coflows)
+		age := func() time.Duration { return s.now - s.leader.CountedUpTo(s.now) }
+		for range 15 {
+			s.move()
+			if late := time.Duration(s.lag(1)) * wire.MaxReportGap; age() < late || isCurrent && age() > wire.MaxReportGap {
+				t.Fatalf("the counts of %d coflows are %v late, and the leader takes them for %v old", coflows, late, age())
+			}
+		}
+		for range 15 {
+			s.beat()
+		}
+		if age() > wire.MaxReportGap {
+			t.Errorf("all counts are told, and the leader takes them for %v old", age())
+		}
+	}
 }
 
 // Its coflows have stated no hosts, and widened after their admission.

@@ -108,10 +108,7 @@ func TestACountIsNotExactWhileAHostHasMoreToTell(t *testing.T) {
 
 func TestACountThatNobodyCanKnowStaysALowerBound(t *testing.T) {
 	for name, fault := range map[string]func(*term){
-		"N110: a host is away for too long": func(l *term) {
-			l.beat(time.Minute, 0, 2)
-			l.report(1, moved(1, 1, 40, 0))
-		},
+		"a host is away for too long":    func(l *term) { l.beat(2*finalCountPatience, 0, 2) },
 		"C113: a retry outlives the end": func(l *term) { l.report(1, wire.Report{Uncounted: []coflow.ID{1}}) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -146,10 +143,8 @@ func TestAFinalCountHasATunnelThatOnlyAnAbsentExitKnows(t *testing.T) {
 	}
 }
 
+// N110
 func TestAFinalCountHasWhatOnlyALongAbsentHostKnows(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N110", Symptom: "the count is"}) {
-		return
-	}
 	l := newTerm(t, Progress{})
 	l.beat(time.Second, 0, 1, 2)
 	l.report(2, delivered(0, 2))
@@ -158,4 +153,60 @@ func TestAFinalCountHasWhatOnlyALongAbsentHostKnows(t *testing.T) {
 	l.report(1, moved(1, 1, 40, 0))
 	l.beat(time.Second, 0, 1, 2)
 	l.wantFinalCount(flowSize+40, lowerBound)
+}
+
+func TestAReturningHostsRepeatsAreNotCountedTwice(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(2, delivered(0, 2))
+	l.completeAtOnce()
+	for range 2 { // The second time, the watermarks are gone.
+		l.beat(2*finalCountPatience, 0, 2)
+		l.report(1, moved(0, 2, flowSize, 0))
+		l.report(1, moved(1, 1, 40, 0))
+		l.beat(time.Second, 0, 1, 2)
+		l.wantFinalCount(flowSize+40, lowerBound)
+	}
+}
+
+func TestLateCountsAreBoundedAndTheLikelyOnesStay(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.config.tenantMemory = lateShare * shards * 10 * lateCountSize
+	l.report(2, delivered(0, 2))
+	l.completeAtOnce()
+	l.beat(2*absentAfter, 0, 2)
+	for id := coflow.ID(2); id < 1000; id++ {
+		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: id}})
+		l.End(id, coflow.Complete)
+	}
+	l.beat(2*finalCountPatience, 0, 2)
+	if kept := len(l.coflowShardOf(1).finalCounts.byID); kept > 10 {
+		t.Errorf("a shard keeps %d counts", kept)
+	}
+	l.report(1, moved(1, 1, 40, 0))
+	l.beat(time.Second, 0, 1, 2)
+	l.wantFinalCount(flowSize+40, lowerBound)
+}
+
+// returnAfterAFailover has host 1 tell a new leader of some attempts at a coflow that has completed under the last.
+func returnAfterAFailover(t *testing.T, attempts ...wire.Report) {
+	l := newTerm(t, Progress{})
+	l.report(2, delivered(0, 2))
+	l.completeAtOnce()
+	l.coflowShardOf(1).finalCounts = finalCounts{} // The log has only the sum.
+	l.config.StateOf = func(coflow.ID) coflow.State { return coflow.Complete }
+	for _, r := range attempts {
+		l.report(1, r)
+	}
+	l.beat(time.Second, 0, 1, 2)
+	l.wantFinalCount(flowSize+40, lowerBound)
+}
+
+func TestANewLeaderRaisesAFinalCountToWhatAReturningHostKnows(t *testing.T) {
+	returnAfterAFailover(t, moved(0, 2, flowSize, 0), moved(1, 1, 40, 0))
+}
+
+func TestANewLeaderAddsWhatOnlyAReturningHostKnowsToAFinalCount(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "N110", Symptom: "the count is"}) {
+		returnAfterAFailover(t, moved(1, 1, 40, 0))
+	}
 }

@@ -60,6 +60,7 @@ type host struct {
 
 	// These are the tenants that had more acknowledgements, as of the last report and of the last lease.
 	moreAcks, hadMoreAcks []coflow.Tenant
+	behindSince           coflow.Time // Every report from then on has had moreAcks, if the last one has.
 
 	// The clocks do not agree, so leases date the reports: one that names markerLease was made after markerAt, when that
 	// lease left. The newest report is known to have been made after freshAt.
@@ -231,7 +232,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Prompt:      h.polledAt > h.freshAt,
 		ReportGap:   p.ReportGap(),
 		Backoff:     p.backoff,
-		AckRate:     uint32(acksPerSecond / max(len(p.sortedHosts), 1)),
+		AckRate:     p.ackRateAmong(len(p.sortedHosts)),
 		AckRates:    p.ackRates(h),
 		MarkBudget:  p.markBudget(),
 		KeepMarks:   p.hasOldEarlyReports,

@@ -68,7 +68,7 @@ func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
 // mayHaveStirredUntold reports whether a row of the coflow may be waiting for its turn on some host. A tenant that is always
 // beyond its rate puts the time-out off by no more than marksPatience.
 func (c *activeCoflow) mayHaveStirredUntold(now coflow.Time, limit time.Duration) bool {
-	if now-c.activeAt >= limit+marksPatience {
+	if now-c.activeAt >= limit+c.shard.planner.marksPatience() {
 		return false
 	}
 	for hc := range c.hosts.all {

@@ -13,9 +13,6 @@ import (
 // Otherwise the new leader must hear it. See journal/decisions/a-new-leader-knows-or-waits.md.
 
 const (
-	// unknownPatience bounds the wait for a host if nobody knows whether the counts lagged, as after a whole site's restart.
-	// It also bounds the wait for a tenant that always has more to tell than its rate allows.
-	unknownPatience = 10 * time.Second
 	// peersTellWithin is how long a restarted agent's peers may take to tell what it has forgotten.
 	peersTellWithin = time.Second
 	// absentAfter is the silence from which a host is taken to be out of contact.
@@ -28,6 +25,13 @@ type Predecessor struct {
 	// ListedAbsent says that it kept Absent, and told hosts how its counts stood. A backup has no such predecessor.
 	ListedAbsent bool
 	Absent       []coflow.Host // in order; see Planner.Absent
+	Owed         Owed
+}
+
+// Owed names the counts that a leader still waited for. Its successors go on waiting, but not for later coflows.
+type Owed struct {
+	By   []coflow.Host  // in order
+	UpTo coflow.Arrival // of the last coflow
 }
 
 // A firstReport is a host's first full one of the term.
@@ -37,6 +41,7 @@ type firstReport struct {
 	restarted       bool            // It is from a later agent than the log knew of.
 	current, lagged uint64          // One is the earlier term whose leader last told the host of the counts, by what it said.
 	leased          bool            // Its lease had yet to expire, so that word is recent.
+	returned        bool            // See wire.Lease.HostReturned.
 	untold          []coflow.Tenant // those whose counts it left out, and that have had more to tell ever since
 }
 
@@ -49,7 +54,7 @@ func (p *Planner) followFirstReport(now coflow.Time, h *host, r *wire.Report) {
 	switch {
 	case r.Lease.Epoch != p.config.Epoch || r.CountsTerm >= p.config.Term:
 	case r.CountsLagged:
-		f.lagged = r.CountsTerm
+		f.lagged, f.returned = r.CountsTerm, r.HostReturned
 	case f.current == 0: // A lease of this term would not make the word recent.
 		f.current, f.leased = r.CountsTerm, !r.Floor
 	}
@@ -61,9 +66,11 @@ func (p *Planner) followFirstReport(now coflow.Time, h *host, r *wire.Report) {
 
 // Gaps are what a planner may still lack of the counts from before its term. The zero value lacks nothing.
 type Gaps struct {
-	Lagged  bool            // Some host knows that the log's counts were old.
-	Hosts   []coflow.Host   // Any coflow's count may be short until these have been heard.
-	Tenants []coflow.Tenant // Some hosts have yet to tell all of their counts.
+	Lagged   bool            // Some host knows that the log's counts were old.
+	Returned bool            // It also knows that the log's list of absent hosts was old.
+	Hosts    []coflow.Host   // Any coflow's count may be short until these have been heard.
+	Owing    []coflow.Host   // These of the predecessor's Owed have yet to be heard.
+	Tenants  []coflow.Tenant // Some hosts have yet to tell all of their counts.
 }
 
 // Gaps returns them as of the reports that have been taken.
@@ -71,7 +78,7 @@ func (p *Planner) Gaps(now coflow.Time) (g Gaps) {
 	var lagged, current uint64
 	for _, h := range p.sortedHosts {
 		lagged, current = max(lagged, h.first.lagged), max(current, h.first.current)
-		if now < h.first.at+unknownPatience {
+		if now < h.first.at+p.marksPatience() {
 			g.Tenants = append(g.Tenants, h.first.untold...)
 		}
 	}
@@ -79,21 +86,46 @@ func (p *Planner) Gaps(now coflow.Time) (g Gaps) {
 	slices.Sort(g.Tenants)
 	g.Tenants = slices.Compact(g.Tenants)
 
-	last, young := &p.config.Predecessor, now < p.startedAt+unknownPatience
-	if g.Lagged && (last.ListedAbsent || young) || last.ListedAbsent && young && !p.countsWereCurrent() {
-		for _, h := range p.sortedHosts {
-			if p.wasInContact(h) && (!h.first.taken || h.first.restarted && now < h.first.at+peersTellWithin) {
-				g.Hosts = append(g.Hosts, h.id)
-			}
+	g.Returned = g.Lagged && slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return h.first.returned && h.first.lagged >= current })
+	mayLack := g.Lagged || p.config.Predecessor.ListedAbsent && !p.countsWereCurrent()
+	for _, h := range p.sortedHosts {
+		if h.first.taken && (!h.first.restarted || now >= h.first.at+peersTellWithin) {
+			continue
+		}
+		if mayLack && (g.Returned || p.wasInContact(h)) {
+			g.Hosts = append(g.Hosts, h.id)
+		}
+		if _, owes := slices.BinarySearch(p.config.Predecessor.Owed.By, h.id); owes {
+			g.Owing = append(g.Owing, h.id)
 		}
 	}
 	return g
 }
 
-func (p *Planner) wasInContact(h *host) bool {
-	_, absent := slices.BinarySearch(p.config.Predecessor.Absent, h.id)
-	return h.recorded.Number != 0 && !absent
+func (p *Planner) wasInContact(h *host) bool { return h.isExpected(p.config.Predecessor.Absent) }
+
+// isExpected reports whether a log with that list of absent hosts takes the host to be in contact.
+func (h *host) isExpected(absent []coflow.Host) bool {
+	_, listed := slices.BinarySearch(absent, h.id)
+	return h.recorded.Number != 0 && !listed
 }
+
+// Unexpected lists the hosts that are absent or have never started, in order.
+func (p *Planner) Unexpected(absent []coflow.Host) (hosts []coflow.Host) {
+	for _, h := range p.sortedHosts {
+		if !h.isExpected(absent) {
+			hosts = append(hosts, h.id)
+		}
+	}
+	return hosts
+}
+
+// HearsAny reports whether any of some hosts is in contact.
+func (p *Planner) HearsAny(now coflow.Time, hosts []coflow.Host) bool {
+	return slices.ContainsFunc(hosts, func(id coflow.Host) bool { return p.hosts[id].isHeard(now) })
+}
+
+func (h *host) isHeard(now coflow.Time) bool { return h.seq != 0 && now < h.heardAt+absentAfter }
 
 // countsWereCurrent weighs the hosts' words. One that has long heard no leader may have been cut off before a lag began, so
 // such words count only from most of those that were in contact.
@@ -119,7 +151,7 @@ func (p *Planner) countsWereCurrent() bool {
 // heard. Others join once the log has all reports from long after their last: it has those that had come by savedUpTo.
 func (p *Planner) Absent(now, savedUpTo coflow.Time, listed []coflow.Host) (absent []coflow.Host) {
 	for _, h := range p.sortedHosts {
-		if h.seq != 0 && now < h.heardAt+absentAfter {
+		if h.isHeard(now) {
 			continue
 		}
 		if _, stays := slices.BinarySearch(listed, h.id); stays || savedUpTo >= h.heardAt+absentAfter {
@@ -129,10 +161,18 @@ func (p *Planner) Absent(now, savedUpTo coflow.Time, listed []coflow.Host) (abse
 	return absent
 }
 
-// MarksToldWithin is the longest that a receiver waits before it reports a watermark that has risen.
-func (p *Planner) MarksToldWithin() time.Duration {
-	if p.backoff >= wire.SheddingBackoff {
-		return wire.SenderCountHeartbeats * p.heartbeat()
+// CountedUpTo returns a time before which no byte was delivered that the planner lacks, between hosts that are in contact. It has
+// the reports that had come by reportsUpTo. A report that keeps to a tenant's rate may leave out bytes of any age since the last
+// that did not.
+func (p *Planner) CountedUpTo(reportsUpTo coflow.Time) coflow.Time {
+	upTo := reportsUpTo
+	for _, h := range p.sortedHosts {
+		if len(h.moreAcks) > 0 && reportsUpTo < h.heardAt+absentAfter {
+			upTo = min(upTo, h.behindSince)
+		}
 	}
-	return p.heartbeat()
+	if p.backoff >= wire.SheddingBackoff {
+		return upTo - wire.SenderCountHeartbeats*p.heartbeat()
+	}
+	return upTo - p.heartbeat()
 }

@@ -21,28 +21,30 @@ func TestANewLeaderWaitsForASilentHostUnlessItKnowsThatCountsWereCurrent(t *test
 	old := wire.Report{CountsTerm: 5, Floor: true}
 	last := Predecessor{Term: 5, ListedAbsent: true}
 	for name, story := range map[string]struct {
-		last          Predecessor
-		words         [2]wire.Report
-		atFirst, ever bool
+		last  Predecessor
+		words [2]wire.Report
+		waits bool
 	}{
-		"they were current":            {last, [2]wire.Report{current, {}}, false, false},
-		"one knows that they lagged":   {last, [2]wire.Report{current, lagged}, true, true},
-		"nobody knows":                 {last, [2]wire.Report{}, true, false},
-		"VC4: an older leader lagged":  {last, [2]wire.Report{{CountsTerm: 4, CountsLagged: true}, {}}, true, true},
-		"the last made up for that":    {last, [2]wire.Report{{CountsTerm: 4, CountsLagged: true}, current}, false, false},
-		"VC2: an absent host's word":   {Predecessor{5, true, []coflow.Host{0}}, [2]wire.Report{current, {}}, true, false},
-		"one host's old word":          {last, [2]wire.Report{old, {}}, true, false},
-		"most hosts' old words":        {last, [2]wire.Report{old, old}, false, false},
-		"only an older leader said so": {last, [2]wire.Report{{CountsTerm: 4}, {}}, true, false},
-		"it had left before":           {Predecessor{5, true, []coflow.Host{2}}, [2]wire.Report{lagged, lagged}, false, false},
-		"a backup":                     {Predecessor{Term: 5}, [2]wire.Report{}, false, false},
+		"they were current":            {last, [2]wire.Report{current, {}}, false},
+		"one knows that they lagged":   {last, [2]wire.Report{current, lagged}, true},
+		"nobody knows":                 {last, [2]wire.Report{}, true},
+		"VC4: an older leader lagged":  {last, [2]wire.Report{{CountsTerm: 4, CountsLagged: true}, {}}, true},
+		"the last made up for that":    {last, [2]wire.Report{{CountsTerm: 4, CountsLagged: true}, current}, false},
+		"VC2: an absent host's word":   {Predecessor{5, true, []coflow.Host{0}, Owed{}}, [2]wire.Report{current, {}}, true},
+		"one host's old word":          {last, [2]wire.Report{old, {}}, true},
+		"most hosts' old words":        {last, [2]wire.Report{old, old}, false},
+		"only an older leader said so": {last, [2]wire.Report{{CountsTerm: 4}, {}}, true},
+		"it had left before":           {Predecessor{5, true, []coflow.Host{2}, Owed{}}, [2]wire.Report{lagged, lagged}, false},
+		"it may have come back":        {Predecessor{5, true, []coflow.Host{2}, Owed{}}, [2]wire.Report{lagged, {CountsTerm: 5, CountsLagged: true, HostReturned: true}}, true},
+		"a lag before the upgrade":     {Predecessor{Term: 5}, [2]wire.Report{lagged, {}}, true},
+		"a backup":                     {Predecessor{Term: 5}, [2]wire.Report{}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := succeeding(t, story.last)
 			l.report(0, story.words[0])
 			l.report(1, story.words[1])
-			for after, waits := range map[time.Duration]bool{0: story.atFirst, time.Hour: story.ever} {
-				if hosts := l.Gaps(l.now + after).Hosts; slices.Equal(hosts, []coflow.Host{2}) != waits || len(hosts) > 1 {
+			for _, after := range []time.Duration{0, time.Hour} {
+				if hosts := l.Gaps(l.now + after).Hosts; slices.Equal(hosts, []coflow.Host{2}) != story.waits || len(hosts) > 1 {
 					t.Errorf("after %v it waits for %v", after, hosts)
 				}
 			}

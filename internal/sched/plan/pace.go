@@ -116,6 +116,23 @@ const acksPerSecond = 1_000_000
 // A pair takes a row and a sum, and their rate is twice that of acknowledgements.
 const MaxTenantWidth = int(acksPerSecond * wire.MaxReportGap / time.Second)
 
+// MaxThrottle leaves 40 tenants together little more than one has otherwise.
+const MaxThrottle = 5
+
+// SetThrottle halves every tenant's rates so many times, because the planner cannot read what they report together.
+// That slows only the tenants that report most.
+func (p *Planner) SetThrottle(halvings int) {
+	p.throttle, p.mostThrottle = halvings, max(p.mostThrottle, halvings)
+}
+
+// ackRateAmong divides a tenant's rate. A host would take 0 for no limit.
+func (p *Planner) ackRateAmong(hosts int) uint32 {
+	return uint32(max(acksPerSecond>>p.throttle/max(hosts, 1), 1))
+}
+
+// marksPatience allows for the lowest rates of this term.
+func (p *Planner) marksPatience() time.Duration { return marksPatience << p.mostThrottle }
+
 // ackRates is for the tenants that have more than their part of acksPerSecond on a host. Each tenant's such hosts divide
 // as much again, so that one tenant's flood does not lower another's rate.
 func (p *Planner) ackRates(h *host) (rates []wire.AckRate) {
@@ -124,7 +141,7 @@ func (p *Planner) ackRates(h *host) (rates []wire.AckRate) {
 		for _, s := range p.hostShards {
 			hosts += s.withMoreAcks[tenant]
 		}
-		rates = append(rates, wire.AckRate{Tenant: tenant, Rate: uint32(acksPerSecond / hosts)})
+		rates = append(rates, wire.AckRate{Tenant: tenant, Rate: p.ackRateAmong(hosts)})
 	}
 	return rates
 }

@@ -60,6 +60,9 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	h.answers = r.SentAt
 	h.heardAt = now
 	h.floor, h.isLeaky = r.Floor, r.InPlaceFault
+	if len(h.moreAcks) == 0 {
+		h.behindSince = now
+	}
 	s.setMoreAcks(h, r.MoreAcks)
 	h.heldRetries = r.HeldRetries[:min(len(r.HeldRetries), wire.MaxHeldRetries)]
 	h.hadConnections = r.HadConnections
@@ -172,9 +175,7 @@ func (s *coflowShard) applyMark(c *activeCoflow, mark wire.Watermark) {
 	}
 	if c != nil {
 		c.applyMark(mark)
-	} else if count := s.finalCounts.byID[mark.Coflow]; count != nil {
-		count.marks.raise(mark)
-	} else {
+	} else if !s.raiseFinalCount(mark.Coflow, func(*marks) wire.Watermark { return mark }) {
 		s.keepEarlyMark(mark)
 	}
 }
@@ -210,9 +211,7 @@ func (s *coflowShard) applyAcks(now coflow.Time) {
 		for i, ack := range acks {
 			if c := coflows[i]; c != nil {
 				c.acknowledge(now, *ack)
-			} else if count := s.finalCounts.byID[ack.Coflow]; count != nil {
-				count.marks.raise(count.marks.sizeOf(*ack))
-			} else {
+			} else if !s.raiseFinalCount(ack.Coflow, func(m *marks) wire.Watermark { return m.sizeOf(*ack) }) {
 				s.keepEarlyAck(*ack)
 			}
 		}

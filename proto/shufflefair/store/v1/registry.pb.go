@@ -1990,9 +1990,12 @@ func (x *Retry) GetHost() uint32 {
 
 // Absent lists the silent hosts of which the log has all that a leader was told. It replaces the last list.
 type Absent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch" json:"epoch,omitempty"`
-	Hosts         []uint32               `protobuf:"varint,2,rep,packed,name=hosts" json:"hosts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch" json:"epoch,omitempty"`
+	Hosts []uint32               `protobuf:"varint,2,rep,packed,name=hosts" json:"hosts,omitempty"`
+	// These hosts may know of bytes that the log lacks, of the coflows that had arrived by owed_up_to.
+	Owing         []uint32 `protobuf:"varint,3,rep,packed,name=owing" json:"owing,omitempty"`
+	OwedUpTo      uint64   `protobuf:"varint,4,opt,name=owed_up_to,json=owedUpTo" json:"owed_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2039,6 +2042,20 @@ func (x *Absent) GetHosts() []uint32 {
 		return x.Hosts
 	}
 	return nil
+}
+
+func (x *Absent) GetOwing() []uint32 {
+	if x != nil {
+		return x.Owing
+	}
+	return nil
+}
+
+func (x *Absent) GetOwedUpTo() uint64 {
+	if x != nil {
+		return x.OwedUpTo
+	}
+	return 0
 }
 
 type Starts struct {
@@ -4355,10 +4372,13 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
 	"\x04over\x18\x03 \x01(\rR\x04over\x12\x12\n" +
 	"\x04only\x18\x04 \x01(\rR\x04only\x12\x12\n" +
-	"\x04host\x18\x05 \x01(\rR\x04host\"4\n" +
+	"\x04host\x18\x05 \x01(\rR\x04host\"h\n" +
 	"\x06Absent\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05hosts\x18\x02 \x03(\rR\x05hosts\"7\n" +
+	"\x05hosts\x18\x02 \x03(\rR\x05hosts\x12\x14\n" +
+	"\x05owing\x18\x03 \x03(\rR\x05owing\x12\x1c\n" +
+	"\n" +
+	"owed_up_to\x18\x04 \x01(\x04R\bowedUpTo\"7\n" +
 	"\x06Starts\x12-\n" +
 	"\x03all\x18\x01 \x03(\v2\x1b.shufflefair.store.v1.StartR\x03all\"U\n" +
 	"\x05Start\x12\x12\n" +
