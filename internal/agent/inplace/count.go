@@ -63,11 +63,14 @@ func (c *connection) nameOwner() {
 	}
 }
 
-// watermark tells the core how many bytes have arrived, as far as the sender has said that they are this claim's.
+// watermark tells the core how many bytes have arrived, as far as they are known to be this claim's.
 func (r *receiver) mark(st clamp.State) {
 	own := r.from + r.in.Foretold()
 	if end, known := r.claim.conn.OwnedUpTo(clamp.OwnerOf(r.claim.Serial)); known {
 		own = max(own, r.ruler.offset(end, st.ReceivedTotal))
+	}
+	if r.claim.Ours && !r.claim.closed { // Only this host can release the claim, so it needs no word from a sender that may have died.
+		own = max(own, r.ruler.offset(st.Read, st.ReceivedTotal))
 	}
 	arrived := min(r.ruler.offset(st.Received, st.ReceivedTotal), own)
 	if cl := r.claim; r.markNumber != 0 && arrived > cl.arrived {
