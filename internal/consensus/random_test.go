@@ -129,6 +129,39 @@ func TestRandomSchedules(t *testing.T) {
 	}
 }
 
+// RA5. The ordinary schedules seldom stop a member whose disk is full while only a bare majority is in touch.
+func TestRandomStopsWithFullDisks(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for seed := range *seeds {
+		if err := play(3+2*int(seed%2), seed, stopsWithFullDisks); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func stopsWithFullDisks(w *world) {
+	w.noisy = true
+	copies := map[*raftsim.Member][]raftsim.Disk{}
+	for range 12 {
+		order := slices.Clone(w.Members)
+		w.dice.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+		m, other := order[0], order[w.dice.IntN(len(order))]
+		copies[m], copies[other] = append(copies[m], m.CopyDisk()), append(copies[other], other.CopyDisk())
+		w.mend()
+		w.cut(order[1 : 1+len(order)/2]...)
+		w.commits(2 * time.Second)
+		w.leaveWithFullDisk(m)
+		w.returnWithAnyDisk(m, copies[m])
+		w.strike(other, copies[other], false)
+		w.commits(time.Second)
+	}
+	w.noisy = false
+	w.mend()
+	w.wait(5 * time.Second)
+	w.converge()
+}
+
 func TestRandomSchedulesCatchPlantedBugs(t *testing.T) {
 	for name, b := range map[string]bug{"stand-ins": standIns, "stale notices": staleNotices} {
 		t.Run(name, func(t *testing.T) {

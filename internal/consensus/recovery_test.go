@@ -404,6 +404,23 @@ func TestABareMajorityRestartsOneAtATimeWhateverItsDisks(t *testing.T) {
 
 // Each script lets a member that has given a notice go on without its witness, and then brings back its old disk.
 func TestAShutdownNoticeDoesNotOutliveTheNextRun(t *testing.T) {
+	checkNoticeEndsWithNextRun(t, (*world).leave)
+}
+
+// RA5
+func TestAFullDisksShutdownNoticeServesOnlyTheNextRun(t *testing.T) {
+	checkNoticeEndsWithNextRun(t, (*world).leaveWithFullDisk)
+}
+
+func (w *world) leaveWithFullDisk(m *raftsim.Member) {
+	m.DiskFull = true
+	w.offer()
+	w.wait(100 * time.Millisecond)
+	w.leave(m)
+	m.DiskFull = false
+}
+
+func checkNoticeEndsWithNextRun(t *testing.T, leave func(*world, *raftsim.Member)) {
 	for name, nextRun := range map[string]func(w *world, witness, m *raftsim.Member){
 		"which used it": func(w *world, _, m *raftsim.Member) {
 			m.Start()
@@ -434,7 +451,7 @@ func TestAShutdownNoticeDoesNotOutliveTheNextRun(t *testing.T) {
 				m := members[1]
 				third := members[2]
 				w.cut(third)
-				w.leave(m)
+				leave(w, m)
 				old := m.CopyDisk()
 				nextRun(w, witness, m)
 				w.cutOnly(witness)

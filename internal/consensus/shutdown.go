@@ -111,14 +111,16 @@ type shutdown struct {
 	wall      time.Time       // the wall time at began
 	witnesses []Answer        // nil until they are chosen
 	notice    *ShutdownNotice // nil until the disk names the witnesses
+
+	bypassesLog bool // The log cannot be written, so Output has had a Departure.
 }
 
 // Leave ends this member's part in Raft, and gives a shutdown notice if the next run will need one. Left says when that is done.
 func (n *Node) Leave(now coflow.Time, wall time.Time) {
 	n.setTime(now)
 	voters := n.log.roster.Voters
-	needed := n.Problem() == nil && !n.log.changing() && len(voters) > 2
-	last := n.log.last
+	needed := n.raft != nil && Includes(voters, n.cfg.Self.Name) && !n.log.changing() && len(voters) > 2
+	last := n.log.durable // No later entry has been acknowledged, and perhaps no witness has it.
 	if n.leading != nil {
 		// Only the leader itself has counted its copies of its own term's entries, and it will commit no more of them.
 		if committed := n.log.position(n.log.state.Commit); committed.Term == n.log.state.Term {
@@ -136,6 +138,9 @@ func (n *Node) Leave(now coflow.Time, wall time.Time) {
 // Left reports whether nothing remains to be done after Leave.
 func (n *Node) Left() bool { return n.halted != nil && n.shutdown == nil }
 
+// IsWriting reports whether a write is in progress that has not failed.
+func (n *Node) IsWriting() bool { return n.log.writing != nil && n.log.failure == nil }
+
 func (n *Node) tickShutdown() {
 	s := n.shutdown
 	heard := s.heard(n.now, s.began-1)
@@ -143,6 +148,9 @@ func (n *Node) tickShutdown() {
 	case s.witnesses == nil:
 		n.chooseWitnesses(heard)
 	case s.notice == nil:
+		if n.log.failure != nil && !s.bypassesLog {
+			s.bypassesLog, n.out.Departure = true, new(n.log.state)
+		}
 	case repeatedByAll(s.notice, heard):
 		n.shutdown = nil
 	case n.now >= s.askAt:
@@ -174,10 +182,16 @@ func (n *Node) chooseWitnesses(heard []Answer) {
 	n.log.state.Witnesses = witnesses
 	n.log.state.Left = s.wall.Add(n.now - s.began)
 	n.log.changed()
-	n.log.whenDurable(func() {
+	n.log.whenDurable(func() { n.DepartureSaved(n.now) })
+}
+
+// DepartureSaved reports that the disk names the witnesses, so that they may be given the notice.
+func (n *Node) DepartureSaved(now coflow.Time) {
+	n.setTime(now)
+	if s := n.shutdown; s != nil && s.notice == nil {
 		s.askAt = n.now
 		s.notice = &ShutdownNotice{
-			Incarnation: n.cfg.Incarnation, Term: n.log.state.Term, Last: s.last, Roster: n.log.roster.Index, Witnesses: witnesses,
+			Incarnation: n.cfg.Incarnation, Term: n.log.state.Term, Last: s.last, Roster: n.log.roster.Index, Witnesses: n.log.state.Witnesses,
 		}
-	})
+	}
 }

@@ -28,7 +28,8 @@ type storage struct {
 	snapshot *Snapshot
 	state    HardState
 	last     Position
-	grown    int64 // bytes appended since the last snapshot was asked for
+	durable  Position // last, as of the latest write that has ended
+	grown    int64    // bytes appended since the last snapshot was asked for
 
 	changes []Entry // the entries after the snapshot that change the roster
 	roster  Roster  // as of state.Commit
@@ -43,6 +44,7 @@ type storage struct {
 // A batch is a write, and what waits for it.
 type batch struct {
 	Write
+	last    Position // the log's, when the write began
 	waiting []func()
 }
 
@@ -57,7 +59,7 @@ func (s *storage) load(disk Disk) {
 		s.state.Term = s.last.Term
 		s.state.Vote = raft.None
 	}
-	s.next = nil
+	s.next, s.durable = nil, s.last
 }
 
 // changed returns the next write, and makes one if need be. Every write holds the hard state.
@@ -200,7 +202,7 @@ func (s *storage) beginWrite(now coflow.Time) *Write {
 	}
 	s.writing = s.next
 	s.next = nil
-	s.writing.State = s.state
+	s.writing.State, s.writing.last = s.state, s.last
 	s.advancedAt = now
 	return &s.writing.Write
 }
@@ -208,7 +210,7 @@ func (s *storage) beginWrite(now coflow.Time) *Write {
 func (s *storage) endWrite() {
 	done := s.writing
 	s.writing = nil
-	s.failure = nil
+	s.failure, s.durable = nil, done.last
 	for _, do := range done.waiting {
 		do()
 	}

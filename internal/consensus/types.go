@@ -118,6 +118,9 @@ type Output struct {
 	Write *Write
 	// Memo, if set, must be made durable before Write.
 	Memo *Memo
+	// Departure, if set, must be made durable without taking room on the disk, and then reported with DepartureSaved. Its
+	// Witnesses and Left replace those of the Disk at each start, until a later run has finished a Write.
+	Departure *HardState
 	// Confirmed is the latest round of Confirm that has succeeded, or zero.
 	Confirmed uint64
 

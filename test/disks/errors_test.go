@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // evict does to a node's credentials what a shortage of memory does.
@@ -248,10 +247,9 @@ func TestALeaderThatCannotWriteGivesNoProvisionalTicket(t *testing.T) {
 	}
 }
 
+// RA5
 func TestAMemberThatCannotWriteRestartsGracefullyInABareMajority(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RA5", Symptom: "two of three members run", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	s := newSite(t, 3, 0)
 	d := s.onDrive("c1", 64<<20)
 	s.start(s.members...)

@@ -59,6 +59,8 @@ type directory struct {
 	*wal.Log
 	lock    *os.File
 	lostEnd error // why the log is known to have lost its last entries, if it is
+
+	departure []string // the files of the last run's; see departure.go
 }
 
 func openDirectory(cfg Config) (_ *directory, disk consensus.Disk, err error) {
@@ -98,7 +100,7 @@ func openDirectory(cfg Config) (_ *directory, disk consensus.Disk, err error) {
 	if err != nil {
 		return nil, disk, err
 	}
-	return d, disk, nil
+	return d, disk, d.readDeparture(&disk.State)
 }
 
 // checkProtocol refuses a disk before the member has voted or written anything.

@@ -228,6 +228,9 @@ func (r *Replica) step(use func(node *consensus.Node, now time.Duration)) {
 		if out.Write != nil {
 			r.writes <- write{out.Memo, out.Write}
 		}
+		if state := out.Departure; state != nil && r.ctx.Err() == nil {
+			r.tasks.Go(func() { r.saveDeparture(state) })
+		}
 		if why := r.node.Disowned(); why != nil && !r.disowned && r.ctx.Err() == nil {
 			r.disowned = true
 			r.tasks.Go(func() { r.saveDisowned(why) })
@@ -285,13 +288,17 @@ func (r *Replica) save(w write) error {
 	if err := r.cfg.saveMemo(w.memo); err != nil {
 		return err
 	}
-	return r.dir.WriteInSteps(w.log, func() (alone bool) {
+	err := r.dir.WriteInSteps(w.log, func() (alone bool) {
 		r.step(func(node *consensus.Node, now time.Duration) {
 			node.WriteAdvanced(now)
 			alone = node.IsAlone()
 		})
 		return alone
 	})
+	if err != nil {
+		return err
+	}
+	return r.dir.dropDeparture()
 }
 
 // persist tries a write until it succeeds, and reports false if the member is closed first.

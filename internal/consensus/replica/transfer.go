@@ -11,8 +11,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// leaveTimeout allows for a slow write, and for witnesses that are slow to answer.
-const leaveTimeout = 2 * time.Second
+// A member that leaves waits so long for its witnesses, and so long in all if its disk is stuck.
+const witnessTimeout, leaveTimeout = 2 * time.Second, 10 * time.Second
 
 // transferTries is how often a named member is offered the leadership. One slow sync can use up a try.
 const transferTries = 4
@@ -95,7 +95,12 @@ func (r *Replica) Leave(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	r.step(func(node *consensus.Node, now time.Duration) { node.Leave(now, time.Now()) })
-	for left := false; !left && clock.Pause(ctx, time.Millisecond); {
-		r.look(func(node *consensus.Node) { left = node.Left() })
+	for left, wroteAt := false, time.Now(); !left && time.Since(wroteAt) < witnessTimeout && clock.Pause(ctx, time.Millisecond); {
+		r.look(func(node *consensus.Node) {
+			left = node.Left()
+			if node.IsWriting() {
+				wroteAt = time.Now()
+			}
+		})
 	}
 }

@@ -60,8 +60,10 @@ type read struct {
 
 // A Disk is a member's files. As in package wal, the snapshot is saved apart from the log.
 type Disk struct {
-	snapshot consensus.Snapshot
-	log      consensus.Disk
+	snapshot  consensus.Snapshot
+	log       consensus.Disk
+	departure *consensus.HardState // See consensus.Output.
+	departed  uint64               // the incarnation that saved it
 }
 
 func (d Disk) clone() Disk {
@@ -116,6 +118,9 @@ func (m *Member) Start() {
 	c.runs++
 	now := c.cfg.Clock.Now()
 	m.disk.log.Compact(m.disk.snapshot)
+	if d := m.disk.departure; d != nil {
+		m.disk.log.State.Witnesses, m.disk.log.State.Left = d.Witnesses, d.Left
+	}
 	m.incarnation = c.runs
 	m.node = consensus.New(now, consensus.Config{
 		Memo: *cmp.Or(m.Memo, new(consensus.Memo)),
@@ -196,6 +201,12 @@ func (m *Member) Do(use func(node *consensus.Node, now coflow.Time)) {
 		m.writing = out.Write
 		m.after(c.cfg.WriteTime+m.DiskLag, m.finishWrite)
 	}
+	if state := out.Departure; state != nil {
+		m.after(c.cfg.WriteTime, func(node *consensus.Node, now coflow.Time) {
+			m.disk.departure, m.disk.departed = state, m.incarnation
+			node.DepartureSaved(now)
+		})
+	}
 	m.scheduleTick()
 	m.forgetful = m.forgetful && !node.Status().CaughtUp
 
@@ -245,6 +256,9 @@ func (m *Member) finishWrite(node *consensus.Node, now coflow.Time) {
 	}
 	m.persist(m.writing)
 	m.writing = nil
+	if m.disk.departed != m.incarnation {
+		m.disk.departure = nil
+	}
 	node.Written(now)
 }
 
