@@ -55,6 +55,8 @@ type acksWriter struct {
 	// mu is held for an append, and guards the copy. Never take it under the agent's lock.
 	mu sync.Mutex
 
+	useVersion uint64 // of the last append; it belongs to appendUse
+
 	// These two are scratch for appendNews.
 	watermarks []counts.Saved
 	records    []byte
@@ -84,6 +86,7 @@ func (a *Agent) restoreAcks(inMemory string) {
 	}
 	a.core.Counts.Restore(clock.Now(), saved.Marks)
 	a.core.RestoreAcks(clock.Now(), saved.Acks)
+	a.core.Usage().Restore(saved.Use)
 	a.acks.copy.Rewrite()
 }
 
@@ -113,7 +116,7 @@ func (f *acksWriter) all() acks.Contents {
 	f.loop.mu.Lock()
 	defer f.loop.mu.Unlock()
 	saved, _ := f.acks.Save()
-	return acks.Contents{Acks: saved, Marks: f.counts.All()}
+	return acks.Contents{Acks: saved, Marks: f.counts.All(), Use: f.loop.core.Usage().Save()}
 }
 
 func (f *acksWriter) version() uint64 {
@@ -262,6 +265,19 @@ func (f *acksWriter) append(records []byte) time.Duration {
 	return clock.Now() - began
 }
 
+// appendUse adds the usage of unregistered traffic, if that has changed.
+func (f *acksWriter) appendUse() {
+	var news acks.Contents
+	f.loop.mu.Lock()
+	if book := f.loop.core.Usage(); book.Version() != f.useVersion {
+		news.Use, f.useVersion = book.Save(), book.Version()
+	}
+	f.loop.mu.Unlock()
+	if records := f.owner.Encode(nil, news); len(records) > 0 {
+		f.append(records)
+	}
+}
+
 // tidy writes the file anew whenever that is due, until the agent stops.
 func (f *acksWriter) tidy(ctx context.Context) {
 	for rest := acksPeriod; clock.Pause(ctx, rest); {
@@ -269,6 +285,7 @@ func (f *acksWriter) tidy(ctx context.Context) {
 		began := clock.Now()
 		unanswered := began-f.leasedAt > unansweredAfter
 		f.loop.mu.Unlock()
+		f.appendUse()
 		f.file.Tidy(unanswered)
 		clock.Wake(f.wakeSyncs)                       // The disk may be well again.
 		rest = max(acksPeriod, 4*(clock.Now()-began)) // Millions of them must not keep the disk busy.
@@ -282,6 +299,7 @@ func (f *acksWriter) close() {
 	f.successes.held = nil
 	f.successes.timer.Stop()
 	f.loop.mu.Unlock()
+	f.appendUse()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.copy.Rewrite()

@@ -421,7 +421,7 @@ func (t *term) leaseSender(now coflow.Time) func(*wire.Lease) {
 	return func(l *wire.Lease) {
 		l.CountsLag, l.CountsCurrent, l.HostReturned = countsLag, countsCurrent, hostReturned
 		if confirmsUsage {
-			l.NextUsed = t.usage.nextUsed(l)
+			t.usage.confirm(l)
 		}
 		l.WallClock, l.TicketLag = wallClock, ticketLag
 		l.KeepMarks = l.KeepMarks || t.savesAreLate()

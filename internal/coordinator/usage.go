@@ -39,18 +39,16 @@ func (m *usageMeter) begin(saved map[coflow.Host]registry.UsedBatch) {
 	m.saved.Store(&saved)
 }
 
-// nextUsed returns a lease's NextUsed.
-func (m *usageMeter) nextUsed(l *wire.Lease) uint64 {
-	if last := (*m.saved.Load())[l.Host]; last.Incarnation == l.Incarnation {
-		return last.Number + 1
-	}
-	return 1
+// confirm has a lease name its host's last batch in the log.
+func (m *usageMeter) confirm(l *wire.Lease) {
+	last := (*m.saved.Load())[l.Host]
+	l.UsedBy, l.NextUsed = last.Incarnation, last.Number+1
 }
 
 func (m *usageMeter) record(reports []*wire.Report) {
 	for _, r := range reports {
 		if len(r.Used) > 0 {
-			m.add(r.Used, registry.UsedBatch{Host: r.Host, Incarnation: r.Incarnation, Number: r.UsedNumber})
+			m.add(r.Used, registry.UsedBatch{Host: r.Host, Incarnation: r.UsedBy, Number: r.UsedNumber})
 		}
 	}
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -13,19 +14,39 @@ import (
 
 // U12. Reports and leases are lost, proposals are applied twice, and leaders fail at any moment.
 func TestUnregisteredBytesAreCountedOnceThroughFailovers(t *testing.T) {
-	dice, log := rand.New(rand.NewPCG(1, 2)), registry.New()
-	var host usage.Book
+	if used, counted := useThroughFaults(t, 1, nil); counted != used {
+		t.Errorf("the ledger has %d bytes of %d", counted, used)
+	}
+}
+
+func TestUnregisteredBytesAreCountedOnceThroughRestartsOfTheirAgent(t *testing.T) {
+	for seed := range uint64(20) {
+		if used, counted := useThroughFaults(t, seed, func(*rand.Rand) int { return 0 }); counted != used {
+			t.Errorf("seed %d: the ledger has %d bytes of %d", seed, counted, used)
+		}
+		if used, counted := useThroughFaults(t, seed, func(dice *rand.Rand) int { return dice.IntN(60) }); counted > used {
+			t.Errorf("seed %d: with old disks, the ledger has %d bytes of %d", seed, counted, used)
+		}
+	}
+}
+
+// useThroughFaults also restarts the agent, if diskAge is set. That says by how many steps its disk goes back.
+func useThroughFaults(t *testing.T, seed uint64, diskAge func(*rand.Rand) int) (used, counted coflow.Bytes) {
+	dice, log := rand.New(rand.NewPCG(seed, 2)), registry.New()
+	host, isLeased := usage.NewBook(7), false
 	var leader *usageMeter
-	var used, counted coflow.Bytes
+	var disks []usage.Saved
+	take := func() (r wire.Report) {
+		if isLeased {
+			host.TakeUsed(&r)
+		}
+		return r
+	}
 	failOver := func() {
 		leader = new(usageMeter)
 		leader.begin(log.UsedBatches())
 	}
-	report := func() {
-		r := &wire.Report{Incarnation: 7}
-		r.Used, r.UsedNumber = host.TakeUsed()
-		leader.record([]*wire.Report{r})
-	}
+	report := func() { leader.record([]*wire.Report{new(take())}) }
 	save := func() {
 		if news := leader.take(); len(news.Use) > 0 {
 			for range 1 + dice.IntN(2) {
@@ -35,25 +56,36 @@ func TestUnregisteredBytesAreCountedOnceThroughFailovers(t *testing.T) {
 			}
 		}
 	}
-	lease := func() { host.Hear(&wire.Lease{NextUsed: leader.nextUsed(&wire.Lease{Incarnation: 7})}) }
+	lease := func() {
+		var l wire.Lease
+		leader.confirm(&l)
+		host.Hear(&l)
+		isLeased = true
+	}
 	use := func() { used += 100; host.AddUsed(0, "fetch", 100) }
-	steps := []func(){failOver, report, save, lease, use, func() { host.TakeUsed() }}
+	steps := []func(){failOver, report, save, lease, use, func() { take() }}
+	if diskAge != nil {
+		steps = append(slices.Repeat(steps, 10), func() {
+			host, isLeased = usage.NewBook(dice.Uint64()), false
+			host.Restore(disks[max(len(disks)-1-diskAge(dice), 0)])
+		})
+	}
 
 	failOver()
 	lease()
 	for range 2000 {
+		disks = append(disks, host.Save())
 		steps[dice.IntN(len(steps))]()
 	}
-	for range 2 {
+	for range 2 + len(host.Save().Batches) {
 		report()
 		save()
+		failOver() // The next leader reads what the log has.
 		lease()
 	}
 	rows, _ := log.Usage(registry.Caller{Admin: true}, 0, math.MaxUint32, 100)
 	for _, row := range rows {
 		counted += row.Bytes
 	}
-	if counted != used {
-		t.Errorf("the ledger has %d bytes of %d", counted, used)
-	}
+	return used, counted
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
+	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
@@ -27,12 +28,16 @@ const (
 type Contents struct {
 	Acks  []host.SavedAcks
 	Marks []counts.Saved
+	Use   usage.Saved
 }
 
 // Add merges more into c.
 func (c *Contents) Add(more Contents) {
 	c.Acks = append(c.Acks, more.Acks...)
 	c.Marks = append(c.Marks, more.Marks...)
+	if more.Use.Version > c.Use.Version {
+		c.Use = more.Use
+	}
 }
 
 // An Owner is the host that records belong to.
@@ -50,7 +55,7 @@ func (o Owner) checksum(version int, lengthAndBody []byte) []byte {
 
 // Encode appends a record, unless there is nothing to say.
 func (o Owner) Encode(dst []byte, c Contents) []byte {
-	if len(c.Acks)+len(c.Marks) == 0 {
+	if len(c.Acks)+len(c.Marks) == 0 && c.Use.Version == 0 {
 		return dst
 	}
 	start := len(dst)
@@ -88,7 +93,7 @@ func (o Owner) Decode(records []byte) (all Contents, size int64) {
 }
 
 func appendBody(dst []byte, c Contents) []byte {
-	record := storev1.AcksRecord{Marks: appendMarks(make([]byte, 0, 2*markRoom*len(c.Marks)), c.Marks)}
+	record := storev1.AcksRecord{Marks: appendMarks(make([]byte, 0, 2*markRoom*len(c.Marks)), c.Marks), Use: encodeUse(c.Use)}
 	for _, s := range c.Acks {
 		t := s.Ticket
 		record.Acks = append(record.Acks, &storev1.CoflowAcks{Received: s.Logs[0], Sent: s.Logs[1], Complete: s.Complete, Ticket: &storev1.Ticket{
@@ -117,8 +122,35 @@ func parseBody(body []byte) (c Contents, err error) {
 			Origin: coflow.Origin{Quota: coflow.ID(t.GetQuota()), Home: coflow.Host(t.GetHome())}, AnyEntrance: t.GetAnyEntrance(), Entrances: entrances,
 		}})
 	}
-	c.Marks = parseMarks(nil, record.Marks)
+	c.Marks, c.Use = parseMarks(nil, record.Marks), decodeUse(record.Use)
 	return c, nil
+}
+
+func encodeUse(use usage.Saved) *storev1.UnsavedUse {
+	if use.Version == 0 {
+		return nil
+	}
+	out := &storev1.UnsavedUse{Version: use.Version, After: use.After}
+	for _, b := range use.Batches {
+		batch := &storev1.UnsavedUse_Batch{Agent: b.Agent, Number: b.Number}
+		for _, u := range b.Used {
+			batch.Rows = append(batch.Rows, &storev1.UnsavedUse_Row{Tenant: uint32(u.Tenant), Application: []byte(u.Application), Bytes: int64(u.Bytes)})
+		}
+		out.Batches = append(out.Batches, batch)
+	}
+	return out
+}
+
+func decodeUse(in *storev1.UnsavedUse) usage.Saved {
+	use := usage.Saved{Version: in.GetVersion(), After: in.GetAfter()}
+	for _, b := range in.GetBatches() {
+		batch := usage.Batch{Agent: b.Agent, Number: b.Number}
+		for _, u := range b.Rows {
+			batch.Used = append(batch.Used, wire.Used{Tenant: coflow.Tenant(u.Tenant), Application: string(u.Application), Bytes: coflow.Bytes(u.Bytes)})
+		}
+		use.Batches = append(use.Batches, batch)
+	}
+	return use
 }
 
 func appendMarks(b []byte, marks []counts.Saved) []byte {

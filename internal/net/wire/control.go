@@ -46,8 +46,8 @@ type Report struct {
 	// UnsavedAcks lists up to MaxUnsavedAcks delivered flows whose tasks wait for the log, since the disk here has failed them.
 	// It is whole in every report.
 	UnsavedAcks []coflow.FlowKey
-	// UsedNumber, unless it is 0, numbers Used, which is then repeated until a lease's NextUsed is higher.
-	UsedNumber uint64
+	// UsedNumber, unless it is 0, numbers Used among the batches of the incarnation UsedBy. It is then repeated until the log has it.
+	UsedBy, UsedNumber uint64
 
 	Coflows   []HostCoflow
 	Acks      []Acked       // Any that do not fit follow in the next reports, even after a full one.
@@ -256,8 +256,8 @@ type Lease struct {
 	Revived []coflow.ID
 	// SavedAcks are those of the last report's UnsavedAcks that the log has.
 	SavedAcks []coflow.FlowKey
-	// NextUsed follows the last UsedNumber of this agent that the log has. It is 0 if the log cannot hold such numbers.
-	NextUsed uint64
+	// NextUsed follows the host's last UsedNumber that the log has, which is from UsedBy. It is 0 if the log cannot hold such numbers.
+	UsedBy, NextUsed uint64
 	// CountsLag says that the log's counts may be over a second old, so that the next leader must hear every host.
 	// CountsCurrent says that they are not. A leader that does not know sets neither.
 	CountsLag, CountsCurrent bool

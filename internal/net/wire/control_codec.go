@@ -54,6 +54,7 @@ func (r *Report) walk(f *fields) {
 	list(f, 81, &r.UnsavedAcks, walkKey)
 	integer(f, 82, &r.UsedNumber)
 	boolean(f, 83, &r.HostReturned)
+	integer(f, 84, &r.UsedBy)
 	list(f, 90, &r.Bursts, (*Burst).walk)
 	list(f, 91, &r.Used, (*Used).walk)
 	list(f, 95, &r.Delays, (*PathDelay).walk)
@@ -252,6 +253,7 @@ func (l *Lease) walk(f *fields) {
 	list(f, 81, &l.SavedAcks, walkKey)
 	integer(f, 82, &l.NextUsed)
 	boolean(f, 83, &l.HostReturned)
+	integer(f, 84, &l.UsedBy)
 }
 
 func walkID(id *coflow.ID, f *fields) { integer(f, 1, id) }

@@ -129,6 +129,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 	h.terms = lease.New(now, Setup{Version: c.Version, Settings: c.Settings, Capacity: c.Capacity}, c.MaxFrame, c.Trace)
 	h.gates = h.terms.Gates()
 	h.net = newNetwork(now, &h.config, s, h.terms)
+	h.usage = usage.NewBook(h.config.Incarnation)
 	h.Coflows = newCoflows(h.terms, h.timer, &h.usage)
 
 	h.Counts = &Counts{keeper: counts.New(c.Host, c.Incarnation, c.MaxMarks), coflows: h.Coflows}

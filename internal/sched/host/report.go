@@ -63,7 +63,7 @@ func (rp *reporter) fill(now coflow.Time, r *wire.Report, jitter float64) {
 	if rp.sharesAreDue(now) {
 		r.Shares = rp.usage.TakeShares()
 		if !rp.terms.AtFloor() { // Otherwise no leader may hear this report.
-			r.Used, r.UsedNumber = rp.usage.TakeUsed()
+			rp.usage.TakeUsed(r)
 		}
 		rp.sharedAt = now
 	}

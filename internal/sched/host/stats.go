@@ -6,6 +6,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
 )
 
 // extremeSpan is how long an extreme is kept at least, and half of how long at most. It outlasts a scrape's interval.
@@ -97,4 +98,14 @@ func (h *Host) Stats(now coflow.Time) Stats {
 		Shares:        h.usage.Shares(),
 		Extremes:      h.extremes.worstExtremes(now),
 	}
+}
+
+// Usage returns the book of unregistered traffic, with all bytes so far, for the shell to save and restore.
+func (h *Host) Usage() *usage.Book {
+	for _, c := range h.Coflows.all {
+		if c.id.Standing() {
+			h.Coflows.noteUsage(c)
+		}
+	}
+	return &h.usage
 }

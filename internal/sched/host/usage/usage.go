@@ -12,18 +12,17 @@ import (
 // Beyond maxApplications, only tenants are told apart.
 const maxApplications = 256
 
-// A Book has one host's figures. The zero value is empty.
+// A Book has one host's figures.
 type Book struct {
 	shares     []wire.Share // since the host started
 	toldShares []wire.Share // the same, as of the last TakeShares
 	used       []wire.Used
 	bursts     []wire.Burst
-
-	// Used bytes go to the log in numbered batches, one at a time.
-	unsaved     []wire.Used
-	number      uint64 // of the last batch
-	isConfirmed bool   // The leader says which batches the log has.
+	batches
 }
+
+// NewBook returns an empty one for an incarnation of the host's agent.
+func NewBook(incarnation uint64) Book { return Book{batches: batches{self: incarnation}} }
 
 // AddShare adds to what a tenant has received on this host, and has been entitled to.
 func (b *Book) AddShare(tenant coflow.Tenant, received, entitled coflow.Bytes) {
@@ -66,28 +65,7 @@ func (b *Book) AddUsed(tenant coflow.Tenant, application string, n coflow.Bytes)
 		b.used = append(b.used, wire.Used{Tenant: tenant, Application: application})
 	}
 	b.used[i].Bytes += n
-}
-
-// TakeUsed returns a report's Used and UsedNumber.
-func (b *Book) TakeUsed() (used []wire.Used, number uint64) {
-	switch {
-	case b.unsaved != nil && b.isConfirmed:
-	case b.used != nil && b.isConfirmed:
-		b.unsaved, b.used = b.used, nil
-		b.number++
-	default: // This leader would count a repeat twice, and too little is the better error.
-		used, b.used, b.unsaved = b.used, nil, nil
-		return used, 0
-	}
-	return slices.Clone(b.unsaved), b.number
-}
-
-// Hear takes a lease.
-func (b *Book) Hear(l *wire.Lease) {
-	b.isConfirmed = l.NextUsed != 0
-	if l.NextUsed > b.number {
-		b.unsaved = nil
-	}
+	b.version++
 }
 
 // AddBurst keeps a burst of an inferred coflow, if a report has room for it.

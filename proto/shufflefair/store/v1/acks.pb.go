@@ -27,7 +27,8 @@ type AcksRecord struct {
 	Acks  []*CoflowAcks          `protobuf:"bytes,1,rep,name=acks" json:"acks,omitempty"`
 	// Seven varints for each count of a flow's bytes: life, tenant, coflow, flow, bytes, attempt with two flags, and sink.
 	// Payload waits for these, and there are too many for a message each.
-	Marks         []byte `protobuf:"bytes,2,opt,name=marks" json:"marks,omitempty"`
+	Marks         []byte      `protobuf:"bytes,2,opt,name=marks" json:"marks,omitempty"`
+	Use           *UnsavedUse `protobuf:"bytes,3,opt,name=use" json:"use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,6 +77,75 @@ func (x *AcksRecord) GetMarks() []byte {
 	return nil
 }
 
+func (x *AcksRecord) GetUse() *UnsavedUse {
+	if x != nil {
+		return x.Use
+	}
+	return nil
+}
+
+// UnsavedUse is the unregistered traffic that the log may lack. Only the one with the highest version counts.
+type UnsavedUse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	// The agent of the last batch that the log was known to have.
+	After         uint64              `protobuf:"varint,2,opt,name=after" json:"after,omitempty"`
+	Batches       []*UnsavedUse_Batch `protobuf:"bytes,3,rep,name=batches" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsavedUse) Reset() {
+	*x = UnsavedUse{}
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsavedUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsavedUse) ProtoMessage() {}
+
+func (x *UnsavedUse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsavedUse.ProtoReflect.Descriptor instead.
+func (*UnsavedUse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_acks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UnsavedUse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UnsavedUse) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *UnsavedUse) GetBatches() []*UnsavedUse_Batch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
 type CoflowAcks struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ticket *Ticket                `protobuf:"bytes,1,opt,name=ticket" json:"ticket,omitempty"`
@@ -90,7 +160,7 @@ type CoflowAcks struct {
 
 func (x *CoflowAcks) Reset() {
 	*x = CoflowAcks{}
-	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[1]
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -102,7 +172,7 @@ func (x *CoflowAcks) String() string {
 func (*CoflowAcks) ProtoMessage() {}
 
 func (x *CoflowAcks) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[1]
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,7 +185,7 @@ func (x *CoflowAcks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoflowAcks.ProtoReflect.Descriptor instead.
 func (*CoflowAcks) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_acks_proto_rawDescGZIP(), []int{1}
+	return file_shufflefair_store_v1_acks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CoflowAcks) GetTicket() *Ticket {
@@ -168,7 +238,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[2]
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +250,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[2]
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +263,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_acks_proto_rawDescGZIP(), []int{2}
+	return file_shufflefair_store_v1_acks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ticket) GetCoflow() uint64 {
@@ -294,15 +364,149 @@ func (x *Ticket) GetEntrances() []byte {
 	return nil
 }
 
+type UnsavedUse_Row struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        uint32                 `protobuf:"varint,1,opt,name=tenant" json:"tenant,omitempty"`
+	Application   []byte                 `protobuf:"bytes,2,opt,name=application" json:"application,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsavedUse_Row) Reset() {
+	*x = UnsavedUse_Row{}
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsavedUse_Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsavedUse_Row) ProtoMessage() {}
+
+func (x *UnsavedUse_Row) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsavedUse_Row.ProtoReflect.Descriptor instead.
+func (*UnsavedUse_Row) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_acks_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *UnsavedUse_Row) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *UnsavedUse_Row) GetApplication() []byte {
+	if x != nil {
+		return x.Application
+	}
+	return nil
+}
+
+func (x *UnsavedUse_Row) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type UnsavedUse_Batch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Agent         uint64                 `protobuf:"varint,1,opt,name=agent" json:"agent,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number" json:"number,omitempty"`
+	Rows          []*UnsavedUse_Row      `protobuf:"bytes,3,rep,name=rows" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsavedUse_Batch) Reset() {
+	*x = UnsavedUse_Batch{}
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsavedUse_Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsavedUse_Batch) ProtoMessage() {}
+
+func (x *UnsavedUse_Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsavedUse_Batch.ProtoReflect.Descriptor instead.
+func (*UnsavedUse_Batch) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_acks_proto_rawDescGZIP(), []int{1, 1}
+}
+
+func (x *UnsavedUse_Batch) GetAgent() uint64 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+func (x *UnsavedUse_Batch) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *UnsavedUse_Batch) GetRows() []*UnsavedUse_Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 var File_shufflefair_store_v1_acks_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	"\n" +
-	"\x1fshufflefair/store/v1/acks.proto\x12\x14shufflefair.store.v1\"X\n" +
+	"\x1fshufflefair/store/v1/acks.proto\x12\x14shufflefair.store.v1\"\x8c\x01\n" +
 	"\n" +
 	"AcksRecord\x124\n" +
 	"\x04acks\x18\x01 \x03(\v2 .shufflefair.store.v1.CoflowAcksR\x04acks\x12\x14\n" +
-	"\x05marks\x18\x02 \x01(\fR\x05marks\"\x8e\x01\n" +
+	"\x05marks\x18\x02 \x01(\fR\x05marks\x122\n" +
+	"\x03use\x18\x03 \x01(\v2 .shufflefair.store.v1.UnsavedUseR\x03use\"\xc6\x02\n" +
+	"\n" +
+	"UnsavedUse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12@\n" +
+	"\abatches\x18\x03 \x03(\v2&.shufflefair.store.v1.UnsavedUse.BatchR\abatches\x1aU\n" +
+	"\x03Row\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12 \n" +
+	"\vapplication\x18\x02 \x01(\fR\vapplication\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x1ao\n" +
+	"\x05Batch\x12\x14\n" +
+	"\x05agent\x18\x01 \x01(\x04R\x05agent\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x128\n" +
+	"\x04rows\x18\x03 \x03(\v2$.shufflefair.store.v1.UnsavedUse.RowR\x04rows\"\x8e\x01\n" +
 	"\n" +
 	"CoflowAcks\x124\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x1c.shufflefair.store.v1.TicketR\x06ticket\x12\x1a\n" +
@@ -339,20 +543,26 @@ func file_shufflefair_store_v1_acks_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_acks_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_acks_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_shufflefair_store_v1_acks_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_shufflefair_store_v1_acks_proto_goTypes = []any{
-	(*AcksRecord)(nil), // 0: shufflefair.store.v1.AcksRecord
-	(*CoflowAcks)(nil), // 1: shufflefair.store.v1.CoflowAcks
-	(*Ticket)(nil),     // 2: shufflefair.store.v1.Ticket
+	(*AcksRecord)(nil),       // 0: shufflefair.store.v1.AcksRecord
+	(*UnsavedUse)(nil),       // 1: shufflefair.store.v1.UnsavedUse
+	(*CoflowAcks)(nil),       // 2: shufflefair.store.v1.CoflowAcks
+	(*Ticket)(nil),           // 3: shufflefair.store.v1.Ticket
+	(*UnsavedUse_Row)(nil),   // 4: shufflefair.store.v1.UnsavedUse.Row
+	(*UnsavedUse_Batch)(nil), // 5: shufflefair.store.v1.UnsavedUse.Batch
 }
 var file_shufflefair_store_v1_acks_proto_depIdxs = []int32{
-	1, // 0: shufflefair.store.v1.AcksRecord.acks:type_name -> shufflefair.store.v1.CoflowAcks
-	2, // 1: shufflefair.store.v1.CoflowAcks.ticket:type_name -> shufflefair.store.v1.Ticket
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: shufflefair.store.v1.AcksRecord.acks:type_name -> shufflefair.store.v1.CoflowAcks
+	1, // 1: shufflefair.store.v1.AcksRecord.use:type_name -> shufflefair.store.v1.UnsavedUse
+	5, // 2: shufflefair.store.v1.UnsavedUse.batches:type_name -> shufflefair.store.v1.UnsavedUse.Batch
+	3, // 3: shufflefair.store.v1.CoflowAcks.ticket:type_name -> shufflefair.store.v1.Ticket
+	4, // 4: shufflefair.store.v1.UnsavedUse.Batch.rows:type_name -> shufflefair.store.v1.UnsavedUse.Row
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_acks_proto_init() }
@@ -366,7 +576,7 @@ func file_shufflefair_store_v1_acks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_acks_proto_rawDesc), len(file_shufflefair_store_v1_acks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,93 @@
+package usage
+
+import (
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// Used bytes go to the log in numbered batches, one at a time. The log keeps the name of each host's last, so it can tell
+// a repeat, and so can the host's next agent. See journal/bugs/counts/a-restart-lost-unclaimed-usage.md.
+
+// maxBatches bounds those that restarts leave behind while no leader is heard. Each leaves one.
+const maxBatches = 64
+
+// A Batch is named by the incarnation of the agent that has counted it, and by its number among that agent's.
+type Batch struct {
+	Agent, Number uint64
+	Used          []wire.Used
+}
+
+// Saved is what the next agent must have. Of two, only the one with the higher version counts.
+type Saved struct {
+	Version uint64
+	After   uint64 // the agent of the last batch that the log was known to have
+	Batches []Batch
+}
+
+type batches struct {
+	self, number   uint64 // of the last batch
+	version, after uint64 // as in Saved
+	unlogged       []Batch
+	mayBeStale     bool // They are from a disk, and no lease has come since.
+	isConfirmed    bool // The leader says which batches the log has.
+}
+
+// TakeUsed fills in a report that follows some lease.
+func (b *Book) TakeUsed(r *wire.Report) {
+	if !b.isConfirmed { // This leader would count a repeat twice, and too little is the better error.
+		if len(b.used)+len(b.unlogged) > 0 {
+			b.version++
+		}
+		r.Used, b.used, b.unlogged = b.used, nil, nil
+		return
+	}
+	if len(b.unlogged) == 0 && b.used != nil {
+		b.number++
+		b.unlogged, b.used = []Batch{{b.self, b.number, b.used}}, nil
+	}
+	if len(b.unlogged) > 0 {
+		first := b.unlogged[0]
+		r.Used, r.UsedBy, r.UsedNumber = slices.Clone(first.Used), first.Agent, first.Number
+	}
+}
+
+// Hear takes a lease.
+func (b *Book) Hear(l *wire.Lease) {
+	b.isConfirmed = l.NextUsed != 0
+	if !b.isConfirmed {
+		return
+	}
+	logged := slices.IndexFunc(b.unlogged, func(one Batch) bool { return one.Agent == l.UsedBy })
+	switch {
+	case logged >= 0:
+		for logged < len(b.unlogged) && b.unlogged[logged].Agent == l.UsedBy && b.unlogged[logged].Number < l.NextUsed {
+			logged++
+		}
+	case b.mayBeStale && l.UsedBy != b.after: // An agent of which the disk knows nothing may have told them.
+		logged = len(b.unlogged)
+	default:
+		logged = 0
+	}
+	if logged > 0 || l.UsedBy != b.after {
+		b.version++
+	}
+	b.unlogged, b.after, b.mayBeStale = b.unlogged[logged:], l.UsedBy, false
+}
+
+// Version rises whenever the result of Save changes.
+func (b *Book) Version() uint64 { return b.version }
+
+// Save gives the bytes that are in no batch yet the name of the next. If that is sent too, the log takes only one of the two.
+func (b *Book) Save() Saved {
+	saved := Saved{b.version, b.after, slices.Clone(b.unlogged)}
+	if b.used != nil && len(saved.Batches) < maxBatches {
+		saved.Batches = append(saved.Batches, Batch{b.self, b.number + 1, slices.Clone(b.used)})
+	}
+	return saved
+}
+
+// Restore takes over what an earlier agent has saved.
+func (b *Book) Restore(saved Saved) {
+	b.version, b.after, b.unlogged, b.mayBeStale = saved.Version, saved.After, saved.Batches, true
+}
