@@ -32,6 +32,9 @@ type receiver struct {
 	read       clamp.Seq   // The program had read up to here at the last look.
 	overdueAt  coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
 
+	came   clamp.Seq // The bytes up to here had arrived by cameAt.
+	cameAt coflow.Time
+
 	asked      bool      // The core wants to know whether the program reads.
 	readWas    clamp.Seq // It had read up to here when the core asked.
 	askedAbout coflow.Bytes
@@ -178,6 +181,21 @@ func (r *receiver) noteReads(now coflow.Time) {
 		r.read = read
 		c.service.locked.Core().Receiver.StillReading(now, r.in)
 	}
+	r.noteLag(now)
+}
+
+// noteLag tells the core whether bytes have lain unread since an earlier look. Those behind a gap cannot be read.
+func (r *receiver) noteLag(now coflow.Time) {
+	if now < r.cameAt+gate.ReviewPeriod {
+		return
+	}
+	c := r.claim.conn
+	lags := r.cameAt != 0 && r.came.Since(c.State().Read) > 0
+	if lags {
+		next, found := c.Expected()
+		lags = found && clamp.Earlier(next, r.came).Since(c.State().Read) > 0
+	}
+	r.in.ReaderLags, r.came, r.cameAt = lags, c.State().Received, now
 }
 
 // checkArrival loses the claim if its flow has ended with bytes that never came. A flow ends before TCP has delivered it

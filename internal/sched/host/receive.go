@@ -34,6 +34,8 @@ const (
 // An Inbound is the receiving end of a flow.
 type Inbound struct {
 	flow
+	// ReaderLags is the shell's word that a lane's program leaves bytes unread. It is only reported.
+	ReaderLags bool
 	outstandingCredit
 	readerProgress
 	naps   naps
@@ -516,6 +518,9 @@ func (r *Receiver) reviewInbound(now coflow.Time, in *Inbound) {
 	}
 	r.sched.refresh(now, in)
 	r.sched.reviewFlow(now, &in.flow)
+	if in.ReaderLags && !in.stalled && in.Foretold() > in.Announced() { // TCP's window holds the sender back, and not the core's.
+		in.portCoflow().stalling++
+	}
 	if r.sched.needsPing(now, &in.flow) {
 		in.peer.Await(now)
 		r.sched.ping(now, in)
