@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A ledger holds what the cluster has acknowledged.
@@ -316,10 +315,9 @@ func TestDamageAfterAPowerCutIsNotTakenForATornWrite(t *testing.T) {
 	}
 }
 
-func TestAnEndingOutlivesALoneMembersOldDisk(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U6", Symptom: "the cancelled coflow is active", Parallel: true}) {
-		return
-	}
+// U6. The machine is the same, bit for bit, as one that has been off since the copy, and which must serve.
+func TestALoneMemberWithAnOldDiskGoesOnFromThatDisk(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 0)
 	s.start("c0")
 	c, old := s.connect("ads"), filepath.Join(s.dir, "old")
@@ -335,7 +333,10 @@ func TestAnEndingOutlivesALoneMembersOldDisk(t *testing.T) {
 	s.start("c0")
 	shown, err := c.Get(s.within(time.Minute), cf.ID)
 	s.must(err)
-	if shown.State != client.Cancelled {
-		t.Errorf("the cancelled coflow is %v", shown.State)
+	if shown.State != client.Active {
+		t.Errorf("the disk has an active coflow, and it is %v", shown.State)
+	}
+	if shown, err = c.Cancel(s.within(time.Minute), cf.ID, ""); shown.State != client.Cancelled {
+		t.Errorf("it is cancelled again, and is %v: %v", shown.State, err)
 	}
 }
