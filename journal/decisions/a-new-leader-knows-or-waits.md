@@ -27,11 +27,11 @@ Each lease and renewal says whether that was over a second ago. When the answer 
 
 | what the new leader's hosts say | it waits for a silent host |
 | --- | --- |
-| Any says that the counts lagged. | until that host is heard or removed. Its own leases pass the warning on. |
+| Any says that the counts lagged. | until that host is heard or removed. Its own leases pass the warning on, until the log names that host. |
 | One whose lease still runs, or else most, say that they were current under the last leader that the log knows of. An absent host has no say. | for a second, as before |
-| Neither. | for 10 s |
+| Neither. | until that host is heard or removed. At first we [gave up after 10 s](../bugs/counts/a-leader-that-did-not-know-gave-up.md). |
 
-It never waits for a host that the log lists as absent. A leader lists one once the log has all reports from 3 s after its last.
+It waits for a host that the log lists as absent only if a warning says that one of those had returned. A leader lists one once the log has all reports from 3 s after its last.
 A restarted agent counts as heard a second after its first report, since its peers must first tell what it may have forgotten.
 A tenant's calls also wait, for up to 10 s, while a first report has left out some of its marks (N33).
 
@@ -42,16 +42,14 @@ Up to 100 hosts and 256 active coflows, each checkpoint now takes all shards. A 
 Suppose that a leader fails while it lags, and a host falls silent then, or in the 3 s before the lag. Until that host returns or is removed, every call that would show an older active coflow fails after 5 s, and names the host.
 That includes a list that has one, a cancel, the answer to a seal, and the redemption of an older ticket. New coflows, flows and endings go on. With disks slower than the figures above, a leader always lags.
 
-The log has a new entry, `Absent`, from protocol 13 on. Before that, and in the first term after a restore, a known lag is waited out for only 10 s, and an unknown one not at all.
+The log has a new entry, `Absent`, from protocol 13 on. Before that, and in the first term after a restore, a known lag has every host waited for, and an unknown one none.
 
 ## What is left
 
 C132 stays open, in these cases.
 
-- No host that heard the warning reaches the new leader in 10 s. The leader cannot tell that from a site's restart after which a host never returns.
-- The hosts that vouch were cut off just before the lag, and all that heard the warning are over a second late.
-- An absent host returns while the log is stalled, and falls silent again. The same goes for a host whose first start the log has missed.
-- The cluster is at protocol 12, or in its first term after a restore.
+- The hosts that vouch were cut off just before the lag, and all that heard the warning are over a second late. Only waiting for every host at every failover would close that. Any host that died with a leader would then hide all older coflows.
+- The cluster is at protocol 12, and no host knows of the lag.
 
-We first called that a limit, since `registration_durable` would demand an answer. A second reader rejected the proof, because that promise sets no deadline.
-Two fixes are untried. Look-ups could fail until every host is heard or removed, which would make a restarted site wait for an operator. Or they could show no count, which older clients would read as zero.
+We first called more than that a limit, since `registration_durable` would demand an answer. A second reader rejected the proof, because that promise sets no deadline.
+Answers with no count were not built, since older clients would read them as zero.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 func succeeding(t *testing.T, last Predecessor) *term {
@@ -90,5 +91,17 @@ func TestAHostIsAbsentOnlyOnceAllThatItToldIsSaved(t *testing.T) {
 	}
 	if absent := l.Absent(l.now, l.now, nil); !slices.Equal(absent, []coflow.Host{1, 2}) {
 		t.Errorf("%v are absent", absent)
+	}
+}
+
+// Host 0 was cut off just before the lag began, and its lease still runs. Those that heard the warning are silent.
+func TestANewLeaderWaitsThoughItsOnlyWitnessHasMissedTheLag(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C132", Symptom: "it waits for nobody"}) {
+		return
+	}
+	l := succeeding(t, Predecessor{Term: 5, ListedAbsent: true})
+	l.report(0, wire.Report{CountsTerm: 5})
+	if len(l.Gaps(l.now).Hosts) == 0 {
+		t.Error("it waits for nobody")
 	}
 }

@@ -16,3 +16,5 @@ So each failover, cut, full disk or change of members lost some seconds, and a s
 **What is left.** An agent that stops takes its unsaved batches along, and nobody counts what moves while it is down. The file `acks` could hold the first, and the kernel's maps the second. Neither was tried, and the reader's runs were not repeated.
 
 **Test.** `TestUnregisteredBytesAreCountedOnceThroughFailovers` in `internal/coordinator`.
+
+**Since then.** The file `acks` [now has the batches](a-restart-lost-unclaimed-usage.md).

@@ -21,3 +21,5 @@ A new leader begins the wait afresh, once it has heard the host that lost its re
 **Test.** `TestAFinalCountHasATunnelThatOnlyAnAbsentExitKnows`, `TestACoflowWaitsForTheOnlyWitnessOfSomeBytes`, `TestAHostThatIsDownForGoodOnlyDelaysSuchACoflow` and `TestNoOtherCoflowWaitsForAHostThatIsDown` in `sched/plan`.
 `TestAFinalCountHasWhatOnlyALongAbsentHostKnows` shows N110, and is expected to fail.
 The first of these was corrected: after its first report, its entrance had claimed whole records again, which no agent does. It now goes on telling their age, and still fails without the fix.
+
+**Since then.** [A later fix](a-returning-hosts-bytes-were-ignored.md) lets the count rise when the host returns.

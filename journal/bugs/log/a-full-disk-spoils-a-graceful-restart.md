@@ -6,8 +6,14 @@
 
 **How it shows.** With one of three members dead, another is stopped to free its disk. It then waits for the dead one.
 
-**Cause,** by reading. A member that cannot write gives no shutdown notice, so its stop counts as a crash.
+**Cause.** A member that cannot write gives no shutdown notice, so its stop counts as a crash.
 
-**Still open;** no fix has been tried. Any safe fix of [C10](one-dead-and-one-crashed.md) would close it. The same tester showed two more ways to C10, as RA3 and RA4.
+**Fix.** It now gives the notice, which ends at its last durable entry. It has acknowledged no later one.
 
-**Test.** `TestAMemberThatCannotWriteRestartsGracefullyInABareMajority` is expected to fail.
+Its disk must still name the witnesses first. Otherwise a run with `--trust-disk` could commit entries unseen by them, and they would repeat the notice to a later run with an old disk.
+A full disk still takes empty files, so their names hold that record. A stuck disk is waited for, up to 10 s.
+
+**What is left.** A disk that takes not even that gives no notice. Its stop is a crash, which is [C10](one-dead-and-one-crashed.md). The same tester showed two more ways to that, as RA3 and RA4.
+
+**Tests.** `TestAMemberThatCannotWriteRestartsGracefullyInABareMajority` in `test/disks`, which was marked. In `consensus`, on the production core, `TestAFullDisksShutdownNoticeServesOnlyTheNextRun` has the history above.
+`TestRandomStopsWithFullDisks` mixes such stops with old and empty disks, cuts and crashes. 600 schedules of three and five members were safe. With witnesses that repeat stale notices, 20 of 100 were not.

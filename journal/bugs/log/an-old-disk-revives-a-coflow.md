@@ -11,4 +11,4 @@
 **No fix is possible.** A machine that is rolled back whole is the same, bit for bit, as one that has been off since that moment, and which must serve. Agents do not help, since none need have heard of the coflow.
 Neither does a client, which need not be the one that saw the ending. `--trust-disk` is the operator's word in just such a case. Both lose a majority's writes, which `registration_durable` does not cover. A second reader has accepted this.
 
-**Test.** `TestAnEndingOutlivesALoneMembersOldDisk` in `test/disks` is expected to fail.
+**Test.** It is a limit in the manual, and `TestALoneMemberWithAnOldDiskGoesOnFromThatDisk` in `test/disks` has its behaviour.
