@@ -113,6 +113,9 @@ func (n *Node) countFollowers() (heard, fed int) {
 	l := n.leading
 	for _, m := range n.log.roster.Voters {
 		id := RaftID(m.Name)
+		if id != n.id && n.running >= max(l.began, l.heard[id])+ElectionTimeout/2 && n.cfg.HasUnread(m.Name) {
+			n.excuseSilence(id)
+		}
 		if id == n.id || n.running >= max(l.began, l.heard[id])+ElectionTimeout {
 			continue
 		}
@@ -126,6 +129,13 @@ func (n *Node) countFollowers() (heard, fed int) {
 		}
 	}
 	return heard, fed
+}
+
+// excuseSilence counts a follower as heard, since this member has been too busy to read. The answer that it makes up for the
+// library's own count acknowledges no entry and confirms no read.
+func (n *Node) excuseSilence(id uint64) {
+	n.leading.heard[id] = n.running
+	_ = n.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &n.id, Term: &n.leading.term}) // It is from a voter.
 }
 
 // snapshotTimeout allows for 1 MB/s.

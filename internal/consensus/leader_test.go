@@ -199,3 +199,30 @@ func TestAWriteThatAdvancesIsNotStalled(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// X100. The followers answer, and a flood of calls keeps the leader from reading that.
+func TestALeaderBlamesNoFollowerWhoseAnswersItHasLeftUnread(t *testing.T) {
+	err := play(5, 0, func(w *world) {
+		members := w.byRole()
+		leader, term := members[0], members[0].Term()
+		w.intercept = func(m *consensus.Message) time.Duration {
+			if m.To.Name == leader.Name {
+				return -1
+			}
+			return 0
+		}
+		leader.Unread = []string{members[1].Name, members[2].Name}
+		w.wait(4 * consensus.ElectionTimeout)
+		if leader.Term() != term {
+			w.failf("it has stepped down")
+		}
+		leader.Unread = leader.Unread[1:]
+		w.wait(consensus.ElectionTimeout * 5 / 4)
+		if leader.Term() != 0 {
+			w.failf("it leads on with one follower of four")
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

@@ -56,6 +56,8 @@ type Config struct {
 	Memo Memo
 	// Started is the wall time of this run's start.
 	Started time.Time
+	// HasUnread reports whether bytes from another member have arrived that this process has yet to read.
+	HasUnread func(from string) bool
 }
 
 // Position is a place in the log.

@@ -298,6 +298,10 @@ func (r *Replica) serve(conn net.Conn) {
 		_, _ = io.Copy(io.Discard, conn) // Closing with bytes unread could lose the refusal.
 		return
 	}
+	if socket := socketOf(conn); socket != nil {
+		r.incoming.Store(socket, h.From)
+		defer r.incoming.Delete(socket)
+	}
 	status := r.Status()
 	r.tasks.Go(func() { in.run(ctx, reply{Status: &status}) })
 	for {

@@ -113,6 +113,7 @@ type Replica struct {
 	unapplied      atomic.Int64 // proposals that are in the log and not yet answered
 	unappliedBytes atomic.Int64
 	sent, received atomic.Uint64 // messages
+	incoming       sync.Map      // from each socket on which a member sends, as a syscall.RawConn, to that member's name
 
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
@@ -175,7 +176,7 @@ func Open(cfg Config, sm StateMachine) (*Replica, error) {
 	r.applier.applied.Store(disk.Snapshot.Index)
 	r.node = consensus.New(0, consensus.Config{
 		Self: cfg.self(), Members: cfg.Members, Incarnation: r.incarnation, TrustDisk: cfg.TrustDisk, Started: r.started,
-		Memo: cfg.readMemo(), LostEnd: dir.lostEnd != nil,
+		Memo: cfg.readMemo(), LostEnd: dir.lostEnd != nil, HasUnread: r.hasUnread,
 		// The logs grow alike, so without this jitter all members' disks would be busy with snapshots at once.
 		SnapshotBytes: cfg.snapshotBytes - rand.N(cfg.snapshotBytes/4),
 	}, disk)

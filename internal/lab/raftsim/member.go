@@ -29,6 +29,7 @@ type Member struct {
 	TrustDisk bool
 	DiskFull  bool
 	DiskLag   time.Duration
+	Unread    []string        // the members whose messages it is said to have left in its sockets
 	Memo      *consensus.Memo // This outlives ReplaceDisk. If it is nil, the member keeps none.
 
 	cluster   *Cluster
@@ -125,7 +126,7 @@ func (m *Member) Start() {
 	m.node = consensus.New(now, consensus.Config{
 		Memo: *cmp.Or(m.Memo, new(consensus.Memo)),
 		Self: m.Member, Members: c.configured, Incarnation: m.incarnation, SnapshotBytes: c.cfg.SnapshotBytes,
-		TrustDisk: m.TrustDisk, Started: wallStart.Add(now),
+		TrustDisk: m.TrustDisk, Started: wallStart.Add(now), HasUnread: func(from string) bool { return slices.Contains(m.Unread, from) },
 	}, m.disk.clone().log)
 	c.restore(m, &m.disk.snapshot)
 	m.tickAt = coflow.Never
