@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // evict does to a node's credentials what a shortage of memory does.
@@ -248,8 +249,19 @@ func TestALeaderThatCannotWriteGivesNoProvisionalTicket(t *testing.T) {
 }
 
 // RA5
-func TestAMemberThatCannotWriteRestartsGracefullyInABareMajority(t *testing.T) {
+func TestAMemberWhoseDiskIsStuckForAWhileRestartsGracefullyInABareMajority(t *testing.T) {
 	t.Parallel()
+	restartWithAStuckDisk(t, 0)
+}
+
+// The second signal kills the member before its disk has taken a write.
+func TestAMemberThatCannotWriteRestartsGracefullyInABareMajority(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "RA5", Symptom: "two of three members run", Parallel: true}) {
+		restartWithAStuckDisk(t, syscall.SIGTERM)
+	}
+}
+
+func restartWithAStuckDisk(t *testing.T, secondSignal syscall.Signal) {
 	s := newSite(t, 3, 0)
 	d := s.onDrive("c1", 64<<20)
 	s.start(s.members...)
@@ -262,8 +274,9 @@ func TestAMemberThatCannotWriteRestartsGracefullyInABareMajority(t *testing.T) {
 	_, _ = c.Register(s.within(5*time.Second), client.Registration{Name: "unwritten"})
 	s.Node("c1").Signal(syscall.SIGTERM)
 	time.Sleep(3 * time.Second)
+	s.Node("c1").Signal(secondSignal)
 	d.set(well)
-	s.stop("c1")
+	s.End(0, "c1")
 	s.start("c1")
 	if _, err := c.Register(s.within(10*time.Second), client.Registration{Name: "after"}); err != nil {
 		t.Error("two of three members run, and none leads:", err)

@@ -15,5 +15,6 @@ A full disk still takes empty files, so their names hold that record. A stuck di
 
 **What is left.** A disk that takes not even that gives no notice. Its stop is a crash, which is [C10](one-dead-and-one-crashed.md). The same tester showed two more ways to that, as RA3 and RA4.
 
-**Tests.** `TestAMemberThatCannotWriteRestartsGracefullyInABareMajority` in `test/disks`, which was marked. In `consensus`, on the production core, `TestAFullDisksShutdownNoticeServesOnlyTheNextRun` has the history above.
+**Tests.** `TestAMemberWhoseDiskIsStuckForAWhileRestartsGracefullyInABareMajority` in `test/disks`. `TestAMemberThatCannotWriteRestartsGracefullyInABareMajority` kills the member with a second signal, and is still expected to fail.
+In `consensus`, on the production core, `TestAFullDisksShutdownNoticeServesOnlyTheNextRun` has the history above.
 `TestRandomStopsWithFullDisks` mixes such stops with old and empty disks, cuts and crashes. 600 schedules of three and five members were safe. With witnesses that repeat stale notices, 20 of 100 were not.
