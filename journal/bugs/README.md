@@ -644,6 +644,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Too many handshakes hid small coflows, and slow ones timed out](scheduling/handshakes-hid-small-coflows-and-timed-out.md)
 - 2027-01-09 [G110. A silent peer lessens the share of one that is short of processor time](scheduling/G110-a-silent-peer-dilutes-a-starved-one.md)
 - 2027-01-09 [OC8: `explain` blamed the sender for a cut path](scheduling/explain-blamed-a-sender-for-a-cut.md)
+- 2027-01-09 [OE2: In place, `explain` blamed the network for a slow reader](scheduling/explain-blamed-the-network-for-a-slow-reader.md)
 - 2027-01-09 [Coflows stall on crowded cores (V2)](scheduling/coflows-stall-on-crowded-cores.md)
 
 ## Counts and endings of coflows
@@ -701,6 +702,13 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [C132, U8: A new leader showed an old count while a host was late](counts/a-new-leader-gave-up-on-late-hosts.md)
 - 2027-01-09 [U12: A failover lost the usage of unclaimed traffic](counts/a-failover-lost-unclaimed-usage.md)
 - 2027-01-09 [N30, N32, T346, U9, N110, N111: Counts that stay short or late](counts/counts-that-stay-short.md)
+- 2027-01-09 [C132: A leader that did not know gave up after 10 s](counts/a-leader-that-did-not-know-gave-up.md)
+- 2027-01-09 [N110: A returning host's bytes were ignored](counts/a-returning-hosts-bytes-were-ignored.md)
+- 2027-01-09 [N111: A leader vouched for counts that still waited on their hosts](counts/a-leader-vouched-for-counts-that-waited.md)
+- 2027-01-09 [U29: Several wide tenants overloaded the leader for good](counts/wide-tenants-overloaded-the-leader-for-good.md)
+- 2027-01-09 [U12: An agent's restart lost the usage of unclaimed traffic](counts/a-restart-lost-unclaimed-usage.md)
+- 2027-01-09 [U9: A download was counted only once its sender had named it](counts/a-download-waited-for-its-name.md)
+- 2027-01-09 [OE3: A full disk hung streams under an older leader](counts/a-full-disk-hung-streams-under-an-older-leader.md)
 - 2027-01-09 [U10: A pool that closed unconfirmed failed its coflow](endings/a-closed-pool-failed-without-a-loss.md)
 - 2027-01-09 [S47: A log that stopped just before a time-out abandoned the coflow](counts/a-late-stop-of-the-log-abandoned-a-coflow.md)
 - 2027-01-09 [C116: Retries counted against the bound on blocks of flows](counts/retries-counted-as-blocks-of-flows.md)
