@@ -100,7 +100,7 @@ const hangUpPatience = 250 * time.Millisecond
 // and HTTP has no need of it.
 func (c *Conn) sendAlert(d descriptor, closedAt time.Time) error {
 	c.mu.Lock()
-	alert, answered, needless := c.alert, c.answered, c.leftByHTTP || c.unwatched.Load()
+	alert, answered, needless := c.alert, c.answered, c.leftByHTTP || c.serverClosed.Load()
 	c.mu.Unlock()
 	if alert == nil || needless {
 		return nil

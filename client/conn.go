@@ -54,12 +54,15 @@ type Conn struct {
 	inHandshake bool   // only TLS's handshake has read
 	alert       []byte // TLS's closing message, while it is kept back together with TCP's end
 
-	unwatched atomic.Bool             // Its server is known to have closed, so that nobody can see how it ends.
-	holdsEnd  atomic.Bool             // It is closed, and its end waits for the job.
-	release   context.CancelCauseFunc // ends the wait for the job
-	held      context.Context         // ends with the job, or before
+	serverClosed atomic.Bool             // Its server is known to have closed, so that nobody can see how it ends.
+	holdsEnd     atomic.Bool             // It is closed, and its end waits for the job.
+	release      context.CancelCauseFunc // ends the wait for the job
+	held         context.Context         // ends with the job, or before
 
 	discarding sync.Mutex // held until discarded is up to date
+
+	readTheEnd  atomic.Bool // The job has read the end of the server's stream.
+	unwitnessed atomic.Bool // The far agent cannot tell that end from a death.
 
 	closed atomic.Bool // by the job, or by its end
 	copied atomic.Bool // the job has called File, and may go on with the copy
@@ -120,7 +123,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
 	c.noteReset(err)
 	c.locked(func() { c.noteRead(n, err) })
+	if err == io.EOF {
+		c.readTheEnd.Store(true)
+		c.doubtEnd()
+	}
 	return n, err
+}
+
+func (c *Conn) doubtEnd() {
+	if c.unwitnessed.Load() && (c.readTheEnd.Load() || c.copied.Load()) {
+		c.scope.fail(c.server, &TunnelError{Code: "unconfirmed", Message: "its answer may be cut short, since the server's agent needs CAP_BPF and CAP_PERFMON to see a death"})
+	}
 }
 
 func (c *Conn) noteRead(n int, err error) {

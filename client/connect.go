@@ -31,11 +31,12 @@ func (e *TunnelError) Error() string { return e.Code + ": " + e.Message }
 
 // A tunnelEvent is a line of the agent's answer to a request for a tunnel.
 type tunnelEvent struct {
-	Event  string
-	Host   string
-	Port   int
-	From   string
-	Handle string
+	Event       string
+	Host        string
+	Port        int
+	From        string
+	Handle      string
+	Unwitnessed bool
 	serverView
 	TunnelError
 }
@@ -201,7 +202,9 @@ func (s *Scope) request(host string, port uint16, library, direct bool) (_ *Conn
 	}
 	err = s.admit(conn, func() error {
 		defer answer.Body.Close()
-		_, err := nextEvent(events)
+		end, err := nextEvent(events)
+		conn.unwitnessed.Store(end.Unwitnessed)
+		conn.doubtEnd()
 		return err
 	})
 	if err != nil {

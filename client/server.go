@@ -39,14 +39,14 @@ func (c *Conn) viewServer(ctx context.Context) (serverView, error) {
 	defer answer.Body.Close()
 	event, err := nextEvent(json.NewDecoder(answer.Body))
 	if event.Closed {
-		c.unwatched.Store(true)
+		c.serverClosed.Store(true)
 	}
 	return event.serverView, err
 }
 
 // awaitServersClose reports whether the server has closed. It asks until the connection or its job ends, or inVain says so.
 func (c *Conn) awaitServersClose(inVain func(serverView, error) bool) bool {
-	for began := time.Now(); !c.unwatched.Load(); {
+	for began := time.Now(); !c.serverClosed.Load(); {
 		if view, err := c.viewServer(c.held); view.Closed || inVain(view, err) {
 			break
 		}
@@ -54,7 +54,7 @@ func (c *Conn) awaitServersClose(inVain func(serverView, error) bool) bool {
 			break
 		}
 	}
-	return c.unwatched.Load()
+	return c.serverClosed.Load()
 }
 
 // endsByItself waits for as long as the server is at work, and reports whether the connection's end has ceased to matter.

@@ -29,6 +29,10 @@ LEFT_OPEN = (
     "close each socket that is whole, after its files, as in `with c.connect(host, port) as s: s.sendall(part)`"
 )
 LEFT_UNREAD = "its answer was left unread: read it, and wait for any thread or child that does, within the block"
+UNWITNESSED = (
+    "its answer may be cut short, since the server's agent needs CAP_BPF and CAP_PERFMON to see a death: "
+    "check the answer, and call confirm_received()"
+)
 STANDOFF = (
     "it was reset, since its server was waiting for its end, and served no other: "
     "call shutdown(SHUT_WR), or asyncio's write_eof(), on each that is whole, before you close it"
@@ -256,7 +260,7 @@ class Connection:
         while not self._has_verdict(deadline.remaining(waiting_for), or_bytes=more_may_come):
             more_may_come = self._clear_unread()
         try:
-            self._events.next(deadline.limit())
+            verdict = self._events.next(deadline.limit())
         except Error as error:
             self.reset()
             why = f"{self._stream.why_reset} ({error.message})" if self._stream.why_reset else error.message
@@ -264,3 +268,5 @@ class Connection:
             raise Error(code, self._broke(why)) from None
         self._let_go()
         self._raise_if_discarded()
+        if verdict.get("unwitnessed") and (self._stream.read_the_end or self._stream.sharing.handed_out):
+            raise Error("unconfirmed", self._broke(UNWITNESSED))

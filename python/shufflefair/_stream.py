@@ -54,6 +54,7 @@ class Stream:
         self.sharing = Sharing(kept)
         self.state = State.OPEN
         self.heard = Heard.NOTHING
+        self.read_the_end = False
         self.why_reset = ""
         self.has_parts = False  # It has duplicates or files, so one close does not show that all have succeeded.
         self.dropped = False  # What closes it may be a finalizer, which does not speak for the program.
@@ -73,6 +74,7 @@ class Stream:
         return self.state in (State.OPEN, State.HELD)
 
     def note_read(self, count: int) -> None:
+        self.read_the_end |= not count
         if count:
             self.heard = Heard.ANSWER
         elif self.heard is Heard.ANSWER:

@@ -95,18 +95,32 @@ func TestSendEndsAFlowCleanlyOnlyIfItsProducerHasNotFailed(t *testing.T) {
 	s := newSite(t)
 	for ending, whole := range map[string]bool{"kill -9 $$": false, "exit 3": false, "exec >&-; sleep 0.2; exit 2": false, "exit 0": true, "grep none /dev/null || true": true} {
 		ticket := s.register("ann").Ticket
-		cmd := s.shell(ticket, fmt.Sprintf(`sh -c 'printf part; read line; %s' | "$0" send --quiet --to h1 --agent %s`, ending, s.Socket(0)))
-		input, err := cmd.StdinPipe()
-		s.check(err)
-		s.check(cmd.Start())
-		r := s.receive(s.on(1), ticket, 0)
-		_, err = io.ReadFull(r, make([]byte, len("part")))
-		s.check(err)
-		s.check(input.Close())
-		read := <-drain(r)
-		if sent := cmd.Wait(); (sent == nil) != whole || (read == nil) != whole {
-			t.Errorf("after %q, send gave %v and its reader %v", ending, sent, read)
-		}
+		s.expectFlow(ticket, whole, fmt.Sprintf(`sh -c 'printf part; read line; %s' | "$0" send --quiet --to h1 --agent %s`, ending, s.Socket(0)))
+	}
+}
+
+func TestSendAnswersForItsWholePipeline(t *testing.T) {
+	needExitStatuses(t)
+	s := newSite(t)
+	for ending, whole := range map[string]bool{"kill -9 $$": false, "kill -PIPE $$": true, "exit 0": true} {
+		ticket := s.register("ann").Ticket
+		s.expectFlow(ticket, whole, fmt.Sprintf(`sh -c 'printf part; read line; %s' | cat | cat | "$0" send --quiet --to h1 --agent %s`, ending, s.Socket(0)))
+	}
+}
+
+// expectFlow runs a script that sends a part, and goes on once its input has ended.
+func (s site) expectFlow(ticket string, whole bool, script string) {
+	cmd := s.shell(ticket, script)
+	input, err := cmd.StdinPipe()
+	s.check(err)
+	s.check(cmd.Start())
+	r := s.receive(s.on(1), ticket, 0)
+	_, err = io.ReadFull(r, make([]byte, len("part")))
+	s.check(err)
+	s.check(input.Close())
+	read := <-drain(r)
+	if ran := cmd.Wait(); (ran == nil) != whole || (read == nil) != whole {
+		s.Errorf("%s gave %v, and its reader %v", script, ran, read)
 	}
 }
 

@@ -282,7 +282,7 @@ func (c *pooled) send(l *binding, out *stream.Writer) error {
 		}
 		if err == io.EOF {
 			if err = c.socket.checkNotReset(); err == nil {
-				l.died.Store(deaths.Ended(c.socket.conn, true))
+				l.died.Store(deaths.Ended(c.socket.conn, true) || deaths.MayGoUnseen())
 				c.closeAfterBindings(&Error{c.socket.fault, closedByProgram})
 				c.endBinding(l, new(c.relayed))
 				break
@@ -363,7 +363,7 @@ func (c *pooled) receive(l *binding, incoming func() (*stream.Reader, error)) er
 	return cmp.Or(confirm(c.ctx, in, unread), late)
 }
 
-var errDiedInBinding = &Error{Unconfirmed, "the program of a pooled connection has died before that was parked, and may have had more to write"}
+var errDiedInBinding = &Error{Unconfirmed, "the program of a pooled connection has died, or closed unseen by an agent with no CAP_PERFMON, before that was parked, and may have had more to write"}
 
 // nextRequestGrace is the time that a client has to close or be parked before it is reset, once its binding has ended unasked
 // and it has read the last answer. Its owner has as long again to tell how much it had written.

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
@@ -219,11 +221,14 @@ func (e *entrance) serve() {
 			defer stopQuestions()
 			defer conn.Close()
 			err := e.count(e.carry(conn))
+			if err == nil && !e.request.Direct && deaths.MayGoUnseen() { // A block's death resets its sockets.
+				counted.End(agent.Doubt{Why: errClientUnwitnessed})
+			}
 			counted.End(err)
-			if err != nil {
+			if err != nil && !isUnwitnessed(err) {
 				e.notify(Broken, conn, err)
 			} else {
-				e.notify(Finished, conn, nil)
+				e.notify(Finished, conn, err)
 			}
 		})
 		if e.request.Once {
@@ -255,7 +260,9 @@ func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
 	if kind == Accepted {
 		event.Handle = e.handle
 	}
-	if why != nil {
+	if kind == Finished {
+		event.Unwitnessed = why != nil
+	} else if why != nil {
 		event.Error = *WithCode(why)
 	}
 	select {

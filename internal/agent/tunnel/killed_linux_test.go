@@ -3,6 +3,7 @@ package tunnel_test
 import (
 	"io"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -43,5 +44,43 @@ func TestAnAgentWithNoCapabilityResetsAKilledProgramsTunnel(t *testing.T) {
 	testenv.KillWith(t, near)
 	if _, err := io.ReadAll(far); err == nil {
 		t.Error("the server read a clean end")
+	}
+}
+
+func TestAnAgentThatSeesNoDeathsVouchesForNoEnd(t *testing.T) {
+	t.Parallel()
+	if ranBlind(t) {
+		return
+	} else if !deaths.MayGoUnseen() {
+		testenv.Missing(t, "only root's tests distrust ends")
+	}
+	b := newTestbed(t)
+	target := b.listenPlain(allowedPort)
+	entrance := b.openOnce()
+	near, far := b.connect(entrance, target)
+	b.finishWell(entrance, near, far)
+	b.expectUnverified(b.coflow)
+
+	go func() {
+		for far, err := target.Accept(); err == nil; far, err = target.Accept() {
+			endOf(far)
+		}
+	}()
+	for python, reads := range map[string]bool{"pass": false, "s.recv(1)": true} {
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			conn := must(s.Connect("h1", allowedPort))
+			b.check(conn.CloseWrite())
+			if reads {
+				must(io.ReadAll(conn))
+			}
+			return nil
+		})
+		if (err != nil) != reads || reads && !strings.Contains(err.Error(), "CAP_PERFMON") {
+			t.Errorf("a Go job that reads the end (%v) gave %v", reads, err)
+		}
+		out, err := b.runBlocks("import shufflefair\nwith shufflefair.Client().coflow() as c, c.connect('h1', 8080) as s: s.sendall(b'part'); s.shutdown(1); " + python)
+		if (err != nil) != reads || reads && !strings.Contains(string(out), "CAP_PERFMON") {
+			t.Errorf("a Python job with %q gave %v: %s", python, err, out)
+		}
 	}
 }

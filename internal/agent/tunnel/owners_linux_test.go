@@ -20,6 +20,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/ops/doctor"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -242,15 +243,18 @@ func TestAScanOfAPortFailsNoCoflow(t *testing.T) {
 	b.expectCompletes(b.coflow)
 }
 
-// ranWithoutCapabilities runs root's test again with no capability, and reports whether it did.
-func ranWithoutCapabilities(t *testing.T) bool {
+// ranWithoutCapabilities runs root's test again with no capability, and reports whether it did. Its agents trust ends, so that
+// a coflow that does not complete shows some other fault.
+func ranWithoutCapabilities(t *testing.T) bool { return ranBlind(t, deaths.TrustVariable+"=1") }
+
+func ranBlind(t *testing.T, env ...string) bool {
 	const dropped = "SHUFFLEFAIR_TEST_NO_CAPABILITIES"
 	if os.Geteuid() != 0 || os.Getenv(dropped) != "" {
 		return false
 	}
 	testenv.Need(t, "setpriv")
 	again := exec.CommandContext(t.Context(), "setpriv", "--bounding-set=-all", "--inh-caps=-all", must(os.Executable()), "-test.run=^"+t.Name()+"$")
-	again.Env = append(os.Environ(), dropped+"=1")
+	again.Env = append(append(os.Environ(), env...), dropped+"=1")
 	if out, err := again.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
 	}

@@ -72,6 +72,8 @@ type Event struct {
 	From     string `json:"from,omitempty"`   // the connection's address
 	Handle   string `json:"handle,omitempty"` // with the Accepted of a request with Once, for ViewServer
 	Missed   int64  `json:"missed,omitempty"` // how many of this entrance's events have been dropped so far, since its owner fell behind
+	// Unwitnessed comes with Finished if the server's end may be that of its death.
+	Unwitnessed bool `json:"unwitnessed,omitempty"`
 	Error
 }
 

@@ -44,6 +44,9 @@ func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *
 	sending.Go(func() { sent = breakOn(s.drain(out), cancel) })
 	received = breakOn(s.fill(ctx, in), cancel)
 	sending.Wait()
+	if isUnwitnessed(sent) { // Any other doubt weighs more.
+		sent, received = received, sent
+	}
 	if spare() {
 		return cmp.Or(s.conn.SetLinger(-1), sent, received)
 	}
@@ -183,6 +186,9 @@ func (s *socket) fill(ctx context.Context, in *stream.Reader) error {
 	s.halfClosed.Store(true)
 	if err := s.conn.CloseWrite(); err != nil {
 		return s.failed(err)
+	}
+	if unread == nil && s.fault == TargetFailed && deaths.MayGoUnseen() {
+		unread = errServerUnwitnessed
 	}
 	return confirm(ctx, in, unread)
 }

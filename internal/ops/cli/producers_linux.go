@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,27 +17,19 @@ import (
 
 // A producer is a process that writes to a pipe. The pipe ends alike whether it has finished or died.
 type producer struct {
-	name   string
-	parent int
-	stat   *os.File // This tells how it has ended, until it is reaped.
-	pidfd  int      // This tells it afterwards, from Linux 6.15.
+	name     string
+	parent   int
+	stat     *os.File // This tells how it has ended, until it is reaped.
+	pidfd    int      // This tells it afterwards, from Linux 6.15.
+	upstream bool     // It feeds another producer.
 }
 
 // watchProducers finds those of an input that is a pipe. The function that it returns is to be called once, at the input's
 // end, and says whether one has failed. A producer answers for its children, as it does under a shell's pipefail.
 func watchProducers(in io.Reader) (failure func() error) {
 	producers := map[int]producer{}
-	for _, pid := range writersOf(in) {
-		if stat, err := os.Open(fmt.Sprintf("/proc/%d/stat", pid)); err == nil {
-			p := producer{stat: stat}
-			p.pidfd, err = unix.PidfdOpen(pid, 0)
-			if err != nil {
-				p.pidfd = -1
-			}
-			state, _ := readProcessState(stat)
-			p.name, p.parent = state.name, state.parent
-			producers[pid] = p
-		}
+	if ownProcess() == strconv.Itoa(os.Getpid()) {
+		addProducers(producers, nameOfPipe(in), 0)
 	}
 	ownParent := os.Getppid()
 	return func() (err error) {
@@ -54,33 +48,103 @@ func watchProducers(in io.Reader) (failure func() error) {
 	}
 }
 
-// writersOf looks at every process's standard output, and at all descriptors of this one's parent and process group.
-func writersOf(in io.Reader) (pids []int) {
-	pipe := nameOfPipe(in)
-	if pipe == "" || ownProcess() != strconv.Itoa(os.Getpid()) {
-		return nil
-	}
-	processes, _ := os.ReadDir("/proc")
-	for _, process := range processes {
-		pid, err := strconv.Atoi(process.Name())
+// addProducers adds the writers of a pipe, and of the pipes before it in their pipeline. Those are the children of one shell.
+func addProducers(producers map[int]producer, pipe string, shell int) {
+	execDeadline := time.Now().Add(execPatience)
+	for pid, isOutput := range writersOf(pipe) {
+		if _, known := producers[pid]; known {
+			continue
+		}
+		p, err := openProducer(pid)
 		if err != nil {
 			continue
 		}
-		links := []string{fmt.Sprintf("/proc/%d/fd/1", pid)}
-		if group, _ := unix.Getpgid(pid); group == unix.Getpgrp() || pid == os.Getppid() {
-			links, _ = filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+		p.upstream = shell != 0
+		if p.upstream && p.parent != shell || !isOutput && pid != os.Getppid() && p.dropsAtExec(pid, pipe, execDeadline) {
+			p.close()
+			continue
 		}
-		for _, link := range links {
-			if target, _ := os.Readlink(link); target != pipe {
+		producers[pid] = p
+		if input := inputOf(pid); isOutput && strings.HasPrefix(input, "pipe:") && input != inputOf(p.parent) {
+			addProducers(producers, input, p.parent)
+		}
+	}
+}
+
+func inputOf(pid int) string {
+	name, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/0", pid))
+	return name
+}
+
+func openProducer(pid int) (p producer, err error) {
+	p.stat, err = os.Open(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		return p, err
+	}
+	p.pidfd, err = unix.PidfdOpen(pid, 0)
+	if err != nil {
+		p.pidfd = -1
+	}
+	state, _ := readProcessState(p.stat)
+	p.name, p.parent = state.name, state.parent
+	return p, nil
+}
+
+func (p producer) close() {
+	_ = p.stat.Close()
+	_ = unix.Close(p.pidfd)
+}
+
+// execPatience is how long a process that has just been forked may take to start its own program.
+const execPatience = 250 * time.Millisecond
+
+// dropsAtExec reports whether a process had the pipe only because its parent has, as each child does until it starts its program.
+func (p producer) dropsAtExec(pid int, pipe string, deadline time.Time) bool {
+	for {
+		state, err := readProcessState(p.stat)
+		if err != nil || state.exiting || time.Now().After(deadline) {
+			return false
+		} else if !state.onlyForked && !writesTo(pipe, pid, "*") {
+			return true
+		} else if !state.onlyForked && state.asleep {
+			return false
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// writersOf looks at every process's standard output, and at all descriptors of this one's parent and process group. It says of
+// each writer whether the pipe is its standard output.
+func writersOf(pipe string) iter.Seq2[int, bool] {
+	return func(yield func(int, bool) bool) {
+		if pipe == "" {
+			return
+		}
+		processes, _ := os.ReadDir("/proc")
+		for _, process := range processes {
+			pid, err := strconv.Atoi(process.Name())
+			if err != nil {
 				continue
 			}
-			if info, err := os.Lstat(link); err == nil && info.Mode()&unix.S_IWUSR != 0 {
-				pids = append(pids, pid)
-				break
+			group, _ := unix.Getpgid(pid)
+			isOutput, isNear := writesTo(pipe, pid, "1"), group == unix.Getpgrp() || pid == os.Getppid()
+			if (isOutput || isNear && writesTo(pipe, pid, "*")) && !yield(pid, isOutput) {
+				return
 			}
 		}
 	}
-	return pids
+}
+
+// writesTo reports whether any of a process's descriptors that match a pattern does.
+func writesTo(pipe string, pid int, descriptors string) bool {
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/%s", pid, descriptors))
+	return slices.ContainsFunc(links, func(link string) bool {
+		if target, _ := os.Readlink(link); target != pipe {
+			return false
+		}
+		info, err := os.Lstat(link)
+		return err == nil && info.Mode()&unix.S_IWUSR != 0
+	})
 }
 
 // nameOfPipe is what /proc calls an input, or empty if that is no pipe.
@@ -117,6 +181,7 @@ func (p producer) failure() error {
 		state.exit = unix.WaitStatus(info.Exit_code)
 	}
 	switch {
+	case p.upstream && (state.exit.Signal() == unix.SIGPIPE || state.exit.ExitStatus() == 128+int(unix.SIGPIPE)): // Its reader, such as head, has had enough.
 	case state.exit.Signaled():
 		return fmt.Errorf("the input is cut short: %q, which wrote it, has died of %s", p.name, unix.SignalName(state.exit.Signal()))
 	case state.exit != 0:
@@ -126,10 +191,10 @@ func (p producer) failure() error {
 }
 
 type processState struct {
-	name   string
-	asleep bool
-	parent int
-	exit   unix.WaitStatus // The kernel sets this before it closes the process's files.
+	name                        string
+	asleep, exiting, onlyForked bool
+	parent                      int
+	exit                        unix.WaitStatus // The kernel sets this before it closes the process's files.
 }
 
 // readProcessState reads the fields that proc_pid_stat(5) numbers 2, 3, 4, 9 and 52.
@@ -137,7 +202,7 @@ func readProcessState(stat *os.File) (state processState, _ error) {
 	text, err := io.ReadAll(io.NewSectionReader(stat, 0, 4096))
 	from, to := bytes.IndexByte(text, '('), bytes.LastIndexByte(text, ')')
 	fields := strings.Fields(string(text[to+1:]))
-	const first, parent, flags, exitCode, exiting = 3, 4, 9, 52, 4
+	const first, parent, flags, exitCode, exiting, onlyForked = 3, 4, 9, 52, 4, 0x40
 	if len(fields) <= exitCode-first {
 		return state, fmt.Errorf("the process has gone: %w", err)
 	}
@@ -147,7 +212,8 @@ func readProcessState(stat *os.File) (state processState, _ error) {
 	}
 	state.name, state.parent = string(text[from+1:to]), field(parent)
 	state.asleep = fields[0] == "S"
-	if field(flags)&exiting != 0 {
+	state.exiting, state.onlyForked = field(flags)&exiting != 0, field(flags)&onlyForked != 0
+	if state.exiting {
 		state.exit = unix.WaitStatus(field(exitCode))
 	}
 	return state, nil

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"time"
 
@@ -43,6 +44,14 @@ func Watch() error {
 	_, err := watching()
 	return err
 }
+
+// TrustVariable, if it is 1, has an agent that cannot watch take every end for its program's own. Coflows of tunnels can then
+// complete with no capability. It is off because a killed program's then does too. Turn it on to try tunnels out as an ordinary
+// user. See journal/bugs/tunnels/a-blind-agent-vouched-for-an-end.md.
+const TrustVariable = "SHUFFLEFAIR_TRUST_ENDS"
+
+// MayGoUnseen reports whether an end that Ended has passed may still come of a death.
+func MayGoUnseen() bool { return Watch() != nil && os.Getenv(TrustVariable) != "1" }
 
 // Ended reports whether the end of a connection's stream, which must have been read, is known to come of its peer's death.
 // With orFailed, it also waits to see whether a peer that has closed the socket was on its way out.
