@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
 
 // The defaults of a Config.
@@ -74,6 +75,7 @@ type Config struct {
 	jobRuns       int           // if not 0, it replaces maxRuns
 	wholeSegments bool          // windows count in units that are too large for probes
 	eager         bool          // every thread is woken for every window, however little there is to do
+	fromAccept    bool          // the audit takes no reader to wait before its task has been given it
 	portsOnly     bool          // the audit is told nothing of racks either, so it asks for all that the hosts' ports promise
 }
 
@@ -217,7 +219,7 @@ func (w *world) describe() record.Run {
 	run := record.Run{
 		Kind: record.Simulated, Workload: w.Name, Policy: w.settings.Policy.String(), Seed: w.Seed,
 		Hosts: w.Workload.Hosts, Scale: w.Workload.Scale, Capacity: w.Workload.Link, Racks: w.Workload.Racks,
-		Slice: w.settings.Slice, Lease: w.settings.Lease, Weights: map[string]float64{}, RoundTrip: w.RoundTrip, Listening: true, Start: warmUp,
+		Slice: w.settings.Slice, Lease: w.settings.Lease, Weights: map[string]float64{}, RoundTrip: w.RoundTrip, Listening: !w.fromAccept, Start: warmUp,
 	}
 	if w.portsOnly {
 		run.Racks = workload.Racks{}
@@ -268,7 +270,7 @@ func (s *simulation) newControl() error {
 	c.waiters = map[coflow.ID]*waiter{}
 	c.homes, c.awaitingStart = make([]*tenantHome, len(s.Workload.Tenants)), map[coflow.ID]func(){}
 	c.drivers = drivers{hosts: make([]hostState, s.Workload.Hosts), runs: map[coflow.ID]*run{}}
-	setup := registry.Configure{Settings: &s.settings}
+	setup := registry.Configure{Settings: &s.settings, Protocol: compat.Newest}
 	for i, t := range s.Workload.Tenants {
 		setup.Tenants = append(setup.Tenants, registry.Tenant{ID: coflow.Tenant(i), Name: t.Name, Weight: t.Weight})
 	}
