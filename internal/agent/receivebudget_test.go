@@ -1,6 +1,12 @@
 package agent
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/agent/outbox"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
 
 // RE1. A flow moves one window in a round trip, so a window that others can shrink is a share that they can take.
 func TestOneTenantsUnreadBytesShrinkNoOthersWindow(t *testing.T) {
@@ -39,4 +45,27 @@ func TestOneTenantsUnreadBytesShrinkNoOthersWindow(t *testing.T) {
 		}
 		return false
 	}))
+}
+
+// RE1. No more bytes can follow a full window until its reader has had it.
+func TestAFullWindowWaitsForNoCork(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, 2)
+	a := b.agents[1]
+	tunnels := a.Session()
+	defer tunnels.Close()
+	const idle = 1500
+	for id := range idle {
+		b.reader(tunnels, idle-id)
+	}
+	b.eventually("all had readers", func() bool { return a.Stats().Core.Flows[coflow.Ingress] == idle })
+	a.lock()
+	for s := range a.sessions {
+		for _, tenant := range s.tenants {
+			s.addUnread(tenant, tunnelReceiveBudget)
+		}
+		a.outbox.QueueCorked(a.now+time.Hour, &outbox.Outlet{Conn: s.conn}, nil, nil) // Now no cork times out.
+	}
+	a.unlock()
+	b.transfer(b.client(0), tunnels, "h1", 0, 10_000_000)
 }

@@ -181,7 +181,7 @@ func (k *sink) handle(m *wire.Local, _ *bufchain.Chain) error {
 }
 
 // deliver gives the client payload, once the marks that stand for it have been saved. It is then flushed at once, unless
-// the sender has more bytes ready.
+// the sender has more bytes ready and the window has room for them.
 func (k *sink) deliver(payload *bufchain.Chain, more bool) {
 	n := coflow.Bytes(payload.Len())
 	if n == 0 {
@@ -196,6 +196,7 @@ func (k *sink) deliver(payload *bufchain.Chain, more bool) {
 		m.Receipt = s.agent.receipts.Sign(k.key, wire.Receipt{Offset: k.delivered})
 	}
 	k.updateUnread()
+	more = more && k.delivered < k.allowed()
 	held := new(bufchain.Chain)
 	payload.MoveTo(held)
 	s.agent.acks.onceCountsAreSaved(func() {
