@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	"github.com/shufflefair/shufflefair/internal/sys/turnlock"
 )
 
 // A loop is the core with its lock, its timer and the goroutines that feed it. It is all that an agent's parts need to do so.
@@ -25,7 +26,7 @@ type loop struct {
 	afterStep  func(now coflow.Time) (next coflow.Time)
 
 	// mu guards all that follows, and whatever the core's callbacks touch.
-	mu       sync.Mutex
+	mu       turnlock.Mutex
 	core     *host.Host
 	trace    trace.Sorter
 	now      coflow.Time // when lock was last called

@@ -58,6 +58,8 @@ Without a coordinator it goes on at the floor.`,
 			if err := priority.RealTime(cmd.Context(), threadsFor(node.Self, true)); err != nil {
 				options.Logger.Warn("the agent must wait its turn for a core, which slows flows on a busy host", "error", err)
 			}
+		} else if priority.IsUnchosen() {
+			_ = priority.Favour() // It takes a privilege. Without that, doctor advises --real-time.
 		}
 		if recordDir != "" {
 			gate, openErr := record.OpenGate(recordDir, node.Self.Number)

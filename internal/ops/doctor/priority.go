@@ -20,6 +20,6 @@ func (e *examination) judgePriority(status priority.Status) {
 	case status.Refusal != "":
 		e.addFinding(check, Warning, "%s, so %s: grant CAP_SYS_NICE or LimitRTPRIO=1, as the files in deploy/ do, and see that its cgroup has real-time runtime", status.Refusal, risk)
 	default:
-		e.addFinding(check, Skipped, "the agent has no priority, so %s: start it with --real-time, as the files in deploy/ do", risk)
+		e.addFinding(check, Skipped, "the agent does not run in real time, so %s: start it with --real-time, as the files in deploy/ do", risk)
 	}
 }

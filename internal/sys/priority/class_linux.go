@@ -21,6 +21,12 @@ func setClass(c class) error {
 	return forEachThread(func(id int) error { return unix.SchedSetAttr(id, new(attributes[c]), 0) })
 }
 
+// IsUnchosen reports whether this process has the class and the nice value that it gets if nobody chooses any.
+func IsUnchosen() bool {
+	attr, err := unix.SchedGetAttr(0, 0)
+	return err == nil && attr.Policy == unix.SCHED_NORMAL && attr.Nice == 0
+}
+
 // shortSlice is the least that Linux allows.
 const shortSlice = 100 * time.Microsecond
 

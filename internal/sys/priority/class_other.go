@@ -9,6 +9,9 @@ import (
 
 func setClass(class) error { return errors.ErrUnsupported }
 
+// IsUnchosen is false here, where nothing can be chosen.
+func IsUnchosen() bool { return false }
+
 // WakeFirst does nothing here.
 func WakeFirst() error { return nil }
 

@@ -26,7 +26,7 @@ const (
 	realTime       // This is the lowest real-time priority, below the kernel's own threads.
 )
 
-// Favour gives this process the priority that the coordinators' systemd unit does.
+// Favour gives this process the priority that the systemd units do.
 func Favour() error { return setClass(favoured) }
 
 // A Status says what has come of RealTime.
