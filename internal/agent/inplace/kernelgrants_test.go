@@ -50,7 +50,7 @@ func TestStarvedCoflowsMoveWhileBothAgentsStandStill(t *testing.T) {
 	}
 }
 
-// On these ports a busy connection has a standing grant of 64 KB. With no signals, the floor adds nothing for 4 s.
+// On these ports a busy connection has a standing grant of 64 KB. With no programs at the far end, the floor adds nothing for 4 s.
 func TestGrantsExpireWhenTheirAgentDies(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2, Edit: func(c *config.Cluster) {
 		for host := range c.Hosts {
@@ -63,8 +63,11 @@ func TestGrantsExpireWhenTheirAgentDies(t *testing.T) {
 	}
 	b.inject(fault.KillAgent, 0)
 	b.inject(fault.KillAgent, 1)
+	for range 3 { // The heartbeat runs out. Each packet then had the floor add to the standing grant (T359).
+		time.Sleep(150 * time.Millisecond)
+		b.transfer(p.client, p.server, 1)
+	}
 	b.forgetKernel(1)
-	time.Sleep(300 * time.Millisecond) // The heartbeat runs out.
 	b.check(p.server.SetReadDeadline(time.Now().Add(time.Second)))
 	go p.client.Write(make([]byte, 60*coflow.KB))
 	if got, _ := io.Copy(io.Discard, p.server); got > 4096 {

@@ -330,12 +330,11 @@ func TestPodsOnARemovedHostAreLeftAlone(t *testing.T) {
 // No reset can leave such a pod, so only its agent can tell the far host.
 func TestNothingRunsFreeTowardsAPodThatHasLostItsInterface(t *testing.T) {
 	movesLittle(t)
-	for name, c := range map[string]struct{ isServer, isKilled, hasNoAgent, lingers bool }{
-		"its client is killed":                  {isKilled: true},
-		"its server is killed":                  {isServer: true, isKilled: true},
-		"its file is removed":                   {},
-		"it goes while its agent is dead":       {hasNoAgent: true},
-		"it goes long after its agent has died": {hasNoAgent: true, lingers: true},
+	for name, c := range map[string]struct{ isServer, isKilled, hasNoAgent bool }{
+		"its client is killed":            {isKilled: true},
+		"its server is killed":            {isServer: true, isKilled: true},
+		"its file is removed":             {},
+		"it goes while its agent is dead": {hasNoAgent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testenv.Long(t)
@@ -359,12 +358,6 @@ func TestNothingRunsFreeTowardsAPodThatHasLostItsInterface(t *testing.T) {
 			restart := func() {}
 			if c.hasNoAgent {
 				restart = b.inject(fault.KillAgent, 0)
-			}
-			for round := 0; c.lingers && round < 3; round++ { // T359: each packet had the floor add to the standing grants.
-				time.Sleep(250 * time.Millisecond)
-				for i := range left {
-					b.transfer(left[i], lost[i], 1)
-				}
 			}
 			b.run(0, "ip", "link", "del", doomed.device)
 			if c.isKilled {

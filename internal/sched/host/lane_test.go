@@ -236,11 +236,14 @@ func TestCreditCountsForAsLongAsItCanBeUsed(t *testing.T) {
 	}
 	s.carry(1500*ms, 0)
 	s.connect(large(2), 1, 0, coflow.GB)
-	s.carry(200*ms, 0)
+	s.carry(100*ms, 0)
+	before := s.carry(99*ms, 0)
 	for _, l := range s.lanes {
 		l.cut = false
 	}
-	s.expectFullPort(0, 0.95)
+	if load := float64(before+s.carry(ms, 0)) / float64(port.Over(100*ms)); load < 1 || load > 1.05 {
+		t.Errorf("the port has carried %.3f of its capacity", load)
+	}
 }
 
 // A few of its bytes would be of no use to TCP, and a probe that went back would have to wait at the receiver again.
