@@ -6,7 +6,7 @@ import unittest
 from unittest import mock
 
 from shufflefair import Error
-from shufflefair.dask import _scheduler, _worker
+from shufflefair.dask import _scheduler, _tunnel, _worker
 
 
 class Limits(unittest.IsolatedAsyncioTestCase):
@@ -76,6 +76,29 @@ class Limits(unittest.IsolatedAsyncioTestCase):
         for _ in range(3):
             self.assertEqual(await asyncio.wait_for(calls.get(), 30), "/v1/wait?keep_alive=true")
         await run.end("memory")
+
+    @mock.patch.object(_scheduler, "SEAL_PATIENCE", 3600)
+    async def test_a_barrier_does_not_outlast_its_run(self):
+        """EE3. No leader answers the seal."""
+        scheduler = mock.MagicMock(id="scheduler")
+        stock = scheduler.plugins["shuffle"]
+        stock.barrier, stock.active_shuffles.get().run_id = mock.AsyncMock(), 1
+        coflows = _scheduler.Coflows(scheduler)
+        coflows._client = mock.Mock(_call_once=lambda path, body: {"id": 1, "ticket": "own"})
+        await coflows._ticket("shuffle", 1, "h0")
+        with mock.patch.object(_scheduler.Run, "_seal", lambda run, coflow: asyncio.Future()):
+            barrier = asyncio.ensure_future(coflows._barrier("shuffle", 1, consistent=True))
+            await asyncio.wait([barrier], timeout=0.1)
+            self.assertFalse(barrier.done())
+            coflows.transition(_scheduler.barrier_key("shuffle"), "processing", "released")
+            await asyncio.wait_for(barrier, 30)
+
+    async def test_a_tunnel_that_closes_before_tls_starts_counts_as_reset(self):
+        """EE4."""
+        agent = mock.Mock(**{"open.return_value.next.return_value": {"host": "127.0.0.1", "port": 1}})
+        backend = mock.Mock(**{"get_connector.return_value.connect": mock.AsyncMock(side_effect=ValueError("IOStream is not idle; cannot convert to SSL"))})
+        with mock.patch.object(_tunnel, "get_backend", return_value=backend), self.assertRaises(ConnectionResetError):
+            await _tunnel.Tunnel(agent, {}).dial("tls://h1:7100", mock.Mock(connection_args={}))
 
     @mock.patch.object(_worker, "IDLE_SECONDS", 0.05, create=True)
     async def test_only_an_idle_tunnel_gives_its_place_up(self):

@@ -45,6 +45,7 @@ class Run:
         self._admission = self._register()
         self.standing_ticket: str | None = None  # The run goes on under this, and has given its own coflow up.
         self._ending: asyncio.Future[Error | None] | None = None
+        self.dropped: asyncio.Future[Any] = asyncio.Future()  # It is done once Dask has no more use for this run.
         self._keeping_alive = asyncio.ensure_future(self._keep_alive())
 
     def _register(self) -> asyncio.Future[dict[str, Any]]:
@@ -157,7 +158,8 @@ class Coflows(SchedulerPlugin):
         run = self._runs.get(id)
         if consistent and run and run.id == run_id and not run.standing_ticket:
             ending = run.end("memory")
-            await asyncio.wait([ending], timeout=SEAL_PATIENCE)
+            # A barrier that outlasted its run would be taken for the next run's, by its worker.
+            await asyncio.wait([ending, run.dropped], timeout=SEAL_PATIENCE, return_when=asyncio.FIRST_COMPLETED)
             if ending.done() and (cancellation := ending.result()):
                 raise cancellation
 
@@ -173,6 +175,7 @@ class Coflows(SchedulerPlugin):
 
     def _end(self, shuffle_id: str, outcome: str) -> None:
         if run := self._runs.pop(shuffle_id, None):
+            run.dropped.set_result(None)
             ending = run.end(outcome)
             self._endings.add(ending)
             ending.add_done_callback(self._endings.discard)

@@ -29,7 +29,10 @@ class Tunnel:
         with contextlib.ExitStack() as undo:
             undo.callback(asyncio.get_running_loop().run_in_executor, None, self._events.close)  # A thread may still read them.
             connector = get_backend(parse_address(peer)[0]).get_connector()
-            comm = await asyncio.wait_for(connector.connect(self._entrance, deserialize=stock.deserialize, **stock.connection_args), PATIENCE)
+            try:
+                comm = await asyncio.wait_for(connector.connect(self._entrance, deserialize=stock.deserialize, **stock.connection_args), PATIENCE)
+            except ValueError as error:  # Tornado raises this if the connection has closed just before TLS starts.
+                raise ConnectionResetError(f"the tunnel to {peer} broke: {error}") from error
             undo.callback(comm.abort)
             await asyncio.to_thread(self._await_acceptance, parse_address(comm.local_address)[1], peer)
             comm.local_info = comm.handshake_info()
