@@ -54,10 +54,16 @@ func (e *examination) inPlace(ctx context.Context) {
 		e.addFinding(check, Failed, "%s", strings.Join(escapes, "; "))
 	case e.Host == "" || len(peers) == 0 || len(e.status.AdminTokenIds) > 0:
 		e.addFinding(check, Skipped, "a test connection needs a tenant's token, this host's name and another live host")
+	case slices.ContainsFunc(e.status.Hosts, func(h *apiv1.Host) bool { return h.Name == e.Host && h.Draining }):
+		e.addFinding(check, Skipped, "%s is draining, and would refuse a test connection", e.Host)
 	default:
 		peer := peers[rand.N(len(peers))]
-		err := e.probe(ctx, agent, peer, state.ProbePort)
-		if err != nil {
+		r := client.Registration{Hosts: []string{e.Host, peer.Name}, Entrances: []string{e.Host}}
+		err := e.withCoflow(ctx, r, func(cf client.Coflow) error { return e.probe(ctx, cf, agent, peer, state.ProbePort) })
+		if errors.Is(err, errNoRoom) {
+			e.addFinding(check, Skipped, "%v", err)
+			break
+		} else if err != nil {
 			e.addFinding(check, Failed, "a test connection to %s was not scheduled: %v", peer.Name, err)
 			return
 		}
@@ -107,7 +113,7 @@ func (e *examination) dial(ctx context.Context, network, address string) (net.Co
 	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
-func (e *examination) probe(ctx context.Context, agent tunnel.Caller, peer *apiv1.Host, port uint16) error {
+func (e *examination) probe(ctx context.Context, cf client.Coflow, agent tunnel.Caller, peer *apiv1.Host, port uint16) error {
 	machine, _, _ := net.SplitHostPort(peer.Address)
 	dialed, err := e.dial(ctx, "tcp", net.JoinHostPort(machine, strconv.Itoa(int(port))))
 	if err != nil {
@@ -116,11 +122,6 @@ func (e *examination) probe(ctx context.Context, agent tunnel.Caller, peer *apiv
 	conn := dialed.(*net.TCPConn)
 	defer conn.Close()
 	conn.SetLinger(0) // The bytes that are left would never get credit.
-	cf, err := e.client.Register(ctx, client.Registration{Hosts: []string{e.Host, peer.Name}, Entrances: []string{e.Host}})
-	if err != nil {
-		return err
-	}
-	defer e.client.Cancel(ctx, cf.ID, "the doctor has finished with it") // If this fails, the coflow expires.
 	local := conn.LocalAddr().(*net.TCPAddr)
 	remote := conn.RemoteAddr().(*net.TCPAddr)
 	err = agent.Claim(ctx, tunnel.Claim{Ticket: cf.Ticket, Local: local.AddrPort(), Remote: remote.AddrPort(), Host: peer.Name})

@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -51,11 +52,14 @@ func (e *examination) shaping(ctx context.Context) {
 		e.addFinding(check, Failed, "%v: start the agent, or pass its socket with --agent", noSocket)
 	default:
 		mbps, err := e.transfer(ctx)
-		if err != nil {
+		switch {
+		case errors.Is(err, errNoRoom):
+			e.addFinding(check, Skipped, "%v", err)
+		case err != nil:
 			e.addFinding(check, Failed, "the test transfer failed: %v", err)
-			return
+		default:
+			e.findings = append(e.findings, judgeRate(mbps, hosts[i].CapacityMbps))
 		}
-		e.findings = append(e.findings, judgeRate(mbps, hosts[i].CapacityMbps))
 	}
 }
 
@@ -71,17 +75,21 @@ func judgeRate(mbps, capacity float64) Finding {
 	return f
 }
 
-// transfer times the flow from before it opens until after its last byte, so no buffer can make it look too fast.
 func (e *examination) transfer(ctx context.Context) (mbps float64, err error) {
 	if !clock.Pause(ctx, leaseDelay) {
 		return 0, ctx.Err()
 	}
 	ctx, cancel := context.WithTimeout(ctx, transferTime+6*callTimeout)
 	defer cancel()
-	cf, err := e.client.Register(ctx, client.Registration{Hosts: []string{e.Host}})
-	if err != nil {
-		return 0, err
-	}
+	err = e.withCoflow(ctx, client.Registration{Hosts: []string{e.Host}}, func(cf client.Coflow) (err error) {
+		mbps, err = e.timeFlow(ctx, cf)
+		return err
+	})
+	return mbps, err
+}
+
+// timeFlow counts from before the flow opens until after its last byte, so no buffer can make it look too fast.
+func (e *examination) timeFlow(ctx context.Context, cf client.Coflow) (mbps float64, err error) {
 	if _, err := e.client.Seal(ctx, cf.ID, client.FirstFlows(1)); err != nil {
 		return 0, err
 	}
@@ -108,7 +116,6 @@ func (e *examination) transfer(ctx context.Context) (mbps float64, err error) {
 		return err
 	})
 	if err := flow.Wait(); err != nil {
-		_, _ = e.client.Cancel(ctx, cf.ID, "the doctor's transfer failed") // If this fails, the coflow expires.
 		return 0, err
 	}
 	mbps = float64(received) * 8 / 1e6 / time.Since(start).Seconds()
