@@ -110,6 +110,9 @@ func (l *Locked) IsReleased(h coflow.Host) bool {
 	return l.directory.Host(h).Released || l.directory.IsRevoked(h)
 }
 
+// IsRemoved reports whether a host has left the cluster.
+func (l *Locked) IsRemoved(h coflow.Host) bool { return l.directory.IsRevoked(h) }
+
 // NameOf returns a host's name, or nothing if it is not listed.
 func (l *Locked) NameOf(h coflow.Host) string { return l.directory.Host(h).Name }
 

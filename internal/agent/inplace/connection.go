@@ -206,6 +206,11 @@ func (c *connection) setMode() {
 // resume tells both ends of their windows, after the kernel has limited the connection by itself or not at all.
 func (c *connection) resume() { c.inject(narrowSendWindow | advertiseReceiveWindow) }
 
+// awaitsRemovedHost reports whether a program's claim would hold its connection at the floor for ever.
+func (cl *claim) awaitsRemovedHost() bool {
+	return !cl.isUnclaimed() && cl.isAnswered() && cl.holdsWindow() && cl.conn.service.locked.IsRemoved(cl.Peer)
+}
+
 // check does the periodic work that no packet prompts. Each visit calls it.
 func (c *connection) check() {
 	now := c.service.locked.Now()
@@ -213,6 +218,7 @@ func (c *connection) check() {
 		c.refreshAt = now + refreshPeriod
 		c.Refresh()
 		c.followTenant()
+		c.mustReset = c.mustReset || slices.ContainsFunc(c.claims, (*claim).awaitsRemovedHost)
 	}
 	for _, cl := range c.claims {
 		cl.inquire(now)

@@ -1,7 +1,9 @@
 package inplace_test
 
 import (
+	"errors"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,10 +29,11 @@ func (b *testbed) runCommand(args ...string) {
 }
 
 // joinAnew removes a host, and brings it back under a new number.
-func (b *testbed) joinAnew(host int) {
+func (b *testbed) joinAnew(host int, between func()) {
 	name, token := cluster.HostName(host), filepath.Join(b.TempDir(), "token")
 	restart := b.inject(fault.KillAgent, host)
 	must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: name}))
+	between()
 	invitation := new(apiv1.InviteResponse)
 	b.check(b.Admin.Call(b.ctx, apiv1.EnrolmentServiceInviteProcedure, &apiv1.InviteRequest{ValidFor: durationpb.New(time.Hour)}, invitation))
 	b.check(os.WriteFile(token, []byte(invitation.Token), 0o600))
@@ -45,10 +48,25 @@ func TestAnOpenConnectionIsScheduledAgainOnceItsServersHostHasJoinedAnew(t *test
 	b := newTestbed(t, intercepting(2))
 	p := b.connect(0, 1)
 	b.transfer(p.client, p.server, coflow.MB)
-	b.joinAnew(1)
+	b.joinAnew(1, func() {
+		b.eventually("the connection is released", func() bool { return b.metric(0, `port_flows{side="egress"}`) == "0" })
+	})
 	b.eventually("the new host has the connection", func() bool { return b.metric(1, `port_flows{side="egress"}`) == "1" })
 	b.transfer(p.client, p.server, coflow.MB)
 	b.transfer(p.server, p.client, coflow.MB)
+}
+
+// OE9. No agent would ever grant it anything again.
+func TestAClaimEndsOnceItsOtherHostIsRemoved(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	ours, theirs := b.claim(b.connect(0, 1), b.register()), b.claim(b.connect(1, 0), b.register())
+	b.joinAnew(1, func() {})
+	for _, end := range []*net.TCPConn{ours.client, theirs.server} {
+		end.SetDeadline(time.Now().Add(time.Minute))
+		if _, err := io.Copy(io.Discard, end); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("got %v, want a reset", err)
+		}
+	}
 }
 
 // OE5, OE6

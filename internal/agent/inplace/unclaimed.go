@@ -86,7 +86,7 @@ func (c *connection) claimForUser() {
 		return
 	}
 	server, inCluster := c.findServer()
-	if wasRemoved := c.serverName != "" && s.locked.NameOf(c.server) == ""; !inCluster && wasRemoved {
+	if !inCluster && c.serverName != "" && s.locked.IsRemoved(c.server) {
 		server.Host = c.server
 	} else if !inCluster {
 		c.interception = notIntercepted // Like all traffic that leaves the cluster, it is no agent's to schedule.
@@ -121,7 +121,7 @@ func (c *connection) claimForUser() {
 // orSuccessor returns the server's host, or if that has been removed, any that has joined under its name or at its address.
 func (c *connection) orSuccessor(h coflow.Host) coflow.Host {
 	s := c.service
-	if !s.locked.IsReleased(h) || s.locked.NameOf(h) != "" {
+	if !s.locked.IsRemoved(h) {
 		return h
 	}
 	if next, known := s.hosts[c.Peer.Addr()]; known {
