@@ -242,6 +242,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Hidden programs of 0.3.0 stay after the upgrade (GC6)](in-place/hidden-programs-of-the-last-release-stay.md)
 - 2027-01-09 [OE5, OE6: Programs at the pins' former place held a host at the floor](in-place/programs-stayed-at-the-former-pins.md)
 - 2027-01-09 [OE4: Connections to a host that had joined anew ran free](in-place/a-host-that-joined-anew-left-connections-free.md)
+- 2027-01-09 [OE9: A claim stayed at the floor once its other host was removed](in-place/a-claim-waited-for-a-removed-host.md)
 
 ## Clients and commands
 
@@ -377,6 +378,10 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Calls over TLS hung a server that shook hands first (VD2)](clients/tls-calls-hung-a-server-that-shook-hands-first.md)
 - 2027-01-09 [A library's retry ended its failed try cleanly (VD3)](clients/a-retry-ended-the-failed-try-cleanly.md)
 - 2027-01-09 [A try that was closed after an answer ended cleanly (U2)](clients/a-try-that-was-closed-after-an-answer-ended-cleanly.md)
+- 2027-01-09 [EE3: A barrier that was held in an outage passed for Dask's next run](clients/a-held-barrier-passed-for-the-next-run.md)
+- 2027-01-09 [EE4: A tunnel that broke just before TLS failed a Dask shuffle](clients/a-broken-start-of-tls-failed-dask.md)
+- 2027-01-09 [OE7: The chart turned a values file's ports into floats](clients/helm-made-floats-of-ports.md)
+- 2027-01-09 [OE8: The doctor left its coflows in a busy tenant's queue](clients/the-doctor-left-queued-coflows.md)
 
 ## Streams and files
 
