@@ -245,10 +245,7 @@ func TestEitherAgentResetsABlockInPlaceIfTheOtherStaysAway(t *testing.T) {
 // A second connection would hide the loss of what the server wrote on the first.
 func TestABlockFailsIfAServerBehindATranslatedPortHasAcceptedIt(t *testing.T) {
 	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
-		b.run(1, "nft", fmt.Sprintf("add table ip t; add chain ip t in { type nat hook prerouting priority -100; }; "+
-			"add rule ip t in tcp dport %d dnat to %v:%d", serverPort, b.network.Addr(1), serverPort+1))
-		b.check(b.servers[1].Close())
-		b.servers[1] = b.listen(1, serverPort+1)
+		b.translateServersPort()
 		k := start()
 		conn := k.accept(true)
 		io.WriteString(conn, "the only copy") // The reset may come first.
@@ -310,4 +307,23 @@ func TestABlockTakesATunnelWhereTheHostsAllowNothingElse(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (b *testbed) translateServersPort() {
+	b.run(1, "nft", fmt.Sprintf("add table ip t; add chain ip t in { type nat hook prerouting priority -100; }; "+
+		"add rule ip t in tcp dport %d dnat to %v:%d", serverPort, b.network.Addr(1), serverPort+1))
+	b.check(b.servers[1].Close())
+	b.servers[1] = b.listen(1, serverPort+1)
+}
+
+func TestABlockReachesAServerBehindATranslatedPort(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U15", Symptom: "translated on the way", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	must(b.caller(1).InPlace(b.ctx))
+	b.translateServersPort()
+	k := b.startBlock([]string{must(os.Executable())})
+	b.check(k.accept(true).Close())
+	k.expectSuccess(nil)
 }

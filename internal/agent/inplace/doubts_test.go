@@ -74,3 +74,17 @@ func TestASkippedUrgentByteMakesNoCompleteCoflow(t *testing.T) {
 		b.expectEnd(cf, client.Unverified, "urgent")
 	}
 }
+
+func TestAResetAfterAWholeExchangeCompletesItsCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T410", Symptom: "unverified", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	b.transfer(p.client, p.server, 100)
+	b.transfer(p.server, p.client, 100)
+	p.client.SetLinger(0)
+	p.close()
+	b.expectEnd(cf, client.Complete, "")
+}

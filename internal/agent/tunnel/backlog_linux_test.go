@@ -122,6 +122,21 @@ func TestTheNextAgentOfAnExitDialsNoConnectionAgain(t *testing.T) {
 // K113. The server's kernel forgets handshakes for which it has no room. Each upload arrives whole, or else is reported and fails the coflow.
 func TestNoUploadThatWaitsForABacklogIsLostInSilence(t *testing.T) {
 	t.Parallel()
+	overflowBacklog(t)
+}
+
+func TestAPauseOfTheExitBreaksNoUploadThatWaitsForABacklog(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K113", Symptom: "uploads have broken", Parallel: true}) {
+		return
+	}
+	for range 12 { // About one round in five shows nothing.
+		if broken := overflowBacklog(t); broken > 0 {
+			t.Fatal(broken, "uploads have broken")
+		}
+	}
+}
+
+func overflowBacklog(t *testing.T) (broken int) {
 	const uploads, backlog = 60, 5
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
@@ -170,4 +185,5 @@ func TestNoUploadThatWaitsForABacklogIsLostInSilence(t *testing.T) {
 	} else {
 		b.expectCompletes(b.coflow)
 	}
+	return events[tunnel.Broken]
 }

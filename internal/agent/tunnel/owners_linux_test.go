@@ -282,6 +282,12 @@ func TestAnAgentWithNoCapabilityCarriesOrFailsAProgramThatClosesAtOnce(t *testin
 	}
 }
 
+func TestAnAgentWithNoCapabilityCarriesAProgramThatClosesAtOnce(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "T47", Symptom: "it was refused", Parallel: true}) && !ranWithoutCapabilities(t) {
+		closeAtOnce(t, false)
+	}
+}
+
 func closeAtOnce(t *testing.T, mayRefuse bool) {
 	b := newTestbed(t)
 	entrance := b.open(b.request())
@@ -301,6 +307,8 @@ func closeAtOnce(t *testing.T, mayRefuse bool) {
 	if e := must(entrance.Next()); mayRefuse && e.Kind == tunnel.Refused && e.Code == tunnel.ClientFailed {
 		b.expectLoss()
 		return
+	} else if e.Kind == tunnel.Refused {
+		t.Fatal("it was refused:", e.Message)
 	}
 	b.expect(entrance, tunnel.Finished, "")
 	b.expectCompletes(b.coflow)

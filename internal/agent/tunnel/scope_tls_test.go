@@ -185,3 +185,24 @@ func TestAServerThatLeavesOnlyTheClosingMessageUnreadFailsNoGoBlock(t *testing.T
 		t.Error("a whole exchange gave", err)
 	}
 }
+
+// A server that cannot store an upload may say so only by a reset.
+func TestAResetInReplyToTheClosingMessageFailsAGoBlock(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.upload(s, true)
+		must(far.Write([]byte{1}))
+		must(near.Read(make([]byte, 1)))
+		go func() {
+			io.Copy(io.Discard, far)
+			below := far.NetConn().(endless).Conn.(*net.TCPConn)
+			below.SetLinger(0)
+			below.Close()
+		}()
+		return near.Close()
+	})
+	if err == nil {
+		t.Error("the coflow is", cf.State)
+	}
+}

@@ -14,4 +14,7 @@
 
 **Tests.** `TestAServerThatWaitsForAHeldEndGetsAResetAndItsJobAnError` and `TestALibrarysCallsInTurnShareAServerWithOneWorker`.
 
-**QD4 is open,** as part of U14. A server that answers, waits over 250 ms and closes without reading the closing message fails the block. We kept GB6's fix, since without it a strict server drops a whole upload while the block completes. To serve both, the agent must tell how many bytes were unread. `TestAServerThatLeavesOnlyTheClosingMessageUnreadFailsNoGoBlock` is expected to fail.
+**QD4 is open,** as part of U14. A server that answers, waits over 250 ms and closes without reading the closing message fails the block. We kept GB6's fix, since without it a strict server drops a whole upload while the block completes. `TestAServerThatLeavesOnlyTheClosingMessageUnreadFailsNoGoBlock` is expected to fail.
+
+**An attempt at QD4 that failed.** Before it sent the closing message, the block asked the far agent whether the server had read all else, and if so excused a later reset. The finder's case then passed, in place and through tunnels.
+But so did a server that read an upload to its end, and reset the connection to refuse it: the coflow was `complete`. A close on an unread message and a deliberate reset are the same segment. We dropped the attempt, and `TestAResetInReplyToTheClosingMessageFailsAGoBlock` guards against its return.
