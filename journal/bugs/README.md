@@ -243,6 +243,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OE5, OE6: Programs at the pins' former place held a host at the floor](in-place/programs-stayed-at-the-former-pins.md)
 - 2027-01-09 [OE4: Connections to a host that had joined anew ran free](in-place/a-host-that-joined-anew-left-connections-free.md)
 - 2027-01-09 [OE9: A claim stayed at the floor once its other host was removed](in-place/a-claim-waited-for-a-removed-host.md)
+- 2027-01-09 [A reset leaves a sound coflow unverified (T410)](in-place/a-reset-leaves-a-sound-coflow-unverified.md)
+- 2027-01-09 [A block fails at a translated port (U15)](in-place/a-block-fails-at-a-translated-port.md)
 
 ## Clients and commands
 
@@ -726,6 +728,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [VC1: A speculative reader on a dead host failed its coflow](counts/a-dead-speculation-failed-its-coflow.md)
 - 2027-01-09 [VC3: A second writer freed a retry](counts/a-second-writer-freed-a-retry.md)
 - 2027-01-09 [C160: No retry begins in an outage](streams/no-retry-begins-in-an-outage.md)
+- 2027-01-09 [A stream waits for a peer that it never met (U16)](streams/a-stream-waits-for-a-peer-that-it-never-met.md)
+- 2027-01-09 [Slow senders overfill a stopped client (U18)](streams/slow-senders-overfill-a-stopped-client.md)
 - 2027-01-09 [VB7: An entrance that has answered the seal still takes connections](endings/an-answer-fences-nothing.md)
 - 2027-01-09 [RC2: A clone answered the seal for its original](endings/a-clone-answered-the-seal.md)
 - 2027-01-09 [RC4: A seal before the redemption asked every host](endings/a-seal-before-the-redemption-asked-every-host.md)
