@@ -100,6 +100,7 @@ type Message struct {
 	Writing  bool        // With the answer to a heartbeat, this says that the sender is waiting for its disk.
 	Asked    coflow.Time // when a candidate asked for a vote, on its clock. A vote repeats that of the latest request.
 	Listed   uint64      // With a request for a vote, the index of the sender's latest roster, if that has it at From's address.
+	Word     uint8       // With a heartbeat, what the leader's application wants its successor to know, or 0.
 
 	Inquiry *Inquiry
 	Answer  *Answer

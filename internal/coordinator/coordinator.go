@@ -133,7 +133,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 
 	raft := c.replicaConfig()
 	raft.Listener = forRaft
-	raft.Lead = c.lead
+	raft.Lead, raft.Word = c.lead, c.wordOnCounts
 	raft.MeansToGrow = c.hasLeftLonePorts()
 	c.replica, err = replica.Open(raft, c.state)
 	if err != nil {

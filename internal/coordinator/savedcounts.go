@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // This file keeps track of how current the log's counts are, for this leader's answers and for the next leader.
@@ -90,6 +91,23 @@ func (t *term) judgeCounts(now coflow.Time) (lag, current bool) {
 // hostReturned returns a lease's HostReturned, if its counts lag. It takes no lock.
 func (t *term) hostReturned() bool {
 	return t.saved.unexpected.Load().heard.Load() || t.inherited.Load().Returned && !t.saved.hasOwed.Load()
+}
+
+// wordOnCounts tells the other members what leases tell the hosts. It takes no lock.
+func (c *Coordinator) wordOnCounts(term uint64) uint8 {
+	t := c.leading()
+	if t == nil || t.number != term {
+		return 0
+	}
+	switch lag, current := t.judgeCounts(clock.Now()); {
+	case lag && t.hostReturned():
+		return uint8(plan.CountsLagAndHostReturned)
+	case lag:
+		return uint8(plan.CountsLag)
+	case current:
+		return uint8(plan.CountsCurrent)
+	}
+	return 0
 }
 
 // wasDeaf reports whether reports may have been left in their sockets at some time, or since.

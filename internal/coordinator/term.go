@@ -137,6 +137,8 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.inherited.Store(&inheritedCounts{owedUpTo: config.Predecessor.Owed.UpTo, replaced: make(chan struct{})})
 	t.saved.unexpected.Store(&hostWatch{hosts: config.Predecessor.Absent})
 	t.planner = plan.New(clock.Now(), config)
+	last := c.replica.LastWord()
+	t.planner.HearLastLeader(last.Term, plan.Word(last.Word), time.Since(last.At))
 	t.backlog.Shards = t.planner.Shards()
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
 	t.deferReports.Store(t.load.backoff > 0)

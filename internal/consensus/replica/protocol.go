@@ -310,6 +310,9 @@ func (r *Replica) serve(conn net.Conn) {
 			return
 		}
 		r.received.Add(1)
-		r.step(func(node *consensus.Node, now time.Duration) { node.Receive(now, m) })
+		r.step(func(node *consensus.Node, now time.Duration) {
+			r.noteWord(&m)
+			node.Receive(now, m)
+		})
 	}
 }

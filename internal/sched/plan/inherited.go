@@ -8,13 +8,15 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// Nothing in the log shows how long its last leader went on after its last checkpoint. So each leader tells its hosts whether
-// the log's counts are current, and they tell the next. If the counts were, a silent host has at most a second that they lack.
+// Nothing in the log shows how long its last leader went on after its last checkpoint. So each leader tells its hosts and followers
+// whether the log's counts are current, and they tell the next. If the counts were, a silent host has at most a second that they lack.
 // Otherwise the new leader must hear it. See journal/decisions/a-new-leader-knows-or-waits.md.
 
 const (
 	// peersTellWithin is how long a restarted agent's peers may take to tell what it has forgotten.
 	peersTellWithin = time.Second
+	// wordLife is for how long a leader's last heartbeat shows how its term has ended. It allows for a few failed elections.
+	wordLife = 2 * time.Second
 	// absentAfter is the silence from which a host is taken to be out of contact.
 	absentAfter = 3 * time.Second
 )
@@ -34,6 +36,25 @@ type Owed struct {
 	UpTo coflow.Arrival // of the last coflow
 }
 
+// A Word is what a leader's heartbeats say of the log's counts, as its leases do.
+type Word uint8
+
+// These values pass between members.
+const (
+	CountsCurrent Word = 1 + iota
+	CountsLag
+	CountsLagAndHostReturned
+)
+
+// HearLastLeader takes the last Word that this member has had, so that it has a witness even if all hosts have died with that leader.
+func (p *Planner) HearLastLeader(term uint64, word Word, age time.Duration) {
+	if word != CountsCurrent {
+		p.ownWord = firstReport{lagged: term, returned: word == CountsLagAndHostReturned}
+	} else {
+		p.ownWord = firstReport{current: term, leased: age < wordLife}
+	}
+}
+
 // A firstReport is a host's first full one of the term.
 type firstReport struct {
 	taken           bool
@@ -43,6 +64,10 @@ type firstReport struct {
 	leased          bool            // Its lease had yet to expire, so that word is recent.
 	returned        bool            // See wire.Lease.HostReturned.
 	untold          []coflow.Tenant // those whose counts it left out, and that have had more to tell ever since
+}
+
+func (f *firstReport) warnsOfReturn(lastCurrent uint64) bool {
+	return f.returned && f.lagged >= lastCurrent
 }
 
 func (p *Planner) followFirstReport(now coflow.Time, h *host, r *wire.Report) {
@@ -75,7 +100,7 @@ type Gaps struct {
 
 // Gaps returns them as of the reports that have been taken.
 func (p *Planner) Gaps(now coflow.Time) (g Gaps) {
-	var lagged, current uint64
+	lagged, current := p.ownWord.lagged, p.ownWord.current
 	for _, h := range p.sortedHosts {
 		lagged, current = max(lagged, h.first.lagged), max(current, h.first.current)
 		if now < h.first.at+p.marksPatience() {
@@ -86,7 +111,7 @@ func (p *Planner) Gaps(now coflow.Time) (g Gaps) {
 	slices.Sort(g.Tenants)
 	g.Tenants = slices.Compact(g.Tenants)
 
-	g.Returned = g.Lagged && slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return h.first.returned && h.first.lagged >= current })
+	g.Returned = p.ownWord.warnsOfReturn(current) || slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return h.first.warnsOfReturn(current) })
 	mayLack := g.Lagged || p.config.Predecessor.ListedAbsent && !p.countsWereCurrent()
 	for _, h := range p.sortedHosts {
 		if h.first.taken && (!h.first.restarted || now >= h.first.at+peersTellWithin) {
@@ -130,12 +155,16 @@ func (h *host) isHeard(now coflow.Time) bool { return h.seq != 0 && now < h.hear
 // countsWereCurrent weighs the hosts' words. One that has long heard no leader may have been cut off before a lag began, so
 // such words count only from most of those that were in contact.
 func (p *Planner) countsWereCurrent() bool {
+	lastTerm := max(p.config.Predecessor.Term, 1)
+	if p.ownWord.leased && p.ownWord.current >= lastTerm {
+		return true
+	}
 	var hosts, words int
 	for _, h := range p.sortedHosts {
 		if !p.wasInContact(h) {
 			continue
 		}
-		vouches := h.first.current >= max(p.config.Predecessor.Term, 1)
+		vouches := h.first.current >= lastTerm
 		if vouches && h.first.leased {
 			return true
 		}

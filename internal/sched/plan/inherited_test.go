@@ -105,3 +105,25 @@ func TestANewLeaderWaitsThoughItsOnlyWitnessHasMissedTheLag(t *testing.T) {
 		t.Error("it waits for nobody")
 	}
 }
+
+func TestAFollowerIsAWitnessIfAllHostsHaveDiedWithItsLeader(t *testing.T) {
+	for name, story := range map[string]struct {
+		term    uint64
+		word    Word
+		age     time.Duration
+		awaited int
+	}{
+		"the counts were current":      {5, CountsCurrent, time.Second, 0},
+		"it has long been cut off":     {5, CountsCurrent, wordLife, 2},
+		"an older leader said so":      {4, CountsCurrent, time.Second, 2},
+		"they lagged":                  {5, CountsLag, time.Second, 2},
+		"an absent host had come back": {5, CountsLagAndHostReturned, time.Hour, 3},
+		"it has restarted":             {0, 0, time.Hour, 2},
+	} {
+		l := succeeding(t, Predecessor{Term: 5, ListedAbsent: true, Absent: []coflow.Host{2}})
+		l.HearLastLeader(story.term, story.word, story.age)
+		if hosts := l.Gaps(l.now).Hosts; len(hosts) != story.awaited {
+			t.Errorf("%s: it waits for %v", name, hosts)
+		}
+	}
+}

@@ -43,7 +43,8 @@ type Planner struct {
 	startedAt coflow.Time
 	removals  []Removal
 
-	throttle, mostThrottle int // See SetThrottle.
+	ownWord                firstReport // See HearLastLeader.
+	throttle, mostThrottle int         // See SetThrottle.
 
 	coflowShards []*coflowShard
 	hostShards   []*hostShard // as many, which is a power of two

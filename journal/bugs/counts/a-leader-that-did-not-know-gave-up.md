@@ -17,3 +17,6 @@ So the log now names the hosts that are waited for, and the last coflow that the
 The same goes for an outage that outlasts the leases, and takes half of the hosts for good. [The decision](../../decisions/a-new-leader-knows-or-waits.md) has the calls that wait, and what is left.
 
 **Tests.** `TestANewLeaderThatHearsNoHostForLongShowsNoOldCount` in `test/disks`, which was marked. `TestOnlyTheCountsThatASilentHostMayHaveAreWaitedForInLaterTerms` and `TestALeaderWarnsOfAReturnThatTheLogHasMissed` in `coordinator`.
+
+**A regression of this fix.** `TestPollingKeepsThePromises` kills a leader with both of the agents that run. No host was left to bear witness, so the next leader waited for ever, where it used to answer after 10 s.
+Raft's heartbeats now carry the same word as the leases, and a new leader goes by the last that it has heard, if that is under 2 s old. The test is unchanged.
