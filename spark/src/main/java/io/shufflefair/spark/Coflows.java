@@ -274,13 +274,11 @@ final class Coflows {
 
   private void watch(Coflow coflow, long id) {
     try {
-      JsonNode found = coflow.tenant.agent.awaitEnd(id);
-      String why = coflow.name + " was cancelled: " + found.path("reason").asText();
-      if (found.path("state").asText().equals("cancelled") && cancelled(coflow, why)) {
-        cancelStage.accept(coflow.stage, why);
+      checkNotCancelled(coflow, id);
+    } catch (Failure failure) { // An outage is no reason to stop a stage.
+      if (failure.reason == Reason.CANCELLED && cancelled(coflow, failure.getMessage())) {
+        cancelStage.accept(coflow.stage, failure.getMessage());
       }
-    } catch (Failure askedAgainSoon) {
-      // An outage is no reason to stop a stage.
     } finally {
       synchronized (this) {
         coflow.watched = false;
@@ -329,9 +327,11 @@ final class Coflows {
     }
     for (Coflow coflow : due) {
       try {
-        end(coflow);
+        endOrLearnWhyNot(coflow);
       } catch (Failure failure) {
-        if (failure.reason == Reason.NOT_ADMITTED) {
+        if (failure.reason == Reason.CANCELLED && outcomeOf(coflow) == Outcome.UNKNOWN) {
+          cancelStage.accept(coflow.stage, failure.getMessage()); // It would escape in a successor.
+        } else if (failure.reason == Reason.NOT_ADMITTED) {
           continue;
         } else if (failure.reason == Reason.NO_COORDINATOR || failure.reason == Reason.AGENT_DOWN) {
           return;
@@ -340,6 +340,24 @@ final class Coflows {
       synchronized (this) {
         unsealed.remove(coflow);
       }
+    }
+  }
+
+  private void endOrLearnWhyNot(Coflow coflow) throws Failure {
+    try {
+      end(coflow);
+    } catch (Failure failure) {
+      if (failure.reason == Reason.COFLOW_CLOSED && coflow.id != 0 && outcomeOf(coflow) == Outcome.UNKNOWN) {
+        checkNotCancelled(coflow, coflow.id);
+      }
+      throw failure;
+    }
+  }
+
+  private static void checkNotCancelled(Coflow coflow, long id) throws Failure {
+    JsonNode found = coflow.tenant.agent.awaitEnd(id);
+    if (found.path("state").asText().equals("cancelled")) {
+      throw new Failure(Reason.CANCELLED, coflow.name + " was cancelled: " + found.path("reason").asText());
     }
   }
 
@@ -366,6 +384,9 @@ final class Coflows {
       }
     }
     JsonNode answer = ask(coflow, false);
-    return answer.path("id").asLong();
+    synchronized (this) {
+      coflow.id = answer.path("id").asLong();
+      return coflow.id;
+    }
   }
 }

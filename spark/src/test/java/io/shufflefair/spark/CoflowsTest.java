@@ -57,6 +57,7 @@ class CoflowsTest {
     volatile String hosts; // of the last seal
     volatile boolean received; // likewise
     volatile String lastJob;
+    volatile boolean cancelsAtSeal;
 
     Registry() {
       super("", () -> "");
@@ -114,6 +115,10 @@ class CoflowsTest {
       Reason failure = nextSeal.getAndSet(null);
       if (failure != null) {
         throw new Failure(failure, "failed");
+      }
+      if (cancelsAtSeal) {
+        cancel(id, "");
+        throw new Failure(Reason.COFLOW_CLOSED, "it has ended");
       }
       this.hosts = hosts.toString();
       this.received = received;
@@ -190,6 +195,18 @@ class CoflowsTest {
     while (tenants.named("ads").standingTicket == null) {
       Thread.sleep(10);
     }
+  }
+
+  /** EE5. One coflow is queued, and the other's cancel comes after the last look at it. */
+  @Test
+  void aCancellationStopsAStageWhoseCoflowHasGoneUnused() throws Exception {
+    registry.refusals.put("spark/my-app/7/stage-3.0", Reason.NOT_ADMITTED);
+    registry.cancelsAtSeal = true;
+    coflows.expect(3, 0, ANYONE);
+    coflows.expect(4, 0, ANYONE);
+    assertEquals("4: spark/my-app/7/stage-4.0 was cancelled: a mistake", cancelledStages.take());
+    registry.refusals.put("spark/my-app/7/stage-3.0", Reason.CANCELLED);
+    assertEquals("3: refused", cancelledStages.take());
   }
 
   @Test
