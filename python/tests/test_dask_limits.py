@@ -93,6 +93,16 @@ class Limits(unittest.IsolatedAsyncioTestCase):
             coflows.transition(_scheduler.barrier_key("shuffle"), "processing", "released")
             await asyncio.wait_for(barrier, 30)
 
+    async def test_a_shuffle_outlasts_its_time_in_the_queue(self):
+        """EE6."""
+
+        def agent(path, body):
+            if body["name"] != "name+2":
+                raise Error("coflow_closed", "register under a new name")
+            return {"id": 1, "ticket": "own"}
+
+        self.assertEqual(await _scheduler.Run(mock.Mock(_call_once=agent), 1, "name", "").ticket(lambda: False, False), "own")
+
     async def test_a_tunnel_that_closes_before_tls_starts_counts_as_reset(self):
         """EE4."""
         agent = mock.Mock(**{"open.return_value.next.return_value": {"host": "127.0.0.1", "port": 1}})

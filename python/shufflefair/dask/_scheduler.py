@@ -5,7 +5,9 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import functools
+import itertools
 import os
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -15,7 +17,7 @@ from distributed.shuffle._core import barrier_key, id_from_key
 
 from .._agent import RESTART_PATIENCE, Error
 from .._coflow import Client
-from ._patience import logger, patiently
+from ._patience import PATIENCE, logger, patiently
 from ._worker import Senders
 
 # A shuffle may pause for as long as its inputs take to compute. So its scheduler keeps its coflow alive, and only a dead
@@ -41,7 +43,8 @@ class Run:
         self.hosts: set[str] = set()  # They have been given the ticket.
         self._client = client
         self._name = name
-        self._registration = {"name": name, "job": job, "idle_ms": IDLE_MS, "provisional": True}
+        self._later_names = (f"{name}+{n}" for n in itertools.count(1))
+        self._registration = {"job": job, "idle_ms": IDLE_MS, "provisional": True}
         self._admission = self._register()
         self.standing_ticket: str | None = None  # The run goes on under this, and has given its own coflow up.
         self._ending: asyncio.Future[Error | None] | None = None
@@ -49,7 +52,18 @@ class Run:
         self._keeping_alive = asyncio.ensure_future(self._keep_alive())
 
     def _register(self) -> asyncio.Future[dict[str, Any]]:
-        return asyncio.ensure_future(self._call(f"/v1/register?entrances=any&kept_alive_ms={KEPT_ALIVE_MS}", self._registration))
+        return asyncio.ensure_future(self._await_admission())
+
+    async def _await_admission(self) -> dict[str, Any]:
+        """Takes a new name whenever the last one's time in the queue has run out."""
+        deadline = time.monotonic() + PATIENCE
+        while True:
+            try:
+                return await self._call(f"/v1/register?entrances=any&kept_alive_ms={KEPT_ALIVE_MS}", {**self._registration, "name": self._name})
+            except Error as error:
+                if error.code != "coflow_closed" or self._ending or time.monotonic() > deadline:
+                    raise
+            self._name = next(self._later_names)
 
     async def _keep_alive(self) -> None:
         while True:
