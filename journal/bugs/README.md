@@ -384,6 +384,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [EE4: A tunnel that broke just before TLS failed a Dask shuffle](clients/a-broken-start-of-tls-failed-dask.md)
 - 2027-01-09 [OE7: The chart turned a values file's ports into floats](clients/helm-made-floats-of-ports.md)
 - 2027-01-09 [OE8: The doctor left its coflows in a busy tenant's queue](clients/the-doctor-left-queued-coflows.md)
+- 2027-01-09 [EE5: A Spark stage ran although its queued coflow was cancelled](clients/a-stage-outlived-its-queued-coflows-cancel.md)
+- 2027-01-09 [EE6: A Dask shuffle failed when `queue-for` ran out](clients/dask-failed-when-queue-for-ran-out.md)
+- 2027-01-09 [EE7: A sound Spark stage's coflow can end unverified](clients/a-resting-stages-coflow-ends-unverified.md)
 
 ## Streams and files
 
