@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -21,15 +22,7 @@ func TestAFullDiskAbandonsNoCoflow(t *testing.T) {
 	t.Parallel()
 	const idle = 12 * time.Second
 	c := coordinatortest.New(t, 1)
-	must(0, c.Stop(0))(t)
-	var full atomic.Bool
-	node := must(config.LoadCoordinator(config.Overrides{File: filepath.Join(c.Coordinator("c0"), config.FileName)}))(t)
-	c.Members[0] = must(coordinator.Start(node, coordinator.Options{BeforeWrite: func() error {
-		if full.Load() {
-			return syscall.ENOSPC
-		}
-		return nil
-	}}))(t)
+	full := restartOnADiskThatFills(t, c)
 	ctx := patient(t)
 	job := connect(t, c, "ads")
 	cf := must(job.Register(ctx, client.Registration{IdleTimeout: idle}))(t)
@@ -84,4 +77,34 @@ func TestARetryBeginsAfterACompletionThatWaitsForTheDisk(t *testing.T) {
 	if shown := must(job.Get(ctx, cf.ID))(t); !shown.ServiceIsLowerBound || shown.Service != 5 {
 		t.Errorf("during its retry the coflow is %+v", shown)
 	}
+}
+
+// VF3. An absent host tells of some bytes while the log takes nothing, and then leaves again.
+func TestALeaderWarnsOfAReturnUntilItsLogHasCaughtUp(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	full := restartOnADiskThatFills(t, c)
+	cf := must(connect(t, c, "ads").Register(patient(t), client.Registration{}))(t)
+	leader := c.Members[0]
+	eventually(t, "the log lists all hosts as absent", func() bool { return len(leader.AbsentHosts()) == coordinatortest.Hosts })
+	full.Store(true)
+	leader.TakeReport(&wire.Report{Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Watermark{{Coflow: cf.ID, Bytes: 1000}}})
+	time.Sleep(5 * time.Second)
+	eventually(t, "leases say that a host has returned", leader.HostReturned)
+	full.Store(false)
+	eventually(t, "they cease to", func() bool { return !leader.HostReturned() })
+}
+
+func restartOnADiskThatFills(t *testing.T, c *cluster) (full *atomic.Bool) {
+	must(0, c.Stop(0))(t)
+	full = new(atomic.Bool)
+	node := must(config.LoadCoordinator(config.Overrides{File: filepath.Join(c.Coordinator("c0"), config.FileName)}))(t)
+	c.Members[0] = must(coordinator.Start(node, coordinator.Options{BeforeWrite: func() error {
+		if full.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}))(t)
+	return full
 }

@@ -35,6 +35,7 @@ type savedCounts struct {
 
 	whole atomic.Pointer[takenCheckpoint] // the last whose round is in the log, or nil
 
+	allUpTo    coflow.Time               // The log has all reports that had come by then. It belongs to listAbsent.
 	hasOwed    atomic.Bool               // The log names the hosts that this term waits for.
 	unexpected atomic.Pointer[hostWatch] // the hosts that the log takes to be out of contact
 }
@@ -129,10 +130,11 @@ func (t *term) listAbsent() {
 	if whole := t.saved.whole.Load(); whole != nil && whole.inherited.heardLiving && len(whole.inherited.Tenants) == 0 && !t.wasDeaf(whole.reportsUpTo) {
 		savedUpTo, next.Owed = whole.reportsUpTo, whole.inherited.owed(t.lastInherited)
 	}
+	t.saved.allUpTo = max(t.saved.allUpTo, savedUpTo)
 	t.inspectPlanner(func(p *plan.Planner, now coflow.Time) {
 		next.Hosts = p.Absent(now, savedUpTo, listed.Absent)
 		watch := &hostWatch{hosts: union(p.Unexpected(listed.Absent), next.Hosts)} // The log may end up with either list.
-		watch.heard.Store(p.HearsAny(now, watch.hosts))
+		watch.heard.Store(p.HasUnsavedFrom(t.saved.allUpTo, watch.hosts))
 		t.saved.unexpected.Store(watch)
 	})
 	if !listed.ListedAbsent || !slices.Equal(next.Hosts, listed.Absent) || !slices.Equal(next.Owed.By, listed.Owed.By) || next.Owed.UpTo != listed.Owed.UpTo {

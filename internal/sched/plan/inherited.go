@@ -145,9 +145,9 @@ func (p *Planner) Unexpected(absent []coflow.Host) (hosts []coflow.Host) {
 	return hosts
 }
 
-// HearsAny reports whether any of some hosts is in contact.
-func (p *Planner) HearsAny(now coflow.Time, hosts []coflow.Host) bool {
-	return slices.ContainsFunc(hosts, func(id coflow.Host) bool { return p.hosts[id].isHeard(now) })
+// HasUnsavedFrom reports whether any of some hosts has been heard too lately to be absent from a log that has the reports up to savedUpTo.
+func (p *Planner) HasUnsavedFrom(savedUpTo coflow.Time, hosts []coflow.Host) bool {
+	return slices.ContainsFunc(hosts, func(id coflow.Host) bool { return p.hosts[id].isHeard(savedUpTo) })
 }
 
 func (h *host) isHeard(now coflow.Time) bool { return h.seq != 0 && now < h.heardAt+absentAfter }

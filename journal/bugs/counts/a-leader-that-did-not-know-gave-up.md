@@ -20,3 +20,6 @@ The same goes for an outage that outlasts the leases, and takes half of the host
 
 **A regression of this fix.** `TestPollingKeepsThePromises` kills a leader with both of the agents that run. No host was left to bear witness, so the next leader waited for ever, where it used to answer after 10 s.
 Raft's heartbeats now carry the same word as the leases, and a new leader goes by the last that it has heard, if that is under 2 s old. The test is unchanged.
+
+**A hole in this fix (VF3).** An independent tester had an absent host return while the leader's disk failed, and leave again. The warning ended 3 s later, and the next leader showed 1,000 of 401,000 bytes.
+It now lasts until the log has that host's reports. `TestALeaderWarnsOfAReturnUntilItsLogHasCaughtUp` in `coordinator` shows it.
