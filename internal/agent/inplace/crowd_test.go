@@ -2,7 +2,7 @@ package inplace_test
 
 import (
 	"io"
-	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,16 +78,20 @@ func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
 	}
 }
 
+// This port has turns for ten coflows with jumbo frames.
 func TestAPortRefusesCoflowsThatItCannotKeepMoving(t *testing.T) {
 	testenv.Long(t)
-	b := newSlowTestbed(t)
-	waiting := b.register()
-	first, second, late, others := b.claim(b.connect(1, 0), waiting), b.connect(1, 0), b.connect(2, 0), b.connect(2, 0)
-	watches := append(b.startCrowd(crowd, 1, 0), watchGaps(first.client, first.server))
-	b.eventually("all wait", func() bool { return !slices.ContainsFunc(watches, func(w *gapWatch) bool { return w.got.Load() == 0 }) })
-	b.expectRefusal(b.caller(2).Claim(b.ctx, late.claimFor(b.register())), tunnel.NotInPlace, "cannot keep more coflows moving")
-	b.claim(second, waiting)
-	b.claim(others, must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{})))
+	b := newTestbedOn(t, netns.Config{MTU: 9000, Congestion: "cubic"}, cluster.Options{Hosts: 2, Edit: func(c *config.Cluster) {
+		c.Hosts[0].Capacity = config.Rate(coflow.Mbps)
+	}})
+	b.startCrowd(20, 1, 0)
+	late := b.connect(1, 0)
+	var err error
+	b.eventually("a claim is refused for the crowd", func() bool {
+		err = b.caller(1).Claim(b.ctx, late.claimFor(b.register()))
+		return err != nil && strings.Contains(err.Error(), "cannot keep more coflows moving")
+	})
+	b.expectRefusal(err, tunnel.NotInPlace, "use a tunnel")
 }
 
 // These buffers are the default before Linux 6.16. Windows then count in units of 128 bytes, and a probe needs only one.

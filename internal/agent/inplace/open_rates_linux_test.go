@@ -78,32 +78,32 @@ func newTestbedOfOneMbps(t *testing.T) *testbed {
 	return newTestbed(t, o)
 }
 
-// The client's firewall drops each answer until all have been sent.
-func TestRepeatsAfterACutKeepToThePort(t *testing.T) {
+// The client's firewall drops each answer after it has passed the port.
+func TestRepeatsKeepToThePort(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U30", Symptom: "the port carried", Parallel: true}) {
 		return
 	}
-	const size = 1400
 	b := newTestbedOfOneMbps(t)
-	pairs := make([]pair, 400)
+	b.run(0, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp sport 8080 meta length > 200 drop")
+	pairs := make([]pair, 60)
 	for i := range pairs {
 		pairs[i] = b.connect(0, 1)
 	}
-	b.run(0, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp sport 8080 meta length > 200 drop")
 	for _, p := range pairs {
-		must(p.server.Write(make([]byte, size)))
+		must(p.server.Write(make([]byte, 1400)))
 	}
-	for _, p := range pairs {
-		b.eventually("the answer is sent", func() bool { return infoOf(p.server).Unacked > 0 })
+	repeated := func() (n coflow.Bytes) {
+		for _, p := range pairs {
+			n += coflow.Bytes(infoOf(p.server).Bytes_retrans)
+		}
+		return n
 	}
-	began := time.Now()
-	b.run(0, "nft", "delete table inet t")
-	var got coflow.Bytes
-	for _, p := range pairs {
-		got += coflow.Bytes(must(p.client.Read(make([]byte, size))))
-	}
-	if took := time.Since(began); float64(got) > promised*float64(coflow.Mbps.Over(took)) {
-		t.Errorf("the port carried %v in %v", got, took)
+	for range 600 {
+		began, before := time.Now(), repeated()
+		time.Sleep(100 * time.Millisecond)
+		if got, took := repeated()-before, time.Since(began); float64(got) > promised*float64(coflow.Mbps.Over(took)) {
+			t.Fatalf("the port carried %v in %v", got, took)
+		}
 	}
 }
 

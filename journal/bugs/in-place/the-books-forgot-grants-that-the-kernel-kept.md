@@ -14,4 +14,4 @@ By reading, the trace dated bytes that left after a long pause at that pause's f
 **Still open (U30).** TCP's repeats need no grant. After a cut, 400 connections brought 458 KB in 0.3 s to a port of 1 Mbps. No fix was built.
 Pacing them at each sender would not bound a receiver, and would break the promise to resume within a second. The 53% that pods once received at the floor (U31) was not reproduced.
 
-**Tests.** `TestCreditCountsForAsLongAsItCanBeUsed` in `host`, and `TestGrantsExpireWhenTheirAgentDies` in `inplace`. `TestRepeatsAfterACutKeepToThePort` is expected to fail.
+**Tests.** `TestCreditCountsForAsLongAsItCanBeUsed` in `host`, and `TestGrantsExpireWhenTheirAgentDies` in `inplace`. `TestRepeatsKeepToThePort` is expected to fail.

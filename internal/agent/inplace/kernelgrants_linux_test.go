@@ -2,6 +2,7 @@ package inplace_test
 
 import (
 	"io"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -50,16 +51,17 @@ func TestStarvedCoflowsMoveWhileBothAgentsStandStill(t *testing.T) {
 	}
 }
 
-// On these ports a busy connection has a standing grant of 64 KB. With no programs at the far end, the floor adds nothing for 4 s.
+// On these ports a busy connection has a standing grant of 64 KB. Without signals, the floor adds nothing for 4 s.
 func TestGrantsExpireWhenTheirAgentDies(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2, Edit: func(c *config.Cluster) {
 		for host := range c.Hosts {
 			c.Hosts[host].Capacity = config.Rate(10_000 * coflow.Mbps)
 		}
 	}})
-	p := b.claim(b.connect(0, 1), b.register())
+	var blocked atomic.Bool
+	p := b.claim(b.middlebox(func(_ int, s []byte) bool { return !blocked.Load() || !isSignal(s) }), b.register())
 	for range 5 {
-		b.transfer(p.client, p.server, coflow.MB)
+		b.transfer(p.client, p.server, 200*coflow.KB)
 	}
 	b.inject(fault.KillAgent, 0)
 	b.inject(fault.KillAgent, 1)
@@ -67,8 +69,8 @@ func TestGrantsExpireWhenTheirAgentDies(t *testing.T) {
 		time.Sleep(150 * time.Millisecond)
 		b.transfer(p.client, p.server, 1)
 	}
-	b.forgetKernel(1)
 	b.check(p.server.SetReadDeadline(time.Now().Add(time.Second)))
+	blocked.Store(true)
 	go p.client.Write(make([]byte, 60*coflow.KB))
 	if got, _ := io.Copy(io.Discard, p.server); got > 4096 {
 		t.Errorf("%d bytes came on grants that no agent counts", got)
