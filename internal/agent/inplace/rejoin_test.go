@@ -28,10 +28,11 @@ func (b *testbed) runCommand(args ...string) {
 	}
 }
 
-// joinAnew removes a host, and brings it back under a new number.
+// joinAnew removes one of two hosts, and brings it back under a new number.
 func (b *testbed) joinAnew(host int, between func()) {
 	name, token := cluster.HostName(host), filepath.Join(b.TempDir(), "token")
 	restart := b.inject(fault.KillAgent, host)
+	b.eventually("its peer misses it", func() bool { return b.metric(1-host, "in_place_connections_at_floor") != "0" })
 	must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: name}))
 	between()
 	invitation := new(apiv1.InviteResponse)
@@ -48,9 +49,11 @@ func TestAnOpenConnectionIsScheduledAgainOnceItsServersHostHasJoinedAnew(t *test
 	b := newTestbed(t, intercepting(2))
 	p := b.connect(0, 1)
 	b.transfer(p.client, p.server, coflow.MB)
+	claims := b.metric(0, "in_place_unclaimed_total")
 	b.joinAnew(1, func() {
-		b.eventually("the connection is released", func() bool { return b.metric(0, `port_flows{side="egress"}`) == "0" })
+		b.eventually("the connection is released", func() bool { return b.metric(0, "in_place_connections_at_floor") == "0" })
 	})
+	b.eventually("it is claimed again", func() bool { return b.metric(0, "in_place_unclaimed_total") != claims })
 	b.eventually("the new host has the connection", func() bool { return b.metric(1, `port_flows{side="egress"}`) == "1" })
 	b.transfer(p.client, p.server, coflow.MB)
 	b.transfer(p.server, p.client, coflow.MB)
