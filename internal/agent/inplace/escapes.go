@@ -158,6 +158,10 @@ func (s *Service) adoptUnclaimed(m clamp.Miss) (isNew bool, err error) {
 	if err != nil || c.interception != notIntercepted {
 		return false, err
 	}
+	if c.WasAccepted() { // Its client's host would refuse this one's claim.
+		c.update()
+		return false, nil
+	}
 	c.Intercept(m.User)
 	c.interception = intercepted
 	c.escaped = true

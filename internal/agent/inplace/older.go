@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 
 	"github.com/prometheus/procfs"
 
@@ -36,9 +37,9 @@ func (s *Service) interceptOlder() {
 	s.agent.WithLock(func() { s.reportEscapes(taken, errOlder) })
 }
 
-// dialledConnections returns the established ones whose own port has no listener.
+// dialledConnections returns the open and half-closed ones whose own port has no listener.
 func dialledConnections() (dialled []clamp.Miss, err error) {
-	const established, listening = 1, 10
+	const established, finWait1, finWait2, closeWait, lastAck, listening = 1, 4, 5, 8, 9, 10
 	proc, err := procfs.NewFS("/proc/thread-self") // The first thread may be in a pod's namespace.
 	if err != nil {
 		return nil, err
@@ -63,7 +64,7 @@ func dialledConnections() (dialled []clamp.Miss, err error) {
 		return netip.AddrPortFrom(a.Unmap(), uint16(port))
 	}
 	for _, s := range sockets {
-		if s.St == established && !serves[s.LocalPort] {
+		if slices.Contains([]uint64{established, finWait1, finWait2, closeWait, lastAck}, s.St) && !serves[s.LocalPort] {
 			t := clamp.Tuple{Local: address(s.LocalAddr, s.LocalPort), Peer: address(s.RemAddr, s.RemPort)}
 			dialled = append(dialled, clamp.Miss{Tuple: t, User: uint32(s.UID)})
 		}

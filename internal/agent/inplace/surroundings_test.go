@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -176,11 +178,48 @@ func TestAReleasedHostWithNoAgentHoldsNoNewConnection(t *testing.T) {
 	}
 }
 
+// RF1 and RF2
+func TestOnlyItsClientsHostTakesUpAnOlderConnection(t *testing.T) {
+	o := intercepting(2)
+	intercept := o.Edit
+	o.Edit = func(c *config.Cluster) {
+		intercept(c)
+		c.InPlace.UnclaimedPorts = config.Ports{{First: 1, Last: 65535}}
+	}
+	b := newTestbed(t, o)
+	restart := b.inject(fault.KillAgent, 0)
+	b.forgetKernel(0)
+	b.awaitDetachment(0)
+	accepted, halfClosed := b.connect(1, 0), b.connect(0, 1)
+	b.check(errors.Join(b.servers[0].Close(), halfClosed.server.CloseWrite()))
+	restart()
+	b.eventually("the agent takes them up", func() bool { return strings.Contains(b.log(0), "are scheduled from now on") })
+	if !strings.Contains(b.log(0), `connections=1 reason="they were opened before`) {
+		t.Error("it has not taken up just one")
+	}
+	b.transfer(halfClosed.client, halfClosed.server, 100*coflow.KB)
+	b.check(b.AwaitLeases(b.ctx))
+	b.claim(accepted, b.register())
+}
+
+// awaitDetachment follows forgetKernel, since the kernel lets go of unpinned links a little later.
+func (b *testbed) awaitDetachment(host int) {
+	b.eventually("the programs are detached", func() (gone bool) {
+		b.check(b.network.On(host, func() error {
+			attached, err := link.QueryPrograms(link.QueryOptions{Target: must(net.InterfaceByName(netns.Interface)).Index, Attach: ebpf.AttachTCXIngress})
+			gone = err == nil && len(attached.Programs) == 0
+			return err
+		}))
+		return gone
+	})
+}
+
 // T352
 func TestAConnectionThatIsOlderThanTheFirstAgentIsTakenUp(t *testing.T) {
 	b := newTestbed(t, intercepting(2))
 	restart := b.inject(fault.KillAgent, 0)
 	b.forgetKernel(0)
+	b.awaitDetachment(0)
 	p := b.connect(0, 1)
 	restart()
 	b.eventually("the agent takes it up", func() bool { return strings.Contains(b.log(0), "are scheduled from now on") })

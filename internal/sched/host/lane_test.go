@@ -433,3 +433,24 @@ func TestOnlyALaneThatHasFinishedWithNoBytesIsDismissed(t *testing.T) {
 		t.Error("the empty flow has not ended")
 	}
 }
+
+// T91
+func TestAnOvercrowdedPortRefusesOnlyNewCoflowsOfTheCrowdsTenant(t *testing.T) {
+	s := newLaneNet(t, 2)
+	h := s.hosts[0]
+	h.lease(func(l *wire.Lease) { l.Settings.Lease, l.Capacity = time.Minute, 4*coflow.Mbps })
+	for id := range coflow.ID(200) {
+		if id == 150 {
+			if s.carry(50*ms, 0); h.IsOvercrowded(large(999)) {
+				t.Error("a coflow is refused that the port has a turn for")
+			}
+		}
+		s.connect(large(1+id), 1, 0, coflow.GB)
+	}
+	s.carry(50*ms, 0)
+	others := large(999)
+	others.Tenant++
+	if fresh, waiting, other := h.IsOvercrowded(large(999)), h.IsOvercrowded(large(7)), h.IsOvercrowded(others); !fresh || waiting || other {
+		t.Errorf("refused: a new coflow %v, one that waits %v, another tenant's %v", fresh, waiting, other)
+	}
+}

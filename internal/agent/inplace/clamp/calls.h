@@ -14,6 +14,7 @@ static __noinline void describe(struct socket_info *info, struct tcp_sock *tp)
 	info->rcv_nxt = tp->rcv_nxt;
 	info->snd_una = tp->snd_una;
 	info->bbr_misled = is_bbr_misled(tp);
+	info->accepted = ((struct sock *)tp)->sk_max_ack_backlog; // It keeps that of its listener.
 	struct inet_connection_sock *icsk = (void *)tp;
 	if (icsk->icsk_retransmits && !wants_errors((void *)tp))
 		info->backoff = icsk->icsk_backoff;

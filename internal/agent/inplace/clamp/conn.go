@@ -218,6 +218,12 @@ func (c *Conn) Expected() (next Seq, found bool) {
 	return Seq(info.RcvNxt), err == nil
 }
 
+// WasAccepted reports whether the socket is known to have come from a listener.
+func (c *Conn) WasAccepted() bool {
+	info, err := c.inspect()
+	return err == nil && info.Accepted != 0
+}
+
 // A State is how far a connection has come. Written and Received leave out the FIN, which Sent and Acked count.
 type State struct {
 	Events

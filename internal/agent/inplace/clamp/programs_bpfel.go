@@ -297,6 +297,7 @@ type bpfSocketInfo struct {
 	SndUna      uint32
 	Backoff     uint32
 	BbrMisled   uint32
+	Accepted    uint32
 }
 
 type bpfSpecialPort uint32

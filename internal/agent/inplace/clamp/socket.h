@@ -53,6 +53,7 @@ struct sock {
 	int sk_rx_dst_ifindex;
 	__u16 sk_protocol;
 	__u8 sk_shutdown;
+	__u32 sk_max_ack_backlog;
 	unsigned long sk_pacing_rate;
 	struct {
 		__u32 val;

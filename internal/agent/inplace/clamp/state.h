@@ -210,7 +210,7 @@ struct socket_info {
 	struct tuple tuple;
 	__u32 found, handshaking, rcv_nxt, snd_una;
 	__u32 backoff; // TCP has doubled its retransmission timeout so often. It is 0 for a socket with IP_RECVERR.
-	__u32 bbr_misled;
+	__u32 bbr_misled, accepted;
 };
 
 struct {
