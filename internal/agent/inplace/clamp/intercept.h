@@ -12,6 +12,7 @@
 #define STRIDE 12289 // It is odd, and scatters the slots that are taken one after another.
 #define FIRST_REQUEST 4096 // With no agent, a new connection may move this much at once.
 #define MULTIPATH_OFFER (OPTION_MULTIPATH << 8 | 4) // In a SYN, no other option of that kind has this length.
+#define TWINS_WITHIN (100 * MILLISECOND)
 #define FOUR_NOPS 0x01010101
 
 // withhold_multipath takes the offer of Multipath out of a SYN to a listed server, so that both ends fall back to plain TCP.
@@ -46,6 +47,12 @@ static __always_inline bool tag_socket(struct bpf_sock *sk, struct slot *slot, _
 	return true;
 }
 
+// is_twin reports whether a SYN-ACK is the plain one behind a named copy, which TCP may be taking on another core just now.
+static __always_inline bool is_twin(struct slot *slot, struct segment *s)
+{
+	return slot->read == bpf_ntohl(s->tcp.seq) + 1 && bpf_ktime_get_ns() < slot->lanes.floor_paid_at[ASK] + TWINS_WITHIN;
+}
+
 // intercept gives a slot to a connection that this host is opening to a listed port or from a reserved one, before it can move a byte. Its windows
 // stay shut until the agent has seen it, or a program could do its work in connections that are too short to be seen.
 // check_connected reports those that it leaves alone.
@@ -70,7 +77,14 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	__u32 user = tp ? ((struct sock *)tp)->sk_uid.val : 0;
 	__u64 cgroup = tp ? cgroup_of((struct sock *)tp) : 0;
 	__u32 number;
-	if (answers && find_slot(&s->tuple, &number)) // TCP did not take the SYN-ACK before this one.
+	struct slot *former = answers ? find_slot(&s->tuple, &number) : NULL;
+	if (former && is_twin(former, s)) {
+		bpf_sk_release(sk);
+		if (is_limited(former))
+			lower_window(skb, s, most(since(former->lanes.limit[SEND], ack), 0));
+		return;
+	}
+	if (former) // TCP did not take the SYN-ACK before this one.
 		wake_agent(number, GONE | ABANDONED);
 	struct slot *slot = answers ? take_slot(agent, &number) : NULL;
 	bool tagged = slot && tag_socket(sk, slot, number);
