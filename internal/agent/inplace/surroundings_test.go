@@ -137,6 +137,29 @@ func TestProgramsWhosePinsAreHiddenHoldNothingBack(t *testing.T) {
 	b.expectScheduled(b.claim(b.connect(0, 1), b.register()))
 }
 
+// openPins takes over the programs that no agent has open.
+func (b *testbed) openPins(host int, pins string) (k *clamp.Kernel) {
+	b.check(b.network.On(host, func() (err error) {
+		k, err = clamp.Open(pins, []string{netns.Interface}, "")
+		return err
+	}))
+	b.Cleanup(k.Close)
+	return k
+}
+
+// The firewall keeps the named one from TCP, so both meet a socket that is still connecting (RF3).
+func TestANamedSynAckAndItsPlainTwinTakeOneSlot(t *testing.T) {
+	b := newTestbed(t, intercepting(2))
+	b.run(0, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp option 253 exists drop")
+	b.run(1, "sysctl", "net.ipv4.tcp_syncookies=2")
+	b.inject(fault.KillAgent, 0)
+	b.dial(0, 1, b.addOtherAddress(1), b.servers[1])
+	time.Sleep(time.Second) // An abandoned slot is not found sooner.
+	if slots := len(b.openPins(0, b.pins(0)).FindAll()); slots != 1 {
+		t.Errorf("the connection has taken %d slots", slots)
+	}
+}
+
 // Programs that have forgotten their cluster stand in for those of 0.3.0, since neither takes a notice.
 func TestHiddenProgramsThatTakeNoNoticeHoldNothingBack(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "GC6", Symptom: "still intercept", Parallel: true}) {
@@ -147,12 +170,7 @@ func TestHiddenProgramsThatTakeNoNoticeHoldNothingBack(t *testing.T) {
 	b.Cleanup(func() { os.RemoveAll(hidden) })
 	restart := b.inject(fault.KillAgent, 0)
 	b.check(os.Rename(b.pins(0), hidden))
-	var old *clamp.Kernel
-	b.check(b.network.On(0, func() (err error) {
-		old, err = clamp.Open(hidden, []string{netns.Interface}, "")
-		return err
-	}))
-	defer old.Close()
+	old := b.openPins(0, hidden)
 	old.NameHost("", 0, func(uint16) bool { return false })
 	restart()
 	b.connect(0, 1)
@@ -225,4 +243,21 @@ func TestAConnectionThatIsOlderThanTheFirstAgentIsTakenUp(t *testing.T) {
 	b.eventually("the agent takes it up", func() bool { return strings.Contains(b.log(0), "are scheduled from now on") })
 	b.check(b.AwaitLeases(b.ctx))
 	b.expectTakenUp(p)
+}
+
+func TestAnOlderConnectionToAHostsOtherAddressIsTakenUp(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T352", Symptom: neverTakenUp, Parallel: true}) {
+		return
+	}
+	b := newTestbed(t, intercepting(2))
+	restart := b.inject(fault.KillAgent, 0)
+	b.forgetKernel(0)
+	b.awaitDetachment(0)
+	b.connect(0, 1)
+	b.dial(0, 1, b.addOtherAddress(1), b.servers[1])
+	restart()
+	b.eventually("the agent has looked", func() bool { return strings.Contains(b.log(0), "are scheduled from now on") })
+	if b.escapes(0) < 2 {
+		t.Error(neverTakenUp)
+	}
 }

@@ -8,9 +8,10 @@
 
 **Cause.** The kernel intercepts only handshakes.
 
-**Fix.** An agent that finds no pins lists the host's sockets, takes up those that it would have intercepted, and logs and counts them as escapes. A socket counts as a client's if its port has no listener.
+**Fix.** An agent that finds no pins lists the host's sockets, takes up those that it would have intercepted, and logs and counts them as escapes. A socket counts as a client's if its port has no listener, and [it was not accepted](a-server-claimed-an-older-connection.md).
 `doctor` still passes, or it would fail whenever the setting is first turned on.
 
 **What is left.** Bytes move freely until the agent has started, since a kernel that has just booted has none of its programs. A pod's earlier connections are still left alone.
+An independent tester found that half-closed ones were too, which is mended, and so are those to a host's other address, which is open (RF2). Nothing has kept the name in their handshakes.
 
-**Test.** `TestAConnectionThatIsOlderThanTheFirstAgentIsTakenUp`.
+**Tests.** `TestAConnectionThatIsOlderThanTheFirstAgentIsTakenUp`. `TestAnOlderConnectionToAHostsOtherAddressIsTakenUp` is expected to fail.
