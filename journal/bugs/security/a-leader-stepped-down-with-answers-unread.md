@@ -1,0 +1,15 @@
+# A leader stepped down with its followers' answers unread (X100)
+
+2027-01-09
+
+**Found by.** `TestATenantsValidCallsOverHTTP2DeposeNoLeader`, on crowded cores. Three copies shared three cores with other tests and a linter, and 4 of 39 runs failed.
+
+**How it showed.** As the flood began, the leader stood still for 131 ms. Both followers then heard it, and 100 ms later it stepped down for their silence.
+
+**Cause,** from those times. Their answers lay behind 500 readable sockets of the tenant's. The leader took its own delay for theirs.
+
+**Fix.** A leader that has not heard a follower for half a time-out asks the kernel whether that one's socket has unread bytes, and if so counts it as heard. That acknowledges no entry and confirms no read.
+
+**What is left.** In another run the leader did not run at all for 382 ms, and its followers rightly elected another. The systemd unit gives coordinators a priority, which the test's do not have.
+
+**Test.** `TestALeaderBlamesNoFollowerWhoseAnswersItHasLeftUnread` in `consensus`. The first test is unchanged.
