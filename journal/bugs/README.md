@@ -611,6 +611,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Joining anew as root left a key that the agent could not read (OC2)](security/joining-anew-as-root-locked-the-agent-out.md)
 - 2027-01-09 [A block's connection stayed clear when its host began to encrypt (QC2)](security/a-blocks-connection-stayed-clear.md)
 - 2027-01-09 [Valid calls deposed a leader on a slow machine (X93, X100, U29)](security/valid-calls-deposed-a-leader-on-a-slow-machine.md)
+- 2027-01-09 [X100: A leader stepped down with its followers' answers unread](security/a-leader-stepped-down-with-answers-unread.md)
 - 2027-01-09 [A namesake from before `upgrade finish` kept a removed tenant's usage (OB3)](security/a-namesake-before-the-upgrade-was-finished.md)
 - 2027-01-09 [A ticket that a revocation had voided delivered a flow (GA10)](security/a-void-ticket-delivered-a-flow.md)
 - 2027-01-09 [A stranger's hellos kept all agents from dialling in (X92)](security/hellos-kept-agents-from-a-coordinator.md)

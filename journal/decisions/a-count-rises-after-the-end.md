@@ -4,6 +4,8 @@
 
 Status: current
 
+Since then, counts [rise for longer than 10 s](../bugs/counts/a-returning-hosts-bytes-were-ignored.md), and [deliveries wait for a sync](what-a-delivery-waits-for.md).
+
 ## The problem
 
 An ending used to make a coflow's count final. Each time a final count was found short, completion got another wait: 0.5 s for the attempts before a retry, 10 s for marks beyond their tenant's rate, and 10 s for all hosts after a lost disk.
