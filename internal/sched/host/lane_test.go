@@ -441,7 +441,8 @@ func TestAnOvercrowdedPortRefusesOnlyNewCoflowsOfTheCrowdsTenant(t *testing.T) {
 	h.lease(func(l *wire.Lease) { l.Settings.Lease, l.Capacity = time.Minute, 4*coflow.Mbps })
 	for id := range coflow.ID(200) {
 		if id == 150 {
-			if s.carry(50*ms, 0); h.IsOvercrowded(large(999)) {
+			s.carry(50*ms, 0)
+			if h.IsOvercrowded(large(999)) {
 				t.Error("a coflow is refused that the port has a turn for")
 			}
 		}
