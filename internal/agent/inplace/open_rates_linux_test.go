@@ -61,13 +61,6 @@ func TestAHostsOtherAddressIsScheduledWithoutOption253(t *testing.T) {
 	}
 }
 
-func TestASignedConnectionToAListedPortIsScheduled(t *testing.T) {
-	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "U25", Symptom: neverTakenUp, Parallel: true}) {
-		b := newTestbed(t, intercepting(2))
-		b.expectTakenUp(b.serveAs(unholdables[1].prepare)())
-	}
-}
-
 func newTestbedOfOneMbps(t *testing.T) *testbed {
 	o := intercepting(2)
 	intercept := o.Edit

@@ -167,7 +167,6 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 		end_predecessor(skb, &s.tuple);
 	if ((s.tcp.flags & (SYN | RST | ACK)) == SYN) {
 		check_syn(skb, &s.tuple);
-		withhold_multipath(skb, agent, &s);
 		return NEXT_PROGRAM;
 	}
 	if (skb->ingress_ifindex) // This host forwards it. If it is a pod's, it has met this program there.
@@ -247,6 +246,6 @@ SEC("tc") int on_ingress_ip(struct __sk_buff *skb) { return ingress(skb, 0); }
 SEC("tc") int on_egress_ip(struct __sk_buff *skb) { return egress(skb, 0); }
 
 // Nothing calls this. It puts the types that no map has into the object, for bpf2go.
-static __attribute__((used)) void export_types(void (*f)(struct signal, enum mode, enum event, enum held, enum owner_flag, enum progress, enum prompt_option, enum floor, enum special_port, enum urgency, enum obstacle)) {}
+static __attribute__((used)) void export_types(void (*f)(struct signal, enum mode, enum event, enum held, enum owner_flag, enum progress, enum prompt_option, enum floor, enum special_port, enum urgency)) {}
 
 char LICENSE[] SEC("license") = "Dual BSD/GPL";

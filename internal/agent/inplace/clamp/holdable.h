@@ -12,8 +12,8 @@
 
 enum option { OPTION_END, OPTION_NOP, OPTION_MD5 = 19, OPTION_AO = 29, OPTION_MULTIPATH = 30 };
 
-// find_option reads the options of a TCP header of so many words. It returns the offset of the first that is an obstacle, or 0.
-__noinline __u32 find_option(struct __sk_buff *skb, __u32 tcp_offset, __u32 words)
+// obstacle_in_options reads the options of a TCP header of so many words.
+__noinline enum obstacle obstacle_in_options(struct __sk_buff *skb, __u32 tcp_offset, __u32 words)
 {
 	__u32 at = tcp_offset + sizeof(struct tcp_header), end = tcp_offset + 4 * words;
 	for (int n = 0; n < MAX_OPTIONS && at < end; n++) {
@@ -22,21 +22,19 @@ __noinline __u32 find_option(struct __sk_buff *skb, __u32 tcp_offset, __u32 word
 		} option;
 		if (bpf_skb_load_bytes(skb, at, &option, sizeof option) || option.kind == OPTION_END)
 			break;
-		if (option.kind == OPTION_MULTIPATH || option.kind == OPTION_MD5 || option.kind == OPTION_AO)
-			return at;
+		if (option.kind == OPTION_MULTIPATH)
+			return MULTIPATH;
+		if (option.kind == OPTION_MD5 || option.kind == OPTION_AO)
+			return SIGNED;
 		at += option.kind == OPTION_NOP ? 1 : option.length;
 	}
-	return 0;
+	return NO_OBSTACLE;
 }
 
 // obstacle_in_segment tells what the two ends have agreed on, whereas a socket tells only what its program has asked for.
 static __always_inline enum obstacle obstacle_in_segment(struct __sk_buff *skb, struct segment *s)
 {
-	__u32 at = find_option(skb, s->tcp_offset, s->tcp.words >> 4);
-	__u8 kind;
-	if (!at || bpf_skb_load_bytes(skb, at, &kind, sizeof kind))
-		return NO_OBSTACLE;
-	return kind == OPTION_MULTIPATH ? MULTIPATH : SIGNED;
+	return obstacle_in_options(skb, s->tcp_offset, s->tcp.words >> 4);
 }
 
 static __always_inline bool has_keys(struct tcp_sock *tp) { return IS_SET(tp->md5sig_info) || IS_SET(tp->ao_info); }

@@ -6,24 +6,11 @@
 
 #include "lane.h"
 #include "path.h"
-#include "stale.h"
 #include "window.h"
 
 #define STRIDE 12289 // It is odd, and scatters the slots that are taken one after another.
 #define FIRST_REQUEST 4096 // With no agent, a new connection may move this much at once.
-#define MULTIPATH_OFFER (OPTION_MULTIPATH << 8 | 4) // In a SYN, no other option of that kind has this length.
 #define TWINS_WITHIN (100 * MILLISECOND)
-#define FOUR_NOPS 0x01010101
-
-// withhold_multipath takes the offer of Multipath out of a SYN to a listed server, so that both ends fall back to plain TCP.
-static __always_inline void withhold_multipath(struct __sk_buff *skb, struct agent *agent, struct segment *s)
-{
-	if (classify_server(agent, &s->tuple, NULL) != LISTED_SERVER || agent->floor == UNHELD_FLOOR)
-		return;
-	__u32 at = find_option(skb, s->tcp_offset, s->tcp.words >> 4), option = at ? load_word(skb, at) : 0;
-	if (option >> 16 == MULTIPATH_OFFER && !((at - s->tcp_offset) % 2))
-		replace_word(skb, s->tcp_offset, at, option, FOUR_NOPS);
-}
 
 // take_slot goes round the table as the agent does, so that a slot rests for as long as possible after it is freed.
 static __always_inline struct slot *take_slot(struct agent *agent, __u32 *number)
