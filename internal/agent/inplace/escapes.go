@@ -124,14 +124,18 @@ func (s *Service) watchMisses(ctx context.Context) {
 		s.interceptOlder()
 	}
 	for clock.Pause(ctx, missPeriod) {
-		for batch := range slices.Chunk(s.locator.sift(s.kernel.Misses()), 64) {
-			s.agent.WithLock(func() {
-				for _, m := range batch {
-					s.interceptLate(m)
-				}
-			})
-		}
+		s.attendTo(s.kernel.Misses())
 		s.locateHosts(ctx)
+	}
+}
+
+func (s *Service) attendTo(misses []clamp.Miss) {
+	for batch := range slices.Chunk(s.locator.sift(misses), 64) {
+		s.agent.WithLock(func() {
+			for _, m := range batch {
+				s.interceptLate(m)
+			}
+		})
 	}
 }
 

@@ -187,6 +187,9 @@ func (s *Service) load() {
 	s.reportEscapes(uint64(kernel.Dropped()), errOtherLayout)
 	s.unclaimedState = newUnclaimedState(n.InPlace, log)
 	s.firstSinceBoot = first
+	if first && len(n.InPlace.UnclaimedPorts) > 0 {
+		s.newer = map[clamp.Tuple]bool{}
+	}
 	kernel.NameHost(n.Name, n.Self.Number, func(port uint16) bool {
 		return n.InPlace.UnclaimedPorts.Contains(port) || n.InPlace.Pods != "" && (n.TunnelPorts.Contains(port) || port == n.InPlace.Probe())
 	})
@@ -365,6 +368,9 @@ func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
 
 func (s *Service) watch(conn *clamp.Conn) *connection {
 	c := &connection{Conn: conn, service: s}
+	if s.newer != nil {
+		s.newer[c.Tuple] = true
+	}
 	st := c.State()
 	if st.Has(clamp.Intercepted) {
 		c.takeOverIntercepted()

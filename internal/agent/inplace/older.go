@@ -20,12 +20,22 @@ func (s *Service) interceptOlder() {
 	if err != nil {
 		s.log.Warn("cannot list the sockets, so older connections may run unscheduled", "error", err)
 	}
+	misses := s.kernel.Misses() // The list has newer connections too, which must not count twice.
+	defer s.attendTo(misses)
+	s.agent.WithLock(func() {
+		for _, m := range misses {
+			s.newer[m.Tuple] = true
+		}
+	})
 	var taken uint64
 	for _, m := range dialled {
 		if !s.node.InPlace.UnclaimedPorts.Contains(m.Peer.Port()) || !s.locator.isListed(m) {
 			continue
 		}
 		s.agent.WithLock(func() {
+			if s.newer[m.Tuple] {
+				return
+			}
 			isNew, err := s.adoptUnclaimed(m)
 			if obstructed, found := errors.AsType[obstruction](err); found {
 				s.countEscape(m.Tuple, obstructed.cause)
@@ -34,7 +44,10 @@ func (s *Service) interceptOlder() {
 			}
 		})
 	}
-	s.agent.WithLock(func() { s.reportEscapes(taken, errOlder) })
+	s.agent.WithLock(func() {
+		s.newer = nil
+		s.reportEscapes(taken, errOlder)
+	})
 }
 
 // dialledConnections returns the open and half-closed ones whose own port has no listener.

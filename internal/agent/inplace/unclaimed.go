@@ -44,6 +44,8 @@ type unclaimedState struct {
 	locator *locator
 	// firstSinceBoot says that no earlier agent has left the hosts' addresses in the kernel.
 	firstSinceBoot bool
+	// newer has the connections that the kernel has told of, until interceptOlder has run.
+	newer map[clamp.Tuple]bool
 	// openingsPaidAt is a token bucket for each tenant's new connections.
 	openingsPaidAt map[coflow.Tenant]coflow.Time
 }
