@@ -8,12 +8,13 @@ const (
 )
 
 // A receiveBudget bounds the bytes that one client has received and its application has not read. All tenants' tunnels
-// are one client, so it is divided among tenants first, and then among each one's flows.
+// are one client, so it keeps an account for each tenant.
 //
 // Flows are served one at a time, so equal parts alone would not fill the port. They apply only while much is unread, and
 // only to the tenants that have caused this.
 type receiveBudget struct {
 	unread  coflow.Bytes // the sum over its tenants
+	sinks   int          // likewise
 	scarce  bool         // from when a quarter of the budget is unread until an eighth is
 	tenants map[coflow.Tenant]*tenantSinks
 }
@@ -39,24 +40,27 @@ func (k *sink) joinBudget() {
 	}
 	k.ofTenant = tenants[k.ticket.Tenant]
 	k.ofTenant.sinks[k] = struct{}{}
+	k.session.sinks++
 }
 
 func (k *sink) leaveBudget() {
 	delete(k.ofTenant.sinks, k)
+	k.session.sinks--
 	k.setUnread(0)
 	if len(k.ofTenant.sinks) == 0 {
 		delete(k.session.tenants, k.ticket.Tenant)
 	}
 }
 
-// equalPart is the flow's part of its tenant's part of the budget.
+// equalPart is the flow's part of the budget, divided by flows or, if that gives it more, half of it by tenants first.
+// So neither a tenant with many idle flows nor many idle tenants can make it small.
 func (k *sink) equalPart() coflow.Bytes {
 	s := k.session
 	size := s.budgetSize()
 	if s.inProcess { // The rest is for what flows took before they were cramped.
 		size /= 2
 	}
-	return size / coflow.Bytes(len(s.tenants)*len(k.ofTenant.sinks))
+	return size / coflow.Bytes(min(s.sinks, 2*len(s.tenants)*len(k.ofTenant.sinks)))
 }
 
 // updateUnread leaves out the last stride, which the application may have read without reporting it. Thousands of such

@@ -69,3 +69,20 @@ func TestAFullWindowWaitsForNoCork(t *testing.T) {
 	a.unlock()
 	b.transfer(b.client(0), tunnels, "h1", 0, 10_000_000)
 }
+
+// RF6.
+func TestIdleTenantsShrinkAWindowNoMoreThanIdleFlowsDo(t *testing.T) {
+	partBeside := func(tenantOf func(flow int) coflow.Tenant) coflow.Bytes {
+		s := &session{inProcess: true, receiveBudget: receiveBudget{tenants: map[coflow.Tenant]*tenantSinks{}}}
+		var last *sink
+		for flow := range 80 {
+			last = &sink{streamAddress: streamAddress{session: s}, ticket: coflow.Ticket{Tenant: tenantOf(flow)}}
+			last.joinBudget()
+		}
+		return last.equalPart()
+	}
+	alone := partBeside(func(int) coflow.Tenant { return 0 })
+	if got := partBeside(func(flow int) coflow.Tenant { return coflow.Tenant(min(flow, 39)) }); got < alone {
+		t.Errorf("a flow has %d bytes beside 39 idle tenants, and %d beside as many flows of its own", got, alone)
+	}
+}
