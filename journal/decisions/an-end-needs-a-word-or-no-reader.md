@@ -50,7 +50,7 @@ We first expected that to cover every case. But Go's TLS reads ahead, so a queue
 
 ## What it costs
 
-- A Go job with several connections must call `CloseWrite` on each whose server waits for the end, also after an answer. It learns so 7 s after it returns. If its servers close by themselves it needs nothing, as in 0.3.0.
+- A Go job with several connections must call `CloseWrite` on each whose server waits for the end, also after an answer. It learns so 7 s after it returns. If its servers close by themselves within that time it needs nothing, as in 0.3.0.
 - A library's calls in turn to a server with few workers fail after about 6 s, until the job calls `CloseWrite`. Over TLS they worked in 0.3.0, which also had VD3.
 - So does a job with a held end whose server merely stands still for 5 s just as it connects, or whose other connection to that server is silent for five minutes.
 - HTTP libraries other than net/http now hold their ends, up to 4,096.

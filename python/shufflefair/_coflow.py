@@ -218,11 +218,14 @@ class Coflow:
     def _end_standoff(self, connections: list[Connection]) -> None:
         """Resets the connections for whose ends a server waits, while it ignores one that the job has open."""
         held = [c for c in connections if c.withheld]
-        in_use = held and [c for c in connections if not c.withheld and c.is_in_use()]
-        if not in_use or not random.SystemRandom().choice(in_use).server_is("ignoring", Deadline(None)):
+        in_use = held and [c for c in connections if c.is_in_use()]  # A writer that has been closed may still be flushing.
+        if not in_use:
+            return
+        waiting = random.SystemRandom().choice(in_use)
+        if held == [waiting] or not waiting.view_server(Deadline(None)).get("ignoring"):
             return
         for connection in held:
-            if connection.server_is("idle", Deadline(None)):
+            if connection is not waiting and connection.view_server(Deadline(None)).get("idle"):
                 with self._lock:
                     if connection.withheld and not self._ended.is_set():
                         self._note(connection.free_worker())

@@ -116,20 +116,21 @@ class Connection:
             raise BrokenAtOnce("client_failed", self._broke("another connection has taken its port"))
         self._handle = event.get("handle", "")
 
-    def server_is(self, what: str, deadline: Deadline) -> bool:
+    def view_server(self, deadline: Deadline) -> dict[str, Any]:
         """Asks the far agent, since TCP does not show whether a server is "closed", "idle" or "ignoring"."""
         try:
-            return bool(self._agent.call("/v1/server", {"handle": self._handle}, timeout=deadline.limit())[what])
+            return self._agent.call("/v1/server", {"handle": self._handle}, timeout=deadline.limit(ACCEPT_TIMEOUT))
         except Error:
-            return False
+            return {}
 
     def _await_servers_close(self, deadline: Deadline) -> bool:
         began = time.monotonic()
         while True:
             waited = time.monotonic() - began
-            if self.server_is("closed", deadline):
+            view = self.view_server(deadline)
+            if view.get("closed"):
                 return True
-            if waited > CLOSE_PATIENCE:
+            if waited > CLOSE_PATIENCE and not view.get("unheard"):
                 return False
             deadline.remaining(f"the server at {self.target} has not closed")
             time.sleep(min(0.001 + waited / 4, deadline.limit()))

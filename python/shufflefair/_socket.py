@@ -163,7 +163,11 @@ class Watched(socket.socket):
 
     def close(self) -> None:
         if self.is_open:
-            self._stream.reset_if_failing(current_failure())
+            error = current_failure()
+            if not self._closed or self._later_files or self._stream.sharing.handed_out:
+                self._stream.reset_if_failing(error)
+            elif error is not None:  # The program had closed it already, and a file that only reads cuts nothing short.
+                self._stream.has_parts = True
             self._later_files = list(self.files)
             self.is_closing = True
             try:

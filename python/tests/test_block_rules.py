@@ -501,6 +501,39 @@ class Rules(unittest.TestCase):
             asyncio.run(fetch(c))
         self.assertEqual(outcomes.get(timeout=30), "reset")
 
+    def test_a_closed_writer_that_still_flushes_waits_for_no_server_for_ever(self):
+        """QF5."""
+
+        async def upload(c):
+            for size in 1, 50_000_000:
+                _, writer = await asyncio.open_connection(sock=c.connect("h1", PORT))
+                writer.write(bytes(size))
+                writer.close()
+            self.assertEqual(await asyncio.to_thread(outcomes.get, timeout=50), "reset")
+            raise ValueError
+
+        outcomes = self.serve(read_to_the_end)
+        with self.assertRaises(ValueError), self.client.coflow() as c:
+            asyncio.run(upload(c))
+
+    def test_an_answer_may_be_read_in_a_handler_once_its_socket_is_closed(self):
+        """QF4. urllib does so with the body of an error."""
+        outcomes = self.serve(lambda connection: echo_once(connection) or read_to_the_end(connection))
+        for fails, want in (False, "a clean end after 0 bytes"), (True, "reset"):
+            with contextlib.suppress(ValueError), self.client.coflow() as c:
+                with c.connect("h1", PORT) as s:
+                    s.sendall(b"404")
+                    body = s.makefile("rb")
+                try:
+                    raise ValueError
+                except ValueError:
+                    body.read(3)
+                    body.close()
+                    time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
+                    if fails:
+                        raise
+            self.assertEqual(outcomes.get(timeout=30), want)
+
 
 if __name__ == "__main__":
     unittest.main()

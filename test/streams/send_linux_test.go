@@ -106,6 +106,12 @@ func TestSendAnswersForItsWholePipeline(t *testing.T) {
 		ticket := s.register("ann").Ticket
 		s.expectFlow(ticket, whole, fmt.Sprintf(`sh -c 'printf part; read line; %s' | cat | cat | "$0" send --quiet --to h1 --agent %s`, ending, s.Socket(0)))
 	}
+	for _, pipeline := range []string{ // QF2
+		`upload() { cat | %s; }; sh -c 'printf part; read line; kill -9 $$' | upload`,
+		`code=$({ sh -c 'printf part; read line; kill -PIPE $$' | cat | %s 3>&- >/dev/null; echo $?; } 3>&1); exit $code`,
+	} {
+		s.expectFlow(s.register("ann").Ticket, false, fmt.Sprintf(pipeline, `"$0" send --quiet --to h1 --agent `+s.Socket(0)))
+	}
 }
 
 // expectFlow runs a script that sends a part, and goes on once its input has ended.

@@ -136,3 +136,22 @@ func TestAnAnswerToConnectEndsNoFailedGoJobsStream(t *testing.T) {
 		}
 	}
 }
+
+// QF3.
+func TestAPauseOfTheFarAgentFailsNoFetchesWhoseServersHaveClosed(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	target, resumed := b.listen(allowedPort), make(chan error)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		for range 2 {
+			near, far := b.uploadPart(s, target)
+			far.Close()
+			must(io.ReadAll(near))
+		}
+		resume := b.pause(1)
+		time.AfterFunc(12*time.Second, func() { resumed <- resume() })
+		return nil
+	})
+	b.check(errors.Join(err, <-resumed))
+}

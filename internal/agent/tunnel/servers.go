@@ -24,6 +24,8 @@ type ServerView struct {
 	Idle bool `json:"idle"`
 	// Ignoring says that it has not taken up the connection for shortSilence, or that nothing has passed for longSilence.
 	Ignoring bool `json:"ignoring"`
+	// Unheard says that the far agent has not answered in time.
+	Unheard bool `json:"unheard"`
 }
 
 const (
@@ -76,6 +78,8 @@ func (s *Service) ViewServer(ctx context.Context, handle string) (view ServerVie
 	}
 	if _, answer, answered := strings.Cut(err.Error(), viewMark); answered {
 		err = json.NewDecoder(strings.NewReader(answer)).Decode(&view)
+	} else if ctx.Err() != nil { // The caller may ask again, until a far agent that stays away has broken the connection.
+		return ServerView{Unheard: true}, nil
 	}
 	return view, err
 }

@@ -17,11 +17,12 @@ import (
 
 // A producer is a process that writes to a pipe. The pipe ends alike whether it has finished or died.
 type producer struct {
-	name     string
-	parent   int
-	stat     *os.File // This tells how it has ended, until it is reaped.
-	pidfd    int      // This tells it afterwards, from Linux 6.15.
-	upstream bool     // It feeds another producer.
+	name         string
+	parent       int
+	stat         *os.File // This tells how it has ended, until it is reaped.
+	pidfd        int      // This tells it afterwards, from Linux 6.15.
+	upstream     int      // So many commands stand between it and this one.
+	hasOneReader bool
 }
 
 // watchProducers finds those of an input that is a pipe. The function that it returns is to be called once, at the input's
@@ -35,9 +36,10 @@ func watchProducers(in io.Reader) (failure func() error) {
 	return func() (err error) {
 		deadline := time.Now().Add(exitPatience)
 		for pid, p := range producers {
-			if _, isChild := producers[p.parent]; err == nil && (!isChild || p.parent == ownParent) {
+			parent, isChild := producers[p.parent]
+			if err == nil && (!isChild || parent.upstream > p.upstream || p.parent == ownParent) {
 				if pid != os.Getpid() {
-					p.awaitExit(deadline, pid == ownParent)
+					p.awaitExit(deadline, pid == ownParent || p.upstream > 0)
 				}
 				err = p.failure()
 			}
@@ -48,8 +50,8 @@ func watchProducers(in io.Reader) (failure func() error) {
 	}
 }
 
-// addProducers adds the writers of a pipe, and of the pipes before it in their pipeline. Those are the children of one shell.
-func addProducers(producers map[int]producer, pipe string, shell int) {
+// addProducers adds the writers of a pipe, and of the pipes before it in their pipeline, which has this command's process group.
+func addProducers(producers map[int]producer, pipe string, upstream int) {
 	execDeadline := time.Now().Add(execPatience)
 	for pid, isOutput := range writersOf(pipe) {
 		if _, known := producers[pid]; known {
@@ -59,14 +61,15 @@ func addProducers(producers map[int]producer, pipe string, shell int) {
 		if err != nil {
 			continue
 		}
-		p.upstream = shell != 0
-		if p.upstream && p.parent != shell || !isOutput && pid != os.Getppid() && p.dropsAtExec(pid, pipe, execDeadline) {
+		p.upstream, p.hasOneReader = upstream, hasOneReader(pid, pipe)
+		group, _ := unix.Getpgid(pid)
+		if upstream > 0 && group != unix.Getpgrp() || !isOutput && pid != os.Getppid() && p.dropsAtExec(pid, pipe, execDeadline) {
 			p.close()
 			continue
 		}
 		producers[pid] = p
-		if input := inputOf(pid); isOutput && strings.HasPrefix(input, "pipe:") && input != inputOf(p.parent) {
-			addProducers(producers, input, p.parent)
+		if input := inputOf(pid); strings.HasPrefix(input, "pipe:") {
+			addProducers(producers, input, upstream+1)
 		}
 	}
 }
@@ -135,16 +138,29 @@ func writersOf(pipe string) iter.Seq2[int, bool] {
 	}
 }
 
-// writesTo reports whether any of a process's descriptors that match a pattern does.
 func writesTo(pipe string, pid int, descriptors string) bool {
-	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/%s", pid, descriptors))
-	return slices.ContainsFunc(links, func(link string) bool {
-		if target, _ := os.Readlink(link); target != pipe {
-			return false
-		}
-		info, err := os.Lstat(link)
-		return err == nil && info.Mode()&unix.S_IWUSR != 0
+	return slices.ContainsFunc(descriptorsOf(pid, descriptors), func(link string) bool { return writtenThrough(link) == pipe })
+}
+
+// hasOneReader reports whether a process writes to no second pipe, but for its standard error and what this one has inherited too.
+func hasOneReader(pid int, pipe string) bool {
+	return !slices.ContainsFunc(descriptorsOf(pid, "*"), func(link string) bool {
+		target := writtenThrough(link)
+		return strings.HasPrefix(target, "pipe:") && target != pipe && filepath.Base(link) != "2" && !writesTo(target, os.Getpid(), "*")
 	})
+}
+
+func descriptorsOf(pid int, pattern string) []string {
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/%s", pid, pattern))
+	return links
+}
+
+// writtenThrough is empty for a descriptor that only reads.
+func writtenThrough(link string) (target string) {
+	if info, err := os.Lstat(link); err == nil && info.Mode()&unix.S_IWUSR != 0 {
+		target, _ = os.Readlink(link)
+	}
+	return target
 }
 
 // nameOfPipe is what /proc calls an input, or empty if that is no pipe.
@@ -160,14 +176,14 @@ func nameOfPipe(in io.Reader) (name string) {
 // exitPatience is how long a producer may take to exit once it has closed its output, which tar does first.
 const exitPatience = 5 * time.Second
 
-// awaitExit also returns once this command's parent is asleep, since that waits for it. One that is on its way out runs,
+// awaitExit also returns once this command's parent, or a producer further up, is asleep. One that is on its way out runs,
 // as does an interpreter that closes its files before it exits.
-func (p producer) awaitExit(deadline time.Time, isParent bool) {
+func (p producer) awaitExit(deadline time.Time, mayLiveOn bool) {
 	for p.pidfd >= 0 && time.Now().Before(deadline) {
 		if ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(p.pidfd), Events: unix.POLLIN}}, 100); ready > 0 {
 			return
 		}
-		if state, _ := readProcessState(p.stat); isParent && state.asleep {
+		if state, _ := readProcessState(p.stat); mayLiveOn && state.asleep {
 			return
 		}
 	}
@@ -181,7 +197,7 @@ func (p producer) failure() error {
 		state.exit = unix.WaitStatus(info.Exit_code)
 	}
 	switch {
-	case p.upstream && (state.exit.Signal() == unix.SIGPIPE || state.exit.ExitStatus() == 128+int(unix.SIGPIPE)): // Its reader, such as head, has had enough.
+	case p.upstream > 0 && p.hasOneReader && (state.exit.Signal() == unix.SIGPIPE || state.exit.ExitStatus() == 128+int(unix.SIGPIPE)): // Its reader, such as head, has had enough.
 	case state.exit.Signaled():
 		return fmt.Errorf("the input is cut short: %q, which wrote it, has died of %s", p.name, unix.SignalName(state.exit.Signal()))
 	case state.exit != 0:

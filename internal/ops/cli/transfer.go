@@ -188,7 +188,8 @@ func newSendCommand() *cobra.Command {
 receiver has acknowledged the last byte. A broken link or a restarted agent only delays it.
 
 On Linux 6.15 or later, the flow fails if a command before it in its pipeline dies or exits with an error. Send cannot see
-one that is another user's, or has ended before it starts. Where that matters, send a file.`,
+one that is another user's, or has ended before it starts. A script or subshell answers for its own commands.
+Where that matters, send a file.`,
 		Example: `  shufflefair send backup.tar --to h1 --coflow backup-7 --seal
   sort words | shufflefair send --to h2 --flow 3    # with $SHUFFLEFAIR_TICKET`,
 	}

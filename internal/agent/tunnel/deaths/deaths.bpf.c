@@ -14,7 +14,6 @@
 #include "dying.h"
 
 #define AF_INET6 10
-#define SHUT_BOTH_WAYS 3
 #define SIGINT 2
 #define SIGTERM 15
 #define SIG_IGN 1
@@ -36,7 +35,6 @@ struct sock {
 		} skc_net;
 		struct in6_addr skc_v6_daddr;
 	} __attribute__((preserve_access_index)) __sk_common;
-	__u8 sk_shutdown;
 } __attribute__((preserve_access_index));
 
 struct pid_namespace {
@@ -63,7 +61,12 @@ struct sighand_struct {
 	} __attribute__((preserve_access_index)) action[64];
 } __attribute__((preserve_access_index));
 
+struct signal_struct {
+	int nr_threads;
+} __attribute__((preserve_access_index));
+
 struct task_struct___process {
+	struct signal_struct *signal;
 	int pid, tgid;
 	struct pid *thread_pid;
 	struct sighand_struct *sighand;
@@ -99,12 +102,13 @@ struct {
 	__type(value, __u64);
 } failed SEC(".maps");
 
-// unwinding_process returns the loader's ID for the running process, if that is of a kind that closes its sockets as it fails. Only
-// its main thread would, and an interpreter has dropped its handlers by then. Go and Java keep theirs, and leave sockets to the kernel.
+// unwinding_process returns the loader's ID for the running process, if its main thread would run straight to its exit after a failure.
+// That leaves out runtimes with both threads and handlers, such as Go's and Java's. An interpreter drops its handlers as it ends.
 static __always_inline __u32 unwinding_process(void)
 {
 	struct task_struct___process *task = (void *)bpf_get_current_task_btf();
-	if (task->pid != task->tgid || (__u64)BPF_CORE_READ(task, sighand, action[SIGTERM - 1].sa.sa_handler) > SIG_IGN)
+	bool has_handler = (__u64)BPF_CORE_READ(task, sighand, action[SIGTERM - 1].sa.sa_handler) > SIG_IGN;
+	if (task->pid != task->tgid || (has_handler && BPF_CORE_READ(task, signal, nr_threads) > 1))
 		return 0;
 	struct pid *pid = BPF_CORE_READ(task, thread_pid);
 	struct upid *numbers = (void *)pid + bpf_core_field_offset(struct pid, numbers), number;
@@ -153,7 +157,7 @@ SEC("tp_btf/inet_sock_set_state") int note_death(__u64 *arguments)
 	if (is_dying())
 		move(&name, &closed, &died, 0);
 	else
-		move(&name, &died, &closed, ((struct sock *)arguments[0])->sk_shutdown == SHUT_BOTH_WAYS ? unwinding_process() : 0);
+		move(&name, &died, &closed, unwinding_process());
 	return 0;
 }
 
