@@ -84,7 +84,13 @@ func (c *Conn) sendKeptAlert() (err error) {
 	return err
 }
 
+// writeAlert spares a server that has answered and closed, whose kernel would reset the connection.
 func (c *Conn) writeAlert(alert []byte) (int, error) {
+	var answered bool
+	c.locked(func() { answered = c.answered })
+	if answered && c.awaitServersClose(func(serverView, error) bool { return true }) {
+		return len(alert), nil
+	}
 	n, err := c.TCPConn.Write(alert)
 	if err != nil {
 		c.locked(func() { c.stream = cutShort })

@@ -43,6 +43,7 @@ type Conn struct {
 	answered    bool       // The job has read something since its last write. That shows nothing about the stream's end.
 	lastRead    readState
 	writing     int    // how many calls of Write and ReadFrom have not returned
+	wroteLate   bool   // One has begun since the job returned.
 	abortive    bool   // the job has asked for a reset, with SetLinger(0)
 	unread      bool   // an answer has come after Close
 	discarded   int64  // So many of the server's bytes have been dropped.
@@ -189,7 +190,7 @@ func (c *Conn) watch(write func() (int64, error)) (n int64, err error) {
 		return 0, &net.OpError{Op: "write", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: net.ErrClosed}
 	}
 	c.locked(func() {
-		c.writing, c.answered = c.writing+1, false
+		c.writing, c.answered, c.wroteLate = c.writing+1, false, c.scope.inReview.Load()
 		if c.lastRead == readTimedOut {
 			c.lastRead = readDone
 		}

@@ -255,7 +255,8 @@ func whyBroken(events *json.Decoder, symptom error) error {
 // DialContext is Connect for a library that takes a dialer, such as http.Transport. The coflow's context governs.
 // Such a library never calls CloseWrite, so its protocol must mark the ends of its requests. Its connections end when the job
 // returns nil, or when net/http closes them between requests. If the server has few workers, call CloseWrite on each before any
-// other library closes it, or give that library a wrapper whose Close does so. The result is a *Conn.
+// other library closes it, or give that library a wrapper whose Close does so. Such a wrapper ends a failed request cleanly
+// too. The result is a *Conn.
 func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
 	host, digits, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(digits, 10, 16)

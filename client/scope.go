@@ -132,6 +132,7 @@ type Scope struct {
 	withheld     atomic.Int64
 	questions    chan struct{} // one for each that the agent has yet to answer
 	sawBreak     atomic.Bool   // A connection has broken, though the agent may not have said why yet.
+	inReview     atomic.Bool
 	acceptBroken atomic.Bool
 	received     atomic.Bool
 
@@ -218,10 +219,11 @@ func (s *Scope) finish() error {
 	return cmp.Or(s.ctx.Err(), err) // A job may return nil because its context has ended.
 }
 
-var errUnended = errors.New("may have been given up, and its server has not closed: call CloseWrite on each that is whole, and SetLinger(0) on one that is not")
+var errUnended = errors.New("may have been given up, and its server was not seen to close: call CloseWrite on each that is whole, and SetLinger(0) on one that is not")
 
 // review finds the failures that this process can know of before its agent tells them.
 func (s *Scope) review() error {
+	s.inReview.Store(true)
 	s.mu.Lock()
 	conns, several := slices.Collect(maps.Keys(s.unjudged)), s.made > 1
 	s.mu.Unlock()
@@ -237,6 +239,8 @@ func (s *Scope) review() error {
 			continue
 		} else if conn.library && conn.giveUp() { // The job cannot reach it, and so may excuse it.
 			s.failHere(conn, errors.New("its last read has timed out"))
+		} else if s.received.Load() && conn.readTheEnd.Load() && conn.giveUp() {
+			s.failHere(conn, errUnended)
 		} else {
 			unended = fmt.Errorf("the connection to %s %w", conn.server, errUnended)
 		}

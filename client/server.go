@@ -61,7 +61,9 @@ func (c *Conn) awaitServersClose(inVain func(serverView, error) bool) bool {
 func (c *Conn) endsByItself() bool {
 	lastAtWork := time.Now()
 	closed := c.awaitServersClose(func(view serverView, err error) bool {
-		if err == nil && !view.Idle && !view.Ignoring {
+		var wroteLate bool // That could keep the server at work for ever.
+		c.locked(func() { wroteLate = c.wroteLate })
+		if err == nil && !view.Idle && !view.Ignoring && !wroteLate {
 			lastAtWork = time.Now()
 		}
 		return time.Since(lastAtWork) > closePatience

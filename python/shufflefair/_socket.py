@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import io
 import os
 import socket
@@ -210,10 +211,25 @@ class Socket(Watched):
         data = super().recv(size, *args)
         if size:
             self._stream.note_read(len(data))
+        self._note_short(len(data) < size, *args)
         return data
 
-    def recv_into(self, buffer: Any, *args: Any, **settings: Any) -> int:
-        count = super().recv_into(buffer, *args, **settings)
+    def _note_short(self, is_short: bool, flags: int = 0) -> None:
+        self._stream.read_the_end |= is_short and bool(flags & socket.MSG_WAITALL)
+
+    def _read_unseen(self, name: str, *args: Any, **settings: Any) -> Any:
+        """These rarer calls count as having read the end."""
+        self._stream.read_the_end = True
+        return getattr(super(), name)(*args, **settings)
+
+    recvfrom = functools.partialmethod(_read_unseen, "recvfrom")
+    recvfrom_into = functools.partialmethod(_read_unseen, "recvfrom_into")
+    recvmsg = functools.partialmethod(_read_unseen, "recvmsg")
+    recvmsg_into = functools.partialmethod(_read_unseen, "recvmsg_into")
+
+    def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
+        count = super().recv_into(buffer, nbytes, flags)
+        self._note_short(count < (nbytes or memoryview(buffer).nbytes), flags)
         if count or memoryview(buffer).nbytes:
             self._stream.note_read(count)
         return count

@@ -152,3 +152,15 @@ func TestABlockFailsIfItsServerFailsAsItCloses(t *testing.T) {
 	answer("exit 1").expectError("has died")
 	answer("exit 0").expectSuccess([]byte("answer"))
 }
+
+func TestABlockFailsIfItsServerCrashesWhileThatAgentIsDown(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QF10", Symptom: "want a failure with", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	must(b.caller(1).InPlace(b.ctx))
+	k := b.startBlock([]string{must(os.Executable())})
+	conn := k.sendHalf()
+	b.whileDead([]int{1}, func() { testenv.CloseAndThen(t, conn, "exit 1") })
+	k.expectError("has died")
+}

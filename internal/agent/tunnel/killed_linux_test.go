@@ -66,7 +66,7 @@ func TestAnAgentThatSeesNoDeathsVouchesForNoEnd(t *testing.T) {
 			endOf(far)
 		}
 	}()
-	for python, reads := range map[string]bool{"pass": false, "s.recv(1)": true} {
+	for python, reads := range map[string]bool{"pass": false, "s.recv(1)": true, "s.recvmsg(1)": true} {
 		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 			conn := must(s.Connect("h1", allowedPort))
 			b.check(conn.CloseWrite())

@@ -155,3 +155,56 @@ func TestAPauseOfTheFarAgentFailsNoFetchesWhoseServersHaveClosed(t *testing.T) {
 	})
 	b.check(errors.Join(err, <-resumed))
 }
+
+// QF6.
+func TestAServerThatHasAnsweredAndClosedIsSentNoClosingMessage(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.upload(s, true)
+		must(far.Write([]byte{1}))
+		far.NetConn().Close()
+		must(io.ReadAll(near))
+		return near.CloseWrite()
+	})
+	b.check(err)
+}
+
+// QF8. The block cannot tell this server from one that has closed out of its agent's sight.
+func TestConfirmReceivedExcusesAFetchThatWasReadToItsEnd(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	var end <-chan error
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.uploadPart(s, target)
+		must(0, far.CloseWrite())
+		must(io.ReadAll(near))
+		end = endOf(far)
+		near, far = b.uploadPart(s, target)
+		endOf(far)
+		s.ConfirmReceived()
+		return near.CloseWrite()
+	})
+	if read := <-end; err != nil || !errors.Is(read, syscall.ECONNRESET) {
+		t.Errorf("the call gave %v, and the server read to %v", err, read)
+	}
+}
+
+// QF9.
+func TestAHeartbeatHoldsUpNoGoBlock(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		for range 2 {
+			near, far := b.uploadPart(s, target)
+			endOf(far)
+			go io.Copy(struct{ io.Writer }{near}, trickle{})
+		}
+		return nil
+	})
+	if err == nil || !strings.Contains(err.Error(), "call CloseWrite") {
+		t.Error("the call gave", err)
+	}
+}

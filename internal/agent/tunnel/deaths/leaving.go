@@ -36,12 +36,12 @@ func FateAfterClose(namespace uint64, local, peer netip.AddrPort) Fate {
 	if err != nil || w.Closed.Lookup(nameOf(namespace, local, peer), &closed) != nil || closed.Process == 0 {
 		return WentOn
 	}
-	runs := isRunning(closed.Process) // This comes first, since a failure is noted before the process is gone.
+	runs := clock.Now()-time.Duration(closed.At) < exitPatience && isRunning(closed.Process) // A failure is noted before that ends.
 	var failedAt uint64
 	switch {
 	case w.Failed.Lookup(closed.Process, &failedAt) == nil && failedAt-closed.At < uint64(exitPatience):
 		return Failed
-	case runs && clock.Now()-time.Duration(closed.At) < exitPatience:
+	case runs:
 		return Undecided
 	}
 	return WentOn
