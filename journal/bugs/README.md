@@ -390,6 +390,16 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [EE5: A Spark stage ran although its queued coflow was cancelled](clients/a-stage-outlived-its-queued-coflows-cancel.md)
 - 2027-01-09 [EE6: A Dask shuffle failed when `queue-for` ran out](clients/dask-failed-when-queue-for-ran-out.md)
 - 2027-01-09 [EE7: A sound Spark stage's coflow can end unverified](clients/a-resting-stages-coflow-ends-unverified.md)
+- 2027-01-09 [A crash was forgotten behind a slow reader (QF10)](clients/a-crash-was-forgotten-behind-a-slow-reader.md)
+- 2027-01-09 [A cut link failed whole fetches (QF3)](clients/a-cut-link-failed-whole-fetches.md)
+- 2027-01-09 [A writer that was still flushing hung its block (QF5)](clients/a-flushing-writer-hung.md)
+- 2027-01-09 [A handled 404 failed a Python block (QF4)](clients/a-handled-404-failed-a-block.md)
+- 2027-01-09 [A heartbeat hung a Go block (QF9)](clients/a-heartbeat-hung-a-go-block.md)
+- 2027-01-09 [A hidden server failed confirmed fetches (QF8)](clients/a-hidden-server-failed-confirmed-fetches.md)
+- 2027-01-09 [A server that panics completes its coflow (QF1)](clients/a-panicking-server-completes.md)
+- 2027-01-09 [A wrapper failed whole fetches in TLS (QF6)](clients/a-wrapper-failed-whole-fetches-in-tls.md)
+- 2027-01-09 [Rarer reads hid an unwitnessed end (QF7)](clients/rarer-reads-hid-an-unwitnessed-end.md)
+- 2027-01-09 [`send` missed deaths in its pipeline (QF2)](clients/send-missed-deaths-in-its-pipeline.md)
 
 ## Streams and files
 
