@@ -124,6 +124,22 @@ func TestACompleteCoflowShowsItsSizes(t *testing.T) {
 
 // A retry succeeds at a host that is cut off. The aborted attempt at another host must not hide its size.
 func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C160", Symptom: "h1: context deadline exceeded", Parallel: true}) {
+		return
+	}
+	retryAtAnotherHost(t, func(x trial, ticket string, size int) {
+		t.Cleanup(x.injectOn("cut-leases", 1))
+		x.runTasks(ticket, client.Flow{Attempt: 1}, 0, 1, size)
+	})
+}
+
+func TestAnAbortHidesNoRetryWhoseHostIsCutOffOnceItHasBegun(t *testing.T) {
+	retryAtAnotherHost(t, func(x trial, ticket string, size int) {
+		x.runTasks(ticket, client.Flow{Attempt: 1}, 0, 1, size, func() { t.Cleanup(x.injectOn("cut-leases", 1)) })
+	})
+}
+
+func retryAtAnotherHost(t *testing.T, retry func(x trial, ticket string, size int)) {
 	testenv.Long(t)
 	t.Parallel()
 	const size = 500_000
@@ -133,7 +149,7 @@ func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
 	_, err := io.CopyN(io.Discard, r, 2*size)
 	x.hosts[2].must(err)
 	r.Close()
-	x.runTasks(c.Ticket, client.Flow{Attempt: 1}, 0, 1, size, func() { t.Cleanup(x.injectOn("cut-leases", 1)) })
+	retry(x, c.Ticket, size)
 	c = x.expectComplete(c.ID, client.FirstFlows(1))
 	for c.Service >= size && c.Service < 3*size && c.ServiceIsLowerBound { // The aborted attempt's last report may follow the end.
 		c, err = x.Get(x.ctx, c.ID)

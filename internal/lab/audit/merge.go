@@ -264,7 +264,6 @@ func (m *merge) findings() report.Findings {
 		m.checkEnding(s, &e.complete)
 		m.checkRollback(s, &e.rollback)
 		m.assumeListening(s) // not before: a receiver that never learned of a flow has no end to be told of
-		m.excuseHeldRetries(s)
 		stall := m.checkProgress(s, e)
 		m.mu.Lock()
 		defer m.mu.Unlock()

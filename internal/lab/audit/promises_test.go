@@ -484,7 +484,7 @@ func TestProgress(t *testing.T) {
 			s.events = slices.DeleteFunc(s.events, func(e hostEvent) bool { return e.Kind == record.Reading })
 		}},
 		plant{"a retry that is held under a leader", "for 9.000 s", heldRetry},
-		plant{"a retry that is held while its host has none", "", func(s *scene) {
+		plant{"a retry that is held while its host has none", "for 9.000 s", func(s *scene) {
 			heldRetry(s)
 			s.fault(record.AgentCut, 0, 10*sec, 1)
 			s.job("ads").send(0, 0, 2, 1e9).serve(0, 10*sec, 100)

@@ -36,7 +36,7 @@ func TestHarshSeedsOfFairness(t *testing.T) {
 				t.Fatal(err)
 			}
 			c.Workload.ScaleDown(250)
-			play(t, c)
+			playSeed(t, c, seed)
 		})
 	}
 }
