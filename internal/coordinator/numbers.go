@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -47,6 +48,16 @@ func awaitNumbers(ctx context.Context, before *registry.Setup, change *registry.
 		}
 	}
 	return nil
+}
+
+// eraAfterLoss returns the era for a restore. If the registry's numbers show that the clock is behind, the lost ones are just
+// above them, and only a long and random step avoids those.
+func eraAfterLoss(s *registry.Setup, era uint64) uint64 {
+	const step = 1 << 23
+	if next := max(uint64(s.NextHost()), uint64(s.NextTenant())); next > era {
+		return next + step + rand.Uint64N(step)
+	}
+	return era
 }
 
 // A numbersNote is the file with those numbers.

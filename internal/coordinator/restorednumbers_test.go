@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// firstRestore is the era from which ten numbers were given out, and then lost.
+const firstRestore = 1_000_000
+
+// D60.
+func TestARestoreWhoseClockIsBehindItsBackupRepeatsNoNumber(t *testing.T) {
+	expectNewNumbersAfter(t, firstRestore, firstRestore-3600)
+}
+
+// The backup is from before the first restore, so nothing shows that the clock is behind.
+func TestARestoreWhoseClockShowsTheTimeOfALostOneRepeatsNoNumber(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D60", Symptom: "is a lost one"}) {
+		return
+	}
+	expectNewNumbersAfter(t, firstRestore+5)
+}
+
+func expectNewNumbersAfter(t *testing.T, restores ...uint64) {
+	r := registry.New()
+	for _, clock := range restores {
+		if _, err := r.Apply(0, registry.Configure{Revision: r.Setup().Revision, Era: eraAfterLoss(r.Setup(), clock)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, next := range []uint64{uint64(r.Setup().NextHost()), uint64(r.Setup().NextTenant())} {
+		if next >= firstRestore && next < firstRestore+10 {
+			t.Errorf("the next number, %d, is a lost one", next)
+		}
+	}
+}
