@@ -6,14 +6,11 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// Neither program has closed yet when the exit's agent restarts.
+// U10. Neither program has closed yet when the exit's agent restarts.
 func TestATunnelThatBreaksWithEveryByteReadFailsNoCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U10", Symptom: "broke before all its bytes", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	near, far := b.connect(b.openOnce(), b.listen(allowedPort))
 	must(near.Write([]byte("?")))
