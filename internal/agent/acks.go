@@ -91,7 +91,6 @@ func (a *Agent) restoreAcks(inMemory string) {
 	a.core.Counts.Restore(clock.Now(), saved.Marks)
 	a.core.RestoreAcks(clock.Now(), saved.Acks)
 	a.core.Usage().Restore(saved.Use)
-	a.acks.copy.Rewrite()
 }
 
 func newAcksWriter(owner acks.Owner, lp *loop) *acksWriter {

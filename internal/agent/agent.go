@@ -184,7 +184,8 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		a.log.Warn("keeping no copy of acknowledgements in memory, so only the disk has them", "error", noMemory)
 	}
 	a.restoreAcks(memory)
-	a.restoreFences(memory)
+	a.restoreFences(memory, saved.FencesBegan)
+	a.acks.copy.Rewrite()
 	a.beforeStep, a.afterStep = a.introduceReaders, a.acks.stepped
 	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })

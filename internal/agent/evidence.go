@@ -68,11 +68,12 @@ func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, co
 	if err := a.confirmMembership(t); err != nil {
 		return t, err
 	}
-	mayBeSealed, err := a.holdInCore(t, take)
+	request, err := a.holdInCore(t, take)
 	if err != nil {
 		return t, err
 	}
-	if err := a.entrances.Enter(a.ctx, a.Host(), t, entrances.Request{Ticket: ticket, UnlessSealed: mayBeSealed}); err != nil {
+	request.Ticket = ticket
+	if err := a.entrances.Enter(a.ctx, a.Host(), t, request); err != nil {
 		a.Release(t.Coflow)
 		return t, err
 	}
@@ -82,25 +83,28 @@ func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, co
 // AddEntrancesWith gives the agent its way to the leader.
 func (a *Agent) AddEntrancesWith(add entrances.Adder) { a.entrances.AddWith(add) }
 
-func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Connections, coflow.Time, coflow.Ticket) error) (mayBeSealed bool, _ error) {
+func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Connections, coflow.Time, coflow.Ticket) error) (r entrances.Request, _ error) {
 	a.lock()
 	defer a.stepAndUnlock()
 	if err := a.checkTenant(t); err != nil {
-		return false, err
+		return r, err
 	}
 	if err := take(a.core.Connections, a.now, t); err != nil {
-		return false, &stream.Error{Cause: causeOf(err), Text: err.Error()}
+		return r, &stream.Error{Cause: causeOf(err), Text: err.Error()}
 	}
-	return a.core.Connections.Fences.MayLack(t), nil
+	fences := &a.core.Connections.Fences
+	return entrances.Request{UnlessSealed: fences.MayLack(t), Epoch: fences.Epoch()}, nil
 }
 
 // restoreFences takes a path from memoryPath, which may be empty.
-func (a *Agent) restoreFences(inMemory string) {
+func (a *Agent) restoreFences(inMemory string, lastKept coflow.Arrival) {
 	a.fences = entrances.FenceFile{Header: a.node.Trust.Lineage, Fences: &a.core.Connections.Fences, Log: a.log}
 	if inMemory != "" {
 		a.fences.Path = inMemory + fencesSuffix
 	}
-	a.fences.Open(clock.Now(), a.startedAt)
+	a.fences.Open(clock.Now(), a.startedAt, func(began coflow.Arrival) bool {
+		return !a.acks.copy.WasOlder() && (lastKept == 0 || lastKept == began)
+	})
 }
 
 // Release undoes Hold.

@@ -25,16 +25,17 @@ const (
 // state is what an agent saves for its successor. With it the successor can find its peers and keep to the right floor
 // while there is no leader, and can check its predecessors' receipts.
 type state struct {
-	Format     int
-	Cluster    string
-	Host       coflow.Host
-	Configured coflow.Rate // the capacity in the configuration at the time
-	Capacity   coflow.Rate
-	Settings   coflow.Settings
-	Version    wire.SetupVersion // of Capacity and Settings
-	Directory  wire.Directory
-	Overruled  uint64   // see epochs.overruled
-	Secrets    []string // for receipts, the newest first
+	Format      int
+	Cluster     string
+	Host        coflow.Host
+	Configured  coflow.Rate // the capacity in the configuration at the time
+	Capacity    coflow.Rate
+	Settings    coflow.Settings
+	Version     wire.SetupVersion // of Capacity and Settings
+	Directory   wire.Directory
+	Overruled   uint64         // see epochs.overruled
+	FencesBegan coflow.Arrival // names the fences that the last agent kept
+	Secrets     []string       // for receipts, the newest first
 }
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
@@ -103,6 +104,7 @@ func (a *Agent) persistState(saved state) {
 		current.Capacity = setup.Capacity
 		current.Version = setup.Version
 		current.Directory = a.directory.Directory
+		current.FencesBegan = a.core.Connections.Fences.Began()
 		current.Overruled = a.epochs.overruled
 		a.mu.Unlock()
 		if reflect.DeepEqual(current, saved) {

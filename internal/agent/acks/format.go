@@ -58,6 +58,10 @@ func (o Owner) Encode(dst []byte, c Contents) []byte {
 	if len(c.Acks)+len(c.Marks) == 0 && c.Use.Version == 0 {
 		return dst
 	}
+	return o.appendRecord(dst, c)
+}
+
+func (o Owner) appendRecord(dst []byte, c Contents) []byte {
 	start := len(dst)
 	dst = appendBody(append(dst, make([]byte, headerSize)...), c)
 	binary.LittleEndian.PutUint32(dst[start+sha256.Size:], uint32(len(dst)-start-headerSize))

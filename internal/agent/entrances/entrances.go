@@ -35,6 +35,8 @@ type Request struct {
 	Ticket string
 	// UnlessSealed says that this host may have answered the coflow's seal already, or was never asked to.
 	UnlessSealed bool
+	// Epoch is the leader's. What the leader of another has answered no longer holds.
+	Epoch uint64
 }
 
 // A List has the latest coflows to which this host has added itself. It only spares calls. The zero value is ready, and
@@ -44,7 +46,12 @@ type List struct {
 
 	mu      sync.Mutex
 	add     Adder
-	entered []coflow.ID
+	entered []entry
+}
+
+type entry struct {
+	coflow coflow.ID
+	epoch  uint64
 }
 
 // AddWith gives the list its way to the leader.
@@ -59,11 +66,12 @@ func (l *List) Enter(ctx context.Context, self coflow.Host, t coflow.Ticket, r R
 	if t.HasEntrance(self) && !r.UnlessSealed || t.Coflow.Standing() {
 		return nil
 	}
-	_, err, _ := l.calls.Do(fmt.Sprint(t.Coflow), func() (any, error) { return nil, l.enter(ctx, t.Coflow, r) })
+	id := entry{t.Coflow, r.Epoch}
+	_, err, _ := l.calls.Do(fmt.Sprint(id), func() (any, error) { return nil, l.enter(ctx, id, r) })
 	return err
 }
 
-func (l *List) enter(ctx context.Context, id coflow.ID, r Request) error {
+func (l *List) enter(ctx context.Context, id entry, r Request) error {
 	l.mu.Lock()
 	add, known := l.add, slices.Contains(l.entered, id)
 	l.mu.Unlock()

@@ -2,7 +2,6 @@ package entrances
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -36,10 +35,12 @@ type FenceFile struct {
 	retryAt  coflow.Time // 0 unless the last try has failed
 }
 
-// Open restores the fences that earlier agents have left, or else begins anew.
-func (f *FenceFile) Open(now coflow.Time, wall time.Time) {
+// Open restores the fences that earlier agents have left, if the last agent has kept those. Otherwise it begins anew.
+func (f *FenceFile) Open(now coflow.Time, wall time.Time, wereKept func(began coflow.Arrival) bool) {
 	saved := f.read()
-	saved.Began = cmp.Or(saved.Began, coflow.Arrival(wall.UnixMicro()))
+	if saved.Began == 0 || !wereKept(saved.Began) {
+		saved = host.SavedFences{Began: coflow.Arrival(wall.UnixMicro())}
+	}
 	f.Fences.Restore(saved)
 	f.Save(now)
 }
@@ -57,6 +58,7 @@ func (f *FenceFile) read() (all host.SavedFences) {
 			return host.SavedFences{}
 		}
 		next.Coflows = append(all.Coflows, next.Coflows...)
+		next.Former = append(all.Former, next.Former...)
 		all = next
 	}
 	return all

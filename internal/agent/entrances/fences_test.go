@@ -1,6 +1,7 @@
 package entrances
 
 import (
+	"context"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -18,11 +19,11 @@ type fencedAgent struct {
 	leases uint64
 }
 
-func startAgent(path, cluster string) *fencedAgent {
+func startAgent(path, cluster string, wereKept bool) *fencedAgent {
 	core := host.New(0, host.Config{Capacity: coflow.Mbps, Settings: coflow.DefaultSettings()}, struct{ host.Shell }{})
 	header := func() []byte { return []byte(cluster) }
 	a := &fencedAgent{core: core, FenceFile: FenceFile{Path: path, Header: header, Fences: &core.Connections.Fences, Log: slog.New(slog.DiscardHandler)}}
-	a.Open(0, time.Now())
+	a.Open(0, time.Now(), func(coflow.Arrival) bool { return wereKept })
 	return a
 }
 
@@ -51,13 +52,13 @@ func TestTheNextAgentHasEveryFenceOrKnowsThatItHasNone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "fences")
-			a := startAgent(path, "ours")
+			a := startAgent(path, "ours", true)
 			a.lease(1, 5, 1)
 			a.lease(1, 5, 2)
 			c.then(a)
 			for range 2 {
 				a.Close()
-				a = startAgent(path, c.cluster)
+				a = startAgent(path, c.cluster, true)
 				got := slices.Sorted(slices.Values(a.Fences.Save().Coflows))
 				if asks := a.Fences.MayLack(coflow.Ticket{Turnover: 5}); !slices.Equal(got, c.want) || asks != (c.want == nil) {
 					t.Errorf("it has the fences %v, and asks the leader: %v", got, asks)
@@ -69,4 +70,50 @@ func TestTheNextAgentHasEveryFenceOrKnowsThatItHasNone(t *testing.T) {
 			a.Close()
 		})
 	}
+}
+
+// VF1.
+func TestARestoreLeavesFencedCoflowsToTheLeader(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "fences")
+	a := startAgent(path, "ours", true)
+	a.lease(1, 5, 1)
+	a.lease(2, 5)
+	a.lease(2, 5, 2)
+	a.Close()
+	a = startAgent(path, "ours", true)
+	defer a.Close()
+	for id, want := range map[coflow.ID]bool{1: true, 3: false} {
+		if asks := a.Fences.MayLack(coflow.Ticket{Coflow: id, Turnover: 5}); asks != want {
+			t.Errorf("it asks about coflow %d: %v", id, asks)
+		}
+	}
+}
+
+func TestAHostEntersAgainAfterARestore(t *testing.T) {
+	var list List
+	calls := 0
+	list.AddWith(func(context.Context, Request) error { calls++; return nil })
+	for _, epoch := range []uint64{1, 1, 2} {
+		if err := list.Enter(t.Context(), 0, coflow.Ticket{Coflow: 1}, Request{Epoch: epoch}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if calls != 2 {
+		t.Errorf("the leaders of two epochs were asked %d times", calls)
+	}
+}
+
+// VF2.
+func TestFencesThatTheLastAgentDidNotKeepCoverNoTicket(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "fences")
+	a := startAgent(path, "ours", true)
+	a.lease(1, 5, 1)
+	for _, wereKept := range []bool{false, true} {
+		a.Close()
+		a = startAgent(path, "ours", wereKept)
+		if !a.Fences.MayLack(coflow.Ticket{Coflow: 2, Turnover: 5}) {
+			t.Error("the agent takes a ticket unasked, for which another may have answered")
+		}
+	}
+	a.Close()
 }
