@@ -164,10 +164,10 @@ func (c Coflow) ForAnyEntrance() Coflow {
 	return c
 }
 
-// recordOlderTickets follows the upgrade to compat.Committed. Until then, the log did not say whose tickets work on any host.
+// recordOlderTickets follows the upgrade to compat.Committed. Until then, the log did not have all that a ticket could begin.
 func (r *Registry) recordOlderTickets() {
 	for _, c := range r.live {
-		c.live.olderTickets = c.HasEntrance && c.State == coflow.Active
+		c.live.olderTickets = c.State == coflow.Active
 	}
 }
 

@@ -166,9 +166,10 @@ func TestTheSealOfACoflowFromBeforeTheUpgradeAsksEveryHost(t *testing.T) {
 	old := apply(t, r, 0, Register{Name: "old", Entrances: []coflow.Host{0}})
 	sealed := apply(t, r, 0, Register{Name: "sealed", Entrances: []coflow.Host{0}})
 	apply(t, r, 0, Seal{Coflow: sealed.ID})
+	plain := apply(t, r, 0, Register{Name: "plain"})
 	apply(t, r, 0, Configure{Revision: r.Setup().Revision, Protocol: compat.Committed})
 	young := apply(t, r, 0, Register{Name: "young", Entrances: []coflow.Host{0}})
-	for id, want := range map[coflow.ID]bool{old.ID: true, sealed.ID: true, young.ID: false} {
+	for id, want := range map[coflow.ID]bool{old.ID: true, sealed.ID: true, plain.ID: true, young.ID: false} {
 		apply(t, r, 0, Seal{Coflow: id})
 		if got := r.live[id].live.olderTickets; got != want {
 			t.Errorf("the seal of coflow %d asks every host: %v", id, got)

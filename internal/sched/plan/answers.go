@@ -52,10 +52,9 @@ const (
 
 // askHosts follows the seal. One of flows alone resets connections, and asks only the hosts that may have taken some.
 func (c *activeCoflow) askHosts(now coflow.Time) {
-	p := c.shard.planner
 	c.sealedAt = now
 	for r := range c.evidence.All() {
-		if !r.Answered || p.logIsOlder { // An older leader has fenced nobody.
+		if !r.Answered || c.isOlder() { // An older leader has fenced nobody.
 			c.ask(question{r.Host, entrance, now})
 		}
 	}
@@ -405,7 +404,7 @@ func (c *activeCoflow) missingEvidence() string {
 	case c.retries.running > 0:
 		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
 	case c.nextUnheard() != nil:
-		return fmt.Sprintf("; %s is silent, and until `shufflefair upgrade finish` it must report or be removed", c.shard.planner.name(c.nextUnheard().id))
+		return fmt.Sprintf("; %s is silent, and a coflow from before `shufflefair upgrade finish` waits until it reports or is removed", c.shard.planner.name(c.nextUnheard().id))
 	case len(c.questions) > 0:
 		return fmt.Sprintf("; a connection on %s has not been seen to end", c.shard.planner.name(c.questions[0].host))
 	}

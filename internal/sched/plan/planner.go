@@ -139,7 +139,7 @@ func (p *Planner) runShards(rows int, do func(shard int)) {
 func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 	p.revision = cluster.Revision
 	p.names = cluster.Names
-	p.setLogIsOlder(cluster.LogIsOlder)
+	p.logIsOlder = cluster.LogIsOlder
 	p.config.ClosedUpTo = max(p.config.ClosedUpTo, cluster.ClosedUpTo)
 	p.idle = cluster.Idle
 	p.weights = cluster.Weights
@@ -211,7 +211,7 @@ func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 // restore starts a coflow from what earlier leaders have saved.
 func (c *activeCoflow) restore(now coflow.Time, saved Progress) {
 	c.savedAcks = slices.Clone(saved.Acked)
-	c.retries.restore(saved.Retries, c.shard.planner.logIsOlder)
+	c.retries.restore(saved.Retries, c.isOlder())
 	c.savedIdleness = saved.Idle
 	c.activeAt -= saved.Idle.For
 	c.evidence = verdict.Restore(saved.Tallies)

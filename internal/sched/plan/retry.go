@@ -185,7 +185,7 @@ func (r *retries) save() []Retry {
 
 // restore keeps an attempt that has begun in the older form as one on any host, until it is heard of. An older leader's
 // Over may stand for a failure, so that is left to the agents to repeat.
-func (r *retries) restore(saved []Retry, logIsOlder bool) {
+func (r *retries) restore(saved []Retry, isOlder bool) {
 	for _, retry := range saved {
 		if retry.Only == 0 && retry.running() {
 			r.merge(Retry{Flow: retry.Flow, Only: retry.Begun, Host: coflow.AnyHost, Begun: retry.Begun})
@@ -193,7 +193,7 @@ func (r *retries) restore(saved []Retry, logIsOlder bool) {
 		if retry.Only != 0 {
 			r.merge(retry)
 			r.locate(retry)
-		} else if retry.Over > 0 && !logIsOlder {
+		} else if retry.Over > 0 && !isOlder {
 			r.merge(Retry{Flow: retry.Flow, Over: retry.Over})
 		}
 	}
@@ -264,8 +264,10 @@ func (p *Planner) Retries() (news []Progress) {
 		}
 		s.begun = s.begun[:0]
 	}
-	for i := 0; p.logIsOlder && i < len(news); i++ {
-		news[i].Retries = inOlderForm(news[i].Retries)
+	for i := range news {
+		if c := p.activeCoflow(news[i].Coflow); c == nil || c.isOlder() {
+			news[i].Retries = inOlderForm(news[i].Retries)
+		}
 	}
 	return news
 }

@@ -70,7 +70,7 @@ type Admission struct {
 	Revived bool
 	// AssumesAnyHost says that the ticket is adopted, and that only its redemption will tell whether it works on any host.
 	AssumesAnyHost bool
-	// OlderTickets says that it had an entrance before the upgrade to compat.Committed, so a ticket may work on any host.
+	// OlderTickets says that it was active before the upgrade to compat.Committed. See unfinished.go.
 	OlderTickets bool
 }
 

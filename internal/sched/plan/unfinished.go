@@ -11,6 +11,9 @@ import (
 // retries and takes connections unasked, a newer one did so under an older leader, and older tickets work on any host.
 // So a verdict then hears from every host that might know better. See journal/decisions/verdicts-in-an-unfinished-upgrade.md.
 
+// isOlder reports whether the coflow was active before the upgrade was finished. It keeps these rules until it ends.
+func (c *activeCoflow) isOlder() bool { return c.reach != asLogged || c.shard.planner.logIsOlder }
+
 // A reach says on which hosts a coflow's tickets open connections, as far as this leader has seen. It only rises.
 type reach uint8
 
@@ -64,7 +67,7 @@ type lastCall struct {
 // awaitsLastCall is for a coflow that seems complete.
 func (c *activeCoflow) awaitsLastCall(now coflow.Time) bool {
 	p := c.shard.planner
-	if p.logIsOlder && !c.lastCall.made {
+	if c.isOlder() && !c.lastCall.made {
 		c.lastCall = lastCall{made: true, since: now}
 		for _, h := range p.sortedHosts {
 			if !h.asksFirst && (len(c.seal.Flows) > 0 || c.restsOnAnswerOf(h.id)) {
@@ -87,7 +90,7 @@ func (c *activeCoflow) restsOnAnswerOf(id coflow.Host) bool {
 // nextUnheard returns a host that has yet to answer the last call, or nil.
 func (c *activeCoflow) nextUnheard() *host {
 	p, call := c.shard.planner, &c.lastCall
-	for ; p.logIsOlder && len(call.unheard) > 0; call.unheard = call.unheard[1:] {
+	for ; len(call.unheard) > 0; call.unheard = call.unheard[1:] {
 		h := p.hosts[call.unheard[0]]
 		if h != nil && !h.asksFirst && (!c.hasReported(question{host: h.id, since: call.since}) || slices.Contains(h.moreAcks, c.ticket.Tenant)) {
 			return h
@@ -106,15 +109,4 @@ func inOlderForm(records []Retry) []Retry {
 		}
 	}
 	return mergeRetries(nil, older)
-}
-
-// setLogIsOlder has every retry saved again once the log can hold all of it.
-func (p *Planner) setLogIsOlder(older bool) {
-	if p.logIsOlder && !older {
-		for _, c := range p.active {
-			c.retries.unsaved = slices.Collect(c.retries.all)
-			c.unsaved = c.unsaved || len(c.retries.unsaved) > 0
-		}
-	}
-	p.logIsOlder = older
 }

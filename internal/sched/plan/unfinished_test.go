@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 )
 
 // newOlderTerm has a log of protocol 12.
@@ -84,10 +85,11 @@ func TestWhichSilentHostsHoldUpStreamsBeforeTheUpgrade(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for _, release := range []func(*term){
 				func(l *term) { l.beat(time.Second, 2) },
-				func(l *term) { l.configureLog(false) },
+				func(l *term) { l.removeHost2(4) },
 			} {
 				l := newOlderTerm(t, Progress{}, false)
 				c.before(l)
+				l.configureLog(false)
 				l.report(1, ack(0, 1))
 				l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
 				l.beatAsNewer(2*ackGracePeriod, 0, 1)
@@ -113,16 +115,33 @@ func TestAnOlderLogEndsNoWaitForALowerAttempt(t *testing.T) {
 	}
 }
 
-func TestFinishingTheUpgradeSavesEachRetry(t *testing.T) {
-	l := newOlderTerm(t, Progress{}, false)
-	l.failAHigherAttempt()
-	l.pass(shards * CheckpointPeriod)
-	l.configureLog(false)
-	l = l.failOver()
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	l.report(2, attempt(0, 2, wire.Failed, 2))
-	l.beat(2*readerPatience, 0, 2)
-	l.want(coflow.Active, "")
-	l.report(1, attempt(0, 1, wire.Failed, 1))
-	l.want(coflow.Complete, "")
+// VF4 and VF5. Attempt 2 has failed, or host 1 has answered an older leader. This leader follows `upgrade finish`.
+func TestACoflowFromBeforeTheUpgradeKeepsItsRules(t *testing.T) {
+	for name, c := range map[string]struct {
+		saved Progress
+		seal  coflow.Seal
+		heard wire.Report // from host 1, which is silent otherwise
+	}{
+		"a lower attempt runs":   {Progress{Retries: []Retry{{Begun: 2, Over: 2}}}, coflow.Seal{Flows: coflow.FirstFlows(1)}, attempt(0, 1, wire.Begun, 1)},
+		"one may run":            {Progress{Retries: []Retry{{Begun: 2}}}, coflow.Seal{Flows: coflow.FirstFlows(1)}, wire.Report{}},
+		"an answer has no fence": {Progress{Tallies: []verdict.Record{{Host: 1, Answered: true, Version: 1}}}, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{1}}, wire.Report{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.End(1, coflow.Cancelled)
+			l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}, Progress: c.saved, Turnover: 3, Inherited: true, OlderTickets: true})
+			l.report(0, ack(0, 0))
+			l.report(2, attempt(0, 2, wire.Failed, 2))
+			if c.heard.Acks != nil {
+				l.report(1, c.heard)
+				l.beatAsNewer(time.Second, 1)
+			}
+			l.Seal(l.now, 1, c.seal)
+			l.beatAsNewer(2*readerPatience, 0, 2)
+			l.want(coflow.Active, "")
+			l.report(1, attempt(0, 1, wire.Failed, 1))
+			l.beatAsNewer(2*time.Second, 0, 1, 2)
+			l.want(coflow.Complete, "")
+		})
+	}
 }

@@ -4051,7 +4051,7 @@ type Unfinished struct {
 	Revived     bool                   `protobuf:"varint,8,opt,name=revived" json:"revived,omitempty"`
 	// Takes the place of progress where it can; as Checkpoint.packed.
 	PackedProgress []byte `protobuf:"bytes,9,opt,name=packed_progress,json=packedProgress" json:"packed_progress,omitempty"`
-	// It had an entrance in protocol 12, so a ticket may work on any host.
+	// It was active in protocol 12, so the log may lack some of its entrances and retries.
 	OlderTickets  bool `protobuf:"varint,15,opt,name=older_tickets,json=olderTickets" json:"older_tickets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
