@@ -93,7 +93,7 @@ func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Connections, coflow.
 		return r, &stream.Error{Cause: causeOf(err), Text: err.Error()}
 	}
 	fences := &a.core.Connections.Fences
-	return entrances.Request{UnlessSealed: fences.MayLack(t), Epoch: fences.Epoch()}, nil
+	return entrances.Request{UnlessSealed: fences.MayLack(t), Fences: fences.Version()}, nil
 }
 
 // restoreFences takes a path from memoryPath, which may be empty.

@@ -24,13 +24,14 @@ Status: current
 
 ## The rules
 
-- A seal of connections asks every host, unless its job vouches, or this leader has seen all of the coflow's tickets and each lists its hosts. `finish` marks the open coflows, so that later leaders do the same.
+- A seal of connections asks every host, unless its job vouches, or this leader has seen all of the coflow's tickets and each lists its hosts.
 - A coflow of streams completes only once every host has told this leader all that it has. An older agent must report again after the last flow has arrived. So must one whose answer to a seal counts.
-- The leader tracks each attempt in memory. The old log gets beginnings and deliveries, but no failures, which agents repeat to each leader. `finish` has all records saved anew.
+- The leader tracks each attempt in memory. The old log gets beginnings and deliveries, but no failures, which agents repeat to each leader.
+- `finish` marks the active coflows, which keep these rules until they end. We first let it end them, [which was wrong](../bugs/counts/finish-forgot-a-cut-off-host.md).
 
 ## The cost
 
-Until `finish`, **one silent host holds up every coflow of streams**, if it ran the older release or this leader has not heard it. They fail as abandoned unless it returns, is removed, or the upgrade is finished, and their reason says so.
+Until `finish`, **one silent host holds up every coflow of streams**, if it ran the older release or this leader has not heard it. They fail as abandoned unless it returns or is removed, and their reason says so.
 [No rule avoids both that and the wrong answer](which-retries-need-a-leader.md#no-rule-gives-all-three). While older agents run, a completion also takes up to two more heartbeats.
 
 A block with an older ticket is unverified if any agent restarts during it. So agents are now upgraded before coordinators. A failover has the same effect on the blocks that are open then.
@@ -46,4 +47,6 @@ A leader of release 0.3.0 judges by its own rule. An independent tester saw 7 of
 | 0.3.0 | 0.3.0 | 354 | 6 |
 
 An agent cannot make up for it, since that leader never says what it has saved. Nor does a leader know of an agent that is rolled back while it is cut off.
-`finish` is the operator's word that absent hosts run no older agent with a job.
+`finish` is the operator's word that absent hosts run no older agent with a later job.
+
+The simulator had founded its clusters in protocol 12 all along. We noticed only when these rules made its runs with dead hosts fail, and it now uses the newest, as a real cluster does.

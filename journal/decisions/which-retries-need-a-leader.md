@@ -51,5 +51,4 @@ A retry still waits for a leader if an earlier attempt was delivered or still ru
 
 ## The audits
 
-The black-box audit has no excuse for retries any more. The built-in one, whose jobs also repeat delivered flows, leaves out a held retry's time without a leader, unless its sender's agent had seen all earlier attempts fail in mid-flow.
-On real processes it now counts a retry as backlogged from the call of `Receive`.
+Neither audit has an excuse for retries. [The tests that fail for it](../bugs/streams/no-retry-begins-in-an-outage.md) are marked. On real processes the built-in one counts a retry as backlogged from the call of `Receive`.

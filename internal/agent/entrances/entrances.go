@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 const (
@@ -35,8 +36,8 @@ type Request struct {
 	Ticket string
 	// UnlessSealed says that this host may have answered the coflow's seal already, or was never asked to.
 	UnlessSealed bool
-	// Epoch is the leader's. What the leader of another has answered no longer holds.
-	Epoch uint64
+	// Fences voids earlier answers when it changes, since the host may have let go of a fence that followed them.
+	Fences host.FencesVersion
 }
 
 // A List has the latest coflows to which this host has added itself. It only spares calls. The zero value is ready, and
@@ -51,7 +52,7 @@ type List struct {
 
 type entry struct {
 	coflow coflow.ID
-	epoch  uint64
+	fences host.FencesVersion
 }
 
 // AddWith gives the list its way to the leader.
@@ -66,7 +67,7 @@ func (l *List) Enter(ctx context.Context, self coflow.Host, t coflow.Ticket, r R
 	if t.HasEntrance(self) && !r.UnlessSealed || t.Coflow.Standing() {
 		return nil
 	}
-	id := entry{t.Coflow, r.Epoch}
+	id := entry{t.Coflow, r.Fences}
 	_, err, _ := l.calls.Do(fmt.Sprint(id), func() (any, error) { return nil, l.enter(ctx, id, r) })
 	return err
 }

@@ -60,10 +60,10 @@ func TestTheNextAgentHasEveryFenceOrKnowsThatItHasNone(t *testing.T) {
 				a.Close()
 				a = startAgent(path, c.cluster, true)
 				got := slices.Sorted(slices.Values(a.Fences.Save().Coflows))
-				if asks := a.Fences.MayLack(coflow.Ticket{Turnover: 5}); !slices.Equal(got, c.want) || asks != (c.want == nil) {
+				if asks := a.Fences.MayLack(coflow.Ticket{Coflow: 8, Turnover: 5}); !slices.Equal(got, c.want) || asks != (c.want == nil) {
 					t.Errorf("it has the fences %v, and asks the leader: %v", got, asks)
 				}
-				if !a.Fences.MayLack(coflow.Ticket{Turnover: 4}) {
+				if !a.Fences.MayLack(coflow.Ticket{Coflow: 7, Turnover: 4}) {
 					t.Error("it takes a ticket from before the first agent's start unasked")
 				}
 			}
@@ -94,7 +94,7 @@ func TestAHostEntersAgainAfterARestore(t *testing.T) {
 	calls := 0
 	list.AddWith(func(context.Context, Request) error { calls++; return nil })
 	for _, epoch := range []uint64{1, 1, 2} {
-		if err := list.Enter(t.Context(), 0, coflow.Ticket{Coflow: 1}, Request{Epoch: epoch}); err != nil {
+		if err := list.Enter(t.Context(), 0, coflow.Ticket{Coflow: 1}, Request{Fences: host.FencesVersion{Epoch: epoch}}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -114,6 +114,34 @@ func TestFencesThatTheLastAgentDidNotKeepCoverNoTicket(t *testing.T) {
 		if !a.Fences.MayLack(coflow.Ticket{Coflow: 2, Turnover: 5}) {
 			t.Error("the agent takes a ticket unasked, for which another may have answered")
 		}
+	}
+	a.Close()
+}
+
+// VF6. Coflow 1 is fenced, 2 is in use, and 3 was in use before its fence.
+func TestAFenceThatHasMadeWayIsLeftToTheLeader(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "fences")
+	a := startAgent(path, "ours", true)
+	expect := func(want map[coflow.ID]bool) {
+		t.Helper()
+		for id := range want {
+			if asks := a.Fences.MayLack(coflow.Ticket{Coflow: id, Turnover: 5}); asks != want[id] {
+				t.Errorf("it asks about coflow %d: %v", id, asks)
+			}
+		}
+	}
+	a.lease(1, 5, 1)
+	expect(map[coflow.ID]bool{2: false, 3: false})
+	var later []coflow.ID
+	for id := range coflow.ID(100_001) {
+		later = append(later, 3+id)
+	}
+	a.lease(1, 5, later...)
+	expect(map[coflow.ID]bool{1: true, 2: false, 3: true, 200_000: false})
+	for range 2 {
+		a.Close()
+		a = startAgent(path, "ours", true)
+		expect(map[coflow.ID]bool{1: true, 200_000: false})
 	}
 	a.Close()
 }

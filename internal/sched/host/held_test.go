@@ -144,7 +144,7 @@ func TestAHostWhoseClockIsBehindTakesNoOldTicketForNew(t *testing.T) {
 	}
 	var fences Fences
 	fences.Restore(SavedFences{Began: 1000})
-	if !fences.MayLack(coflow.Ticket{Arrival: 2000}) {
+	if !fences.MayLack(coflow.Ticket{Coflow: 1, Arrival: 2000}) {
 		t.Error("the agent asks nobody whether the coflow is sealed")
 	}
 }

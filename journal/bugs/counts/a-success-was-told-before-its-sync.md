@@ -20,7 +20,16 @@ In `TestOneBadDiskStopsNoShuffle` the longest shuffle took 2.2 s, in one run.
 
 **What is left.** Both hosts may lose their disks and their memory, and the reader exit, before a leader has saved the success. All that remains is then the same as if the flow had never been sent, and `complete_after_ack` forbids completing that coflow.
 The coflow fails as abandoned, and no byte is lost. We first called that a limit, since streams must be able to end in an outage. A second reader showed that this holds only for two hosts that are cut off from all others.
-So A73 stays open. The untried fix is to wait for the log whenever a leader is in contact, and otherwise for a third agent's copy.
+So A73 stays open.
+
+**Two attempts.** We built both, and kept neither.
+
+| a success waits for the log | result |
+| --- | --- |
+| always | With no leader the flow never ended: its reader still waited after 60 s. |
+| if a lease has come in the last second | A short flow took 100 ms in place of 3 to 7, in three medians of 41. It cannot help without a leader, which is the case that the test shows. With one, it only closes the window of that tenth of a second. |
+
+The second is three changes in `successes.go`: hold every success, turn to the log at once, and let a sync count only if the last lease is a second old. A third agent's copy is still untried.
 
 **Tests.** `TestASuccessSurvivesAPowerCut` and `TestASuccessSurvivesAPowerCutWhileItsDiskIsSick` in `test/disks`, `TestAHungDiskHoldsUpSuccessesButNoBytes` in `agent`, and `savedacks_test.go` in `sched/plan`.
 `TestASuccessSurvivesTheLossOfAllItsRecords` shows what is left.

@@ -12,6 +12,9 @@
 
 **Cost.** Such a coflow is unverified even if its server had not read, unless the exit says so.
 
-**What is left.** Three of that reader's ten coflows had no pool, and were not traced.
+**Second fix.** Three of that reader's ten coflows had no pool, and their records are gone. We found one way by reading, and staged it: a plain tunnel's client had read its whole answer, but had yet to close, when the exit's agent ended. That is a doubt now too. The client is still reset, and told.
+We first included a client that had been given its server's end. A test refused that, rightly, since such a client may write on and never notice the reset.
 
-**Test.** `TestAPoolThatClosesUnconfirmedFailsNoCoflow` in `internal/agent/tunnel`.
+**What is left.** A client that has had no answer, or has had its server's end, still fails its coflow if it is cut before it has ended its stream, although its server may have read all so far.
+
+**Tests.** `TestAPoolThatClosesUnconfirmedFailsNoCoflow` and `TestATunnelThatBreaksWithEveryByteReadFailsNoCoflow` in `internal/agent/tunnel`. The second has a marked case.

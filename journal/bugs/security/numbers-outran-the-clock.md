@@ -19,3 +19,10 @@ Another change of the setup may wait a second or two behind them. Hosts that the
 
 **Test.** `TestASecondRestoreOnANewMachineGivesNoNumberTwice` in `test/members`. It and D37's test used to make hosts until their numbers were a minute ahead, which now never happens.
 This one now stops after six if the numbers are behind the clock, and otherwise goes on as before. D37's test starts from a note that is ten minutes ahead. Their checks are the same.
+
+**Second fix.** On a machine whose clock was behind the backup's own numbers, the next ones were certain to be lost ones. A restore now takes a long and random step there, as coflows' IDs do. Each new host then waits for up to a second, until the clock has caught up, in three to six months.
+
+**What is left.** The backup is from before an earlier restore, or its numbers are just behind the wrong clock, and that clock shows a second in which a lost number was given out. The restore's inputs are then the same as they were for the lost history.
+We did not make every restore take the step, since that trades a certainty under right clocks for a chance. Asking the agents first is untried.
+
+**Its tests.** `TestARestoreWhoseClockIsBehindItsBackupRepeatsNoNumber` in `internal/coordinator`, and the marked `TestARestoreWhoseClockShowsTheTimeOfALostOneRepeatsNoNumber`.

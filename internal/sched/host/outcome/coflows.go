@@ -42,6 +42,9 @@ func (r *Recent[V]) IDs(yield func(coflow.ID) bool) {
 	}
 }
 
+// ForgottenUpTo is the highest ID that has made way for others.
+func (r *Recent[V]) ForgottenUpTo() coflow.ID { return r.forgottenUpTo }
+
 // MayHave reports whether a coflow was put, or may have been and is forgotten.
 func (r *Recent[V]) MayHave(id coflow.ID) bool {
 	_, known := r.Find(id)
