@@ -75,10 +75,15 @@ func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, co
 	request.Ticket = ticket
 	if err := a.entrances.Enter(a.ctx, a.Host(), t, request); err != nil {
 		a.Release(t.Coflow)
-		return t, err
+		return t, NotEntered{err}
 	}
 	return t, nil
 }
+
+// NotEntered refuses a good ticket for want of the leader's consent, which a connection that is open already does not need.
+type NotEntered struct{ error }
+
+func (e NotEntered) Unwrap() error { return e.error }
 
 // AddEntrancesWith gives the agent its way to the leader.
 func (a *Agent) AddEntrancesWith(add entrances.Adder) { a.entrances.AddWith(add) }

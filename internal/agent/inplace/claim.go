@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -128,7 +129,7 @@ func (s *Service) Claim(ctx context.Context, r Request) error {
 	ticket, refusal := s.agent.Hold(r.Ticket)
 	if refusal == nil {
 		defer s.agent.Release(ticket.Coflow)
-	} else if !errors.Is(refusal, wire.NotSealed) {
+	} else if _, notEntered := errors.AsType[agent.NotEntered](refusal); !notEntered && !errors.Is(refusal, wire.NotSealed) {
 		return refusal
 	}
 	var cl *claim
@@ -137,7 +138,7 @@ func (s *Service) Claim(ctx context.Context, r Request) error {
 			cl, err = s.claim(r, ticket)
 			return err
 		}
-		// A seal does not refuse the repetition of a claim, since a refusal would close it.
+		// Neither a seal nor an outage refuses the repetition of a claim, since a refusal would close it.
 		cl = s.claimOf(r.Tuple, r.User)
 		if cl == nil || cl.ticket.Coflow != ticket.Coflow {
 			return refusal
