@@ -109,6 +109,11 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [M7: A kill emptied a home's record](endings/a-kill-emptied-a-homes-record.md)
 - 2027-01-09 [AB2: An old package took a seal for a delivery](endings/an-old-package-took-a-seal-for-a-delivery.md)
 - 2027-01-09 [VB13: A new agent took connections after its host's answer](endings/a-new-agent-had-no-fences.md)
+- 2027-01-09 [VF1: A restore dropped the fences and kept the answers](endings/a-restore-dropped-fences.md)
+- 2027-01-09 [VF2: A stale file of fences passed for whole](endings/a-stale-file-of-fences-passed-for-whole.md)
+- 2027-01-09 [VF6: Later seals evicted a fence](endings/later-seals-evicted-a-fence.md)
+- 2027-01-09 [VF7: A repeated claim was refused in an outage](endings/a-repeated-claim-was-refused-in-an-outage.md)
+- 2027-01-09 [U20: A seal that names no hosts is unverified after any host's restart](endings/a-bystanders-restart-leaves-a-seal-unverified.md)
 
 ## Tunnels and pools
 
@@ -757,6 +762,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OE1: Finishing an upgrade failed or hung open blocks](counts/finishing-an-upgrade-failed-open-blocks.md)
 - 2027-01-09 [VC6: A coflow of streams that was queued at a backup ended unverified](counts/a-restored-queued-coflow-was-unverified.md)
 - 2027-01-09 [A repeated seal could conflict with itself](counts/a-repeated-seal-conflicted-with-itself.md)
+- 2027-01-09 [VF4: After an upgrade, a leader believed an older one's record of a failure](counts/finish-brought-back-an-old-failure.md)
+- 2027-01-09 [VF5: Finishing an upgrade ended the wait for a cut-off host](counts/finish-forgot-a-cut-off-host.md)
 
 ## Tests
 
@@ -792,3 +799,4 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Two tests timed the machine, and not the scheduler](tests/two-tests-timed-the-machine.md)
 - 2027-01-09 [A test's search for a dial outlasted the dial](tests/a-search-for-a-dial-outlasted-the-dial.md)
 - 2027-01-09 [Two tests in place timed their own process](tests/two-tests-in-place-timed-their-own-process.md)
+- 2027-01-09 [T341, T360: Overloaded benchmarks broke `complete_after_ack`](tests/overloaded-benchmarks-broke-complete-after-ack.md)
