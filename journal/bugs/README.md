@@ -235,10 +235,11 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [The books forgot grants that the kernel kept (V3, U30, U31)](in-place/the-books-forgot-grants-that-the-kernel-kept.md)
 - 2027-01-09 [A lost pod was sent old grants (T359)](in-place/a-lost-pod-was-sent-old-grants.md)
 - 2027-01-09 [A pod that was set down passed for working (T320)](in-place/a-pod-that-was-set-down-passed-for-working.md)
-- 2027-01-09 [Connections that were older than the first agent ran free (T352)](in-place/older-connections-ran-free.md)
+- 2027-01-09 [Connections that were older than the first agent ran free (T352, RF2)](in-place/older-connections-ran-free.md)
 - 2027-01-09 [A server claimed an older connection (RF1)](in-place/a-server-claimed-an-older-connection.md)
 - 2027-01-09 [A second SYN-ACK raced the handshake (RF3)](in-place/a-second-syn-ack-raced-the-handshake.md)
-- 2027-01-09 [Multipath clients ran free (U25)](in-place/multipath-clients-ran-free.md)
+- 2027-01-09 [Idle connections keep their parts of the floor (RF5)](in-place/idle-connections-keep-the-floor.md)
+- 2027-01-09 [Multipath clients run free, and hung when made to fall back (U25, RF4)](in-place/multipath-clients-ran-free.md)
 - 2027-01-09 [Lost SYN-ACKs freed a connection (GC2)](in-place/lost-syn-acks-freed-a-connection.md)
 - 2027-01-09 [A long load of the programs failed claims (U17)](in-place/a-long-load-failed-claims.md)
 - 2027-01-09 [A port took more coflows than it could keep moving (T91)](in-place/a-port-took-more-coflows-than-it-could-move.md)

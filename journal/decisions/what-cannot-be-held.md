@@ -38,7 +38,7 @@ A tracepoint sees every handshake to a listed port, so a connection that no tcx 
 | option | |
 | --- | --- |
 | Put Multipath's options into injected ACKs | It needs the data sequence numbers and keys, and further subflows would still escape. |
-| Strip the option from the SYN | The connection would be scheduled, but a program would see a difference. [Chosen since](../bugs/in-place/multipath-clients-ran-free.md), for listed ports. |
+| Strip the option from the SYN | The connection would be scheduled, but a program would see a difference. [Built since, and undone](../bugs/in-place/multipath-clients-ran-free.md). |
 | Reset what cannot be held | These programs never asked to be scheduled. |
 | **Leave it alone, and count it** | Chosen. 0 of 40 connections are spoilt. Whoever may use Multipath can thus go around the schedule, though not in silence. `net.mptcp.enabled = 0` closes that. |
 | Always take the first place on a hook back | Two such tools would change places for ever. The agent overtakes each program once, and again only after an escape. |

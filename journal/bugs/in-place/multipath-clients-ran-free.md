@@ -1,4 +1,4 @@
-# Multipath clients ran free (U25)
+# Multipath clients run free, and hung when made to fall back (U25, RF4)
 
 2027-01-09
 
@@ -8,8 +8,8 @@
 
 **Cause.** It [cannot be held](../../decisions/what-cannot-be-held.md), and we had chosen to leave it alone.
 
-**Fix.** The client's kernel blanks the offer in a SYN to a listed port of a known host, so both ends fall back to plain TCP. A released or observing host does not.
+**Still open, after one attempt.** The client's kernel blanked the offer in a SYN to a listed port, so that both ends fell back to plain TCP. They were then scheduled.
+But an independent tester found that such a client misses its server's half-close while its own bytes wait, which hung 17 of 1,304 connections (RF4). Linux 7.3 does that after any fallback.
+A hang is worse than an escape that is counted, so we undid it. TCP-MD5 and translated addresses could only be reset, which was not built.
 
-**Still open.** Multipath to a pod or a host's other address, TCP-MD5 and translated addresses run free. They are counted and fail `doctor`. Only resetting them would stop that, which was not built.
-
-**Tests.** `TestAMultipathClientOfAListedPortIsScheduled`. `TestASignedConnectionToAListedPortIsScheduled` is expected to fail.
+**Test.** `TestAMultipathClientOfAListedPortIsScheduled` is expected to fail.

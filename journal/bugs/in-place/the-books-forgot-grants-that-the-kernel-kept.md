@@ -12,6 +12,8 @@ By reading, the trace dated bytes that left after a long pause at that pause's f
 **Fix.** [A grant counts until it is used or has expired](../../decisions/grants-count-until-they-expire.md). The trace drops grants that are taken back, and believes the kernel's time of any granted byte.
 
 **Still open (U30).** TCP's repeats need no grant. After a cut, 400 connections brought 458 KB in 0.3 s to a port of 1 Mbps. No fix was built.
-Pacing them at each sender would not bound a receiver, and would break the promise to resume within a second. The 53% that pods once received at the floor (U31) was not reproduced.
+Pacing them at each sender would not bound a receiver, and would break the promise to resume within a second.
+
+**V3 and U31 are still open too,** with no test: both [showed again](../../measurements/rates-in-place-with-expiring-grants.md) after the fix.
 
 **Tests.** `TestCreditCountsForAsLongAsItCanBeUsed` in `host`, and `TestGrantsExpireWhenTheirAgentDies` in `inplace`. `TestRepeatsKeepToThePort` is expected to fail.
