@@ -218,3 +218,4 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [What true answers cost](measurements/what-true-answers-cost.md)
 - 2027-01-09 [A second reader of tests, proofs and excuses](measurements/a-second-reader-of-tests-proofs-and-excuses.md)
 - 2027-01-09 [Rates in place, with grants that expire](measurements/rates-in-place-with-expiring-grants.md)
+- 2027-01-09 [A reader of the rules for ends, counts and grants](measurements/a-reader-of-the-rules-for-ends-counts-and-grants.md)
