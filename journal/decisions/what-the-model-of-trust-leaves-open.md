@@ -23,7 +23,7 @@ U26 to U29 and T47 are listed as holes. For each part we asked whether a tenant 
 
 ## Payload in clear text (U23)
 
-We hold this to be within the model. A second reader has yet to check it.
+We hold this to be within the model. An independent reader has accepted that.
 
 No promise is of secrecy, and the network is the operator's. An ordinary user can neither read nor forge another's packets: that takes `CAP_NET_RAW`, and a pod's shows only its own interface. A user who takes a dead agent's port 7403 fails mutual TLS before any payload, and cannot relay, since the real agent then cannot listen.
 In place, the bytes are the program's own TCP, and as readable as they are without agents. Encrypting by default would turn off connections in place, and with them all pods.

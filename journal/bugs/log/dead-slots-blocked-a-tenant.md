@@ -14,6 +14,6 @@
 
 **After a reboot** the next agent knows of no quota, and releases none. But once it holds a lease, nobody admits from the older ones. So if a coflow waits for their room, the leader fences them a minute later. `TestARebootedHostsQuotaGivesWayToAQueuedCoflow` shows that.
 
-**Still open** for a host that stays dead or cut off. `TestAHostThatDiesLeavesItsTenantAllItsRoom` is expected to fail.
+**A limit** remains for a host that stays dead or cut off. `TestAHostThatDiesKeepsItsSlotsAndNoMore` shows it.
 
-**Why we think that no fix exists.** A second reader has yet to check this. In one history, h0 and h1 die while h0 has a quota. In another they are cut off from all else, and h0's job fills the slots with coflows between them. The leader and all other hosts see the same in both. h0 cannot tell the cut from an outage, in which it promises to admit. So a leader that gives the slots away early in the first history exceeds the limit for minutes in the second.
+**Why no fix exists.** An independent reader has accepted this. In one history, h0 and h1 die while h0 has a quota. In another they are cut off from all else, and h0's job fills the slots with coflows between them. The leader and all other hosts see the same in both. h0 cannot tell the cut from an outage, in which it promises to admit. So a leader that gives the slots away early in the first history exceeds the limit for minutes in the second.

@@ -11,6 +11,7 @@
 **Fix.** Until the upgrade is finished, the leader refuses a new tenant whose name has rows, and says why. Moving them at the finish was not built: protocol 12 records neither when a tenant was made nor whose a row is.
 For that reason a namesake that release 0.3.0 has made keeps the rows that it has already been shown.
 
-**Why we think that no fix exists** for those. A second reader has yet to check this. In one history, tenant 0 is called t, has some usage, and is removed, and tenant 1 takes its name. In another, tenant 0 is called u and has none, and the usage is tenant 1's. Protocol 12 keeps rows by name, and no former names, so both leave the same state. Hiding the rows mends the first history, and gives a wrong `usage` in the second.
+**We argued that no fix exists** for those. In one history, tenant 0 is called t, has some usage, and is removed, and tenant 1 takes its name. In another, tenant 0 is called u and has none, and the usage is tenant 1's. Protocol 12 keeps rows by name, and no former names, so both leave the same state. Hiding the rows mends the first history, and gives a wrong `usage` in the second.
+An independent reader rejected that: the rows' owner cannot be known, but they need not be shown. The finish could withhold older rows from each tenant whose number is above a removed one's, say so in the answer, and keep them for administrators. That has not been built.
 
 **Tests.** `TestANamesakeMustWaitUntilTheUpgradeIsFinished` in `registry`, and `TestTheAPIRefusesANamesakeBeforeTheUpgradeIsFinished`. `TestANamesakeThatAnEarlierReleaseMadeInheritsNoRows` is expected to fail.
