@@ -89,3 +89,18 @@ func useThroughFaults(t *testing.T, seed uint64, diskAge func(*rand.Rand) int) (
 	}
 	return used, counted
 }
+
+// VF9. The agent is killed just after its report, and returns once the upgrade is finished.
+func TestBytesThatAnOlderLeaderWasToldAreNotToldAgain(t *testing.T) {
+	killed, next := usage.NewBook(7), usage.NewBook(8)
+	killed.Hear(&wire.Lease{})
+	killed.AddUsed(0, "fetch", 100)
+	next.Restore(killed.Save())
+	next.Hear(&wire.Lease{NextUsed: 1})
+	var first, second wire.Report
+	killed.TakeUsed(&first)
+	next.TakeUsed(&second)
+	if len(first.Used) != 1 || len(second.Used) != 0 {
+		t.Errorf("the agents tell %v and %v", first.Used, second.Used)
+	}
+}

@@ -81,7 +81,8 @@ func (b *Book) Version() uint64 { return b.version }
 // Save gives the bytes that are in no batch yet the name of the next. If that is sent too, the log takes only one of the two.
 func (b *Book) Save() Saved {
 	saved := Saved{b.version, b.after, slices.Clone(b.unlogged)}
-	if b.used != nil && len(saved.Batches) < maxBatches {
+	logTakesNames := b.isConfirmed || b.after != 0 || len(b.unlogged) > 0 // Otherwise they may be sent with none.
+	if b.used != nil && logTakesNames && len(saved.Batches) < maxBatches {
 		saved.Batches = append(saved.Batches, Batch{b.self, b.number + 1, slices.Clone(b.used)})
 	}
 	return saved
