@@ -73,11 +73,29 @@ func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, co
 		return t, err
 	}
 	request.Ticket = ticket
-	if err := a.entrances.Enter(a.ctx, a.Host(), t, request); err != nil {
+	if err := a.enter(t, request); err != nil {
 		a.Release(t.Coflow)
 		return t, NotEntered{err}
 	}
 	return t, nil
+}
+
+// enterTries bounds how often a leader is asked that is too busy to answer in time, and yet renews the lease.
+const enterTries = 4
+
+func (a *Agent) enter(t coflow.Ticket, r entrances.Request) error {
+	for try := 1; ; try++ {
+		err := a.entrances.Enter(a.ctx, a.Host(), t, r)
+		if !errors.Is(err, entrances.ErrNoLeader) || try == enterTries || !a.isLeased() {
+			return err
+		}
+	}
+}
+
+func (a *Agent) isLeased() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.core.Leased()
 }
 
 // NotEntered refuses a good ticket for want of the leader's consent, which a connection that is open already does not need.
