@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // VB13. The completion shows that h0 has answered the seal.
@@ -43,4 +44,17 @@ func TestANewAgentTakesNoConnectionAfterItsHostsAnswer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATicketOpensATunnelOnAHostThatHasMissedAnothersRemoval(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A88", Symptom: "it may be this one", Parallel: true}) {
+		return
+	}
+	b := newTestbedFrom(t, client.Registration{})
+	b.cutOffTheUpload()
+	must(b.Inject(b.ctx, fault.KillAgent, 2))
+	b.check(must(b.Inject(b.ctx, fault.RestartAgent, 0))()) // The next agent is cut off from its start.
+	must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: "h2"}))
+	b.coflow = must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
+	b.openOnce()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/verdict"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // newOlderTerm has a log of protocol 12.
@@ -144,4 +145,17 @@ func TestACoflowFromBeforeTheUpgradeKeepsItsRules(t *testing.T) {
 			l.want(coflow.Complete, "")
 		})
 	}
+}
+
+// Host 2 may have been rolled back while it was cut off, and have begun a retry unasked.
+func TestASilentHostThatWasUpgradedHoldsUpStreamsBeforeTheUpgrade(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "AB5", Symptom: "the coflow is complete"}) {
+		return
+	}
+	l := newOlderTerm(t, Progress{}, false)
+	l.beatAsNewer(time.Second, 0, 1, 2)
+	l.beatAsNewer(10*time.Second, 0, 1)
+	l.report(1, ack(0, 1))
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.want(coflow.Active, "")
 }

@@ -14,6 +14,6 @@
 
 **Second fix.** That left a seal before `upgrade finish`, and retries, under the old rule, and caused [OE1](finishing-an-upgrade-failed-open-blocks.md). [Verdicts in an unfinished upgrade](../../decisions/verdicts-in-an-unfinished-upgrade.md) supersedes it, and has the cost.
 
-**What is left.** The verdicts of a leader of 0.3.0. And until `finish`, `accept_broken` does not cover a host that has added itself (VB3), which fails a coflow needlessly.
+**What is left.** The verdicts of a leader of 0.3.0, and an agent that is rolled back unknown to the leader, which the marked `TestASilentHostThatWasUpgradedHoldsUpStreamsBeforeTheUpgrade` shows. And until `finish`, `accept_broken` does not cover a host that has added itself (VB3), which fails a coflow needlessly.
 
 **Tests.** `TestTheSealOfACoflowFromBeforeTheUpgradeAsksEveryHost` and the marked `TestAcceptBrokenCoversAnAddedHostBeforeTheUpgrade` in `internal/coordinator/registry`. `unfinished_test.go` and `TestAFailedAttemptEndsNoOtherWaitBeforeTheUpgrade` in `internal/sched/plan`.
