@@ -46,7 +46,7 @@ A leader of release 0.3.0 judges by its own rule. An independent tester saw 7 of
 | 0.3.0 | this release | 169 | 2 |
 | 0.3.0 | 0.3.0 | 354 | 6 |
 
-An agent cannot make up for it, since that leader never says what it has saved. Nor does a leader know of an agent that is rolled back while it is cut off.
+An agent cannot hold a retry for it, since that leader never says what it has saved. A second reader noted that it could refuse retries instead, which is untried. Nor does a leader know of an agent that is rolled back while it is cut off.
 `finish` is the operator's word that absent hosts run no older agent with a later job.
 
-The simulator had founded its clusters in protocol 12 all along. We noticed only when these rules made its runs with dead hosts fail, and it now uses the newest, as a real cluster does.
+The simulator had founded its clusters in protocol 12 all along. We noticed only when these rules made its runs with dead hosts fail, and it now uses the newest, as a real new cluster does. Those failures are the open bug [AB6](../bugs/counts/others-faults-fail-coflows-in-an-upgrade.md).

@@ -58,3 +58,13 @@ func TestATicketOpensATunnelOnAHostThatHasMissedAnothersRemoval(t *testing.T) {
 	b.coflow = must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
 	b.openOnce()
 }
+
+func TestAnOlderTicketOpensATunnelAfterARebootInAnOutage(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB14", Symptom: "no leader has answered", Parallel: true}) {
+		return
+	}
+	b := newTestbedFrom(t, client.Registration{Entrances: []string{"h0"}})
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	b.check(must(b.Inject(b.ctx, fault.RebootHost, 0))())
+	b.openOnce()
+}

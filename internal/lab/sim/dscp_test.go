@@ -32,4 +32,5 @@ func TestMarkedPacketsKeepThePromisesUnderFaults(t *testing.T) {
 	c.Workload.ScaleDown(250)
 	c.Chaos, c.Transports, c.DSCP = true, BothTransports, coflow.UsualDSCP
 	play(t, c)
+	inAnUpgrade(t, c, true, func(t *testing.T, c Config) { play(t, c) })
 }

@@ -62,11 +62,27 @@ func TestLongFaultsAndSecondEvents(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for _, o := range play(t, Config{Workload: w, Faults: faults, Seed: 1, Threads: 1}).Outcomes {
-				atMost(t, "a completion time", o.CCT.Seconds(), test.within.Seconds())
+			c := Config{Workload: w, Faults: faults, Seed: 1, Threads: 1}
+			check := func(t *testing.T, c Config) {
+				for _, o := range play(t, c).Outcomes {
+					atMost(t, "a completion time", o.CCT.Seconds(), test.within.Seconds())
+				}
 			}
+			check(t, c)
+			inAnUpgrade(t, c, test.name == "a tunnel beside a dead host", check)
 		})
 	}
+}
+
+// inAnUpgrade repeats a check before `upgrade finish`.
+func inAnUpgrade(t *testing.T, c Config, showsAB6 bool, check func(*testing.T, Config)) {
+	t.Run("in an upgrade", func(t *testing.T) {
+		if showsAB6 && testenv.ExpectedToFail(t, testenv.Bug{ID: "AB6", Symptom: `promises broken: complete_after_ack\n`}) {
+			return
+		}
+		c.unfinished = true
+		check(t, c)
+	})
 }
 
 // A sender's restart voids credit, which its receiver grants again. That one's successor must not add to the same window.
@@ -116,6 +132,12 @@ func TestHarshRunsInRacksThatOnceFailed(t *testing.T) {
 func TestATicketThatIsRedeemedLateHasItsCountAtOnce(t *testing.T) {
 	t.Parallel()
 	playHarsh(t, 443)
+	c, err := Harsh(443)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Workload.ScaleDown(250)
+	inAnUpgrade(t, c, true, func(t *testing.T, c Config) { play(t, c) })
 }
 
 // journal/measurements/in-place-in-the-simulator.md says what these seeds once broke.

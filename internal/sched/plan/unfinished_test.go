@@ -157,5 +157,6 @@ func TestASilentHostThatWasUpgradedHoldsUpStreamsBeforeTheUpgrade(t *testing.T) 
 	l.beatAsNewer(10*time.Second, 0, 1)
 	l.report(1, ack(0, 1))
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.beatAsNewer(time.Second, 0, 1)
 	l.want(coflow.Active, "")
 }

@@ -15,5 +15,6 @@ The disk would not do, since it can come back old without a sign of that.
 
 **What is left.** A host that no leader has heard since its boot has no number. We first wrote the rule that it then refuses every ticket. That would break the promise that a ticket needs no coordinator, which `TestATicketOpensATunnelOnAHostThatHasLostEverythingAndHearsNoLeader` holds us to.
 So it compares the ticket's time with its own at boot. Without a clock it cannot tell a ticket from just after its boot from one that its last agent has answered for. The hole remains if that clock is behind the leader's by more than the ticket's age.
+A second reader accepted that only for an empty or old disk. For a plain reboot, a copy of the fences on disk that is used only to refuse is untried.
 
 **Tests.** `TestANewAgentTakesNoConnectionAfterItsHostsAnswer` in `internal/agent/tunnel`, and those of `internal/agent/entrances`. In `internal/sched/host`, `TestAFenceOutlivesItsAgent`, and the marked `TestAHostWhoseClockIsBehindTakesNoOldTicketForNew`.
