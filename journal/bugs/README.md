@@ -114,6 +114,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [VF6: Later seals evicted a fence](endings/later-seals-evicted-a-fence.md)
 - 2027-01-09 [VF7: A repeated claim was refused in an outage](endings/a-repeated-claim-was-refused-in-an-outage.md)
 - 2027-01-09 [U20: A seal that names no hosts is unverified after any host's restart](endings/a-bystanders-restart-leaves-a-seal-unverified.md)
+- 2027-01-09 [VB14: A booted host refuses older tickets in an outage](endings/a-booted-host-refuses-older-tickets-in-an-outage.md)
+- 2027-01-09 [A88: A cut-off host refuses tickets after another's removal](endings/a-cut-off-host-refuses-tickets-after-a-removal.md)
 
 ## Tunnels and pools
 
@@ -766,6 +768,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A repeated seal could conflict with itself](counts/a-repeated-seal-conflicted-with-itself.md)
 - 2027-01-09 [VF4: After an upgrade, a leader believed an older one's record of a failure](counts/finish-brought-back-an-old-failure.md)
 - 2027-01-09 [VF5: Finishing an upgrade ended the wait for a cut-off host](counts/finish-forgot-a-cut-off-host.md)
+- 2027-01-09 [AB6: Other hosts' faults hold up or fail coflows in an upgrade](counts/others-faults-fail-coflows-in-an-upgrade.md)
 
 ## Tests
 
