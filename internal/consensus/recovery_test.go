@@ -13,6 +13,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
 	"github.com/shufflefair/shufflefair/internal/lab/raftsim"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // This covers more mixes of faults. It is off because it is too slow for every run. Turn it on after a change to recovery. No
@@ -521,6 +522,27 @@ func TestAMemberWaitsAfterACopyOfItHasRun(t *testing.T) {
 		}
 		clear(w.side)
 		w.converge()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAGracefulRestartOutlastsAPauseOfItsWitness(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VF8", Symptom: "nothing was committed"}) {
+		return
+	}
+	err := play(3, 0, func(w *world) {
+		members := w.byRole()
+		witness, m := members[0], members[1]
+		members[2].Kill()
+		witness.Pause()
+		w.After(600*time.Millisecond, witness.Resume)
+		m.Leave()
+		w.wait(2 * time.Second)
+		m.Kill()
+		m.Start()
+		w.put()
 	})
 	if err != nil {
 		t.Error(err)

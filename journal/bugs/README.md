@@ -523,6 +523,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [AB1: A log entry that protocol 12 lacked](log/an-entry-that-protocol-12-lacked.md)
 - 2027-01-09 [AB4: An old Go client still lost its ticket](log/an-old-go-client-still-lost-its-ticket.md)
 - 2027-01-09 [A full disk spoils a graceful restart (RA5)](log/a-full-disk-spoils-a-graceful-restart.md)
+- 2027-01-09 [VF8: A witness's pause spoils a graceful restart](log/a-witnesss-pause-spoils-a-graceful-restart.md)
 - 2027-01-09 [A typo took a running agent back to its first coordinators (OC3)](log/a-typo-took-an-agent-back-to-its-first-coordinators.md)
 - 2027-01-09 [A host's first `join --config` ignored the coordinators, and undid its edits (OC7)](log/a-hosts-first-file-was-compared-with-the-defaults.md)
 - 2027-01-09 [The runbook grew a cluster of one in the wrong order (OC6)](log/the-runbook-grew-a-cluster-in-the-wrong-order.md)
@@ -736,11 +737,12 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [C132, U8: A new leader showed an old count while a host was late](counts/a-new-leader-gave-up-on-late-hosts.md)
 - 2027-01-09 [U12: A failover lost the usage of unclaimed traffic](counts/a-failover-lost-unclaimed-usage.md)
 - 2027-01-09 [N30, N32, T346, U9, N110, N111: Counts that stay short or late](counts/counts-that-stay-short.md)
-- 2027-01-09 [C132: A leader that did not know gave up after 10 s](counts/a-leader-that-did-not-know-gave-up.md)
+- 2027-01-09 [C132, VF3: A leader that did not know gave up after 10 s](counts/a-leader-that-did-not-know-gave-up.md)
 - 2027-01-09 [N110: A returning host's bytes were ignored](counts/a-returning-hosts-bytes-were-ignored.md)
 - 2027-01-09 [N111: A leader vouched for counts that still waited on their hosts](counts/a-leader-vouched-for-counts-that-waited.md)
 - 2027-01-09 [U29: Several wide tenants overloaded the leader for good](counts/wide-tenants-overloaded-the-leader-for-good.md)
 - 2027-01-09 [U12: An agent's restart lost the usage of unclaimed traffic](counts/a-restart-lost-unclaimed-usage.md)
+- 2027-01-09 [VF9: Usage was counted twice across an upgrade](counts/usage-was-counted-twice-across-an-upgrade.md)
 - 2027-01-09 [U9: A download was counted only once its sender had named it](counts/a-download-waited-for-its-name.md)
 - 2027-01-09 [OE3: A full disk hung streams under an older leader](counts/a-full-disk-hung-streams-under-an-older-leader.md)
 - 2027-01-09 [U10: A pool that closed unconfirmed failed its coflow](endings/a-closed-pool-failed-without-a-loss.md)

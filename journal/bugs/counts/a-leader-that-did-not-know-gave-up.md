@@ -23,3 +23,6 @@ Raft's heartbeats now carry the same word as the leases, and a new leader goes b
 
 **A hole in this fix (VF3).** An independent tester had an absent host return while the leader's disk failed, and leave again. The warning ended 3 s later, and the next leader showed 1,000 of 401,000 bytes.
 It now lasts until the log has that host's reports. `TestALeaderWarnsOfAReturnUntilItsLogHasCaughtUp` in `coordinator` shows it.
+
+**A test that demanded the bug.** `TestASealOfFlowsAloneHidesNoConnection` cuts off all hosts, restarts a lone coordinator, and asked it about an active coflow. It now waits until its seal is committed, and checks that no coflow has ended.
+We first let a seal's answer go after 10 s. That would have shown a short count again, and was dropped. A lone member could keep its last word in its machine's memory, and so be its own witness. That was not built.
