@@ -17,5 +17,5 @@
 **Test.** `TestWhichRetriesNeedALeader` in `internal/sched/host`. `TestTheRetryOfAFailedFlowMovesInAnOutage` and `TestAHeldRetryGivesNoByteAndKeepsNoFlowFromItsListener` in `internal/agent/homes`, where `TestARetryMovesInAnOutage` shows what is left.
 
 **Two checks hid it.** A second reader refused both. The built-in audit left out a held retry's wait, and `TestAnAbortHidesNoFinishedFlow` had moved its cut to after `Receive`. Both are as released again.
-That test is marked, and so are 14 seeds of the simulator, in which `progress` breaks, and sometimes `tenant_share`. So many of `torture`'s runs fail. Each such seed runs once more with no reader counted before it has its flow, and must then keep every promise.
+That test is marked, and so are 13 seeds of the simulator, in which `progress` breaks, and sometimes `tenant_share`. So many of `torture`'s runs fail. Each such seed runs once more with no reader counted before it has its flow, and must then keep every promise.
 The test shows that one host's cut is enough, and that the sender's knowledge helps only once the sender has opened the retry.
