@@ -1,6 +1,7 @@
 package inplace_test
 
 import (
+	"encoding/binary"
 	"io"
 	"sync/atomic"
 	"syscall"
@@ -75,4 +76,28 @@ func TestGrantsExpireWhenTheirAgentDies(t *testing.T) {
 	if got, _ := io.Copy(io.Discard, p.server); got > 4096 {
 		t.Errorf("%d bytes came on grants that no agent counts", got)
 	}
+}
+
+// The floor's limit then looks like a unit probe, and each prompt started TCP's persist timer anew.
+func TestAPeersWindowOfOneUnitIsUsedAtTheFloor(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	var units atomic.Uint32
+	units.Store(0xffff)
+	p := b.claim(b.middlebox(func(from int, s []byte) bool {
+		if window := s[14:]; from == 1 {
+			binary.BigEndian.PutUint16(window, min(binary.BigEndian.Uint16(window), uint16(units.Load())))
+		}
+		return true
+	}), b.register())
+	b.inject(fault.KillAgent, 1)
+	b.eventually("the floor begins", func() bool { return b.metric(0, "in_place_connections_at_floor") == "1" })
+	b.transfer(p.client, p.server, 10*coflow.KB)
+	units.Store(0)
+	b.transfer(p.client, p.server, 1)
+	b.eventually("the window is shut", func() bool { return infoOf(p.client).Unacked == 0 })
+	must(p.client.Write(make([]byte, 8000)))
+	b.eventually("TCP backs off", func() bool { return infoOf(p.client).Backoff > 0 })
+	units.Store(1)
+	_, err := p.server.Read(make([]byte, 1))
+	b.check(err)
 }

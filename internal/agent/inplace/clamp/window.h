@@ -23,7 +23,7 @@ static __always_inline void lower_window(struct __sk_buff *skb, struct segment *
 static __always_inline bool has_one_unit(struct slot *slot, __u32 ack)
 {
 	__u32 unit = 1 << slot->scale[EGRESS], limit = FRESH(slot->lanes.limit[SEND]);
-	return limit == ack + unit && slot->sent == ack && unit < slot->mss && after(slot->written, limit);
+	return limit == ack + unit && slot->sent == ack && unit < slot->mss && after(earlier(slot->written, slot->ack_and_edge >> 32), limit);
 }
 
 // send_window returns the most units that an ACK may offer. That is more than the limit in two cases, which is_held covers.
