@@ -421,6 +421,23 @@ func TestNothingRunsFreeTowardsAPodThatWasSetDownWithNoAgent(t *testing.T) {
 	}
 }
 
+func TestAConnectionToAPodThatWasSetDownIsNotLetGoLater(t *testing.T) {
+	testenv.Long(t)
+	b := newPodbed(t, false, intercepting(2))
+	doomed := b.start(0, "172.16.0.1")
+	p := b.between(doomed, b.start(1, "172.16.0.2"))
+	b.transfer(p.server, p.client, 300*coflow.KB)
+	restart := b.inject(fault.KillAgent, 0)
+	b.run(0, "ip", "link", "set", doomed.device, "down")
+	b.check(os.Remove(doomed.file))
+	restart()
+	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if b.metric(1, "in_place_connections") == "0" {
+			t.Fatal("the far host has let the connection go, and its next write needs no grant")
+		}
+	}
+}
+
 func TestANamespaceThatLosesOnlyItsFileKeepsItsConnections(t *testing.T) {
 	testenv.Long(t)
 	b := newPodbed(t, false, intercepting(2))

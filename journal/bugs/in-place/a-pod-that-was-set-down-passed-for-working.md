@@ -12,4 +12,4 @@
 
 **Cost.** Towards a namespace that lives on, the next write waits about 0.3 s. Towards a dead one it waits for TCP's time-out.
 
-**Test.** `TestNothingRunsFreeTowardsAPodThatWasSetDownWithNoAgent`. Its first run showed that the agent's own injected segment passed for the pod's.
+**Tests.** `TestAConnectionToAPodThatWasSetDownIsNotLetGoLater` and `TestNothingRunsFreeTowardsAPodThatWasSetDownWithNoAgent`. The latter's first run showed that the agent's own injected segment passed for the pod's.
