@@ -91,13 +91,13 @@ func TestAPeersWindowOfOneUnitIsUsedAtTheFloor(t *testing.T) {
 	}), b.register())
 	b.inject(fault.KillAgent, 1)
 	b.eventually("the floor begins", func() bool { return b.metric(0, "in_place_connections_at_floor") == "1" })
-	b.transfer(p.client, p.server, 10*coflow.KB)
+	b.await(1, flood(p.client, p.server))
 	units.Store(0)
-	b.transfer(p.client, p.server, 1)
-	b.eventually("the window is shut", func() bool { return infoOf(p.client).Unacked == 0 })
-	must(p.client.Write(make([]byte, 8000)))
-	b.eventually("TCP backs off", func() bool { return infoOf(p.client).Backoff > 0 })
+	b.eventually("TCP backs off behind the shut window", func() bool {
+		info := infoOf(p.client)
+		return info.Backoff > 0 && info.Unacked == 0
+	})
+	acked := infoOf(p.client).Bytes_acked
 	units.Store(1)
-	_, err := p.server.Read(make([]byte, 1))
-	b.check(err)
+	b.eventually("the unit is sent", func() bool { return infoOf(p.client).Bytes_acked > acked })
 }
