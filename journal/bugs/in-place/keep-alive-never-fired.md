@@ -15,3 +15,18 @@
 **Cost.** None was measured.
 
 **Tests.** `TestAProgramWhosePeerGoesSeesWhatItWouldInPlainTCP` in `internal/agent/inplace` compares nine habits under three fates with plain TCP.
+
+## A writer behind a window of one unit never timed out
+
+2027-01-09
+
+**Found by.** CI, once, in `TestAProgramWhosePeerGoesSeesWhatItWouldInPlainTCP`.
+
+**How it showed.** A writer whose window was full when its peer's host died still waited after two minutes.
+
+**Cause,** by reading. The floor [now grants only ready bytes](../../decisions/grants-count-until-they-expire.md). If the peer's own window was one unit, that limit passed for [a unit probe](../../decisions/unit-probes.md).
+Each prompt then tried to end TCP's back-off, which started its persist timer anew. CI's logs do not show the window, so this is not confirmed.
+
+**Fix.** It is a unit probe only if the peer's window is wider.
+
+**Test.** None but the one that found it. We wrote one in which a middlebox shrinks the window, but it passed without the fix.
