@@ -9,7 +9,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/auth/issuer"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
-	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 )
 
@@ -91,7 +90,7 @@ func revokeShutOut(old *registry.Setup, change *registry.Configure) {
 		}
 		revoke(rule.standIn(old))
 		isSibling := func(r issuersRule) bool { return r.url == rule.url && r.audience == rule.audience }
-		if !slices.ContainsFunc(kept, isSibling) || mayHaveLostTokens(old, replica.Era()) {
+		if !slices.ContainsFunc(kept, isSibling) {
 			revoke(rule.issuersID(old))
 		}
 	}

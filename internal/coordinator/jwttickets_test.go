@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -77,6 +78,36 @@ func TestRemovingAnIssuerVoidsTheTicketsOfWhatARestoreHasUndone(t *testing.T) {
 		if refusal(t, c, ticket) == nil {
 			t.Errorf("agents take ticket %d", i)
 		}
+	}
+}
+
+// GF2
+func TestRemovingAnIssuerVoidsItsTicketsAfterASecondRestore(t *testing.T) {
+	removeAfterTwoRestores(t, false)
+}
+
+func TestRemovingAnIssuerVoidsTheTicketsOfItsUndoneReturn(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "GF2", Symptom: "agents take the ticket", Parallel: true}) {
+		removeAfterTwoRestores(t, true)
+	}
+}
+
+func removeAfterTwoRestores(t *testing.T, wasRemovedBetween bool) {
+	t.Parallel()
+	c, sso := coordinatortest.New(t, 1), issuertest.New(t)
+	ctx, admin, removal := patient(t), connect(t, c, "admin"), &apiv1.RemoveIssuerRequest{Name: issuertest.Name}
+	must(admin.Admin().PutIssuer(ctx, sso.Rules("ads", "ann", "bob")))(t)
+	restore := c.Members[0].BackUpState()
+	must(0, restore())(t)
+	if wasRemovedBetween {
+		must(admin.Admin().RemoveIssuer(ctx, removal))(t)
+	}
+	must(admin.Admin().PutIssuer(ctx, sso.Rules("ads", "ann")))(t)
+	ticket := must(admin.As(sso.JWT("ann")).StandingTicket(ctx))(t)
+	must(0, restore())(t)
+	must(admin.Admin().RemoveIssuer(ctx, removal))(t)
+	if refusal(t, c, ticket) == nil {
+		t.Error("agents take the ticket")
 	}
 }
 

@@ -641,7 +641,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [U26: A JWT's standing ticket outlived its issuer](security/a-jwts-standing-ticket-outlived-its-issuer.md)
 - 2027-01-09 [U27: A second host at an address stopped the tunnels to it](security/a-second-host-stopped-a-machines-tunnels.md)
 - 2027-01-09 [VD6: In an outage, a greeting gave a good JWT a void ticket](security/hello-gave-a-void-ticket.md)
-- 2027-01-09 [VD5: After a restore, a JWT's standing ticket outlived its issuer](security/a-restore-rewound-a-jwts-stand-in.md)
+- 2027-01-09 [VD5, GF2: After a restore, a JWT's standing ticket outlived its issuer](security/a-restore-rewound-a-jwts-stand-in.md)
 - 2027-01-09 [OC12: `join` asked only a host's old coordinators](security/join-asked-only-the-old-coordinators.md)
 - 2027-01-09 [An expired token ended other jobs' coflows (GC1)](security/an-expired-token-ended-others-coflows.md)
 
