@@ -58,7 +58,7 @@ We first expected that to cover every case. But Go's TLS reads ahead, so a queue
 
 ## What stays
 
-A Go job that gives up its only connection and returns nil has vouched for it. It makes just the calls of the manual's first example, so the only other choice is to fail that too.
+A Go job that gives up its only connection and returns nil has vouched for it. It makes just the calls of the manual's first example, so the only other choice is to fail that too. A second reader judged that a price, and no proof, so U2 stays open. `TestAGoJobsOnlyUploadDoesNotEndCleanlyIfItWasGivenUp` is expected to fail.
 The same holds for a library's failed try in a job that succeeds, which is why `DialContext` asks for a protocol that marks the ends of its requests.
 
 The Go block still looks at what the job itself writes, and at its callers: to keep TLS's closing message back, to know net/http's close between requests, and to let 16 KB of TLS's or HTTP/2's own messages go unread.

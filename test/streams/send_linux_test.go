@@ -106,7 +106,9 @@ func TestSendAnswersForItsWholePipeline(t *testing.T) {
 		ticket := s.register("ann").Ticket
 		s.expectFlow(ticket, whole, fmt.Sprintf(`sh -c 'printf part; read line; %s' | cat | cat | "$0" send --quiet --to h1 --agent %s`, ending, s.Socket(0)))
 	}
-	for _, pipeline := range []string{ // QF2
+	for _, pipeline := range []string{ // QF2, QG1
+		`timeout 600 sh -c 'printf part; read line; exit 3' | cat | %s`,
+		`sh -c 'printf part; read line; exec >&-; sleep 0.5; exit 3' | cat | %s`,
 		`upload() { cat | %s; }; sh -c 'printf part; read line; kill -9 $$' | upload`,
 		`code=$({ sh -c 'printf part; read line; kill -PIPE $$' | cat | %s 3>&- >/dev/null; echo $?; } 3>&1); exit $code`,
 	} {

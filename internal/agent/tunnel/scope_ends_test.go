@@ -354,3 +354,20 @@ func TestATryThatAGoJobClosesAfterAnAnswerDoesNotEndCleanly(t *testing.T) {
 		t.Error("the first server read a clean end")
 	}
 }
+
+func TestAGoJobsOnlyUploadDoesNotEndCleanlyIfItWasGivenUp(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U2", Symptom: "a clean end", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	var end <-chan error
+	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.uploadPart(s, target)
+		end = endOf(far)
+		return near.Close()
+	})
+	if <-end == nil {
+		t.Error("the server read a clean end")
+	}
+}

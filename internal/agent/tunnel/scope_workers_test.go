@@ -161,11 +161,13 @@ func TestAServerThatHasAnsweredAndClosedIsSentNoClosingMessage(t *testing.T) {
 	t.Parallel()
 	b := newTLSbed(t)
 	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		near, far := b.upload(s, true)
+		raw, far := b.dial(s, true)
+		near := tls.Client(wholeWhenClosed{raw}, &tls.Config{InsecureSkipVerify: true})
+		go near.Handshake()
 		must(far.Write([]byte{1}))
 		far.NetConn().Close()
 		must(io.ReadAll(near))
-		return near.CloseWrite()
+		return near.Close()
 	})
 	b.check(err)
 }
@@ -207,4 +209,35 @@ func TestAHeartbeatHoldsUpNoGoBlock(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "call CloseWrite") {
 		t.Error("the call gave", err)
 	}
+}
+
+// QG2. TLS gives its closing message 5 s.
+func TestTheCloseWriteOfTLSWaitsForNoAgent(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.upload(s, false)
+		must(far.Write([]byte{1}))
+		must(near.Read(make([]byte, 1)))
+		endOf(far)
+		resume := b.pause(1)
+		return errors.Join(near.CloseWrite(), resume())
+	})
+	b.check(err)
+}
+
+func TestASlowSerialServerThatAwaitsNoEndFailsNoBlock(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QG3", Symptom: "was waiting for its end", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.uploadPart(s, target)
+		near.Close()
+		go io.ReadAll(must(s.Connect("h1", allowedPort)))
+		b.awaitReset(far) // The server works on the first upload meanwhile.
+		return nil
+	})
+	b.check(err)
 }

@@ -23,6 +23,7 @@ type producer struct {
 	pidfd        int      // This tells it afterwards, from Linux 6.15.
 	upstream     int      // So many commands stand between it and this one.
 	hasOneReader bool
+	isRemote     bool // It is upstream, and no sibling of its reader.
 }
 
 // watchProducers finds those of an input that is a pipe. The function that it returns is to be called once, at the input's
@@ -30,7 +31,7 @@ type producer struct {
 func watchProducers(in io.Reader) (failure func() error) {
 	producers := map[int]producer{}
 	if ownProcess() == strconv.Itoa(os.Getpid()) {
-		addProducers(producers, nameOfPipe(in), 0)
+		addProducers(producers, nameOfPipe(in), 0, 0)
 	}
 	ownParent := os.Getppid()
 	return func() (err error) {
@@ -39,7 +40,7 @@ func watchProducers(in io.Reader) (failure func() error) {
 			parent, isChild := producers[p.parent]
 			if err == nil && (!isChild || parent.upstream > p.upstream || p.parent == ownParent) {
 				if pid != os.Getpid() {
-					p.awaitExit(deadline, pid == ownParent || p.upstream > 0)
+					p.awaitExit(deadline, pid == ownParent || p.isRemote)
 				}
 				err = p.failure()
 			}
@@ -50,8 +51,8 @@ func watchProducers(in io.Reader) (failure func() error) {
 	}
 }
 
-// addProducers adds the writers of a pipe, and of the pipes before it in their pipeline, which has this command's process group.
-func addProducers(producers map[int]producer, pipe string, upstream int) {
+// addProducers adds the writers of a pipe, and of the pipes before it in their pipeline. Those are one shell's children, or in this command's process group.
+func addProducers(producers map[int]producer, pipe string, upstream, shell int) {
 	execDeadline := time.Now().Add(execPatience)
 	for pid, isOutput := range writersOf(pipe) {
 		if _, known := producers[pid]; known {
@@ -63,13 +64,14 @@ func addProducers(producers map[int]producer, pipe string, upstream int) {
 		}
 		p.upstream, p.hasOneReader = upstream, hasOneReader(pid, pipe)
 		group, _ := unix.Getpgid(pid)
-		if upstream > 0 && group != unix.Getpgrp() || !isOutput && pid != os.Getppid() && p.dropsAtExec(pid, pipe, execDeadline) {
+		p.isRemote = upstream > 0 && p.parent != shell
+		if p.isRemote && group != unix.Getpgrp() || !isOutput && pid != os.Getppid() && p.dropsAtExec(pid, pipe, execDeadline) {
 			p.close()
 			continue
 		}
 		producers[pid] = p
 		if input := inputOf(pid); strings.HasPrefix(input, "pipe:") {
-			addProducers(producers, input, upstream+1)
+			addProducers(producers, input, upstream+1, p.parent)
 		}
 	}
 }
@@ -176,7 +178,7 @@ func nameOfPipe(in io.Reader) (name string) {
 // exitPatience is how long a producer may take to exit once it has closed its output, which tar does first.
 const exitPatience = 5 * time.Second
 
-// awaitExit also returns once this command's parent, or a producer further up, is asleep. One that is on its way out runs,
+// awaitExit also returns once this command's parent, or a remote producer, is asleep. One that is on its way out runs,
 // as does an interpreter that closes its files before it exits.
 func (p producer) awaitExit(deadline time.Time, mayLiveOn bool) {
 	for p.pidfd >= 0 && time.Now().Before(deadline) {

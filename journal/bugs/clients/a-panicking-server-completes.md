@@ -10,6 +10,6 @@
 
 **Fix.** It follows every process with one thread, also after a half-close. That mends both cases of Python.
 
-**Go's is open.** We built no fix for it. By our reading, its runtime sleeps between the close and the exit, so only a fixed wait at every close would see that.
+**Go's is open.** We built an agent that follows every thread of every process, and it missed the panic 3 times of 3. By our reading, its runtime sleeps between the close and the exit, so only a fixed wait at every close would see that.
 
 **Test.** `TestAPythonServerThatDiesOfAnExceptionResetsItsTunnel`. `TestAProgramThatLingersAfterItsCloseAndFailsResetsItsTunnel` is expected to fail.

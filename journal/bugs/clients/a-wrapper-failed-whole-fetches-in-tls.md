@@ -8,6 +8,6 @@
 
 **Cause.** TLS's closing message went to a socket that was gone.
 
-**Fix.** After an answer, `CloseWrite` asks whether the server has closed, and then sends no such message. That costs a round trip between the agents. The manual now warns that such a wrapper also vouches for a failed request.
+**Fix.** After an answer, that `CloseWrite` asks whether the server has closed, and then sends no such message. That costs a round trip between the agents. The manual now warns that such a wrapper also vouches for a failed request.
 
 **Test.** `TestAServerThatHasAnsweredAndClosedIsSentNoClosingMessage`.
