@@ -409,6 +409,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A wrapper failed whole fetches in TLS (QF6)](clients/a-wrapper-failed-whole-fetches-in-tls.md)
 - 2027-01-09 [Rarer reads hid an unwitnessed end (QF7)](clients/rarer-reads-hid-an-unwitnessed-end.md)
 - 2027-01-09 [`send` missed deaths in its pipeline (QF2)](clients/send-missed-deaths-in-its-pipeline.md)
+- 2027-01-09 [A slow serial server fails a block (QG3)](clients/a-slow-serial-server-fails-a-block.md)
+- 2027-01-09 [TLS's `CloseWrite` waited for an agent (QG2)](clients/the-close-write-of-tls-waited-for-an-agent.md)
+- 2027-01-09 [`timeout` hid a producer from `send` (QG1)](clients/timeout-hid-a-producer-from-send.md)
 
 ## Streams and files
 
