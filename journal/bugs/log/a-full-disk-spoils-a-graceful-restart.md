@@ -17,4 +17,4 @@ A full disk still takes empty files, so their names hold that record. A stuck di
 
 **Tests.** `TestAMemberWhoseDiskIsStuckForAWhileRestartsGracefullyInABareMajority` in `test/disks`. `TestAMemberThatCannotWriteRestartsGracefullyInABareMajority` kills the member with a second signal, and is still expected to fail.
 In `consensus`, on the production core, `TestAFullDisksShutdownNoticeServesOnlyTheNextRun` has the history above.
-`TestRandomStopsWithFullDisks` mixes such stops with old and empty disks, cuts and crashes. 600 schedules of three and five members were safe. With witnesses that repeat stale notices, 20 of 100 were not.
+`TestRandomStopsWithFullDisks` mixes such stops with old and empty disks, cuts and crashes. 20 schedules of three and five members were safe. With witnesses that repeat stale notices, 20 of 100 were not.

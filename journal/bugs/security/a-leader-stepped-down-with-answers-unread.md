@@ -10,6 +10,6 @@
 
 **Fix.** A leader that has not heard a follower for half a time-out asks the kernel whether that one's socket has unread bytes, and if so counts it as heard. That acknowledges no entry and confirms no read.
 
-**What is left.** In another run the leader did not run at all for 382 ms, and its followers rightly elected another. The systemd unit gives coordinators a priority, which the test's do not have.
+**What is left.** After the fix 1 of 16 runs still failed, beside three other sets of tests on three cores. That one was not traced. In an earlier run the leader did not run at all for 382 ms, and its followers rightly elected another. The systemd unit gives coordinators a priority, which the test's do not have.
 
 **Test.** `TestALeaderBlamesNoFollowerWhoseAnswersItHasLeftUnread` in `consensus`. The first test is unchanged.
