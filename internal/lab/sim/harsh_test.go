@@ -199,7 +199,7 @@ func playHarshWith(t *testing.T, transports Transports, seeds ...uint64) {
 }
 
 // In these runs a retry waits for a leader.
-var seedsOfC160 = []uint64{1, 2, 1465, 1714, 2207, 2245, 5692, 800000, 800001, 803024, 804811, 2000010, 5100029}
+var seedsOfC160 = []uint64{1, 2, 1465, 1714, 2207, 2245, 3549, 5692, 800000, 800001, 803024, 804811, 2000010, 5100029}
 
 // playSeed plays a seed of C160 twice, so that its mark hides no other breach.
 func playSeed(t *testing.T, c Config, seed uint64) {
