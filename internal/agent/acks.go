@@ -17,7 +17,7 @@ import (
 
 // Until a leader has saved how many bytes a reader has had, only the flow's two agents know of it. So an agent appends each
 // watermark to a file before the reader gets the bytes, and each acknowledgement too (successes.go). The file then outlives a
-// kill. It outlives a loss of power once it is synced, which payload waits for too unless the disk is slow. The agent also writes
+// kill. It outlives a loss of power once it is synced, which payload does not wait for. The agent also writes
 // the file anew when it stops, and while no leader answers it. A copy in memory outlives a lost disk: see package acks.
 const (
 	acksName   = "acks"
@@ -45,16 +45,12 @@ type acksWriter struct {
 	acks       *host.Acks
 	counts     *host.Counts
 	leasedAt   coflow.Time // when the last lease came
-	payload    waitingList // for an append
-	unsynced   waitingList // and then for a sync
+	payload    waitingList
 	successes  successes
 	copied     []host.SavedAcks // what the copy in memory had at the start, and the file may lack
 	writing    bool             // An append is in progress.
 	appendTime time.Duration    // a moving mean
 	wokenAt    coflow.Time
-
-	// These count the appends of watermarks. The agent's lock guards them.
-	marksAppended, marksSynced uint64
 
 	// mu is held for an append, and guards the copy. Never take it under the agent's lock.
 	mu sync.Mutex
@@ -66,7 +62,7 @@ type acksWriter struct {
 	records    []byte
 }
 
-// A waitingList has messages to clients, in order, that wait for an append, or else for a sync.
+// A waitingList has messages to clients, in order, that wait for an append.
 type waitingList struct {
 	held     []func() // for the next append
 	flying   []func() // for the one in progress
@@ -96,7 +92,6 @@ func (a *Agent) restoreAcks(inMemory string) {
 func newAcksWriter(owner acks.Owner, lp *loop) *acksWriter {
 	f := &acksWriter{owner: owner, wake: make(chan struct{}, 1), loop: lp, acks: lp.core.Acks, counts: lp.core.Counts}
 	f.payload = waitingList{patience: countsPatience, timer: f.stoppedTimer(f.payload.giveUp)}
-	f.unsynced = waitingList{patience: countsPatience, timer: f.stoppedTimer(f.unsynced.giveUp)}
 	f.successes.timer = f.stoppedTimer(f.turnToLog)
 	f.wakeSyncs = make(chan struct{}, 1)
 	return f
@@ -190,18 +185,7 @@ func tellEach(messages []func()) (emptied []func()) {
 
 // onceCountsAreSaved calls tell, under the agent's lock, once the watermarks so far are in the file. Calls keep their order.
 func (f *acksWriter) onceCountsAreSaved(tell func()) {
-	f.payload.add(func() {
-		f.unsynced.add(tell, f.marksSynced < f.marksAppended && f.file.SyncsQuickly())
-		f.askForSync()
-	}, f.appendTime < slowAppends && (f.writing || f.counts.HasUnsaved()))
-}
-
-// behindPayload calls tell once the messages that wait now have been sent.
-func (f *acksWriter) behindPayload(tell func()) {
-	f.payload.add(func() {
-		f.unsynced.add(tell, false)
-		f.askForSync()
-	}, false)
+	f.payload.add(tell, f.appendTime < slowAppends && (f.writing || f.counts.HasUnsaved()))
 }
 
 // stepped follows each step, so that one append takes a whole batch of frames. It returns when to call it again.
@@ -254,9 +238,6 @@ func (f *acksWriter) appendNews() {
 	f.loop.lock()
 	f.writing = false
 	f.successes.appended = f.successes.taken
-	if len(f.watermarks) > 0 {
-		f.marksAppended++
-	}
 	f.askForSync()
 	if len(f.records) > 0 {
 		f.appendTime += (took - f.appendTime) / 16
@@ -314,7 +295,6 @@ func (f *acksWriter) tidy(ctx context.Context) {
 func (f *acksWriter) close() {
 	f.loop.mu.Lock()
 	f.payload.tellAll() // Their clients are gone, and their payload must be let go.
-	f.unsynced.tellAll()
 	f.successes.held = nil
 	f.successes.timer.Stop()
 	f.loop.mu.Unlock()
