@@ -22,7 +22,7 @@ These are real, with `bench link --transports streams --busy 0 --duration 1s` on
 
 Three earlier runs of the first three gave 10.5 to 11.6, 8.7 to 10.0 and 9.3 to 11.5 Gbps.
 
-**We took the sync, while syncs take under 4 ms on average.** We had expected it to cost far more, and had [rejected it](a-count-rises-after-the-end.md#what-we-did-not-build) once. The figures are the prototype's, which synced on the goroutine that appends.
+**We first took the sync, while syncs take under 4 ms on average.** We had expected it to cost far more, and had [rejected it](a-count-rises-after-the-end.md#what-we-did-not-build) once. The figures are the prototype's, which synced on the goroutine that appends.
 On the slow disk a stream got 1 Gbps, which is under the 2.5 Gbps of a port's slice. So such a disk is not waited for, nor is any for over 50 ms.
 
 **Waiting for the leader failed.** One host alone hardly notices it. But 2,000 busy ones would make a million reports a second, and the most that a leader has read is 61,000. [The patch](what-a-delivery-waits-for.patch) has that attempt.
@@ -30,3 +30,8 @@ On the slow disk a stream got 1 Gbps, which is under the 2.5 Gbps of a port's sl
 ## The cost
 
 About 15% of the streams' throughput where the processor is the limit, and 2 ms for a lone 10 MB. A busy receiver syncs hundreds of times a second, which wears a disk.
+
+## Undone
+
+An independent tester delayed every sixth sync by 50 ms, and a stream fell from 5.7 to 1.4 Gbps, under its share of 2.5. Its later controls failed too, on an overloaded machine, so that is a lead and no find.
+But it would need no fault, while N32 takes two power cuts and flags its count. So payload again waits only for an append, and `TestACountSurvivesAPowerCutOfASoundDisk` went with the wait. Left to try: that run on a quiet machine.

@@ -8,7 +8,7 @@ A second reader found that our first arguments covered only outages and hung dis
 | ID | how it showed | what was built | what is left | its marked test |
 | --- | --- | --- | --- | --- |
 | N30 | Both hosts of a flow lose disk and memory, and its reader is gone. | Deliveries that wait for the leader. [That failed.](../../decisions/what-a-delivery-waits-for.md) | With a leader in contact, the last heartbeat of 0.2 to 0.4 s. Otherwise the outage. | `TestACountSurvivesTheLossOfAllItsRecords` |
-| N32 | Both lose power before a sync. | [Deliveries wait for the sync.](../../decisions/what-a-delivery-waits-for.md) `TestACountSurvivesAPowerCutOfASoundDisk` fails without that. | A slow disk loses 0.25 s and two syncs, and a hung one is as N30. | `TestACountSurvivesAPowerCutBeforeItsSync` |
+| N32 | Both lose power before a sync. | [Deliveries waited for the sync,](../../decisions/what-a-delivery-waits-for.md#undone) which worked, and was undone. | A disk loses 0.25 s and two syncs, and a hung one is as N30. | `TestACountSurvivesAPowerCutBeforeItsSync` |
 | T346 | Both hosts of a connection in place crash. | Nothing. See below. | What moved since the agents last looked and synced, which is up to about half a second while they run. | `TestACountSurvivesTheCrashOfBothHosts` |
 | U9 | A sender in place crashes before it has named its last bytes. | [A download needs no name.](a-download-waited-for-its-name.md) | An upload's last round trip. | `TestAnUploadIsCountedAlthoughItsSenderNeverNamesIt` |
 | N110 | The only host that knows of some bytes is away at the end. | [The count rises when it returns.](a-returning-hosts-bytes-were-ignored.md) | A change of leader in between. | `TestANewLeaderAddsWhatOnlyAReturningHostKnowsToAFinalCount` |
