@@ -39,3 +39,24 @@ The same runs, `70aa5d5f` against `0e1a13e3`. The first new run waited 5.9 s for
 | processor time of all three, in s | 115; 121; 122 | 168; 140; 146 |
 
 The wait of 1.8 s in an outage has gone. The processor time is still not traced.
+
+## With the kernel's minimum, and one link
+
+The same runs, `70aa5d5f` against `9bff9f19`, and `bench link --duration 700ms --busy 100 --rounds 50 --idle 0`.
+In that commit payload still [waited for a sync](../decisions/what-a-delivery-waits-for.md#undone), so the rows of streams and tunnels probably overstate today's cost.
+
+| | old | new |
+| --- | --- | --- |
+| streams: mean CCT, ms | 837; 823; 823 | 849; 818; 830 |
+| streams: small coflows' mean, ms | 29.9; 29.5; 29.4 | 36.3; 35.3; 34.1 |
+| streams: agents' cores | 1.0; 0.9; 0.9 | 1.8; 1.7; 1.7 |
+| in place: mean CCT, ms | 886; 883; 890 | 882; 883; 883 |
+| in place: small coflows' mean, ms | 40.3; 38.2; 41.7 | 45.1; 46.3; 44.4 |
+| in place: agents' cores | 1.0; 0.9; 1.0 | 1.2; 1.1; 1.1 |
+| outage: small coflows' mean until delivered, ms | 29.1; 28.8; 28.0 | 1,497; 1,356; 1,387 |
+| one link: 8 streams, Gbps | 25.0; 25.0; 25.0 | 25.0; 25.0; 25.0 |
+| the same, encrypted | 25.0; 25.0; 25.0 | 22.5; 24.8; 24.9 |
+| a lone coflow of 10 MB, median ms | 6.7; 6.5; 6.8 | 9.6; 8.9; 7.9 |
+| 8 tunnels fetching, Gbps | 22.1; 22.1; 20.8 | 16.8; 18.1; 18.5 |
+| a lone fetch of 50 KB through a tunnel, ms | 1.46; 1.37; 1.33 | 2.90; 2.15; 2.01 |
+| processor time of all runs, s | 455; 441; 443 | 517; 509; 488 |

@@ -17,7 +17,7 @@ We first included a client that had been given its server's end. A test refused 
 
 **What is left.** A client that has had no answer, or has had its server's end, still fails its coflow if it is cut before it has ended its stream, although its server may have read all so far.
 
-**Tests.** `TestAPoolThatClosesUnconfirmedFailsNoCoflow` and `TestATunnelThatBreaksWithEveryByteReadFailsNoCoflow` in `internal/agent/tunnel`. The second has a marked case.
+**Tests.** `TestAPoolThatClosesUnconfirmedFailsNoCoflow` and `TestATunnelThatBreaksWithEveryByteReadFailsNoCoflow` in `internal/agent/tunnel`. The second is marked.
 
-**The rule for plain tunnels was undone.** It took a client that had read all that it was given for one that may be whole, even if it had written again since.
+**The second fix was undone.** It took a client that had read all that it was given for one that may be whole, even if it had written again since.
 `TestRestartedExitNeverRepeatsBytes`, whose server never reads those bytes, then ended unverified and not failed in 7 runs of 37. Left to try: the same rule, only if the client has written nothing since its last answer.
