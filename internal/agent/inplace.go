@@ -113,12 +113,6 @@ func (l *Locked) IsReleased(h coflow.Host) bool {
 // IsRemoved reports whether a host has left the cluster.
 func (l *Locked) IsRemoved(h coflow.Host) bool { return l.directory.IsRevoked(h) }
 
-// NameOf returns a host's name, or nothing if it is not listed.
-func (l *Locked) NameOf(h coflow.Host) string { return l.directory.Host(h).Name }
-
-// HostNamed finds a host by its name.
-func (l *Locked) HostNamed(name string) (wire.HostEntry, bool) { return l.directory.Named(name) }
-
 // IsRevoked reports whether a ticket's tenant or token has been revoked, or its life of the cluster is over.
 func (l *Locked) IsRevoked(t coflow.Ticket) bool { return (*Agent)(l).checkTenant(t) != nil }
 

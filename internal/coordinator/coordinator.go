@@ -82,7 +82,6 @@ type Coordinator struct {
 	counts  counters
 	backups backups
 	clocks  memberClocks
-	rivals  rivals
 	builds  sync.Map // coflow.Host to the build that its agent last announced
 
 	hostScans, coflowScans turns

@@ -99,11 +99,9 @@ func (t *turnover) of(tenant coflow.Tenant) *turnover {
 var errRecalled = errors.New("a coflow of the tenant was queued")
 
 // recallQuotas answers a tenant's homes at once, so that they stop admitting ahead of its queue, and give their slots back.
-func (t *term) recallQuotas(tenant coflow.Tenant) { t.answerHomes(tenant, errRecalled) }
-
-func (t *term) answerHomes(tenant coflow.Tenant, why error) {
+func (t *term) recallQuotas(tenant coflow.Tenant) {
 	if own, had := t.turnover.Load().byTenant.LoadAndDelete(tenant); had {
-		own.(*turnover).end(why)
+		own.(*turnover).end(errRecalled)
 	}
 }
 
@@ -117,10 +115,7 @@ func (t *term) noteTurnover() {
 func (c *Coordinator) news(tenant coflow.Tenant, id coflow.ID) *apiv1.QuotaNews {
 	var news home.News
 	c.state.read(func(r *registry.Registry) { news = r.News(arrivalNow(), tenant, id) })
-	return &apiv1.QuotaNews{
-		Recalled: news.Recalled, Clock: uint64(news.Clock), Turnover: news.Turnover, HostsGone: news.HostsGone,
-		RivalUnused: c.rivals.unused(clock.Now(), tenant),
-	}
+	return &apiv1.QuotaNews{Recalled: news.Recalled, Clock: uint64(news.Clock), Turnover: news.Turnover, HostsGone: news.HostsGone}
 }
 
 func arrivalNow() coflow.Arrival { return coflow.Arrival(1).Add(wallTime()) }
@@ -145,13 +140,7 @@ func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1
 	}
 	copy(command.Key[:], request.Key)
 	command.Release = quotaIDs(request.Release)
-	var crowded bool
-	t.state.read(func(r *registry.Registry) {
-		command.Slots, crowded = r.SlotsFor(command.Quota), r.IsCrowdedByQuotas(tenant)
-	})
-	if crowded && request.Slots > 0 && len(request.Release) == 0 && request.Unused != nil && t.rivals.note(clock.Now(), tenant, max(request.Unused.AsDuration(), 0)) {
-		t.answerHomes(tenant, nil)
-	}
+	t.state.read(func(r *registry.Registry) { command.Slots = r.SlotsFor(command.Quota) })
 	if command.Slots > 0 && !t.awaitIDs(ctx) {
 		command.Slots = 0
 	}

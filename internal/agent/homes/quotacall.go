@@ -23,7 +23,6 @@ type QuotaCall struct {
 func NewQuotaCall(node *trust.Node, question home.Question) *QuotaCall {
 	c := &QuotaCall{Answer: new(apiv1.LeaseQuotaResponse), Request: &apiv1.LeaseQuotaRequest{
 		Held: uint64(question.Held), Slots: uint32(question.Slots), Wait: durationpb.New(question.Wait), Turnover: question.Turnover,
-		Unused: durationpb.New(question.Unused),
 	}}
 	if question.Slots > 0 || len(question.Release) > 0 {
 		c.Request.Pass = node.Pass()
@@ -53,8 +52,5 @@ func (c *QuotaCall) Given(host coflow.Host) *home.Quota {
 
 // NewsOf takes the lack of news for a recall.
 func NewsOf(n *apiv1.QuotaNews) home.News {
-	return home.News{
-		Recalled: n == nil || n.Recalled, Clock: coflow.Arrival(n.GetClock()), Turnover: n.GetTurnover(), HostsGone: n.GetHostsGone(),
-		HasRival: n.GetRivalUnused() != nil, RivalUnused: n.GetRivalUnused().AsDuration(),
-	}
+	return home.News{Recalled: n == nil || n.Recalled, Clock: coflow.Arrival(n.GetClock()), Turnover: n.GetTurnover(), HostsGone: n.GetHostsGone()}
 }

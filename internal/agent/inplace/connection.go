@@ -27,7 +27,7 @@ type connection struct {
 
 	interception interception
 	server       coflow.Host // of one that is intercepted
-	serverName   string      // It outlasts that host's removal.
+	hasServer    bool
 	mode         clamp.Mode
 	events       clamp.Events // as of the last update
 	tenures      [2]*tenure   // These have the connection's lanes. The index is a coflow.Side.

@@ -1,7 +1,6 @@
 package inplace
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -88,14 +87,14 @@ func (c *connection) claimForUser() {
 		return
 	}
 	server, inCluster := c.findServer()
-	if !inCluster && c.serverName != "" && s.locked.IsRemoved(c.server) {
+	if !inCluster && c.hasServer && s.locked.IsRemoved(c.server) {
 		server.Host = c.server
 	} else if !inCluster {
 		c.interception = notIntercepted // Like all traffic that leaves the cluster, it is no agent's to schedule.
 		return
 	}
 	c.server = c.orSuccessor(server.Host)
-	c.serverName = cmp.Or(s.locked.NameOf(c.server), c.serverName)
+	c.hasServer = true
 	if s.releases(c.server) {
 		c.interception = released
 		return
@@ -120,7 +119,7 @@ func (c *connection) claimForUser() {
 	s.stats.Unclaimed++
 }
 
-// orSuccessor returns the server's host, or if that has been removed, any that has joined under its name or at its address.
+// orSuccessor returns the server's host, or if that has been removed, any that has joined at its address.
 func (c *connection) orSuccessor(h coflow.Host) coflow.Host {
 	s := c.service
 	if !s.locked.IsRemoved(h) {
@@ -128,9 +127,6 @@ func (c *connection) orSuccessor(h coflow.Host) coflow.Host {
 	}
 	if next, known := s.hosts[c.Peer.Addr()]; known {
 		return next
-	}
-	if next, known := s.locked.HostNamed(c.serverName); known {
-		return next.Host
 	}
 	return h
 }

@@ -103,16 +103,6 @@ func (r *Registry) SlotsFor(wanted Quota) int {
 	return 0
 }
 
-// IsCrowdedByQuotas reports whether a tenant has no room for another quota, and would have some but for those that it has.
-func (r *Registry) IsCrowdedByQuotas(id coflow.Tenant) bool {
-	tenant, known := r.setup.Tenant(id)
-	if !known || len(r.tenants[id].queued) > 0 {
-		return false
-	}
-	room := r.roomForQuotas(tenant)
-	return room/2 < minQuota && (room+r.tenants[id].slots)/2 >= minQuota
-}
-
 func (r *Registry) roomForQuotas(tenant Tenant) int {
 	limit, _ := r.setup.LimitsOf(tenant)
 	return min(limit/2-r.heldBy(tenant), r.setup.Enforced().Active/2-r.held())

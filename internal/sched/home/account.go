@@ -20,12 +20,6 @@ const (
 	idleAfter              = time.Minute
 	// closeAfter is how long an unused account keeps a quota.
 	closeAfter = 30 * time.Minute
-
-	// An account yields its quota to a rival that was used yieldMargin later. Unless it is used, it then asks for none for
-	// yieldFor, and a little longer for each minute unused, so that what is left goes to the most recent.
-	yieldMargin, yieldFor = 3 * time.Second, 3 * time.Second
-	// rivalPatience is how long an account that has never had a quota waits for others to yield.
-	rivalPatience = 15 * time.Second
 )
 
 // A Quota is what a leader has committed for one account.
@@ -42,10 +36,6 @@ type News struct {
 	Clock    coflow.Arrival
 
 	Turnover, HostsGone uint32 // as in coflow.Ticket
-
-	// A rival is an account of the same tenant for whose quota the others leave no room.
-	HasRival    bool
-	RivalUnused time.Duration
 }
 
 // A Question is what a home asks the leader for an account.
@@ -56,7 +46,6 @@ type Question struct {
 	// With nothing new to say, the leader holds its answer for Wait, or until its Turnover is no longer this one.
 	Wait     time.Duration
 	Turnover uint32
-	Unused   time.Duration // for how long the account has been
 
 	askedAt coflow.Time
 }
@@ -117,18 +106,12 @@ type Account struct {
 	quotas []*quota // Only the last may be in use.
 	usedAt coflow.Time
 
-	yieldsUntil coflow.Time
-	awaitsRoom  bool
-
 	demand      [2]int // registrations in this window and the last
 	windowBegan coflow.Time
 }
 
 // Use keeps the account open, and its quota at hand, although nothing is being registered.
-func (a *Account) Use(now coflow.Time) { a.usedAt, a.yieldsUntil = now, 0 }
-
-// AwaitsRoom reports whether the last Answer had no quota, but other accounts may soon yield theirs.
-func (a *Account) AwaitsRoom() bool { return a.awaitsRoom }
+func (a *Account) Use(now coflow.Time) { a.usedAt = now }
 
 func (a *Account) noteDemand(now coflow.Time) {
 	a.Use(now)
@@ -189,13 +172,13 @@ func (a *Account) Closed(now coflow.Time) bool {
 func (a *Account) Question(now coflow.Time) Question {
 	a.ageDemand(now)
 	wanted := min(max(a.demand[0], a.demand[1], minSlots), maxSlots)
-	ask := Question{askedAt: now, Unused: now - a.usedAt}
+	ask := Question{askedAt: now}
 	if q := a.current(now); q != nil {
 		ask.Held, ask.Wait, ask.Turnover = q.id(), a.period(now), q.news.Turnover
 		if now-q.askedAt >= replaceAfter || q.issued() >= coflow.FirstEntranceID/2 || wanted >= q.wanted*3/2 || q.hasLostSlots {
 			ask.Slots = wanted
 		}
-	} else if ask.Unused < closeAfter && now >= a.yieldsUntil {
+	} else if now-a.usedAt < closeAfter {
 		ask.Slots = wanted
 	}
 	ask.Release = a.Spent()
@@ -219,14 +202,9 @@ func (a *Account) Answer(now coflow.Time, asked Question, given *Quota, news New
 		a.Retire()
 		a.quotas = append(a.quotas, &quota{Quota: *given, wanted: asked.Slots, askedAt: asked.askedAt, heardAt: now})
 	}
-	unused := now - a.usedAt
 	if q := a.current(now); q != nil {
 		q.hear(now, news)
-		if news.HasRival && unused >= news.RivalUnused+yieldMargin {
-			q.retired, a.yieldsUntil = true, now+yieldFor+unused/60
-		}
 	}
-	a.awaitsRoom = asked.Slots > 0 && given == nil && news.HasRival && unused < rivalPatience
 }
 
 // idsPerSave is how many tickets one SavedQuota covers. A restart skips the rest of them.

@@ -101,26 +101,3 @@ func TestADroppedTicketCostsOnlyItsSlotAndOnlyUntilALeaderAnswers(t *testing.T) 
 		t.Errorf("it admitted %d more, and asked %+v and then %+v", len(others), asked, a.Question(0))
 	}
 }
-
-// OC10
-func TestAnAccountYieldsOnlyToARivalThatWasUsedLater(t *testing.T) {
-	var a Account
-	grant(&a, 0, 1)
-	hear := func(rivalUnused time.Duration) Question {
-		a.Answer(time.Minute, a.Question(time.Minute), nil, News{HasRival: true, RivalUnused: rivalUnused})
-		return a.Question(time.Minute)
-	}
-	if next := hear(time.Minute); next.Held != 1 {
-		t.Fatalf("beside one as idle, it asks %+v", next)
-	}
-	if next := hear(0); !slices.Equal(next.Release, []coflow.ID{1}) || next.Slots > 0 {
-		t.Fatalf("beside a new job, it asks %+v", next)
-	}
-	if a.Question(2*time.Minute).Slots == 0 {
-		t.Error("it never asks again")
-	}
-	a.Use(time.Minute)
-	if a.Question(time.Minute).Slots == 0 {
-		t.Error("its own job's return leaves it without a quota")
-	}
-}

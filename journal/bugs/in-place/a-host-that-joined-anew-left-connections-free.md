@@ -8,6 +8,8 @@
 
 **Cause.** Connections to a removed host are released. The connection remembered its server by number, and the new host has another.
 
-**Fix.** Such a connection follows the host that has its server's address, or else the removed one's name.
+**Fix.** Such a connection follows the host that has its server's address.
+
+**GF4.** At first it also followed the removed host's name. Another independent tester showed that a namesake elsewhere then put connections to the old machine at the floor. That part is undone. So, by reading, a connection to a pod or to another address of a host that joins anew still runs free. That has no test.
 
 **Test.** `TestAnOpenConnectionIsScheduledAgainOnceItsServersHostHasJoinedAnew`.

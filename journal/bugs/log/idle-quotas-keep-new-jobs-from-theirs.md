@@ -8,9 +8,11 @@
 
 **Cause.** A home keeps an unused token's quota for 30 minutes, and another home's need recalls nothing.
 
-**Fix.** Quotas go to the tokens that were used last. A request says how long its token has been unused. If only the tenant's other quotas are in its way, the leader passes that on to their homes. Each one whose token has been unused for 3 s longer releases its quota, and asks again after 3 to 33 s, the most recent first. Nothing is added to the log.
-A plain recall would not do, since each home would ask again at once. A shorter life for all quotas would cost every job that computes between two shuffles.
+**Still open.** One fix was built, and undone. The leader told a tenant's homes of a token that had found no room, and each whose token had been unused for 3 s longer released its quota. That mended this case, but an independent tester found two worse ones.
 
-**Cost.** A resting job of a crowded tenant is without a quota for those seconds, or until it is next used.
+- GF1: all holders yielded where one would do. In an outage 2 s later, none of 36 jobs could start a coflow, against 32 before.
+- GF3: under the cluster's limit, another tenant took the room, and kept it.
 
-**Tests.** `TestAnIdleQuotaGivesWayToANewJobs` in `homes`, and `TestAnAccountYieldsOnlyToARivalThatWasUsedLater`.
+A next attempt should have the leader choose one holder, and keep its room for the newcomer.
+
+**Test.** `TestAnIdleQuotaGivesWayToANewJobs` in `homes` is expected to fail.

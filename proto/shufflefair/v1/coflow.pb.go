@@ -1767,10 +1767,8 @@ type LeaseQuotaRequest struct {
 	// Quotas to give back.
 	Release []uint64 `protobuf:"varint,6,rep,packed,name=release,proto3" json:"release,omitempty"`
 	// With nothing new to say, the answer is held for this long, or until the log's turnover is no longer the one given.
-	Wait     *durationpb.Duration `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
-	Turnover uint32               `protobuf:"varint,8,opt,name=turnover,proto3" json:"turnover,omitempty"`
-	// How long ago a job on this host last used the token.
-	Unused        *durationpb.Duration `protobuf:"bytes,9,opt,name=unused,proto3" json:"unused,omitempty"`
+	Wait          *durationpb.Duration `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
+	Turnover      uint32               `protobuf:"varint,8,opt,name=turnover,proto3" json:"turnover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1859,13 +1857,6 @@ func (x *LeaseQuotaRequest) GetTurnover() uint32 {
 		return x.Turnover
 	}
 	return 0
-}
-
-func (x *LeaseQuotaRequest) GetUnused() *durationpb.Duration {
-	if x != nil {
-		return x.Unused
-	}
-	return nil
 }
 
 type LeaseQuotaResponse struct {
@@ -2035,9 +2026,7 @@ type QuotaNews struct {
 	// How many starts and removals of agents the log has recorded.
 	Turnover uint32 `protobuf:"varint,3,opt,name=turnover,proto3" json:"turnover,omitempty"`
 	// How many hosts have left the cluster.
-	HostsGone uint32 `protobuf:"varint,4,opt,name=hosts_gone,json=hostsGone,proto3" json:"hosts_gone,omitempty"`
-	// Set if one of the tenant's tokens has got no quota because the others have them all: how long ago that token was last used.
-	RivalUnused   *durationpb.Duration `protobuf:"bytes,5,opt,name=rival_unused,json=rivalUnused,proto3" json:"rival_unused,omitempty"`
+	HostsGone     uint32 `protobuf:"varint,4,opt,name=hosts_gone,json=hostsGone,proto3" json:"hosts_gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2098,13 +2087,6 @@ func (x *QuotaNews) GetHostsGone() uint32 {
 		return x.HostsGone
 	}
 	return 0
-}
-
-func (x *QuotaNews) GetRivalUnused() *durationpb.Duration {
-	if x != nil {
-		return x.RivalUnused
-	}
-	return nil
 }
 
 // A Leadership is one member's view of who leads.
@@ -2406,7 +2388,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x18GetStandingTicketRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"3\n" +
 	"\x19GetStandingTicketResponse\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"\x93\x02\n" +
+	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"\xe0\x01\n" +
 	"\x11LeaseQuotaRequest\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\tR\x04pass\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -2415,8 +2397,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x18\n" +
 	"\arelease\x18\x06 \x03(\x04R\arelease\x12-\n" +
 	"\x04wait\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1a\n" +
-	"\bturnover\x18\b \x01(\rR\bturnover\x121\n" +
-	"\x06unused\x18\t \x01(\v2\x19.google.protobuf.DurationR\x06unused\"p\n" +
+	"\bturnover\x18\b \x01(\rR\bturnover\"p\n" +
 	"\x12LeaseQuotaResponse\x12+\n" +
 	"\x05quota\x18\x01 \x01(\v2\x15.shufflefair.v1.QuotaR\x05quota\x12-\n" +
 	"\x04news\x18\x02 \x01(\v2\x19.shufflefair.v1.QuotaNewsR\x04news\"\xf7\x01\n" +
@@ -2429,14 +2410,13 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06weight\x18\x06 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04life\x18\a \x01(\x04R\x04life\x12\x1f\n" +
 	"\vtenant_name\x18\b \x01(\tR\n" +
-	"tenantName\"\xb6\x01\n" +
+	"tenantName\"x\n" +
 	"\tQuotaNews\x12\x1a\n" +
 	"\brecalled\x18\x01 \x01(\bR\brecalled\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12\x1a\n" +
 	"\bturnover\x18\x03 \x01(\rR\bturnover\x12\x1d\n" +
 	"\n" +
-	"hosts_gone\x18\x04 \x01(\rR\thostsGone\x12<\n" +
-	"\frival_unused\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\vrivalUnused\"j\n" +
+	"hosts_gone\x18\x04 \x01(\rR\thostsGone\"j\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
@@ -2548,40 +2528,38 @@ var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	34, // 21: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
 	1,  // 22: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
 	34, // 23: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
-	34, // 24: shufflefair.v1.LeaseQuotaRequest.unused:type_name -> google.protobuf.Duration
-	28, // 25: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
-	29, // 26: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
-	34, // 27: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
-	34, // 28: shufflefair.v1.QuotaNews.rival_unused:type_name -> google.protobuf.Duration
-	30, // 29: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	30, // 30: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
-	3,  // 31: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	14, // 32: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	16, // 33: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	18, // 34: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	20, // 35: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	22, // 36: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	24, // 37: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
-	26, // 38: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
-	6,  // 39: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
-	9,  // 40: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
-	31, // 41: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	12, // 42: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	15, // 43: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	17, // 44: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	19, // 45: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	21, // 46: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	23, // 47: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	25, // 48: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
-	27, // 49: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
-	8,  // 50: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
-	10, // 51: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
-	32, // 52: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	42, // [42:53] is the sub-list for method output_type
-	31, // [31:42] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	28, // 24: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
+	29, // 25: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
+	34, // 26: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
+	30, // 27: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	30, // 28: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	3,  // 29: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
+	14, // 30: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	16, // 31: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	18, // 32: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	20, // 33: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	22, // 34: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	24, // 35: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	26, // 36: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
+	6,  // 37: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
+	9,  // 38: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
+	31, // 39: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	12, // 40: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	15, // 41: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	17, // 42: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	19, // 43: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	21, // 44: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	23, // 45: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	25, // 46: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	27, // 47: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
+	8,  // 48: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
+	10, // 49: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
+	32, // 50: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	40, // [40:51] is the sub-list for method output_type
+	29, // [29:40] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_coflow_proto_init() }
