@@ -11,7 +11,7 @@
 **Fix.** A master says every 30 s that it still needs its coflows, and their time-out is 10 minutes, as Spark's is. An older leader would skip that word, so the agent shortens the time-out only once its directory shows protocol 13. A sealed coflow cannot be kept alive.
 The agent could instead have cancelled when a master's connection closed. That misses the death of the master's host, and was not built.
 
-**Cost.** A living master that has no agent, or no good token, for 10 minutes loses its idle coflows.
+**Cost.** A living master that has no agent, or no good token, for 10 minutes loses its idle coflows. An independent tester showed the same for a Dask scheduler whose host is cut off from the coordinators for that long. That is open as GF5, with no test.
 
 **Still open.** Spark's new stages wait out an outage if the driver's agent has no quota. A fallback on the standing ticket was not built again, since those of Dask and Flink each caused a failure. `TestAMasterWithNoQuotaGetsATicketInAnOutage` is expected to fail.
 
