@@ -70,22 +70,31 @@ func (c *Conn) closeTLS(method string, alert []byte) (int, error) {
 	if err := c.declareWhole(); err != nil {
 		return 0, err
 	}
+	if c.readTheEnd.Load() { // Only then is the far agent's answer worth a wait.
+		return c.writeAlertUnlessClosed(alert)
+	}
 	return c.writeAlert(alert)
 }
 
-// sendKeptAlert is for a wrapper below TLS whose Close calls CloseWrite. It spares a server that has answered and closed,
-// whose kernel would reset the connection.
-func (c *Conn) sendKeptAlert() error {
-	c.mu.Lock()
-	alert, answered := c.alert, c.answered
-	c.alert = nil
-	c.mu.Unlock()
-	if alert == nil || answered && c.awaitServersClose(func(serverView, error) bool { return true }) {
-		return nil
+// sendKeptAlert is for a wrapper below TLS whose Close calls CloseWrite.
+func (c *Conn) sendKeptAlert() (err error) {
+	var alert []byte
+	c.locked(func() { alert, c.alert = c.alert, nil })
+	if alert != nil {
+		_, err = c.writeAlertUnlessClosed(alert)
 	}
-	_ = c.SetWriteDeadline(time.Now().Add(5 * time.Second)) // TLS gives its alert as long, and then sets the deadline to the past.
-	_, err := c.writeAlert(alert)
 	return err
+}
+
+// writeAlertUnlessClosed spares a server that has answered and closed, whose kernel would reset the connection.
+func (c *Conn) writeAlertUnlessClosed(alert []byte) (int, error) {
+	var answered bool
+	c.locked(func() { answered = c.answered })
+	if answered && c.awaitServersClose(func(serverView, error) bool { return true }) {
+		return len(alert), nil
+	}
+	_ = c.SetWriteDeadline(time.Now().Add(5 * time.Second)) // TLS gives its alert as long, and that time may be over.
+	return c.writeAlert(alert)
 }
 
 func (c *Conn) writeAlert(alert []byte) (int, error) {

@@ -161,6 +161,19 @@ func TestAServerThatHasAnsweredAndClosedIsSentNoClosingMessage(t *testing.T) {
 	t.Parallel()
 	b := newTLSbed(t)
 	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.upload(s, true)
+		must(far.Write([]byte{1}))
+		far.NetConn().Close()
+		must(io.ReadAll(near))
+		return near.CloseWrite()
+	})
+	b.check(err)
+}
+
+func TestAWrapperSendsNoClosingMessageToAServerThatHasClosed(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 		raw, far := b.dial(s, true)
 		near := tls.Client(wholeWhenClosed{raw}, &tls.Config{InsecureSkipVerify: true})
 		go near.Handshake()
