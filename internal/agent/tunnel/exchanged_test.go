@@ -2,6 +2,7 @@ package tunnel_test
 
 import (
 	"io"
+	"net"
 	"testing"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -9,19 +10,47 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// Neither program has closed yet when the exit's agent restarts.
+// U10. Neither program has closed yet when the exit's agent restarts.
 func TestATunnelThatBreaksWithEveryByteReadFailsNoCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U10", Symptom: "broke before all its bytes", Parallel: true}) {
-		return
-	}
-	b := newTestbed(t)
-	near, far := b.connect(b.openOnce(), b.listen(allowedPort))
-	must(near.Write([]byte("?")))
-	must(io.ReadFull(far, make([]byte, 1)))
-	must(far.Write([]byte("!")))
-	must(io.ReadFull(near, make([]byte, 1)))
+	t.Parallel()
+	t.Run("after an answer", func(t *testing.T) {
+		b, near, _ := exchangeOnce(t)
+		b.check(must(b.Inject(b.ctx, fault.RestartAgent, 1))())
+		b.expectReset("the client", near)
+		b.sealEntrance()
+		b.expectEnd(client.Unverified)
+	})
+	t.Run("after its end", func(t *testing.T) {
+		b, near, far := exchangeOnce(t)
+		b.check(far.CloseWrite())
+		must(io.ReadAll(near))
+		b.expectRestartToLeave(client.Unverified)
+	})
+	t.Run("before an answer", func(t *testing.T) {
+		if testenv.ExpectedToFail(t, testenv.Bug{ID: "U10", Symptom: "broke before all its bytes"}) {
+			return
+		}
+		b, near, far := exchangeOnce(t)
+		passByte(near, far)
+		b.expectRestartToLeave(client.Unverified)
+	})
+}
+
+func exchangeOnce(t *testing.T) (b *testbed, near, far *net.TCPConn) {
+	b = newTestbed(t)
+	near, far = b.connect(b.openOnce(), b.listen(allowedPort))
+	passByte(near, far)
+	passByte(far, near)
+	return b, near, far
+}
+
+func passByte(from, to net.Conn) {
+	must(from.Write([]byte{1}))
+	must(io.ReadFull(to, make([]byte, 1)))
+}
+
+func (b *testbed) expectRestartToLeave(want client.State) {
 	b.check(must(b.Inject(b.ctx, fault.RestartAgent, 1))())
-	b.expectReset("the client", near)
 	b.sealEntrance()
-	b.expectEnd(client.Unverified)
+	b.expectEnd(want)
 }

@@ -52,9 +52,11 @@ func outcome(err error, mayBeWhole func() bool) error {
 	return err
 }
 
-// mayBeWhole reports whether the program of a plain tunnel that has been reset had ended its stream.
-// Bytes that it has left unread prove no loss, since it can still read them after the reset.
-func (s *socket) mayBeWhole() bool { return s.drained.Load() }
+// mayBeWhole reports whether the program of a plain tunnel that has been reset had ended its stream, or had read all of an answer
+// and written nothing since. Bytes that the first has left unread prove no loss, since it can still read them after the reset.
+func (s *socket) mayBeWhole() bool {
+	return s.drained.Load() || s.written.Load() > 0 && !s.atReset.unread && s.atReset.written <= s.answered.Load()
+}
 
 // mayBeWhole reports whether a broken binding had taken all that its program wrote.
 // A client that has its whole answer looks just like one that waits for more, until it is parked.

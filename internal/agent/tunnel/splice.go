@@ -38,6 +38,7 @@ func watch(flow interface{ Wait() error }, cancel context.CancelCauseFunc) {
 
 // splice joins a socket to its two flows, which end with ctx. Unless the connection has broken, the socket is then closed cleanly.
 func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *stream.Reader, out *stream.Writer) error {
+	s.out = out
 	spare := context.AfterFunc(ctx, s.reset)
 	var sent, received error
 	var sending sync.WaitGroup
@@ -78,7 +79,10 @@ type socket struct {
 	peeking sync.Mutex
 	peeked  error // the report of a reset, if openWindow has taken it
 
-	drained atomic.Bool // All of the program's stream has been read. A pooled connection does not use this.
+	// A pooled connection does not use these.
+	out      *stream.Writer // takes the program's stream
+	answered atomic.Uint64  // So much of that had been read when the program was last sent a byte.
+	drained  atomic.Bool    // All of it has been read.
 
 	resetting sync.Once
 	atReset   progress // what reset saw last
@@ -215,6 +219,10 @@ func (s *socket) awaitStart() error {
 func (s *socket) Write(p []byte) (int, error) {
 	if err := s.awaitStart(); err != nil {
 		return 0, s.failed(err)
+	}
+	if s.out != nil && len(p) > 0 {
+		relayed, _ := s.out.Progress()
+		s.answered.Store(uint64(relayed))
 	}
 	n, err := s.conn.Write(p)
 	s.written.Add(uint64(n))
