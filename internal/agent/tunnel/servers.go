@@ -20,7 +20,7 @@ import (
 type ServerView struct {
 	// Closed says that no program has the socket any more, so that none can see how the client's stream ends.
 	Closed bool `json:"closed"`
-	// Idle says that it has read all, and that nothing has come for shortSilence.
+	// Idle says that it has read all, and that nothing has come for shortSilence, or for longSilence if it is seen not to wait for more.
 	Idle bool `json:"idle"`
 	// Ignoring says that it has not taken up the connection for shortSilence, or that nothing has passed for longSilence.
 	Ignoring bool `json:"ignoring"`

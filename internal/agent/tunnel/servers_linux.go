@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel/waiters"
 )
 
 // viewOf looks at a server's socket. One that is not found counts as closed only if the caller knows that it is not merely hidden.
@@ -18,7 +20,14 @@ func viewOf(server, client netip.AddrPort, device uint32, closedIfMissing bool) 
 	} else if err != nil {
 		return ServerView{}, errServerHidden
 	}
-	return found.view(), nil
+	view := found.view()
+	view.Idle = view.Idle && !(found.mayBeAtWork() && waiters.None(server, client))
+	return view, nil
+}
+
+// mayBeAtWork has a limit in time, since a server may also wait for an end by trying a read now and then.
+func (s socketState) mayBeAtWork() bool {
+	return s.State == unix.BPF_TCP_ESTABLISHED && time.Duration(s.info.Last_data_recv)*time.Millisecond < longSilence
 }
 
 func (s socketState) view() ServerView {
