@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import itertools
 import unittest
 from unittest import mock
 
@@ -76,6 +77,37 @@ class Limits(unittest.IsolatedAsyncioTestCase):
         for _ in range(3):
             self.assertEqual(await asyncio.wait_for(calls.get(), 30), "/v1/wait?keep_alive=true")
         await run.end("memory")
+
+    @mock.patch.object(_scheduler, "KEEP_ALIVE_SECONDS", 0.01)
+    async def test_a_run_outlives_its_coflow_unless_that_was_cancelled(self):
+        """GF5."""
+        for state, forgotten in itertools.product(("failed", "cancelled"), (False, True)):
+            with self.subTest(state=state, forgotten=forgotten):
+                self.assertEqual(await self.tickets_tried(state, forgotten), ["own", "standing" if state == "failed" else "own"])
+
+    async def tickets_tried(self, state, forgotten):
+        looks, tried = [], []
+
+        def agent(path, body):
+            if path.startswith("/v1/wait"):
+                looks.append(path)
+                if forgotten and len(looks) > 1:
+                    raise Error("coflow_closed", "there is no such coflow")
+            return {"id": 1, "ticket": "own", "standing_ticket": "standing", "state": state}
+
+        def tunnel(agent, request):
+            tried.append(request["ticket"])
+            raise Error("coflow_closed", "it has ended")
+
+        run = _scheduler.Run(mock.Mock(_call_once=agent), 1, "name", "")
+        while len(looks) < 2:
+            await asyncio.sleep(0.01)
+        worker = mock.Mock()
+        worker.scheduler.shufflefair_ticket = lambda refused=False: run.ticket(lambda: False, refused)
+        with mock.patch.object(_worker, "Tunnel", tunnel), self.assertRaises(Error):
+            await _worker.Pool(worker, mock.Mock(), {}, in_place=False).connect("tcp://h1:7100")
+        await run.end("released")
+        return tried
 
     @mock.patch.object(_scheduler, "SEAL_PATIENCE", 3600)
     async def test_a_barrier_does_not_outlast_its_run(self):

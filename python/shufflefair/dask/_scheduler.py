@@ -49,6 +49,7 @@ class Run:
         self.standing_ticket: str | None = None  # The run goes on under this, and has given its own coflow up.
         self._ending: asyncio.Future[Error | None] | None = None
         self.dropped: asyncio.Future[Any] = asyncio.Future()  # It is done once Dask has no more use for this run.
+        self._was_cancelled = False  # The coordinators soon forget that.
         self._keeping_alive = asyncio.ensure_future(self._keep_alive())
 
     def _register(self) -> asyncio.Future[dict[str, Any]]:
@@ -70,7 +71,8 @@ class Run:
             await asyncio.sleep(KEEP_ALIVE_SECONDS)
             if self.holds_a_place:
                 with contextlib.suppress(Error, OSError):
-                    await asyncio.to_thread(self._client._call_once, "/v1/wait?keep_alive=true", {"id": self._admission.result()["id"]})
+                    found = await asyncio.to_thread(self._client._call_once, "/v1/wait?keep_alive=true", {"id": self._admission.result()["id"]})
+                    self._was_cancelled |= found["state"] == "cancelled"
 
     async def _call(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
         attempt = functools.partial(self._client._call_once, path, body)
@@ -98,12 +100,22 @@ class Run:
                 hello = await self._call("/v1/hello", {})
                 if not admission.done():
                     self.standing_ticket = hello.get("standing_ticket")
-        if refused and self.standing_ticket:  # Its token may have been replaced.
+        if refused and (self.standing_ticket or await self._has_outlived_its_coflow()):  # The token may have been replaced.
             self.standing_ticket = (await self._call("/v1/hello", {}))["standing_ticket"]
         if self.standing_ticket:
             self.end("run in the standing coflow, since another of its scheduler's held its place")
         ticket: str = self.standing_ticket or admission.result()["ticket"]
         return ticket
+
+    async def _has_outlived_its_coflow(self) -> bool:
+        """The leader takes a scheduler that it cannot hear for a dead one."""
+        try:
+            found = await self._call("/v1/wait", {"id": self._admission.result()["id"]})
+        except Error as error:
+            if error.code != "coflow_closed":
+                raise
+            return not self._was_cancelled
+        return found["state"] not in ("active", "cancelled")
 
     def end(self, outcome: str) -> asyncio.Future[Error | None]:
         """Seals the coflow if the barrier has passed, and otherwise cancels it. The result tells if someone else has cancelled it."""

@@ -82,9 +82,9 @@ class Pool:
         try:
             return await self._open(address)
         except Error as error:
-            if error.code != "bad_token":
+            if error.code not in ("bad_token", "coflow_closed"):  # A standing ticket ends with its token, and another with its coflow.
                 raise
-        self._ticket = await self._worker.scheduler.shufflefair_ticket(**self._run, refused=True)  # A standing one ends with its token.
+        self._ticket = await self._worker.scheduler.shufflefair_ticket(**self._run, refused=True)
         return await self._open(address)
 
     async def _open(self, address: str) -> Comm:

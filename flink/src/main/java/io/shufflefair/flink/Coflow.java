@@ -18,11 +18,6 @@ final class Coflow implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Master.class);
 
   /** An exchange is idle for as long as its producers compute. Only a dead JobManager's coflows reach this time-out. */
-  private static final long KEPT_ALIVE_MS = Duration.ofMinutes(10).toMillis();
-
-  private static final long KEEP_ALIVE_NANOS = Duration.ofSeconds(30).toNanos();
-
-  /** This takes its place in a cluster that takes no keep-alives. */
   private static final long IDLE_MS = Duration.ofHours(24).toMillis();
 
   private static final long LONGEST_PAUSE_MS = 1000;
@@ -85,8 +80,7 @@ final class Coflow implements Runnable {
     String logged = "";
     for (long pauseMs = 0; !jobOver.await(pauseMs, TimeUnit.MILLISECONDS); pauseMs = Math.min(2 * pauseMs + 10, LONGEST_PAUSE_MS)) {
       try {
-        Map<String, ?> registration = Map.of("name", name, "job", job, "idle_ms", IDLE_MS, "provisional", !sent);
-        JsonNode admitted = agent.call("/v1/register?entrances=any&kept_alive_ms=" + KEPT_ALIVE_MS, registration);
+        JsonNode admitted = agent.call("/v1/register?entrances=any", Map.of("name", name, "job", job, "idle_ms", IDLE_MS, "provisional", !sent));
         id = admitted.get("id");
         publish(Optional.of(admitted.get("ticket").asText()));
         return;
@@ -122,14 +116,10 @@ final class Coflow implements Runnable {
 
   /** Returns when the job is over. Tasks that have read all they need would not notice a cancellation themselves. */
   private void watch() throws InterruptedException {
-    long keptAliveAt = System.nanoTime();
     for (long pauseMs = 0; !jobOver.await(pauseMs, TimeUnit.MILLISECONDS); ) {
       pauseMs = LONGEST_PAUSE_MS;
       try {
-        long now = System.nanoTime();
-        boolean due = now - keptAliveAt >= KEEP_ALIVE_NANOS;
-        JsonNode found = agent.call("/v1/wait?keep_alive=" + due, Map.of("id", id));
-        keptAliveAt = due ? now : keptAliveAt;
+        JsonNode found = agent.call("/v1/wait", Map.of("id", id));
         if (found.path("state").asText().equals("active")) {
           pauseMs = 0; // The agent has waited.
         } else if (found.path("state").asText().equals("cancelled") && jobOver.getCount() > 0) {
