@@ -19,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/cli"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -253,5 +254,36 @@ func TestAForwardSaysWhichCoflowItHasSealed(t *testing.T) {
 	want := "shufflefair wait " + strconv.FormatUint(uint64(must(b.job.Find(b.ctx, "", "forwarded")).ID), 10)
 	if code != 0 || !strings.Contains(notes.String(), want) {
 		t.Errorf("it exited %d and said %q, want 0 and %q", code, notes.String(), want)
+	}
+}
+
+// QH4.
+func TestANamelessForwardStartsDuringAnOutage(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	b.await("the agent had a quota", func() bool {
+		cf := must(b.job.Register(b.ctx, client.Registration{Provisional: true}))
+		must(b.job.Cancel(b.ctx, cf.ID, "it was a probe"))
+		return cf.Provisional
+	})
+	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	ctx, interrupt := context.WithCancel(b.ctx)
+	defer interrupt()
+	out, stdout := io.Pipe()
+	exit := make(chan int, 1)
+	go func() {
+		defer stdout.Close()
+		exit <- cli.Run(ctx, append(b.forwardArgs("h0"), "--name="), nil, stdout, os.Stderr)
+	}()
+	var opened struct{ Address string }
+	b.check(json.NewDecoder(out).Decode(&opened))
+	go io.Copy(io.Discard, out)
+	b.uploadThrough(opened.Address, b.listen(allowedPort))
+	b.check(revive())
+	must(b.job.Get(b.ctx, b.coflow.ID))
+	interrupt()
+	if code := <-exit; code != 0 {
+		t.Error("forward exited", code)
 	}
 }

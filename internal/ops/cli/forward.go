@@ -108,7 +108,8 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 		return f.noAgent(err)
 	}
 	caller := client.NewCaller()
-	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Job: f.job, Entrances: []string{entrance}, Caller: caller})
+	// Nothing is said of a nameless coflow before its seal is committed.
+	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Job: f.job, Entrances: []string{entrance}, Caller: caller, Provisional: f.name == ""})
 	if err != nil {
 		if cf.State == client.Queued && f.name == "" { // Nobody could use it, and it would take its tenant's place.
 			brief, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 5*time.Second)
