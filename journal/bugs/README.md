@@ -400,6 +400,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [EE5: A Spark stage ran although its queued coflow was cancelled](clients/a-stage-outlived-its-queued-coflows-cancel.md)
 - 2027-01-09 [EE6: A Dask shuffle failed when `queue-for` ran out](clients/dask-failed-when-queue-for-ran-out.md)
 - 2027-01-09 [EE7: A sound Spark stage's coflow can end unverified](clients/a-resting-stages-coflow-ends-unverified.md)
+- 2027-01-09 [`forward` waited out an outage (QH4)](clients/forward-waited-out-an-outage.md)
+- 2027-01-09 [A break in TLS fails the next exchange (QH2, open)](clients/a-break-in-tls-fails-the-next-exchange.md)
+- 2027-01-09 [`send` answers for an outer pipeline (QH5, open)](clients/send-answers-for-an-outer-pipeline.md)
 - 2027-01-09 [A crash was forgotten behind a slow reader (QF10)](clients/a-crash-was-forgotten-behind-a-slow-reader.md)
 - 2027-01-09 [A cut link failed whole fetches (QF3)](clients/a-cut-link-failed-whole-fetches.md)
 - 2027-01-09 [A writer that was still flushing hung its block (QF5)](clients/a-flushing-writer-hung.md)

@@ -171,3 +171,13 @@ func TestSendSeesAProducerThatDiedBeforeItBegan(t *testing.T) {
 		t.Errorf("the reader got a clean end, and send gave %v", sent)
 	}
 }
+
+func TestSendIgnoresTheFailureOfWhatFeedsItsLoop(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QH5", Symptom: "has exited with 1", Parallel: true}) {
+		return
+	}
+	needExitStatuses(t)
+	s := newSite(t)
+	s.expectFlow(s.register("ann").Ticket, true,
+		`sh -c 'echo part; read line; exit 1' | while read name; do (printf $name; read next || true) | "$0" send --quiet --to h1 --agent `+s.Socket(0)+"; done")
+}

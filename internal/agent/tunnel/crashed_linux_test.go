@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -65,5 +66,48 @@ func TestAProgramThatLingersAfterItsCloseAndFailsResetsItsTunnel(t *testing.T) {
 	testenv.CloseAndThen(t, far, "sleep 3; exit 1")
 	if _, err := io.ReadAll(near); err == nil {
 		t.Error("the client read a clean end")
+	}
+}
+
+func TestAGoServerThatPanicsResetsItsTunnel(t *testing.T) {
+	const isServer = "SHUFFLEFAIR_TEST_PANICS"
+	if os.Getenv(isServer) != "" {
+		conn := must(must(net.FileListener(os.NewFile(3, ""))).Accept())
+		defer conn.Close()
+		must(conn.Write([]byte("half")))
+		panic("the other half is missing")
+	}
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QF1", Symptom: "a clean end", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	server := exec.Command(must(os.Executable()), "-test.run=^"+t.Name()+"$")
+	server.Env = append(os.Environ(), isServer+"=1")
+	b.startServer(server)
+	if _, err := io.ReadAll(b.own(must(net.Dial("tcp", b.open(b.request()).Address)))); err == nil {
+		t.Error("the client read a clean end")
+	}
+}
+
+// The job knows its answer's length. The agent can miss the exit, so there are several servers.
+func TestAServerThatFailsAfterAWholeAnswerFailsNoBlock(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QG4", Symptom: "has died", Parallel: true}) {
+		return
+	}
+	needDeaths(t)
+	b := newTestbed(t)
+	for range 10 {
+		b.startPythonServer(`
+import os
+with listener.accept()[0] as s:
+    s.sendall(b"whole")
+    s.recv(1)
+os._exit(143)
+`)
+		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			_, err := io.ReadFull(must(s.Connect("h1", allowedPort)), make([]byte, len("whole")))
+			return err
+		})
+		b.check(err)
 	}
 }

@@ -167,6 +167,7 @@ func TestAConnectionThatNetHTTPClosesEndsBeforeItsJob(t *testing.T) {
 	}
 }
 
+// QD4 is this case of U14.
 func TestAServerThatLeavesOnlyTheClosingMessageUnreadFailsNoGoBlock(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U14", Symptom: "a whole exchange gave", Parallel: true}) {
 		return
@@ -205,4 +206,26 @@ func TestAResetInReplyToTheClosingMessageFailsAGoBlock(t *testing.T) {
 	if err == nil {
 		t.Error("the coflow is", cf.State)
 	}
+}
+
+func TestConfirmReceivedExcusesExchangesInTLSWhoseServersHangUp(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QH2", Symptom: "must call AcceptBroken first", Parallel: true}) {
+		return
+	}
+	b := newTLSbed(t)
+	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		for range 100 {
+			near, far := b.upload(s, false)
+			must(far.Write([]byte{1}))
+			far.NetConn().Close()
+			must(near.Read(make([]byte, 1)))
+			if err := near.CloseWrite(); err != nil {
+				return err
+			}
+			near.Close()
+		}
+		s.ConfirmReceived()
+		return nil
+	})
+	b.check(err)
 }

@@ -254,3 +254,17 @@ func TestASlowSerialServerThatAwaitsNoEndFailsNoBlock(t *testing.T) {
 	})
 	b.check(err)
 }
+
+func TestALibrarysUnchangedCallsInTurnFailNoBlock(t *testing.T) {
+	t.Parallel()
+	for id, w := range map[string]worker{"QD3": {tls: true}, "VD2": {tls: true, shakesHandsFirst: true}} {
+		t.Run(id, func(t *testing.T) {
+			if testenv.ExpectedToFail(t, testenv.Bug{ID: id, Symptom: "was waiting for its end", Parallel: true}) {
+				return
+			}
+			b := newTLSbed(t)
+			b.serveInTurn(w)
+			b.check(b.callInTurn(w, func(c net.Conn) net.Conn { return c }))
+		})
+	}
+}

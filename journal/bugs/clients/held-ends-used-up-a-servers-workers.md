@@ -14,6 +14,9 @@
 
 **Tests.** `TestAServerThatWaitsForAHeldEndGetsAResetAndItsJobAnError` and `TestALibrarysCallsInTurnShareAServerWithOneWorker`.
 
+**QD3 stays open** for the finder's unchanged job, which passed in 0.3.0. That release sent the end at each `Close`, and so gave a server half an upload for the whole (VD3). The fix that we undid was the attempt to have both. The loss is worse, so the rule stays.
+`TestALibrarysUnchangedCallsInTurnFailNoBlock` is expected to fail, for QD3 and VD2.
+
 **QD4 is open,** as part of U14. A server that answers, waits over 250 ms and closes without reading the closing message fails the block. We kept GB6's fix, since without it a strict server drops a whole upload while the block completes. `TestAServerThatLeavesOnlyTheClosingMessageUnreadFailsNoGoBlock` is expected to fail.
 
 **An attempt at QD4 that failed.** Before it sent the closing message, the block asked the far agent whether the server had read all else, and if so excused a later reset. The finder's case then passed, in place and through tunnels.

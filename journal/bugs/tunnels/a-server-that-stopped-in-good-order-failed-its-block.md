@@ -10,4 +10,4 @@
 
 **Why it stays.** The bug that the rule mends is a false `complete`, which is worse.
 
-**Test.** None yet.
+**Test.** `TestAServerThatFailsAfterAWholeAnswerFailsNoBlock` is expected to fail.
