@@ -13,7 +13,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
 	"github.com/shufflefair/shufflefair/internal/lab/raftsim"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // This covers more mixes of faults. It is off because it is too slow for every run. Turn it on after a change to recovery. No
@@ -528,10 +527,8 @@ func TestAMemberWaitsAfterACopyOfItHasRun(t *testing.T) {
 	}
 }
 
+// VF8
 func TestAGracefulRestartOutlastsAPauseOfItsWitness(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VF8", Symptom: "nothing was committed"}) {
-		return
-	}
 	err := play(3, 0, func(w *world) {
 		members := w.byRole()
 		witness, m := members[0], members[1]

@@ -22,6 +22,8 @@ const (
 	NoticeLife = 5 * time.Minute
 	// absentAfter is how long a member that is shutting down waits for another before it counts that one as absent.
 	absentAfter = ElectionTimeout
+	// WitnessTimeout is how long it waits instead for one without which it can give no notice.
+	WitnessTimeout = 2 * time.Second
 )
 
 // A ShutdownNotice says that a run of a member has given its last vote and acknowledgement.
@@ -169,7 +171,11 @@ func (n *Node) chooseWitnesses(heard []Answer) {
 	s := n.shutdown
 	majority := Majority(len(n.log.roster.Voters))
 	staying := slices.DeleteFunc(heard, func(a Answer) bool { return !a.CaughtUp })
-	everyoneKnown := len(s.answers) == len(s.members)-1 || n.now > s.began+absentAfter
+	silent, patience := len(s.members)-1-len(s.answers), absentAfter
+	if missing := majority - 1 - len(staying); missing > 0 && missing <= silent {
+		patience = WitnessTimeout
+	}
+	everyoneKnown := silent == 0 || n.now > s.began+patience
 	if len(staying) < majority && !everyoneKnown {
 		return
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// A member that leaves waits so long for its witnesses, and so long in all if its disk is stuck.
-const witnessTimeout, leaveTimeout = 2 * time.Second, 10 * time.Second
+// leaveTimeout is how long a member that leaves waits in all if its disk is stuck.
+const leaveTimeout = 10 * time.Second
 
 // transferTries is how often a named member is offered the leadership. One slow sync can use up a try.
 const transferTries = 4
@@ -95,7 +95,7 @@ func (r *Replica) Leave(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	r.step(func(node *consensus.Node, now time.Duration) { node.Leave(now, time.Now()) })
-	for left, wroteAt := false, time.Now(); !left && time.Since(wroteAt) < witnessTimeout && clock.Pause(ctx, time.Millisecond); {
+	for left, wroteAt := false, time.Now(); !left && time.Since(wroteAt) < consensus.WitnessTimeout && clock.Pause(ctx, time.Millisecond); {
 		r.look(func(node *consensus.Node) {
 			left = node.Left()
 			if node.IsWriting() {

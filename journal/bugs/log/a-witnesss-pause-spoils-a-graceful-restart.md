@@ -8,6 +8,9 @@
 
 **Cause.** A member that stops counts whoever is silent for 250 ms as absent. With too few left, it gives no shutdown notice.
 
-**Still open;** it was found too late for a fix to be tested. The member could go on asking for the 2 s that a stop may take. The last member of a cluster would then always take that long.
+**Fix.** A member that has too few witnesses, and whose silent peers could make up the number, goes on asking for the 2 s that it already allowed its witnesses. Only the time of the choice changes, so the notice's invariant is untouched.
+On real processes, with a pause of 1.2 s, the first restart left no leader before the fix. Three in a row now recover.
 
-**Test.** `TestAGracefulRestartOutlastsAPauseOfItsWitness` in `consensus` is expected to fail.
+**Cost.** The last running member of a cluster takes 2.1 s to stop, where it took 0.3 s. A witness that is silent for longer is still absent, and two absent members of three are C10.
+
+**Test.** `TestAGracefulRestartOutlastsAPauseOfItsWitness` in `consensus`.
