@@ -125,9 +125,12 @@ func (s insightService) GetUsage(ctx context.Context, request *apiv1.GetUsageReq
 	}
 	var rows []registry.Usage
 	var next registry.Day
-	call.term.state.read(func(r *registry.Registry) { rows, next = r.Usage(call.by, days[0], days[1], usageRowsPerPage) })
-	registry.SortUsage(rows)
 	answer := new(apiv1.GetUsageResponse)
+	call.term.state.read(func(r *registry.Registry) {
+		rows, next = r.Usage(call.by, days[0], days[1], usageRowsPerPage)
+		answer.Withheld = r.WithholdsUsage(call.by, days[0], days[1])
+	})
+	registry.SortUsage(rows)
 	for _, u := range rows {
 		answer.Rows = append(answer.Rows, &apiv1.UsageRow{Day: showDay(u.Day), Tenant: u.Tenant, Application: u.Application, Bytes: int64(u.Bytes)})
 	}

@@ -83,28 +83,63 @@ func (l *ledger) dropOldestDay() {
 	delete(l.days, oldest)
 }
 
-// setAside moves the rows of a removed tenant to a name that no tenant can have.
-func (l *ledger) setAside(tenant string) {
+// These end the names under which rows are set aside. No tenant can have such a name.
+const (
+	ofFormer = " (former)"
+	ofEither = " (either)" // The rows are the present tenant's, or a removed namesake's.
+)
+
+func (l *ledger) move(from, to string) {
 	for day, tenants := range l.days {
-		for application, row := range tenants[tenant] {
-			l.add(Usage{day, tenant + " (former)", application, row.bytes})
+		for application, row := range tenants[from] {
+			l.add(Usage{day, to, application, row.bytes})
 			l.rows--
 			row.dropped = true
 		}
-		delete(tenants, tenant)
+		delete(tenants, from)
 	}
 }
 
-// clearNamesakes keeps the tenants that a setup adds from inheriting the rows of removed ones.
+// clearNamesakes keeps the tenants of a new setup from inheriting the rows of removed ones.
 func (r *Registry) clearNamesakes(next *Setup) {
-	if r.setup.Protocol() < compat.Committed {
-		return
-	}
-	for _, t := range next.Tenants {
-		if _, known := r.setup.Tenant(t.ID); !known {
-			r.ledger.setAside(t.Name)
+	switch {
+	case r.setup.Protocol() >= compat.Committed:
+		for _, t := range next.Tenants {
+			if _, known := r.setup.Tenant(t.ID); !known {
+				r.ledger.move(t.Name, t.Name+ofFormer)
+				r.ledger.move(t.Name+ofEither, t.Name+ofFormer)
+			}
+		}
+	case next.Protocol() >= compat.Committed:
+		for _, name := range r.ledger.possibleNamesakes(next) {
+			r.ledger.move(name, name+ofEither)
 		}
 	}
+}
+
+// possibleNamesakes returns the tenants that may have taken a removed one's name under protocol 12, which does not record that.
+// Numbers rise, so such a tenant has a vacant number below its own. There is none if the ledger names every removed tenant.
+func (l *ledger) possibleNamesakes(s *Setup) (names []string) {
+	if len(s.FormerTenants) == 0 {
+		return nil
+	}
+	removed := map[string]bool{}
+	for _, tenants := range l.days {
+		for name := range tenants {
+			if _, present := s.TenantNamed(name); !present && name != "" {
+				removed[name] = true
+			}
+		}
+	}
+	if len(s.Tenants)+len(removed) == int(unused(s.Tenants, s.FormerTenants)) {
+		return nil
+	}
+	for i, t := range s.Tenants {
+		if int(t.ID) > i {
+			names = append(names, t.Name)
+		}
+	}
+	return names
 }
 
 // CheckNewTenant refuses a name under which a new tenant would get a removed one's rows. Members of protocol 12 cannot move
@@ -147,16 +182,50 @@ func SortUsage(rows []Usage) {
 // and then also returns the next one to ask for.
 func (r *Registry) Usage(by Caller, first, last Day, enough int) (rows []Usage, next Day) {
 	own, _ := r.setup.Tenant(by.Tenant)
+	withheld := r.withheldName(own)
 	for _, day := range slices.Sorted(maps.Keys(r.ledger.days)) {
 		switch {
 		case day < first || day > last:
 		case len(rows) >= enough:
 			return rows, day
+		case by.Admin:
+			rows = append(rows, r.ledger.byPlainName(day)...)
 		default:
-			rows = r.ledger.appendDay(rows, day, func(tenant string) bool { return by.Admin || tenant == own.Name })
+			rows = r.ledger.appendDay(rows, day, func(tenant string) bool { return tenant == own.Name && tenant != withheld })
 		}
 	}
 	return rows, 0
+}
+
+// byPlainName returns all of a day's rows, with those that are withheld from a tenant added to its others.
+func (l *ledger) byPlainName(day Day) []Usage {
+	var sums ledger
+	for tenant, applications := range l.days[day] {
+		for application, row := range applications {
+			sums.add(Usage{day, strings.TrimSuffix(tenant, ofEither), application, row.bytes})
+		}
+	}
+	return sums.all()
+}
+
+// withheldName returns the name of the rows that may be a tenant's own, but also a removed namesake's.
+func (r *Registry) withheldName(t Tenant) string {
+	if r.setup.Protocol() < compat.Committed && slices.Contains(r.ledger.possibleNamesakes(r.setup), t.Name) {
+		return t.Name
+	}
+	return t.Name + ofEither
+}
+
+// WithholdsUsage reports whether Usage leaves out rows of those days that may be the caller's own.
+func (r *Registry) WithholdsUsage(by Caller, first, last Day) bool {
+	own, _ := r.setup.Tenant(by.Tenant)
+	withheld := r.withheldName(own)
+	for day, tenants := range r.ledger.days {
+		if !by.Admin && day >= first && day <= last && len(tenants[withheld]) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // charge returns the row that has taken the bytes, if there are any.

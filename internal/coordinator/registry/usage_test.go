@@ -10,7 +10,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const day = 24 * time.Hour
@@ -103,10 +102,8 @@ func TestANamesakeMustWaitUntilTheUpgradeIsFinished(t *testing.T) {
 	}
 }
 
+// OB3
 func TestANamesakeThatAnEarlierReleaseMadeInheritsNoRows(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OB3", Symptom: "the new tenant sees"}) {
-		return
-	}
 	r := New()
 	apply(t, r, 0, Configure{Protocol: compat.Oldest, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "t", Weight: 1}}})
 	apply(t, r, day, Use{{Bytes: 5}})
@@ -114,5 +111,47 @@ func TestANamesakeThatAnEarlierReleaseMadeInheritsNoRows(t *testing.T) {
 	apply(t, r, day, Configure{Revision: r.setup.Revision, Protocol: compat.Newest})
 	if got := usageOf(r, Caller{Tenant: 1}); len(got) > 0 {
 		t.Errorf("the new tenant sees %v", got)
+	}
+}
+
+// OB3
+func TestOlderRowsAreWithheldOnlyFromAPossibleNamesake(t *testing.T) {
+	for newcomer, doubtful := range map[string]bool{"b": true, "c": false} {
+		r := New()
+		apply(t, r, 0, Configure{Protocol: compat.Oldest, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "a", Weight: 1}, {ID: 1, Name: "b", Weight: 1}}})
+		apply(t, r, day, Use{{Bytes: 1}, {Tenant: 1, Bytes: 20}})
+		apply(t, r, day, Configure{Revision: r.setup.Revision, RemoveTenants: []coflow.Tenant{1}, Tenants: []Tenant{{ID: 2, Name: newcomer, Weight: 1}}})
+		apply(t, r, day, Use{{Tenant: 2, Bytes: 300}})
+		expect := func(by Caller, want coflow.Bytes, withheld bool) {
+			t.Helper()
+			rows, sum := usageOf(r, by), coflow.Bytes(0)
+			for _, u := range rows {
+				sum += u.Bytes
+			}
+			if said := r.WithholdsUsage(by, 1, 1); sum != want || said != withheld || r.WithholdsUsage(by, 2, 9) {
+				t.Errorf("beside %s, %+v sees %v, and withheld is %t", newcomer, by, rows, said)
+			}
+		}
+		shown := coflow.Bytes(300)
+		if doubtful {
+			shown = 0
+		}
+		expect(Caller{}, 1, false)
+		expect(Caller{Tenant: 2}, shown, doubtful)
+
+		before := usageOf(r, Caller{Admin: true})
+		apply(t, r, day, Configure{Revision: r.setup.Revision, Protocol: compat.Newest})
+		apply(t, r, day, Use{{Tenant: 2, Bytes: 4000}})
+		expect(Caller{}, 1, false)
+		expect(Caller{Tenant: 2}, shown+4000, doubtful)
+		expect(Caller{Admin: true}, 4321, false)
+		before[len(before)-1].Bytes += 4000
+		if after := usageOf(r, Caller{Admin: true}); !slices.Equal(after, before) {
+			t.Errorf("an administrator sees %v, and not %v", after, before)
+		}
+
+		apply(t, r, day, Configure{Revision: r.setup.Revision, RemoveTenants: []coflow.Tenant{2}, Tenants: []Tenant{{ID: 3, Name: newcomer, Weight: 1}}})
+		expect(Caller{Tenant: 3}, 0, false)
+		expect(Caller{Admin: true}, 4321, false)
 	}
 }

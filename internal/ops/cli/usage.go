@@ -46,6 +46,10 @@ connection is its user, cgroup or workload. Its bytes are missed while an agent 
 				return err
 			}
 			all.Rows, request.FirstDay = append(all.Rows, page.Rows...), page.NextDay
+			all.Withheld = all.Withheld || page.Withheld
+		}
+		if all.Withheld {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Rows from before `upgrade finish` are left out, since a removed tenant may have had this name. An administrator sees them.")
 		}
 		if *asCSV {
 			return writeUsageCSV(cmd.OutOrStdout(), all.Rows)

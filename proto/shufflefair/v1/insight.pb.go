@@ -1672,7 +1672,9 @@ type GetUsageResponse struct {
 	// By day, tenant and application.
 	Rows []*UsageRow `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The next page's first_day, or empty if this is the last.
-	NextDay       string `protobuf:"bytes,2,opt,name=next_day,json=nextDay,proto3" json:"next_day,omitempty"`
+	NextDay string `protobuf:"bytes,2,opt,name=next_day,json=nextDay,proto3" json:"next_day,omitempty"`
+	// Rows from before `upgrade finish` are left out, since a removed tenant may have had the same name. Administrators get them.
+	Withheld      bool `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1719,6 +1721,13 @@ func (x *GetUsageResponse) GetNextDay() string {
 		return x.NextDay
 	}
 	return ""
+}
+
+func (x *GetUsageResponse) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
 }
 
 type UsageRow struct {
@@ -2281,10 +2290,11 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\acoflows\x18\x01 \x03(\v2\x16.shufflefair.v1.CoflowR\acoflows\"I\n" +
 	"\x0fGetUsageRequest\x12\x1b\n" +
 	"\tfirst_day\x18\x01 \x01(\tR\bfirstDay\x12\x19\n" +
-	"\blast_day\x18\x02 \x01(\tR\alastDay\"[\n" +
+	"\blast_day\x18\x02 \x01(\tR\alastDay\"w\n" +
 	"\x10GetUsageResponse\x12,\n" +
 	"\x04rows\x18\x01 \x03(\v2\x18.shufflefair.v1.UsageRowR\x04rows\x12\x19\n" +
-	"\bnext_day\x18\x02 \x01(\tR\anextDay\"l\n" +
+	"\bnext_day\x18\x02 \x01(\tR\anextDay\x12\x1a\n" +
+	"\bwithheld\x18\x03 \x01(\bR\bwithheld\"l\n" +
 	"\bUsageRow\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\tR\x03day\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12 \n" +
