@@ -221,7 +221,7 @@ func (e *entrance) serve() {
 			defer stopQuestions()
 			defer conn.Close()
 			err := e.count(e.carry(conn))
-			if err == nil && !e.request.Direct && deaths.MayGoUnseen() { // A block's death resets its sockets.
+			if err == nil && e.mayMissClientsDeath() {
 				counted.End(agent.Doubt{Why: errClientUnwitnessed})
 			}
 			counted.End(err)
@@ -237,6 +237,9 @@ func (e *entrance) serve() {
 		}
 	}
 }
+
+// mayMissClientsDeath is false for a block, whose death resets its sockets.
+func (e *entrance) mayMissClientsDeath() bool { return !e.request.Direct && deaths.MayGoUnseen() }
 
 // refuse resets a connection that has not passed admit.
 func (e *entrance) refuse(conn *net.TCPConn, why error) {
@@ -261,7 +264,7 @@ func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
 		event.Handle = e.handle
 	}
 	if kind == Finished {
-		event.Unwitnessed = why != nil
+		event.Unwitnessed, event.ClientUnwitnessed = why != nil, e.mayMissClientsDeath()
 	} else if why != nil {
 		event.Error = *WithCode(why)
 	}

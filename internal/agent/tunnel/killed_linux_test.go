@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -82,5 +83,27 @@ func TestAnAgentThatSeesNoDeathsVouchesForNoEnd(t *testing.T) {
 		if (err != nil) != reads || reads && !strings.Contains(string(out), "CAP_PERFMON") {
 			t.Errorf("a Python job with %q gave %v: %s", python, err, out)
 		}
+	}
+}
+
+// QH7.
+func TestAForwardVouchesForNoEndThatMayBeADeath(t *testing.T) {
+	t.Parallel()
+	if ranBlind(t) {
+		return
+	} else if !deaths.MayGoUnseen() {
+		testenv.Missing(t, "only root's tests distrust ends")
+	}
+	b := newTestbed(t)
+	target := b.listenPlain(allowedPort)
+	address, interrupt := b.forward("h0", client.Unverified)
+	b.uploadThrough(address, target)
+	interrupt()
+
+	entrance := b.openOnce()
+	b.uploadThrough(entrance.Address, target)
+	b.expect(entrance, tunnel.Accepted, "")
+	if end := must(entrance.Next()); !end.ClientUnwitnessed {
+		t.Errorf("nothing says that the client's agent is blind: %+v", end)
 	}
 }

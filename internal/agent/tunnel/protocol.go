@@ -74,6 +74,8 @@ type Event struct {
 	Missed   int64  `json:"missed,omitempty"` // how many of this entrance's events have been dropped so far, since its owner fell behind
 	// Unwitnessed comes with Finished if the server's end may be that of its death.
 	Unwitnessed bool `json:"unwitnessed,omitempty"`
+	// ClientUnwitnessed says the same of the client's end.
+	ClientUnwitnessed bool `json:"client_unwitnessed,omitempty"`
 	Error
 }
 

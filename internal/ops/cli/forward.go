@@ -255,7 +255,7 @@ func (f *forwarder) follow(ctx context.Context, t *tunnel.Tunnel, notes io.Write
 type connectionTally struct {
 	open, broken int
 	closed       bool // the port takes no more
-	unsure       bool // one may have gone unseen, or ended unconfirmed
+	unsure       bool // one may have gone unseen, ended unconfirmed, or lost its program
 }
 
 func (c *connectionTally) note(event tunnel.Event) {
@@ -270,7 +270,7 @@ func (c *connectionTally) note(event tunnel.Event) {
 	if event.Kind == tunnel.Broken && event.Code != tunnel.Unconfirmed {
 		c.broken++
 	}
-	if event.Missed > 0 || event.Code == tunnel.Unconfirmed || event.Kind == tunnel.Refused && event.Code != tunnel.WrongUser {
+	if event.Missed > 0 || event.Unwitnessed || event.ClientUnwitnessed || event.Code == tunnel.Unconfirmed || event.Kind == tunnel.Refused && event.Code != tunnel.WrongUser {
 		c.unsure = true
 	}
 }
