@@ -17,13 +17,11 @@ import (
 
 // Until a leader has saved how many bytes a reader has had, only the flow's two agents know of it. So an agent appends each
 // watermark to a file before the reader gets the bytes, and each acknowledgement too (successes.go). The file then outlives a
-// kill. It outlives a loss of power once it is synced, which payload does not wait for. The agent also writes
+// kill. It outlives a loss of power once it is synced, which payload waits for too unless the disk is slow. The agent also writes
 // the file anew when it stops, and while no leader answers it. A copy in memory outlives a lost disk: see package acks.
 const (
 	acksName   = "acks"
 	acksPeriod = 250 * time.Millisecond
-	// countsPatience is how long payload waits for a disk that does not answer. That must not break a promise of rates.
-	countsPatience = 50 * time.Millisecond
 	// countsPeriod is how often watermarks are appended that no message waits for, such as those of connections in place.
 	countsPeriod = 100 * time.Millisecond
 	// slowAppends is the mean time of an append beyond which payload does not wait, since that would limit its rate.
@@ -45,12 +43,16 @@ type acksWriter struct {
 	acks       *host.Acks
 	counts     *host.Counts
 	leasedAt   coflow.Time // when the last lease came
-	payload    waitingList
+	payload    waitingList // for an append
+	unsynced   waitingList // and then for a sync
 	successes  successes
 	copied     []host.SavedAcks // what the copy in memory had at the start, and the file may lack
 	writing    bool             // An append is in progress.
 	appendTime time.Duration    // a moving mean
 	wokenAt    coflow.Time
+
+	// These count the appends of watermarks. The agent's lock guards them.
+	marksAppended, marksSynced uint64
 
 	// mu is held for an append, and guards the copy. Never take it under the agent's lock.
 	mu sync.Mutex
@@ -62,7 +64,7 @@ type acksWriter struct {
 	records    []byte
 }
 
-// A waitingList has messages to clients, in order, that wait for an append.
+// A waitingList has messages to clients, in order, that wait for an append, or else for a sync.
 type waitingList struct {
 	held     []func() // for the next append
 	flying   []func() // for the one in progress
@@ -91,7 +93,8 @@ func (a *Agent) restoreAcks(inMemory string) {
 
 func newAcksWriter(owner acks.Owner, lp *loop) *acksWriter {
 	f := &acksWriter{owner: owner, wake: make(chan struct{}, 1), loop: lp, acks: lp.core.Acks, counts: lp.core.Counts}
-	f.payload = waitingList{patience: countsPatience, timer: f.stoppedTimer(f.payload.giveUp)}
+	f.payload = waitingList{patience: acks.Patience, timer: f.stoppedTimer(f.payload.giveUp)}
+	f.unsynced = waitingList{patience: acks.Patience, timer: f.stoppedTimer(f.unsynced.giveUp)}
 	f.successes.timer = f.stoppedTimer(f.turnToLog)
 	f.wakeSyncs = make(chan struct{}, 1)
 	return f
@@ -185,7 +188,18 @@ func tellEach(messages []func()) (emptied []func()) {
 
 // onceCountsAreSaved calls tell, under the agent's lock, once the watermarks so far are in the file. Calls keep their order.
 func (f *acksWriter) onceCountsAreSaved(tell func()) {
-	f.payload.add(tell, f.appendTime < slowAppends && (f.writing || f.counts.HasUnsaved()))
+	f.payload.add(func() {
+		f.unsynced.add(tell, f.marksSynced < f.marksAppended && f.file.SyncsQuickly())
+		f.askForSync()
+	}, f.appendTime < slowAppends && (f.writing || f.counts.HasUnsaved()))
+}
+
+// behindPayload calls tell once the messages that wait now have been sent.
+func (f *acksWriter) behindPayload(tell func()) {
+	f.payload.add(func() {
+		f.unsynced.add(tell, false)
+		f.askForSync()
+	}, false)
 }
 
 // stepped follows each step, so that one append takes a whole batch of frames. It returns when to call it again.
@@ -238,6 +252,9 @@ func (f *acksWriter) appendNews() {
 	f.loop.lock()
 	f.writing = false
 	f.successes.appended = f.successes.taken
+	if len(f.watermarks) > 0 {
+		f.marksAppended++
+	}
 	f.askForSync()
 	if len(f.records) > 0 {
 		f.appendTime += (took - f.appendTime) / 16
@@ -295,6 +312,7 @@ func (f *acksWriter) tidy(ctx context.Context) {
 func (f *acksWriter) close() {
 	f.loop.mu.Lock()
 	f.payload.tellAll() // Their clients are gone, and their payload must be let go.
+	f.unsynced.tellAll()
 	f.successes.held = nil
 	f.successes.timer.Stop()
 	f.loop.mu.Unlock()

@@ -92,7 +92,7 @@ func (f *acksWriter) sendOnceSaved(to streamAddress, message wire.Local) {
 	if f.hasNewAcks() {
 		one.batch++
 	}
-	f.payload.add(func() { f.holdIfUnsaved(one) }, false)
+	f.behindPayload(func() { f.holdIfUnsaved(one) })
 }
 
 func (f *acksWriter) holdIfUnsaved(one success) {
@@ -117,12 +117,12 @@ func (f *acksWriter) holdIfUnsaved(one success) {
 
 // sendEnded tells a client that a coflow has ended. The log has that, so its flows' successes go first.
 func (f *acksWriter) sendEnded(to *session, id coflow.ID) {
-	f.payload.add(func() {
+	f.behindPayload(func() {
 		f.successes.tellIf(func(one success) bool { return one.to.key.Coflow == id })
 		if to.isOpen() {
 			streamAddress{session: to}.send(wire.Local{Op: wire.OpForget, Key: coflow.FlowKey{Coflow: id}}, nil)
 		}
-	}, false)
+	})
 }
 
 func (f *acksWriter) hasNewAcks() bool { return f.successes.restored || f.acks.HasNew() }
@@ -138,7 +138,8 @@ func (f *acksWriter) takeNewAcks() []host.SavedAcks {
 }
 
 func (f *acksWriter) awaitsSync() bool {
-	return len(f.successes.held) > 0 && f.successes.held[0].batch <= f.successes.appended
+	holdsPayload := len(f.unsynced.held) > 0 || f.unsynced.overdue
+	return holdsPayload || len(f.successes.held) > 0 && f.successes.held[0].batch <= f.successes.appended
 }
 
 func (f *acksWriter) askForSync() {
@@ -147,11 +148,12 @@ func (f *acksWriter) askForSync() {
 	}
 }
 
-// syncSuccesses syncs the file, and then tells the successes that were appended before.
+// syncSuccesses syncs the file, and then sends the payload and the successes whose records were appended before.
 func (f *acksWriter) syncSuccesses() {
 	s := &f.successes
 	f.loop.mu.Lock()
-	due, batch := f.awaitsSync(), s.appended
+	due, batch, marks := f.awaitsSync(), s.appended, f.marksAppended
+	f.unsynced.beginAppend()
 	f.loop.mu.Unlock()
 	if !due {
 		return
@@ -159,6 +161,8 @@ func (f *acksWriter) syncSuccesses() {
 	err := f.file.Sync()
 	f.loop.lock()
 	defer f.loop.stepAndUnlock()
+	defer f.unsynced.endAppend() // A failed sync must not stop flows.
+	f.marksSynced = marks
 	if err != nil {
 		f.turnToLog()
 		return

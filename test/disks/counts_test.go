@@ -34,6 +34,34 @@ func TestACountIsALowerBoundAfterAPowerCut(t *testing.T) {
 	}
 }
 
+// N32. The power is cut as soon as the bytes have been read. They wait only briefly for a sync, so a busy machine gets several rounds.
+func TestACountSurvivesAPowerCutOfASoundDisk(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.onDrive("h1", 32<<20)
+	s.start("c0", "h1")
+	s.awaitReady("c0", "h1")
+	c := s.connect("ads")
+	for round, inARow := 0, 0; inARow < 3; round++ {
+		if round == 20 {
+			t.Fatal("counts keep lacking bytes that were read")
+		}
+		task, cf := c.OnHost(s.socket("h1")), s.register(c, fmt.Sprint("round", round))
+		deliver := s.deliverWithin(task, cf)
+		deliver(1000)
+		deliver(1000) // A sync in the background would now be resting.
+		s.powerCut("h1")
+		s.must(agent.ForgetMemory(s.home("h1")))
+		_ = task.Close()
+		s.start("h1")
+		s.awaitReady("h1")
+		inARow++
+		if !eventually(2*time.Second, func() bool { shown, _ := c.Get(s.within(time.Minute), cf.ID); return shown.Service == 2000 }) {
+			inARow = 0
+		}
+	}
+}
+
 // Only the disk loses its power, and the agent is killed. The machine's memory still has the marks.
 func TestACountSurvivesItsDisksPowerCut(t *testing.T) {
 	t.Parallel()

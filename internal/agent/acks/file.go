@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
 )
@@ -20,6 +21,10 @@ import (
 const (
 	// syncGap is the least time between two syncs, since each delays the disk's other users. A slow disk gets up to maxSyncGap.
 	syncGap, maxSyncGap = 50 * time.Millisecond, 250 * time.Millisecond
+	// Patience is how long payload waits for a disk that does not answer. That must not break a promise of rates.
+	Patience = 50 * time.Millisecond
+	// slowSyncs is the mean time of a sync beyond which payload does not wait. It is less than a receive window holds of a port.
+	slowSyncs = 4 * time.Millisecond
 	// Records are written anew, without the coflows that have ended, when they have doubled and grown by slack.
 	// The next agent serves nobody until it has read them all.
 	slack = 256 << 10
@@ -38,6 +43,7 @@ type File struct {
 	source   Source
 	path     string
 	unsynced chan struct{} // wakes KeepSynced
+	syncTime atomic.Int64  // a moving mean
 	named    atomic.Bool   // The file's name has been synced.
 
 	// mu guards these. It is held while the disk is waited for.
@@ -93,14 +99,24 @@ func (f *File) KeepSynced(ctx context.Context) {
 			return
 		}
 		began := clock.Now()
-		_ = f.finishSync(durable.SyncFile(f.path))                  // The next Sync returns a failure too.
+		_ = f.finishSync(durable.SyncFile(f.path)) // The next Sync returns a failure too.
+		f.noteSyncTime(began)
 		rest = min(max(syncGap, 4*(clock.Now()-began)), maxSyncGap) // A busy disk is left mostly to others.
 	}
+}
+
+// SyncsQuickly reports whether payload can afford to wait for Sync. It never waits itself.
+func (f *File) SyncsQuickly() bool { return time.Duration(f.syncTime.Load()) < slowSyncs }
+
+func (f *File) noteSyncTime(began coflow.Time) {
+	took := min(clock.Now()-began, Patience) // A late sync counts for all that it can hold payload up.
+	f.syncTime.Add((int64(took) - f.syncTime.Load()) / 16)
 }
 
 // Sync returns nil once the records so far outlive a loss of power. After an error, only Tidy can bring that about. While the
 // file is written anew, either of the two may be the one that survives.
 func (f *File) Sync() error {
+	defer f.noteSyncTime(clock.Now())
 	f.mu.Lock()
 	current, failure := f.current.file, cmp.Or(f.current.err, f.syncErr)
 	var next *os.File
