@@ -75,6 +75,7 @@ type Agent struct {
 	met       []*source // have heard of their readers since the last step
 	epochs    epochs
 	fences    entrances.FenceFile
+	fenceNote *entrances.FenceNote // It belongs to persistState.
 	directory heldDirectory
 	sessions  map[*session]struct{}
 	offers    offers

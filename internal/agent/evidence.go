@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"path/filepath"
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/agent/entrances"
@@ -121,13 +122,15 @@ func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Connections, coflow.
 
 // restoreFences takes a path from memoryPath, which may be empty.
 func (a *Agent) restoreFences(inMemory string, lastKept coflow.Arrival) {
-	a.fences = entrances.FenceFile{Header: a.node.Trust.Lineage, Fences: &a.core.Connections.Fences, Log: a.log}
+	note, noted := entrances.OpenFenceNote(filepath.Join(a.node.Paths.Data, fenceNoteName), a.log)
+	a.fences = entrances.FenceFile{Header: a.node.Trust.Lineage, Fences: &a.core.Connections.Fences, Log: a.log, Noted: noted}
 	if inMemory != "" {
 		a.fences.Path = inMemory + fencesSuffix
 	}
 	a.fences.Open(clock.Now(), a.startedAt, func(began coflow.Arrival) bool {
 		return !a.acks.copy.WasOlder() && (lastKept == 0 || lastKept == began)
 	})
+	a.fenceNote = note
 }
 
 // Release undoes Hold.

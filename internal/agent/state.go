@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	stateName   = "agent.json"
-	statePeriod = time.Second
+	stateName     = "agent.json"
+	fenceNoteName = "fenced.json"
+	statePeriod   = time.Second
 	// stateFormat rises with any change but a new field. A file that names no format has this one.
 	stateFormat = 1
 )
@@ -43,7 +44,7 @@ func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, sta
 // Forget removes from a data directory what belongs to one host, so that the machine can become another.
 func Forget(dataDir string) error {
 	var err error
-	for _, name := range []string{stateName, acksName} {
+	for _, name := range []string{stateName, acksName, fenceNoteName} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(dataDir, name)))
 	}
 	return err
@@ -106,7 +107,9 @@ func (a *Agent) persistState(saved state) {
 		current.Directory = a.directory.Directory
 		current.FencesBegan = a.core.Connections.Fences.Began()
 		current.Overruled = a.epochs.overruled
+		fenced := a.core.Connections.Fences.Highest()
 		a.mu.Unlock()
+		a.fenceNote.Save(fenced)
 		if reflect.DeepEqual(current, saved) {
 			continue
 		}
