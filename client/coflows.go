@@ -60,6 +60,9 @@ type Coflow struct {
 	AcceptBroken bool `json:"accept_broken,omitempty"`
 	// ServiceIsLowerBound is set until about a second after the end, and for good if a fault may have cost Service some bytes.
 	ServiceIsLowerBound bool `json:"service_is_lower_bound,omitempty"`
+	// ServiceInDoubt names the silent hosts that may know of any amount more, and the remedy. A look-up waits for them
+	// instead, unless its client is from WithDoubtfulCounts.
+	ServiceInDoubt string `json:"service_in_doubt,omitempty"`
 
 	// Inferred says that no job has registered it. Only ListInferred gives such coflows.
 	Inferred bool `json:"inferred,omitempty"`
@@ -129,6 +132,8 @@ func (r Registration) request() *apiv1.RegisterRequest {
 		Continues:   r.Continues,
 		Tenant:      r.Tenant,
 		Provisional: r.Provisional,
+
+		AcceptDoubtfulService: true,
 	}
 	if r.IdleTimeout != 0 {
 		request.IdleTimeout = durationpb.New(r.IdleTimeout)
@@ -240,7 +245,7 @@ func (c *Client) seal(ctx context.Context, id ID, s Seal, wait *durationpb.Durat
 func (s Seal) request(id ID, wait *durationpb.Duration) *apiv1.SealRequest {
 	request := &apiv1.SealRequest{
 		Id: uint64(id), Tunnels: s.Tunnels, Hosts: s.Hosts, Wait: wait,
-		AcceptBroken: s.AcceptBroken, Received: s.Received, Caller: s.Caller,
+		AcceptBroken: s.AcceptBroken, Received: s.Received, Caller: s.Caller, AcceptDoubtfulService: true,
 	}
 	for _, r := range s.Flows {
 		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
@@ -250,7 +255,8 @@ func (s Seal) request(id ID, wait *durationpb.Duration) *apiv1.SealRequest {
 
 // Get looks a coflow up. It reflects every change that was acknowledged before the call.
 func (c *Client) Get(ctx context.Context, id ID) (Coflow, error) {
-	return c.callAbout(ctx, id, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Id: uint64(id)}, new(apiv1.GetResponse))
+	request := &apiv1.GetRequest{Id: uint64(id), AcceptDoubtfulService: c.acceptsDoubts}
+	return c.callAbout(ctx, id, apiv1.CoflowServiceGetProcedure, request, new(apiv1.GetResponse))
 }
 
 // Find is like Get, by name. Only an administrator needs to name the tenant.
@@ -258,7 +264,8 @@ func (c *Client) Find(ctx context.Context, tenant, name string) (Coflow, error) 
 	if err := c.router.awaitCommit(ctx, name); err != nil {
 		return Coflow{}, err
 	}
-	return c.callForCoflow(ctx, apiv1.CoflowServiceGetProcedure, &apiv1.GetRequest{Tenant: tenant, Name: name}, new(apiv1.GetResponse))
+	request := &apiv1.GetRequest{Tenant: tenant, Name: name, AcceptDoubtfulService: c.acceptsDoubts}
+	return c.callForCoflow(ctx, apiv1.CoflowServiceGetProcedure, request, new(apiv1.GetResponse))
 }
 
 // Wait returns the coflow once it has ended, with an *EndedError unless it has Succeeded.
@@ -278,7 +285,7 @@ func (c *Client) untilEnded(ctx context.Context, id ID, cf Coflow, err error) (C
 }
 
 func (c *Client) waitOnce(ctx context.Context, id ID, untilAdmitted bool) (Coflow, error) {
-	request := &apiv1.WaitRequest{Id: uint64(id), UntilAdmitted: untilAdmitted, Timeout: longWait()}
+	request := &apiv1.WaitRequest{Id: uint64(id), UntilAdmitted: untilAdmitted, Timeout: longWait(), AcceptDoubtfulService: true}
 	return c.callAbout(ctx, id, apiv1.CoflowServiceWaitProcedure, request, new(apiv1.WaitResponse))
 }
 
@@ -302,7 +309,7 @@ func (c *Client) List(ctx context.Context, f Filter) ([]Coflow, error) {
 		return nil, err
 	}
 	const pageSize = 1000
-	request := &apiv1.ListRequest{Tenant: f.Tenant, Limit: pageSize}
+	request := &apiv1.ListRequest{Tenant: f.Tenant, Limit: pageSize, AcceptDoubtfulService: c.acceptsDoubts}
 	for _, s := range f.States {
 		request.States = append(request.States, apiv1.State(s))
 	}
@@ -394,5 +401,6 @@ func coflowOf(cf *apiv1.Coflow) Coflow {
 		Expected:            cf.GetExpectedBytes(),
 		AcceptBroken:        cf.GetAcceptBroken(),
 		ServiceIsLowerBound: cf.GetServiceIsLowerBound(),
+		ServiceInDoubt:      cf.GetServiceInDoubt(),
 	}
 }

@@ -150,7 +150,7 @@ func (c *Coordinator) registered(found registry.Coflow, err error) (*apiv1.Regis
 
 func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 	began := time.Now()
-	done = c.term.withCurrentCount(done)
+	done = c.term.withCurrentCount(done, request.AcceptDoubtfulService)
 	logIsOlder := c.term.Setup().Protocol() < compat.Committed
 	counted := func(found registry.Coflow, err error) {
 		c.term.counts.registration(found.State, err)
@@ -260,7 +260,7 @@ func (c *Coordinator) sealed(found registry.Coflow, err error) (*apiv1.SealRespo
 }
 
 func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
-	done = c.term.withCurrentCount(done)
+	done = c.term.withCurrentCount(done, request.AcceptDoubtfulService)
 	id := coflow.ID(request.Id)
 	flows, err := flowsOf(request)
 	request.Ranges = nil // Ranges take many times their encoded size, and a wait may keep the request for minutes.
@@ -369,8 +369,8 @@ func (c call) cancel(request *apiv1.CancelRequest, done reply) (_ func()) {
 		c.readOrWrite(done, look)
 		return nil
 	}
-	go func() { // The cancellation makes the count final.
-		if err := c.term.awaitCounts(found); err != nil {
+	go func() { // Silent hosts hold up no ending. The count rises when they return.
+		if err := c.term.awaitCounts(found, countIsOptional); err != nil {
 			done(registry.Coflow{}, err)
 		} else {
 			c.readOrWrite(done, look)
@@ -388,7 +388,7 @@ func (s coflowService) Get(ctx context.Context, request *apiv1.GetRequest) (*api
 }
 
 func (c call) get(request *apiv1.GetRequest, done reply) (_ func()) {
-	c.readOrWrite(c.term.withCurrentCount(done), func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
+	c.readOrWrite(c.term.withCurrentCount(done, request.AcceptDoubtfulService), func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
 		if request.Name == "" {
 			found, err = r.Get(c.by, coflow.ID(request.Id))
 			return found, nil, err
@@ -431,7 +431,7 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 			query.States = append(query.States, coflow.State(state))
 		}
 	}
-	found, err := call.term.currentCoflows(query)
+	found, err := call.term.currentCoflows(query, request.AcceptDoubtfulService)
 	if err != nil {
 		return nil, err
 	}
@@ -490,7 +490,8 @@ func (c call) wait(request *apiv1.WaitRequest, done reply) (abandon func()) {
 	if request.KeepAlive {
 		c.keepAlive(coflow.ID(request.Id))
 	}
-	return c.startWait(&waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, maxDelay: maxDelay}, c.term.withCurrentCount(c.whileTokenHolds(done)))
+	done = c.term.withCurrentCount(c.whileTokenHolds(done), request.AcceptDoubtfulService)
+	return c.startWait(&waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, maxDelay: maxDelay}, done)
 }
 
 func waitTimeout(timeout *durationpb.Duration) (time.Duration, error) {
@@ -561,12 +562,16 @@ func (c *Coordinator) show(cf registry.Coflow, err error) (*apiv1.Coflow, error)
 		return timestamppb.New(time.Unix(0, int64(t)))
 	}
 	tenant, _ := c.Setup().Tenant(cf.Tenant)
+	var doubt string
+	if cf.InDoubt {
+		doubt = c.whyInDoubt().Error()
+	}
 	return &apiv1.Coflow{
 		Id: uint64(cf.ID), Tenant: tenant.Name, Name: cf.Name, State: apiv1.State(cf.State), Reason: cf.Reason,
 		Sealed: cf.Sealed, Tunnels: cf.Tunnels, Flows: cf.Flows, Width: cf.Width, ServiceBytes: int64(cf.Service), InheritedBytes: int64(cf.Inherited),
 		RegisteredAt: when(cf.RegisteredAt), AdmittedAt: when(cf.AdmittedAt), EndedAt: when(cf.EndedAt),
 		ServiceIsLowerBound: cf.ServiceIsLowerBound(), AcceptBroken: cf.AcceptBroken, Inferred: cf.ID.Inferred(),
-		Job: cf.Job, ExpectedBytes: int64(cf.Expected),
+		Job: cf.Job, ExpectedBytes: int64(cf.Expected), ServiceInDoubt: doubt,
 	}, nil
 }
 

@@ -4,20 +4,30 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // The last leader may have saved no count for many seconds, as when its log took no entries. So a new leader shows the count
 // of a coflow that it has inherited only once it has heard the hosts that may know more, and saved what they say.
 // Package plan's inherited.go says which those are.
 
-// countsPatience bounds a call's wait for that. The call then fails, and is safe to repeat.
-const countsPatience = 5 * time.Second
+const (
+	// countsPatience bounds a call's wait for that. The call then fails, and is safe to repeat.
+	countsPatience = 5 * time.Second
+	// silenceGrace is the age of a term from which silent hosts hold up no call that can do without a count.
+	silenceGrace = countsPatience - time.Second
+
+	countIsOptional, countIsNeeded = true, false
+
+	maxHostsNamed = 5
+)
 
 // awaitsHosts reports whether a term of some age still waits for hosts of which it knows nothing. The first reports of a
 // very large cluster can take longer than failoverBacklog.
@@ -63,14 +73,32 @@ func (c *inheritedCounts) owed(lastInherited coflow.Arrival) plan.Owed {
 // mayLag returns a test for the coflows whose counts may still be the last leader's. Call it before reading them.
 func (t *term) mayLag() func(registry.Coflow) bool {
 	counts := t.inherited.Load()
-	return func(c registry.Coflow) bool {
-		arrival := c.Arrival.Or(c.ID)
-		return c.State == coflow.Active && arrival <= t.lastInherited && !counts.have(c.Tenant, arrival)
-	}
+	return func(c registry.Coflow) bool { return t.lags(counts, c) }
 }
 
-func (t *term) awaitCounts(of registry.Coflow) error {
-	return t.awaitInherited(func(c *inheritedCounts) bool { return c.have(of.Tenant, of.Arrival.Or(of.ID)) })
+func (t *term) lags(counts *inheritedCounts, c registry.Coflow) bool {
+	arrival := t.countedSince(c)
+	return c.State == coflow.Active && arrival <= t.lastInherited && !counts.have(c.Tenant, arrival)
+}
+
+// countedSince places a coflow whose ticket was redeemed in doubt before all others, since its flows are older than its record.
+func (t *term) countedSince(c registry.Coflow) coflow.Arrival {
+	if _, doubted := t.doubted.ids.Load(c.ID); doubted {
+		return 0
+	}
+	return c.Arrival.Or(c.ID)
+}
+
+func (t *term) waitIsOver(counts *inheritedCounts, of registry.Coflow, optional bool) bool {
+	return counts.have(of.Tenant, t.countedSince(of)) || optional && t.lacksOnlySilentHosts(counts, of.Tenant)
+}
+
+func (t *term) lacksOnlySilentHosts(counts *inheritedCounts, tenant coflow.Tenant) bool {
+	return counts.heardLiving && !slices.Contains(counts.Tenants, tenant) && clock.Now()-t.ready >= silenceGrace
+}
+
+func (t *term) awaitCounts(of registry.Coflow, optional bool) error {
+	return t.awaitInherited(func(c *inheritedCounts) bool { return t.waitIsOver(c, of, optional) })
 }
 
 func (t *term) awaitInherited(enough func(*inheritedCounts) bool) error {
@@ -92,28 +120,45 @@ func (t *term) whyUnsaved(counts *inheritedCounts) error {
 	if len(silent) == 0 {
 		return errCountsUnsaved
 	}
-	first, _ := t.Setup().Host(silent[0])
-	return fmt.Errorf("%w, since it waits for silent hosts (%d, the first being %s): start their agents, or drop them with `shufflefair host remove`",
-		errCountsUnsaved, len(silent), first.Name)
+	var names []string
+	for _, id := range silent[:min(len(silent), maxHostsNamed)] {
+		h, _ := t.Setup().Host(id)
+		names = append(names, h.Name)
+	}
+	if len(silent) > len(names) {
+		names = append(names, fmt.Sprintf("and %d more", len(silent)-len(names)))
+	}
+	return fmt.Errorf("%w, since it waits for silent hosts (%s): start their agents, or drop them with `shufflefair host remove`",
+		errCountsUnsaved, strings.Join(names, ", "))
+}
+
+func (c *Coordinator) whyInDoubt() error {
+	if t := c.leading(); t != nil {
+		return t.whyUnsaved(t.inherited.Load())
+	}
+	return errCountsUnsaved
 }
 
 // currentCoflows is like Coflows, but waits for any count that may lag.
-func (t *term) currentCoflows(q registry.Query) ([]registry.Coflow, error) {
+func (t *term) currentCoflows(q registry.Query, optional bool) ([]registry.Coflow, error) {
 	for {
-		mayLag := t.mayLag()
+		counts := t.inherited.Load()
 		found := t.Coflows(q)
-		first := slices.IndexFunc(found, mayLag)
+		first := slices.IndexFunc(found, func(c registry.Coflow) bool { return t.lags(counts, c) && !t.waitIsOver(counts, c, optional) })
 		if first < 0 {
+			for i := range found {
+				found[i].InDoubt = t.lags(counts, found[i])
+			}
 			return found, nil
 		}
-		if err := t.awaitCounts(found[first]); err != nil {
+		if err := t.awaitCounts(found[first], optional); err != nil {
 			return nil, err
 		}
 	}
 }
 
 // withCurrentCount returns a reply that holds back a coflow whose count may lag, and then passes it on with its new count.
-func (t *term) withCurrentCount(done reply) reply {
+func (t *term) withCurrentCount(done reply, optional bool) reply {
 	if t.inherited.Load().areWhole() {
 		return done
 	}
@@ -124,7 +169,8 @@ func (t *term) withCurrentCount(done reply) reply {
 			return
 		}
 		go func() {
-			err := t.awaitCounts(found)
+			err := t.awaitCounts(found, optional)
+			found.InDoubt = optional && t.mayLag()(found)
 			t.state.read(func(r *registry.Registry) {
 				now, _ := r.Get(registry.Caller{Admin: true}, found.ID)
 				found.Service = max(found.Service, now.Service)

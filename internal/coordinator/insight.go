@@ -70,7 +70,7 @@ func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainRespon
 			return nil, ctx.Err()
 		}
 		if t.mayLag()(e.Coflow) {
-			if err := t.awaitCounts(e.Coflow); err != nil {
+			if err := t.awaitCounts(e.Coflow, countIsNeeded); err != nil {
 				return nil, err
 			}
 		}

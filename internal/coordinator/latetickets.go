@@ -3,12 +3,14 @@ package coordinator
 import (
 	"cmp"
 	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -25,19 +27,39 @@ type lateTicket struct {
 	proceed func(coflow.Bytes, error)
 }
 
+// doubtedTickets are from before the term, and were redeemed although silent hosts may know more of their counts.
+// The quotas that were out at the term's start bound them.
+type doubtedTickets struct{ ids sync.Map }
+
+// lastActive returns the order of the newest such coflow that is active, or 0.
+func (d *doubtedTickets) lastActive(r *registry.Registry) (last coflow.Arrival) {
+	for id := range d.ids.Range {
+		if c, _ := r.Get(registry.Caller{Admin: true}, id.(coflow.ID)); c.State == coflow.Active {
+			last = max(last, c.Arrival.Or(c.ID))
+		} else if c.State.Ended() {
+			d.ids.Delete(id)
+		}
+	}
+	return last
+}
+
 // askOfLateTicket does not wait. A ticket from before the term may have had a count under the last leader.
-func (t *term) askOfLateTicket(ticket lateTicket, tenant coflow.Tenant, arrival coflow.Arrival) {
+func (t *term) askOfLateTicket(ticket lateTicket, tenant coflow.Tenant, arrival coflow.Arrival, optional bool) {
 	isCounted := func(c *inheritedCounts) bool { return c.have(tenant, arrival) }
 	if arrival >= t.firstArrival || isCounted(t.inherited.Load()) {
 		t.lateTickets.add(ticket, t.askOfLateTickets)
 		return
 	}
 	go func() {
-		if err := t.awaitInherited(isCounted); err != nil {
+		err := t.awaitInherited(func(c *inheritedCounts) bool { return isCounted(c) || optional && t.lacksOnlySilentHosts(c, tenant) })
+		if err != nil {
 			ticket.proceed(0, err)
-		} else {
-			t.lateTickets.add(ticket, t.askOfLateTickets)
+			return
 		}
+		if !isCounted(t.inherited.Load()) {
+			t.doubted.ids.Store(ticket.id, nil)
+		}
+		t.lateTickets.add(ticket, t.askOfLateTickets)
 	}()
 }
 

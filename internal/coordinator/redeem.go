@@ -61,7 +61,7 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 			c.readOrWrite(done, look)
 		}
 	}
-	c.term.askOfLateTicket(lateTicket{reg.ID, reg.Turnover, mayHaveMissed, proceed}, tenant, claims.Arrival)
+	c.term.askOfLateTicket(lateTicket{reg.ID, reg.Turnover, mayHaveMissed, proceed}, tenant, claims.Arrival, request.AcceptDoubtfulService)
 }
 
 // redeemedByHome is like registered, but signs no ticket if the home's own says as much.

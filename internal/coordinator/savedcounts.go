@@ -130,6 +130,9 @@ func (t *term) listAbsent() {
 	if whole := t.saved.whole.Load(); whole != nil && whole.inherited.heardLiving && len(whole.inherited.Tenants) == 0 && !t.wasDeaf(whole.reportsUpTo) {
 		savedUpTo, next.Owed = whole.reportsUpTo, whole.inherited.owed(t.lastInherited)
 	}
+	if len(next.Owed.By) > 0 {
+		t.state.read(func(r *registry.Registry) { next.Owed.UpTo = max(next.Owed.UpTo, t.doubted.lastActive(r)) })
+	}
 	t.saved.allUpTo = max(t.saved.allUpTo, savedUpTo)
 	t.inspectPlanner(func(p *plan.Planner, now coflow.Time) {
 		next.Hosts = p.Absent(now, savedUpTo, listed.Absent)

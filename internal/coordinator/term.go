@@ -69,6 +69,7 @@ type term struct {
 	renewals      renewals
 
 	lastInherited coflow.Arrival // the order of the newest coflow at the term's start
+	doubted       doubtedTickets
 	firstArrival  coflow.Arrival // Provisional tickets from then on are of this term.
 	inherited     atomic.Pointer[inheritedCounts]
 	saved         savedCounts

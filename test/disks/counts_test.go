@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -262,6 +263,67 @@ func failOverWithALateHost(t *testing.T, away time.Duration, nodes ...string) {
 	defer time.AfterFunc(away, func() { _ = syscall.Kill(late, syscall.SIGCONT) }).Stop()
 	if shown, err := c.Get(s.within(time.Minute), cf.ID); err != nil || shown.Service != 4*size {
 		t.Errorf("the new leader shows %d bytes of %d: %v", shown.Service, 4*size, err)
+	}
+}
+
+// OG1 and OG2. A site restarts, and the only host that knows the count stays down.
+func TestASilentHostHoldsUpOnlyTheCountsThatItMayHave(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.start("c0", "h1")
+	s.awaitReady("c0", "h1")
+	c := s.connect("ads")
+	task, cf := c.OnHost(s.socket("h1")), s.register(c, "older")
+	deliver := s.deliverWithin(task, cf)
+	hasCount := func(want int64) func() bool {
+		return func() bool { shown, _ := c.Get(s.within(time.Minute), cf.ID); return shown.Service == want }
+	}
+	deliver(1000)
+	eventually(time.Minute, hasCount(1000))
+	s.awaitQuota(task)
+	time.Sleep(3 * time.Second) // The log then says which hosts are in contact.
+	s.kill("c0")
+	unsaved, err := task.Register(s.within(time.Minute), client.Registration{Name: "unsaved", Provisional: true})
+	s.must(err)
+	deliver(1000)
+	s.stop("h1")
+	defer task.Close()
+	s.start("c0")
+	s.awaitReady("c0")
+	if saved, err := unsaved.Durable(s.within(time.Minute)); err != nil || saved.ServiceInDoubt == "" {
+		t.Errorf("a ticket from the outage is registered as %+v: %v", saved, err)
+	}
+
+	expect := func(command string, fails bool, want ...string) {
+		t.Helper()
+		out, err := s.try(append(strings.Fields(command), "--tenant", "ads")...)
+		for _, text := range want {
+			if !strings.Contains(out, text) || (err != nil) != fails {
+				t.Errorf("`%s` should say %q. It ends with %v, and says: %s", command, text, err, out)
+			}
+		}
+	}
+	expect("show older --json --timeout 8s", true, "(h1)", "host remove")
+	expect("show older", false, "unknown", "(h1)", "host remove")
+	expect("list", false, "older", "unknown")
+	expect("register older --json", false, "ticket", "service_in_doubt")
+	expect("seal older --flows 1 --json", false, `"sealed": true`, "service_in_doubt")
+	expect("cancel older --json", false, "cancelled", "service_is_lower_bound")
+	s.start("h1")
+	if !eventually(time.Minute, hasCount(2000)) {
+		t.Error("the count does not rise when the host returns")
+	}
+}
+
+func (s *site) awaitQuota(task *client.Client) {
+	for ctx := s.within(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		cf, err := task.Register(ctx, client.Registration{Provisional: true})
+		s.must(err)
+		_, err = task.Cancel(ctx, cf.ID, "")
+		s.must(err)
+		if cf.Provisional {
+			return
+		}
 	}
 }
 

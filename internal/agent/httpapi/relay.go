@@ -179,7 +179,7 @@ func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (an
 		r.Hosts = append(r.Hosts, s.node.Self.Name)
 	}
 	by := credentialOf(ctx)
-	request := &apiv1.SealRequest{Id: uint64(r.ID), Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller}
+	request := &apiv1.SealRequest{Id: uint64(r.ID), Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller, AcceptDoubtfulService: true}
 	if r.Received && s.home.Unsaved(by, "", r.ID) != nil { // The next coflow may need its slot before this call has timed out.
 		s.home.PursueSeal(by.Token, request)
 	}
@@ -236,7 +236,7 @@ func (s *Server) awaitCoflow(ctx context.Context, caller *client.Client, r waiti
 		return nil, err
 	}
 	if r.keepAlive {
-		request := &apiv1.WaitRequest{Id: uint64(r.ID), KeepAlive: true, Timeout: durationpb.New(time.Millisecond)}
+		request := &apiv1.WaitRequest{Id: uint64(r.ID), KeepAlive: true, Timeout: durationpb.New(time.Millisecond), AcceptDoubtfulService: true}
 		if err := caller.Call(ctx, apiv1.CoflowServiceWaitProcedure, request, new(apiv1.WaitResponse)); err != nil {
 			return nil, err
 		}
@@ -251,6 +251,8 @@ func (s *Server) awaitCoflow(ctx context.Context, caller *client.Client, r waiti
 		cf, err := call(ctx, r.ID)
 		answers <- answer{cf, err}
 	}
+	caller = caller.WithDoubtfulCounts()
+	defer caller.Close()
 	go ask(caller.Wait) // It goes on beside the look-up, since the leader takes longer to give up on an unredeemed ticket.
 	defer time.AfterFunc(time.Until(lookAt), func() { ask(caller.Get) }).Stop()
 	first := <-answers
@@ -281,7 +283,9 @@ func (s *Server) cancelCoflow(ctx context.Context, caller *client.Client, r canc
 		return nil, err
 	}
 	if r.ID == 0 && r.Name != "" {
-		found, err := caller.Find(ctx, "", r.Name)
+		finder := caller.WithDoubtfulCounts()
+		defer finder.Close()
+		found, err := finder.Find(ctx, "", r.Name)
 		if err != nil {
 			return nil, err
 		}
@@ -292,10 +296,14 @@ func (s *Server) cancelCoflow(ctx context.Context, caller *client.Client, r canc
 }
 
 func showOutcome(cf client.Coflow) object {
-	return object{
+	outcome := object{
 		"state": cf.State, "reason": cf.Reason, "accept_broken": cf.AcceptBroken,
 		"service_bytes": cf.Service, "service_is_lower_bound": cf.ServiceIsLowerBound,
 	}
+	if cf.ServiceInDoubt != "" {
+		outcome["service_in_doubt"] = cf.ServiceInDoubt
+	}
+	return outcome
 }
 
 // client returns the client through which calls are relayed. It connects to every member at its first call.

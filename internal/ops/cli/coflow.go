@@ -85,9 +85,20 @@ func coflowArgument(cmd *cobra.Command) func(context.Context, *client.Client, st
 		if id, err := strconv.ParseUint(given, 10, 64); err == nil {
 			return client.ID(id), nil
 		}
+		c = c.WithDoubtfulCounts()
+		defer c.Close()
 		named, err := c.Find(ctx, *tenant, given)
 		return named.ID, err
 	}
+}
+
+// forOutput lets text say that a count is unknown. A script might overlook that, so JSON waits for the count.
+func forOutput(cmd *cobra.Command, c *client.Client) (_ *client.Client, release func()) {
+	if wantsJSON(cmd) {
+		return c, func() {}
+	}
+	c = c.WithDoubtfulCounts()
+	return c, func() { c.Close() }
 }
 
 // coflowCommand is a clusterCommand about one coflow, which its argument gives by ID or by name.
@@ -102,6 +113,8 @@ func coflowCommand(cmd *cobra.Command, timeout time.Duration, show func(io.Write
 		if err != nil {
 			return err
 		}
+		c, release := forOutput(cmd, c)
+		defer release()
 		cf, err := act(ctx, c, id)
 		if cf.ID == 0 {
 			return err
@@ -223,6 +236,8 @@ An inferred one ends as unverified. Explain takes its ID, and no other command d
 				return badInput(err)
 			}
 		}
+		c, release := forOutput(cmd, c)
+		defer release()
 		found, err := c.List(ctx, filter)
 		if err != nil {
 			return err
@@ -279,6 +294,9 @@ func showCoflow(w io.Writer, cf client.Coflow) {
 	}
 	t.row("stated hosts", cf.Width)
 	t.row("delivered", deliveredBytes(cf))
+	if cf.ServiceInDoubt != "" {
+		t.row("unknown because", cf.ServiceInDoubt)
+	}
 	if cf.Inherited > 0 {
 		t.row("inherited", coflow.Bytes(cf.Inherited).Rounded())
 	}
@@ -291,6 +309,9 @@ func showCoflow(w io.Writer, cf client.Coflow) {
 }
 
 func deliveredBytes(cf client.Coflow) string {
+	if cf.ServiceInDoubt != "" {
+		return "unknown"
+	}
 	if cf.ServiceIsLowerBound {
 		return "at least " + coflow.Bytes(cf.Service).Rounded()
 	}

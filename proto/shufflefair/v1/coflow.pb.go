@@ -116,8 +116,11 @@ type Coflow struct {
 	AcceptBroken bool `protobuf:"varint,17,opt,name=accept_broken,json=acceptBroken,proto3" json:"accept_broken,omitempty"`
 	// More may have been delivered than service_bytes says. It is set from admission until about a second after the end,
 	// when every host has reported. It stays set if a fault may have cost the count some bytes.
-	ServiceIsLowerBound bool   `protobuf:"varint,18,opt,name=service_is_lower_bound,json=serviceIsLowerBound,proto3" json:"service_is_lower_bound,omitempty"`
-	Job                 string `protobuf:"bytes,30,opt,name=job,proto3" json:"job,omitempty"`
+	ServiceIsLowerBound bool `protobuf:"varint,18,opt,name=service_is_lower_bound,json=serviceIsLowerBound,proto3" json:"service_is_lower_bound,omitempty"`
+	// Set if service_bytes may lack more than a failover's second. It names the silent hosts that may know more, and the remedy.
+	// Only a request with accept_doubtful_service gets such an answer.
+	ServiceInDoubt string `protobuf:"bytes,19,opt,name=service_in_doubt,json=serviceInDoubt,proto3" json:"service_in_doubt,omitempty"`
+	Job            string `protobuf:"bytes,30,opt,name=job,proto3" json:"job,omitempty"`
 	// What its job's earlier runs led the scheduler to expect, or 0.
 	ExpectedBytes int64 `protobuf:"varint,31,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
 	// No job has registered it: it is one burst of connections that nobody claims. It ends as unverified, and never as complete.
@@ -282,6 +285,13 @@ func (x *Coflow) GetServiceIsLowerBound() bool {
 	return false
 }
 
+func (x *Coflow) GetServiceInDoubt() string {
+	if x != nil {
+		return x.ServiceInDoubt
+	}
+	return ""
+}
+
 func (x *Coflow) GetJob() string {
 	if x != nil {
 		return x.Job
@@ -396,9 +406,11 @@ type RegisterRequest struct {
 	KeyProof []byte `protobuf:"bytes,13,opt,name=key_proof,json=keyProof,proto3" json:"key_proof,omitempty"`
 	// The name of what recurs, such as "daily-etl/stage-3", within the tenant. Optional. A job whose last runs were all large
 	// has its coflows demoted sooner, which lets others finish first. It promises nothing about this run.
-	Job           string `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Job string `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
+	// As in GetRequest.
+	AcceptDoubtfulService bool `protobuf:"varint,14,opt,name=accept_doubtful_service,json=acceptDoubtfulService,proto3" json:"accept_doubtful_service,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -534,6 +546,13 @@ func (x *RegisterRequest) GetJob() string {
 		return x.Job
 	}
 	return ""
+}
+
+func (x *RegisterRequest) GetAcceptDoubtfulService() bool {
+	if x != nil {
+		return x.AcceptDoubtfulService
+	}
+	return false
 }
 
 // MissedStarts are those that the log has recorded beyond a provisional ticket's turnover, in its order.
@@ -1079,9 +1098,11 @@ type SealRequest struct {
 	// agents lack, so the coflow completes where it would otherwise be unverified. It excuses no known loss by itself.
 	Received bool `protobuf:"varint,8,opt,name=received,proto3" json:"received,omitempty"`
 	// As in this caller's registration. If it is set, received speaks only for this caller's own connections.
-	Caller        uint64 `protobuf:"varint,9,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Caller uint64 `protobuf:"varint,9,opt,name=caller,proto3" json:"caller,omitempty"`
+	// As in GetRequest.
+	AcceptDoubtfulService bool `protobuf:"varint,10,opt,name=accept_doubtful_service,json=acceptDoubtfulService,proto3" json:"accept_doubtful_service,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SealRequest) Reset() {
@@ -1175,6 +1196,13 @@ func (x *SealRequest) GetCaller() uint64 {
 		return x.Caller
 	}
 	return 0
+}
+
+func (x *SealRequest) GetAcceptDoubtfulService() bool {
+	if x != nil {
+		return x.AcceptDoubtfulService
+	}
+	return false
 }
 
 type SealResponse struct {
@@ -1323,9 +1351,11 @@ type GetRequest struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// For an administrator, whose name it is.
-	Tenant        string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// If the count depends on hosts that a new leader has not heard, set service_in_doubt, and do not fail as unavailable.
+	AcceptDoubtfulService bool `protobuf:"varint,4,opt,name=accept_doubtful_service,json=acceptDoubtfulService,proto3" json:"accept_doubtful_service,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -1377,6 +1407,13 @@ func (x *GetRequest) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *GetRequest) GetAcceptDoubtfulService() bool {
+	if x != nil {
+		return x.AcceptDoubtfulService
+	}
+	return false
 }
 
 type GetResponse struct {
@@ -1432,9 +1469,11 @@ type ListRequest struct {
 	// Only older coflows: the last page's next, or the id of a coflow that is not yet forgotten.
 	Before uint64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	// 100 if unset, and 1000 at most.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// As in GetRequest.
+	AcceptDoubtfulService bool `protobuf:"varint,5,opt,name=accept_doubtful_service,json=acceptDoubtfulService,proto3" json:"accept_doubtful_service,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -1493,6 +1532,13 @@ func (x *ListRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListRequest) GetAcceptDoubtfulService() bool {
+	if x != nil {
+		return x.AcceptDoubtfulService
+	}
+	return false
 }
 
 type ListResponse struct {
@@ -1556,9 +1602,11 @@ type WaitRequest struct {
 	// 30 seconds if unset, and 10 minutes at most.
 	Timeout *durationpb.Duration `protobuf:"bytes,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// The caller still needs the coflow, so its idle time-out starts again.
-	KeepAlive     bool `protobuf:"varint,4,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepAlive bool `protobuf:"varint,4,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
+	// As in GetRequest.
+	AcceptDoubtfulService bool `protobuf:"varint,5,opt,name=accept_doubtful_service,json=acceptDoubtfulService,proto3" json:"accept_doubtful_service,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WaitRequest) Reset() {
@@ -1615,6 +1663,13 @@ func (x *WaitRequest) GetTimeout() *durationpb.Duration {
 func (x *WaitRequest) GetKeepAlive() bool {
 	if x != nil {
 		return x.KeepAlive
+	}
+	return false
+}
+
+func (x *WaitRequest) GetAcceptDoubtfulService() bool {
+	if x != nil {
+		return x.AcceptDoubtfulService
 	}
 	return false
 }
@@ -2264,7 +2319,7 @@ var File_shufflefair_v1_coflow_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\n" +
-	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd3\x05\n" +
+	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfd\x05\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -2285,14 +2340,15 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12\x18\n" +
 	"\atunnels\x18\x10 \x01(\bR\atunnels\x12#\n" +
 	"\raccept_broken\x18\x11 \x01(\bR\facceptBroken\x123\n" +
-	"\x16service_is_lower_bound\x18\x12 \x01(\bR\x13serviceIsLowerBound\x12\x10\n" +
+	"\x16service_is_lower_bound\x18\x12 \x01(\bR\x13serviceIsLowerBound\x12(\n" +
+	"\x10service_in_doubt\x18\x13 \x01(\tR\x0eserviceInDoubt\x12\x10\n" +
 	"\x03job\x18\x1e \x01(\tR\x03job\x12%\n" +
 	"\x0eexpected_bytes\x18\x1f \x01(\x03R\rexpectedBytes\x12\x1a\n" +
 	"\binferred\x18( \x01(\bR\binferred\"]\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\xe8\x03\n" +
+	"retryAfter\"\xa0\x04\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
@@ -2311,7 +2367,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\rask_of_starts\x18\v \x01(\bR\vaskOfStarts\x12\x1a\n" +
 	"\bturnover\x18\f \x01(\rR\bturnover\x12\x1b\n" +
 	"\tkey_proof\x18\r \x01(\fR\bkeyProof\x12\x10\n" +
-	"\x03job\x18\x14 \x01(\tR\x03job\"C\n" +
+	"\x03job\x18\x14 \x01(\tR\x03job\x126\n" +
+	"\x17accept_doubtful_service\x18\x0e \x01(\bR\x15acceptDoubtfulService\"C\n" +
 	"\fMissedStarts\x123\n" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.shufflefair.v1.MissedStartR\x06starts\"\\\n" +
 	"\vMissedStart\x12\x1a\n" +
@@ -2343,7 +2400,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x04news\x18\x02 \x01(\v2\x19.shufflefair.v1.QuotaNewsR\x04news\"3\n" +
 	"\tFlowRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa9\x02\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xe1\x02\n" +
 	"\vSealRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_flows\x18\x02 \x01(\x04R\n" +
@@ -2354,35 +2411,40 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x05hosts\x18\x06 \x03(\tR\x05hosts\x12#\n" +
 	"\raccept_broken\x18\a \x01(\bR\facceptBroken\x12\x1a\n" +
 	"\breceived\x18\b \x01(\bR\breceived\x12\x16\n" +
-	"\x06caller\x18\t \x01(\x04R\x06caller\">\n" +
+	"\x06caller\x18\t \x01(\x04R\x06caller\x126\n" +
+	"\x17accept_doubtful_service\x18\n" +
+	" \x01(\bR\x15acceptDoubtfulService\">\n" +
 	"\fSealResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"7\n" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"@\n" +
 	"\x0eCancelResponse\x12.\n" +
-	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"H\n" +
+	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"\x80\x01\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"=\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x126\n" +
+	"\x17accept_doubtful_service\x18\x04 \x01(\bR\x15acceptDoubtfulService\"=\n" +
 	"\vGetResponse\x12.\n" +
-	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"\x82\x01\n" +
+	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"\xba\x01\n" +
 	"\vListRequest\x12-\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x15.shufflefair.v1.StateR\x06states\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"T\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x126\n" +
+	"\x17accept_doubtful_service\x18\x05 \x01(\bR\x15acceptDoubtfulService\"T\n" +
 	"\fListResponse\x120\n" +
 	"\acoflows\x18\x01 \x03(\v2\x16.shufflefair.v1.CoflowR\acoflows\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x98\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xd0\x01\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0euntil_admitted\x18\x02 \x01(\bR\runtilAdmitted\x123\n" +
 	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x1d\n" +
 	"\n" +
-	"keep_alive\x18\x04 \x01(\bR\tkeepAlive\">\n" +
+	"keep_alive\x18\x04 \x01(\bR\tkeepAlive\x126\n" +
+	"\x17accept_doubtful_service\x18\x05 \x01(\bR\x15acceptDoubtfulService\">\n" +
 	"\fWaitResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"2\n" +
 	"\x18GetStandingTicketRequest\x12\x16\n" +
