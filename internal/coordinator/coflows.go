@@ -563,7 +563,7 @@ func (c *Coordinator) show(cf registry.Coflow, err error) (*apiv1.Coflow, error)
 	}
 	tenant, _ := c.Setup().Tenant(cf.Tenant)
 	var doubt string
-	if cf.InDoubt {
+	if cf.State == coflow.Active && cf.LowerBound && !cf.ID.Inferred() {
 		doubt = c.whyInDoubt().Error()
 	}
 	return &apiv1.Coflow{

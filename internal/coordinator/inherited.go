@@ -147,7 +147,7 @@ func (t *term) currentCoflows(q registry.Query, optional bool) ([]registry.Coflo
 		first := slices.IndexFunc(found, func(c registry.Coflow) bool { return t.lags(counts, c) && !t.waitIsOver(counts, c, optional) })
 		if first < 0 {
 			for i := range found {
-				found[i].InDoubt = t.lags(counts, found[i])
+				found[i].LowerBound = found[i].LowerBound || t.lags(counts, found[i])
 			}
 			return found, nil
 		}
@@ -170,7 +170,7 @@ func (t *term) withCurrentCount(done reply, optional bool) reply {
 		}
 		go func() {
 			err := t.awaitCounts(found, optional)
-			found.InDoubt = optional && t.mayLag()(found)
+			found.LowerBound = optional && t.mayLag()(found)
 			t.state.read(func(r *registry.Registry) {
 				now, _ := r.Get(registry.Caller{Admin: true}, found.ID)
 				found.Service = max(found.Service, now.Service)

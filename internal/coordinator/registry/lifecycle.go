@@ -36,8 +36,7 @@ type Coflow struct {
 	Inherited  coflow.Bytes // busiest-port service taken over from an earlier coflow
 	Service    coflow.Bytes // the delivered bytes, as of the last checkpoint or the ending. It never falls.
 	Busiest    coflow.Bytes // the most through one port, once ended
-	LowerBound bool         // The coflow has ended, and Service is not known to be exact.
-	InDoubt    bool         // Only an answer has it: silent hosts may know of any amount more than Service.
+	LowerBound bool         // The coflow has ended, and Service is not known to be exact. An answer also marks an active one's doubtful count so.
 	Sealed     bool
 	Tunnels    bool   // The seal includes the coflow's tunnels, which Flows does not count.
 	Flows      uint64 // how many the seal names
