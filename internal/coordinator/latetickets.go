@@ -15,7 +15,7 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// lateAfter is the age from which a ticket is registered with its count. A younger one has nothing that a failover must keep.
+// lateAfter is the age from which a ticket of this term is registered with its count. A younger one has nothing that a failover must keep.
 const lateAfter = 500 * time.Millisecond
 
 // A lateTicket is a provisional one that cannot be redeemed until the planner has been asked about it.

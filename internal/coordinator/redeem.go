@@ -49,7 +49,8 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 		return registry.Coflow{}, registry.Redeem(reg), nil
 	}
 	mayHaveMissed := request.AskOfStarts && c.term.state.turnover.Load() > claims.Turnover
-	if now := arrivalNow(); now < claims.Arrival.Add(lateAfter) && claims.Arrival < now.Add(lateAfter) && !mayHaveMissed {
+	isOfTerm := claims.Arrival >= c.term.firstArrival
+	if now := arrivalNow(); isOfTerm && now < claims.Arrival.Add(lateAfter) && claims.Arrival < now.Add(lateAfter) && !mayHaveMissed {
 		c.readOrWrite(done, look)
 		return
 	}
