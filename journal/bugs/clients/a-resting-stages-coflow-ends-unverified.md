@@ -8,6 +8,17 @@
 
 **Cause,** by reading. A coflow that goes unused for 5 s is sealed without `received`, and an agent that has lost its records cannot vouch for it.
 
-**Still open;** no fix was built. Spark's events about tasks can be late or dropped, so a `received` that went by them could be false. To keep the coflow until its stage ends would hold a place for a stage that waits for cores, while the tasks on those cores wait for a place.
+| option | result |
+| --- | --- |
+| Go by Spark's events about tasks. | Not built. They can be late or dropped, so that `received` could be false. |
+| Keep the coflow until its stage ends. | Not built. A stage that waits for cores would hold a place, while the tasks on those cores wait for one. |
+| **Have the executors give their own word.** | Chosen. |
 
-**Test.** Only `TestResultsUnderRandomFaults` shows it, by chance and outside CI, so it has no mark.
+**Fix.** The driver counts the copies of a ticket that it hands out. An executor whose stage rests, and has every block that it asked for, drops its copies and tells the driver. If all are back, the seal says `received`.
+Nobody can then fetch under that ticket, and all that was fetched has arrived. A lost message or a missing block only withholds the word.
+
+**Cost.** An executor asks for the ticket again after a rest of a second or two.
+
+**What is left.** The agents' evidence still decides if an executor has died or stood still with a ticket, or a fetch has failed.
+
+**Tests.** `aRestingStageIsReceivedOnlyIfEachCopyOfItsTicketIsBack`. In four minutes of `TestResultsUnderRandomFaults` with Spark 4.3, all 947 coflows completed.

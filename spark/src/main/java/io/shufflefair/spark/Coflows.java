@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.shufflefair.spark.Tenants.Tenant;
 import io.shufflefair.spark.Failure.Reason;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,10 +22,10 @@ import java.util.function.Function;
  * completes. That of a failed attempt is cancelled, but only once no executor has used it for a
  * while, since Spark lets the attempt's other tasks run on.
  *
- * <p>Any other coflow that falls unused is sealed without that word. Spark's events can be lost.
- * And a stage that waits for cores must not keep its place under the tenant's limit, as the tasks
- * on those cores may be waiting for that place. A stage that fetches again gets a successor, which
- * inherits the service attained so far.
+ * <p>Any other coflow that falls unused is sealed too. Spark's events can be lost. And a stage that
+ * waits for cores must not keep its place under the tenant's limit, as the tasks on those cores may
+ * be waiting for that place. That seal says received only if each copy of the ticket has been given
+ * back. A stage that fetches again gets a successor, which inherits the service attained so far.
  *
  * <p>The driver's agent admits new stages by itself, also with no coordinator. While neither it
  * nor a leader can do so, they wait.
@@ -71,6 +72,7 @@ final class Coflows {
     String job;
     String continues;
     final Set<String> hosts = new TreeSet<>();
+    long lent; // so many copies of its ticket have not been given back
     long id; // 0 until it is admitted
     String ticket; // null while there is none that works
     Failure failure = new Failure(Reason.NOT_ADMITTED, "the coflow is being registered");
@@ -123,7 +125,16 @@ final class Coflows {
       throw coflow.failure;
     }
     coflow.hosts.add(host);
+    coflow.lent++;
     return new Ticket(coflow.ticket, coflow.tenant.standingTicket);
+  }
+
+  /** Takes an executor's word that it has every block which it asked for with these copies. */
+  synchronized void givenBack(int stage, int number, List<String> tickets) {
+    Coflow coflow = open.get(attempt(stage, number));
+    if (coflow != null) {
+      coflow.lent -= Collections.frequency(tickets, coflow.ticket);
+    }
   }
 
   private Coflow coflowOf(int stage, int number, Origin origin) throws Failure {
@@ -367,7 +378,7 @@ final class Coflows {
     if (outcome == Outcome.FAILED) {
       coflow.tenant.agent.cancel(id, "its stage attempt has failed, or was stopped");
     } else {
-      coflow.tenant.agent.seal(id, coflow.hosts, outcome == Outcome.SUCCEEDED);
+      coflow.tenant.agent.seal(id, coflow.hosts, outcome == Outcome.SUCCEEDED || coflow.lent == 0);
     }
   }
 

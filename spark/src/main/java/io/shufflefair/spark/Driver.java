@@ -2,6 +2,7 @@ package io.shufflefair.spark;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
 import org.apache.spark.SparkConf;
@@ -31,6 +32,9 @@ final class Driver implements DriverPlugin {
 
   /** The pairs of stage and attempt that have tasks on the executor. */
   static final String IN_USE = "inUse";
+
+  /** Stage, attempt, and the tickets that {@link Stage#giveBack} has returned. */
+  static final String GIVE_BACK = "giveBack";
 
   /** Stage, reason. */
   static final String CANCEL = "cancel";
@@ -177,6 +181,9 @@ final class Driver implements DriverPlugin {
         for (int[] attempt : (int[][]) words[1]) {
           coflows.inUse(attempt[0], attempt[1]);
         }
+        return null;
+      case GIVE_BACK:
+        coflows.givenBack((int) words[1], (int) words[2], Arrays.asList((String[]) words[3]));
         return null;
       case CANCEL:
         cancel((int) words[1], (String) words[2]);

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.shufflefair.spark.Settings.WhenUnavailable;
 import io.shufflefair.spark.Failure.Reason;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
@@ -155,14 +157,21 @@ final class Executor implements ExecutorPlugin {
     if (!growth.isEmpty()) {
       tell(Driver.COUNT, growth);
     }
-    int[][] inUse;
+    List<Stage> known;
     synchronized (stages) {
-      inUse =
-          stages.values().stream()
-              .filter(stage -> stage.usesItsCoflow(Clock.ms()))
-              .map(stage -> new int[] {stage.id, stage.attempt})
-              .toArray(int[][]::new);
+      known = new ArrayList<>(stages.values());
     }
+    for (Stage stage : known) {
+      String[] tickets = stage.giveBack();
+      if (tickets.length > 0) {
+        tell(Driver.GIVE_BACK, stage.id, stage.attempt, tickets);
+      }
+    }
+    int[][] inUse =
+        known.stream()
+            .filter(stage -> stage.usesItsCoflow(Clock.ms()))
+            .map(stage -> new int[] {stage.id, stage.attempt})
+            .toArray(int[][]::new);
     if (inUse.length > 0) {
       tell(Driver.IN_USE, inUse);
     }

@@ -29,6 +29,9 @@ final class Fetch {
 
     void direct(String[] ids, BlockFetchingListener outcome);
 
+    /** Is called for each block that tunnelled has brought and Spark is given. */
+    default void blockArrived() {}
+
     /** Reports whether the task no longer wants the blocks. */
     boolean abandoned();
 
@@ -98,6 +101,7 @@ final class Fetch {
     @Override
     public void onBlockFetchSuccess(String id, ManagedBuffer data) {
       if (settle(id)) {
+        route.blockArrived();
         spark.onBlockFetchSuccess(id, data);
       }
     }

@@ -46,20 +46,20 @@ final class ScheduledClient extends BlockStoreClient {
     Route route = new Route(internals.taskOf(listener), host, port, executorId, files);
     // A Fetch absorbs the tunnels' failures. Those of the far executor get Spark's usual retries.
     RetryingBlockTransferor.BlockTransferStarter starter =
-        (ids, outcome) ->
-            new Fetch(
-                    route,
-                    executor.settings,
-                    executor.metrics,
-                    ids,
-                    (BlockFetchingListener) outcome)
-                .start();
+        (ids, outcome) -> {
+          if (route.stage != null) {
+            route.stage.expectBlocks(ids.length);
+          }
+          new Fetch(route, executor.settings, executor.metrics, ids, (BlockFetchingListener) outcome)
+              .start();
+        };
     new RetryingBlockTransferor(internals.conf(stock), starter, blockIds, listener).start();
   }
 
   /** The ways from one task to one executor's blocks. */
   private final class Route implements Fetch.Route {
     private final TaskContext task;
+    private final Stage stage; // null if there is no task
     private final String host;
     private final int port;
     private final String executorId;
@@ -68,6 +68,7 @@ final class ScheduledClient extends BlockStoreClient {
 
     Route(TaskContext task, String host, int port, String executorId, DownloadFileManager files) {
       this.task = task;
+      stage = task == null ? null : executor.stageOf(task);
       this.host = host;
       this.port = port;
       this.executorId = executorId;
@@ -80,7 +81,6 @@ final class ScheduledClient extends BlockStoreClient {
         Fetch.fail(ids, outcome, new Failure(Failure.Reason.NO_TASK, "a fetch belongs to no task"));
         return;
       }
-      Stage stage = executor.stageOf(task);
       stage.fetching(task);
       stage
           .ticket()
@@ -98,6 +98,11 @@ final class ScheduledClient extends BlockStoreClient {
                   Fetch.fail(ids, outcome, e);
                 }
               });
+    }
+
+    @Override
+    public void blockArrived() {
+      stage.blockArrived();
     }
 
     @Override

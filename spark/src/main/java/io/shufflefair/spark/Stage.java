@@ -1,8 +1,11 @@
 package io.shufflefair.spark;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.TaskContext;
 import org.apache.spark.util.TaskCompletionListener;
 
@@ -20,6 +23,8 @@ final class Stage {
   private volatile long fetchedAt = Clock.ms();
   private CompletableFuture<Ticket> ticket;
   private String refused;
+  private final List<String> borrowed = new ArrayList<>(); // one ticket for each of the driver's answers
+  private final AtomicLong missingBlocks = new AtomicLong();
 
   Stage(Executor executor, TaskContext task) {
     this.executor = executor;
@@ -62,7 +67,7 @@ final class Stage {
     executor.clock.execute(
         () -> {
           try {
-            Ticket early = executor.ticket(Driver.PEEK, this, null);
+            Ticket early = borrow(Driver.PEEK, null);
             if (offer(early) && !first.isCompleted()) {
               connections.prepare(this, early);
             }
@@ -72,9 +77,9 @@ final class Stage {
         });
   }
 
-  /** Reports whether the ticket has come before any fetch asked for one. */
+  /** Reports whether the ticket has come before any fetch asked for one, and is not given back. */
   private synchronized boolean offer(Ticket early) {
-    if (ticket != null || refused != null) {
+    if (ticket != null || refused != null || borrowed.isEmpty()) {
       return false;
     }
     ticket = CompletableFuture.completedFuture(early);
@@ -101,12 +106,43 @@ final class Stage {
     executor.clock.execute(
         () -> {
           try {
-            answer.complete(executor.ticket(Driver.TICKET, this, stale));
+            answer.complete(borrow(Driver.TICKET, stale));
           } catch (Failure | RuntimeException failure) {
             answer.completeExceptionally(failure);
           }
         });
     return answer;
+  }
+
+  private Ticket borrow(String verb, String stale) throws Failure {
+    Ticket answer = executor.ticket(verb, this, stale);
+    synchronized (this) {
+      borrowed.add(answer.text);
+    }
+    return answer;
+  }
+
+  /** Is called before their fetch asks for the ticket. */
+  void expectBlocks(int count) {
+    missingBlocks.addAndGet(count);
+  }
+
+  void blockArrived() {
+    missingBlocks.decrementAndGet();
+  }
+
+  /**
+   * Drops and returns the tickets of a stage that rests and lacks no block. The driver may then seal
+   * their coflow as received, so a later fetch must ask again.
+   */
+  synchronized String[] giveBack() {
+    if (borrowed.isEmpty() || usesItsCoflow(Clock.ms()) || missingBlocks.get() != 0) {
+      return new String[0];
+    }
+    String[] tickets = borrowed.toArray(new String[0]);
+    borrowed.clear();
+    ticket = null;
+    return tickets;
   }
 
   /** Notes that a ticket's coflow takes no more tunnels, so the next fetch asks for another. */

@@ -9,6 +9,7 @@ import io.shufflefair.spark.Failure.Reason;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -242,6 +243,22 @@ class CoflowsTest {
     assertEquals("spark/my-app/7/stage-2.0", registry.sealed.take());
     assertEquals(false, registry.received);
     assertEquals("stage-1.0 after ", ticket(1, 0, null));
+  }
+
+  /** EE7. */
+  @Test
+  void aRestingStageIsReceivedOnlyIfEachCopyOfItsTicketIsBack() throws Exception {
+    coflows.givenBack(1, 0, Arrays.asList(ticket(1, 0, null), ticket(1, 0, null)));
+    ticket(2, 0, null);
+    coflows.givenBack(2, 0, Arrays.asList(ticket(2, 0, null), "an earlier coflow's"));
+    while (registry.sealed.isEmpty()) {
+      coflows.inUse(2, 0);
+      Thread.sleep(10);
+    }
+    assertEquals("spark/my-app/7/stage-1.0", registry.sealed.take());
+    assertEquals(true, registry.received);
+    assertEquals("spark/my-app/7/stage-2.0", registry.sealed.take());
+    assertEquals(false, registry.received);
   }
 
   @Test
