@@ -14,4 +14,7 @@ An independent tester who read the fix found three more ways, which are closed t
 
 **Cost.** A job with several unanswered uploads must now call `CloseWrite` on each. A proxy must call it before it stops its copy.
 
+**An attempt at the only connection.** We built [a block in which nil vouches for none](a-try-that-a-go-job-gave-up-ended-cleanly.patch). `TestAGoJobsOnlyUploadDoesNotEndCleanlyIfItWasGivenUp` then passed.
+But a job that wrote a whole upload, closed and returned nil failed after 7.4 s, where it had completed in 28 ms. The two jobs make the same calls, and the sound one is how 0.3.0 was used. We dropped the attempt, since the other has itself reported success. It stays open.
+
 **Tests.** `TestATryOfAGoJobThatGotNowhereDoesNotEndCleanly`, `TestATryThatAGoJobHasLeftBehindDoesNotEndCleanly`, `TestGosCloseWriteDoesNotEndAStreamThatWasCutShort` and `TestAFailedGoJobResetsAServerThatHasAnsweredAndReadsOn` in `internal/agent/tunnel`.

@@ -12,6 +12,9 @@
 
 **What is left.** In place the peer still reads the FIN, as in plain TCP. An agent without `CAP_PERFMON` cannot see a tunnel's program die, and pools do not ask. A program that catches its failure and closes has ended its own stream.
 
+**An attempt at that FIN.** We had the clamp [turn a dead writer's FIN into a reset](a-killed-writers-coflow-completed.patch). The peer read a reset 8 times of 8. But a FIN can ride on data: of 300,000 bytes it got 256,784 to 297,744 in four runs, and all of them without the change.
+That would cut the whole answer of a server that then exits with an error, and of a sound one that leaves its socket to io_uring. We dropped it. A fix must strip the FIN, and send the reset once all data is acknowledged.
+
 **Cost.** A job whose connections end in resets, or whose pod goes without closing them, needs `received` to complete. An agent with tunnels loads one more program, which took 50 ms in one run. The files in `deploy/` now always grant `CAP_PERFMON`, with which an agent can read the kernel's memory.
 
 **Tests.** `TestAStreamThatItsProgramDidNotEndLeavesTheCoflowUnverified` and `TestABlockFailsIfItsServerIsKilled` in `internal/agent/inplace`, and `TestAKilledProgramsTunnelIsReset` in `internal/agent/tunnel`.
